@@ -1,0 +1,24 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.carpool</groupId>
+    <artifactId>carpool</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>carpool-exchange</artifactId>
+  <description>Both sides of the shuffle: a stage's coordinator, and each node's map outputs and inbox.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.carpool</groupId>
+      <artifactId>carpool-coding</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.carpool</groupId>
+      <artifactId>carpool-link</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>
