@@ -1,0 +1,21 @@
+package carpool.link;
+
+import java.util.concurrent.CompletableFuture;
+
+/** Reliable requests and answers between nodes. Thread-safe. */
+public interface Calls {
+  /** The largest request, and the largest answer. */
+  int MAX_MESSAGE_BYTES = 16 << 20;
+
+  /**
+   * Sends a request, at most once, and in no set order with other calls. Never blocks or throws.
+   *
+   * <p>The result fails with {@link RefusedException} if the handler failed, and with {@link
+   * UnreachableException} if the connection was refused or lost, or the peer has been silent for
+   * about four seconds. A live peer may take any time to answer.
+   *
+   * @param request must not change until the result completes
+   * @param meter is given the wire bytes of both directions before the result completes
+   */
+  CompletableFuture<byte[]> call(int node, byte[] request, Meter meter);
+}

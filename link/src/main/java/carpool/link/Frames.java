@@ -1,0 +1,21 @@
+package carpool.link;
+
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Best-effort multicast. A frame crosses the link once for all of its receivers, and may be lost,
+ * reordered or duplicated. Thread-safe.
+ */
+public interface Frames {
+  /** The most that one frame can carry. */
+  int maxPayloadBytes();
+
+  /**
+   * Queues a transmission, without blocking. The result always completes normally, once every frame
+   * was acknowledged or given up. That is no promise of delivery: receivers must pull what they
+   * miss. Cancelling the result stops the transmission.
+   *
+   * @param meter is given the wire bytes of the frames, their repairs and their acknowledgements
+   */
+  CompletableFuture<Void> send(Transmission transmission, Meter meter);
+}
