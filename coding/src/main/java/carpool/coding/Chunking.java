@@ -1,0 +1,104 @@
+package carpool.coding;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+
+/** Cuts a table into chunks, without regard to any key, so that each batch gets its share. */
+public final class Chunking {
+  public static final long MAX_CHUNK_BYTES = 48L << 20;
+
+  /** Smaller pieces compress worse, so a batch is not divided into chunks below this size. */
+  private static final long SMALL_CHUNK_BYTES = 1_500_000;
+
+  /** At a lower r, {@link Mappers} evens out its sets well with this many chunks to a batch. */
+  private static final int CHUNKS_PER_BATCH = 6;
+
+  private static final int CONTROL_BYTES_PER_CHUNK_AND_NODE = 100;
+  private static final int LEAST_MEAN_BATCH_ROWS = 250;
+  private static final int TINY_TABLE_CHUNK_ROWS = 1_000;
+  private static final int TINY_TABLE_CHUNKS_PER_NODE = 2;
+
+  private Chunking() {}
+
+  /**
+   * Consecutive runs of the table's rows: none empty, together all of them. The batches come in an
+   * order scattered by {@code seed}, so that what follows file order (time, mostly) is spread over
+   * all nodes. A table too small to fill the layout's batches gets a few equal chunks instead.
+   *
+   * @param bytes an estimate of the table's stored size; rows are taken to be equally large
+   */
+  public static List<Cut> cut(Layout layout, long rows, long bytes, long seed) {
+    if (rows == 0) {
+      return List.of();
+    }
+    Random random = new Random(seed);
+    List<Batch> batches = layout.batches();
+    int nodes = layout.members().size();
+    boolean fillsEveryBatch =
+        rows / batches.size() >= LEAST_MEAN_BATCH_ROWS
+            && bytes / batches.size() >= 2 * controlBytes(nodes);
+    List<Batch> chunks =
+        fillsEveryBatch
+            ? divide(batches, bytes)
+            : sample(batches, fewChunks(rows, bytes, nodes), random);
+    Collections.shuffle(chunks, random);
+    return toRows(chunks, rows);
+  }
+
+  /** What one chunk costs on the link in every shuffle, however little it holds. */
+  static long controlBytes(int nodes) {
+    return (long) CONTROL_BYTES_PER_CHUNK_AND_NODE * nodes;
+  }
+
+  private static List<Batch> divide(List<Batch> batches, long bytes) {
+    long wantedBytes = Math.max(SMALL_CHUNK_BYTES, bytes / batches.size() / CHUNKS_PER_BATCH);
+    List<Batch> chunks = new ArrayList<>();
+    for (Batch batch : batches) {
+      double batchBytes = batch.share() * bytes;
+      double needed = Math.ceil(batchBytes / MAX_CHUNK_BYTES);
+      int parts = (int) Math.max(needed, Math.round(batchBytes / wantedBytes));
+      parts = Math.max(1, parts);
+      chunks.addAll(Collections.nCopies(parts, new Batch(batch.holders(), batch.share() / parts)));
+    }
+    return chunks;
+  }
+
+  private static int fewChunks(long rows, long bytes, int nodes) {
+    long useful = Math.max((long) TINY_TABLE_CHUNKS_PER_NODE * nodes, bytes / SMALL_CHUNK_BYTES);
+    long needed = bytes / MAX_CHUNK_BYTES + 1;
+    return Math.toIntExact(Math.max(needed, Math.min(useful, rows / TINY_TABLE_CHUNK_ROWS)));
+  }
+
+  /** Systematic sampling: each batch's expected number of chunks is its share of them. */
+  private static List<Batch> sample(List<Batch> batches, int count, Random random) {
+    List<Batch> scattered = new ArrayList<>(batches);
+    Collections.shuffle(scattered, random);
+    List<Batch> chunks = new ArrayList<>();
+    double reached = 0;
+    for (Batch batch : scattered) {
+      reached += batch.share() * count;
+      while (chunks.size() + 0.5 < reached) {
+        chunks.add(new Batch(batch.holders(), 1.0 / count));
+      }
+    }
+    return chunks;
+  }
+
+  /** Rounds the boundaries, not the sizes, so that errors do not add up. */
+  private static List<Cut> toRows(List<Batch> chunks, long rows) {
+    List<Cut> cuts = new ArrayList<>();
+    double reached = 0;
+    long start = 0;
+    for (int i = 0; i < chunks.size(); i++) {
+      reached += chunks.get(i).share();
+      long end = i == chunks.size() - 1 ? rows : Math.min(rows, Math.round(reached * rows));
+      if (end > start) {
+        cuts.add(new Cut(end - start, chunks.get(i).holders()));
+        start = end;
+      }
+    }
+    return cuts;
+  }
+}

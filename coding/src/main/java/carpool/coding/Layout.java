@@ -1,0 +1,196 @@
+package carpool.coding;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A placement of r copies of a table on some nodes, and the code that goes with it.
+ *
+ * @param lanes a grid's r lanes; a complete layout has one lane of all its members
+ */
+public record Layout(Family family, int r, List<List<Member>> lanes) {
+  /** No layout with more batches is ever enumerated. It admits r=2 on 600 nodes. */
+  public static final int MAX_BATCHES = 200_000;
+
+  public Layout {
+    lanes = lanes.stream().map(List::copyOf).toList();
+    int nodes = lanes.stream().mapToInt(List::size).sum();
+    requireEnoughNodes(nodes, r);
+    if (lanes.size() != (family == Family.GRID ? r : 1) || lanes.contains(List.of())) {
+      throw new IllegalArgumentException("not the lanes of " + family + " at r=" + r);
+    }
+    if (lanes.stream().flatMap(List::stream).map(Member::node).distinct().count() < nodes) {
+      throw new IllegalArgumentException("a node appears twice in " + lanes);
+    }
+  }
+
+  public static Layout complete(List<Member> members, int r) {
+    return new Layout(Family.COMPLETE, r, List.of(members));
+  }
+
+  public static Layout grid(List<Member> members, int r) {
+    requireEnoughNodes(members.size(), r);
+    return new Layout(Family.GRID, r, Lanes.deal(members, r));
+  }
+
+  /**
+   * The layout with the best gain whose batches stay worth their overhead. Its r is lower than the
+   * one asked for (but not below 2) only where the members are too many for any code at that r.
+   *
+   * @throws IllegalArgumentException if there are fewer than r members, or too many for any code
+   */
+  public static Layout choose(List<Member> members, int r, long tableBytes) {
+    return choose(members, r, tableBytes, Map.of());
+  }
+
+  /**
+   * As {@link #choose(List, int, long)}, but where the members are on several hosts and r is at
+   * least 2, no batch has all its holders on one.
+   *
+   * @param hosts the host of every member, by node
+   */
+  public static Layout choose(
+      List<Member> members, int r, long tableBytes, Map<Integer, String> hosts) {
+    requireEnoughNodes(members.size(), r);
+    return new LayoutChoice(members, tableBytes, hosts).best(r);
+  }
+
+  /** All members, lane by lane. */
+  public List<Member> members() {
+    return lanes.stream().flatMap(List::stream).toList();
+  }
+
+  /** How many batches there are, without enumerating them. */
+  public double batchCount() {
+    return family == Family.COMPLETE
+        ? Subsets.count(lanes.get(0).size(), r)
+        : lanes.stream().mapToDouble(List::size).reduce(1, (a, b) -> a * b);
+  }
+
+  /**
+   * Every batch, sized by the product of its holders' weights. The shares sum to 1.
+   *
+   * @throws IllegalStateException if there are more than {@link #MAX_BATCHES}
+   */
+  public List<Batch> batches() {
+    if (batchCount() > MAX_BATCHES) {
+      throw new IllegalStateException(String.format("%.0f batches are too many", batchCount()));
+    }
+    List<List<Integer>> nodes =
+        lanes.stream().map(lane -> lane.stream().map(Member::node).toList()).toList();
+    List<List<Integer>> holderSets =
+        family == Family.COMPLETE ? Subsets.of(nodes.get(0), r) : Subsets.oneFromEach(nodes);
+    Map<Integer, Double> weights =
+        family == Family.COMPLETE ? byNode(CompleteWeights.solve(members(), r)) : heldShares();
+    double total = holderSets.stream().mapToDouble(set -> product(set, weights)).sum();
+    return holderSets.stream().map(set -> new Batch(set, product(set, weights) / total)).toList();
+  }
+
+  /** The share of the table that each node stores. The shares sum to r. */
+  public Map<Integer, Double> heldShares() {
+    if (family == Family.COMPLETE) {
+      return byNode(CompleteWeights.heldShares(members(), r));
+    }
+    Map<Integer, Double> held = new HashMap<>();
+    for (List<Member> lane : lanes) {
+      double capacity = Member.totalCapacity(lane);
+      lane.forEach(member -> held.put(member.node(), member.capacity() / capacity));
+    }
+    return held;
+  }
+
+  /**
+   * The sorted members, the owner among them, of the group that serves {@code owner} a chunk that
+   * exactly {@code mappers} have mapped. Every other member is a mapper.
+   *
+   * <p>In a grid, a mapper in the owner's lane is left out, which merges the owner's needs from all
+   * of its lane into one unit. With only two mappers that would leave a single sender and no gain,
+   * so both stay.
+   *
+   * @param owner not a mapper; it need not be a member of this layout
+   */
+  public List<Integer> group(List<Integer> mappers, int owner) {
+    if (mappers.contains(owner)) {
+      throw new IllegalArgumentException("node " + owner + " has mapped the chunk itself");
+    }
+    List<Integer> group = new ArrayList<>(mappers);
+    if (mergesLanes(mappers.size())) {
+      for (Member neighbour : laneOf(owner)) {
+        group.remove(Integer.valueOf(neighbour.node()));
+      }
+    }
+    group.add(owner);
+    group.sort(null);
+    return List.copyOf(group);
+  }
+
+  /**
+   * The closed-form load, as a fraction of the intermediate bytes, when each chunk is mapped by
+   * {@code r} of its holders, evenly, and nothing is padded.
+   *
+   * @param keyShare the share of the intermediate bytes that each owner reduces
+   */
+  public double theoryLoad(int r, Map<Integer, Double> keyShare) {
+    if (r < 1 || r > this.r) {
+      throw new IllegalArgumentException("cannot map " + r + " of " + this.r + " copies");
+    }
+    Map<Integer, Double> held = heldShares();
+    return keyShare.entrySet().stream()
+        .sorted(Map.Entry.comparingByKey())
+        .mapToDouble(owner -> owner.getValue() * costToServe(held.get(owner.getKey()), r))
+        .sum();
+  }
+
+  /** Bytes sent for each byte that a node owns. {@code held} is null for a node outside. */
+  private double costToServe(Double held, int mappers) {
+    if (held == null) {
+      return 1; // It knows nothing, so it can cancel nothing.
+    }
+    double used = (double) mappers / r;
+    if (!mergesLanes(mappers)) {
+      return (1 - held * used) / mappers;
+    }
+    // Its own lane maps the share `used` of the table, and those groups are one member smaller.
+    return used * (1 - held) / (mappers - 1) + (1 - used) / mappers;
+  }
+
+  private boolean mergesLanes(int mappers) {
+    return family == Family.GRID && mappers >= 3;
+  }
+
+  private List<Member> laneOf(int node) {
+    for (List<Member> lane : lanes) {
+      for (Member member : lane) {
+        if (member.node() == node) {
+          return lane;
+        }
+      }
+    }
+    return List.of();
+  }
+
+  private Map<Integer, Double> byNode(double[] valuesInMemberOrder) {
+    Map<Integer, Double> values = new HashMap<>();
+    List<Member> members = members();
+    for (int k = 0; k < members.size(); k++) {
+      values.put(members.get(k).node(), valuesInMemberOrder[k]);
+    }
+    return values;
+  }
+
+  static double product(List<Integer> nodes, Map<Integer, Double> weights) {
+    double product = 1;
+    for (int node : nodes) {
+      product *= weights.get(node);
+    }
+    return product;
+  }
+
+  private static void requireEnoughNodes(int nodes, int r) {
+    if (r < 1 || nodes < r) {
+      throw new IllegalArgumentException("cannot place " + r + " copies on " + nodes + " nodes");
+    }
+  }
+}

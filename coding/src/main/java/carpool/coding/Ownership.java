@@ -1,0 +1,122 @@
+package carpool.coding;
+
+import static java.util.Comparator.comparingLong;
+
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/** Gives reduce partitions to owners, in proportion to capacity. Arrays map partition to node. */
+public final class Ownership {
+  /** In place of a node, where none qualifies. */
+  public static final int NONE = -1;
+
+  private Ownership() {}
+
+  /**
+   * Deals the partitions in turn, so that neighbours (adjacent ranges of a sort) go to different
+   * nodes. A partition stays where it would be with all nodes live, unless that node is not.
+   *
+   * @throws IllegalArgumentException if no member is live
+   */
+  public static int[] deal(int partitions, List<Member> all, Set<Integer> live) {
+    Rota everyone = new Rota(all);
+    Rota heirs = new Rota(all.stream().filter(member -> live.contains(member.node())).toList());
+    int[] owners = new int[partitions];
+    for (int partition = 0; partition < partitions; partition++) {
+      int first = everyone.next();
+      owners[partition] = live.contains(first) ? first : heirs.next();
+    }
+    return owners;
+  }
+
+  /** Largest partition first, each to the node that would finish it soonest. */
+  public static int[] bySize(long[] partitionBytes, List<Member> live) {
+    Loads loads = new Loads(live);
+    int[] owners = new int[partitionBytes.length];
+    IntStream.range(0, owners.length)
+        .boxed()
+        .sorted(comparingLong(partition -> -partitionBytes[partition]))
+        // An empty partition is still a task, so it counts a little.
+        .forEachOrdered(p -> owners[p] = loads.give(partitionBytes[p] + 1.0, node -> true));
+    return owners;
+  }
+
+  /**
+   * A second owner for each partition, different from the first, or {@link #NONE}.
+   *
+   * @param mayPair takes the owner and then the candidate
+   */
+  public static int[] twins(
+      int[] owners, List<Member> live, BiPredicate<Integer, Integer> mayPair) {
+    Loads loads = new Loads(live);
+    int[] twins = new int[owners.length];
+    for (int partition = 0; partition < owners.length; partition++) {
+      int owner = owners[partition];
+      twins[partition] = loads.give(1, node -> node != owner && mayPair.test(owner, node));
+    }
+    return twins;
+  }
+
+  private static List<Member> nonEmpty(List<Member> members) {
+    if (members.isEmpty()) {
+      throw new IllegalArgumentException("no live node can own a partition");
+    }
+    return members;
+  }
+
+  /** Smooth weighted round robin, as in nginx: a node's turns are spread out, not bunched. */
+  private static final class Rota {
+    private final List<Member> members;
+    private final double totalCapacity;
+    private final double[] credit;
+
+    Rota(List<Member> members) {
+      this.members = nonEmpty(members);
+      totalCapacity = Member.totalCapacity(members);
+      credit = new double[members.size()];
+    }
+
+    int next() {
+      int richest = 0;
+      for (int k = 0; k < credit.length; k++) {
+        credit[k] += members.get(k).capacity();
+        if (credit[k] > credit[richest]) {
+          richest = k;
+        }
+      }
+      credit[richest] -= totalCapacity;
+      return members.get(richest).node();
+    }
+  }
+
+  private static final class Loads {
+    private final List<Member> members;
+    private final double[] load;
+
+    Loads(List<Member> members) {
+      this.members = nonEmpty(members);
+      load = new double[members.size()];
+    }
+
+    /** Adds the work to the eligible node that would finish it soonest, and returns that node. */
+    int give(double work, IntPredicate eligible) {
+      int best = NONE;
+      double soonest = Double.POSITIVE_INFINITY;
+      for (int k = 0; k < load.length; k++) {
+        double finish = (load[k] + work) / members.get(k).capacity();
+        if (finish < soonest && eligible.test(members.get(k).node())) {
+          best = k;
+          soonest = finish;
+        }
+      }
+      if (best == NONE) {
+        return NONE;
+      }
+      load[best] += work;
+      return members.get(best).node();
+    }
+  }
+}
