@@ -1,0 +1,81 @@
+package carpool.exchange;
+
+import carpool.link.Digest;
+import carpool.link.MalformedException;
+import carpool.link.WireReader;
+import carpool.link.WireWriter;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * One input's pieces for one owner, as they travel: a tag, the pieces' sizes, the pieces. A unit is
+ * bundles end to end, and a pull asks for a range of one.
+ *
+ * <p>The tag binds the pieces' digests, taken when they were mapped, to the root of the output they
+ * came from. So an owner who knows only the accepted root can tell a damaged bundle, or one from a
+ * replica that differs, from the right one.
+ */
+final class Bundle {
+  private static final int MOST_VARINT_BYTES = 10;
+
+  private Bundle() {}
+
+  static long length(long[] pieceBytes) {
+    long rows = Arrays.stream(pieceBytes).sum();
+    return rows == 0
+        ? 0
+        : Digest.BYTES + Arrays.stream(pieceBytes).map(WireWriter::varintBytes).sum() + rows;
+  }
+
+  /** Adds the bundle of these partitions to the end of a unit. */
+  static void appendTo(Unit unit, Path folder, MapOutput output, List<Integer> partitions) {
+    List<Piece> pieces = partitions.stream().map(output::piece).toList();
+    WireWriter header = new WireWriter().digest(tag(partitions, pieces));
+    pieces.forEach(piece -> header.varint(piece.length()));
+    unit.append(header.toBytes());
+    Path file = folder.resolve(output.fileName());
+    pieces.forEach(piece -> unit.append(file, piece.offset(), piece.length()));
+  }
+
+  /** The pieces of the bundle at this place in a file, if it is the one that was wanted. */
+  static Optional<List<Piece>> verify(
+      Path file, long offset, Request.Wanted wanted, List<Integer> partitions) {
+    long end = offset + wanted.bytes();
+    long mostHeaderBytes = Digest.BYTES + (long) MOST_VARINT_BYTES * partitions.size();
+    byte[] header = new byte[(int) Math.min(wanted.bytes(), mostHeaderBytes)];
+    String name = file.getFileName().toString();
+    try (OpenFiles files = new OpenFiles()) {
+      files.read(file, offset, header, 0, header.length);
+      WireReader in = new WireReader(header);
+      Digest tag = in.digest();
+      long[] sizes = partitions.stream().mapToLong(partition -> in.varint()).toArray();
+      long position = offset + in.position();
+      List<Piece> pieces = new ArrayList<>();
+      for (long size : sizes) {
+        if (size > end - position) {
+          return Optional.empty();
+        }
+        Digest digest = size == 0 ? Piece.EMPTY : files.digest(file, position, size);
+        pieces.add(new Piece(wanted.input(), wanted.root(), name, position, size, digest));
+        position += size;
+      }
+      return Optional.of(pieces).filter(found -> tag(partitions, found).equals(tag));
+    } catch (IOException | MalformedException e) {
+      return Optional.empty();
+    }
+  }
+
+  private static Digest tag(List<Integer> partitions, List<Piece> pieces) {
+    Digest.Hasher hasher = Digest.hasher();
+    for (int i = 0; i < pieces.size(); i++) {
+      Piece piece = pieces.get(i);
+      hasher.putLong(piece.input()).putDigest(piece.root()).putLong(partitions.get(i));
+      hasher.putLong(piece.length()).putDigest(piece.digest());
+    }
+    return hasher.finish();
+  }
+}

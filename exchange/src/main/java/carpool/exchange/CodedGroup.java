@@ -1,0 +1,145 @@
+package carpool.exchange;
+
+import carpool.coding.Split;
+import carpool.coding.Xor;
+import carpool.link.MalformedException;
+import carpool.link.Transmission;
+import carpool.link.WireWriter;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * One member's part in a group. The fitted split lays every unit along one tape. A frame is a
+ * stretch of the tape: the XOR of all units but its sender's. A receiver has all units but its own
+ * on disk, so XORing those in again leaves its own.
+ */
+final class CodedGroup {
+  /** The service, the group's id and the longest tape offset. */
+  private static final int MOST_HEADER_BYTES = 1 + Long.BYTES + 7;
+
+  private final long id;
+  private final List<Integer> members;
+  private final int self;
+  private final List<Unit> units = new ArrayList<>();
+  private final long[] unitBytes;
+  private final Split split;
+
+  /** Where this member's own unit goes, by each bundle's offset in the unit. */
+  private final TreeMap<Long, Region> regions = new TreeMap<>();
+
+  /** Throws if the node has lost an output that the group counts on. */
+  CodedGroup(
+      long id, int node, Request.Group group, Map<Integer, List<Integer>> shares, StageStore store)
+      throws IOException {
+    this.id = id;
+    this.members = group.members();
+    this.self = members.indexOf(node);
+    if (self < 0
+        || members.size() < 2
+        || group.units().get(self).size() != group.ownBundleBytes().size()) {
+      throw new MalformedException("a group does not fit its member");
+    }
+    unitBytes = new long[members.size()];
+    for (int member = 0; member < members.size(); member++) {
+      Unit unit = new Unit();
+      for (int input : member == self ? List.<Integer>of() : group.units().get(member)) {
+        MapOutput output =
+            store.newestOutput(input).orElseThrow(() -> new NoSuchFileException("map " + input));
+        Bundle.appendTo(unit, store.folder(), output, share(shares, member));
+      }
+      units.add(unit);
+      unitBytes[member] = unit.length();
+    }
+    for (int i = 0; i < group.ownBundleBytes().size(); i++) {
+      long bytes = group.ownBundleBytes().get(i);
+      int input = group.units().get(self).get(i);
+      regions.put(unitBytes[self], store.expect(input, share(shares, self), bytes));
+      unitBytes[self] += bytes;
+    }
+    split = Split.fit(unitBytes);
+  }
+
+  private List<Integer> share(Map<Integer, List<Integer>> shares, int member) {
+    return shares.getOrDefault(members.get(member), List.of());
+  }
+
+  /** This member's stretch of the tape. */
+  Transmission transmission(int priority, int maxPayloadBytes, OpenFiles files) {
+    long start = split.start(self);
+    long end = split.end(self);
+    int frameBytes = maxPayloadBytes - MOST_HEADER_BYTES;
+    List<Integer> receivers =
+        IntStream.range(0, members.size())
+            .filter(member -> member != self && start < end)
+            .filter(member -> split.unitOffset(member, start) < unitBytes[member])
+            .mapToObj(members::get)
+            .toList();
+    return new Transmission() {
+      @Override
+      public List<Integer> receivers() {
+        return receivers;
+      }
+
+      @Override
+      public int priority() {
+        return priority;
+      }
+
+      @Override
+      public int frameCount() {
+        return receivers.isEmpty() ? 0 : Math.toIntExact((end - start - 1) / frameBytes + 1);
+      }
+
+      @Override
+      public byte[] frame(int index) throws IOException {
+        long tapeOffset = start + (long) index * frameBytes;
+        byte[] coded = new byte[(int) Math.min(frameBytes, end - tapeOffset)];
+        xorKnownUnits(self, tapeOffset, coded, files);
+        return new WireWriter()
+            .u8(NodeExchange.SERVICE)
+            .int64(id)
+            .varint(tapeOffset)
+            .raw(coded, 0, coded.length)
+            .toBytes();
+      }
+    };
+  }
+
+  /** Cancels what this member knows, in place, and stores the rest unverified. */
+  void receive(long tapeOffset, byte[] coded, OpenFiles files) throws IOException {
+    int sender = 0;
+    while (sender < members.size()
+        && (tapeOffset < split.start(sender) || tapeOffset > split.end(sender) - coded.length)) {
+      sender++;
+    }
+    if (sender == members.size() || sender == self || coded.length == 0) {
+      throw new MalformedException("a frame lies outside the other members' stretches");
+    }
+    xorKnownUnits(sender, tapeOffset, coded, files);
+    long offset = split.unitOffset(self, tapeOffset);
+    long count = Math.min(coded.length, unitBytes[self] - offset);
+    for (int done = 0; done < count; ) {
+      Map.Entry<Long, Region> bundle = regions.floorEntry(offset + done);
+      long within = offset + done - bundle.getKey();
+      int step = (int) Math.min(count - done, bundle.getValue().length() - within);
+      bundle.getValue().writeDecoded(within, coded, done, step);
+      done += step;
+    }
+  }
+
+  private void xorKnownUnits(int sender, long tapeOffset, byte[] target, OpenFiles files)
+      throws IOException {
+    byte[] known = new byte[target.length];
+    for (int member = 0; member < members.size(); member++) {
+      if (member != self && member != sender) {
+        int count = units.get(member).read(files, split.unitOffset(member, tapeOffset), known);
+        Xor.into(target, 0, known, 0, count);
+      }
+    }
+  }
+}

@@ -1,0 +1,23 @@
+package carpool.exchange;
+
+import carpool.link.WireReader;
+import carpool.link.WireWriter;
+import java.util.List;
+
+/**
+ * How a collection went.
+ *
+ * @param pulls bundles that were pulled, in whole or in part
+ * @param repairs those of them that frames or an earlier pull should have brought
+ * @param lost inputs of which no source gave an intact bundle
+ */
+public record Collected(long wireBytes, long pulls, long repairs, List<Integer> lost) {
+  byte[] encode() {
+    return new WireWriter().varint(wireBytes).varint(pulls).varint(repairs).ints(lost).toBytes();
+  }
+
+  public static Collected decode(byte[] bytes) {
+    WireReader in = new WireReader(bytes);
+    return new Collected(in.varint(), in.varint(), in.varint(), in.ints());
+  }
+}

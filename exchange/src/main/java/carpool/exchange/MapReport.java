@@ -1,0 +1,33 @@
+package carpool.exchange;
+
+import carpool.link.Digest;
+import carpool.link.WireReader;
+import carpool.link.WireWriter;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * What a node tells the driver of one map output.
+ *
+ * @param root covers every piece's size and digest, so replicas agree exactly when their roots do
+ * @param pieceBytes by partition; never modified
+ */
+public record MapReport(int input, Digest root, long[] pieceBytes) {
+  public WireWriter write(WireWriter out) {
+    return out.varint(input)
+        .digest(root)
+        .list(Arrays.stream(pieceBytes).boxed().toList(), WireWriter::varint);
+  }
+
+  public static MapReport read(WireReader in) {
+    return new MapReport(
+        in.varint32(),
+        in.digest(),
+        in.list(WireReader::varint).stream().mapToLong(Long::longValue).toArray());
+  }
+
+  /** The size of the bundle of these partitions' pieces, or 0 if they are all empty. */
+  public long bundleBytes(List<Integer> partitions) {
+    return Bundle.length(partitions.stream().mapToLong(p -> pieceBytes[p]).toArray());
+  }
+}

@@ -1,0 +1,10 @@
+package carpool.exchange;
+
+import java.io.IOException;
+
+/** A partition on this node is incomplete or damaged. It has to be collected again. */
+public final class MissingPieceException extends IOException {
+  MissingPieceException(SealedPartition partition, String what) {
+    super("partition %d of stage %s %s".formatted(partition.partition(), partition.stage(), what));
+  }
+}

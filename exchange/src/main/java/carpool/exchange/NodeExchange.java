@@ -1,0 +1,244 @@
+package carpool.exchange;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import carpool.link.CallHandler;
+import carpool.link.Calls;
+import carpool.link.Digest;
+import carpool.link.FrameHandler;
+import carpool.link.Frames;
+import carpool.link.MalformedException;
+import carpool.link.Meter;
+import carpool.link.RefusedException;
+import carpool.link.Transmission;
+import carpool.link.WireWriter;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's side of the exchange: it keeps map outputs, sends and decodes frames, and pulls. It
+ * decides nothing. The driver says what to do, in {@link Request}s, and nothing that is lost here
+ * costs more than time.
+ */
+public final class NodeExchange implements CallHandler, FrameHandler, Closeable {
+  public static final int SERVICE = 2;
+
+  /** How long a bundle's gaps must stay as they are before they are pulled. */
+  public static final long LAST_FRAMES_MILLIS = 200;
+
+  /** The folder, beside the stages, where the executor writes map outputs for adoption. */
+  static final String INCOMING = "incoming";
+
+  private static final Logger LOG = LoggerFactory.getLogger(NodeExchange.class);
+  private static final byte[] NOTHING = {};
+
+  private final int self;
+  private final Path folder;
+  private final Frames frames;
+  private final DiskBudget budget;
+  private final Executor shortlyAfter;
+  private final PullQueue pulls;
+  private final FrameRouter router = new FrameRouter();
+  private final OpenFiles filesBeingSent = new OpenFiles();
+  private final Map<Digest, StageStore> stages = new LinkedHashMap<>();
+  private final AtomicLong latestEpoch = new AtomicLong();
+
+  public NodeExchange(
+      int self, Path folder, Calls calls, Frames frames, DiskBudget budget, Executor diskThreads) {
+    this(
+        self,
+        folder,
+        calls,
+        frames,
+        budget,
+        diskThreads,
+        CompletableFuture.delayedExecutor(LAST_FRAMES_MILLIS, MILLISECONDS, diskThreads));
+  }
+
+  /** With a clock of the caller's: {@code shortlyAfter} waits {@link #LAST_FRAMES_MILLIS}. */
+  public NodeExchange(
+      int self,
+      Path folder,
+      Calls calls,
+      Frames frames,
+      DiskBudget budget,
+      Executor diskThreads,
+      Executor shortlyAfter) {
+    this.self = self;
+    this.folder = folder;
+    this.frames = frames;
+    this.budget = budget;
+    this.shortlyAfter = shortlyAfter;
+    this.pulls = new PullQueue(calls, diskThreads);
+    try {
+      for (Path entry : Folders.list(Files.createDirectories(folder))) {
+        recover(entry);
+      }
+      Files.createDirectories(folder.resolve(INCOMING));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void recover(Path entry) throws IOException {
+    String name = entry.getFileName().toString();
+    try {
+      if (name.matches("[0-9a-f]{32}")) {
+        stage(Digest.parse(name));
+        return;
+      }
+    } catch (IOException | RefusedException e) {
+      LOG.warn("Gave up what was left of stage {}: {}", name, e.toString());
+    }
+    Folders.delete(entry);
+  }
+
+  @Override
+  public void onFrame(byte[] payload) {
+    router.onFrame(payload);
+  }
+
+  @Override
+  public CompletableFuture<byte[]> handle(byte[] bytes) {
+    try {
+      Request request = Request.decode(bytes);
+      if (request instanceof Request.Code code) {
+        return code(code);
+      } else if (request instanceof Request.Collect collect) {
+        return new Collector(collect, stage(collect.stage()), pulls, shortlyAfter)
+            .run()
+            .thenApply(Collected::encode);
+      }
+      return CompletableFuture.completedFuture(answer(request));
+    } catch (IOException | MalformedException | RefusedException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  private byte[] answer(Request request) throws IOException {
+    if (request instanceof Request.Ping ping) {
+      latestEpoch.accumulateAndGet(ping.epoch(), Math::max);
+    } else if (request instanceof Request.Adopt adopt) {
+      Path file = folder.resolve(INCOMING).resolve(Long.toHexString(adopt.ticket()));
+      stage(adopt.stage()).adopt(file, adopt.input());
+    } else if (request instanceof Request.Survey survey) {
+      return known(survey.stage())
+          .map(StageStore::holdings)
+          .orElse(new Holdings(List.of(), List.of()))
+          .encode();
+    } else if (request instanceof Request.Pull pull) {
+      return serve(pull);
+    } else if (request instanceof Request.Locate locate) {
+      List<Piece> pieces =
+          known(locate.stage())
+              .map(store -> store.locate(locate.session(), locate.partition()))
+              .orElse(List.of());
+      return new WireWriter().list(pieces, (out, piece) -> piece.write(out)).toBytes();
+    } else if (request instanceof Request.Scrub scrub) {
+      stage(scrub.stage()).scrub();
+    } else if (request instanceof Request.Drop drop) {
+      drop(drop);
+    }
+    return NOTHING;
+  }
+
+  private CompletableFuture<byte[]> code(Request.Code code) throws IOException {
+    StageStore store = stage(code.stage());
+    Map<Integer, List<Integer>> shares = new HashMap<>();
+    code.shares().forEach(share -> shares.put(share.node(), share.partitions()));
+    Meter meter = new Meter();
+    List<CompletableFuture<Void>> sends = new ArrayList<>();
+    for (Request.Group order : code.groups()) {
+      long id = code.wave() + order.number();
+      try {
+        CodedGroup group = new CodedGroup(id, self, order, shares, store);
+        router.open(code.stage(), id, group);
+        Transmission stretch =
+            group.transmission(code.priority(), frames.maxPayloadBytes(), filesBeingSent);
+        if (stretch.frameCount() > 0) {
+          sends.add(frames.send(stretch, meter));
+        }
+      } catch (IOException | RefusedException e) {
+        LOG.warn("Sitting out a group of stage {}: {}", code.stage(), e.toString());
+      }
+    }
+    return CompletableFuture.allOf(sends.toArray(CompletableFuture<?>[]::new))
+        .handle((ignored, failure) -> new WireWriter().varint(meter.bytes()).toBytes());
+  }
+
+  private byte[] serve(Request.Pull pull) {
+    if (pull.slices().stream().mapToLong(Request.Slice::length).sum() > Request.Pull.MOST_BYTES) {
+      throw new MalformedException("a pull asks for too much");
+    }
+    Optional<StageStore> store = known(pull.stage());
+    WireWriter out = new WireWriter();
+    try (OpenFiles files = new OpenFiles()) {
+      for (Request.Slice slice : pull.slices()) {
+        out.bytes(store.map(s -> read(s, pull.partitions(), slice, files)).orElse(NOTHING));
+      }
+    }
+    return out.toBytes();
+  }
+
+  private static byte[] read(
+      StageStore store, List<Integer> partitions, Request.Slice slice, OpenFiles files) {
+    Unit bundle = new Unit();
+    store
+        .output(slice.input(), slice.root())
+        .ifPresent(output -> Bundle.appendTo(bundle, store.folder(), output, partitions));
+    byte[] bytes = new byte[slice.length()];
+    try {
+      return bundle.read(files, slice.offset(), bytes) == bytes.length ? bytes : NOTHING;
+    } catch (IOException e) {
+      LOG.warn("Can't read the map output of input {}: {}", slice.input(), e.toString());
+      return NOTHING;
+    }
+  }
+
+  private synchronized void drop(Request.Drop drop) throws IOException {
+    if (drop.epoch() < latestEpoch.get()) {
+      return;
+    }
+    for (Digest stage : List.copyOf(stages.keySet())) {
+      if (drop.stages().contains(stage) != drop.allBut()) {
+        router.close(stage);
+        stages.remove(stage).delete();
+      }
+    }
+    filesBeingSent.close();
+  }
+
+  private synchronized Optional<StageStore> known(Digest stage) {
+    return Optional.ofNullable(stages.get(stage));
+  }
+
+  private synchronized StageStore stage(Digest stage) throws IOException {
+    if (!stages.containsKey(stage)) {
+      stages.put(stage, new StageStore(folder.resolve(stage.hex()), budget));
+    }
+    return stages.get(stage);
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    for (Map.Entry<Digest, StageStore> stage : stages.entrySet()) {
+      router.close(stage.getKey());
+      stage.getValue().close();
+    }
+    filesBeingSent.close();
+  }
+}

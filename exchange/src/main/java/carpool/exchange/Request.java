@@ -1,0 +1,198 @@
+package carpool.exchange;
+
+import carpool.link.Digest;
+import carpool.link.MalformedException;
+import carpool.link.WireReader;
+import carpool.link.WireWriter;
+import java.util.List;
+
+/** Everything that a node's side of the exchange can be asked. Each may safely be asked twice. */
+public sealed interface Request {
+  byte[] encode();
+
+  static Request decode(byte[] bytes) {
+    WireReader in = new WireReader(bytes);
+    in.u8();
+    int kind = in.u8();
+    Request request =
+        switch (kind) {
+          case 0 -> new Ping(in.varint());
+          case 1 -> new Adopt(in.digest(), in.varint32(), in.int64());
+          case 2 -> new Survey(in.digest());
+          case 3 ->
+              new Code(
+                  in.digest(),
+                  in.varint32(),
+                  in.int64(),
+                  in.list(Share::read),
+                  in.list(Group::read));
+          case 4 -> new Collect(in.digest(), in.int64(), in.ints(), in.list(Wanted::read));
+          case 5 -> new Pull(in.digest(), in.ints(), in.list(Slice::read));
+          case 6 -> new Locate(in.digest(), in.int64(), in.varint32());
+          case 7 -> new Scrub(in.digest());
+          case 8 -> new Drop(in.varint(), in.bool(), in.list(WireReader::digest));
+          default -> throw new MalformedException("unknown exchange request " + kind);
+        };
+    in.end();
+    return request;
+  }
+
+  private static WireWriter begin(int kind) {
+    return new WireWriter().u8(NodeExchange.SERVICE).u8(kind);
+  }
+
+  /** From the driver of this epoch. */
+  record Ping(long epoch) implements Request {
+    @Override
+    public byte[] encode() {
+      return begin(0).varint(epoch).toBytes();
+    }
+  }
+
+  /** From the node's executor: take the map output that it wrote under this ticket. */
+  record Adopt(Digest stage, int input, long ticket) implements Request {
+    @Override
+    public byte[] encode() {
+      return begin(1).digest(stage).varint(input).int64(ticket).toBytes();
+    }
+  }
+
+  /** What is left of earlier attempts? Answered with {@link Holdings}. */
+  record Survey(Digest stage) implements Request {
+    @Override
+    public byte[] encode() {
+      return begin(2).digest(stage).toBytes();
+    }
+  }
+
+  /**
+   * Take part in these groups. Answered, once the node's frames have left, with their bytes.
+   *
+   * @param wave added to a group's number, it gives the id that the group's frames carry
+   */
+  record Code(Digest stage, int priority, long wave, List<Share> shares, List<Group> groups)
+      implements Request {
+    @Override
+    public byte[] encode() {
+      return begin(3)
+          .digest(stage)
+          .varint(priority)
+          .int64(wave)
+          .list(shares, (out, share) -> share.write(out))
+          .list(groups, (out, group) -> group.write(out))
+          .toBytes();
+    }
+  }
+
+  /**
+   * Make sure of a verified copy of each bundle, pulling whatever the frames did not bring.
+   * Answered with {@link Collected}.
+   *
+   * @param session names the driver's set of accepted roots
+   */
+  record Collect(Digest stage, long session, List<Integer> partitions, List<Wanted> wanted)
+      implements Request {
+    @Override
+    public byte[] encode() {
+      return begin(4)
+          .digest(stage)
+          .int64(session)
+          .ints(partitions)
+          .list(wanted, (out, bundle) -> bundle.write(out))
+          .toBytes();
+    }
+  }
+
+  /** From an owner. Answered with each slice's bytes, or none where the node lacks them. */
+  record Pull(Digest stage, List<Integer> partitions, List<Slice> slices) implements Request {
+    static final int MOST_BYTES = 256 << 10;
+
+    @Override
+    public byte[] encode() {
+      return begin(5)
+          .digest(stage)
+          .ints(partitions)
+          .list(slices, (out, slice) -> slice.write(out))
+          .toBytes();
+    }
+  }
+
+  /** From the node's executor. Answered with the partition's pieces, in input order. */
+  record Locate(Digest stage, long session, int partition) implements Request {
+    @Override
+    public byte[] encode() {
+      return begin(6).digest(stage).int64(session).varint(partition).toBytes();
+    }
+  }
+
+  /** From the node's executor, which met a damaged piece: find and forget all such. */
+  record Scrub(Digest stage) implements Request {
+    @Override
+    public byte[] encode() {
+      return begin(7).digest(stage).toBytes();
+    }
+  }
+
+  /** Delete these stages, or all but these. Ignored once a later driver has been heard. */
+  record Drop(long epoch, boolean allBut, List<Digest> stages) implements Request {
+    @Override
+    public byte[] encode() {
+      return begin(8).varint(epoch).bool(allBut).list(stages, WireWriter::digest).toBytes();
+    }
+  }
+
+  /** The partitions that a node owns. */
+  record Share(int node, List<Integer> partitions) {
+    void write(WireWriter out) {
+      out.varint(node).ints(partitions);
+    }
+
+    static Share read(WireReader in) {
+      return new Share(in.varint32(), in.ints());
+    }
+  }
+
+  /**
+   * A group as one member is told of it.
+   *
+   * @param units for each member, the inputs whose bundles make its unit
+   * @param ownBundleBytes the sizes of the bundles of this member's unit; it has the others on disk
+   */
+  record Group(
+      int number, List<Integer> members, List<List<Integer>> units, List<Long> ownBundleBytes) {
+    void write(WireWriter out) {
+      out.varint(number).ints(members);
+      units.forEach(out::ints);
+      out.list(ownBundleBytes, WireWriter::varint);
+    }
+
+    static Group read(WireReader in) {
+      int number = in.varint32();
+      List<Integer> members = in.ints();
+      List<List<Integer>> units = members.stream().map(member -> in.ints()).toList();
+      return new Group(number, members, units, in.list(WireReader::varint));
+    }
+  }
+
+  /** A bundle of the output with the accepted root, and the nodes to try for it, in order. */
+  record Wanted(int input, Digest root, long bytes, List<Integer> sources) {
+    void write(WireWriter out) {
+      out.varint(input).digest(root).varint(bytes).ints(sources);
+    }
+
+    static Wanted read(WireReader in) {
+      return new Wanted(in.varint32(), in.digest(), in.varint(), in.ints());
+    }
+  }
+
+  /** A range of a bundle. */
+  record Slice(int input, Digest root, long offset, int length) {
+    void write(WireWriter out) {
+      out.varint(input).digest(root).varint(offset).varint(length);
+    }
+
+    static Slice read(WireReader in) {
+      return new Slice(in.varint32(), in.digest(), in.varint(), in.varint32());
+    }
+  }
+}
