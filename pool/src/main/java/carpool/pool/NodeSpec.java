@@ -1,0 +1,80 @@
+package carpool.pool;
+
+import carpool.coding.Member;
+import carpool.link.Digest;
+import java.io.Serializable;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+
+/**
+ * One node of the pool, and where things are in its folder.
+ *
+ * @param host the failure domain: nodes with the same host can be lost together
+ * @param port for TCP calls and UDP unicast. The next five ports are ZooKeeper's, and the four
+ *     after those are Spark's.
+ */
+public record NodeSpec(
+    int id,
+    String name,
+    String nodeClass,
+    int pod,
+    String host,
+    String address,
+    int port,
+    int cores,
+    long memoryBytes,
+    long diskBytes,
+    String dir)
+    implements Serializable {
+
+  /** A node uses this many ports, from {@link #port} up. */
+  public static final int PORTS = 10;
+
+  private static final int MAX_SOCKET_PATH_BYTES = 100;
+
+  public InetSocketAddress socketAddress() {
+    return new InetSocketAddress(address, port);
+  }
+
+  public Member member() {
+    return new Member(id, cores);
+  }
+
+  public Path blobs() {
+    return Path.of(dir, "blobs");
+  }
+
+  public Path blob(Digest digest) {
+    return blobs().resolve(digest.hex());
+  }
+
+  public Path scratch() {
+    return Path.of(dir, "scratch");
+  }
+
+  public Path stages() {
+    return Path.of(dir, "stages");
+  }
+
+  public Path logs() {
+    return Path.of(dir, "logs");
+  }
+
+  public Path zooKeeper() {
+    return Path.of(dir, "zookeeper");
+  }
+
+  /**
+   * Where the daemon listens for its own executor. The kernel limits a socket's path, so for a deep
+   * node folder it lies under /tmp. Either way its parent is a folder for this socket alone, which
+   * the daemon must make private.
+   */
+  public Path localSocket() {
+    Path inNodeFolder = Path.of(dir, "run", "daemon.sock").toAbsolutePath();
+    byte[] bytes = inNodeFolder.toString().getBytes(StandardCharsets.UTF_8);
+    return bytes.length <= MAX_SOCKET_PATH_BYTES
+        ? inNodeFolder
+        : Path.of("/tmp", "carpool-" + Digest.of(bytes).hex(), "daemon.sock");
+  }
+}

@@ -1,0 +1,106 @@
+package carpool.pool;
+
+import carpool.link.MalformedException;
+import java.io.IOException;
+import java.io.Serializable;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * The pool as its operator described it: {@code pool.json} in the pool's folder.
+ *
+ * @param nodes in order of their ids, from 0
+ * @param keepers the nodes whose daemons embed ZooKeeper; empty with an external ensemble
+ * @param externalZooKeeper a connect string, or null
+ * @param multicast false where the network has none
+ */
+public record PoolSpec(
+    String id,
+    List<NodeSpec> nodes,
+    List<Integer> keepers,
+    String externalZooKeeper,
+    String multicastAddress,
+    int multicastPort,
+    boolean multicast)
+    implements Serializable {
+
+  private static final int KEEPERS = 3;
+
+  public PoolSpec {
+    nodes = List.copyOf(nodes);
+    keepers = List.copyOf(keepers);
+    for (int i = 0; i < nodes.size(); i++) {
+      if (nodes.get(i).id() != i) {
+        throw new IllegalArgumentException("node ids must count from 0, in order");
+      }
+    }
+  }
+
+  public static Path file(Path poolDir) {
+    return poolDir.resolve("pool.json");
+  }
+
+  public static Path secretDir(Path poolDir) {
+    return poolDir.resolve("secret");
+  }
+
+  /**
+   * @throws UserError if the folder holds no pool
+   */
+  public static PoolSpec read(Path poolDir) {
+    try {
+      return Json.fromBytes(Files.readAllBytes(file(poolDir)), PoolSpec.class);
+    } catch (NoSuchFileException e) {
+      throw new UserError(
+          "there is no pool in "
+              + poolDir
+              + ": start one with `carpool up`, or name another folder with --dir");
+    } catch (IOException | MalformedException e) {
+      throw new UserError(
+          "cannot read " + file(poolDir) + ": mend or restore it (" + e.getMessage() + ")", e);
+    }
+  }
+
+  /** Atomic and durable. */
+  public void write(Path poolDir) {
+    try {
+      Files.createDirectories(poolDir);
+      DurableFiles.replace(
+          file(poolDir), (Json.pretty(this) + "\n").getBytes(StandardCharsets.UTF_8));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /**
+   * The nodes that should embed ZooKeeper: three, on as many hosts as possible and with the most
+   * cores, or one if there are fewer than three nodes.
+   */
+  public static List<Integer> chooseKeepers(List<NodeSpec> nodes) {
+    List<NodeSpec> chosen = new ArrayList<>();
+    List<NodeSpec> left = new ArrayList<>(nodes);
+    while (chosen.size() < (nodes.size() < KEEPERS ? 1 : KEEPERS)) {
+      left.sort(
+          Comparator.comparingLong(
+                  (NodeSpec n) -> chosen.stream().filter(c -> c.host().equals(n.host())).count())
+              .thenComparingInt(n -> -n.cores()));
+      chosen.add(left.remove(0));
+    }
+    return chosen.stream().map(NodeSpec::id).sorted().toList();
+  }
+
+  public NodeSpec node(int id) {
+    return nodes.get(id);
+  }
+
+  public InetSocketAddress multicastGroup() {
+    return new InetSocketAddress(multicastAddress, multicastPort);
+  }
+}
