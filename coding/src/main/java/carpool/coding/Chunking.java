@@ -12,8 +12,8 @@ public final class Chunking {
   /** Smaller pieces compress worse, so a batch is not divided into chunks below this size. */
   private static final long SMALL_CHUNK_BYTES = 1_500_000;
 
-  /** At a lower r, {@link Mappers} evens out its sets well with this many chunks to a batch. */
-  private static final int CHUNKS_PER_BATCH = 6;
+  /** At a lower r, {@link Mappers} gains almost nothing from more chunks to a batch. */
+  private static final int CHUNKS_PER_BATCH = 2;
 
   private static final int CONTROL_BYTES_PER_CHUNK_AND_NODE = 100;
   private static final int LEAST_MEAN_BATCH_ROWS = 250;
@@ -58,8 +58,7 @@ public final class Chunking {
     for (Batch batch : batches) {
       double batchBytes = batch.share() * bytes;
       double needed = Math.ceil(batchBytes / MAX_CHUNK_BYTES);
-      int parts = (int) Math.max(needed, Math.round(batchBytes / wantedBytes));
-      parts = Math.max(1, parts);
+      int parts = (int) Math.max(needed, Math.floor(batchBytes / wantedBytes));
       chunks.addAll(Collections.nCopies(parts, new Batch(batch.holders(), batch.share() / parts)));
     }
     return chunks;

@@ -1,0 +1,55 @@
+package carpool.coding;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import net.jqwik.api.Example;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import net.jqwik.api.constraints.LongRange;
+
+class ChunkingTest {
+  private final Layout grid = Layout.grid(Pod.DEFAULT.members(), 4);
+
+  @Property(tries = 300)
+  void everyRowIsInOneChunkOfBoundedSize(
+      @ForAll @LongRange(max = 50_000_000) long rows,
+      @ForAll @IntRange(max = 10_000) int rowBytes,
+      @ForAll long seed) {
+    List<Cut> cuts = Chunking.cut(grid, rows, rows * rowBytes, seed);
+
+    assertThat(cuts.stream().mapToLong(Cut::rows).sum()).isEqualTo(rows);
+    assertThat(cuts)
+        .allMatch(cut -> cut.rows() > 0 && cut.holders().size() == 4)
+        .allMatch(cut -> (cut.rows() - 1) * rowBytes <= Chunking.MAX_CHUNK_BYTES)
+        .isEqualTo(Chunking.cut(grid, rows, rows * rowBytes, seed));
+  }
+
+  @Example
+  void eachBatchGetsItsShare() {
+    Map<List<Integer>, Long> rows =
+        Chunking.cut(grid, 100_000_000, 2_500_000_000L, 1).stream()
+            .collect(Collectors.groupingBy(Cut::holders, Collectors.summingLong(Cut::rows)));
+    for (Batch batch : grid.batches()) {
+      assertThat(rows.get(batch.holders()) / 1e8).isCloseTo(batch.share(), within(1e-6));
+    }
+  }
+
+  @Example
+  void everyNodeHoldsSomeOfTheTablesFirstQuarter() {
+    List<Cut> cuts = Chunking.cut(grid, 1_000_000, 25_000_000, 1);
+    assertThat(cuts.stream().limit(48).flatMap(cut -> cut.holders().stream()).distinct())
+        .hasSize(15);
+  }
+
+  @Example
+  void tinyTablesGetFewChunks() {
+    assertThat(Chunking.cut(grid, 300, 10_000, 1)).hasSize(1);
+    assertThat(Chunking.cut(grid, 5_000, 200_000, 1)).hasSize(5);
+    assertThat(Chunking.cut(grid, 1_000_000, 50_000, 1)).hasSize(30);
+  }
+}
