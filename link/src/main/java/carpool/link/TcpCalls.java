@@ -1,0 +1,52 @@
+package carpool.link;
+
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+
+/** Calls across the link, to the {@link CallServer#tcp} of any node. */
+public final class TcpCalls implements Calls, Closeable {
+  private final SslContext tls;
+  private final InetSocketAddress local;
+  private final IntFunction<InetSocketAddress> nodes;
+  private final Connections connections = new Connections(this::connect);
+
+  /**
+   * @param bindOrNull the address to call from, which on a shared host tells the nodes apart
+   */
+  public TcpCalls(PoolSecret secret, InetAddress bindOrNull, IntFunction<InetSocketAddress> nodes) {
+    try {
+      this.tls = Tls.forClient(secret);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    this.local = bindOrNull == null ? null : new InetSocketAddress(bindOrNull, 0);
+    this.nodes = nodes;
+  }
+
+  @Override
+  public CompletableFuture<byte[]> call(int node, byte[] request, Meter meter) {
+    return connections.call(node, request, meter);
+  }
+
+  @Override
+  public void close() {
+    connections.close();
+  }
+
+  private Connection connect(int node) {
+    InetSocketAddress remote = nodes.apply(node);
+    EpollSocketChannel channel = new EpollSocketChannel();
+    SslHandler security = tls.newHandler(Sockets.BUFFERS);
+    // The watchdog bounds the handshake, and does not count this process's own pauses.
+    security.setHandshakeTimeoutMillis(0);
+    return Connection.open(channel, "node " + node + " at " + remote, remote, local, security);
+  }
+}

@@ -1,0 +1,32 @@
+package carpool.link;
+
+import io.netty.channel.epoll.EpollDomainSocketChannel;
+import io.netty.channel.unix.DomainSocketAddress;
+import java.io.Closeable;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Calls to a node's own daemon, at its {@link CallServer#unix}. They stay off the link, so the node
+ * is ignored and nothing is metered.
+ */
+public final class UnixCalls implements Calls, Closeable {
+  private final Connections connections;
+
+  public UnixCalls(Path socket) {
+    DomainSocketAddress remote = new DomainSocketAddress(socket.toString());
+    connections =
+        new Connections(
+            node -> Connection.open(new EpollDomainSocketChannel(), remote.path(), remote, null));
+  }
+
+  @Override
+  public CompletableFuture<byte[]> call(int node, byte[] request, Meter meter) {
+    return connections.call(0, request, meter);
+  }
+
+  @Override
+  public void close() {
+    connections.close();
+  }
+}
