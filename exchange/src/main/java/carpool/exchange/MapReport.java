@@ -13,13 +13,21 @@ import java.util.List;
  * @param pieceBytes by partition; never modified
  */
 public record MapReport(int input, Digest root, long[] pieceBytes) {
-  public WireWriter write(WireWriter out) {
+  public byte[] encode() {
+    return write(new WireWriter()).toBytes();
+  }
+
+  public static MapReport decode(byte[] bytes) {
+    return read(new WireReader(bytes));
+  }
+
+  WireWriter write(WireWriter out) {
     return out.varint(input)
         .digest(root)
         .list(Arrays.stream(pieceBytes).boxed().toList(), WireWriter::varint);
   }
 
-  public static MapReport read(WireReader in) {
+  static MapReport read(WireReader in) {
     return new MapReport(
         in.varint32(),
         in.digest(),

@@ -1,0 +1,128 @@
+package carpool.exchange.driver;
+
+import carpool.exchange.Collected;
+import carpool.exchange.DiskBudget;
+import carpool.exchange.MapReport;
+import carpool.exchange.Request;
+import carpool.exchange.driver.StageFailure.Blame;
+import carpool.link.Digest;
+import carpool.link.RefusedException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+
+/** Has nodes collect partitions, and remembers who has which. */
+final class Deliveries {
+  private static final int MOST_ROUNDS = 5;
+
+  private record Seat(int node, int partition) {}
+
+  private final Pod pod;
+  private final Digest stage;
+  private final long session;
+  private final Outputs outputs;
+  private final Tally tally;
+  private final Map<Seat, CompletableFuture<Void>> delivered = new HashMap<>();
+
+  Deliveries(Pod pod, Digest stage, Outputs outputs, Tally tally) {
+    this.pod = pod;
+    this.stage = stage;
+    this.session = pod.newId();
+    this.outputs = outputs;
+    this.tally = tally;
+  }
+
+  long session() {
+    return session;
+  }
+
+  /** Completes when the node has these partitions whole, given that it lacks only these inputs. */
+  CompletableFuture<Void> deliver(int node, List<Integer> partitions, List<Integer> inputs) {
+    List<Integer> lacking =
+        partitions.stream().filter(p -> !isUnderWayOrDone(new Seat(node, p))).distinct().sorted().toList();
+    if (!lacking.isEmpty()) {
+      CompletableFuture<Void> collected = collect(node, lacking, inputs, 1);
+      lacking.forEach(partition -> delivered.put(new Seat(node, partition), collected));
+    }
+    return CompletableFuture.allOf(
+        partitions.stream()
+            .map(partition -> delivered.get(new Seat(node, partition)))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  private boolean isUnderWayOrDone(Seat seat) {
+    return delivered.containsKey(seat) && !delivered.get(seat).isCompletedExceptionally();
+  }
+
+  void forget(int node) {
+    delivered.keySet().removeIf(seat -> seat.node == node);
+  }
+
+  /** Completes when the node has verified these inputs' bundles, mapped again if need be. */
+  CompletableFuture<Void> collect(int node, List<Integer> partitions, List<Integer> inputs) {
+    return collect(node, partitions, inputs, 1);
+  }
+
+  private CompletableFuture<Void> collect(
+      int node, List<Integer> partitions, List<Integer> inputs, int round) {
+    List<Request.Wanted> wanted = new ArrayList<>();
+    Map<Integer, Integer> versions = new HashMap<>();
+    for (int input : inputs) {
+      MapReport accepted = outputs.of(input).accepted();
+      long bytes = accepted.bundleBytes(partitions);
+      if (bytes > 0) {
+        wanted.add(new Request.Wanted(input, accepted.root(), bytes, sources(input, node)));
+        versions.put(input, outputs.of(input).version());
+      }
+    }
+    if (wanted.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    } else if (round > MOST_ROUNDS || !pod.isReachable(node)) {
+      String message = pod.name(node) + " can't fetch rows from the other nodes";
+      return CompletableFuture.failedFuture(new StageFailure(Blame.NODE, message));
+    }
+    return pod.call(node, new Request.Collect(stage, session, partitions, wanted), tally.control)
+        .exceptionally(
+            failure -> {
+              throw new CompletionException(blame(node, failure));
+            })
+        .thenCompose(
+            answer -> {
+              Collected collected = Collected.decode(answer);
+              tally.pullBytes += collected.wireBytes();
+              tally.pulls += collected.pulls();
+              tally.repairPulls += round == 1 ? collected.repairs() : collected.pulls();
+              Map<Integer, Integer> lost = new TreeMap<>();
+              collected.lost().forEach(input -> lost.put(input, versions.get(input)));
+              return lost.isEmpty()
+                  ? CompletableFuture.completedFuture(null)
+                  : outputs
+                      .replace(lost)
+                      .thenCompose(
+                          ignored -> collect(node, partitions, List.copyOf(lost.keySet()), round + 1));
+            });
+  }
+
+  private StageFailure blame(int node, Throwable failure) {
+    if (failure.getCause() instanceof RefusedException refused && refused.code() == DiskBudget.FULL) {
+      pod.bench(node, refused.getMessage());
+      return new StageFailure(Blame.DISK, refused.getMessage());
+    }
+    return StageFailure.of(failure, Blame.NODE);
+  }
+
+  /** Turned so that owners start at different holders, with slow ones last. */
+  private List<Integer> sources(int input, int owner) {
+    List<Integer> sources = new ArrayList<>(outputs.of(input).nodes());
+    sources.removeIf(node -> node == owner || !pod.isReachable(node));
+    Collections.rotate(sources, input + owner);
+    sources.sort(Comparator.comparing(node -> !pod.isAvailable(node)));
+    return sources;
+  }
+}

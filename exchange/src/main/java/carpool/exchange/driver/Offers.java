@@ -1,0 +1,150 @@
+package carpool.exchange.driver;
+
+import carpool.coding.Layout;
+import carpool.coding.Member;
+import carpool.exchange.Holdings;
+import carpool.exchange.MapReport;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/**
+ * Gets rows moving towards their owners as inputs are accepted: in frames where several nodes have
+ * them, and by early pulls where only one does. It also keeps the predicted loads.
+ */
+final class Offers {
+  private static final long EARLY_PULL_BYTES = 16 << 20;
+
+  private final Pod pod;
+  private final Shuffle.Plan plan;
+  private final Outputs outputs;
+  private final Deliveries deliveries;
+  private final Tally tally;
+  private final Seating seating;
+  private final Map<Integer, List<Integer>> shares;
+  private final Map<Integer, Set<Holdings.Received>> heldBefore;
+  private final Waves waves;
+  private final double podCapacity;
+  private final Map<Integer, Double> keyShares = new TreeMap<>();
+  private final Map<Integer, List<Integer>> toPullByOwner = new TreeMap<>();
+  private final Map<Integer, BitSet> pulledByOwner = new HashMap<>();
+  private final List<CompletableFuture<?>> pulling = new ArrayList<>();
+  private long bytesToPull;
+
+  Offers(
+      Pod pod,
+      Shuffle.Plan plan,
+      Outputs outputs,
+      Deliveries deliveries,
+      Tally tally,
+      Seating seating,
+      Map<Integer, Set<Holdings.Received>> heldBefore) {
+    this.pod = pod;
+    this.plan = plan;
+    this.outputs = outputs;
+    this.deliveries = deliveries;
+    this.tally = tally;
+    this.seating = seating;
+    this.shares = seating.shares();
+    this.heldBefore = heldBefore;
+    this.waves = new Waves(pod, plan.id(), plan.priority(), shares, tally);
+    this.podCapacity = pod.members().stream().mapToDouble(Member::capacity).sum();
+    double seats = shares.values().stream().mapToInt(List::size).sum();
+    shares.forEach(
+        (owner, partitions) -> {
+          keyShares.put(owner, partitions.size() / seats);
+          pulledByOwner.put(owner, new BitSet());
+        });
+  }
+
+  Seating seating() {
+    return seating;
+  }
+
+  void expect(int input, List<Integer> mappers) {
+    plan.layout(input).ifPresent(layout -> waves.expect(input, layout, mappers));
+  }
+
+  void offer(int input) {
+    MapReport report = outputs.of(input).accepted();
+    List<Integer> mappers = outputs.of(input).nodes();
+    Layout layout = plan.layout(input).filter(any -> mappers.size() > 1).orElse(null);
+    predict(report, layout, mappers);
+    shares.forEach(
+        (owner, partitions) -> {
+          long bytes = report.bundleBytes(partitions);
+          Holdings.Received bundle = new Holdings.Received(input, report.root(), partitions);
+          if (bytes == 0
+              || mappers.contains(owner)
+              || heldBefore.getOrDefault(owner, Set.of()).contains(bundle)) {
+            return;
+          }
+          if (layout != null) {
+            waves.want(input, layout, mappers, owner, bytes);
+          } else {
+            toPullByOwner.computeIfAbsent(owner, key -> new ArrayList<>()).add(input);
+            bytesToPull += bytes;
+            tally.computedBytes += bytes;
+          }
+        });
+    waves.settled(input);
+    if (bytesToPull >= EARLY_PULL_BYTES) {
+      pullEarly();
+    }
+  }
+
+  private void predict(MapReport report, Layout layout, List<Integer> mappers) {
+    double uncoded = 0;
+    for (int partition = 0; partition < plan.partitions(); partition++) {
+      int owner = seating.owners().get(partition).get(0);
+      // Had one node mapped it, the odds that this was the owner follow the owner's capacity.
+      double stays =
+          mappers.size() > 1 ? pod.capacity(owner) / podCapacity : mappers.contains(owner) ? 1 : 0;
+      uncoded += report.pieceBytes()[partition] * (1 - stays);
+    }
+    double copies = seating.owners().get(0).size();
+    long bytes = Arrays.stream(report.pieceBytes()).sum();
+    tally.uncodedBytes += uncoded;
+    tally.theoryBytes +=
+        copies * (layout == null ? uncoded : bytes * layout.theoryLoad(mappers.size(), keyShares));
+  }
+
+  private void pullEarly() {
+    Map<Integer, List<Integer>> due = new TreeMap<>(toPullByOwner);
+    toPullByOwner.clear();
+    bytesToPull = 0;
+    due.forEach(
+        (owner, inputs) ->
+            pulling.add(
+                deliveries
+                    .collect(owner, shares.get(owner), inputs)
+                    .thenRun(() -> inputs.forEach(pulledByOwner.get(owner)::set))
+                    .exceptionally(failure -> null)));
+  }
+
+  /** Completes when every owner has collected its partitions, or has failed to. */
+  CompletableFuture<Void> finish(int inputs) {
+    pulling.add(waves.finish());
+    return CompletableFuture.allOf(pulling.toArray(CompletableFuture<?>[]::new))
+        .thenCompose(
+            ignored ->
+                CompletableFuture.allOf(
+                    shares.keySet().stream()
+                        .filter(pod::isAvailable)
+                        .map(owner -> deliverRest(owner, inputs))
+                        .toArray(CompletableFuture<?>[]::new)));
+  }
+
+  private CompletableFuture<Void> deliverRest(int owner, int inputs) {
+    BitSet pulled = pulledByOwner.get(owner);
+    List<Integer> rest = IntStream.range(0, inputs).filter(i -> !pulled.get(i)).boxed().toList();
+    return deliveries.deliver(owner, shares.get(owner), rest).exceptionally(failure -> null);
+  }
+}

@@ -1,0 +1,103 @@
+package carpool.exchange.driver;
+
+import carpool.exchange.MapReport;
+import carpool.exchange.driver.StageFailure.Blame;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+
+/** A stage's map outputs: has them made, accepts one for each input, and replaces lost ones. */
+final class Outputs implements Dispatch.Listener<MapReport> {
+  private final Work<MapReport> work;
+  private final Tally tally;
+  private final IntConsumer onAccepted;
+  private final Consumer<StageFailure> onFailure;
+  private final Dispatch<MapReport> dispatch;
+  private final List<Replicas> replicas = new ArrayList<>();
+  private final Map<Integer, CompletableFuture<Void>> beingReplaced = new HashMap<>();
+  private StageFailure failure;
+
+  Outputs(
+      Pod pod,
+      Work<MapReport> work,
+      Tally tally,
+      IntConsumer onAccepted,
+      Consumer<StageFailure> onFailure) {
+    this.work = work;
+    this.tally = tally;
+    this.onAccepted = onAccepted;
+    this.onFailure = onFailure;
+    this.dispatch = new Dispatch<>(pod, work, this);
+    for (int input = 0; input < work.inputs(); input++) {
+      replicas.add(new Replicas());
+    }
+  }
+
+  Replicas of(int input) {
+    return replicas.get(input);
+  }
+
+  void start(Map<Integer, List<Integer>> mappersByInput) {
+    dispatch.start(mappersByInput);
+  }
+
+  /**
+   * No node gave these inputs' outputs intact, as of the given {@link Replicas#version}s. Completes
+   * when they are worth asking for again.
+   */
+  CompletableFuture<Void> replace(Map<Integer, Integer> versionsByInput) {
+    if (failure != null) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    Map<Integer, List<Integer>> lostFrom = new TreeMap<>();
+    List<CompletableFuture<Void>> waits = new ArrayList<>();
+    versionsByInput.forEach(
+        (input, version) -> {
+          if (!beingReplaced.containsKey(input) && of(input).version() == version) {
+            lostFrom.put(input, of(input).nodes());
+            of(input).forgetNodes();
+            beingReplaced.put(input, new CompletableFuture<>());
+          }
+          if (beingReplaced.containsKey(input)) {
+            waits.add(beingReplaced.get(input));
+          }
+        });
+    dispatch.redo(lostFrom);
+    return CompletableFuture.allOf(waits.toArray(CompletableFuture<?>[]::new));
+  }
+
+  @Override
+  public void onResult(int input, int node, MapReport report) {
+    of(input).add(node, report);
+    tally.mapsRun++;
+    tally.ranOn.add(node);
+    tally.control.add(report.encode().length);
+  }
+
+  @Override
+  public void onSettled(int input) {
+    if (!of(input).accept()) {
+      String message = "the output of %s was lost, and mapping it again gave other rows";
+      onFailure(new StageFailure(Blame.IRREPRODUCIBLE, message.formatted(work.describe(input))));
+    } else if (beingReplaced.containsKey(input)) {
+      beingReplaced.remove(input).complete(null);
+    } else {
+      onAccepted.accept(input);
+    }
+  }
+
+  @Override
+  public void onFailure(StageFailure reason) {
+    if (failure == null) {
+      failure = reason;
+      dispatch.stop();
+      onFailure.accept(reason);
+      List.copyOf(beingReplaced.values()).forEach(wait -> wait.completeExceptionally(reason));
+    }
+  }
+}

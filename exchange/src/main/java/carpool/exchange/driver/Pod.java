@@ -1,0 +1,189 @@
+package carpool.exchange.driver;
+
+import carpool.coding.Member;
+import carpool.exchange.Request;
+import carpool.link.Calls;
+import carpool.link.Digest;
+import carpool.link.Meter;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The driver's view of its nodes. It may be wrong in either direction: that costs time only, since
+ * nothing is taken from a node or denied to it for being suspected.
+ */
+public final class Pod {
+  private static final Logger LOG = LoggerFactory.getLogger(Pod.class);
+  private static final long PING_EVERY_MILLIS = 500;
+  private static final long SUSPECT_AFTER_MILLIS = 2_500;
+  private static final long FIRST_BENCH_MILLIS = 30_000;
+  private static final long LONGEST_BENCH_MILLIS = 600_000;
+  private static final double MOST_CAPACITY_BENCHED = 0.25;
+  private static final long MOST_LAG_MILLIS_PER_CORE = 3_000;
+
+  /** A node's name, for messages, and its failure domain. Its capacity is its cores. */
+  public record Node(Member member, String name, String host) {}
+
+  private static final class State {
+    Node node;
+    boolean answering = true;
+    boolean hasExecutor;
+    long pingSentAtMillis;
+    int outages;
+    long lagMillis;
+    long benchedUntilMillis = Long.MIN_VALUE;
+    long nextBenchMillis = FIRST_BENCH_MILLIS;
+  }
+
+  private final Loop loop;
+  private final Calls calls;
+  private final RandomGenerator random;
+  private final long epoch;
+  private final Map<Integer, State> states = new TreeMap<>();
+  private final Meter control = new Meter();
+
+  /** From any thread. */
+  public Pod(List<Node> nodes, long epoch, Loop loop, Calls calls, RandomGenerator random) {
+    this.loop = loop;
+    this.calls = calls;
+    this.random = random;
+    this.epoch = epoch;
+    for (Node node : nodes) {
+      State state = new State();
+      state.node = node;
+      state.pingSentAtMillis = loop.nowMillis();
+      states.put(node.member.node(), state);
+    }
+    loop.execute(() -> states.keySet().forEach(this::ping));
+  }
+
+  private void ping(int node) {
+    State state = states.get(node);
+    state.pingSentAtMillis = loop.nowMillis();
+    call(node, new Request.Ping(epoch), control)
+        .whenComplete(
+            (answer, failure) -> {
+              if (state.answering != (failure == null)) {
+                LOG.warn("{} {}", name(node), failure == null ? "is back" : "does not answer");
+              }
+              state.answering = failure == null;
+              state.outages += failure == null ? 0 : 1;
+              state.pingSentAtMillis = loop.nowMillis() + PING_EVERY_MILLIS;
+              loop.schedule(PING_EVERY_MILLIS, () -> ping(node));
+            });
+  }
+
+  public Loop loop() {
+    return loop;
+  }
+
+  long newId() {
+    return random.nextLong();
+  }
+
+  /** Completes on the loop. */
+  CompletableFuture<byte[]> call(int node, Request request, Meter meter) {
+    return onLoop(calls.call(node, request.encode(), meter));
+  }
+
+  <T> CompletableFuture<T> onLoop(CompletableFuture<T> future) {
+    return future.whenCompleteAsync((value, failure) -> {}, loop);
+  }
+
+  /** From any thread. */
+  public List<Member> members() {
+    return states.values().stream().map(state -> state.node.member).toList();
+  }
+
+  /** The nodes that can be given tasks. */
+  public List<Member> availableMembers() {
+    return members().stream().filter(member -> isAvailable(member.node())).toList();
+  }
+
+  double capacity(int node) {
+    return states.get(node).node.member.capacity();
+  }
+
+  String name(int node) {
+    return states.containsKey(node) ? states.get(node).node.name : "node " + node;
+  }
+
+  /** From any thread. Would copies on these two nodes outlive the loss of any one machine? */
+  public boolean areApart(int one, int other) {
+    String host = states.get(one).node.host;
+    return one != other
+        && (!host.equals(states.get(other).node.host)
+            || states.values().stream().allMatch(state -> state.node.host.equals(host)));
+  }
+
+  /** Does its daemon answer? */
+  public boolean isReachable(int node) {
+    State state = states.get(node);
+    return state != null
+        && state.answering
+        && loop.nowMillis() - state.pingSentAtMillis < SUSPECT_AFTER_MILLIS;
+  }
+
+  /** Could it run a task, if only slowly? */
+  boolean canWork(int node) {
+    return isReachable(node) && states.get(node).hasExecutor;
+  }
+
+  public boolean isAvailable(int node) {
+    return canWork(node) && !isBenched(node);
+  }
+
+  private boolean isBenched(int node) {
+    return loop.nowMillis() < states.get(node).benchedUntilMillis;
+  }
+
+  /** Changes whenever the node may have been restarted, perhaps with another disk. */
+  int outages(int node) {
+    return states.get(node).outages;
+  }
+
+  public void setHasExecutor(int node, boolean hasExecutor) {
+    states.get(node).hasExecutor = hasExecutor;
+  }
+
+  /** Takes note that a task ran this much longer than it was allowed, or shorter if negative. */
+  void lagged(int node, long millis) {
+    State state = states.get(node);
+    state.lagMillis = Math.max(0, state.lagMillis + millis);
+    if (state.lagMillis > MOST_LAG_MILLIS_PER_CORE * capacity(node)) {
+      bench(node, "it is much slower than its peers");
+    }
+  }
+
+  /** Gives a node no work for a while that others can do, and for longer each time. */
+  void bench(int node, String reason) {
+    State state = states.get(node);
+    state.lagMillis = 0;
+    double all = 0;
+    double benched = 0;
+    for (int each : states.keySet()) {
+      all += capacity(each);
+      benched += isBenched(each) ? capacity(each) : 0;
+    }
+    if (!isBenched(node) && (benched == 0 || benched + capacity(node) <= MOST_CAPACITY_BENCHED * all)) {
+      LOG.warn("{} gets no new work for {} s: {}", name(node), state.nextBenchMillis / 1000, reason);
+      if (state.benchedUntilMillis + LONGEST_BENCH_MILLIS < loop.nowMillis()) {
+        state.nextBenchMillis = FIRST_BENCH_MILLIS;
+      }
+      state.benchedUntilMillis = loop.nowMillis() + state.nextBenchMillis;
+      state.nextBenchMillis = Math.min(LONGEST_BENCH_MILLIS, 2 * state.nextBenchMillis);
+    }
+  }
+
+  /** Has the nodes that answer delete these stages, or all but these. */
+  public void drop(boolean allBut, List<Digest> stages) {
+    states.keySet().stream()
+        .filter(this::isReachable)
+        .forEach(node -> call(node, new Request.Drop(epoch, allBut, stages), control));
+  }
+}

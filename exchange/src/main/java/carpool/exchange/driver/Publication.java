@@ -1,0 +1,216 @@
+package carpool.exchange.driver;
+
+import carpool.coding.Member;
+import carpool.exchange.driver.StageFailure.Blame;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A job's last stage: has every part written, and synced on two nodes that can't fail together.
+ * Twins that wrote the same bytes are those two. Otherwise the part is copied.
+ */
+public final class Publication implements Dispatch.Listener<Part> {
+  private static final long RETRY_MILLIS = 500;
+  private static final long MOST_WAIT_MILLIS = 90_000;
+  private static final int MOST_REWRITES = 8;
+
+  /** The store, for a part's second copy. */
+  public interface Copier {
+    /**
+     * Completes, with the bytes that crossed the link, once the node has synced the part. Fails
+     * with blame {@link Blame#INPUT} if the sources are at fault.
+     */
+    CompletableFuture<Long> copy(int node, Part part, List<Integer> sources);
+  }
+
+  public record Kept(int input, Part part, List<Integer> holders) {}
+
+  /** A copy counts only while its node has not been away since: it may be back with another disk. */
+  private record Copy(Part part, int outages) {}
+
+  private static final class Progress {
+    final Map<Integer, Copy> copies = new LinkedHashMap<>();
+    final Set<Integer> refused = new HashSet<>();
+    Kept kept;
+    int rewrites;
+    Long waitingSinceMillis;
+    String lastRefusal = "too few nodes are up";
+  }
+
+  private final Pod pod;
+  private final Work<Part> work;
+  private final int writers;
+  private final Copier copier;
+  private final Dispatch<Part> dispatch;
+  private final Tally tally = new Tally();
+  private final List<Progress> parts = new ArrayList<>();
+  private final Map<Integer, Long> copiedBytesByNode = new HashMap<>();
+  private final CompletableFuture<List<Kept>> done = new CompletableFuture<>();
+
+  /** Each input is run on its first {@code writers} candidates. There is at least one input. */
+  public Publication(Pod pod, Work<Part> work, int writers, Copier copier) {
+    this.pod = pod;
+    this.work = work;
+    this.writers = writers;
+    this.copier = copier;
+    this.dispatch = new Dispatch<>(pod, work, this);
+  }
+
+  /** Completes with what may be committed, in input order, or with a {@link StageFailure}. */
+  public CompletableFuture<List<Kept>> start() {
+    Map<Integer, List<Integer>> nodesByInput = new TreeMap<>();
+    for (int input = 0; input < work.inputs(); input++) {
+      parts.add(new Progress());
+      nodesByInput.put(
+          input, work.candidates(input).stream().limit(writers).filter(pod::isAvailable).toList());
+    }
+    dispatch.start(nodesByInput);
+    return done;
+  }
+
+  public Tally tally() {
+    return tally;
+  }
+
+  public void cancel() {
+    onFailure(new StageFailure(Blame.FINAL, "the job was cancelled"));
+  }
+
+  @Override
+  public void onResult(int input, int node, Part part) {
+    parts.get(input).copies.put(node, new Copy(part, pod.outages(node)));
+    tally.ranOn.add(node);
+  }
+
+  @Override
+  public void onSettled(int input) {
+    secure(input);
+  }
+
+  @Override
+  public void onFailure(StageFailure failure) {
+    dispatch.stop();
+    done.completeExceptionally(failure);
+  }
+
+  private void secure(int input) {
+    if (done.isDone()) {
+      return;
+    }
+    Progress progress = parts.get(input);
+    Optional<Kept> best = bestHeld(input);
+    progress.kept = best.filter(this::isSafe).orElse(null);
+    if (progress.kept != null) {
+      progress.waitingSinceMillis = null;
+      finishIfAllSafe();
+    } else if (best.isPresent()) {
+      copy(best.get());
+    } else if (++progress.rewrites > MOST_REWRITES) {
+      fail("the output of %s was lost each time it was written".formatted(work.describe(input)));
+    } else {
+      List<Integer> losers = List.copyOf(progress.copies.keySet());
+      progress.copies.clear();
+      dispatch.redo(Map.of(input, losers));
+    }
+  }
+
+  /** The version of the part that most nodes still have. */
+  private Optional<Kept> bestHeld(int input) {
+    Map<Part, List<Integer>> holdersByPart = new LinkedHashMap<>();
+    parts
+        .get(input)
+        .copies
+        .forEach(
+            (node, copy) -> {
+              if (copy.part.bytes() == 0
+                  || pod.isReachable(node) && pod.outages(node) == copy.outages) {
+                holdersByPart.computeIfAbsent(copy.part, part -> new ArrayList<>()).add(node);
+              }
+            });
+    return holdersByPart.entrySet().stream()
+        .map(held -> new Kept(input, held.getKey(), List.copyOf(held.getValue())))
+        .max(Comparator.comparingInt(kept -> kept.holders.size()));
+  }
+
+  private boolean isSafe(Kept kept) {
+    return kept.part.bytes() == 0
+        || kept.holders.stream().anyMatch(node -> pod.areApart(kept.holders.get(0), node));
+  }
+
+  private void copy(Kept held) {
+    Progress progress = parts.get(held.input);
+    Optional<Integer> choice =
+        pod.members().stream()
+            .map(Member::node)
+            .filter(node -> pod.isReachable(node) && !progress.refused.contains(node))
+            .filter(node -> pod.areApart(held.holders.get(0), node))
+            .min(
+                Comparator.comparing((Integer node) -> !pod.isAvailable(node))
+                    .thenComparing(n -> copiedBytesByNode.getOrDefault(n, 0L) / pod.capacity(n)));
+    if (choice.isEmpty()) {
+      waitForRoom(held.input);
+      return;
+    }
+    int target = choice.get();
+    Copy copy = new Copy(held.part, pod.outages(target));
+    copiedBytesByNode.merge(target, held.part.bytes(), Long::sum);
+    pod.onLoop(copier.copy(target, held.part, held.holders))
+        .whenComplete(
+            (wireBytes, failure) -> {
+              if (failure == null) {
+                tally.copyBytes += wireBytes;
+                progress.copies.put(target, copy);
+              } else {
+                StageFailure refusal = StageFailure.of(failure, Blame.NODE);
+                progress.refused.add(target);
+                progress.lastRefusal = refusal.getMessage();
+                if (refusal.blame() == Blame.INPUT) {
+                  progress.copies.keySet().removeAll(held.holders);
+                }
+              }
+              secure(held.input);
+            });
+  }
+
+  private void waitForRoom(int input) {
+    Progress progress = parts.get(input);
+    if (progress.waitingSinceMillis == null) {
+      progress.waitingSinceMillis = pod.loop().nowMillis();
+    }
+    if (pod.loop().nowMillis() - progress.waitingSinceMillis > MOST_WAIT_MILLIS) {
+      fail("no second node can keep the output: " + progress.lastRefusal);
+    } else {
+      progress.refused.clear();
+      pod.loop().schedule(RETRY_MILLIS, () -> secure(input));
+    }
+  }
+
+  /** A holder of an early part may have failed while later ones were being written. */
+  private void finishIfAllSafe() {
+    if (parts.stream().anyMatch(progress -> progress.kept == null)) {
+      return;
+    }
+    List<Kept> all = parts.stream().map(progress -> progress.kept).toList();
+    List<Kept> changed =
+        all.stream().filter(kept -> !bestHeld(kept.input).equals(Optional.of(kept))).toList();
+    if (changed.isEmpty()) {
+      done.complete(all.stream().filter(kept -> kept.part.bytes() > 0).toList());
+    } else {
+      changed.forEach(kept -> parts.get(kept.input).kept = null);
+      changed.forEach(kept -> secure(kept.input));
+    }
+  }
+
+  private void fail(String message) {
+    onFailure(new StageFailure(Blame.FINAL, message));
+  }
+}

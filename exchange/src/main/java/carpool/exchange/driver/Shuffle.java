@@ -1,0 +1,220 @@
+package carpool.exchange.driver;
+
+import carpool.coding.Layout;
+import carpool.coding.Mappers;
+import carpool.coding.Member;
+import carpool.exchange.Holdings;
+import carpool.exchange.MapReport;
+import carpool.exchange.Request;
+import carpool.exchange.SealedPartition;
+import carpool.exchange.driver.StageFailure.Blame;
+import carpool.link.Digest;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * One stage's exchange, as the driver runs it. In order: find what earlier attempts left; map the
+ * rest on r nodes each; accept a root for every input; offer rows to their owners meanwhile; make
+ * the roots durable; have the owners collect. After that any node can be given any partition.
+ */
+public final class Shuffle {
+  /** Owners are chosen once this part of the inputs has shown how large the partitions are. */
+  private static final int SAMPLE_ONE_IN = 8;
+
+  /**
+   * @param r how many nodes map each input that has a layout
+   * @param priority of its frames; lower goes first
+   * @param layouts by input, for those that are chunks of a table
+   */
+  public record Plan(
+      Digest id,
+      int partitions,
+      int r,
+      int priority,
+      Seating.Policy seating,
+      Map<Integer, Layout> layouts) {
+    Optional<Layout> layout(int input) {
+      return Optional.ofNullable(layouts.get(input));
+    }
+  }
+
+  private final Pod pod;
+  private final Plan plan;
+  private final Work<MapReport> work;
+  private final Roots roots;
+  private final List<Integer> inputs;
+  private final Tally tally = new Tally();
+  private final Outputs outputs;
+  private final Deliveries deliveries;
+  private final CompletableFuture<Void> ready = new CompletableFuture<>();
+  private final Map<Integer, Set<Holdings.Received>> heldBefore = new HashMap<>();
+  private final Map<Integer, List<Integer>> mappersByInput = new TreeMap<>();
+  private final List<Integer> accepted = new ArrayList<>();
+  private final long[] partitionBytes;
+  private Offers offers;
+
+  public Shuffle(Pod pod, Plan plan, Work<MapReport> work, Roots roots) {
+    this.pod = pod;
+    this.plan = plan;
+    this.work = work;
+    this.roots = roots;
+    this.inputs = IntStream.range(0, work.inputs()).boxed().toList();
+    this.outputs = new Outputs(pod, work, tally, this::onAccepted, ready::completeExceptionally);
+    this.deliveries = new Deliveries(pod, plan.id(), outputs, tally);
+    this.partitionBytes = new long[plan.partitions()];
+  }
+
+  /**
+   * Completes when the roots are durable and the owners that are up have their partitions, or fails
+   * with a {@link StageFailure}. The stage must have at least one input.
+   */
+  public CompletableFuture<Void> start() {
+    List<CompletableFuture<?>> findings = new ArrayList<>();
+    findings.add(pod.onLoop(roots.read()).thenAccept(known -> known.ifPresent(this::bind)));
+    for (Member member : pod.members()) {
+      if (pod.isReachable(member.node())) {
+        findings.add(
+            pod.call(member.node(), new Request.Survey(plan.id()), tally.control)
+                .thenAccept(answer -> reuse(member.node(), Holdings.decode(answer)))
+                .exceptionally(failure -> null));
+      }
+    }
+    orFail(
+        CompletableFuture.allOf(findings.toArray(CompletableFuture<?>[]::new))
+            .thenRun(this::mapTheRest));
+    return ready;
+  }
+
+  private void bind(List<Digest> known) {
+    inputs.forEach(input -> outputs.of(input).bind(known.get(input)));
+  }
+
+  private void reuse(int node, Holdings holdings) {
+    heldBefore.put(node, new HashSet<>(holdings.received()));
+    for (MapReport report : holdings.outputs()) {
+      if (report.input() < inputs.size() && report.pieceBytes().length == plan.partitions()) {
+        outputs.of(report.input()).add(node, report);
+      }
+    }
+  }
+
+  private void mapTheRest() {
+    List<Integer> chunks = new ArrayList<>();
+    for (int input : inputs) {
+      if (outputs.of(input).accept()) {
+        tally.mapsReused += outputs.of(input).nodes().size();
+      } else if (plan.layout(input).isPresent() && !availableCandidates(input).isEmpty()) {
+        chunks.add(input);
+      } else {
+        mappersByInput.put(input, availableCandidates(input).stream().limit(1).toList());
+      }
+    }
+    List<List<Integer>> chosen =
+        Mappers.choose(
+            chunks.stream().map(this::availableCandidates).toList(),
+            chunks.stream().mapToLong(work::bytes).toArray(),
+            plan.r,
+            pod.members().stream().collect(Collectors.toMap(Member::node, Member::capacity)));
+    for (int i = 0; i < chunks.size(); i++) {
+      mappersByInput.put(chunks.get(i), chosen.get(i));
+    }
+    outputs.start(Map.copyOf(mappersByInput));
+  }
+
+  private List<Integer> availableCandidates(int input) {
+    return work.candidates(input).stream().filter(pod::isAvailable).toList();
+  }
+
+  private void onAccepted(int input) {
+    accepted.add(input);
+    long[] pieceBytes = outputs.of(input).accepted().pieceBytes();
+    for (int partition = 0; partition < partitionBytes.length; partition++) {
+      partitionBytes[partition] += pieceBytes[partition];
+    }
+    if (offers != null) {
+      offers.offer(input);
+    } else if (accepted.size() * SAMPLE_ONE_IN >= inputs.size()) {
+      Seating seating = Seating.choose(pod, plan.seating, partitionBytes);
+      offers = new Offers(pod, plan, outputs, deliveries, tally, seating, heldBefore);
+      for (int each : inputs) {
+        offers.expect(each, mappersByInput.getOrDefault(each, outputs.of(each).nodes()));
+      }
+      accepted.forEach(offers::offer);
+    }
+    if (accepted.size() == inputs.size()) {
+      orFail(CompletableFuture.allOf(seal(), offers.finish(inputs.size())).thenAccept(ready::complete));
+    }
+  }
+
+  private CompletableFuture<Void> seal() {
+    List<Digest> ours = inputs.stream().map(input -> outputs.of(input).accepted().root()).toList();
+    return pod.onLoop(roots.propose(ours))
+        .thenAccept(
+            winner -> {
+              if (!winner.equals(ours)) {
+                throw new StageFailure(Blame.IRREPRODUCIBLE, "another attempt accepted other rows");
+              }
+            });
+  }
+
+  private void orFail(CompletableFuture<?> step) {
+    step.whenComplete(
+        (ignored, failure) -> {
+          if (failure != null) {
+            outputs.onFailure(StageFailure.of(failure, Blame.FINAL));
+          }
+        });
+  }
+
+  public void cancel() {
+    outputs.onFailure(new StageFailure(Blame.FINAL, "the stage was cancelled"));
+  }
+
+  public Tally tally() {
+    return tally;
+  }
+
+  /** The part of the inputs that have been mapped. */
+  public double progress() {
+    return accepted.size() / (double) inputs.size();
+  }
+
+  // What follows is for after start() has completed.
+
+  public long bytes(int partition) {
+    return partitionBytes[partition];
+  }
+
+  /** Where the partition was sent: its owner, then its twin if it has one. */
+  public List<Integer> owners(int partition) {
+    return offers.seating().owners().get(partition);
+  }
+
+  public SealedPartition sealed(int partition) {
+    Digest.Hasher seal = Digest.hasher();
+    for (int input : inputs) {
+      MapReport report = outputs.of(input).accepted();
+      SealedPartition.include(seal, input, report.root(), report.pieceBytes()[partition]);
+    }
+    return new SealedPartition(plan.id(), deliveries.session(), partition, seal.finish());
+  }
+
+  /** Completes when the node has verified every piece of these partitions. */
+  public CompletableFuture<Void> deliver(int node, List<Integer> partitions) {
+    return deliveries.deliver(node, partitions, inputs);
+  }
+
+  /** A reader on this node found pieces missing: the next delivery there looks again. */
+  public void distrust(int node) {
+    deliveries.forget(node);
+  }
+}

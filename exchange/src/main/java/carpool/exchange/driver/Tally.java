@@ -1,0 +1,27 @@
+package carpool.exchange.driver;
+
+import carpool.link.Meter;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** What a stage has cost so far, in the figures of the design. Read it on the loop. */
+public final class Tally {
+  /** The driver's own calls, and the reports in task results. */
+  public final Meter control = new Meter();
+
+  public final Set<Integer> ranOn = new TreeSet<>();
+  public long frameBytes;
+  public long pullBytes;
+  public long computedBytes;
+  public double theoryBytes;
+  public double uncodedBytes;
+  public long copyBytes;
+  public long pulls;
+  public long repairPulls;
+  public long mapsRun;
+  public long mapsReused;
+
+  public long measuredBytes() {
+    return control.bytes() + frameBytes + pullBytes;
+  }
+}
