@@ -127,7 +127,8 @@ final class Collector {
     for (Map.Entry<Long, Long> gap : item.region.gaps().entrySet()) {
       for (long at = gap.getKey(); at < gap.getValue(); at += Request.Pull.MOST_BYTES) {
         int length = (int) Math.min(Request.Pull.MOST_BYTES, gap.getValue() - at);
-        Request.Slice slice = new Request.Slice(item.wanted.input(), item.wanted.root(), at, length);
+        Request.Slice slice =
+            new Request.Slice(item.wanted.input(), item.wanted.root(), at, length);
         gaps.add(new Gap(item.region, slice));
       }
     }

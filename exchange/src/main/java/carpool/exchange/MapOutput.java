@@ -13,8 +13,8 @@ import java.util.List;
 
 /**
  * The file that mapping one input gave: its pieces in partition order, a footer of their sizes and
- * digests, and the footer's length. The footer's digest is the root. The root is in the file's name,
- * so a late attempt with other rows can never replace an accepted output.
+ * digests, and the footer's length. The footer's digest is the root. The root is in the file's
+ * name, so a late attempt with other rows can never replace an accepted output.
  *
  * <p>These files are not synced: they can be made again, and every use checks a digest.
  */

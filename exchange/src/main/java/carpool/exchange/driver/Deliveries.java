@@ -45,7 +45,11 @@ final class Deliveries {
   /** Completes when the node has these partitions whole, given that it lacks only these inputs. */
   CompletableFuture<Void> deliver(int node, List<Integer> partitions, List<Integer> inputs) {
     List<Integer> lacking =
-        partitions.stream().filter(p -> !isUnderWayOrDone(new Seat(node, p))).distinct().sorted().toList();
+        partitions.stream()
+            .filter(p -> !isUnderWayOrDone(new Seat(node, p)))
+            .distinct()
+            .sorted()
+            .toList();
     if (!lacking.isEmpty()) {
       CompletableFuture<Void> collected = collect(node, lacking, inputs, 1);
       lacking.forEach(partition -> delivered.put(new Seat(node, partition), collected));
@@ -105,12 +109,14 @@ final class Deliveries {
                   : outputs
                       .replace(lost)
                       .thenCompose(
-                          ignored -> collect(node, partitions, List.copyOf(lost.keySet()), round + 1));
+                          ignored ->
+                              collect(node, partitions, List.copyOf(lost.keySet()), round + 1));
             });
   }
 
   private StageFailure blame(int node, Throwable failure) {
-    if (failure.getCause() instanceof RefusedException refused && refused.code() == DiskBudget.FULL) {
+    if (failure.getCause() instanceof RefusedException refused
+        && refused.code() == DiskBudget.FULL) {
       pod.bench(node, refused.getMessage());
       return new StageFailure(Blame.DISK, refused.getMessage());
     }

@@ -170,8 +170,10 @@ public final class Pod {
       all += capacity(each);
       benched += isBenched(each) ? capacity(each) : 0;
     }
-    if (!isBenched(node) && (benched == 0 || benched + capacity(node) <= MOST_CAPACITY_BENCHED * all)) {
-      LOG.warn("{} gets no new work for {} s: {}", name(node), state.nextBenchMillis / 1000, reason);
+    if (!isBenched(node)
+        && (benched == 0 || benched + capacity(node) <= MOST_CAPACITY_BENCHED * all)) {
+      LOG.warn(
+          "{} gets no new work for {} s: {}", name(node), state.nextBenchMillis / 1000, reason);
       if (state.benchedUntilMillis + LONGEST_BENCH_MILLIS < loop.nowMillis()) {
         state.nextBenchMillis = FIRST_BENCH_MILLIS;
       }

@@ -34,7 +34,9 @@ public final class Publication implements Dispatch.Listener<Part> {
 
   public record Kept(int input, Part part, List<Integer> holders) {}
 
-  /** A copy counts only while its node has not been away since: it may be back with another disk. */
+  /**
+   * A copy counts only while its node has not been away since: it may be back with another disk.
+   */
   private record Copy(Part part, int outages) {}
 
   private static final class Progress {

@@ -41,7 +41,10 @@ public record Seating(List<List<Integer>> owners) {
     return new Seating(
         IntStream.range(0, first.length)
             .mapToObj(
-                p -> policy.twins && second[p] >= 0 ? List.of(first[p], second[p]) : List.of(first[p]))
+                p ->
+                    policy.twins && second[p] >= 0
+                        ? List.of(first[p], second[p])
+                        : List.of(first[p]))
             .toList());
   }
 

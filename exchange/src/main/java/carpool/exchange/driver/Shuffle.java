@@ -151,7 +151,9 @@ public final class Shuffle {
       accepted.forEach(offers::offer);
     }
     if (accepted.size() == inputs.size()) {
-      orFail(CompletableFuture.allOf(seal(), offers.finish(inputs.size())).thenAccept(ready::complete));
+      orFail(
+          CompletableFuture.allOf(seal(), offers.finish(inputs.size()))
+              .thenAccept(ready::complete));
     }
   }
 

@@ -119,7 +119,8 @@ final class Waves {
         (node, orders) -> {
           Request code = new Request.Code(stage, priority, wave, sharesFor(orders), orders);
           Consumer<byte[]> count = answer -> tally.frameBytes += new WireReader(answer).varint();
-          sending.add(pod.call(node, code, tally.control).thenAccept(count).exceptionally(e -> null));
+          sending.add(
+              pod.call(node, code, tally.control).thenAccept(count).exceptionally(e -> null));
         });
   }
 
@@ -130,9 +131,12 @@ final class Waves {
       tally.computedBytes += members.stream().mapToLong(group::unitBytes).sum();
       return;
     }
-    tally.computedBytes += Split.fit(members.stream().mapToLong(group::unitBytes).toArray()).length();
+    tally.computedBytes +=
+        Split.fit(members.stream().mapToLong(group::unitBytes).toArray()).length();
     List<List<Integer>> units =
-        members.stream().map(member -> group.unit(member).stream().map(Want::input).toList()).toList();
+        members.stream()
+            .map(member -> group.unit(member).stream().map(Want::input).toList())
+            .toList();
     for (int member : members) {
       List<Long> own = group.unit(member).stream().map(Want::bytes).toList();
       ordersByNode
