@@ -13,6 +13,12 @@ final class Threads {
 
   private Threads() {}
 
+  static void start(String name, Runnable work) {
+    Thread thread = new Thread(work, name);
+    thread.setDaemon(true);
+    thread.start();
+  }
+
   /** A pool that has no threads while it is idle. */
   static ExecutorService pool(String name, int threads) {
     ThreadPoolExecutor pool =

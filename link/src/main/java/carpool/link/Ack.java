@@ -1,0 +1,40 @@
+package carpool.link;
+
+/**
+ * What an acker has heard of one sender. It repeats what earlier acks said, so losing one is
+ * harmless.
+ *
+ * @param session the sender's, so that an ack cannot be replayed to another
+ * @param turn the highest {@link Header#turn} heard
+ * @param missed bit i is set if turn - i was not heard
+ * @param heldMicros how long the acker waited after hearing that turn
+ * @param busy whether frames arrive faster than the acker can handle them
+ */
+record Ack(long session, int acker, long turn, long missed, int heldMicros, boolean busy) {
+  /** How many turns {@link #missed} covers: the bits of a varint. */
+  static final int HISTORY = 63;
+
+  static Ack read(byte[] bytes) {
+    WireReader in = new WireReader(bytes);
+    Ack ack =
+        new Ack(in.int64(), in.varint32(), in.varint(), in.varint(), in.varint32(), in.bool());
+    in.end();
+    return ack;
+  }
+
+  byte[] toBytes() {
+    return new WireWriter()
+        .int64(session)
+        .varint(acker)
+        .varint(turn)
+        .varint(missed)
+        .varint(heldMicros)
+        .bool(busy)
+        .toBytes();
+  }
+
+  boolean confirms(long earlierTurn) {
+    long age = turn - earlierTurn;
+    return age >= 0 && age < HISTORY && (missed >>> age & 1) == 0;
+  }
+}

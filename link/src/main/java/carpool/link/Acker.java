@@ -1,0 +1,71 @@
+package carpool.link;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.TimeUnit;
+
+/** What a sender knows of one receiver: the frames it owes an ack for, and whether it answers. */
+final class Acker {
+  /** One attempt to send a frame. */
+  record Flight(Frame frame, long turn, int wireBytes, long sentNanos) {}
+
+  private static final int STRIKES_WHEN_GONE = 6;
+  private static final long REST_PER_STRIKE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+  final int node;
+
+  /** Oldest first. */
+  final Deque<Flight> flights = new ArrayDeque<>();
+
+  private long nextTurn;
+  private long lastChosenNanos;
+  private long lastHeardNanos;
+  private long lastStrikeNanos;
+  private int strikes;
+
+  Acker(int node, long nowNanos) {
+    this.node = node;
+    lastChosenNanos = lastHeardNanos = lastStrikeNanos = nowNanos - 1;
+  }
+
+  long takeTurn(long nowNanos) {
+    lastChosenNanos = nowNanos;
+    return nextTurn++;
+  }
+
+  void onHeard(long nowNanos) {
+    lastHeardNanos = nowNanos;
+    strikes = 0;
+  }
+
+  /**
+   * Notes that an ack never came. A whole window that times out together is one strike.
+   *
+   * @return whether that may be the link's fault, and not just more of this acker's silence
+   */
+  boolean onTimeout(Flight flight, long nowNanos) {
+    boolean wasAnswering = strikes == 0;
+    if (flight.sentNanos - lastHeardNanos >= 0 && flight.sentNanos - lastStrikeNanos >= 0) {
+      strikes = Math.min(STRIKES_WHEN_GONE, strikes + 1);
+      lastStrikeNanos = nowNanos;
+    }
+    return wasAnswering;
+  }
+
+  boolean isAnswering() {
+    return strikes == 0;
+  }
+
+  /** One that fell silent is tried again after a rest, with one frame at a time. */
+  boolean isDueForTrial(long nowNanos) {
+    return flights.isEmpty() && nowNanos - lastStrikeNanos >= strikes * REST_PER_STRIKE_NANOS;
+  }
+
+  boolean isGone() {
+    return strikes == STRIKES_WHEN_GONE;
+  }
+
+  boolean wasChosenBefore(Acker other) {
+    return lastChosenNanos - other.lastChosenNanos < 0;
+  }
+}

@@ -1,0 +1,134 @@
+package carpool.link;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * How many bytes a sender may have unacknowledged. A pure state machine that moves once a round:
+ * the time from sending a frame to its ack.
+ *
+ * <p>As in TCP Illinois (Liu, Basar, Srikant), loss decides the direction and delay the pace. While
+ * the link's queue is short the window grows fast, and rare losses are taken for noise. Behind a
+ * long queue a loss cuts it as CUBIC does (RFC 9438), and it grows with the time since, as in H-TCP
+ * (Leith, Shorten): so it holds its own against TCP, while many senders with small windows lose
+ * little.
+ */
+final class CongestionWindow {
+  private static final int MAX_BYTES = 2 << 20;
+  private static final int MIN_FRAMES = 2;
+  private static final int INITIAL_FRAMES = 4;
+  private static final double CUT = 0.7;
+  private static final double FAST_GROWTH = 0.25;
+
+  /** A pool shares a local network, so a round trip longer than this was spent in a queue. */
+  private static final long SHORT_ROUND_TRIP_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** More loss than this is congestion even behind a short queue: the buffer may be shallow. */
+  private static final double NOISE_LOSS_RATE = 0.03;
+
+  private static final double LOSS_RATE_GAIN = 1.0 / 256;
+  private static final double IDLE_HALF_LIFE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private final int frameBytes;
+  private double bytes;
+  private long inFlightBytes;
+  private double lossRate;
+  private boolean queueIsLong;
+  private long lastCutNanos;
+  private long probingSinceNanos;
+  private long lastActiveNanos;
+
+  private long roundStartNanos;
+  private long roundPeakBytes;
+  private long roundLeastTripNanos = Long.MAX_VALUE;
+
+  CongestionWindow(int frameBytes, long nowNanos) {
+    this.frameBytes = frameBytes;
+    bytes = INITIAL_FRAMES * frameBytes;
+    lastCutNanos = probingSinceNanos = lastActiveNanos = roundStartNanos = nowNanos;
+  }
+
+  boolean isEmpty() {
+    return inFlightBytes == 0;
+  }
+
+  boolean hasRoom() {
+    return inFlightBytes < bytes;
+  }
+
+  void onSent(int wireBytes, long nowNanos) {
+    if (inFlightBytes == 0) {
+      // Others have taken the link meanwhile, and the old window would hit it in one burst.
+      long idleNanos = nowNanos - lastActiveNanos;
+      shrinkUnusedTo(bytes * Math.pow(0.5, idleNanos / IDLE_HALF_LIFE_NANOS));
+      probingSinceNanos += idleNanos;
+    }
+    inFlightBytes += wireBytes;
+    roundPeakBytes = Math.max(roundPeakBytes, inFlightBytes);
+  }
+
+  /** Takes a round trip without the time that the acker held its ack. */
+  void onRoundTrip(long nanos) {
+    roundLeastTripNanos = Math.min(roundLeastTripNanos, nanos);
+  }
+
+  void onAcked(int wireBytes, long sentNanos, long nowNanos) {
+    release(wireBytes, nowNanos);
+    lossRate -= lossRate * LOSS_RATE_GAIN;
+    if (sentNanos - roundStartNanos >= 0 && roundLeastTripNanos != Long.MAX_VALUE) {
+      // The least of a round, because busy processors add delays that are not the link's.
+      queueIsLong = roundLeastTripNanos > SHORT_ROUND_TRIP_NANOS;
+      if (roundPeakBytes >= bytes) {
+        bytes = Math.min(MAX_BYTES, bytes + growth(nowNanos));
+      } else {
+        shrinkUnusedTo(Math.max(bytes * CUT, 2.0 * roundPeakBytes));
+      }
+      startRound(nowNanos);
+    }
+  }
+
+  void onLost(int wireBytes, long sentNanos, long nowNanos) {
+    release(wireBytes, nowNanos);
+    lossRate += (1 - lossRate) * LOSS_RATE_GAIN;
+    if (isCongested()) {
+      cut(sentNanos, nowNanos);
+    }
+  }
+
+  /** Frees a frame whose fate says nothing about the link. */
+  void release(int wireBytes, long nowNanos) {
+    inFlightBytes -= wireBytes;
+    lastActiveNanos = nowNanos;
+  }
+
+  /** Slows down, unless the frame that prompts it was sent before the last cut. */
+  void cut(long sentNanos, long nowNanos) {
+    if (sentNanos - lastCutNanos >= 0) {
+      bytes = Math.max(MIN_FRAMES * frameBytes, bytes * CUT);
+      lastCutNanos = probingSinceNanos = nowNanos;
+      startRound(nowNanos);
+    }
+  }
+
+  private boolean isCongested() {
+    return queueIsLong || lossRate > NOISE_LOSS_RATE;
+  }
+
+  private double growth(long nowNanos) {
+    if (!isCongested()) {
+      probingSinceNanos = nowNanos;
+      return bytes * FAST_GROWTH;
+    }
+    double seconds = (nowNanos - probingSinceNanos) / 1e9;
+    return Math.min(bytes * FAST_GROWTH, frameBytes * (0.1 + 0.5 * seconds * seconds));
+  }
+
+  private void shrinkUnusedTo(double target) {
+    bytes = Math.min(bytes, Math.max(INITIAL_FRAMES * frameBytes, target));
+  }
+
+  private void startRound(long nowNanos) {
+    roundStartNanos = nowNanos;
+    roundPeakBytes = inFlightBytes;
+    roundLeastTripNanos = Long.MAX_VALUE;
+  }
+}

@@ -1,0 +1,80 @@
+package carpool.link;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A bounded queue between the socket and the {@link FrameHandler}, so that a handler that waits for
+ * the disk does not overflow the kernel's small buffer. Thread-safe.
+ */
+final class Inbox {
+  static final int CAPACITY_BYTES = 32 << 20;
+  static final int BUSY_BYTES = 4 << 20;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Inbox.class);
+  private static final long HOPELESS_LAG_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final int ENTRY_OVERHEAD_BYTES = 64;
+
+  private record Entry(byte[] payload, long arrivalNanos) {
+    int bytes() {
+      return payload.length + ENTRY_OVERHEAD_BYTES;
+    }
+  }
+
+  private final Queue<Entry> entries = new ArrayDeque<>();
+  private int bytes;
+  private boolean closed;
+
+  /** Drops the payload if there is no room. */
+  synchronized void offer(byte[] payload, long nowNanos) {
+    Entry entry = new Entry(payload, nowNanos);
+    if (bytes + entry.bytes() <= CAPACITY_BYTES) {
+      entries.add(entry);
+      bytes += entry.bytes();
+      notifyAll();
+    }
+  }
+
+  /**
+   * Whether senders should slow down. A node that is far behind does not ask them to: it had better
+   * miss frames and pull than set everyone's pace.
+   */
+  synchronized boolean isBusy(long nowNanos) {
+    return bytes > BUSY_BYTES && nowNanos - entries.element().arrivalNanos < HOPELESS_LAG_NANOS;
+  }
+
+  /** Delivers frames until closed. */
+  void run(FrameHandler handler) {
+    try {
+      for (byte[] payload = take(); payload != null; payload = take()) {
+        try {
+          handler.onFrame(payload);
+        } catch (RuntimeException e) {
+          LOG.warn("A frame's handler failed", e);
+        }
+      }
+    } catch (InterruptedException e) {
+      close();
+    }
+  }
+
+  synchronized void close() {
+    closed = true;
+    notifyAll();
+  }
+
+  private synchronized byte[] take() throws InterruptedException {
+    while (!closed && entries.isEmpty()) {
+      wait();
+    }
+    if (closed) {
+      return null;
+    }
+    Entry entry = entries.remove();
+    bytes -= entry.bytes();
+    return entry.payload;
+  }
+}

@@ -1,0 +1,124 @@
+package carpool.link;
+
+import carpool.link.Acker.Flight;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Supplier;
+
+/**
+ * Decides when a frame is sent, repaired or given up. A pure state machine: it owns no socket,
+ * thread or clock. Frames of all transmissions share one window, so tiny ones follow each other
+ * unhindered.
+ */
+final class Sender {
+  static final int MAX_ATTEMPTS = 4;
+
+  interface Wire {
+    /** Sends a frame once, and returns what that put on the link. */
+    int send(Frame frame, int acker, long turn);
+  }
+
+  private final Supplier<Frame> newFrames;
+  private final Wire wire;
+  private final CongestionWindow window;
+  private final AckTimeout timeout = new AckTimeout();
+  private final Ackers ackers = new Ackers();
+
+  /** No larger than a window, since repairs go before new frames. */
+  private final Queue<Frame> repairs = new ArrayDeque<>();
+
+  private long lastTickNanos;
+
+  /**
+   * @param newFrames gives null when it has none for now
+   */
+  Sender(int frameBytes, Supplier<Frame> newFrames, Wire wire, long nowNanos) {
+    this.newFrames = newFrames;
+    this.wire = wire;
+    window = new CongestionWindow(frameBytes, nowNanos);
+    lastTickNanos = nowNanos;
+  }
+
+  /** Sends or gives up one frame. Returns false if there is none, or no room for it. */
+  boolean sendNext(long nowNanos) {
+    if (!window.hasRoom()) {
+      return false;
+    }
+    Frame frame = repairs.isEmpty() ? newFrames.get() : repairs.remove();
+    if (frame == null) {
+      return false;
+    }
+    Acker acker =
+        frame.progress().isAbandoned() || frame.attempts() == MAX_ATTEMPTS
+            ? null
+            : ackers.choose(frame.receivers(), frame.payload().length, nowNanos);
+    if (acker == null) {
+      frame.progress().release();
+      return true;
+    }
+    long turn = acker.takeTurn(nowNanos);
+    int wireBytes = wire.send(frame, acker.node, turn);
+    frame.progress().meter.add(wireBytes);
+    acker.flights.add(new Flight(frame.afterAttempt(), turn, wireBytes, nowNanos));
+    window.onSent(wireBytes, nowNanos);
+    return true;
+  }
+
+  /** Frames up to the ack's turn that it does not confirm are lost: the link seldom reorders. */
+  void onAck(Ack ack, int ackWireBytes, long nowNanos) {
+    Acker acker = ackers.find(ack.acker());
+    if (acker == null) {
+      return;
+    }
+    acker.onHeard(nowNanos);
+    while (!acker.flights.isEmpty() && acker.flights.element().turn() <= ack.turn()) {
+      Flight flight = acker.flights.remove();
+      if (flight.turn() == ack.turn()) {
+        flight.frame().progress().meter.add(ackWireBytes);
+        onAnswer(flight, ack, nowNanos);
+      }
+      if (ack.confirms(flight.turn())) {
+        window.onAcked(flight.wireBytes(), flight.sentNanos(), nowNanos);
+        flight.frame().progress().release();
+      } else {
+        window.onLost(flight.wireBytes(), flight.sentNanos(), nowNanos);
+        repairs.add(flight.frame());
+      }
+    }
+  }
+
+  /**
+   * Call often while {@link #isWaiting}. It times frames out as of the tick before, so that after a
+   * pause of this process the acks that are waiting in the socket are read first.
+   */
+  void onTick(long nowNanos) {
+    long sentBeforeNanos = lastTickNanos - timeout.nanos();
+    lastTickNanos = nowNanos;
+    for (Acker acker : ackers.all()) {
+      while (!acker.flights.isEmpty()
+          && acker.flights.element().sentNanos() - sentBeforeNanos < 0) {
+        Flight flight = acker.flights.remove();
+        if (acker.onTimeout(flight, nowNanos)) {
+          window.onLost(flight.wireBytes(), flight.sentNanos(), nowNanos);
+        } else {
+          window.release(flight.wireBytes(), nowNanos);
+        }
+        repairs.add(flight.frame());
+      }
+    }
+  }
+
+  /** Whether any frame waits for its ack. */
+  boolean isWaiting() {
+    return !window.isEmpty();
+  }
+
+  private void onAnswer(Flight flight, Ack ack, long nowNanos) {
+    long roundTripNanos = Math.max(0, nowNanos - flight.sentNanos() - ack.heldMicros() * 1000L);
+    timeout.onRoundTrip(roundTripNanos);
+    window.onRoundTrip(roundTripNanos);
+    if (ack.busy()) {
+      window.cut(flight.sentNanos(), nowNanos);
+    }
+  }
+}

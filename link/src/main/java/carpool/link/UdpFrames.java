@@ -1,0 +1,168 @@
+package carpool.link;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.BindException;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
+
+/**
+ * {@link Frames} over UDP. It runs an {@link Endpoint} on the sockets' I/O thread, between two
+ * threads that may wait for the disk: the {@link Outbox}'s and the {@link Inbox}'s.
+ */
+public final class UdpFrames implements Frames, Closeable {
+  private static final long TICK_MILLIS = 10;
+
+  /** The I/O thread turns to its sockets this often, so that a large window does not deafen it. */
+  private static final int FRAMES_PER_BURST = 32;
+
+  private final UdpSockets sockets;
+  private final boolean useMulticast;
+  private final int maxPayloadBytes;
+  private final Inbox inbox = new Inbox();
+  private final Outbox outbox;
+  private final Endpoint endpoint;
+  private boolean tickScheduled;
+  private boolean burstScheduled;
+
+  private UdpFrames(
+      PoolSecret secret,
+      int self,
+      UdpSockets sockets,
+      InetSocketAddress multicastOrNull,
+      IntFunction<InetSocketAddress> nodes) {
+    this.sockets = sockets;
+    useMulticast = multicastOrNull != null;
+    Endpoint.Network network =
+        new Endpoint.Network(
+            sockets.mtu(),
+            receivers -> useMulticast ? multicastOrNull : nodes.apply(receivers.get(0)),
+            sockets::send);
+    maxPayloadBytes = network.maxPayloadBytes();
+    outbox = new Outbox(maxPayloadBytes, () -> sockets.loop().execute(this::sendBurst));
+    endpoint =
+        new Endpoint(secret, self, newSession(), network, outbox::poll, inbox, System.nanoTime());
+  }
+
+  /**
+   * @param self this node, which listens on its port in {@code nodes}; or -1 for a client, which
+   *     only sends
+   * @param bindOrNull an IPv4 address of this machine; null for the one that leads to node 0
+   * @param useMulticast false sends each receiver its own copy of every frame
+   * @throws BindException if a port is in use or the address is not this machine's
+   */
+  public static UdpFrames open(
+      PoolSecret secret,
+      int self,
+      InetAddress bindOrNull,
+      InetSocketAddress multicastGroup,
+      boolean useMulticast,
+      IntFunction<InetSocketAddress> nodes,
+      FrameHandler handler)
+      throws IOException {
+    InetAddress bind = bindOrNull == null ? addressThatLeadsTo(nodes.apply(0)) : bindOrNull;
+    UdpSockets sockets = new UdpSockets(bind);
+    UdpFrames frames =
+        new UdpFrames(secret, self, sockets, useMulticast ? multicastGroup : null, nodes);
+    try {
+      UdpSockets.Listener listener = frames.new Arrivals();
+      sockets.bind(
+          new InetSocketAddress(bind, self < 0 ? 0 : nodes.apply(self).getPort()), listener);
+      if (useMulticast && self >= 0) {
+        sockets.join(multicastGroup, self, listener);
+      }
+    } catch (IOException | RuntimeException e) {
+      frames.close();
+      throw e;
+    }
+    Threads.start("frames-out", frames.outbox::run);
+    Threads.start("frames-in", () -> frames.inbox.run(handler));
+    Threads.start("frames-warm-up", () -> DatagramCipher.warmUp(secret, newSession()));
+    return frames;
+  }
+
+  @Override
+  public int maxPayloadBytes() {
+    return maxPayloadBytes;
+  }
+
+  @Override
+  public CompletableFuture<Void> send(Transmission transmission, Meter meter) {
+    List<Integer> receivers = List.copyOf(transmission.receivers());
+    if (receivers.size() > Header.MAX_RECEIVERS
+        || receivers.stream().anyMatch(node -> node < 0 || node > Header.MAX_NODE)) {
+      throw new IllegalArgumentException("a frame cannot name the receivers " + receivers);
+    }
+    List<List<Integer>> audiences =
+        useMulticast && !receivers.isEmpty()
+            ? List.of(receivers)
+            : receivers.stream().map(List::of).toList();
+    return outbox.add(transmission, audiences, meter);
+  }
+
+  /** Gives up all transmissions, and drops the frames that the handler has not yet been given. */
+  @Override
+  public void close() {
+    outbox.close();
+    inbox.close();
+    sockets.close();
+  }
+
+  /** Connecting a UDP socket sends nothing, but has the kernel choose a route. */
+  private static InetAddress addressThatLeadsTo(InetSocketAddress node) throws IOException {
+    try (DatagramSocket probe = new DatagramSocket()) {
+      probe.connect(node);
+      return probe.getLocalAddress();
+    }
+  }
+
+  private static long newSession() {
+    return new SecureRandom().nextLong();
+  }
+
+  private void sendBurst() {
+    int sent = 0;
+    while (sent < FRAMES_PER_BURST && endpoint.sendNext(System.nanoTime())) {
+      sent++;
+    }
+    sockets.flush();
+    if (sent == FRAMES_PER_BURST && !burstScheduled) {
+      burstScheduled = true;
+      // Unlike execute, schedule lets the loop read its sockets first.
+      sockets.loop().schedule(this::sendNextBurst, 0, TimeUnit.MILLISECONDS);
+    }
+    if (endpoint.needsTicks() && !tickScheduled) {
+      tickScheduled = true;
+      sockets.loop().schedule(this::tick, TICK_MILLIS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private void sendNextBurst() {
+    burstScheduled = false;
+    sendBurst();
+  }
+
+  private void tick() {
+    tickScheduled = false;
+    endpoint.onTick(System.nanoTime());
+    sendBurst();
+  }
+
+  private final class Arrivals implements UdpSockets.Listener {
+    @Override
+    public void onDatagram(byte[] datagram, int length, InetSocketAddress source) {
+      endpoint.onDatagram(datagram, length, source, System.nanoTime());
+    }
+
+    @Override
+    public void afterBatch() {
+      sendBurst();
+    }
+  }
+}

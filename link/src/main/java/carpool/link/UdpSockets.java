@@ -1,0 +1,165 @@
+package carpool.link;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.FixedRecvByteBufAllocator;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.epoll.EpollDatagramChannel;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.socket.DatagramPacket;
+import io.netty.channel.socket.SocketProtocolFamily;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.NetworkInterface;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's two UDP sockets and their I/O thread. One has the node's own address and does all the
+ * sending. The other listens to the pod's multicast address.
+ */
+final class UdpSockets {
+  private static final Logger LOG = LoggerFactory.getLogger(UdpSockets.class);
+  private static final int MAX_MTU = 9000;
+  private static final int MAX_DATAGRAM_BYTES = MAX_MTU + 2 * Header.MAX_RECEIVERS;
+  private static final int DATAGRAMS_PER_BATCH = 64;
+  private static final int ROUTER_HOPS = 8;
+
+  /** The kernel grants no more than net.core.rmem_max and wmem_max. */
+  private static final int SOCKET_BUFFER_BYTES = 8 << 20;
+
+  /** Called on the I/O thread. */
+  interface Listener {
+    /** The array is reused. */
+    void onDatagram(byte[] datagram, int length, InetSocketAddress source);
+
+    void afterBatch();
+  }
+
+  private final NetworkInterface device;
+  private final int mtu;
+  private final EventLoopGroup loops;
+  private final EventLoop loop;
+  private final List<Channel> sockets = new ArrayList<>();
+  private final byte[] received = new byte[MAX_DATAGRAM_BYTES];
+  private volatile EpollDatagramChannel own;
+
+  UdpSockets(InetAddress address) throws IOException {
+    // All of 127/8 is local, though the device lists only 127.0.0.1.
+    device =
+        NetworkInterface.getByInetAddress(
+            address.isLoopbackAddress() ? InetAddress.getLoopbackAddress() : address);
+    if (device == null) {
+      throw Bind.failure(
+          new InetSocketAddress(address, 0), new IOException("no interface has this address"));
+    }
+    mtu = Math.min(MAX_MTU, device.getMTU());
+    loops =
+        new MultiThreadIoEventLoopGroup(
+            1, new DefaultThreadFactory("frames-io", true), EpollIoHandler.newFactory());
+    loop = loops.next();
+  }
+
+  int mtu() {
+    return mtu;
+  }
+
+  EventLoop loop() {
+    return loop;
+  }
+
+  void bind(InetSocketAddress address, Listener listener) throws IOException {
+    own = newSocket(listener);
+    own.config().setNetworkInterface(device).setTimeToLive(ROUTER_HOPS);
+    await(own.bind(address), address);
+  }
+
+  /** Call after {@link #bind}. */
+  void join(InetSocketAddress multicast, int node, Listener listener) throws IOException {
+    EpollDatagramChannel socket = newSocket(listener);
+    socket.config().setReuseAddress(true);
+    SocketFilter.attach(socket, node);
+    await(socket.bind(multicast), multicast);
+    await(socket.joinGroup(multicast, device), multicast);
+  }
+
+  /** Queues a datagram until {@link #flush}. One that cannot be sent counts as lost. */
+  void send(byte[] datagram, InetSocketAddress to) {
+    DatagramPacket packet =
+        new DatagramPacket(own.alloc().ioBuffer(datagram.length).writeBytes(datagram), to);
+    own.write(packet, own.voidPromise());
+  }
+
+  void flush() {
+    own.flush();
+  }
+
+  /** Returns once the addresses are free. */
+  void close() {
+    if (!loops.isShuttingDown()) {
+      sockets.forEach(socket -> socket.close().awaitUninterruptibly());
+      loops.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+  }
+
+  private EpollDatagramChannel newSocket(Listener listener) {
+    EpollDatagramChannel socket = new EpollDatagramChannel(SocketProtocolFamily.INET);
+    Sockets.configure(socket);
+    socket
+        .config()
+        .setReceiveBufferSize(SOCKET_BUFFER_BYTES)
+        .setSendBufferSize(SOCKET_BUFFER_BYTES)
+        .setRecvByteBufAllocator(
+            new FixedRecvByteBufAllocator(MAX_DATAGRAM_BYTES)
+                .maxMessagesPerRead(DATAGRAMS_PER_BATCH));
+    socket.pipeline().addLast(new Reader(listener));
+    loop.register(socket).syncUninterruptibly();
+    sockets.add(socket);
+    return socket;
+  }
+
+  private static void await(ChannelFuture step, InetSocketAddress address) throws IOException {
+    if (!step.awaitUninterruptibly().isSuccess()) {
+      throw Bind.failure(address, step.cause());
+    }
+  }
+
+  private final class Reader extends SimpleChannelInboundHandler<DatagramPacket> {
+    private final Listener listener;
+
+    Reader(Listener listener) {
+      this.listener = listener;
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, DatagramPacket packet) {
+      int length = packet.content().readableBytes();
+      packet.content().readBytes(received, 0, length);
+      listener.onDatagram(received, length, packet.sender());
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+      listener.afterBatch();
+    }
+
+    /** Anyone can send garbage, and a firewall can refuse a send: neither may fill the log. */
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      if (cause instanceof MalformedException || cause instanceof IOException) {
+        LOG.debug("Dropped a datagram: {}", cause.toString());
+      } else {
+        LOG.warn("Dropped a datagram", cause);
+      }
+    }
+  }
+}

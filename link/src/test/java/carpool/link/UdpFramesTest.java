@@ -1,0 +1,193 @@
+package carpool.link;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.BindException;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Real sockets on the loopback device. {@link FrameProtocolTest} has loss and congestion. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class UdpFramesTest {
+  @TempDir static Path dir;
+  private static PoolSecret secret;
+
+  private final List<UdpFrames> opened = new ArrayList<>();
+  private final Map<Integer, Set<Integer>> heard = new ConcurrentHashMap<>();
+  private final Meter meter = new Meter();
+  private int port;
+
+  @BeforeAll
+  static void createSecret() throws IOException {
+    secret = PoolSecret.create(dir.resolve("ours"));
+  }
+
+  @BeforeEach
+  void findPort() throws IOException {
+    try (DatagramSocket socket = new DatagramSocket()) {
+      port = socket.getLocalPort();
+    }
+  }
+
+  @AfterEach
+  void closeAll() {
+    opened.forEach(UdpFrames::close);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void framesReachTheirReceiversAndNobodyElse(boolean multicast) throws Exception {
+    for (int node : List.of(0, 1, 2, 300)) {
+      open(secret, node, multicast);
+    }
+    UdpFrames client = open(secret, -1, multicast);
+    int frames = 8;
+
+    client
+        .send(new Numbered(List.of(0, 2, 300), 0, 0, frames, client.maxPayloadBytes()), meter)
+        .join();
+
+    for (int node : List.of(0, 2, 300)) {
+      awaitFrames(node, frames);
+    }
+    assertThat(heard.get(1)).isEmpty();
+    long once = (long) frames * client.maxPayloadBytes() * (multicast ? 1 : 3);
+    assertThat(meter.bytes()).isGreaterThan(once);
+  }
+
+  @Test
+  void aFullFrameMayNameMoreReceiversThanUsual() throws Exception {
+    int last = 2 * Header.USUAL_RECEIVERS;
+    open(secret, last, true);
+    UdpFrames client = open(secret, -1, true);
+    List<Integer> receivers = IntStream.rangeClosed(0, last).boxed().toList();
+
+    client.send(new Numbered(receivers, 0, 0, 2, client.maxPayloadBytes()), meter).join();
+
+    awaitFrames(last, 2);
+  }
+
+  @Test
+  void theKernelDropsFramesForOthers() throws Exception {
+    BlockingQueue<List<Integer>> passed = new LinkedBlockingQueue<>();
+    UdpSockets.Listener listener =
+        new UdpSockets.Listener() {
+          @Override
+          public void onDatagram(byte[] datagram, int length, InetSocketAddress source) {
+            passed.add(Header.read(new WireReader(datagram, 0, length)).receivers());
+          }
+
+          @Override
+          public void afterBatch() {}
+        };
+    UdpSockets sockets = new UdpSockets(address(0).getAddress());
+    try {
+      sockets.bind(address(0), listener);
+      sockets.join(multicastAddress(), 777, listener);
+      for (List<Integer> receivers : List.of(List.of(1, 2, 3), List.of(1, 2, 777))) {
+        sockets.send(new Header(receivers, 0, 0, 1, 0).toBytes(), multicastAddress());
+      }
+      sockets.flush();
+
+      assertThat(passed.take()).containsExactly(1, 2, 777);
+    } finally {
+      sockets.close();
+    }
+  }
+
+  @Test
+  void thousandsOfTinyTransmissionsAllArrive() throws Exception {
+    UdpFrames sender = open(secret, 0, true);
+    open(secret, 1, true);
+
+    IntStream.range(0, 3000)
+        .mapToObj(i -> sender.send(new Numbered(List.of(1), i % 3, i, 1, 100), meter))
+        .toList()
+        .forEach(CompletableFuture::join);
+
+    awaitFrames(1, 3000);
+  }
+
+  @Test
+  void strangersAndGarbageAreNotHeard() throws Exception {
+    open(secret, 0, true);
+    UdpFrames stranger = open(PoolSecret.create(dir.resolve("theirs")), 1, true);
+    try (DatagramSocket socket = new DatagramSocket()) {
+      for (int length : new int[] {0, 1, 50, 60_000}) {
+        socket.send(new DatagramPacket(new byte[length], length, address(0)));
+      }
+    }
+
+    stranger.send(new Numbered(List.of(0), 0, 99, 1, 100), meter).join();
+    open(secret, 2, true).send(new Numbered(List.of(0), 0, 0, 1, 100), meter).join();
+
+    awaitFrames(0, 1);
+  }
+
+  @Test
+  void closingCompletesEveryTransmissionAndFreesThePort() throws Exception {
+    UdpFrames sender = open(secret, 0, true);
+    Transmission endless = new Numbered(List.of(1), 0, 0, Integer.MAX_VALUE, 100);
+    CompletableFuture<Void> queued = sender.send(endless, meter);
+    assertThatThrownBy(() -> open(secret, 0, true))
+        .isInstanceOf(BindException.class)
+        .hasMessageContaining(":" + port);
+
+    sender.close();
+
+    assertThat(queued).isCompleted();
+    assertThat(sender.send(endless, meter)).isCompleted();
+    open(secret, 0, true);
+  }
+
+  private UdpFrames open(PoolSecret key, int node, boolean multicast) throws IOException {
+    Set<Integer> numbers = heard.computeIfAbsent(node, n -> ConcurrentHashMap.newKeySet());
+    UdpFrames frames =
+        UdpFrames.open(
+            key,
+            node,
+            node < 0 ? null : address(node).getAddress(),
+            multicastAddress(),
+            multicast,
+            this::address,
+            payload -> numbers.add(Numbered.numberOf(payload)));
+    opened.add(frames);
+    return frames;
+  }
+
+  private InetSocketAddress address(int node) {
+    return new InetSocketAddress("127.77." + node / 200 + "." + (1 + node % 200), port);
+  }
+
+  private InetSocketAddress multicastAddress() {
+    return new InetSocketAddress("239.77.0.1", port);
+  }
+
+  private void awaitFrames(int node, int count) throws InterruptedException {
+    while (heard.get(node).size() < count) {
+      Thread.sleep(10);
+    }
+    assertThat(heard.get(node)).isEqualTo(Set.copyOf(IntStream.range(0, count).boxed().toList()));
+  }
+}
