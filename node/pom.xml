@@ -20,5 +20,13 @@
       <artifactId>carpool-pool</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <!-- Optional, so that it does not reach Spark's classpath, which has a backend of its own. -->
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-simple</artifactId>
+      <version>${slf4j.version}</version>
+      <scope>runtime</scope>
+      <optional>true</optional>
+    </dependency>
   </dependencies>
 </project>

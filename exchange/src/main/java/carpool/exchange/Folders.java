@@ -27,4 +27,11 @@ public final class Folders {
     }
     Files.deleteIfExists(path);
   }
+
+  /** Leaves the folder present and empty. */
+  public static void empty(Path folder) throws IOException {
+    for (Path entry : list(Files.createDirectories(folder))) {
+      delete(entry);
+    }
+  }
 }

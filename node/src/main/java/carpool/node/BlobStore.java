@@ -1,0 +1,290 @@
+package carpool.node;
+
+import carpool.exchange.DiskBudget;
+import carpool.exchange.Folders;
+import carpool.link.Digest;
+import carpool.link.MalformedException;
+import carpool.link.RefusedException;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One node's blobs: files named by the digest of their bytes. Thread-safe.
+ *
+ * <p>A file gets its name only when it is verified and synced, and no caller is told of it before
+ * the folder is synced too. Names change only under this object's lock, and each <em>claim</em> on
+ * a blob (an install or a confirmation) gives it a new version, so {@link #delete} cannot remove a
+ * blob that somebody was promised after the collector last looked.
+ */
+final class BlobStore {
+  private static final Logger LOG = LoggerFactory.getLogger(BlobStore.class);
+
+  /** No separators, and no leading dot: that rules out "..", and the store's own drafts. */
+  private static final Pattern SCRATCH_NAME = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9._-]{0,199}");
+
+  /** Who wants a blob. */
+  enum Claimant {
+    /** Nobody, since the daemon found it on disk. */
+    UNKNOWN,
+    /** Only loads. */
+    LOAD,
+    /** A job or a repair, and perhaps others. */
+    ANY
+  }
+
+  /**
+   * @param version changes with every claim
+   * @param damaged the file did not match its name when last read, and is not served
+   */
+  record Blob(Digest digest, long bytes, long version, Claimant claimant, boolean damaged) {}
+
+  private final Path folder;
+  private final Path scratch;
+  private final DiskBudget budget;
+  private final AtomicLong counter = new AtomicLong();
+  private final Map<Digest, Blob> blobs = new HashMap<>();
+  private long damagesFound;
+
+  /** Sweeps {@code scratch}, and reserves the space of what is in {@code folder}. */
+  BlobStore(Path folder, Path scratch, DiskBudget budget) throws IOException {
+    this.folder = folder;
+    this.scratch = scratch;
+    this.budget = budget;
+    Durably.createFolder(folder);
+    Folders.empty(scratch);
+    for (Path file : Folders.list(folder)) {
+      try {
+        Digest digest = Digest.parse(file.getFileName().toString());
+        long bytes = Files.size(file);
+        budget.reserve(bytes);
+        blobs.put(digest, new Blob(digest, bytes, 0, Claimant.UNKNOWN, false));
+      } catch (MalformedException e) {
+        LOG.warn("{} is not a blob, and is left alone", file);
+      }
+    }
+  }
+
+  static boolean isScratchName(String name) {
+    return SCRATCH_NAME.matcher(name).matches();
+  }
+
+  synchronized List<Blob> list() {
+    return List.copyOf(blobs.values());
+  }
+
+  /** Rises whenever a blob turns out to be corrupt or missing. */
+  synchronized long damagesFound() {
+    return damagesFound;
+  }
+
+  /** As far as is known, without reading it. */
+  synchronized boolean has(Digest digest) {
+    Blob blob = blobs.get(digest);
+    return blob != null && !blob.damaged();
+  }
+
+  /** Unverified bytes, and fewer than asked for where the file ends. */
+  byte[] read(Digest digest, long offset, int length) {
+    if (has(digest)) {
+      try (InputStream in = Files.newInputStream(file(digest))) {
+        byte[] window = new byte[(int) Math.max(0, Math.min(length, size(digest) - offset))];
+        if (window.length > 0) {
+          in.skipNBytes(offset);
+          in.readNBytes(window, 0, window.length);
+        }
+        return window;
+      } catch (IOException e) {
+        verify(digest);
+      }
+    }
+    throw new RefusedException(StoreClient.ABSENT, "it has no copy");
+  }
+
+  /** Whether the file is there and has the length it had. Much cheaper than {@link #verify}. */
+  boolean looksIntact(Blob blob) {
+    return file(blob.digest()).toFile().length() == blob.bytes();
+  }
+
+  /**
+   * Reads the blob through. A corrupt file stays until it is replaced: it may be the last copy, and
+   * the fault may be the controller's rather than the platter's.
+   */
+  boolean verify(Digest digest) {
+    while (true) {
+      Blob before = blob(digest);
+      if (before == null) {
+        return false;
+      }
+      boolean intact = matches(file(digest), digest);
+      synchronized (this) {
+        Blob now = blobs.get(digest);
+        if (now != null && (intact || now.version() == before.version())) {
+          blobs.put(digest, new Blob(digest, now.bytes(), now.version(), now.claimant(), !intact));
+          if (!intact && !now.damaged()) {
+            LOG.warn("blob {} is corrupt or missing", digest);
+            damagesFound++;
+          }
+          return intact;
+        }
+      }
+      // It was replaced or collected while we read it.
+    }
+  }
+
+  /** Claims the blob. True if it is here, intact and durable. */
+  boolean confirm(Digest digest, Claimant claimant) throws IOException {
+    synchronized (this) {
+      Blob old = blobs.get(digest);
+      if (old == null) {
+        return false;
+      }
+      claim(digest, old.bytes(), claimant, old.damaged());
+    }
+    if (!verify(digest)) {
+      return false;
+    }
+    // Whoever installed it may have died, or may still be busy, before the folder's sync.
+    Durably.sync(file(digest));
+    Durably.sync(folder);
+    return true;
+  }
+
+  /** See {@link StoreClient#keep}. */
+  void keep(String scratchName, Digest digest, long bytes) throws IOException {
+    if (!isScratchName(scratchName)) {
+      throw new RefusedException(StoreClient.BAD_REQUEST, "not the name of a scratch file");
+    }
+    Path source = scratch.resolve(scratchName);
+    boolean written = Files.isRegularFile(source, LinkOption.NOFOLLOW_LINKS);
+    try {
+      if (confirm(digest, Claimant.ANY)) {
+        return;
+      }
+      if (!written) {
+        throw new RefusedException(StoreClient.ABSENT, "there is no scratch file " + scratchName);
+      }
+      try (Draft draft = draft(digest, bytes)) {
+        Files.move(source, draft.path(), StandardCopyOption.ATOMIC_MOVE);
+        if (Files.size(draft.path()) != bytes || !matches(draft.path(), digest)) {
+          throw new RefusedException(
+              StoreClient.CORRUPT, "scratch file " + scratchName + " does not match its digest");
+        }
+        draft.install(Claimant.ANY);
+      }
+    } finally {
+      if (written) {
+        Files.deleteIfExists(source);
+      }
+    }
+  }
+
+  /**
+   * Reserves room for a blob that is about to arrive.
+   *
+   * @throws RefusedException {@link DiskBudget#FULL}
+   */
+  Draft draft(Digest digest, long bytes) throws IOException {
+    try {
+      budget.reserve(bytes);
+    } catch (RefusedException full) {
+      // A full disk must not keep a corrupt copy from being replaced.
+      Blob old = blob(digest);
+      if (old == null || !old.damaged() || !delete(old)) {
+        throw full;
+      }
+      budget.reserve(bytes);
+    }
+    return new Draft(digest, bytes);
+  }
+
+  /** Removes the blob, unless it has been claimed since the caller saw it. */
+  synchronized boolean delete(Blob seen) throws IOException {
+    Blob now = blobs.get(seen.digest());
+    if (now == null || now.version() != seen.version()) {
+      return false;
+    }
+    Files.deleteIfExists(file(seen.digest()));
+    blobs.remove(seen.digest());
+    budget.release(now.bytes());
+    return true;
+  }
+
+  /** A blob on its way in. Closing it gives up whatever was not installed. Not thread-safe. */
+  final class Draft implements Closeable {
+    private final Path path = scratch.resolve(".draft-" + counter.incrementAndGet());
+    private final Digest digest;
+    private long reservedBytes;
+
+    private Draft(Digest digest, long bytes) {
+      this.digest = digest;
+      this.reservedBytes = bytes;
+    }
+
+    /** Where to write it. */
+    Path path() {
+      return path;
+    }
+
+    /** Makes it a durable blob. The caller has checked it against the digest. */
+    void install(Claimant claimant) throws IOException {
+      Durably.sync(path);
+      Durably.createFolder(folder);
+      synchronized (BlobStore.this) {
+        Files.move(path, file(digest), StandardCopyOption.ATOMIC_MOVE);
+        Blob replaced = claim(digest, reservedBytes, claimant, false);
+        reservedBytes = replaced == null ? 0 : replaced.bytes();
+      }
+      Durably.sync(folder);
+    }
+
+    @Override
+    public void close() throws IOException {
+      budget.release(reservedBytes);
+      reservedBytes = 0;
+      Files.deleteIfExists(path);
+    }
+  }
+
+  /** Returns the entry that this replaces, or null. */
+  private Blob claim(Digest digest, long bytes, Claimant claimant, boolean damaged) {
+    Blob old = blobs.get(digest);
+    Claimant all = old == null || old.claimant() == claimant ? claimant : Claimant.ANY;
+    return blobs.put(digest, new Blob(digest, bytes, counter.incrementAndGet(), all, damaged));
+  }
+
+  private synchronized Blob blob(Digest digest) {
+    return blobs.get(digest);
+  }
+
+  private long size(Digest digest) throws IOException {
+    return Files.size(file(digest));
+  }
+
+  private Path file(Digest digest) {
+    return folder.resolve(digest.hex());
+  }
+
+  private static boolean matches(Path file, Digest digest) {
+    try {
+      return Digest.of(file).equals(digest);
+    } catch (NoSuchFileException e) {
+      return false;
+    } catch (IOException e) {
+      LOG.warn("cannot read {}: {}", file, e.toString());
+      return false;
+    }
+  }
+}

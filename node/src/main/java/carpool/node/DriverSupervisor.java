@@ -1,0 +1,122 @@
+package carpool.node;
+
+import carpool.pool.NodeSpec;
+import carpool.pool.PoolSpec;
+import java.io.IOException;
+import java.util.function.ToIntFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Stands in the pod's election, and runs the driver while it leads. Two drivers may overlap for a
+ * moment: the journal's epoch, not this class, keeps the older from writing. It owns no thread and
+ * no clock.
+ */
+final class DriverSupervisor {
+  private static final Logger LOG = LoggerFactory.getLogger(DriverSupervisor.class);
+
+  static final int MAX_FAILURES = 3;
+
+  /** After resigning: long enough for another node to take over. */
+  static final long REST_MILLIS = 5_000;
+
+  /** A driver that lasts this long clears the count of failures. */
+  private static final long STEADY_MILLIS = 60_000;
+
+  private static final long DELAY_A_RANK_MILLIS = 700;
+
+  private final Candidacy candidacy;
+  private final Child.Launcher launcher;
+  private boolean standing;
+  private long waitMillis;
+  private long term = Candidacy.NONE;
+  private int failures;
+  private Child child;
+
+  DriverSupervisor(Candidacy candidacy, long delayMillis, Child.Launcher launcher) {
+    this.candidacy = candidacy;
+    this.waitMillis = delayMillis;
+    this.launcher = launcher;
+  }
+
+  /**
+   * The first to stand wins, so a node waits a little for each better kind of node in its pod: one
+   * with more cores, or as many and no ZooKeeper member to lose along with the driver.
+   */
+  static long delayMillis(PoolSpec pool, NodeSpec self) {
+    ToIntFunction<NodeSpec> merit = n -> 2 * n.cores() + (pool.keepers().contains(n.id()) ? 0 : 1);
+    return DELAY_A_RANK_MILLIS
+        * pool.nodes().stream()
+            .filter(node -> node.pod() == self.pod())
+            .mapToInt(merit)
+            .filter(other -> other > merit.applyAsInt(self))
+            .distinct()
+            .count();
+  }
+
+  void tick(long elapsedMillis) {
+    if (!standing) {
+      waitMillis -= elapsedMillis;
+      if (waitMillis <= 0) {
+        candidacy.stand();
+        standing = true;
+      }
+      return;
+    }
+    long current = candidacy.term();
+    if (current != term) {
+      killDriver();
+      term = current;
+    }
+    if (child != null) {
+      watch(elapsedMillis);
+    } else if (term != Candidacy.NONE) {
+      launch();
+    }
+  }
+
+  void stop() {
+    killDriver();
+    if (standing) {
+      standing = false;
+      candidacy.resign();
+    }
+  }
+
+  private void launch() {
+    LOG.info("this node leads its pod: starting the driver");
+    try {
+      child = launcher.launch();
+    } catch (IOException e) {
+      resign("cannot be started: " + e);
+    }
+  }
+
+  private void watch(long elapsedMillis) {
+    child.age(elapsedMillis);
+    if (child.hasExited()) {
+      LOG.warn("the driver exited with {}", child.exitStatus());
+      failures = child.ageMillis() >= STEADY_MILLIS ? 1 : failures + 1;
+      killDriver();
+      if (failures >= MAX_FAILURES) {
+        resign("keeps failing");
+      }
+    } else if (child.isHung()) {
+      resign("is hung");
+    }
+  }
+
+  private void resign(String reason) {
+    LOG.warn("leaving the pod to another node, because the driver {}", reason);
+    stop();
+    failures = 0;
+    waitMillis = REST_MILLIS;
+  }
+
+  private void killDriver() {
+    if (child != null) {
+      child.kill();
+      child = null;
+    }
+  }
+}

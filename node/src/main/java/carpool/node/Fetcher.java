@@ -1,0 +1,80 @@
+package carpool.node;
+
+import carpool.link.Calls;
+import carpool.link.Digest;
+import carpool.link.Meter;
+import carpool.link.RefusedException;
+import carpool.link.UnreachableException;
+import carpool.link.WireWriter;
+import carpool.pool.StoredFile;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+
+/** Reads a blob from its holders. They serve what is on their disks: the verification is here. */
+final class Fetcher {
+  private static final int WINDOWS_IN_FLIGHT = 3;
+
+  private final Calls calls;
+
+  Fetcher(Calls calls) {
+    this.calls = calls;
+  }
+
+  /**
+   * Tries the holders in order, and blocks until {@code target} holds the verified, unsynced blob.
+   * Each holder starts from the beginning, so that wrong bytes have one culprit.
+   *
+   * @throws RefusedException {@link StoreClient#GONE}, leaving anything in the target
+   */
+  void fetch(StoredFile file, Path target, Meter meter) throws IOException {
+    List<String> failures = new ArrayList<>();
+    for (int holder : file.holders()) {
+      try (OutputStream out = Files.newOutputStream(target)) {
+        if (read(holder, file, out, meter).equals(file.digest())) {
+          return;
+        }
+        failures.add("node " + holder + ": its copy is corrupt");
+        // Tells the holder, which would otherwise not know until its next scrub.
+        new StoreClient(calls).verify(holder, file.digest());
+      } catch (RefusedException | UnreachableException e) {
+        failures.add("node " + holder + ": " + e.getMessage());
+      }
+    }
+    throw new RefusedException(
+        StoreClient.GONE,
+        "no intact copy of "
+            + file.name()
+            + " can be reached ("
+            + String.join("; ", failures)
+            + ")");
+  }
+
+  private Digest read(int holder, StoredFile file, OutputStream out, Meter meter)
+      throws IOException {
+    Digest.Hasher hasher = Digest.hasher();
+    Queue<CompletableFuture<byte[]>> windows = new ArrayDeque<>();
+    long asked = 0;
+    while (asked < file.bytes() || !windows.isEmpty()) {
+      while (asked < file.bytes() && windows.size() < WINDOWS_IN_FLIGHT) {
+        long length = Math.min(StoreOp.WINDOW_BYTES, file.bytes() - asked);
+        WireWriter request = StoreOp.READ.request().digest(file.digest()).varint(asked);
+        windows.add(calls.call(holder, request.varint(length).toBytes(), meter));
+        asked += length;
+      }
+      byte[] window = Answers.await(windows.remove());
+      if (window.length == 0) {
+        break; // The holder's copy is too short.
+      }
+      hasher.put(window, 0, window.length);
+      out.write(window);
+    }
+    return hasher.finish();
+  }
+}

@@ -1,0 +1,114 @@
+package carpool.node;
+
+import carpool.pool.NodeSpec;
+import carpool.pool.UserError;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The command lines of Carpool's processes. An operator's flags, from {@code CARPOOL_DAEMON_OPTS},
+ * {@code CARPOOL_DRIVER_OPTS} and {@code CARPOOL_EXECUTOR_OPTS}, come after ours and so prevail.
+ */
+public final class Jvm {
+  private static final long DRIVER_HEAP_BYTES = 3L << 30;
+
+  private final Path home;
+  private final Map<String, String> environment;
+
+  /**
+   * @param home the folder that holds {@code lib/}
+   */
+  public Jvm(Path home, Map<String, String> environment) {
+    this.home = home.toAbsolutePath();
+    this.environment = environment;
+  }
+
+  /** For the build that this process was started from. */
+  public static Jvm installed() {
+    String home = System.getProperty("carpool.home");
+    if (home == null) {
+      throw new UserError("carpool.home is not set: start Carpool through ./carpool");
+    }
+    return new Jvm(Path.of(home), System.getenv());
+  }
+
+  /** Sized so that hundreds fit on a host. C2 stays on: AES-GCM is ten times slower without it. */
+  public List<String> daemon(Path poolDir, NodeSpec node) {
+    List<String> flags =
+        List.of(
+            "-XX:+UseSerialGC",
+            "-Xms24m",
+            "-Xmn16m",
+            "-Xmx" + Math.max(256, (node.memoryBytes() >> 20) / 4) + "m",
+            "-Xss512k",
+            "-XX:ActiveProcessorCount=2",
+            "-XX:ReservedCodeCacheSize=64m",
+            "-Dio.netty.allocator.maxOrder=7",
+            "-Dio.netty.leakDetection.level=disabled");
+    return command(flags, "DAEMON", "node", "carpool.node.Daemon", arguments(poolDir, node));
+  }
+
+  public List<String> driver(Path poolDir, NodeSpec node) {
+    List<String> flags = sparkFlags(DRIVER_HEAP_BYTES);
+    flags.add("-XX:+ExitOnOutOfMemoryError");
+    flags.add("-XX:ParallelGCThreads=4");
+    flags.add("-Djava.io.tmpdir=" + driverTemp(node));
+    return command(flags, "DRIVER", "spark", "carpool.spark.DriverMain", arguments(poolDir, node));
+  }
+
+  public List<String> executor(Path poolDir, NodeSpec node, String driverUrl) {
+    List<String> flags = sparkFlags(node.memoryBytes() / 4 * 3);
+    flags.add("-XX:ActiveProcessorCount=" + Math.max(2, node.cores()));
+    flags.add("-Djava.io.tmpdir=" + executorTemp(node));
+    List<String> arguments = arguments(poolDir, node);
+    arguments.add(driverUrl);
+    return command(flags, "EXECUTOR", "spark", "carpool.spark.ExecutorMain", arguments);
+  }
+
+  /** A client that needs Spark, such as the loader. */
+  public List<String> spark(String mainClass, long heapBytes, List<String> arguments) {
+    return command(sparkFlags(heapBytes), "CLIENT", "spark", mainClass, arguments);
+  }
+
+  static Path driverTemp(NodeSpec node) {
+    return node.scratch().resolve("driver").toAbsolutePath();
+  }
+
+  static Path executorTemp(NodeSpec node) {
+    return node.scratch().resolve("executor").toAbsolutePath();
+  }
+
+  private List<String> sparkFlags(long heapBytes) {
+    return new ArrayList<>(
+        List.of(
+            "@" + home.resolve("lib/spark/jvm.options"),
+            "-Xmx" + (heapBytes >> 20) + "m",
+            "-XX:+UseParallelGC",
+            "-XX:ReservedCodeCacheSize=384m",
+            // Or loading Spark's classes sets off a full collection at 21, 35 and 58 MB.
+            "-XX:MetaspaceSize=256m"));
+  }
+
+  private static List<String> arguments(Path poolDir, NodeSpec node) {
+    return new ArrayList<>(List.of(poolDir.toAbsolutePath().toString(), String.valueOf(node.id())));
+  }
+
+  private List<String> command(
+      List<String> flags, String role, String library, String mainClass, List<String> arguments) {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(flags);
+    // A memory-mapped statistics file can stall every safepoint behind a busy disk.
+    command.add("-XX:+PerfDisableSharedMem");
+    command.add("-Dcarpool.home=" + home);
+    Arrays.stream(environment.getOrDefault("CARPOOL_" + role + "_OPTS", "").split("\\s+"))
+        .filter(flag -> !flag.isEmpty())
+        .forEach(command::add);
+    command.addAll(List.of("-cp", home.resolve("lib").resolve(library) + "/*", mainClass));
+    command.addAll(arguments);
+    return command;
+  }
+}

@@ -1,0 +1,101 @@
+package carpool.node;
+
+import carpool.link.Digest;
+import carpool.link.RefusedException;
+import carpool.pool.NodeSpec;
+import carpool.pool.PoolSpec;
+import carpool.pool.StoredFile;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Fetches the blobs that this node is recorded as holding, and lacks or has found corrupt. */
+final class Mender {
+  private static final Logger LOG = LoggerFactory.getLogger(Mender.class);
+
+  /**
+   * @param worthWaiting a blob is still missing, and one of its holders did not answer
+   */
+  record Outcome(int mended, int missing, boolean worthWaiting) {}
+
+  private final NodeSpec self;
+  private final List<Integer> pod;
+  private final BlobStore store;
+  private final Copier copier;
+  private final StoreClient client;
+  private final ExecutorService threads;
+  private volatile List<StoredFile> duties = List.of();
+
+  Mender(
+      PoolSpec pool,
+      NodeSpec self,
+      BlobStore store,
+      Copier copier,
+      StoreClient client,
+      ExecutorService threads) {
+    this.self = self;
+    this.pod = pool.nodes().stream().filter(n -> n.pod() == self.pod()).map(NodeSpec::id).toList();
+    this.store = store;
+    this.copier = copier;
+    this.client = client;
+    this.threads = threads;
+  }
+
+  /** Of the files last given to {@link #mend}. */
+  int missingCopies() {
+    return missing().size();
+  }
+
+  /** Tries once for each of the files that name this node as a holder. */
+  Outcome mend(List<StoredFile> files) throws InterruptedException {
+    Set<Digest> seen = new HashSet<>();
+    duties =
+        files.stream()
+            .filter(f -> f.holders().contains(self.id()) && seen.add(f.digest()))
+            .toList();
+    List<StoredFile> wanted = missing();
+    if (wanted.isEmpty()) {
+      return new Outcome(0, 0, false);
+    }
+    Set<Integer> sources = new HashSet<>(pod);
+    wanted.forEach(file -> sources.addAll(file.holders()));
+    Set<Integer> answering = new Peers(client).answering(sources);
+    threads.invokeAll(wanted.stream().map(file -> fetching(file, answering)).toList());
+
+    List<StoredFile> left = missing();
+    int mended = Math.max(0, wanted.size() - left.size());
+    LOG.info("fetched {} missing blobs, and {} are still missing", mended, left.size());
+    return new Outcome(
+        mended,
+        left.size(),
+        left.stream().anyMatch(file -> !answering.containsAll(file.holders())));
+  }
+
+  private List<StoredFile> missing() {
+    return duties.stream().filter(file -> !store.has(file.digest())).toList();
+  }
+
+  /** Holders come first, in turns. Failing them, another node may have a copy that it borrowed. */
+  private Callable<Void> fetching(StoredFile file, Set<Integer> answering) {
+    List<Integer> holders = new ArrayList<>(file.holders());
+    Collections.shuffle(holders);
+    List<Integer> sources =
+        Stream.concat(holders.stream(), pod.stream()).filter(answering::contains).toList();
+    return () -> {
+      try {
+        copier.copy(file.withHolders(sources));
+      } catch (RefusedException | IOException e) {
+        LOG.warn("cannot mend blob {}: {}", file.digest(), e.getMessage());
+      }
+      return null;
+    };
+  }
+}

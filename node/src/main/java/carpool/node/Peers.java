@@ -1,0 +1,57 @@
+package carpool.node;
+
+import carpool.link.Digest;
+import carpool.link.RefusedException;
+import carpool.link.UnreachableException;
+import carpool.pool.StoredFile;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Blocking questions to other nodes, for one pass of background work. A failure is a no, and a node
+ * that was silent once is not waited for again. Thread-safe.
+ */
+final class Peers {
+  private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
+
+  private final StoreClient client;
+  private final Set<Integer> silent = ConcurrentHashMap.newKeySet();
+
+  Peers(StoreClient client) {
+    this.client = client;
+  }
+
+  /** Asks them all at once. A node serves its blobs before it is a member. */
+  Set<Integer> answering(Collection<Integer> nodes) {
+    Map<Integer, CompletableFuture<Boolean>> answers = new HashMap<>();
+    nodes.forEach(node -> answers.put(node, client.stats(node).thenApply(stats -> true)));
+    return nodes.stream().filter(node -> yes(node, answers.get(node))).collect(Collectors.toSet());
+  }
+
+  boolean holdsIntact(int node, Digest digest) {
+    return !silent.contains(node) && yes(node, client.verify(node, digest));
+  }
+
+  /** Whether the node now has a verified, synced copy. */
+  boolean copy(int node, StoredFile file) {
+    return !silent.contains(node) && yes(node, client.copy(node, file).thenApply(bytes -> true));
+  }
+
+  private boolean yes(int node, CompletableFuture<Boolean> answer) {
+    try {
+      return Answers.await(answer);
+    } catch (UnreachableException e) {
+      silent.add(node);
+    } catch (RefusedException e) {
+      LOG.warn("node {} refused: {}", node, e.getMessage());
+    }
+    return false;
+  }
+}

@@ -1,0 +1,63 @@
+package carpool.node;
+
+import carpool.link.Digest;
+import carpool.pool.NodeSpec;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+
+/** Where a further copy of a blob should go, when its planned holder cannot have it. */
+final class Placement {
+  private final List<NodeSpec> nodes;
+  private final long hosts;
+
+  Placement(List<NodeSpec> nodes) {
+    this.nodes = nodes;
+    this.hosts = nodes.stream().map(NodeSpec::host).distinct().count();
+  }
+
+  /** Whether copies on these nodes outlive any one node or host, as far as the pool allows. */
+  boolean isSafe(Collection<Integer> holders) {
+    return holders.size() >= Math.min(2, nodes.size())
+        && holders.stream().map(this::host).distinct().count() >= Math.min(2, hosts);
+  }
+
+  /**
+   * The candidates that could join {@code holders}, best first: on a new host if the blob needs
+   * one, then preferred, then in the same pod, then at random in proportion to their disks. The
+   * draw is seeded by the digest, so a repair that is repeated picks the same node.
+   */
+  List<Integer> rank(
+      Digest digest,
+      List<Integer> holders,
+      Collection<Integer> candidates,
+      List<Integer> preferred) {
+    boolean needsHost = hosts > 1 && !holders.isEmpty() && !isSafe(holders);
+    return candidates.stream()
+        .filter(node -> !holders.contains(node))
+        .sorted(
+            Comparator.<Integer, Boolean>comparing(node -> needsHost && sharesHost(node, holders))
+                .thenComparing(node -> !preferred.contains(node))
+                .thenComparing(node -> holders.stream().noneMatch(h -> pod(h) == pod(node)))
+                .thenComparingDouble(node -> draw(digest, node)))
+        .toList();
+  }
+
+  /** Weighted rendezvous hashing: the least of these is a node's with the odds of its weight. */
+  private double draw(Digest digest, int node) {
+    long hash = Digest.hasher().putDigest(digest).putLong(node).finish().low();
+    return -Math.log(((hash >>> 11) + 1) * 0x1p-53) / nodes.get(node).diskBytes();
+  }
+
+  private boolean sharesHost(int node, List<Integer> holders) {
+    return holders.stream().anyMatch(holder -> host(holder).equals(host(node)));
+  }
+
+  private String host(int node) {
+    return nodes.get(node).host();
+  }
+
+  private int pod(int node) {
+    return nodes.get(node).pod();
+  }
+}

@@ -1,0 +1,39 @@
+package carpool.node;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.ExecutorService;
+import org.slf4j.LoggerFactory;
+
+/** Closes what it was given, last first. What it is given after that is closed at once. */
+final class Resources implements AutoCloseable {
+  private final Deque<AutoCloseable> open = new ArrayDeque<>();
+  private boolean closed;
+
+  synchronized <T extends AutoCloseable> T add(T resource) {
+    open.push(resource);
+    if (closed) {
+      close();
+      throw new IllegalStateException("closed while starting");
+    }
+    return resource;
+  }
+
+  ExecutorService threads(String name, int size) {
+    ExecutorService threads = Threads.pool(name, size);
+    add(threads::shutdownNow);
+    return threads;
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    while (!open.isEmpty()) {
+      try {
+        open.pop().close();
+      } catch (Exception e) {
+        LoggerFactory.getLogger(Resources.class).warn("failed to close something", e);
+      }
+    }
+  }
+}

@@ -1,0 +1,40 @@
+package carpool.node;
+
+import carpool.link.CallHandler;
+import carpool.link.FrameHandler;
+import carpool.link.RefusedException;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Passes each request and frame, whole, to the service that its first byte names. */
+final class Services implements CallHandler, FrameHandler {
+  private final Map<Integer, CallHandler> callHandlers = new ConcurrentHashMap<>();
+  private final Map<Integer, FrameHandler> frameHandlers = new ConcurrentHashMap<>();
+
+  <S extends CallHandler & FrameHandler> void add(int firstByte, S service) {
+    callHandlers.put(firstByte, service);
+    frameHandlers.put(firstByte, service);
+  }
+
+  @Override
+  public CompletableFuture<byte[]> handle(byte[] request) {
+    CallHandler service = callHandlers.get(firstByte(request));
+    return service != null
+        ? service.handle(request)
+        : CompletableFuture.failedFuture(
+            new RefusedException(StoreClient.BAD_REQUEST, "no such service"));
+  }
+
+  @Override
+  public void onFrame(byte[] payload) {
+    FrameHandler service = frameHandlers.get(firstByte(payload));
+    if (service != null) {
+      service.onFrame(payload);
+    }
+  }
+
+  private static int firstByte(byte[] message) {
+    return message.length == 0 ? -1 : message[0] & 0xFF;
+  }
+}

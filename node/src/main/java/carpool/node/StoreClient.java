@@ -1,0 +1,107 @@
+package carpool.node;
+
+import carpool.exchange.DiskBudget;
+import carpool.link.Calls;
+import carpool.link.Digest;
+import carpool.link.Meter;
+import carpool.link.RefusedException;
+import carpool.link.WireReader;
+import carpool.link.WireWriter;
+import carpool.pool.StoredFile;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * Talks to the nodes' stores. Thread-safe, and every request may be repeated. Results fail as those
+ * of {@link Calls} do, and are refused with {@link DiskBudget#FULL} or a code from this class.
+ *
+ * <p>A blob that was kept or copied is safe from collection for as long as any job that was
+ * unfinished at that time, or any lease that was held, remains so.
+ */
+public final class StoreClient {
+  /** The request is malformed, or names something outside the store. */
+  public static final int BAD_REQUEST = 400;
+
+  /** The node has no such blob, scratch file or upload. */
+  public static final int ABSENT = 404;
+
+  /** No holder gave an intact copy. The message names the blob and what each holder said. */
+  public static final int GONE = 410;
+
+  /** A scratch file does not hold the bytes that its writer says it does. */
+  public static final int CORRUPT = 422;
+
+  /** The node's disk failed, for a reason other than space. */
+  public static final int DISK_ERROR = 500;
+
+  private final Calls calls;
+
+  public StoreClient(Calls calls) {
+    this.calls = calls;
+  }
+
+  /**
+   * Turns a file in the node's {@code scratch/} into a verified, synced blob. The file is consumed,
+   * even if it is refused.
+   */
+  public CompletableFuture<Void> keep(int node, String scratchName, Digest digest, long bytes) {
+    WireWriter request = StoreOp.KEEP.request().string(scratchName).digest(digest).varint(bytes);
+    return ask(node, request, new Meter(), answer -> null);
+  }
+
+  /**
+   * Gives the node a verified, synced copy. It reads through any that it has, and otherwise fetches
+   * one from the file's holders.
+   *
+   * @return the bytes that this put on the link, the request included
+   */
+  public CompletableFuture<Long> copy(int node, StoredFile file) {
+    Meter meter = new Meter();
+    WireWriter request =
+        StoreOp.COPY.request().digest(file.digest()).varint(file.bytes()).ints(file.holders());
+    return ask(node, request, meter, answer -> answer.varint() + meter.bytes());
+  }
+
+  /** Whether the node has an intact copy. If it finds a corrupt one, it sets about replacing it. */
+  public CompletableFuture<Boolean> verify(int node, Digest digest) {
+    return ask(node, StoreOp.VERIFY.request().digest(digest), new Meter(), WireReader::bool);
+  }
+
+  public CompletableFuture<StoreStats> stats(int node) {
+    return ask(
+        node,
+        StoreOp.STATS.request(),
+        new Meter(),
+        in -> new StoreStats(in.varint(), in.varint(), in.varint32(), in.varint32()));
+  }
+
+  /**
+   * Blocks until the file is at {@code target}, which never holds unverified bytes.
+   *
+   * @throws RefusedException {@link #GONE}
+   * @throws UncheckedIOException if the target cannot be written
+   */
+  public void download(StoredFile file, Path target) {
+    Path partial = target.resolveSibling("." + target.getFileName() + ".partial");
+    try {
+      try {
+        new Fetcher(calls).fetch(file, partial, new Meter());
+        Files.move(partial, target, StandardCopyOption.ATOMIC_MOVE);
+      } finally {
+        Files.deleteIfExists(partial);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private <T> CompletableFuture<T> ask(
+      int node, WireWriter request, Meter meter, Function<WireReader, T> parse) {
+    return calls.call(node, request.toBytes(), meter).thenApply(WireReader::new).thenApply(parse);
+  }
+}

@@ -1,0 +1,49 @@
+package carpool.node;
+
+import carpool.link.MalformedException;
+import carpool.link.WireReader;
+import carpool.link.WireWriter;
+
+/**
+ * The store's requests: the service byte, an ordinal from this list, then the fields before the
+ * arrow. Any of them may be repeated without harm.
+ */
+enum StoreOp {
+  /** digest, offset, length → those bytes, which the reader must verify. */
+  READ,
+  /** digest → whether the node has an intact copy, having read it through. */
+  VERIFY,
+  /** scratch name, digest, bytes → nothing. */
+  KEEP,
+  /** digest, bytes, holders → the wire bytes that fetching took. */
+  COPY,
+  /** upload, digest, bytes, bytes a frame → whether the node has the blob already. */
+  EXPECT,
+  /** upload, first frame, the bytes of consecutive frames → nothing. */
+  FILL,
+  /** upload → gaps as (first frame, count); none once the blob is verified and synced. */
+  FINISH,
+  /** nothing → the fields of {@link StoreStats}. */
+  STATS;
+
+  /** The first byte of the store's requests and frames. */
+  static final int SERVICE = 1;
+
+  /** How much of a blob one call carries: large enough to be cheap, small enough to interleave. */
+  static final int WINDOW_BYTES = 512 << 10;
+
+  private static final StoreOp[] ALL = values();
+
+  WireWriter request() {
+    return new WireWriter().u8(SERVICE).u8(ordinal());
+  }
+
+  static StoreOp read(WireReader request) {
+    int service = request.u8();
+    int ordinal = request.u8();
+    if (service != SERVICE || ordinal >= ALL.length) {
+      throw new MalformedException("not a request for the store");
+    }
+    return ALL[ordinal];
+  }
+}

@@ -1,0 +1,162 @@
+package carpool.node;
+
+import carpool.link.CallHandler;
+import carpool.link.Digest;
+import carpool.link.FrameHandler;
+import carpool.link.MalformedException;
+import carpool.link.RefusedException;
+import carpool.link.WireReader;
+import carpool.link.WireWriter;
+import carpool.pool.StoredFile;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.IntSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Answers the requests of {@link StoreOp}, and takes the frames of uploads: the service byte, the
+ * upload, the frame's index, then its bytes. It needs no ZooKeeper. Every failure reaches the
+ * caller as a {@link RefusedException} with a code.
+ */
+final class StoreService implements CallHandler, FrameHandler {
+  private static final Logger LOG = LoggerFactory.getLogger(StoreService.class);
+  private static final byte[] DONE = {};
+
+  private interface Work {
+    byte[] run() throws IOException;
+  }
+
+  private final BlobStore store;
+  private final Disk disk;
+  private final Uploads uploads;
+  private final Copier copier;
+  private final Executor copyThreads;
+  private final IntSupplier missingCopies;
+
+  /**
+   * @param copyThreads must not be those that answer calls. A copy waits for another node's reads,
+   *     so two nodes that copied from each other on those threads could deadlock.
+   */
+  StoreService(
+      BlobStore store,
+      Disk disk,
+      Uploads uploads,
+      Copier copier,
+      Executor copyThreads,
+      IntSupplier missingCopies) {
+    this.store = store;
+    this.disk = disk;
+    this.uploads = uploads;
+    this.copier = copier;
+    this.copyThreads = copyThreads;
+    this.missingCopies = missingCopies;
+  }
+
+  @Override
+  public CompletableFuture<byte[]> handle(byte[] request) {
+    CompletableFuture<byte[]> answer = new CompletableFuture<>();
+    try {
+      WireReader in = new WireReader(request);
+      StoreOp op = StoreOp.read(in);
+      Work work = parse(op, in, request);
+      in.end();
+      Executor executor = op == StoreOp.COPY ? copyThreads : Runnable::run;
+      executor.execute(() -> complete(answer, work));
+    } catch (MalformedException e) {
+      answer.completeExceptionally(new RefusedException(StoreClient.BAD_REQUEST, e.getMessage()));
+    }
+    return answer;
+  }
+
+  @Override
+  public void onFrame(byte[] payload) {
+    try {
+      WireReader in = new WireReader(payload);
+      in.u8();
+      fill(in, payload).run();
+    } catch (IOException | MalformedException e) {
+      // It becomes a gap, and the call that mends the gap reports the error.
+      LOG.debug("dropped a frame of an upload", e);
+    }
+  }
+
+  private void complete(CompletableFuture<byte[]> answer, Work work) {
+    try {
+      answer.complete(work.run());
+    } catch (IOException e) {
+      answer.completeExceptionally(disk.refusal(e));
+    } catch (MalformedException e) {
+      answer.completeExceptionally(new RefusedException(StoreClient.BAD_REQUEST, e.getMessage()));
+    } catch (RuntimeException | OutOfMemoryError e) {
+      answer.completeExceptionally(e);
+    }
+  }
+
+  /** Nothing happens until the whole request has been read. */
+  private Work parse(StoreOp op, WireReader in, byte[] request) {
+    return switch (op) {
+      case READ -> read(in.digest(), in.varint(), in.varint32());
+      case VERIFY -> verify(in.digest());
+      case KEEP -> keep(in.string(), in.digest(), in.varint());
+      case COPY -> copy(in.digest(), in.varint(), in.ints());
+      case EXPECT -> expect(in.int64(), in.digest(), in.varint(), in.varint32());
+      case FILL -> fill(in, request);
+      case FINISH -> finish(in.int64());
+      case STATS -> this::stats;
+    };
+  }
+
+  private Work read(Digest digest, long offset, int length) {
+    if (length > StoreOp.WINDOW_BYTES) {
+      throw new MalformedException("a read of more than one window");
+    }
+    return () -> store.read(digest, offset, length);
+  }
+
+  private Work verify(Digest digest) {
+    return () -> new WireWriter().bool(store.verify(digest)).toBytes();
+  }
+
+  private Work keep(String scratchName, Digest digest, long bytes) {
+    return () -> {
+      store.keep(scratchName, digest, bytes);
+      return DONE;
+    };
+  }
+
+  private Work copy(Digest digest, long bytes, List<Integer> holders) {
+    StoredFile file = new StoredFile("blob " + digest, digest, bytes, 0, holders);
+    return () -> new WireWriter().varint(copier.copy(file)).toBytes();
+  }
+
+  private Work expect(long upload, Digest digest, long bytes, int frameBytes) {
+    return () -> new WireWriter().bool(uploads.expect(upload, digest, bytes, frameBytes)).toBytes();
+  }
+
+  private Work fill(WireReader in, byte[] message) {
+    long upload = in.int64();
+    int firstFrame = in.varint32();
+    int offset = in.position();
+    in.skip(in.remaining());
+    return () -> {
+      uploads.write(upload, firstFrame, message, offset, message.length - offset);
+      return DONE;
+    };
+  }
+
+  private Work finish(long upload) {
+    return () -> new WireWriter().list(uploads.finish(upload), Gap::write).toBytes();
+  }
+
+  private byte[] stats() {
+    return new WireWriter()
+        .varint(disk.usedBytes())
+        .varint(disk.freeBytes())
+        .varint(store.list().size())
+        .varint(missingCopies.getAsInt())
+        .toBytes();
+  }
+}
