@@ -1,0 +1,30 @@
+package carpool.node;
+
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+
+/** Waits for background work. The limit is there to end a hang, not to measure speed. */
+final class Eventually {
+  private static final long LIMIT_NANOS = TimeUnit.SECONDS.toNanos(90);
+
+  interface Assertion {
+    void check() throws Exception;
+  }
+
+  private Eventually() {}
+
+  static void holds(Assertion assertion) {
+    long start = System.nanoTime();
+    while (true) {
+      try {
+        assertion.check();
+        return;
+      } catch (AssertionError | Exception e) {
+        if (System.nanoTime() - start > LIMIT_NANOS) {
+          throw new AssertionError("it never held", e);
+        }
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(20));
+      }
+    }
+  }
+}
