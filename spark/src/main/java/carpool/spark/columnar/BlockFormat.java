@@ -1,0 +1,36 @@
+package carpool.spark.columnar;
+
+/** What the encoder and the decoder agree on. Tables are durable: a change needs a new version. */
+final class BlockFormat {
+  static final int VERSION = 1;
+
+  /** Enough rows to pay for dictionaries, and few enough that a decoded batch stays in cache. */
+  static final int MAX_ROWS = 16_384;
+
+  /** A block of at most this many rows saves its columns' lengths by having a single section. */
+  static final int SMALL_ROWS = 64;
+
+  static final int ALL_NULL = 0xff;
+  static final int SOME_NULL = 0xfe;
+
+  /** The tag of values that are nothing but their fields. */
+  static final int STRUCT = 0;
+
+  /** The tags of a wide decimal, which say whether all its unscaled values fit a long. */
+  static final int DECIMAL_LONGS = 0;
+
+  static final int DECIMAL_BYTES = 1;
+
+  private static final long FREE_BYTES = 1 << 20;
+  private static final long MAX_EXPANSION = 1024;
+
+  private BlockFormat() {}
+
+  /**
+   * How long a section must be if it is to decode into a buffer of the given size. The encoder pads
+   * a section that compressed better than this, so the decoder can refuse any larger claim.
+   */
+  static long leastSectionBytes(long bufferBytes) {
+    return Math.max(0, bufferBytes - FREE_BYTES) / MAX_EXPANSION;
+  }
+}

@@ -1,0 +1,58 @@
+package carpool.spark.columnar;
+
+import java.util.Arrays;
+import org.apache.spark.unsafe.Platform;
+
+/**
+ * Reusable arrays, and word access to them. Words go through {@link Platform} because every JIT
+ * tier compiles it to one instruction, and executors spend much of a short night warming up.
+ */
+final class Buffers {
+  /** Byte buffers have this much room past their contents, so loops may move whole words. */
+  static final int SLACK = 8;
+
+  private static final int MAX_LENGTH = Integer.MAX_VALUE - 64;
+  private static final long BASE = Platform.BYTE_ARRAY_OFFSET;
+
+  private Buffers() {}
+
+  /** The buffer itself if it is large enough, else a new one. The contents are undefined. */
+  static byte[] atLeast(byte[] buffer, int length) {
+    return buffer.length - SLACK >= length
+        ? buffer
+        : new byte[grown(buffer.length, (long) length + SLACK)];
+  }
+
+  static long[] atLeast(long[] buffer, int length) {
+    return buffer.length >= length ? buffer : new long[grown(buffer.length, length)];
+  }
+
+  static int[] atLeast(int[] buffer, int length) {
+    return buffer.length >= length ? buffer : new int[grown(buffer.length, length)];
+  }
+
+  /** Like {@link #atLeast(byte[], int)}, but keeps the contents. */
+  static byte[] extended(byte[] buffer, long length) {
+    return buffer.length - SLACK >= length
+        ? buffer
+        : Arrays.copyOf(buffer, grown(buffer.length, length + SLACK));
+  }
+
+  private static int grown(int current, long needed) {
+    return Math.toIntExact(Math.max(needed, Math.min(2L * current, MAX_LENGTH)));
+  }
+
+  /** Little-endian, and not bounds-checked: the caller vouches for all eight bytes. */
+  static long word(byte[] buffer, int offset) {
+    return Platform.getLong(buffer, BASE + offset);
+  }
+
+  static void putWord(byte[] buffer, int offset, long word) {
+    Platform.putLong(buffer, BASE + offset, word);
+  }
+
+  /** How many bits an unsigned value needs. */
+  static int bits(long value) {
+    return Long.SIZE - Long.numberOfLeadingZeros(value);
+  }
+}

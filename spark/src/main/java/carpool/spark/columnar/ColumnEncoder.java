@@ -1,0 +1,226 @@
+package carpool.spark.columnar;
+
+import static carpool.spark.columnar.Spans.length;
+import static carpool.spark.columnar.Spans.offset;
+import static carpool.spark.columnar.Spans.span;
+import static carpool.spark.columnar.Buffers.word;
+
+import java.util.Arrays;
+import java.util.function.LongUnaryOperator;
+import org.apache.spark.sql.catalyst.expressions.UnsafeArrayData;
+import org.apache.spark.sql.catalyst.expressions.UnsafeRow;
+
+/**
+ * Gathers one column from a buffer of rows in Spark's unsafe layout, and writes it. It reads only
+ * the bytes that belong to a value, never a null's slot or the padding.
+ */
+final class ColumnEncoder {
+  private final Shape shape;
+  private final Codecs codecs;
+  private final ColumnEncoder[] children;
+
+  /** The values that are not null: numbers, or spans of the buffer. */
+  private long[] values = new long[0];
+
+  /** For each row, 1 if it is null. */
+  private byte[] nulls = new byte[0];
+
+  private long[] lengths = new long[0];
+
+  ColumnEncoder(Shape shape, Codecs codecs) {
+    this.shape = shape;
+    this.codecs = codecs;
+    this.children =
+        shape.children().stream()
+            .map(child -> new ColumnEncoder(child, codecs))
+            .toArray(ColumnEncoder[]::new);
+  }
+
+  /** Writes one field of the unsafe rows at {@code rows[from]} and after, which are spans. */
+  void writeField(
+      byte[] bytes, long[] rows, int from, int count, int field, int fields, Output out) {
+    prepare(count);
+    int slot = UnsafeRow.calculateBitSetWidthInBytes(fields) + field * Long.BYTES;
+    int present = gatherField(bytes, rows, from, count, field, slot);
+    write(bytes, count, present, out);
+  }
+
+  private void prepare(int count) {
+    values = Buffers.atLeast(values, count);
+    nulls = Buffers.atLeast(nulls, count);
+  }
+
+  private int gatherField(byte[] bytes, long[] rows, int from, int count, int field, int slot) {
+    long[] values = this.values;
+    byte[] nulls = this.nulls;
+    int unusedBits = unusedBits();
+    long rowMask = rowMask();
+    int present = 0;
+    for (int i = 0; i < count; i++) {
+      long span = rows[from + i];
+      int row = offset(span);
+      int isNull = bytes[row + (field >>> 3)] >> (field & 7) & 1;
+      nulls[i] = (byte) isNull;
+      values[present] = (word(bytes, row + slot) << unusedBits >> unusedBits) + (span & rowMask);
+      present += 1 - isNull;
+    }
+    return present;
+  }
+
+  /** How much of a word lies past a value of this type. */
+  private int unusedBits() {
+    return Long.SIZE - shape.slotBytes() * Byte.SIZE;
+  }
+
+  /** A span in a slot counts from its row: this picks the row's offset out of the row's span. */
+  private long rowMask() {
+    return shape.isSpan() ? span(-1, 0) : 0;
+  }
+
+  /** Writes the elements of some unsafe arrays, which number {@code total}. */
+  private void writeElements(byte[] bytes, long[] arrays, int count, int total, Output out) {
+    out.claim((long) total * Long.BYTES);
+    prepare(total);
+    int unusedBits = unusedBits();
+    int rows = 0;
+    int present = 0;
+    for (int i = 0; i < count; i++) {
+      int array = offset(arrays[i]);
+      int size = (int) word(bytes, array);
+      int slot = array + UnsafeArrayData.calculateHeaderPortionInBytes(size);
+      long base = arrays[i] & rowMask();
+      for (int element = 0; element < size; element++, slot += shape.slotBytes()) {
+        int isNull = bytes[array + Long.BYTES + (element >>> 3)] >> (element & 7) & 1;
+        nulls[rows++] = (byte) isNull;
+        if (isNull == 0) {
+          values[present++] = (word(bytes, slot) << unusedBits >> unusedBits) + base;
+        }
+      }
+    }
+    write(bytes, total, present, out);
+  }
+
+  private void write(byte[] bytes, int rows, int present, Output out) {
+    if (present == 0 || shape.kind() == Shape.Kind.NULL) {
+      out.u8(BlockFormat.ALL_NULL);
+      return;
+    }
+    if (present < rows) {
+      out.u8(BlockFormat.SOME_NULL);
+      writeNulls(rows, out);
+    }
+    switch (shape.kind()) {
+      case INTEGER -> codecs.integers.write(values, present, out);
+      case DOUBLE -> codecs.doubles.write(values, present, out);
+      case STRING -> codecs.strings.write(bytes, values, present, out);
+      case WIDE_DECIMAL -> writeWideDecimals(bytes, present, out);
+      case ARRAY -> writeArrays(bytes, present, out);
+      case MAP -> writeMaps(bytes, present, out);
+      case STRUCT -> writeStructs(bytes, present, out);
+      case INTERVAL -> writeIntervals(bytes, present, out);
+      case VARIANT -> writeVariants(bytes, present, out);
+      default -> throw new AssertionError(shape);
+    }
+  }
+
+  private void writeNulls(int rows, Output out) {
+    Arrays.fill(nulls, rows, rows + 7, (byte) 0);
+    int size = (rows + 7) >>> 3;
+    for (int i = 0; i < size; i++) {
+      // The product's top byte collects the lowest bit of each of the eight bytes.
+      nulls[i] = (byte) (word(nulls, i * 8) * 0x0102040810204080L >>> 56);
+    }
+    codecs.runs.writePlane(nulls, size, 0, 0xff, out);
+  }
+
+  /** Sums are wide by type, but nearly always small. Their bytes are big-endian, and signed. */
+  private void writeWideDecimals(byte[] bytes, int count, Output out) {
+    for (int i = 0; i < count; i++) {
+      if (length(values[i]) > Long.BYTES) {
+        out.u8(BlockFormat.DECIMAL_BYTES);
+        codecs.strings.write(bytes, values, count, out);
+        return;
+      }
+    }
+    for (int i = 0; i < count; i++) {
+      long bigEndian = Long.reverseBytes(word(bytes, offset(values[i])));
+      values[i] = bigEndian >> (Long.SIZE - length(values[i]) * Byte.SIZE);
+    }
+    out.u8(BlockFormat.DECIMAL_LONGS);
+    codecs.integers.write(values, count, out);
+  }
+
+  private void writeArrays(byte[] bytes, int count, Output out) {
+    int total = writeLengths(bytes, count, out);
+    children[0].writeElements(bytes, values, count, total, out);
+  }
+
+  /** An unsafe map is the size in bytes of its array of keys, that array, and one of values. */
+  private void writeMaps(byte[] bytes, int count, Output out) {
+    for (int i = 0; i < count; i++) {
+      int map = offset(values[i]);
+      values[i] = span(map + Long.BYTES, (int) word(bytes, map));
+    }
+    int total = writeLengths(bytes, count, out);
+    children[0].writeElements(bytes, values, count, total, out);
+    for (int i = 0; i < count; i++) {
+      values[i] += span(length(values[i]), 0);
+    }
+    children[1].writeElements(bytes, values, count, total, out);
+  }
+
+  private int writeLengths(byte[] bytes, int count, Output out) {
+    lengths = Buffers.atLeast(lengths, count);
+    int total = 0;
+    for (int i = 0; i < count; i++) {
+      lengths[i] = word(bytes, offset(values[i]));
+      total += (int) lengths[i];
+    }
+    codecs.integers.write(lengths, count, out);
+    return total;
+  }
+
+  private void writeStructs(byte[] bytes, int count, Output out) {
+    out.u8(BlockFormat.STRUCT);
+    for (int field = 0; field < children.length; field++) {
+      children[field].writeField(bytes, values, 0, count, field, children.length, out);
+    }
+  }
+
+  /** An interval is its months and days, as ints, and its microseconds. */
+  private void writeIntervals(byte[] bytes, int count, Output out) {
+    writeParts(
+        bytes,
+        count,
+        out,
+        span -> (int) word(bytes, offset(span)),
+        span -> (int) word(bytes, offset(span) + Integer.BYTES),
+        span -> word(bytes, offset(span) + Long.BYTES));
+  }
+
+  /** A variant is the length of its value, as an int, that value, and its metadata. */
+  private void writeVariants(byte[] bytes, int count, Output out) {
+    writeParts(
+        bytes,
+        count,
+        out,
+        span -> span(offset(span) + Integer.BYTES, (int) word(bytes, offset(span))),
+        span -> {
+          int skipped = Integer.BYTES + (int) word(bytes, offset(span));
+          return span(offset(span) + skipped, length(span) - skipped);
+        });
+  }
+
+  /** Writes values as structs, whose fields are never null and are picked out of each span. */
+  private void writeParts(byte[] bytes, int count, Output out, LongUnaryOperator... parts) {
+    out.u8(BlockFormat.STRUCT);
+    for (int part = 0; part < parts.length; part++) {
+      ColumnEncoder child = children[part];
+      child.prepare(count);
+      for (int i = 0; i < count; i++) {
+        child.values[i] = parts[part].applyAsLong(values[i]);
+      }
+      child.write(bytes, count, count, out);
+    }
+  }
+}

@@ -1,0 +1,265 @@
+package carpool.spark.columnar;
+
+import static carpool.spark.columnar.Spans.length;
+import static carpool.spark.columnar.Spans.offset;
+
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.Arrays;
+import org.apache.spark.sql.types.Decimal;
+import org.apache.spark.sql.types.DecimalType;
+import org.apache.spark.sql.vectorized.ColumnVector;
+import org.apache.spark.sql.vectorized.ColumnarArray;
+import org.apache.spark.sql.vectorized.ColumnarMap;
+import org.apache.spark.unsafe.types.UTF8String;
+
+/**
+ * One column of the block that was read last. A single class serves every type, so that the calls
+ * from Spark's generated code stay monomorphic and are inlined.
+ */
+final class DecodedColumn extends ColumnVector {
+  private static final long MAX_COMPACT_DECIMAL = 999_999_999_999_999_999L;
+
+  private final Shape shape;
+  private final Codecs codecs;
+  private final DecodedColumn[] children;
+
+  /** For each row a number, a span of {@link #bytes}, or a span of the children's rows. */
+  private long[] values = new long[0];
+
+  private byte[] bytes = new byte[0];
+
+  /** For each row, 1 if it is null. Undefined while there are no nulls. */
+  private byte[] nulls = new byte[0];
+
+  private int nullCount;
+  private boolean decimalsAreBytes;
+
+  DecodedColumn(Shape shape, Codecs codecs) {
+    super(shape.type());
+    this.shape = shape;
+    this.codecs = codecs;
+    this.children =
+        shape.children().stream()
+            .map(child -> new DecodedColumn(child, codecs))
+            .toArray(DecodedColumn[]::new);
+  }
+
+  /** Replaces the contents by the next column of the section. */
+  void read(Input in, int rows) {
+    in.claim((long) rows * Long.BYTES);
+    values = Buffers.atLeast(values, rows);
+    if (in.skipIf(BlockFormat.ALL_NULL)) {
+      setAllNull(rows);
+      return;
+    }
+    nullCount = in.skipIf(BlockFormat.SOME_NULL) ? readNulls(in, rows) : 0;
+    int present = rows - nullCount;
+    Input.require(present > 0 && shape.kind() != Shape.Kind.NULL, "values where none can be");
+    switch (shape.kind()) {
+      case INTEGER -> codecs.integers.read(in, values, present);
+      case DOUBLE -> codecs.doubles.read(in, values, present);
+      case STRING -> bytes = codecs.strings.read(in, bytes, values, present);
+      case WIDE_DECIMAL -> readWideDecimals(in, present);
+      case ARRAY, MAP -> {
+        codecs.integers.read(in, values, present);
+        readChildren(in, StringCodec.lengthsToSpans(values, present));
+      }
+      default -> {
+        Input.require(in.u8() == BlockFormat.STRUCT, "an unknown kind of structs");
+        readChildren(in, present);
+      }
+    }
+    if (nullCount > 0) {
+      spreadValues(nulls, rows, present);
+    }
+  }
+
+  private boolean hasFields() {
+    return children.length > 0
+        && shape.kind() != Shape.Kind.ARRAY
+        && shape.kind() != Shape.Kind.MAP;
+  }
+
+  private void setAllNull(int rows) {
+    values = Buffers.atLeast(values, rows);
+    nulls = Buffers.atLeast(nulls, rows);
+    Arrays.fill(values, 0, rows, 0);
+    Arrays.fill(nulls, 0, rows, (byte) 1);
+    nullCount = rows;
+    for (DecodedColumn child : children) {
+      child.setAllNull(hasFields() ? rows : 0);
+    }
+  }
+
+  private int readNulls(Input in, int rows) {
+    byte[] flags = nulls = Buffers.atLeast(nulls, rows);
+    codecs.runs.read(in, flags, (rows + 7) >>> 3);
+    int count = 0;
+    for (int i = rows - 1; i >= 0; i--) {
+      int isNull = flags[i >>> 3] >> (i & 7) & 1;
+      flags[i] = (byte) isNull;
+      count += isNull;
+    }
+    return count;
+  }
+
+  private void readChildren(Input in, int rows) {
+    for (DecodedColumn child : children) {
+      child.read(in, rows);
+    }
+  }
+
+  private void readWideDecimals(Input in, int count) {
+    int tag = in.u8();
+    decimalsAreBytes = tag == BlockFormat.DECIMAL_BYTES;
+    if (!decimalsAreBytes) {
+      Input.require(tag == BlockFormat.DECIMAL_LONGS, "an unknown kind of decimals");
+      codecs.integers.read(in, values, count);
+      return;
+    }
+    bytes = codecs.strings.read(in, bytes, values, count);
+    BigInteger limit = BigInteger.TEN.pow(((DecimalType) type).precision());
+    for (int i = 0; i < count; i++) {
+      int length = length(values[i]);
+      Input.require(
+          length > 0 && length <= 2 * Long.BYTES && unscaled(i).abs().compareTo(limit) < 0,
+          "a decimal outside its precision");
+    }
+  }
+
+  /** Moves the values that were read end to end out to their rows, with zeros in the gaps. */
+  private void spreadValues(byte[] gaps, int rows, int present) {
+    long[] values = this.values;
+    for (int row = rows - 1, next = present - 1; next < row; row--) {
+      int isGap = gaps[row];
+      values[row] = values[Math.max(next, 0)] & (isGap - 1L);
+      next -= 1 - isGap;
+    }
+    if (hasFields()) {
+      for (DecodedColumn field : children) {
+        field.spreadField(gaps, rows, present);
+      }
+    }
+  }
+
+  /** Spark reads a field by its struct's row, so the field is null wherever the struct is. */
+  private void spreadField(byte[] gaps, int rows, int present) {
+    if (values.length < rows) {
+      values = Arrays.copyOf(values, rows);
+    }
+    nulls = Buffers.extended(nulls, rows);
+    for (int row = rows - 1, next = present; row >= 0; row--) {
+      nulls[row] = (byte) (gaps[row] != 0 || isNullAt(--next) ? 1 : 0);
+    }
+    nullCount += rows - present;
+    spreadValues(gaps, rows, present);
+  }
+
+  private BigInteger unscaled(int row) {
+    return new BigInteger(bytes, offset(values[row]), length(values[row]));
+  }
+
+  /** Does nothing: the buffers are on the heap, and are reused for the next block. */
+  @Override
+  public void close() {}
+
+  @Override
+  public boolean hasNull() {
+    return nullCount > 0;
+  }
+
+  @Override
+  public int numNulls() {
+    return nullCount;
+  }
+
+  @Override
+  public boolean isNullAt(int row) {
+    return nullCount > 0 && nulls[row] != 0;
+  }
+
+  @Override
+  public boolean getBoolean(int row) {
+    return values[row] != 0;
+  }
+
+  @Override
+  public byte getByte(int row) {
+    return (byte) values[row];
+  }
+
+  @Override
+  public short getShort(int row) {
+    return (short) values[row];
+  }
+
+  @Override
+  public int getInt(int row) {
+    return (int) values[row];
+  }
+
+  @Override
+  public long getLong(int row) {
+    return values[row];
+  }
+
+  @Override
+  public float getFloat(int row) {
+    return Float.intBitsToFloat((int) values[row]);
+  }
+
+  @Override
+  public double getDouble(int row) {
+    return Double.longBitsToDouble(values[row]);
+  }
+
+  @Override
+  public Decimal getDecimal(int row, int precision, int scale) {
+    if (isNullAt(row)) {
+      return null;
+    }
+    if (decimalsAreBytes) {
+      return Decimal.apply(new BigDecimal(unscaled(row), scale), precision, scale);
+    }
+    long value = values[row];
+    boolean compact =
+        precision <= Decimal.MAX_LONG_DIGITS()
+            || (value >= -MAX_COMPACT_DECIMAL && value <= MAX_COMPACT_DECIMAL);
+    return compact
+        ? Decimal.createUnsafe(value, precision, scale)
+        : Decimal.apply(value, precision, scale);
+  }
+
+  /** As with Spark's own vectors, the string is a view that lasts until the next batch. */
+  @Override
+  public UTF8String getUTF8String(int row) {
+    long span = values[row];
+    return isNullAt(row) ? null : UTF8String.fromBytes(bytes, offset(span), length(span));
+  }
+
+  @Override
+  public byte[] getBinary(int row) {
+    int start = offset(values[row]);
+    return isNullAt(row) ? null : Arrays.copyOfRange(bytes, start, start + length(values[row]));
+  }
+
+  @Override
+  public ColumnarArray getArray(int row) {
+    long span = values[row];
+    return isNullAt(row) ? null : new ColumnarArray(children[0], offset(span), length(span));
+  }
+
+  @Override
+  public ColumnarMap getMap(int row) {
+    long span = values[row];
+    return isNullAt(row)
+        ? null
+        : new ColumnarMap(children[0], children[1], offset(span), length(span));
+  }
+
+  @Override
+  public ColumnVector getChild(int ordinal) {
+    return children[ordinal];
+  }
+}

@@ -1,0 +1,250 @@
+package carpool.spark.columnar;
+
+import java.util.Arrays;
+
+/**
+ * Longs, and all that is stored as longs. Values are reduced to small unsigned residuals, which are
+ * cut into byte planes so that noisy low bytes do not hide the order in the high ones.
+ *
+ * <pre>
+ * integers = CONSTANT base | tag base [divisor] [first] bits:u8 residuals
+ * </pre>
+ *
+ * A value is {@code base + divisor * q}. The q are the residuals themselves, or else, starting from
+ * {@code first}, their running sum. Arithmetic wraps, so any longs round-trip.
+ */
+final class IntegerCodec {
+  private static final int CONSTANT = 0;
+  private static final int OFFSETS = 1;
+  private static final int RISING_STEPS = 2;
+  private static final int SIGNED_STEPS = 3;
+  private static final int HAS_DIVISOR = 4;
+
+  /** Fewer residuals than this are bit-packed whole: planes would not pay for their tags. */
+  private static final int LEAST_FOR_PLANES = 128;
+
+  /** The widest residual that one unaligned word always holds. */
+  private static final int MAX_PACKED_BITS = 56;
+
+  private static final int SAMPLES = 128;
+
+  private final ByteCodec runs;
+  private byte[] plane = new byte[0];
+
+  IntegerCodec(ByteCodec runs) {
+    this.runs = runs;
+  }
+
+  /** Writes at least one value, and leaves the array's contents undefined. */
+  void write(long[] values, int count, Output out) {
+    long least = values[0];
+    long greatest = least;
+    for (int i = 1; i < count; i++) {
+      least = Math.min(least, values[i]);
+      greatest = Math.max(greatest, values[i]);
+    }
+    long range = greatest - least;
+    if (range == 0) {
+      out.u8(CONSTANT);
+      out.varint(zigzag(least));
+      return;
+    }
+    long divisor = CommonDivisor.find(values, count, least, range);
+    CommonDivisor.divide(values, count, least, divisor);
+    long residualBits = divisor == 1 ? range : range / divisor;
+
+    int mode = chooseMode(values, count, residualBits);
+    out.u8(mode | (divisor == 1 ? 0 : HAS_DIVISOR));
+    out.varint(zigzag(least));
+    if (divisor != 1) {
+      out.varint(divisor);
+    }
+    if (mode != OFFSETS) {
+      out.varint(values[0]);
+      residualBits = mode == RISING_STEPS ? toRisingSteps(values, count) : toSteps(values, count);
+    }
+    int bits = Buffers.bits(residualBits);
+    out.u8(bits);
+    if (isPackedWhole(count, bits)) {
+      pack(values, count, bits, out);
+    } else {
+      for (int shift = 0; shift < bits; shift += Byte.SIZE) {
+        writePlane(values, count, shift, out);
+      }
+    }
+  }
+
+  void read(Input in, long[] values, int count) {
+    int tag = in.u8();
+    Input.require(tag < 2 * HAS_DIVISOR && tag != HAS_DIVISOR, "an unknown kind of integers");
+    long base = unzigzag(in.varint());
+    if (tag == CONSTANT) {
+      Arrays.fill(values, 0, count, base);
+      return;
+    }
+    int mode = tag & ~HAS_DIVISOR;
+    long divisor = (tag & HAS_DIVISOR) == 0 ? 1 : in.varint();
+    if (mode != OFFSETS) {
+      base += divisor * in.varint();
+    }
+    int bits = in.u8();
+    Input.require(bits >= 1 && bits <= Long.SIZE, "integers of an impossible width");
+    if (isPackedWhole(count, bits)) {
+      unpack(in, values, count, bits);
+    } else {
+      readPlanes(in, values, count, bits);
+    }
+    switch (mode) {
+      case OFFSETS -> fromOffsets(values, count, base, divisor);
+      case RISING_STEPS -> fromRisingSteps(values, count, base, divisor);
+      default -> fromSteps(values, count, base, divisor);
+    }
+  }
+
+  /** Steps win when, on a sample, they are clearly shorter than the offsets. */
+  private static int chooseMode(long[] values, int count, long greatest) {
+    int stride = Math.max(1, count / SAMPLES);
+    int samples = 0;
+    int offsetBits = 0;
+    int stepBits = 0;
+    long anyStep = 0;
+    for (int i = 1; i < count; i += stride) {
+      long step = zigzag(values[i] - values[i - 1]);
+      samples++;
+      offsetBits += Buffers.bits(values[i]);
+      stepBits += Buffers.bits(step);
+      anyStep |= step;
+    }
+    boolean stepsWin;
+    if (count < LEAST_FOR_PLANES) {
+      // Packed whole, every residual is as wide as the widest, and the first value is extra.
+      stepsWin = Buffers.bits(anyStep) * count + 16 < Buffers.bits(greatest) * (count - 1);
+    } else {
+      stepsWin = stepBits + samples / 2 < offsetBits;
+    }
+    if (!stepsWin) {
+      return OFFSETS;
+    }
+    return isRising(values, count) ? RISING_STEPS : SIGNED_STEPS;
+  }
+
+  private static boolean isRising(long[] values, int count) {
+    for (int i = 1; i < count; i++) {
+      if (values[i] < values[i - 1]) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  // Each loop is a method of its own, so that the JIT compiles it early and only once.
+
+  /** Returns the OR of the steps. */
+  private static long toRisingSteps(long[] values, int count) {
+    long any = 0;
+    long previous = values[0];
+    for (int i = 0; i < count; i++) {
+      long step = values[i] - previous;
+      previous = values[i];
+      values[i] = step;
+      any |= step;
+    }
+    return any;
+  }
+
+  private static long toSteps(long[] values, int count) {
+    long any = 0;
+    long previous = values[0];
+    for (int i = 0; i < count; i++) {
+      long step = zigzag(values[i] - previous);
+      previous = values[i];
+      values[i] = step;
+      any |= step;
+    }
+    return any;
+  }
+
+  private static void fromOffsets(long[] values, int count, long base, long divisor) {
+    for (int i = 0; i < count; i++) {
+      values[i] = base + values[i] * divisor;
+    }
+  }
+
+  private static void fromRisingSteps(long[] values, int count, long value, long divisor) {
+    for (int i = 0; i < count; i++) {
+      value += values[i] * divisor;
+      values[i] = value;
+    }
+  }
+
+  private static void fromSteps(long[] values, int count, long value, long divisor) {
+    for (int i = 0; i < count; i++) {
+      value += unzigzag(values[i]) * divisor;
+      values[i] = value;
+    }
+  }
+
+  private static boolean isPackedWhole(int count, int bits) {
+    return count < LEAST_FOR_PLANES && bits <= MAX_PACKED_BITS;
+  }
+
+  private static void pack(long[] values, int count, int bits, Output out) {
+    int size = (count * bits + 7) >>> 3;
+    byte[] target = out.reserve(size);
+    int at = out.size();
+    long pending = 0;
+    int filled = 0;
+    for (int i = 0; i < count; i++) {
+      pending |= values[i] << filled;
+      filled += bits;
+      Buffers.putWord(target, at, pending);
+      at += filled >>> 3;
+      pending >>>= filled & ~7;
+      filled &= 7;
+    }
+    out.advance(size);
+  }
+
+  private static void unpack(Input in, long[] values, int count, int bits) {
+    byte[] source = in.bytes();
+    int start = in.take((count * bits + 7) >>> 3);
+    long mask = (1L << bits) - 1;
+    for (int i = 0, bit = 0; i < count; i++, bit += bits) {
+      values[i] = Buffers.word(source, start + (bit >>> 3)) >>> (bit & 7) & mask;
+    }
+  }
+
+  private void writePlane(long[] values, int count, int shift, Output out) {
+    byte[] target = plane = Buffers.atLeast(plane, count);
+    int any = 0;
+    for (int i = 0; i < count; i++) {
+      int part = (int) (values[i] >>> shift);
+      target[i] = (byte) part;
+      any |= part;
+    }
+    runs.writePlane(target, count, 0, any & 0xff, out);
+  }
+
+  private void readPlanes(Input in, long[] values, int count, int bits) {
+    plane = Buffers.atLeast(plane, count);
+    Arrays.fill(values, 0, count, 0);
+    for (int shift = 0; shift < bits; shift += Byte.SIZE) {
+      runs.read(in, plane, count);
+      merge(plane, values, count, shift);
+    }
+  }
+
+  private static void merge(byte[] plane, long[] values, int count, int shift) {
+    for (int i = 0; i < count; i++) {
+      values[i] |= (plane[i] & 0xffL) << shift;
+    }
+  }
+
+  private static long zigzag(long value) {
+    return value << 1 ^ value >> 63;
+  }
+
+  private static long unzigzag(long value) {
+    return value >>> 1 ^ -(value & 1);
+  }
+}

@@ -1,0 +1,22 @@
+/**
+ * The block format, in which both a table's chunks and a shuffle's pieces are stored.
+ *
+ * <p>A chunk or a piece is blocks end to end, and no rows are no bytes. Blocks do not hold their
+ * schema: the reader must know it.
+ *
+ * <pre>
+ * block   = version:u8 rows:varint section+   one section a column, so that readers can skip it;
+ *                                             a small block has one section for all its columns
+ * section = length:varint column+ padding
+ * column  = ALL_NULL | [SOME_NULL bitmap] values      of the rows that are not null
+ * values  = integers | doubles | strings              see the codec of each name
+ *         | lengths:integers column+                  arrays and maps: the elements, end to end
+ *         | STRUCT column*                            structs, intervals and variants
+ * </pre>
+ *
+ * <p>Every encoding of values starts with a tag byte that differs from the two null markers, so a
+ * column without nulls pays nothing for them. {@link carpool.spark.columnar.BlockFormat} has the
+ * constants and the rule that bounds what a reader allocates. journal/columnar-encoding.md has the
+ * measurements behind the choices.
+ */
+package carpool.spark.columnar;

@@ -1,0 +1,138 @@
+package carpool.spark.output;
+
+import carpool.spark.columnar.Spans;
+import java.util.Arrays;
+import org.apache.parquet.column.ColumnDescriptor;
+import org.apache.parquet.column.ColumnWriter;
+import org.apache.parquet.io.api.Binary;
+import org.apache.spark.unsafe.Platform;
+import org.apache.spark.unsafe.types.UTF8String;
+
+/**
+ * One leaf column of the current row group, not yet encoded. It has an entry, with its two levels,
+ * for each value and each null. NaNs are made canonical, since their other bits vary by processor.
+ */
+final class ColumnBuffer implements ColumnWriter {
+  /** Sums what the columns of a row group hold. */
+  static final class Gauge {
+    long bytes;
+  }
+
+  private static final int ENTRY_BYTES = Long.BYTES + 2;
+
+  private final ColumnDescriptor descriptor;
+  private final Gauge gauge;
+  private byte[] repetitionLevels = new byte[64];
+  private byte[] definitionLevels = new byte[64];
+  private long[] values = new long[64];
+  private byte[] bytes = new byte[Spans.SLACK];
+  private int entryCount;
+  private int valueCount;
+  private int byteCount;
+
+  ColumnBuffer(ColumnDescriptor descriptor, Gauge gauge) {
+    if (descriptor.getMaxDefinitionLevel() > Byte.MAX_VALUE) {
+      throw new IllegalArgumentException("column " + descriptor + " is nested too deeply");
+    }
+    this.descriptor = descriptor;
+    this.gauge = gauge;
+  }
+
+  ColumnDescriptor descriptor() {
+    return descriptor;
+  }
+
+  int entryCount() {
+    return entryCount;
+  }
+
+  byte[] repetitionLevels() {
+    return repetitionLevels;
+  }
+
+  byte[] definitionLevels() {
+    return definitionLevels;
+  }
+
+  /** A view of the values that are not null, which lasts until the next write. */
+  Values values() {
+    return new Values(descriptor.getPrimitiveType(), values, bytes, 0, valueCount);
+  }
+
+  void clear() {
+    entryCount = 0;
+    valueCount = 0;
+    byteCount = 0;
+  }
+
+  @Override
+  public void writeNull(int repetitionLevel, int definitionLevel) {
+    addEntry(repetitionLevel, definitionLevel);
+  }
+
+  @Override
+  public void write(long value, int repetitionLevel, int definitionLevel) {
+    addEntry(repetitionLevel, definitionLevel);
+    values[valueCount++] = value;
+  }
+
+  @Override
+  public void write(int value, int repetitionLevel, int definitionLevel) {
+    write((long) value, repetitionLevel, definitionLevel);
+  }
+
+  @Override
+  public void write(boolean value, int repetitionLevel, int definitionLevel) {
+    write(value ? 1L : 0L, repetitionLevel, definitionLevel);
+  }
+
+  @Override
+  public void write(float value, int repetitionLevel, int definitionLevel) {
+    write(Float.floatToIntBits(value), repetitionLevel, definitionLevel);
+  }
+
+  @Override
+  public void write(double value, int repetitionLevel, int definitionLevel) {
+    write(Double.doubleToLongBits(value), repetitionLevel, definitionLevel);
+  }
+
+  @Override
+  public void write(Binary value, int repetitionLevel, int definitionLevel) {
+    write(UTF8String.fromBytes(value.getBytesUnsafe()), repetitionLevel, definitionLevel);
+  }
+
+  void write(UTF8String value, int repetitionLevel, int definitionLevel) {
+    int length = value.numBytes();
+    if (bytes.length - Spans.SLACK - byteCount < length) {
+      int needed = Math.addExact(byteCount + Spans.SLACK, length);
+      bytes = Arrays.copyOf(bytes, Math.max(needed, 2 * bytes.length));
+    }
+    value.writeToMemory(bytes, (long) Platform.BYTE_ARRAY_OFFSET + byteCount);
+    write(Spans.span(byteCount, length), repetitionLevel, definitionLevel);
+    byteCount += length;
+    gauge.bytes += length;
+  }
+
+  @Override
+  public long getBufferedSizeInMemory() {
+    return (long) entryCount * ENTRY_BYTES + byteCount;
+  }
+
+  @Override
+  public void close() {}
+
+  private void addEntry(int repetitionLevel, int definitionLevel) {
+    if (entryCount == values.length) {
+      grow();
+    }
+    repetitionLevels[entryCount] = (byte) repetitionLevel;
+    definitionLevels[entryCount++] = (byte) definitionLevel;
+    gauge.bytes += ENTRY_BYTES;
+  }
+
+  private void grow() {
+    values = Arrays.copyOf(values, 2 * entryCount);
+    repetitionLevels = Arrays.copyOf(repetitionLevels, values.length);
+    definitionLevels = Arrays.copyOf(definitionLevels, values.length);
+  }
+}

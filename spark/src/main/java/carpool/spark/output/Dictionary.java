@@ -1,0 +1,69 @@
+package carpool.spark.output;
+
+import carpool.spark.columnar.Spans;
+import java.util.Optional;
+
+/**
+ * The distinct values of a column in one row group.
+ *
+ * @param ids for each value, by its index in the array of values, which entry it is
+ */
+record Dictionary(Values entries, int[] ids) {
+  /** Ids of more than two bytes gain too little to be worth the hashing. */
+  private static final int MAX_ENTRIES = 1 << 16;
+
+  /** Only values crafted to collide get this far; giving up keeps the time linear. */
+  private static final int MAX_PROBES = 128;
+
+  /** Building stops at this many entries if next to none of them has been repeated. */
+  private static final int TRIAL_VALUES = 2048;
+
+  private static final long MIX = 0x9e3779b97f4a7c15L;
+
+  /** Empty if too few values repeat. */
+  static Optional<Dictionary> of(Values values) {
+    int maxEntries = Math.min(MAX_ENTRIES, values.count() / 2);
+    int tableBits = Integer.SIZE - Integer.numberOfLeadingZeros(maxEntries) + 1;
+    int[] table = new int[1 << tableBits];
+    long[] entries = new long[maxEntries];
+    int[] ids = new int[values.to()];
+    long[] array = values.array();
+    byte[] bytes = values.bytes();
+    boolean spans = values.areSpans();
+    int size = 0;
+    for (int i = values.from(); i < values.to(); i++) {
+      long value = array[i];
+      long hash = spans ? Spans.hash(bytes, value) : (value ^ value >>> 32) * MIX;
+      int slot = (int) (hash >>> (Long.SIZE - tableBits));
+      for (int probes = 0; table[slot] != 0; slot = (slot + 1) & (table.length - 1)) {
+        long entry = entries[table[slot] - 1];
+        if (spans ? Spans.same(bytes, entry, value) : entry == value) {
+          break;
+        }
+        if (++probes == MAX_PROBES) {
+          return Optional.empty();
+        }
+      }
+      if (table[slot] == 0) {
+        if (size == maxEntries || (size == TRIAL_VALUES && i - values.from() < size + size / 64)) {
+          return Optional.empty();
+        }
+        entries[size] = value;
+        table[slot] = ++size;
+      }
+      ids[i] = table[slot] - 1;
+    }
+    return size == 0
+        ? Optional.empty()
+        : Optional.of(new Dictionary(new Values(values.type(), entries, bytes, 0, size), ids));
+  }
+
+  /**
+   * Rounded up to a width that does not straddle bytes. That takes more room before compression and
+   * less after it, because zstd sees the same id as the same bytes.
+   */
+  int idBits() {
+    int bits = Integer.SIZE - Integer.numberOfLeadingZeros(entries.count() - 1);
+    return bits <= 1 ? 1 : Integer.highestOneBit(bits - 1) << 1;
+  }
+}

@@ -1,0 +1,82 @@
+package carpool.spark.output;
+
+import carpool.pool.UserError;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Locale;
+import java.util.Set;
+import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat;
+import org.apache.spark.sql.internal.SQLConf;
+import org.apache.spark.sql.types.StructField;
+import org.apache.spark.sql.types.StructType;
+import scala.collection.Iterator;
+
+/**
+ * Writes one file of a job's output: Parquet with zstd, with Spark's schema and timestamps in
+ * microseconds.
+ *
+ * <p>The bytes are a function of the schema and the rows alone. Parquet's own file writer cannot
+ * promise that, so this package lays out the file itself, from that library's
+ * structures. It also chooses an encoding for each column from its values, because every byte of
+ * output crosses the link. journal/output-files.md has the measurements.
+ */
+public final class ParquetPart {
+  /** As buffered, before encoding. This, not the heap, decides where a row group ends. */
+  private static final long ROW_GROUP_BYTES = 32 << 20;
+
+  private ParquetPart() {}
+
+  /**
+   * Refuses what stock Spark refuses to write. Call it before running a job, to fail early.
+   *
+   * @throws UserError naming the column and what to do about it
+   */
+  public static void check(StructType schema) {
+    if (schema.isEmpty()) {
+      throw new UserError("the result has no columns: select at least one");
+    }
+    boolean caseSensitive = SQLConf.get().caseSensitiveAnalysis();
+    ParquetFileFormat format = new ParquetFileFormat();
+    Set<String> names = new HashSet<>();
+    for (StructField field : schema.fields()) {
+      String name = field.name();
+      if (!names.add(caseSensitive ? name : name.toLowerCase(Locale.ROOT))) {
+        throw new UserError("the result has two columns named `" + name + "`: rename one with AS");
+      }
+      if (!format.supportDataType(field.dataType()) || Shredder.hasEmptyStruct(field.dataType())) {
+        throw new UserError(
+            "Parquet cannot hold column `%s` of type %s: cast it to another type"
+                .formatted(name, field.dataType().sql()));
+      }
+    }
+  }
+
+  /**
+   * Creates or replaces the file, without syncing it. No rows make a valid, empty file.
+   *
+   * @return the number of rows
+   * @throws UserError if {@link #check} does
+   */
+  public static long write(Iterator<InternalRow> rows, StructType schema, Path file)
+      throws IOException {
+    check(schema);
+    Shredder shredder = new Shredder(schema);
+    try (FileLayout layout = new FileLayout(file)) {
+      long total = 0;
+      while (rows.hasNext()) {
+        int groupRows = 0;
+        do {
+          shredder.add(rows.next());
+          groupRows++;
+        } while (shredder.bufferedBytes() < ROW_GROUP_BYTES && rows.hasNext());
+        layout.writeRowGroup(shredder.columns(), groupRows);
+        shredder.clear();
+        total += groupRows;
+      }
+      layout.writeFooter(shredder.parquetSchema(), shredder.metadata());
+      return total;
+    }
+  }
+}

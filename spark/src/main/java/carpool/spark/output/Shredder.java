@@ -1,0 +1,140 @@
+package carpool.spark.output;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.parquet.column.ColumnDescriptor;
+import org.apache.parquet.column.ColumnWriteStore;
+import org.apache.parquet.column.ColumnWriter;
+import org.apache.parquet.hadoop.api.WriteSupport.WriteContext;
+import org.apache.parquet.io.ColumnIOFactory;
+import org.apache.parquet.io.api.RecordConsumer;
+import org.apache.parquet.schema.MessageType;
+import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.execution.datasources.parquet.ParquetWriteSupport;
+import org.apache.spark.sql.internal.SQLConf;
+import org.apache.spark.sql.types.ArrayType;
+import org.apache.spark.sql.types.DataType;
+import org.apache.spark.sql.types.MapType;
+import org.apache.spark.sql.types.StructType;
+
+/**
+ * Takes rows apart into Parquet's leaf columns. Spark's own write support defines the mapping, and
+ * does the work unless every field is a {@link FlatField}.
+ */
+final class Shredder {
+  /** Spark's defaults, so that a session's settings cannot change the calendar in a file. */
+  private static final SQLConf DEFAULTS = new SQLConf();
+
+  private final ParquetWriteSupport writeSupport;
+  private final WriteContext context;
+  private final List<ColumnBuffer> columns;
+  private final ColumnBuffer.Gauge gauge = new ColumnBuffer.Gauge();
+
+  /** Exactly one of these two is null. */
+  private final FlatField[] flatFields;
+
+  private final RecordConsumer consumer;
+
+  Shredder(StructType schema) {
+    writeSupport = SQLConf.withExistingConf(DEFAULTS, ParquetWriteSupport::new);
+    context = writeSupport.init(configuration(schema.toNullable()));
+    columns = parquetSchema().getColumns().stream().map(c -> new ColumnBuffer(c, gauge)).toList();
+    flatFields = FlatField.allOf(schema, columns).orElse(null);
+    if (flatFields == null) {
+      consumer = new ColumnIOFactory().getColumnIO(parquetSchema()).getRecordWriter(new Store());
+      writeSupport.prepareForWrite(consumer);
+    } else {
+      consumer = null;
+    }
+  }
+
+  /** Parquet has no way to store a struct without fields. */
+  static boolean hasEmptyStruct(DataType type) {
+    if (type instanceof StructType struct) {
+      return struct.isEmpty()
+          || Arrays.stream(struct.fields()).anyMatch(field -> hasEmptyStruct(field.dataType()));
+    } else if (type instanceof MapType map) {
+      return hasEmptyStruct(map.keyType()) || hasEmptyStruct(map.valueType());
+    }
+    return type instanceof ArrayType array && hasEmptyStruct(array.elementType());
+  }
+
+  MessageType parquetSchema() {
+    return context.getSchema();
+  }
+
+  /** What Spark needs in the footer to read its own types back. */
+  Map<String, String> metadata() {
+    return context.getExtraMetaData();
+  }
+
+  void add(InternalRow row) {
+    if (flatFields == null) {
+      writeSupport.write(row);
+      // The consumer holds back the nulls of missing groups, which would escape the gauge.
+      consumer.flush();
+      return;
+    }
+    for (FlatField field : flatFields) {
+      field.copy(row);
+    }
+  }
+
+  long bufferedBytes() {
+    return gauge.bytes;
+  }
+
+  List<ColumnBuffer> columns() {
+    return columns;
+  }
+
+  void clear() {
+    columns.forEach(ColumnBuffer::clear);
+    gauge.bytes = 0;
+  }
+
+  private static Configuration configuration(StructType schema) {
+    // Without Hadoop's default resources, which would be parsed again for every file.
+    Configuration conf = new Configuration(false);
+    conf.set(ParquetWriteSupport.SPARK_ROW_SCHEMA(), schema.json());
+    conf.set(SQLConf.PARQUET_OUTPUT_TIMESTAMP_TYPE().key(), "TIMESTAMP_MICROS");
+    conf.setBoolean(SQLConf.PARQUET_WRITE_LEGACY_FORMAT().key(), false);
+    conf.setBoolean(SQLConf.PARQUET_FIELD_ID_WRITE_ENABLED().key(), true);
+    conf.setBoolean(SQLConf.PARQUET_ANNOTATE_VARIANT_LOGICAL_TYPE().key(), true);
+    return conf;
+  }
+
+  /** Presents the buffers to Parquet's record consumer, which only asks it for writers. */
+  private final class Store implements ColumnWriteStore {
+    @Override
+    public ColumnWriter getColumnWriter(ColumnDescriptor path) {
+      return columns.stream().filter(c -> c.descriptor().equals(path)).findFirst().orElseThrow();
+    }
+
+    @Override
+    public long getAllocatedSize() {
+      return bufferedBytes();
+    }
+
+    @Override
+    public long getBufferedSize() {
+      return bufferedBytes();
+    }
+
+    @Override
+    public String memUsageString() {
+      return bufferedBytes() + " bytes";
+    }
+
+    @Override
+    public void endRecord() {}
+
+    @Override
+    public void flush() {}
+
+    @Override
+    public void close() {}
+  }
+}
