@@ -1,0 +1,169 @@
+package carpool.spark.output
+
+import java.lang.management.ManagementFactory
+import java.nio.file.{Files, Path}
+import java.sql.DriverManager
+
+import scala.jdk.CollectionConverters._
+import scala.util.{Random, Using}
+
+import carpool.pool.UserError
+import carpool.spark.columnar.RandomRows
+import carpool.spark.columnar.RandomRows.{canonical, Flat, Writable}
+import org.apache.parquet.hadoop.ParquetFileReader
+import org.apache.parquet.io.LocalInputFile
+import org.apache.spark.sql.SparkSession
+import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.catalyst.util.GenericArrayData
+import org.apache.spark.sql.types._
+import org.apache.spark.unsafe.types.UTF8String
+import org.junit.jupiter.api.{AfterAll, Test, TestInstance}
+import org.junit.jupiter.api.Assertions.{assertEquals, assertFalse, assertThrows, assertTrue}
+import org.junit.jupiter.api.io.TempDir
+
+/** Run both here and in a second JVM. */
+object SampleParts {
+  def write(dir: Path): Seq[Path] = {
+    val random = new Random(1)
+    val large = Iterator.tabulate(300000)(InternalRow(_, random.nextBytes(120)))
+    val parts = Seq(
+      Writable -> RandomRows(Writable, 3000, 1).iterator,
+      Flat -> RandomRows(Flat, 3000, 2).iterator,
+      StructType.fromDDL("id int, noise binary") -> large
+    )
+    for (((schema, rows), i) <- parts.zipWithIndex) yield {
+      val file = dir.resolve(s"$i.parquet")
+      ParquetPart.write(rows, schema, file)
+      file
+    }
+  }
+
+  def main(args: Array[String]): Unit = write(Path.of(args(0)))
+}
+
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class ParquetPartTest {
+  private lazy val spark = SparkSession
+    .builder()
+    .master("local[1]")
+    .config("spark.ui.enabled", "false")
+    .config("spark.driver.host", "127.0.0.1")
+    .config("spark.sql.parquet.outputTimestampType", "TIMESTAMP_MICROS")
+    .config("spark.log.level", "WARN")
+    .getOrCreate()
+
+  @AfterAll def stopSpark(): Unit = spark.stop()
+
+  private def write(dir: Path, schema: StructType, rows: Seq[InternalRow]): Path = {
+    val file = Files.createTempFile(dir, "part-", ".parquet")
+    assertEquals(rows.size.toLong, ParquetPart.write(rows.iterator, schema, file))
+    file
+  }
+
+  private def assertSparkReads(file: Path, schema: StructType, rows: Seq[InternalRow]): Unit = {
+    val frame = spark.read.parquet(file.toString)
+    assertEquals(schema.toNullable, frame.schema)
+    val read = frame.queryExecution.executedPlan.executeCollect()
+    assertTrue(canonical(schema, read) == canonical(schema, rows), s"${rows.size} rows")
+  }
+
+  private def duckDbCount(query: String): Long =
+    Using.resource(DriverManager.getConnection("jdbc:duckdb:")) { connection =>
+      val result = connection.createStatement().executeQuery(s"SELECT count(*) FROM ($query)")
+      result.next()
+      result.getLong(1)
+    }
+
+  private def cases = Seq(0, 1, 17, 130, 2500).map(Writable -> _) ++
+    Seq(0, 9, 129, 5000, 5001, 5002, 140000).map(Flat -> _)
+
+  @Test def sparkReadsBackEveryType(@TempDir dir: Path): Unit =
+    for ((schema, count) <- cases) {
+      val rows = RandomRows(schema, count, count)
+      assertSparkReads(write(dir, schema, rows), schema, rows)
+    }
+
+  @Test def duckDbReadsTheSameAsFromSparksOwnFile(@TempDir dir: Path): Unit =
+    for ((all, count) <- cases) {
+      val schema = StructType(all.filterNot(_.dataType == VariantType))
+      val ours = write(dir, schema, RandomRows(schema, count, count + 1))
+      spark.read.parquet(ours.toString).write.parquet(s"$ours.stock")
+      assertEquals(count.toLong, duckDbCount(s"FROM '$ours'"))
+      assertEquals(0L, duckDbCount(s"FROM '$ours' EXCEPT ALL FROM '$ours.stock/*.parquet'"))
+    }
+
+  @Test def longArraysAndEmptyPagesSpanPages(@TempDir dir: Path): Unit = {
+    val schema = StructType.fromDDL("a array<int>, late bigint, word string")
+    val rows = Seq.tabulate(140000) { i =>
+      val array = Array.tabulate[Any](if (i == 7) 100000 else i % 3)(_ + i)
+      val late = i > 70000
+      InternalRow(
+        new GenericArrayData(array),
+        if (late) i.toLong else null,
+        if (late) UTF8String.fromString(s"w$i") else null
+      )
+    }
+    val file = write(dir, schema, rows)
+    assertSparkReads(file, schema, rows)
+    assertEquals(69999L, duckDbCount(s"FROM '$file' WHERE word = 'w' || late AND len(a) < 3"))
+  }
+
+  @Test def statisticsNeverHideARow(@TempDir dir: Path): Unit = {
+    val schema = StructType.fromDDL("d double, s string")
+    val rows = Seq(1.0 -> "a", Double.NaN -> "é" * 99, -0.0 -> "z").map { case (d, s) =>
+      InternalRow(d, UTF8String.fromString(s))
+    }
+    val file = write(dir, schema, rows)
+    for (filter <- Seq("d > 5", "d = 0", "s > 'z'", s"s = '${"é" * 99}'")) {
+      assertEquals(1L, spark.read.parquet(file.toString).where(filter).count(), filter)
+      assertEquals(1L, duckDbCount(s"FROM '$file' WHERE $filter"), filter)
+    }
+  }
+
+  @Test def oddNamesAndNullColumnsWork(@TempDir dir: Path): Unit = {
+    val names = Seq("sum(a, b)", "a.b", "größe", "{x};\n=")
+    val schema = StructType(names.map(StructField(_, IntegerType))).add("NULL", NullType)
+    val rows = Seq(InternalRow(1, 2, 3, 4, null))
+    val file = write(dir, schema, rows)
+    assertSparkReads(file, schema, rows)
+    assertEquals(1L, duckDbCount(s"""FROM '$file' WHERE "a.b" = 2 AND "NULL" IS NULL"""))
+  }
+
+  @Test def whatStockSparkRefusesIsAUserError(@TempDir dir: Path): Unit = {
+    val file = dir.resolve("part.parquet")
+    val refused = Seq(
+      StructType.fromDDL("id int, ID int") -> "two columns named `ID`",
+      new StructType().add("gap", ArrayType(CalendarIntervalType)) -> "`gap`",
+      new StructType().add("none", new StructType()) -> "`none`",
+      new StructType() -> "no columns"
+    )
+    for ((schema, expected) <- refused) {
+      val error =
+        assertThrows(classOf[UserError], () => ParquetPart.write(Iterator.empty, schema, file))
+      assertTrue(error.getMessage.contains(expected), error.getMessage)
+      assertFalse(Files.exists(file))
+    }
+  }
+
+  @Test def anotherJvmWithAnotherHeapWritesTheSameBytes(@TempDir dir: Path): Unit = {
+    val theirs = Files.createDirectory(dir.resolve("theirs"))
+    val opens = ManagementFactory.getRuntimeMXBean.getInputArguments.asScala
+      .filter(_.startsWith("--add-opens"))
+    val command = Seq(ProcessHandle.current.info.command.get, "-Xmx256m") ++ opens ++
+      // Other identity hashes, which is what reorders the footers of Parquet's own writer.
+      Seq("-XX:+UnlockExperimentalVMOptions", "-XX:hashCode=3", "-Duser.timezone=Asia/Tokyo") ++
+      Seq("-cp", System.getProperty("java.class.path"), "carpool.spark.output.SampleParts")
+    val log = dir.resolve("log")
+    val other = new ProcessBuilder((command :+ theirs.toString).asJava)
+      .redirectErrorStream(true)
+      .redirectOutput(log.toFile)
+      .start()
+    val ours = SampleParts.write(dir)
+    assertEquals(0, other.waitFor(), Files.readString(log))
+    for (file <- ours) assertEquals(-1L, Files.mismatch(file, theirs.resolve(file.getFileName)))
+    Using.resource(ParquetFileReader.open(new LocalInputFile(ours.last))) { reader =>
+      assertEquals(2, reader.getRowGroups.size)
+    }
+    assertEquals(300000L, duckDbCount(s"SELECT DISTINCT id, noise FROM '${ours.last}'"))
+  }
+}
