@@ -51,7 +51,7 @@ class BlockFuzzTest {
     random.nextInt(6) match {
       case 0 => sample.updated(at, (sample(at) ^ 1 << random.nextInt(8)).toByte)
       case 1 => sample.updated(at, random.nextInt(256).toByte)
-      case 2 => sample.updated(at, Array[Byte](0, 1, 64, 127, -128, -2, -1)(random.nextInt(7)))
+      case 2 => sample.updated(at, Seq(0, 1, 64, 127, 128, 254, 255)(random.nextInt(7)).toByte)
       case 3 => sample.patch(at, Seq.fill(random.nextInt(10))(-1: Byte), random.nextInt(10))
       case 4 => sample.patch(at, random.nextBytes(4), 4)
       case _ => sample.take(at)
