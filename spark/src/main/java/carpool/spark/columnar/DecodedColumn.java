@@ -107,6 +107,8 @@ final class DecodedColumn extends ColumnVector {
   private void readChildren(Input in, int rows) {
     for (DecodedColumn child : children) {
       child.read(in, rows);
+      boolean isPart = shape.kind() == Shape.Kind.INTERVAL || shape.kind() == Shape.Kind.VARIANT;
+      Input.require(!isPart || !child.hasNull(), "a value lacks a part");
     }
   }
 

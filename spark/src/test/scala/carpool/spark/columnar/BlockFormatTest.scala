@@ -151,6 +151,6 @@ class BlockFormatTest {
   /** Stored tables outlive releases. If the encoder is improved, keep decoding the old bytes. */
   @Test def theFormatHasNotChanged(): Unit = {
     val bytes = Seq(5, 100, 3000).flatMap(n => encode(Everything, RandomRows(Everything, n, n)))
-    assertEquals("GOLDEN", Digest.of(bytes.toArray).hex)
+    assertEquals("5d1844c225cbec447566dfc8ba4d06d7", Digest.of(bytes.toArray).hex)
   }
 }
