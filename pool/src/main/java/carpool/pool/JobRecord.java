@@ -50,6 +50,10 @@ public record JobRecord(
         job, night, State.QUEUED, null, null, null, Figures.NONE, List.of(), List.of(), 0, "");
   }
 
+  JobRecord withJob(Job job) {
+    return new JobRecord(job, night, state, error, decisions, output, figures, stages, notes, seconds, progress);
+  }
+
   public JobRecord withNight(String night) {
     return new JobRecord(
         job, night, state, error, decisions, output, figures, stages, notes, seconds, progress);

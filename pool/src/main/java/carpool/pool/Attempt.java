@@ -1,0 +1,117 @@
+package carpool.pool;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import org.apache.zookeeper.data.Stat;
+
+/**
+ * One driver's right to write for its pod. ZooKeeper checks the pod's epoch in the same atomic step
+ * as each write, so once {@link Journal#takeOver} has returned to another, nothing of this attempt
+ * is applied, however long it was under way: its writes throw {@link FencedException}. Thread-safe.
+ */
+public final class Attempt {
+  private final Session session;
+  private final Documents documents;
+  private final JobStore store;
+  private final Fence fence;
+
+  Attempt(Session session, Documents documents, JobStore store, Fence fence) {
+    this.session = session;
+    this.documents = documents;
+    this.store = store;
+    this.fence = fence;
+  }
+
+  /** Higher than that of every earlier attempt of the pod. The first is 1. */
+  public long epoch() {
+    return fence.epoch();
+  }
+
+  /** False is final. True is only a hint, for a takeover may follow at once. */
+  public boolean isCurrent() {
+    session.sync();
+    Stat epoch = session.stat(fence.path());
+    return epoch != null && epoch.getVersion() == fence.version();
+  }
+
+  public void publishDriver(DriverAddress address) {
+    String path = Paths.of(Paths.DRIVERS, fence.pod());
+    documents.transact(
+        fence, transaction -> transaction.put(documents.read(path, DriverAddress.class), address));
+  }
+
+  /**
+   * Changes a job's record atomically. A job is committed by an update to {@code COMPLETE} with an
+   * output whose files are synced on their holders.
+   *
+   * @param change may run several times; its last result counts
+   * @return false, with nothing changed, if the job under that name is no longer {@code expected}
+   */
+  public boolean update(String jobName, Job expected, UnaryOperator<JobRecord> change) {
+    return documents.transact(
+        fence,
+        transaction -> {
+          JobStore.Entry entry = store.read(jobName);
+          JobRecord current = entry.record();
+          if (current == null || !current.job().equals(expected)) {
+            return false;
+          }
+          JobRecord next = change.apply(current);
+          if (!next.job().equals(expected)) {
+            throw new IllegalArgumentException("only a submission can change a job");
+          }
+          if (next.state() == JobRecord.State.COMPLETE && next.output() == null) {
+            throw new IllegalArgumentException("a complete job needs an output");
+          }
+          store.put(transaction, entry, next);
+          return true;
+        });
+  }
+
+  /**
+   * Returns the first value that any attempt of any pod gave for this key, which is durable and
+   * holds until it is forgotten. Values may have any size.
+   */
+  public byte[] decide(String key, byte[] value) {
+    return documents.transact(
+        fence,
+        transaction -> {
+          Document<byte[]> current = readDecided(key);
+          if (current.value() != null) {
+            return current.value();
+          }
+          transaction.put(current, value);
+          return value;
+        });
+  }
+
+  /** Linearizable. */
+  public Optional<byte[]> decided(String key) {
+    session.barrier();
+    return readDecided(key).optional();
+  }
+
+  public void forget(String key) {
+    String path = Paths.of(Paths.DECIDED, key);
+    documents.transact(
+        fence,
+        transaction -> {
+          if (session.stat(path) != null) {
+            transaction.add(session.delete(path, -1));
+            documents.parts(path).forEach(part -> transaction.add(session.delete(part, -1)));
+          }
+          return null;
+        });
+  }
+
+  /** Linearizable. */
+  public List<String> decidedKeys() {
+    session.barrier();
+    return session.children(Paths.DECIDED).stream().map(Paths::nameOf).toList();
+  }
+
+  private Document<byte[]> readDecided(String key) {
+    return documents.read(Paths.of(Paths.DECIDED, key), byte[].class);
+  }
+}

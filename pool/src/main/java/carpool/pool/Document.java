@@ -1,0 +1,25 @@
+package carpool.pool;
+
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A value as one version of a node held it.
+ *
+ * @param value null if there is none
+ * @param version -1 if there is no node
+ * @param parts the paths of the nodes that hold a large value
+ */
+record Document<T>(String path, T value, int version, List<String> parts) {
+  static <T> Document<T> absent(String path) {
+    return new Document<>(path, null, -1, List.of());
+  }
+
+  Optional<T> optional() {
+    return Optional.ofNullable(value);
+  }
+
+  <U> Document<U> as(Class<U> type) {
+    return new Document<>(path, type.cast(value), version, parts);
+  }
+}

@@ -1,0 +1,92 @@
+package carpool.pool;
+
+import carpool.link.PoolSecret;
+import java.util.Base64;
+import java.util.List;
+import java.security.NoSuchAlgorithmException;
+import java.util.stream.Collectors;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import org.apache.curator.framework.CuratorFramework;
+import org.apache.curator.framework.CuratorFrameworkFactory;
+import org.apache.curator.retry.RetryNTimes;
+import org.apache.zookeeper.ZooDefs;
+import org.apache.zookeeper.client.ZKClientConfig;
+import org.apache.zookeeper.data.ACL;
+import org.apache.zookeeper.data.Id;
+import org.apache.zookeeper.server.auth.DigestAuthenticationProvider;
+
+/**
+ * How a client reaches the pool's ZooKeeper.
+ *
+ * @param root the pool's subtree
+ * @param login for ZooKeeper's digest scheme, or null where TLS already keeps strangers out
+ */
+record Ensemble(String connectString, String root, ZKClientConfig config, String login) {
+  static final int SESSION_TIMEOUT_MILLIS = 6_000;
+
+  /** Only long lists of children come near this. */
+  private static final int MAX_REPLY_BYTES = 16 << 20;
+
+  static Ensemble of(PoolSpec spec, PoolSecret secret) {
+    if (spec.externalZooKeeper() != null) {
+      return external(spec, secret);
+    }
+    return embedded(
+        spec.keepers().stream()
+            .map(id -> KeeperPort.CLIENT.hostAndPort(spec.node(id)))
+            .collect(Collectors.joining(",")),
+        secret);
+  }
+
+  static Ensemble embedded(String connectString, PoolSecret secret) {
+    ZKClientConfig config = baseConfig();
+    config.setProperty(ZKClientConfig.ENABLE_CLIENT_SASL_KEY, "false");
+    Tls.configureClient(config, secret);
+    return new Ensemble(connectString, "/carpool", config, null);
+  }
+
+  /** TLS and SASL are the operator's to set, by ZooKeeper's own system properties. */
+  private static Ensemble external(PoolSpec spec, PoolSecret secret) {
+    String password = Base64.getEncoder().encodeToString(secret.derive("zookeeper login"));
+    return new Ensemble(
+        spec.externalZooKeeper(), Paths.of("", "carpool-" + spec.id()), baseConfig(),
+        "carpool:" + password);
+  }
+
+  private static ZKClientConfig baseConfig() {
+    ZKClientConfig config = new ZKClientConfig();
+    config.setProperty(ZKClientConfig.JUTE_MAXBUFFER, Integer.toString(MAX_REPLY_BYTES));
+    return config;
+  }
+
+  /** Not yet started. It never retries: only {@link Session}'s callers know what is safe to. */
+  CuratorFramework newClient() {
+    CuratorFrameworkFactory.Builder builder =
+        CuratorFrameworkFactory.builder()
+            .connectString(connectString)
+            .zkClientConfig(config)
+            .ensembleTracker(false)
+            .sessionTimeoutMs(SESSION_TIMEOUT_MILLIS)
+            .connectionTimeoutMs(SESSION_TIMEOUT_MILLIS)
+            .retryPolicy(new RetryNTimes(0, 0));
+    if (login != null) {
+      builder.authorization("digest", login.getBytes(StandardCharsets.UTF_8));
+    }
+    return builder.build();
+  }
+
+  /** Who may read and write what we create. */
+  List<ACL> acl() {
+    if (login == null) {
+      return ZooDefs.Ids.OPEN_ACL_UNSAFE;
+    }
+    try {
+      Id us = new Id("digest", DigestAuthenticationProvider.generateDigest(login));
+      // ZooKeeper asks the list whether it contains null, which List.of() does not allow.
+      return new ArrayList<>(List.of(new ACL(ZooDefs.Perms.ALL, us)));
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+}

@@ -1,0 +1,115 @@
+package carpool.pool;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * Every file that a table or a job's output refers to, the output that a queued or failed job kept
+ * included. A blob appears once for each reference, each with holders of its own.
+ */
+public final class Holdings {
+  private final Session session;
+  private final Documents documents;
+  private final JobStore store;
+  private final Folder<Table> tables;
+  private final Folder<KeptOutput> outputs;
+
+  Holdings(Session session, Documents documents, JobStore store, Folder<Table> tables) {
+    this.session = session;
+    this.documents = documents;
+    this.store = store;
+    this.tables = tables;
+    outputs = new Folder<>(session, documents, Paths.OUTPUTS, KeptOutput.class);
+  }
+
+  /**
+   * Reflects every commit that was confirmed before this call. Fetches only the tables and outputs
+   * that changed, so it is cheap to poll.
+   */
+  public List<Holding> all() {
+    session.barrier();
+    List<Holding> all = new ArrayList<>();
+    for (Document<Table> table : tables.all()) {
+      String owner = "table " + table.value().name();
+      table.value().chunks().forEach(chunk -> all.add(new Holding(owner, chunk)));
+    }
+    for (Document<KeptOutput> kept : outputs.all()) {
+      String owner = "job " + Paths.nameOf(kept.path());
+      kept.value().output().files().forEach(file -> all.add(new Holding(owner, file)));
+    }
+    return all;
+  }
+
+  /**
+   * Gives other holders to the references that have the digest and the holders of {@code expected}.
+   * Returns whether any changed.
+   */
+  public boolean replaceHolders(StoredFile expected, List<Integer> holders) {
+    return replaceHolders(
+            file ->
+                file.digest().equals(expected.digest()) && file.holders().equals(expected.holders())
+                    ? holders
+                    : file.holders())
+        > 0;
+  }
+
+  /**
+   * Gives each file the holders that {@code change} returns for it, atomically for each table and
+   * output. That rewrites the table's whole document, so change many files in one call.
+   *
+   * @param change may run several times for a file; its last result counts
+   * @return how many references changed
+   */
+  public int replaceHolders(Function<StoredFile, List<Integer>> change) {
+    session.barrier();
+    int changed = 0;
+    for (Document<Table> table : tables.all()) {
+      if (countChanges(table.value().chunks(), change) > 0) {
+        changed += documents.transact(null, t -> changeTable(t, table.path(), change));
+      }
+    }
+    for (Document<KeptOutput> kept : outputs.all()) {
+      if (countChanges(kept.value().output().files(), change) > 0) {
+        changed += documents.transact(null, t -> changeOutput(t, Paths.nameOf(kept.path()), change));
+      }
+    }
+    return changed;
+  }
+
+  private int changeTable(
+      Transaction transaction, String path, Function<StoredFile, List<Integer>> change) {
+    Document<Table> current = documents.read(path, Table.class);
+    Table table = current.value();
+    int changes = table == null ? 0 : countChanges(table.chunks(), change);
+    if (changes > 0) {
+      List<Segment> segments =
+          table.segments().stream()
+              .map(s -> new Segment(s.id(), s.layout(), apply(s.chunks(), change)))
+              .toList();
+      transaction.put(current, new Table(table.name(), table.schemaJson(), segments));
+    }
+    return changes;
+  }
+
+  private int changeOutput(
+      Transaction transaction, String job, Function<StoredFile, List<Integer>> change) {
+    JobStore.Entry entry = store.read(job);
+    Output output = entry.record().output();
+    int changes = output == null ? 0 : countChanges(output.files(), change);
+    if (changes > 0) {
+      store.mend(transaction, entry, new Output(output.fingerprint(), apply(output.files(), change)));
+    }
+    return changes;
+  }
+
+  private static int countChanges(
+      List<StoredFile> files, Function<StoredFile, List<Integer>> change) {
+    return (int) files.stream().filter(file -> !change.apply(file).equals(file.holders())).count();
+  }
+
+  private static List<StoredFile> apply(
+      List<StoredFile> files, Function<StoredFile, List<Integer>> change) {
+    return files.stream().map(file -> file.withHolders(change.apply(file))).toList();
+  }
+}

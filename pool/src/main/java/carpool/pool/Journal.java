@@ -1,0 +1,129 @@
+package carpool.pool;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** The nights that were submitted and what became of their jobs. Thread-safe. */
+public final class Journal {
+  private final Session session;
+  private final Documents documents;
+  private final Watches watches;
+  private final JobStore store;
+  private final Folder<JobStore.Head> heads;
+  private final Set<String> nightsSeenWhole = new HashSet<>();
+
+  Journal(Session session, Documents documents, Watches watches, JobStore store) {
+    this.session = session;
+    this.documents = documents;
+    this.watches = watches;
+    this.store = store;
+    heads = new Folder<>(session, documents, Paths.JOBS, JobStore.Head.class);
+  }
+
+  /**
+   * Queues all of the night's jobs or none, and does nothing if a night of that id was submitted
+   * before. A job keeps the decisions and the output of the last one of its name, for the driver to
+   * see whether they still hold. One that is unfinished and unchanged just joins this night.
+   */
+  public void submit(Night night) {
+    List<String> names = night.jobs().stream().map(Job::name).toList();
+    documents.transact(
+        null,
+        transaction -> {
+          Document<Night> document = readNight(night.id());
+          if (document.value() == null) {
+            List<JobStore.Entry> entries = store.read(names);
+            for (int i = 0; i < names.size(); i++) {
+              JobStore.Entry entry = entries.get(i);
+              store.put(transaction, entry, submitted(entry.record(), night.jobs().get(i), night));
+            }
+            transaction.put(document, night);
+            transaction.put(documents.read(Paths.LAST_NIGHT, String.class), night.id());
+          }
+          return null;
+        });
+  }
+
+  /** Linearizable. */
+  public Optional<JobRecord> job(String name) {
+    Names.job(name);
+    session.barrier();
+    return Optional.ofNullable(store.read(name).record());
+  }
+
+  /**
+   * The latest record under each name, by name. It never shows half of a submission. Cheap enough
+   * to call at every event of {@link #watch}: only what changed is fetched.
+   */
+  public synchronized List<JobRecord> jobs() {
+    while (true) {
+      session.sync();
+      List<JobRecord> records =
+          store.complete(heads.all()).stream().map(JobStore.Entry::record).toList();
+      // A pass that meets a night for the first time may have begun before it was submitted.
+      Set<String> nights = records.stream().map(JobRecord::night).collect(Collectors.toSet());
+      if (!nightsSeenWhole.addAll(nights)) {
+        return records;
+      }
+    }
+  }
+
+  /** Linearizable. */
+  public Optional<Night> lastNight() {
+    session.barrier();
+    return documents.read(Paths.LAST_NIGHT, String.class).optional().flatMap(this::night);
+  }
+
+  /** Linearizable. */
+  public Optional<Night> night(String id) {
+    // A night never changes, so only its absence can be stale.
+    Optional<Night> night = readNight(id).optional();
+    if (night.isPresent()) {
+      return night;
+    }
+    session.barrier();
+    return readNight(id).optional();
+  }
+
+  /**
+   * Runs the listener on a thread of its own: once now, and after every change to a job, though
+   * several changes may cause one run. Never blocks.
+   */
+  public Subscription watch(Runnable listener) {
+    Watch watch = watches.on(Paths.JOBS);
+    heads.follow(watch);
+    return watch.subscribe(listener);
+  }
+
+  /** Deposes the pod's earlier attempts and withdraws their driver, in one step. */
+  public Attempt takeOver(int pod) {
+    documents.sweep(System.currentTimeMillis());
+    int version =
+        documents.transact(
+            null,
+            transaction -> {
+              Document<Long> epoch = documents.read(Paths.of(Paths.EPOCHS, pod), Long.class);
+              transaction.remove(documents.read(Paths.of(Paths.DRIVERS, pod), DriverAddress.class));
+              return transaction.put(epoch, epoch.optional().orElse(0L) + 1);
+            });
+    return new Attempt(session, documents, store, new Fence(pod, version));
+  }
+
+  private Document<Night> readNight(String id) {
+    return documents.read(Paths.of(Paths.NIGHTS, id), Night.class);
+  }
+
+  private static JobRecord submitted(JobRecord earlier, Job job, Night night) {
+    JobRecord queued = JobRecord.queued(job, night.id());
+    if (earlier == null) {
+      return queued;
+    }
+    if (!earlier.state().finished() && earlier.job().equals(job)) {
+      return earlier.withNight(night.id());
+    }
+    return queued.withDecisions(earlier.decisions()).withOutput(earlier.output());
+  }
+}

@@ -1,0 +1,88 @@
+package carpool.pool;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.zookeeper.Op;
+import org.apache.zookeeper.data.Stat;
+
+/**
+ * Which nodes are up, who leads each pod, and where its driver is. The methods that return a {@link
+ * Subscription} never block. Each listener has a thread of its own, and runs once at the start and
+ * then after changes.
+ */
+public final class Membership {
+  private final Session session;
+  private final Documents documents;
+  private final Watches watches;
+
+  Membership(Session session, Documents documents, Watches watches) {
+    this.session = session;
+    this.documents = documents;
+    this.watches = watches;
+  }
+
+  /** Keeps the node among the live ones, and brings it back after its session was lost. */
+  public Subscription join(NodeSpec node) {
+    String path = Paths.of(Paths.LIVE, node.id());
+    AtomicBoolean left = new AtomicBoolean();
+    Subscription watching =
+        watches.on(path).subscribe(() -> documents.transact(null, t -> claim(t, path, left)));
+    return () -> {
+      if (left.compareAndSet(false, true)) {
+        watching.close();
+        session.tryWrite(List.of(session.delete(path, -1)));
+      }
+    };
+  }
+
+  /** The nodes that ZooKeeper heard from within the session timeout. */
+  public Set<Integer> live() {
+    session.sync();
+    Set<Integer> live = new TreeSet<>();
+    session.children(Paths.LIVE).forEach(path -> live.add(Integer.valueOf(Paths.nameOf(path))));
+    return live;
+  }
+
+  public Subscription watchLive(Runnable listener) {
+    return watches.on(Paths.LIVE).subscribe(listener);
+  }
+
+  /** Empty from a change of leader or a takeover until the new driver publishes itself. */
+  public Optional<DriverAddress> driver(int pod) {
+    session.sync();
+    return documents.read(Paths.of(Paths.DRIVERS, pod), DriverAddress.class).optional();
+  }
+
+  public Subscription watchDriver(int pod, Runnable listener) {
+    return watches.on(Paths.of(Paths.DRIVERS, pod)).subscribe(listener);
+  }
+
+  /**
+   * Stands for leader of the pod until closed. {@code won} and {@code lost} run in turn, beginning
+   * with {@code won}. Closing hands over at once, and does not run {@code lost}.
+   *
+   * <p>A leader that was paused or cut off learns late that it lost, so two nodes can believe that
+   * they lead. Only {@link Attempt} keeps their writes apart.
+   */
+  public Subscription elect(int pod, int node, Runnable won, Runnable lost) {
+    Election election = new Election(session, documents, pod, node, won, lost);
+    election.start(watches.on(Paths.of(Paths.LEADERS, pod)));
+    return election;
+  }
+
+  /** Replaces what an earlier session of the node left, so it is never seen to be missing. */
+  private Void claim(Transaction transaction, String path, AtomicBoolean left) {
+    Stat stat = session.stat(path);
+    if (!left.get() && (stat == null || stat.getEphemeralOwner() != session.id())) {
+      if (stat != null) {
+        transaction.add(session.delete(path, -1));
+      }
+      transaction.add(session.createEphemeral(path));
+    }
+    return null;
+  }
+}

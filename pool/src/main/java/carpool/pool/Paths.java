@@ -1,0 +1,76 @@
+package carpool.pool;
+
+import java.net.URLDecoder;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+
+/** The tree in ZooKeeper. Paths are relative to the pool's root, and two levels deep. */
+final class Paths {
+  /** By table: a {@link Table}. */
+  static final String TABLES = "/tables";
+
+  /** By job: the three documents of {@link JobStore}. */
+  static final String JOBS = "/jobs";
+
+  static final String TEXTS = "/texts";
+  static final String OUTPUTS = "/outputs";
+
+  /** By id: a {@link Night}. */
+  static final String NIGHTS = "/nights";
+
+  /** By key: what {@link Attempt#decide} keeps. */
+  static final String DECIDED = "/decided";
+
+  /** By pod: the epoch of its attempt, and its {@link DriverAddress}. */
+  static final String EPOCHS = "/epochs";
+
+  static final String DRIVERS = "/drivers";
+
+  /** By pod: who was last elected, and an ephemeral node while it lives. */
+  static final String TERMS = "/terms";
+
+  static final String LEADERS = "/leaders";
+
+  /** By node: ephemeral. */
+  static final String LIVE = "/live";
+
+  /** See {@link Staging}. */
+  static final String PARTS = "/parts";
+
+  static final String STAGED = "/staged";
+
+  /** See {@link Writer}. */
+  static final String RECEIPTS = "/receipts";
+
+  private static final String LAST = "/last";
+
+  /** The id of the night that was submitted last. */
+  static final String LAST_NIGHT = LAST + "/night";
+
+  static final List<String> FOLDERS =
+      List.of(TABLES, JOBS, TEXTS, OUTPUTS, NIGHTS, DECIDED, EPOCHS, DRIVERS, TERMS, LEADERS, LIVE,
+          PARTS, STAGED, RECEIPTS, LAST);
+
+  private Paths() {}
+
+  /** Any name is safe: it is escaped. */
+  static String of(String folder, String name) {
+    if (name.isEmpty()) {
+      throw new IllegalArgumentException("an empty name in " + folder);
+    }
+    return folder + "/" + URLEncoder.encode(name, StandardCharsets.UTF_8).replace(".", "%2E");
+  }
+
+  static String of(String folder, int number) {
+    return folder + "/" + number;
+  }
+
+  static String folderOf(String path) {
+    return path.substring(0, path.lastIndexOf('/'));
+  }
+
+  static String nameOf(String path) {
+    return URLDecoder.decode(path.substring(path.lastIndexOf('/') + 1), StandardCharsets.UTF_8);
+  }
+}

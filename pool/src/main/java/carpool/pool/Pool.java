@@ -1,0 +1,128 @@
+package carpool.pool;
+
+import carpool.link.PoolSecret;
+import carpool.link.TcpCalls;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * A process's way into the pool. Thread-safe. Every operation rides out the loss of a ZooKeeper
+ * member and the election that follows, applies once even if its reply is lost, and throws {@link
+ * UnavailableException} after a minute without an answer.
+ */
+public final class Pool implements Closeable {
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+  private static final Duration FIRST_PROBE_AFTER = Duration.ofSeconds(2);
+  private static final int PROBE_TIMEOUT_MILLIS = 4_000;
+
+  private final PoolSpec spec;
+  private final PoolSecret secret;
+  private final Session session;
+  private final Writer writer;
+  private final Watches watches;
+  private final Catalog catalog;
+  private final Journal journal;
+  private final Membership membership;
+  private final Holdings holdings;
+
+  Pool(PoolSpec spec, PoolSecret secret, Session session) {
+    this.spec = spec;
+    this.secret = secret;
+    this.session = session;
+    writer = new Writer(session);
+    watches = new Watches(session);
+    Documents documents = new Documents(session, writer);
+    JobStore store = new JobStore(documents);
+    Folder<Table> tables = new Folder<>(session, documents, Paths.TABLES, Table.class);
+    catalog = new Catalog(session, documents, tables);
+    journal = new Journal(session, documents, watches, store);
+    membership = new Membership(session, documents, watches);
+    holdings = new Holdings(session, documents, store, tables);
+  }
+
+  /**
+   * Returns at once and connects in the background, for a daemon, which may start before ZooKeeper.
+   *
+   * @throws UserError if the folder holds no pool
+   */
+  public static Pool open(Path poolDir) {
+    PoolSpec spec = PoolSpec.read(poolDir);
+    PoolSecret secret = PoolSecret.load(PoolSpec.secretDir(poolDir));
+    return new Pool(spec, secret, new Session(Ensemble.of(spec, secret), PATIENCE));
+  }
+
+  /**
+   * Returns when ZooKeeper has answered.
+   *
+   * @throws UserError if the folder holds no pool, or the pool is not running
+   */
+  public static Pool connect(Path poolDir) {
+    Pool pool = open(poolDir);
+    try {
+      if (!pool.session.awaitConnection(FIRST_PROBE_AFTER) && pool.allKeepersAreDown()) {
+        throw new UserError("the pool in " + poolDir + " is not running: start it with `carpool up`");
+      }
+      pool.session.id();
+      return pool;
+    } catch (RuntimeException e) {
+      pool.close();
+      throw e;
+    }
+  }
+
+  public PoolSpec spec() {
+    return spec;
+  }
+
+  public PoolSecret secret() {
+    return secret;
+  }
+
+  /** Calls to the pool's nodes, from the given address or any. The caller closes them. */
+  public TcpCalls newCalls(InetAddress bindOrNull) {
+    return new TcpCalls(secret, bindOrNull, node -> spec.node(node).socketAddress());
+  }
+
+  public Catalog catalog() {
+    return catalog;
+  }
+
+  public Journal journal() {
+    return journal;
+  }
+
+  public Membership membership() {
+    return membership;
+  }
+
+  public Holdings holdings() {
+    return holdings;
+  }
+
+  /** Ends all subscriptions. A node that joined leaves, and a leader is replaced, at once. */
+  @Override
+  public void close() {
+    watches.close();
+    writer.release();
+    session.close();
+  }
+
+  private boolean allKeepersAreDown() {
+    return !spec.keepers().isEmpty()
+        && spec.keepers().stream().map(spec::node).noneMatch(Pool::listens);
+  }
+
+  private static boolean listens(NodeSpec keeper) {
+    try (Socket socket = new Socket()) {
+      socket.connect(KeeperPort.STATUS.address(keeper), PROBE_TIMEOUT_MILLIS);
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+}

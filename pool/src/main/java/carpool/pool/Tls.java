@@ -1,0 +1,39 @@
+package carpool.pool;
+
+import carpool.link.PoolSecret;
+import java.util.function.BiConsumer;
+import org.apache.zookeeper.ClientCnxnSocketNetty;
+import org.apache.zookeeper.client.ZKClientConfig;
+
+/**
+ * Mutual TLS for ZooKeeper. Both ends show the pool's one certificate and trust no other, so host
+ * names prove nothing more and are not checked.
+ */
+final class Tls {
+  private Tls() {}
+
+  static void configureClient(ZKClientConfig config, PoolSecret secret) {
+    config.setProperty(ZKClientConfig.SECURE_CLIENT, "true");
+    config.setProperty(
+        ZKClientConfig.ZOOKEEPER_CLIENT_CNXN_SOCKET, ClientCnxnSocketNetty.class.getName());
+    configure("zookeeper.ssl.", secret, config::setProperty);
+  }
+
+  /** ZooKeeper's servers read these from system properties only, so a JVM serves one pool. */
+  static void configureServer(PoolSecret secret) {
+    configure("zookeeper.ssl.", secret, System::setProperty);
+    configure("zookeeper.ssl.quorum.", secret, System::setProperty);
+  }
+
+  private static void configure(String prefix, PoolSecret secret, BiConsumer<String, String> set) {
+    for (String store : new String[] {"keyStore", "trustStore"}) {
+      set.accept(prefix + store + ".location", secret.keyStore().toAbsolutePath().toString());
+      set.accept(prefix + store + ".password", secret.keyStorePassword());
+      set.accept(prefix + store + ".type", "PKCS12");
+    }
+    set.accept(prefix + "protocol", "TLSv1.3");
+    set.accept(prefix + "enabledProtocols", "TLSv1.3");
+    set.accept(prefix + "clientAuth", "need");
+    set.accept(prefix + "hostnameVerification", "false");
+  }
+}

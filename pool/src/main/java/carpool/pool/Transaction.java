@@ -1,0 +1,78 @@
+package carpool.pool;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.apache.zookeeper.Op;
+
+/** Changes to documents that apply together, and only if each is still as it was read. */
+final class Transaction {
+  /** An upper estimate of what an operation takes besides its path and data. */
+  static final int OP_OVERHEAD_BYTES = 64;
+
+  /** ZooKeeper drops the connection of a client that sends 1 MB at once. */
+  private static final int MAX_BYTES = 900_000;
+
+  private final Session session;
+  private final Staging staging;
+  private final List<Op> ops = new ArrayList<>();
+  private final Set<String> folders = new LinkedHashSet<>();
+  private final List<Document<?>> written = new ArrayList<>();
+  private int dataBytes;
+
+  Transaction(Session session, Staging staging) {
+    this.session = session;
+    this.staging = staging;
+  }
+
+  /** Returns the version that the document will have. */
+  <T> int put(Document<T> current, T value) {
+    byte[] packed = Envelope.pack(value);
+    boolean fits = packed.length <= Staging.PART_BYTES - dataBytes;
+    return replace(current, value, fits ? new Envelope(packed, List.of()) : staging.add(packed));
+  }
+
+  /** The node stays, so that its versions never repeat and an old read can never pass for new. */
+  <T> int remove(Document<T> current) {
+    return replace(current, null, Envelope.REMOVED);
+  }
+
+  void add(Op op) {
+    ops.add(op);
+  }
+
+  boolean isEmpty() {
+    return ops.isEmpty();
+  }
+
+  /** The documents as a successful commit leaves them. */
+  List<Document<?>> written() {
+    return written;
+  }
+
+  /** Has the contract of {@link Writer#write}. */
+  boolean commit(Fence fence) {
+    // A folder's version changes with any document in it, which spares readers asking for each.
+    folders.forEach(folder -> ops.add(session.set(folder, Session.EMPTY, -1)));
+    if (dataBytes + ops.stream().mapToLong(op -> op.getPath().length() + OP_OVERHEAD_BYTES).sum()
+        > MAX_BYTES) {
+      throw new UserError("that is too much to record at once: submit fewer jobs together");
+    }
+    return staging.commit(fence, ops);
+  }
+
+  private <T> int replace(Document<T> current, T value, Envelope envelope) {
+    byte[] data = envelope.toBytes();
+    dataBytes += data.length;
+    ops.add(
+        current.version() < 0
+            ? session.create(current.path(), data)
+            : session.set(current.path(), data, current.version()));
+    current.parts().forEach(part -> ops.add(session.delete(part, -1)));
+    folders.add(Paths.folderOf(current.path()));
+    int version = current.version() + 1;
+    written.add(new Document<>(current.path(), value, version, envelope.partPaths()));
+    return version;
+  }
+}
