@@ -50,7 +50,8 @@ public final class Catalog {
           Table table = current.optional().orElse(new Table(name, schemaJson, List.of()));
           if (!table.schemaJson().equals(schemaJson)) {
             throw new UserError(
-                "table " + table.name()
+                "table "
+                    + table.name()
                     + " has other columns: append the same ones, or replace it by loading"
                     + " without --append");
           }

@@ -1,12 +1,12 @@
 package carpool.pool;
 
 import carpool.link.PoolSecret;
+import java.nio.charset.StandardCharsets;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
-import java.security.NoSuchAlgorithmException;
 import java.util.stream.Collectors;
-import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.retry.RetryNTimes;
@@ -50,7 +50,9 @@ record Ensemble(String connectString, String root, ZKClientConfig config, String
   private static Ensemble external(PoolSpec spec, PoolSecret secret) {
     String password = Base64.getEncoder().encodeToString(secret.derive("zookeeper login"));
     return new Ensemble(
-        spec.externalZooKeeper(), Paths.of("", "carpool-" + spec.id()), baseConfig(),
+        spec.externalZooKeeper(),
+        Paths.of("", "carpool-" + spec.id()),
+        baseConfig(),
         "carpool:" + password);
   }
 

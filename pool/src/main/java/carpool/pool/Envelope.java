@@ -22,7 +22,9 @@ record Envelope(byte[] inline, List<String> parts) {
 
   private static final int MAX_CONTENT_BYTES = 1 << 30;
 
-  /** @throws MalformedException if the bytes are no envelope */
+  /**
+   * @throws MalformedException if the bytes are no envelope
+   */
   static Envelope parse(byte[] data) {
     WireReader reader = new WireReader(data);
     Envelope envelope = new Envelope(reader.bytes(), reader.list(WireReader::string));

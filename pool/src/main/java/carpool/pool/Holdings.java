@@ -71,7 +71,8 @@ public final class Holdings {
     }
     for (Document<KeptOutput> kept : outputs.all()) {
       if (countChanges(kept.value().output().files(), change) > 0) {
-        changed += documents.transact(null, t -> changeOutput(t, Paths.nameOf(kept.path()), change));
+        changed +=
+            documents.transact(null, t -> changeOutput(t, Paths.nameOf(kept.path()), change));
       }
     }
     return changed;
@@ -98,7 +99,8 @@ public final class Holdings {
     Output output = entry.record().output();
     int changes = output == null ? 0 : countChanges(output.files(), change);
     if (changes > 0) {
-      store.mend(transaction, entry, new Output(output.fingerprint(), apply(output.files(), change)));
+      store.mend(
+          transaction, entry, new Output(output.fingerprint(), apply(output.files(), change)));
     }
     return changes;
   }

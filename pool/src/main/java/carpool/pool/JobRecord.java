@@ -51,7 +51,8 @@ public record JobRecord(
   }
 
   JobRecord withJob(Job job) {
-    return new JobRecord(job, night, state, error, decisions, output, figures, stages, notes, seconds, progress);
+    return new JobRecord(
+        job, night, state, error, decisions, output, figures, stages, notes, seconds, progress);
   }
 
   public JobRecord withNight(String night) {

@@ -1,6 +1,5 @@
 package carpool.pool;
 
-import carpool.link.Digest;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

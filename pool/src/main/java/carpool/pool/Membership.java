@@ -1,12 +1,10 @@
 package carpool.pool;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.apache.zookeeper.Op;
 import org.apache.zookeeper.data.Stat;
 
 /**
@@ -69,9 +67,9 @@ public final class Membership {
    * they lead. Only {@link Attempt} keeps their writes apart.
    */
   public Subscription elect(int pod, int node, Runnable won, Runnable lost) {
-    Election election = new Election(session, documents, pod, node, won, lost);
-    election.start(watches.on(Paths.of(Paths.LEADERS, pod)));
-    return election;
+    Candidacy candidacy = new Candidacy(session, documents, pod, node, won, lost);
+    candidacy.start(watches.on(Paths.of(Paths.LEADERS, pod)));
+    return candidacy;
   }
 
   /** Replaces what an earlier session of the node left, so it is never seen to be missing. */

@@ -49,7 +49,8 @@ final class Paths {
   static final String LAST_NIGHT = LAST + "/night";
 
   static final List<String> FOLDERS =
-      List.of(TABLES, JOBS, TEXTS, OUTPUTS, NIGHTS, DECIDED, EPOCHS, DRIVERS, TERMS, LEADERS, LIVE,
+      List.of(
+          TABLES, JOBS, TEXTS, OUTPUTS, NIGHTS, DECIDED, EPOCHS, DRIVERS, TERMS, LEADERS, LIVE,
           PARTS, STAGED, RECEIPTS, LAST);
 
   private Paths() {}

@@ -8,7 +8,6 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 
 /**
  * A process's way into the pool. Thread-safe. Every operation rides out the loss of a ZooKeeper
@@ -65,7 +64,8 @@ public final class Pool implements Closeable {
     Pool pool = open(poolDir);
     try {
       if (!pool.session.awaitConnection(FIRST_PROBE_AFTER) && pool.allKeepersAreDown()) {
-        throw new UserError("the pool in " + poolDir + " is not running: start it with `carpool up`");
+        throw new UserError(
+            "the pool in " + poolDir + " is not running: start it with `carpool up`");
       }
       pool.session.id();
       return pool;

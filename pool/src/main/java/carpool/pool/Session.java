@@ -33,8 +33,13 @@ final class Session implements Closeable {
 
   private static final Logger LOG = LoggerFactory.getLogger(Session.class);
   private static final Set<Code> TRANSIENT =
-      Set.of(Code.CONNECTIONLOSS, Code.SESSIONEXPIRED, Code.SESSIONMOVED, Code.OPERATIONTIMEOUT,
-          Code.REQUESTTIMEOUT, Code.THROTTLEDOP);
+      Set.of(
+          Code.CONNECTIONLOSS,
+          Code.SESSIONEXPIRED,
+          Code.SESSIONMOVED,
+          Code.OPERATIONTIMEOUT,
+          Code.REQUESTTIMEOUT,
+          Code.THROTTLEDOP);
   private static final long RETRY_PAUSE_MILLIS = 50;
 
   /** May run again after any part of it took effect. */
@@ -181,11 +186,15 @@ final class Session implements Closeable {
         paths,
         (zooKeeper, path, reply) ->
             zooKeeper.getData(
-                path, false,
-                (code, p, context, data, stat) -> settle(reply, code, new Node(data, stat)), null));
+                path,
+                false,
+                (code, p, context, data, stat) -> settle(reply, code, new Node(data, stat)),
+                null));
   }
 
-  /** @throws UnavailableException if there was no answer within our patience */
+  /**
+   * @throws UnavailableException if there was no answer within our patience
+   */
   <T> T retrying(Request<T> request) {
     long deadline = System.nanoTime() + patience.toNanos();
     KeeperException last = null;
@@ -212,11 +221,13 @@ final class Session implements Closeable {
 
   private UnavailableException unavailable(Throwable cause) {
     return new UnavailableException(
-        "ZooKeeper at " + ensemble.connectString() + " gave no answer for " + patience.toSeconds()
+        "ZooKeeper at "
+            + ensemble.connectString()
+            + " gave no answer for "
+            + patience.toSeconds()
             + " s: check the network, and restart the nodes that are down with `carpool up`",
         cause);
   }
-
 
   @Override
   public void close() {
@@ -227,8 +238,10 @@ final class Session implements Closeable {
   private RuntimeException refused(KeeperException e) {
     return e.code() == Code.NOAUTH
         ? new UserError(
-            "ZooKeeper keeps " + ensemble.root()
-                + " for a pool with another secret: restore this pool's secret folder", e)
+            "ZooKeeper keeps "
+                + ensemble.root()
+                + " for a pool with another secret: restore this pool's secret folder",
+            e)
         : new IllegalStateException("ZooKeeper refused a request", e);
   }
 

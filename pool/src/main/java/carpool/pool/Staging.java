@@ -36,7 +36,8 @@ final class Staging {
 
   /** Discards the parts of clients that died while staging. */
   static void sweep(Session session, Writer writer, long unusedSinceMillis) {
-    for (Map.Entry<String, Stat> marker : session.stats(session.children(Paths.STAGED)).entrySet()) {
+    for (Map.Entry<String, Stat> marker :
+        session.stats(session.children(Paths.STAGED)).entrySet()) {
       if (marker.getValue() != null && marker.getValue().getMtime() < unusedSinceMillis) {
         new Staging(session, writer, Paths.nameOf(marker.getKey())).discard();
       }

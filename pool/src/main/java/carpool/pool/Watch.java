@@ -70,7 +70,8 @@ final class Watch {
         session.retrying(
             zooKeeper -> {
               long count = disconnections();
-              zooKeeper.addWatch(session.absolute(path), watcher, AddWatchMode.PERSISTENT_RECURSIVE);
+              zooKeeper.addWatch(
+                  session.absolute(path), watcher, AddWatchMode.PERSISTENT_RECURSIVE);
               return count;
             });
     synchronized (this) {

@@ -22,7 +22,8 @@ import org.apache.zookeeper.data.Stat;
  * the first sending was applied.
  */
 final class Writer {
-  private static final List<Code> CONFLICTS = List.of(Code.BADVERSION, Code.NODEEXISTS, Code.NONODE);
+  private static final List<Code> CONFLICTS =
+      List.of(Code.BADVERSION, Code.NODEEXISTS, Code.NONODE);
 
   /** The version is -1 until the node exists. */
   private record Receipt(String path, int version) {}

@@ -17,7 +17,7 @@ import org.apache.zookeeper.data.Stat;
  * Restarting a driver is costly, so here the leader moves its seat to its new session, and has lost
  * only when another has taken it.
  */
-final class Election implements Subscription {
+final class Candidacy implements Subscription {
   /** Out of touch for so long, a leader assumes that it was replaced. */
   private static final Duration GIVE_UP_AFTER = Duration.ofSeconds(30);
 
@@ -43,7 +43,7 @@ final class Election implements Subscription {
 
   private long announcedReign;
 
-  Election(Session session, Documents documents, int pod, int node, Runnable won, Runnable lost) {
+  Candidacy(Session session, Documents documents, int pod, int node, Runnable won, Runnable lost) {
     this.session = session;
     this.documents = documents;
     this.pod = pod;
@@ -77,7 +77,9 @@ final class Election implements Subscription {
     announcer.nudge();
   }
 
-  /** @param anew whether another led before this term */
+  /**
+   * @param anew whether another led before this term
+   */
   private record Outcome(int termVersion, boolean anew) {}
 
   private Outcome takeSeatIfFree(Transaction transaction) {
@@ -120,7 +122,8 @@ final class Election implements Subscription {
       return;
     }
     long reconnections = connectionChanges.get();
-    CompletableFuture.delayedExecutor(GIVE_UP_AFTER.toMillis(), TimeUnit.MILLISECONDS, Runnable::run)
+    CompletableFuture.delayedExecutor(
+            GIVE_UP_AFTER.toMillis(), TimeUnit.MILLISECONDS, Runnable::run)
         .execute(
             () -> {
               if (connectionChanges.get() == reconnections && !session.isConnected()) {
@@ -134,7 +137,8 @@ final class Election implements Subscription {
     int version = termVersion;
     if (version >= 0) {
       session.tryWrite(
-          List.of(session.check(Paths.of(Paths.TERMS, pod), version), session.delete(seatPath(), -1)));
+          List.of(
+              session.check(Paths.of(Paths.TERMS, pod), version), session.delete(seatPath(), -1)));
     }
   }
 

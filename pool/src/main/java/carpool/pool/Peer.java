@@ -1,0 +1,187 @@
+package carpool.pool;
+
+import carpool.link.PoolSecret;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.zookeeper.server.NettyServerCnxnFactory;
+import org.apache.zookeeper.server.ServerCnxnFactory;
+import org.apache.zookeeper.server.ZKDatabase;
+import org.apache.zookeeper.server.ZooKeeperServer;
+import org.apache.zookeeper.server.auth.ProviderRegistry;
+import org.apache.zookeeper.server.quorum.Election;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.server.quorum.Vote;
+import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
+import org.apache.zookeeper.util.ServiceUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One life of ZooKeeper's server, which acts on an election only if {@link Admission} agrees. */
+final class Peer extends QuorumPeer {
+  private static final Logger LOG = LoggerFactory.getLogger(Peer.class);
+  private static final int TICK_MILLIS = 500;
+
+  /** A member is given up after 4 s of silence, in which TCP can lose a packet four times. */
+  private static final int SYNC_TICKS = 8;
+
+  private static final int CATCH_UP_TICKS = 40;
+  private static final int FAST_LEADER_ELECTION = 3;
+  private static final long REFUSAL_PAUSE_MILLIS = 200;
+  private static final long SHUTDOWN_WAIT_MILLIS = 10_000;
+
+  private static final Map<String, String> SETTINGS =
+      Map.ofEntries(
+          Map.entry("admin.enableServer", "false"),
+          Map.entry("jmx.log4j.disable", "true"),
+          Map.entry(
+              "authProvider.x509", "org.apache.zookeeper.server.auth.X509AuthenticationProvider"),
+          Map.entry("serverCnxnFactory", NettyServerCnxnFactory.class.getName()),
+          Map.entry("forceSync", "yes"),
+          Map.entry("preAllocSize", "1024"),
+          Map.entry("snapCount", "20000"),
+          Map.entry("snapSizeLimitInKb", "65536"),
+          // Closing a TLS socket blocks while its peer is silent, which is just when it is closed.
+          Map.entry("leader.closeSocketAsync", "true"),
+          Map.entry("learner.closeSocketAsync", "true"),
+          Map.entry("leader.maxTimeToWaitForEpoch", "2000"),
+          Map.entry("fastleader.maxNotificationInterval", "1000"),
+          Map.entry("electionPortBindRetry", "0"),
+          Map.entry("tcpKeepAlive", "true"));
+
+  /**
+   * How often ZooKeeper asked to end the JVM. It restarts the peer instead: the daemon lives on.
+   */
+  private static final AtomicInteger FATAL_ERRORS = new AtomicInteger();
+
+  private final NodeSpec node;
+  private final KeeperLog log;
+  private final Admission admission;
+  private final int fatalErrorsAtBirth = FATAL_ERRORS.get();
+
+  private Peer(PoolSpec spec, NodeSpec node, KeeperLog log, Admission admission)
+      throws IOException {
+    this.node = node;
+    this.log = log;
+    this.admission = admission;
+    Map<Long, QuorumServer> members = new HashMap<>();
+    for (int id : spec.keepers()) {
+      NodeSpec member = spec.node(id);
+      members.put(
+          (long) id,
+          new QuorumServer(
+              id, KeeperPort.QUORUM.address(member), KeeperPort.ELECTION.address(member)));
+    }
+    setMyid(node.id());
+    setTxnFactory(log);
+    setZKDatabase(new ZKDatabase(log));
+    setQuorumVerifier(new QuorumMaj(members), false);
+    initConfigInZKDatabase();
+    setElectionType(FAST_LEADER_ELECTION);
+    setTickTime(TICK_MILLIS);
+    setSyncLimit(SYNC_TICKS);
+    setInitLimit(CATCH_UP_TICKS);
+    setMinSessionTimeout(Ensemble.SESSION_TIMEOUT_MILLIS);
+    setMaxSessionTimeout(Ensemble.SESSION_TIMEOUT_MILLIS);
+    setSslQuorum(true);
+    setMultiAddressEnabled(false);
+    initialize();
+  }
+
+  /** Call this before the first {@link #load}. */
+  static void configureJvm(PoolSecret secret) {
+    SETTINGS.forEach((name, value) -> System.setProperty("zookeeper." + name, value));
+    Tls.configureServer(secret);
+    ProviderRegistry.reset();
+    ServiceUtils.setSystemExitProcedure(
+        status -> {
+          FATAL_ERRORS.incrementAndGet();
+          throw new IllegalStateException("ZooKeeper gave up with status " + status);
+        });
+  }
+
+  /** Reads the member's disk and opens no port. Damaged data may cause any exception. */
+  static Peer load(PoolSpec spec, NodeSpec node, KeeperFolder folder, Admission admission)
+      throws IOException {
+    KeeperLog log = new KeeperLog(folder);
+    try {
+      Peer peer = new Peer(spec, node, log, admission);
+      peer.getLastLoggedZxid();
+      return peer;
+    } catch (IOException | RuntimeException e) {
+      log.close();
+      throw e;
+    }
+  }
+
+  /** Opens the ports and looks for a leader. */
+  void serve() throws IOException {
+    ServerCnxnFactory clients = ServerCnxnFactory.createFactory();
+    clients.configure(KeeperPort.CLIENT.address(node), 0, -1, true);
+    setSecureCnxnFactory(clients);
+    start();
+  }
+
+  Position position() {
+    try {
+      return new Position(
+          getCurrentEpoch(),
+          Math.max(log.appendedZxid(), getZkDb().getDataTreeLastProcessedZxid()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  boolean isServing() {
+    ZooKeeperServer server = getActiveServer();
+    return getZabState() == ZabState.BROADCAST && server != null && server.isRunning();
+  }
+
+  boolean isHealthy() {
+    return isAlive() && !log.failed() && FATAL_ERRORS.get() == fatalErrorsAtBirth;
+  }
+
+  /** Afterwards nothing writes to the folder. */
+  void retire() throws InterruptedException {
+    shutdown();
+    interrupt();
+    join(SHUTDOWN_WAIT_MILLIS);
+  }
+
+  @Override
+  protected Election makeLEStrategy() {
+    Election election = super.makeLEStrategy();
+    return new Election() {
+      @Override
+      public Vote lookForLeader() throws InterruptedException {
+        Vote before = getCurrentVote();
+        while (true) {
+          Vote vote = election.lookForLeader();
+          if (vote == null || admits(vote)) {
+            return vote;
+          }
+          setCurrentVote(before);
+          setPeerState(ServerState.LOOKING);
+          Thread.sleep(REFUSAL_PAUSE_MILLIS);
+        }
+      }
+
+      @Override
+      public void shutdown() {
+        election.shutdown();
+      }
+    };
+  }
+
+  private boolean admits(Vote vote) {
+    setCurrentVote(vote);
+    boolean admitted = isHealthy() && admission.accepts((int) vote.getId(), position());
+    if (!admitted) {
+      LOG.info(
+          "keeper {} refuses leader {}, which may lack confirmed writes", node.id(), vote.getId());
+    }
+    return admitted;
+  }
+}

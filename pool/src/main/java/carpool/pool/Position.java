@@ -1,0 +1,35 @@
+package carpool.pool;
+
+import carpool.link.WireReader;
+import carpool.link.WireWriter;
+
+/**
+ * How far a keeper's log goes, in the order that ZooKeeper elects by: of any members that include
+ * one with a committed write, the furthest has that write.
+ */
+record Position(long epoch, long zxid) implements Comparable<Position> {
+  static final Position EMPTY = new Position(0, 0);
+
+  /**
+   * @throws carpool.link.MalformedException if the bytes are no position
+   */
+  static Position parse(byte[] bytes) {
+    WireReader reader = new WireReader(bytes);
+    Position position = new Position(reader.int64(), reader.int64());
+    reader.end();
+    return position;
+  }
+
+  byte[] toBytes() {
+    return new WireWriter().int64(epoch).int64(zxid).toBytes();
+  }
+
+  boolean reaches(Position other) {
+    return compareTo(other) >= 0;
+  }
+
+  @Override
+  public int compareTo(Position other) {
+    return epoch != other.epoch ? Long.compare(epoch, other.epoch) : Long.compare(zxid, other.zxid);
+  }
+}
