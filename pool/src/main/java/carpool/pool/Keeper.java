@@ -32,7 +32,7 @@ public final class Keeper implements Closeable {
   private Admission admission;
   private volatile Peer peer;
 
-  private Keeper(PoolSpec spec, NodeSpec node, PoolSecret secret) {
+  private Keeper(PoolSpec spec, NodeSpec node, PoolSecret secret) throws IOException {
     this.spec = spec;
     this.node = node;
     folder = new KeeperFolder(node);
@@ -54,7 +54,12 @@ public final class Keeper implements Closeable {
       requireFree(spec.node(node), port);
     }
     Peer.configureJvm(secret);
-    Keeper keeper = new Keeper(spec, spec.node(node), secret);
+    Keeper keeper;
+    try {
+      keeper = new Keeper(spec, spec.node(node), secret);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     keeper.supervisor.setDaemon(true);
     keeper.supervisor.start();
     return keeper;

@@ -51,7 +51,7 @@ public final class Pool implements Closeable {
    */
   public static Pool open(Path poolDir) {
     PoolSpec spec = PoolSpec.read(poolDir);
-    PoolSecret secret = PoolSecret.load(PoolSpec.secretDir(poolDir));
+    PoolSecret secret = loadSecret(PoolSpec.secretDir(poolDir));
     return new Pool(spec, secret, new Session(Ensemble.of(spec, secret), PATIENCE));
   }
 
@@ -110,6 +110,20 @@ public final class Pool implements Closeable {
     watches.close();
     writer.release();
     session.close();
+  }
+
+  private static PoolSecret loadSecret(Path dir) {
+    try {
+      return PoolSecret.load(dir);
+    } catch (IOException e) {
+      throw new UserError(
+          "cannot read the pool's secret: copy "
+              + dir
+              + " from a node of the pool, for its owner alone to read ("
+              + e
+              + ")",
+          e);
+    }
   }
 
   private boolean allKeepersAreDown() {

@@ -5,6 +5,7 @@ import carpool.link.Meter;
 import carpool.link.PoolSecret;
 import carpool.link.TcpCalls;
 import java.io.Closeable;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +24,8 @@ final class StatusPort implements Closeable {
   /**
    * @param own empty while it is not known
    */
-  StatusPort(PoolSpec spec, NodeSpec node, PoolSecret secret, Supplier<Optional<Position>> own) {
+  StatusPort(PoolSpec spec, NodeSpec node, PoolSecret secret, Supplier<Optional<Position>> own)
+      throws IOException {
     server =
         CallServer.tcp(
             secret,
