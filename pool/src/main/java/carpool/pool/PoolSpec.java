@@ -80,20 +80,27 @@ public record PoolSpec(
   }
 
   /**
-   * The nodes that should embed ZooKeeper: three, on as many hosts as possible and with the most
-   * cores, or one if there are fewer than three nodes.
+   * The nodes that should embed ZooKeeper: three, on as many hosts as possible and of middling
+   * size, or one if there are fewer than three nodes. A small node has no memory to spare, and the
+   * loss of a large one costs enough without an election.
    */
   public static List<Integer> chooseKeepers(List<NodeSpec> nodes) {
     List<NodeSpec> chosen = new ArrayList<>();
     List<NodeSpec> left = new ArrayList<>(nodes);
+    int medianCores = nodes.stream().map(NodeSpec::cores).sorted().toList().get(nodes.size() / 2);
     while (chosen.size() < (nodes.size() < KEEPERS ? 1 : KEEPERS)) {
       left.sort(
           Comparator.comparingLong(
                   (NodeSpec n) -> chosen.stream().filter(c -> c.host().equals(n.host())).count())
-              .thenComparingInt(n -> -n.cores()));
+              .thenComparingInt(n -> Math.abs(n.cores() - medianCores)));
       chosen.add(left.remove(0));
     }
     return chosen.stream().map(NodeSpec::id).sorted().toList();
+  }
+
+  public PoolSpec withoutMulticast() {
+    return new PoolSpec(
+        id, nodes, keepers, externalZooKeeper, multicastAddress, multicastPort, false);
   }
 
   public NodeSpec node(int id) {

@@ -1,0 +1,49 @@
+package carpool.cli;
+
+import carpool.node.Jvm;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A process that does this command's work, on its terminal, and does not outlive it. */
+final class Child {
+  private static final long SPARK_HEAP_BYTES = 4L << 30;
+
+  private Child() {}
+
+  /** Returns the exit status. */
+  static int await(Process child) throws InterruptedException {
+    Runtime.getRuntime()
+        .addShutdownHook(
+            new Thread(
+                () -> {
+                  child.destroy();
+                  child.onExit().join();
+                }));
+    return child.waitFor();
+  }
+
+  static int run(List<String> command) throws IOException, InterruptedException {
+    return await(new ProcessBuilder(command).inheritIO().start());
+  }
+
+  /** Runs one of the spark module's programs, whose classes the command line does not load. */
+  static int runSpark(String mainClass, List<String> arguments) throws IOException, InterruptedException {
+    return run(Jvm.installed().spark(mainClass, SPARK_HEAP_BYTES, arguments));
+  }
+
+  /** The command line that runs this very build of carpool with the given arguments. */
+  static List<String> carpool(List<String> arguments) {
+    var jvm =
+        Stream.of(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-XX:+UseSerialGC",
+            "-XX:-UsePerfData",
+            "-Dcarpool.home=" + System.getProperty("carpool.home"),
+            "-cp",
+            System.getProperty("java.class.path"),
+            Main.class.getName());
+    return Stream.concat(jvm, arguments.stream()).toList();
+  }
+}

@@ -1,0 +1,67 @@
+package carpool.cli;
+
+import carpool.cli.host.LocalPool;
+import carpool.pool.Names;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "load",
+    description = {"Store a table.", "It replaces any table of that name once all of it is stored."},
+    footerHeading = "%nExamples:%n",
+    footer = {
+      "  carpool load scans data/scans",
+      "  carpool load --format csv --schema 'id BIGINT, city STRING' depots depots.csv",
+      "  carpool load --append scans data/today"
+    })
+final class LoadCommand extends PoolCommand {
+  private enum Format {
+    parquet,
+    csv,
+    json,
+    text
+  }
+
+  @Option(
+      names = "--coding",
+      paramLabel = "auto|1..4",
+      defaultValue = "auto",
+      description = "The highest r that jobs can use on this table. Default: auto.")
+  private Coding coding;
+
+  @Option(names = "--format", paramLabel = "FORMAT", description = "${COMPLETION-CANDIDATES}. Default: parquet.")
+  private Format format = Format.parquet;
+
+  @Option(names = "--schema", paramLabel = "DDL", description = "The columns, for files that do not name them.")
+  private String schema;
+
+  @Option(names = "--append", description = "Add these rows to the table.")
+  private boolean append;
+
+  @Parameters(index = "0", paramLabel = "TABLE", description = "The name that jobs know it by.")
+  private String table;
+
+  @Parameters(index = "1", paramLabel = "PATH", description = "A file, or a folder of files.")
+  private String path;
+
+  @Override
+  int run(LocalPool local) throws IOException, InterruptedException {
+    String name = Names.table(table);
+    requireRunning(local);
+    String source = path.contains("://") ? path : Path.of(path).toAbsolutePath().toString();
+    var arguments = new ArrayList<>(List.of(local.dir().toString(), name, source));
+    arguments.addAll(List.of("--coding", Integer.toString(coding.r()), "--format", format.name()));
+    if (schema != null) {
+      arguments.addAll(List.of("--schema", schema));
+    }
+    if (append) {
+      arguments.add("--append");
+    }
+    return Child.runSpark("carpool.spark.load.LoadMain", arguments);
+  }
+}

@@ -1,0 +1,139 @@
+package carpool.cli;
+
+import carpool.cli.host.LinkRate;
+import carpool.cli.host.LocalPool;
+import carpool.cli.setup.StandardNodes;
+import carpool.pool.UserError;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.function.Function;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.TypeConversionException;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** The command line. Results go to standard output; progress and errors go to standard error. */
+@Command(
+    name = "carpool",
+    description = "Runs a night of Spark jobs on unequal machines that share one congested link.",
+    versionProvider = Main.Version.class,
+    synopsisSubcommandLabel = "COMMAND",
+    subcommands = {
+      DemoCommand.class,
+      UpCommand.class,
+      LoadCommand.class,
+      RunCommand.class,
+      GetCommand.class,
+      ReferenceCommand.class,
+      ReportCommand.class,
+      StatusCommand.class,
+      TablesCommand.class,
+      DropCommand.class,
+      DownCommand.class,
+      InitCommand.class,
+      NodeCommand.class
+    },
+    footerHeading = "%nExample:%n",
+    footer = {
+      "  carpool up --nodes 2,4,1 --link 400mbit",
+      "  carpool load scans data/scans",
+      "  carpool run jobs/",
+      "  carpool get daily_volume out/daily_volume",
+      "  carpool report",
+      "  carpool down"
+    })
+public final class Main {
+  static final String DIR_VARIABLE = "CARPOOL_DIR";
+
+  @Option(
+      names = "--dir",
+      paramLabel = "DIR",
+      scope = ScopeType.INHERIT,
+      description = "The pool's folder. Default: $CARPOOL_DIR, or else ~/.carpool.")
+  private Path dir;
+
+  @Option(names = {"-h", "--help"}, usageHelp = true, scope = ScopeType.INHERIT, description = "Show this help.")
+  private boolean help;
+
+  @Option(names = "--version", versionHelp = true, description = "Show the version.")
+  private boolean version;
+
+  public static void main(String[] args) {
+    // ZooKeeper's client logs every failed attempt to connect; we say what matters ourselves.
+    System.getProperties().putIfAbsent("org.slf4j.simpleLogger.defaultLogLevel", "off");
+    System.exit(
+        new CommandLine(new Main())
+            .setExpandAtFiles(false)
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .registerConverter(Coding.class, converter(Coding::parse))
+            .registerConverter(LinkRate.class, converter(LinkRate::parse))
+            .registerConverter(StandardNodes.class, converter(StandardNodes::parse))
+            .setParameterExceptionHandler(Main::explainUsage)
+            .setExecutionExceptionHandler(Main::explainFailure)
+            .execute(args));
+  }
+
+  LocalPool pool() throws IOException {
+    if (dir != null) {
+      return new LocalPool(dir);
+    }
+    Map<String, String> environment = System.getenv();
+    String named = environment.getOrDefault(DIR_VARIABLE, "");
+    String home = environment.getOrDefault("HOME", System.getProperty("user.home"));
+    return new LocalPool(named.isEmpty() ? Path.of(home, ".carpool") : Path.of(named));
+  }
+
+  private static <T> ITypeConverter<T> converter(Function<String, T> parser) {
+    return text -> {
+      try {
+        return parser.apply(text);
+      } catch (UserError e) {
+        throw new TypeConversionException(e.getMessage());
+      }
+    };
+  }
+
+  private static int explainUsage(ParameterException mistake, String[] args) {
+    CommandLine command = mistake.getCommandLine();
+    if (args.length == 0) {
+      command.usage(System.err);
+    } else {
+      System.err.println("carpool: " + mistake.getMessage());
+      UnmatchedArgumentException.printSuggestions(mistake, command.getErr());
+      System.err.println("Try `" + command.getCommandSpec().qualifiedName() + " --help`.");
+    }
+    return ExitCode.USAGE;
+  }
+
+  /** Only what is our own fault gets a stack trace. */
+  private static int explainFailure(Exception failure, CommandLine command, ParseResult parsed) throws Exception {
+    Exception cause = failure instanceof UncheckedIOException io ? io.getCause() : failure;
+    if (cause instanceof UserError) {
+      System.err.println("carpool: " + cause.getMessage());
+    } else if (cause instanceof AccessDeniedException) {
+      System.err.println("carpool: no permission to use " + cause.getMessage());
+    } else if (cause instanceof IOException) {
+      System.err.println("carpool: " + cause);
+    } else {
+      throw failure;
+    }
+    return ExitCode.SOFTWARE;
+  }
+
+  static final class Version implements IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {"carpool " + Main.class.getPackage().getImplementationVersion()};
+    }
+  }
+}

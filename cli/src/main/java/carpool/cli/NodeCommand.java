@@ -1,0 +1,40 @@
+package carpool.cli;
+
+import carpool.cli.host.LocalPool;
+import carpool.pool.NodeSpec;
+import carpool.pool.UserError;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "node",
+    description = "Run one node in the foreground, as a service manager wants it.",
+    footerHeading = "%nExample:%n",
+    footer = "  carpool node --dir /srv/carpool rack1-a")
+final class NodeCommand extends PoolCommand {
+  @Parameters(paramLabel = "NAME", description = "The node, as the pool's file names it.")
+  private String name;
+
+  @Override
+  int run(LocalPool local) throws IOException, InterruptedException {
+    NodeSpec node =
+        local.spec().nodes().stream()
+            .filter(candidate -> candidate.name().equals(name))
+            .findAny()
+            .orElseThrow(() -> new UserError("the pool has no node " + name + ". `carpool status` lists its nodes."));
+    if (!local.isHere(node)) {
+      throw new UserError("this machine does not have the address " + node.address() + ". Run " + name + " on the one that has.");
+    }
+    Process daemon;
+    try (var lock = local.lock()) {
+      if (local.group(node).id().isPresent()) {
+        throw new UserError("node " + name + " is already running. `carpool down` stops it.");
+      }
+      daemon = local.start(node, Redirect.INHERIT);
+    }
+    return Child.await(daemon);
+  }
+}

@@ -1,0 +1,43 @@
+package carpool.cli;
+
+import carpool.cli.host.LocalPool;
+import carpool.pool.Pool;
+import carpool.pool.UserError;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.ParentCommand;
+import picocli.CommandLine.Spec;
+
+/** A command that talks to a pool, and therefore runs on the pool's link if it has one. */
+abstract class PoolCommand implements Callable<Integer> {
+  @ParentCommand Main main;
+  @Spec private CommandSpec command;
+
+  /** Does the work, on the pool's network, and returns the exit status. */
+  abstract int run(LocalPool local) throws IOException, InterruptedException;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    LocalPool local = main.pool();
+    if (!local.link().isElsewhere()) {
+      return run(local);
+    }
+    // A process with threads cannot enter a user namespace, so the command starts afresh in there.
+    List<String> arguments = command.root().commandLine().getParseResult().originalArgs();
+    return Child.run(local.link().entering(Child.carpool(arguments)));
+  }
+
+  /** Spares the user a wait for ZooKeeper where it is plain that nothing runs. */
+  static void requireRunning(LocalPool local) {
+    if (local.isDown()) {
+      throw new UserError("the pool in " + local.dir() + " is down. Start it with `carpool up`.");
+    }
+  }
+
+  static Pool connect(LocalPool local) {
+    requireRunning(local);
+    return Pool.connect(local.dir());
+  }
+}

@@ -1,0 +1,22 @@
+package carpool.cli;
+
+import carpool.cli.host.LocalPool;
+import carpool.cli.report.PoolStatus;
+import carpool.pool.Json;
+import java.io.IOException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+
+@Command(name = "status", description = "Show each node, and which of them run the driver and ZooKeeper.")
+final class StatusCommand extends PoolCommand {
+  @Option(names = "--json", description = "For programs.")
+  private boolean json;
+
+  @Override
+  int run(LocalPool local) throws IOException {
+    PoolStatus status = PoolStatus.of(local);
+    System.out.print(json ? Json.pretty(status) + "\n" : status.toText());
+    return ExitCode.OK;
+  }
+}

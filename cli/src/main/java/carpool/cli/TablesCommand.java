@@ -1,0 +1,53 @@
+package carpool.cli;
+
+import carpool.cli.host.LocalPool;
+import carpool.cli.text.TextTable;
+import carpool.cli.text.Units;
+import carpool.pool.Json;
+import carpool.pool.Pool;
+import carpool.pool.StoredFile;
+import carpool.pool.Table;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+
+@Command(name = "tables", description = "List the tables that are stored.")
+final class TablesCommand extends PoolCommand {
+  @Option(names = "--json", description = "For programs.")
+  private boolean json;
+
+  /**
+   * @param bytes of one copy
+   * @param copies of the chunk that has the fewest
+   */
+  record Summary(String name, long rows, long bytes, int chunks, int copies) {
+    static Summary of(Table table) {
+      List<StoredFile> chunks = table.chunks();
+      return new Summary(
+          table.name(),
+          chunks.stream().mapToLong(StoredFile::rows).sum(),
+          chunks.stream().mapToLong(StoredFile::bytes).sum(),
+          chunks.size(),
+          chunks.stream().mapToInt(chunk -> chunk.holders().size()).min().orElse(0));
+    }
+  }
+
+  @Override
+  int run(LocalPool local) {
+    try (Pool pool = connect(local)) {
+      List<Summary> tables = pool.catalog().tables().stream().map(Summary::of).toList();
+      System.out.print(json ? Json.pretty(Map.of("tables", tables)) + "\n" : toText(tables));
+      return ExitCode.OK;
+    }
+  }
+
+  private static String toText(List<Summary> tables) {
+    var text = new TextTable("TABLE", ">ROWS", ">SIZE", ">CHUNKS", ">COPIES");
+    for (Summary table : tables) {
+      text.row(table.name(), Units.count(table.rows()), Units.bytes(table.bytes()), table.chunks(), table.copies());
+    }
+    return text.toString();
+  }
+}

@@ -1,0 +1,132 @@
+package carpool.cli;
+
+import carpool.cli.host.LinkRate;
+import carpool.cli.host.LocalPool;
+import carpool.cli.host.ShapedLink;
+import carpool.cli.host.Startup;
+import carpool.cli.setup.PoolFile;
+import carpool.cli.setup.PoolRequest;
+import carpool.cli.setup.StandardNodes;
+import carpool.cli.text.Progress;
+import carpool.pool.PoolSpec;
+import carpool.pool.UserError;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.Random;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "up",
+    description = {
+      "Start a pool on this host, and return when it is ready.",
+      "On an existing pool, restart whatever is down."
+    },
+    footerHeading = "%nExamples:%n",
+    footer = {"  carpool up --nodes 2,10,3", "  carpool up --pool pool.toml --link 400mbit"})
+final class UpCommand extends PoolCommand {
+  @Option(
+      names = "--nodes",
+      paramLabel = "S,M,L",
+      description = "How many small, mid and large nodes, of 1, 2 and 4 cores.")
+  private StandardNodes nodes;
+
+  @Option(names = "--pool", paramLabel = "FILE", description = "Other sizes or machines, in TOML: see docs/pools.md.")
+  private Path poolFile;
+
+  @Option(
+      names = "--link",
+      paramLabel = "RATE",
+      description = "Give the pool a shaped link of its own, such as 400mbit. 0 only counts bytes.")
+  private LinkRate rate;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    LocalPool local = main.pool();
+    checkRequest(local);
+    boolean opened = openLink(local);
+    try {
+      return super.call();
+    } finally {
+      if (opened && !local.hasRunningNodes()) {
+        local.stop();
+        if (!local.exists()) {
+          local.link().forgetRate();
+        }
+      }
+    }
+  }
+
+  @Override
+  int run(LocalPool local) throws IOException, InterruptedException {
+    try (var lock = local.lock();
+        var progress = new Progress()) {
+      boolean isNew = !local.exists();
+      PoolSpec spec = isNew ? local.create(request().orElseThrow().toSpec(local.dir(), new Random())) : local.spec();
+      warn(spec, progress);
+      try {
+        int started = new Startup(local, progress).run();
+        progress.print(
+            "The pool in %s is ready: %d nodes, %d of them started now."
+                .formatted(local.dir(), spec.nodes().size(), started));
+        return ExitCode.OK;
+      } catch (UserError failure) {
+        if (isNew) {
+          local.discard();
+        }
+        throw failure;
+      }
+    }
+  }
+
+  private Optional<PoolRequest> request() {
+    if (nodes != null && poolFile != null) {
+      throw new UserError("give --nodes or --pool, not both.");
+    }
+    return nodes != null
+        ? Optional.of(nodes.on(StandardNodes.hostMemoryBytes()))
+        : Optional.ofNullable(poolFile).map(PoolFile::read);
+  }
+
+  private void checkRequest(LocalPool local) {
+    Optional<PoolRequest> request = request();
+    if (!local.exists() && request.isEmpty()) {
+      throw new UserError(
+          "there is no pool in " + local.dir() + " yet. Say which nodes it has, such as --nodes 2,4,1.");
+    }
+    if (local.exists() && request.isPresent() && !request.get().isMetBy(local.spec())) {
+      throw new UserError(
+          "the pool in "
+              + local.dir()
+              + " has other nodes. Restart it with `carpool up` alone, or name a new folder with --dir.");
+    }
+  }
+
+  /** Opens the link that was asked for, now or earlier, and returns whether that was needed. */
+  private boolean openLink(LocalPool local) throws IOException, InterruptedException {
+    ShapedLink link = local.link();
+    Optional<LinkRate> earlier = link.rate();
+    Optional<LinkRate> wanted = Optional.ofNullable(rate).or(() -> earlier);
+    if (wanted.isEmpty() || wanted.equals(earlier) && link.isOpen()) {
+      return false;
+    }
+    if (!wanted.equals(earlier) && local.hasRunningNodes()) {
+      throw new UserError("the link of a running pool cannot change. Run `carpool down` first.");
+    }
+    local.stop(); // Nodes that outlived their link's anchor are where no command can reach them.
+    link.open(wanted.get());
+    return true;
+  }
+
+  private void warn(PoolSpec spec, Progress progress) {
+    if (!spec.multicast()) {
+      progress.print(
+          "This network has no multicast, so coding would save nothing: `auto` will run jobs uncoded.");
+    }
+    if (nodes != null && !nodes.fit(StandardNodes.hostMemoryBytes())) {
+      progress.print("This host has too little memory for so many nodes: large jobs may exhaust it.");
+    }
+  }
+}

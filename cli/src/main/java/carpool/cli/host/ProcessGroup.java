@@ -1,0 +1,140 @@
+package carpool.cli.host;
+
+import carpool.pool.UserError;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * A process that outlives the command that started it, with all its children.
+ *
+ * <p>The group is remembered in {@code run/NAME.pid} in the pool's folder, because a node's own
+ * folder may be wiped. Ids are reused, so the file also has the boot and the leader's start time: a
+ * stranger is never taken for ours.
+ */
+public final class ProcessGroup {
+  private static final String SUFFIX = ".pid";
+  private static final Duration KILL_PATIENCE = Duration.ofSeconds(60);
+
+  private final Path poolDir;
+  private final Path pidFile;
+
+  ProcessGroup(Path poolDir, String name) {
+    this.poolDir = poolDir;
+    this.pidFile = runDir(poolDir).resolve(name + SUFFIX);
+  }
+
+  static Path runDir(Path poolDir) {
+    return poolDir.resolve("run");
+  }
+
+  /** Every group that was recorded for the pool, whether or not it still runs. */
+  static List<ProcessGroup> recorded(Path poolDir) throws IOException {
+    try (Stream<Path> files = Files.list(runDir(poolDir))) {
+      return files
+          .map(file -> file.getFileName().toString())
+          .filter(name -> name.endsWith(SUFFIX))
+          .map(name -> new ProcessGroup(poolDir, name.substring(0, name.lastIndexOf(SUFFIX))))
+          .toList();
+    } catch (NoSuchFileException neverStarted) {
+      return List.of();
+    }
+  }
+
+  /** Starts the command as the leader of a new session, so that no terminal's signals reach it. */
+  Process start(ProcessBuilder builder) throws IOException {
+    // Our child is no group leader, so setsid needs no fork, and its pid is the group's id.
+    builder.command(Stream.concat(Stream.of("setsid"), builder.command().stream()).toList());
+    Files.createDirectories(pidFile.getParent());
+    Process leader = builder.directory(poolDir.toFile()).redirectInput(new File("/dev/null")).start();
+    long startTicks = ProcessStat.of(leader.pid()).map(ProcessStat::startTicks).orElse(0L);
+    Path draft = pidFile.resolveSibling(pidFile.getFileName() + ".new");
+    Files.writeString(draft, leader.pid() + " " + startTicks + " " + bootId() + "\n");
+    Files.move(draft, pidFile, StandardCopyOption.ATOMIC_MOVE);
+    return leader;
+  }
+
+  /** The group's id, which is its leader's, as long as the leader runs. */
+  public Optional<Long> id() {
+    return leader().map(ProcessStat::pid);
+  }
+
+  public boolean isPaused() {
+    return leader().filter(ProcessStat::isPaused).isPresent();
+  }
+
+  /**
+   * Kills the groups all at once, paused processes too, and returns when they are gone. Whatever a
+   * pool confirmed is already on disk, and a gentler end would let the driver watch its nodes leave
+   * and fail jobs that the next {@code up} should resume.
+   */
+  static void kill(Collection<ProcessGroup> groups) throws IOException, InterruptedException {
+    var deadline = Deadline.after(KILL_PATIENCE);
+    for (List<Long> pids = members(groups); !pids.isEmpty(); pids = members(groups)) {
+      if (deadline.hasPassed()) {
+        throw new UserError(
+            "processes " + pids + " do not end. Run this as the user who started the pool.");
+      }
+      pids.forEach(pid -> ProcessHandle.of(pid).ifPresent(ProcessHandle::destroyForcibly));
+      Thread.sleep(20);
+    }
+    for (ProcessGroup group : groups) {
+      Files.deleteIfExists(group.pidFile);
+    }
+  }
+
+  private static List<Long> members(Collection<ProcessGroup> groups) {
+    List<ProcessStat> all = ProcessStat.all().stream().filter(ProcessStat::isAlive).toList();
+    return groups.stream().flatMap(g -> g.membersAmong(all).stream()).map(ProcessStat::pid).toList();
+  }
+
+  private List<ProcessStat> membersAmong(List<ProcessStat> all) {
+    Optional<Started> started = started();
+    if (started.isEmpty()) {
+      return List.of();
+    }
+    long id = started.get().pid();
+    List<ProcessStat> members = all.stream().filter(p -> p.group() == id || p.pid() == id).toList();
+    // Orphans have no leader to vouch for them, but each of our JVMs is given the pool's folder.
+    boolean ours =
+        members.stream()
+            .anyMatch(p -> started.get().is(p) || p.pid() != id && p.hasArgument(poolDir.toString()));
+    return ours ? members : List.of();
+  }
+
+  private Optional<ProcessStat> leader() {
+    return started().flatMap(s -> ProcessStat.of(s.pid()).filter(s::is).filter(ProcessStat::isAlive));
+  }
+
+  private Optional<Started> started() {
+    try {
+      String[] words = Files.readString(pidFile).strip().split(" ");
+      return words.length == 3 && words[2].equals(bootId())
+          ? Optional.of(new Started(Long.parseLong(words[0]), Long.parseLong(words[1])))
+          : Optional.empty();
+    } catch (NoSuchFileException | NumberFormatException notRecorded) {
+      return Optional.empty();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static String bootId() throws IOException {
+    return Files.readAllLines(Path.of("/proc/sys/kernel/random/boot_id")).get(0);
+  }
+
+  private record Started(long pid, long startTicks) {
+    boolean is(ProcessStat process) {
+      return process.pid() == pid && process.startTicks() == startTicks;
+    }
+  }
+}

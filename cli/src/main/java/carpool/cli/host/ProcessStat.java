@@ -1,0 +1,54 @@
+package carpool.cli.host;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+
+/** What Linux says of a process in {@code /proc/PID/stat}; proc(5) numbers the fields. */
+record ProcessStat(long pid, char state, long group, int threads, long startTicks) {
+  private static final int FIRST_FIELD_AFTER_NAME = 3;
+
+  static Optional<ProcessStat> of(long pid) {
+    return read(pid, "stat").map(stat -> parse(pid, stat));
+  }
+
+  static List<ProcessStat> all() {
+    return ProcessHandle.allProcesses().flatMap(process -> of(process.pid()).stream()).toList();
+  }
+
+  /** A zombie counts until its last thread has gone, because until then it holds its ports. */
+  boolean isAlive() {
+    return state != 'Z' || threads > 1;
+  }
+
+  boolean isPaused() {
+    return state == 'T';
+  }
+
+  boolean hasArgument(String argument) {
+    return read(pid, "cmdline").orElse("").contains('\0' + argument + '\0');
+  }
+
+  private static ProcessStat parse(long pid, String stat) {
+    // The name, in parentheses, may itself hold spaces and parentheses.
+    String[] fields = stat.substring(stat.lastIndexOf(')') + 2).split(" ");
+    return new ProcessStat(
+        pid,
+        fields[0].charAt(0),
+        Long.parseLong(fields[5 - FIRST_FIELD_AFTER_NAME]),
+        Integer.parseInt(fields[20 - FIRST_FIELD_AFTER_NAME]),
+        Long.parseLong(fields[22 - FIRST_FIELD_AFTER_NAME]));
+  }
+
+  private static Optional<String> read(long pid, String file) {
+    try {
+      byte[] bytes = Files.readAllBytes(Path.of("/proc", Long.toString(pid), file));
+      return Optional.of(new String(bytes, StandardCharsets.UTF_8)).filter(text -> !text.isEmpty());
+    } catch (IOException gone) {
+      return Optional.empty();
+    }
+  }
+}

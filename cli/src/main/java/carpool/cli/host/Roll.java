@@ -1,0 +1,36 @@
+package carpool.cli.host;
+
+import carpool.pool.DriverAddress;
+import carpool.pool.Pool;
+import carpool.pool.UserError;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Who is present, according to ZooKeeper. */
+public record Roll(Set<Integer> members, Optional<DriverAddress> driver) {
+  /** A pool has one pod. */
+  public static final int POD = 0;
+
+  /** Empty if ZooKeeper does not answer in time, as when it has no quorum. */
+  public static Optional<Roll> call(Path poolDir, Duration patience) {
+    return CompletableFuture.supplyAsync(() -> call(poolDir), task -> new Thread(task, "roll-call").start())
+        .completeOnTimeout(Optional.empty(), patience.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
+  }
+
+  private static Optional<Roll> call(Path poolDir) {
+    try (Pool pool = Pool.connect(poolDir)) {
+      return Optional.of(of(pool));
+    } catch (UserError noAnswer) {
+      return Optional.empty();
+    }
+  }
+
+  static Roll of(Pool pool) {
+    return new Roll(pool.membership().live(), pool.membership().driver(POD));
+  }
+}

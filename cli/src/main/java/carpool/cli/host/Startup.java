@@ -1,0 +1,135 @@
+package carpool.cli.host;
+
+import carpool.cli.text.Progress;
+import carpool.pool.DriverAddress;
+import carpool.pool.NodeSpec;
+import carpool.pool.Pool;
+import carpool.pool.PoolSpec;
+import carpool.pool.UserError;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+
+/** One attempt to start this host's nodes that are down, and to see the pool ready. */
+public final class Startup {
+  private static final Duration PATIENCE = Duration.ofMinutes(5);
+  private static final long POLL_MILLIS = 200;
+  private static final String USER_ERROR_PREFIX = "carpool: ";
+
+  private final LocalPool local;
+  private final PoolSpec spec;
+  private final Progress progress;
+  private final Map<NodeSpec, Process> started = new LinkedHashMap<>();
+  private volatile String awaited = "ZooKeeper";
+
+  public Startup(LocalPool local, Progress progress) {
+    this.local = local;
+    this.spec = local.spec();
+    this.progress = progress;
+  }
+
+  /**
+   * Returns how many nodes it started. If it fails, it stops those again, and no others.
+   *
+   * @throws UserError with the reason that a daemon gave for ending, or with what never came up
+   */
+  public int run() throws IOException, InterruptedException {
+    var watcher = new Thread(this::awaitReady, "readiness");
+    boolean ready = false;
+    try {
+      for (NodeSpec node : spec.nodes()) {
+        ProcessGroup group = local.group(node);
+        if (local.isHere(node) && (group.id().isEmpty() || group.isPaused())) {
+          Files.createDirectories(node.logs());
+          started.put(node, local.start(node, Redirect.to(output(node).toFile())));
+        }
+      }
+      // On a thread of its own: ZooKeeper's client blocks, and a daemon's death is to be told at once.
+      watcher.start();
+      var deadline = Deadline.after(PATIENCE);
+      while (awaited != null) {
+        checkDaemons();
+        if (deadline.hasPassed()) {
+          throw new UserError(
+              "gave up waiting for %s after %d minutes. Look in each node's logs, such as %s."
+                  .formatted(awaited, PATIENCE.toMinutes(), spec.node(0).logs()));
+        }
+        Optional.ofNullable(awaited).ifPresent(what -> progress.update("waiting for " + what));
+        watcher.join(POLL_MILLIS);
+      }
+      checkDaemons();
+      ready = true;
+      return started.size();
+    } finally {
+      watcher.interrupt();
+      if (!ready) {
+        local.stop(List.copyOf(started.keySet()));
+      }
+    }
+  }
+
+  private void checkDaemons() throws IOException {
+    for (var daemon : started.entrySet()) {
+      if (!daemon.getValue().isAlive()) {
+        NodeSpec node = daemon.getKey();
+        String reason =
+            new String(Files.readAllBytes(output(node)), StandardCharsets.UTF_8)
+                .lines()
+                .filter(line -> line.startsWith(USER_ERROR_PREFIX))
+                .map(line -> line.substring(USER_ERROR_PREFIX.length()))
+                .findFirst()
+                .orElse("it ended with status " + daemon.getValue().exitValue() + ". Look in " + node.logs() + ".");
+        throw new UserError("node " + node.name() + " did not start: " + reason);
+      }
+    }
+  }
+
+  private void awaitReady() {
+    try {
+      while (awaited != null) {
+        try (Pool pool = Pool.connect(local.dir())) {
+          while ((awaited = missing(Roll.of(pool)).orElse(null)) != null) {
+            Thread.sleep(POLL_MILLIS);
+          }
+        } catch (UserError noQuorumYet) {
+          Thread.sleep(POLL_MILLIS);
+        }
+      }
+    } catch (InterruptedException abandoned) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** ZooKeeper remembers the killed until their sessions expire, so each must also answer. */
+  private Optional<String> missing(Roll roll) {
+    String absent =
+        spec.nodes().stream()
+            .filter(node -> !roll.members().contains(node.id()) || !Network.listens(node.socketAddress()))
+            .map(NodeSpec::name)
+            .collect(Collectors.joining(", "));
+    if (!absent.isEmpty()) {
+      return Optional.of(absent);
+    }
+    boolean driverIsReady = roll.driver().filter(DriverAddress::ready).filter(Startup::listens).isPresent();
+    return driverIsReady ? Optional.empty() : Optional.of("the driver and its executors");
+  }
+
+  private static boolean listens(DriverAddress driver) {
+    URI url = URI.create(driver.url());
+    return Network.listens(new InetSocketAddress(url.getHost(), url.getPort()));
+  }
+
+  private static Path output(NodeSpec node) {
+    return node.logs().resolve("daemon.out");
+  }
+}

@@ -1,0 +1,63 @@
+package carpool.cli.job;
+
+import carpool.cli.text.Progress;
+import carpool.link.RefusedException;
+import carpool.link.UnreachableException;
+import carpool.node.StoreClient;
+import carpool.pool.PoolSpec;
+import carpool.pool.StoredFile;
+import carpool.pool.UserError;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+
+/** Fetches an output's files, several at a time, each from any holder that has it intact. */
+public record Download(PoolSpec spec, StoreClient store, Progress progress) {
+  private static final int FILES_AT_ONCE = 8;
+
+  /**
+   * Nothing is written to the folder after this has returned or thrown.
+   *
+   * @throws UserError that names a file of which no copy could be had
+   */
+  public void into(Path folder, List<StoredFile> files) throws IOException, InterruptedException {
+    ExecutorService threads = Executors.newFixedThreadPool(FILES_AT_ONCE);
+    try {
+      List<Future<Path>> fetches = files.stream().map(file -> threads.submit(() -> fetch(file, folder))).toList();
+      for (int i = 0; i < fetches.size(); i++) {
+        progress.update("fetching file " + (i + 1) + " of " + files.size());
+        fetches.get(i).get();
+      }
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof RuntimeException unchecked) {
+        throw unchecked;
+      }
+      throw new IOException(e.getCause());
+    } finally {
+      threads.shutdownNow();
+      threads.awaitTermination(1, TimeUnit.MINUTES);
+    }
+  }
+
+  private Path fetch(StoredFile file, Path folder) throws IOException {
+    Path target = folder.resolve(file.name()).normalize();
+    if (!folder.equals(target.getParent())) {
+      throw new IOException("the journal names a file outside the output's folder: " + file.name());
+    }
+    try {
+      store.download(file, target);
+      return target;
+    } catch (RefusedException | UnreachableException e) {
+      List<String> holders = file.holders().stream().map(id -> spec.node(id).name()).toList();
+      throw new UserError(
+          "no intact copy of %s can be had from %s. If they are down, `carpool up` restarts them. Otherwise it is lost: make it anew with `carpool run --again`."
+              .formatted(file.name(), String.join(" or ", holders)),
+          e);
+    }
+  }
+}

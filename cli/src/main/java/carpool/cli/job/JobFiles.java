@@ -1,0 +1,55 @@
+package carpool.cli.job;
+
+import carpool.cli.host.Folders;
+import carpool.pool.Job;
+import carpool.pool.UserError;
+import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Reads jobs from the files and folders that the user named. A job is named after its file. */
+public final class JobFiles {
+  private static final String SUFFIX = ".sql";
+
+  private JobFiles() {}
+
+  /** In the order given, and by name within a folder. A file that is named twice counts once. */
+  public static List<Job> read(List<Path> paths) throws IOException {
+    List<Job> jobs = new ArrayList<>();
+    for (Path path : paths) {
+      for (Path file : filesAt(path)) {
+        jobs.add(read(file));
+      }
+    }
+    return jobs.stream().distinct().toList();
+  }
+
+  private static List<Path> filesAt(Path path) throws IOException {
+    if (!Files.exists(path)) {
+      throw new UserError(path + " does not exist. Name .sql files, or folders of them.");
+    }
+    List<Path> candidates = Files.isDirectory(path) ? Folders.list(path) : List.of(path);
+    List<Path> files = candidates.stream().filter(JobFiles::isSql).toList();
+    if (files.isEmpty()) {
+      throw new UserError(path + " holds no job. Name .sql files, or folders of them.");
+    }
+    return files;
+  }
+
+  private static boolean isSql(Path file) {
+    String name = file.getFileName().toString();
+    return name.endsWith(SUFFIX) && !name.startsWith(".") && !Files.isDirectory(file);
+  }
+
+  private static Job read(Path file) throws IOException {
+    String name = file.getFileName().toString();
+    try {
+      return new Job(name.substring(0, name.lastIndexOf(SUFFIX)), Job.SQL, Files.readString(file));
+    } catch (CharacterCodingException e) {
+      throw new UserError(file + " is not text in UTF-8. Save it as that.");
+    }
+  }
+}

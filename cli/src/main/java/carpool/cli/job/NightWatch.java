@@ -1,0 +1,121 @@
+package carpool.cli.job;
+
+import carpool.cli.host.Deadline;
+import carpool.cli.host.LocalPool;
+import carpool.cli.host.Roll;
+import carpool.cli.text.Progress;
+import carpool.cli.text.Units;
+import carpool.pool.DriverAddress;
+import carpool.pool.Job;
+import carpool.pool.JobRecord;
+import carpool.pool.JobRecord.State;
+import carpool.pool.Night;
+import carpool.pool.Pool;
+import carpool.pool.UnavailableException;
+import carpool.pool.UserError;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Waits for a submitted night and tells of each job as it ends. The night does not depend on it:
+ * the pool carries on if the client goes away.
+ */
+public final class NightWatch {
+  /** Far longer than ZooKeeper's or the driver's failover takes. */
+  private static final Duration PATIENCE = Duration.ofMinutes(3);
+
+  /** Every look crosses the link that the jobs need, so a burst of changes gets a single one. */
+  private static final long LEAST_PAUSE_MILLIS = 100;
+
+  private static final long MOST_PAUSE_MILLIS = 2000;
+
+  private final LocalPool local;
+  private final Pool pool;
+  private final Progress progress;
+  private final int total;
+  private final List<Job> unfinished;
+  private int failures;
+  private Deadline driverDue = Deadline.after(PATIENCE);
+
+  public NightWatch(LocalPool local, Pool pool, Night night, Progress progress) {
+    this.local = local;
+    this.pool = pool;
+    this.progress = progress;
+    this.total = night.jobs().size();
+    this.unfinished = new ArrayList<>(night.jobs());
+  }
+
+  /**
+   * Returns how many jobs failed.
+   *
+   * @throws UserError if the pool stops, or has had no driver for minutes
+   */
+  public int await() throws InterruptedException {
+    var changes = new Semaphore(0);
+    try (var watch = pool.journal().watch(changes::release)) {
+      while (!unfinished.isEmpty()) {
+        requireHope();
+        Thread.sleep(LEAST_PAUSE_MILLIS);
+        changes.tryAcquire(MOST_PAUSE_MILLIS, TimeUnit.MILLISECONDS);
+        changes.drainPermits();
+        try {
+          look();
+        } catch (UnavailableException noQuorum) {
+          progress.update("waiting for ZooKeeper");
+        }
+      }
+    }
+    return failures;
+  }
+
+  private void requireHope() {
+    if (local.isDown()) {
+      throw abandoned("the pool went down");
+    }
+    if (driverDue.hasPassed()) {
+      throw abandoned("the pool has had no driver for " + PATIENCE.toMinutes() + " minutes");
+    }
+  }
+
+  private void look() {
+    List<JobRecord> records = pool.journal().jobs();
+    List<String> running = new ArrayList<>();
+    for (Job job : List.copyOf(unfinished)) {
+      Optional<JobRecord> record = records.stream().filter(r -> r.job().equals(job)).findAny();
+      switch (record.map(JobRecord::state).orElse(State.FAILED)) {
+        case QUEUED -> {}
+        case RUNNING -> running.add((job.name() + " " + record.get().progress()).strip());
+        case COMPLETE -> end(job, "complete in " + Units.seconds(record.get().seconds()));
+        case FAILED -> {
+          failures++;
+          end(job, "failed: " + record.map(JobRecord::error).orElse("another run replaced it with a different job."));
+        }
+      }
+    }
+    if (pool.membership().driver(Roll.POD).filter(DriverAddress::ready).isPresent()) {
+      driverDue = Deadline.after(PATIENCE);
+      progress.update(tally() + (running.isEmpty() ? "queued" : "running " + String.join(", ", running)));
+    } else {
+      progress.update(tally() + "waiting for a driver");
+    }
+  }
+
+  private void end(Job job, String outcome) {
+    unfinished.remove(job);
+    progress.print(tally() + job.name() + " " + outcome);
+  }
+
+  private String tally() {
+    return "[" + (total - unfinished.size()) + "/" + total + "] ";
+  }
+
+  private UserError abandoned(String why) {
+    return new UserError(
+        "%s, with %d of %d jobs unfinished. After `carpool up`, run this again to resume them."
+            .formatted(why, unfinished.size(), total));
+  }
+}

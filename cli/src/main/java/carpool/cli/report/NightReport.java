@@ -1,0 +1,118 @@
+package carpool.cli.report;
+
+import carpool.cli.text.TextTable;
+import carpool.cli.text.Units;
+import carpool.pool.Figures;
+import carpool.pool.JobRecord;
+import carpool.pool.Json;
+import carpool.pool.StageReport;
+import carpool.pool.StoredFile;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
+import java.util.Locale;
+
+/** What a night's jobs cost. The night's figures are the sum of its jobs'. */
+public record NightReport(List<JobRecord> jobs) {
+  public String toJson() {
+    ObjectNode night = put(Json.MAPPER.createObjectNode(), total());
+    night.put("output_bytes", jobs.stream().mapToLong(NightReport::outputBytes).sum());
+    ArrayNode list = night.putArray("jobs");
+    jobs.forEach(job -> put(list.addObject(), job));
+    return Json.pretty(night) + "\n";
+  }
+
+  /** With {@code stages}, each job is followed by its stages and the reasons for uncoded ones. */
+  public String toText(boolean stages) {
+    var table =
+        new TextTable("JOB", "STATE", ">TIME", ">UNCODED", ">COMPUTED", ">SHUFFLED", ">GAIN", ">REPAIRS", "");
+    var remarks = new StringBuilder();
+    for (JobRecord job : jobs) {
+      String name = job.job().name();
+      addRow(table, name, state(job), Units.seconds(job.seconds()), job.figures(), "");
+      if (stages) {
+        job.stages().forEach(stage -> addRow(table, stage));
+      }
+      if (job.error() != null) {
+        remarks.append(name).append(" failed: ").append(job.error()).append('\n');
+      }
+      job.notes().forEach(note -> remarks.append(name).append(": ").append(note).append('\n'));
+    }
+    Figures total = total();
+    addRow(table, "all", "", "", total, "");
+    return table
+        + "\n%s maps run and %s reused; %d nodes both mapped and reduced; %s sent to copy outputs.\n"
+            .formatted(
+                Units.count(total.mapsRun()),
+                Units.count(total.mapsReused()),
+                total.nodesUsed(),
+                Units.bytes(total.outputCopyBytes()))
+        + remarks;
+  }
+
+  public Figures total() {
+    return jobs.stream().map(JobRecord::figures).reduce(Figures.NONE, Figures::plus);
+  }
+
+  private static void addRow(TextTable table, StageReport stage) {
+    String why = stage.uncodedReason() == null ? "" : " (uncoded: " + stage.uncodedReason() + ")";
+    addRow(table, "  stage", "r=" + stage.coding(), Units.seconds(stage.seconds()), stage.figures(), stage.description() + why);
+  }
+
+  private static void addRow(TextTable table, String name, String state, String time, Figures figures, String remark) {
+    table.row(
+        name,
+        state,
+        time,
+        Units.bytes(figures.uncodedShuffleBytes()),
+        Units.bytes(figures.computedShuffleBytes()),
+        Units.bytes(figures.shuffleBytes()),
+        Units.gain(figures.uncodedShuffleBytes(), figures.shuffleBytes()),
+        figures.repairPulls(),
+        remark);
+  }
+
+  private static void put(ObjectNode json, JobRecord job) {
+    json.put("name", job.job().name()).put("state", state(job)).put("seconds", job.seconds());
+    put(json, job.figures()).put("output_bytes", outputBytes(job)).put("error", job.error());
+    job.notes().forEach(json.putArray("notes")::add);
+    ArrayNode stages = json.putArray("stages");
+    for (StageReport stage : job.stages()) {
+      put(
+          stages
+              .addObject()
+              .put("id", stage.id())
+              .put("description", stage.description())
+              .put("coding", stage.coding())
+              .put("uncoded_reason", stage.uncodedReason())
+              .put("shared_by", stage.sharedBy())
+              .put("seconds", stage.seconds()),
+          stage.figures());
+    }
+  }
+
+  private static ObjectNode put(ObjectNode json, Figures figures) {
+    return json.put("shuffle_bytes", figures.shuffleBytes())
+        .put("computed_shuffle_bytes", figures.computedShuffleBytes())
+        .put("theory_shuffle_bytes", figures.theoryShuffleBytes())
+        .put("uncoded_shuffle_bytes", figures.uncodedShuffleBytes())
+        .put("output_copy_bytes", figures.outputCopyBytes())
+        .put("frame_bytes", figures.frameBytes())
+        .put("pull_bytes", figures.pullBytes())
+        .put("pulls", figures.pulls())
+        .put("repair_pulls", figures.repairPulls())
+        .put("maps_run", figures.mapsRun())
+        .put("maps_reused", figures.mapsReused())
+        .put("nodes_used", figures.nodesUsed());
+  }
+
+  private static long outputBytes(JobRecord job) {
+    return job.state() == JobRecord.State.COMPLETE
+        ? job.output().files().stream().mapToLong(StoredFile::bytes).sum()
+        : 0;
+  }
+
+  private static String state(JobRecord job) {
+    return job.state().name().toLowerCase(Locale.ROOT);
+  }
+}

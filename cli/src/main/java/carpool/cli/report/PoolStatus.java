@@ -1,0 +1,134 @@
+package carpool.cli.report;
+
+import carpool.cli.host.LocalPool;
+import carpool.cli.host.ProcessGroup;
+import carpool.cli.host.Roll;
+import carpool.cli.text.TextTable;
+import carpool.cli.text.Units;
+import carpool.pool.DriverAddress;
+import carpool.pool.NodeSpec;
+import carpool.pool.PoolSpec;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies.SnakeCaseStrategy;
+import com.fasterxml.jackson.databind.annotation.JsonNaming;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+
+/**
+ * What {@code carpool status} shows.
+ *
+ * @param quorum whether ZooKeeper answered
+ * @param driver the name of the node that runs it, or null
+ * @param linkBytes by the kernel's meter, for a pool with a shaped link
+ */
+@JsonNaming(SnakeCaseStrategy.class)
+public record PoolStatus(
+    boolean quorum,
+    String driver,
+    boolean driverReady,
+    boolean multicast,
+    @JsonInclude(JsonInclude.Include.NON_NULL) Long linkBytes,
+    List<Node> nodes) {
+
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+  /**
+   * @param state {@code up}, {@code down}, {@code paused}, {@code unreachable} (it runs but is no
+   *     member), or {@code unknown} (it is on another host, and there is no quorum to ask)
+   * @param pgid null unless it runs on this host
+   */
+  @JsonNaming(SnakeCaseStrategy.class)
+  public record Node(
+      String name,
+      @JsonProperty("class") String nodeClass,
+      int pod,
+      String state,
+      String host,
+      String address,
+      int port,
+      String dir,
+      Long pgid,
+      int cores,
+      long memoryBytes,
+      long diskBytes,
+      boolean keeper,
+      boolean driver) {}
+
+  public static PoolStatus of(LocalPool local) throws IOException {
+    PoolSpec spec = local.spec();
+    Optional<Roll> roll = local.isDown() ? Optional.empty() : Roll.call(local.dir(), PATIENCE);
+    Optional<DriverAddress> driver =
+        roll.flatMap(Roll::driver).filter(at -> state(spec.node(at.node()), local, roll).equals("up"));
+    List<Node> nodes =
+        spec.nodes().stream()
+            .map(
+                node ->
+                    new Node(
+                        node.name(),
+                        node.nodeClass(),
+                        node.pod(),
+                        state(node, local, roll),
+                        node.host(),
+                        node.address(),
+                        node.port(),
+                        node.dir(),
+                        local.group(node).id().orElse(null),
+                        node.cores(),
+                        node.memoryBytes(),
+                        node.diskBytes(),
+                        spec.keepers().contains(node.id()),
+                        driver.filter(at -> at.node() == node.id()).isPresent()))
+            .toList();
+    return new PoolStatus(
+        roll.isPresent(),
+        driver.map(at -> spec.node(at.node()).name()).orElse(null),
+        driver.filter(DriverAddress::ready).isPresent(),
+        spec.multicast(),
+        local.link().bytes().orElse(null),
+        nodes);
+  }
+
+  /** The kernel knows of a death or a pause before ZooKeeper does. */
+  private static String state(NodeSpec node, LocalPool local, Optional<Roll> roll) {
+    boolean member = roll.filter(present -> present.members().contains(node.id())).isPresent();
+    if (!local.isHere(node)) {
+      return member ? "up" : roll.isPresent() ? "down" : "unknown";
+    }
+    ProcessGroup group = local.group(node);
+    if (group.id().isEmpty()) {
+      return "down";
+    }
+    return group.isPaused() ? "paused" : member ? "up" : "unreachable";
+  }
+
+  public String toText() {
+    var table = new TextTable("NODE", "CLASS", "STATE", "ADDRESS", ">CORES", ">MEMORY", ">PGID", "ALSO RUNS");
+    for (Node node : nodes) {
+      table.row(
+          node.name(),
+          node.nodeClass(),
+          node.state(),
+          node.address(),
+          node.cores(),
+          Units.bytes(node.memoryBytes()),
+          Objects.toString(node.pgid(), "-"),
+          (node.keeper() ? "keeper " : "") + (node.driver() ? "driver" : ""));
+    }
+    String meter = linkBytes == null ? "" : Units.bytes(linkBytes) + " have crossed the link.\n";
+    return table + "\n" + verdict() + "\n" + meter;
+  }
+
+  private String verdict() {
+    if (nodes.stream().allMatch(node -> node.state().equals("down"))) {
+      return "The pool is down: `carpool up` starts it.";
+    }
+    if (!quorum) {
+      return "ZooKeeper does not answer: most keepers must be up. `carpool up` restarts them.";
+    }
+    return driverReady ? "The pool takes jobs." : "No driver is ready yet: jobs will wait for one.";
+  }
+}

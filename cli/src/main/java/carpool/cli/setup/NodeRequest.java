@@ -1,0 +1,48 @@
+package carpool.cli.setup;
+
+import static java.util.Objects.requireNonNullElse;
+
+import carpool.pool.NodeSpec;
+import carpool.pool.UserError;
+import java.nio.file.Path;
+
+/**
+ * A node as the operator asked for it.
+ *
+ * @param host null to take its address for its failure domain
+ * @param address null for a loopback address on this host
+ * @param dir null for {@code nodes/NAME} in the pool's folder
+ */
+record NodeRequest(
+    String name, String nodeClass, NodeSize size, String host, String address, int port, String dir) {
+  static final int DEFAULT_PORT = 7400;
+
+  NodeRequest {
+    if (name == null || !name.matches("[A-Za-z0-9][A-Za-z0-9._-]{0,63}")) {
+      throw new UserError("every node needs a name of letters, digits, dots and dashes, not '" + name + "'.");
+    }
+    if (port < 1024 || port > 65000) {
+      throw new UserError("give node " + name + " a port from 1024 to 65000, not " + port + ".");
+    }
+  }
+
+  /** One of the like nodes on this host, counted from 1. */
+  static NodeRequest local(String nodeClass, int number, NodeSize size, int port) {
+    return new NodeRequest(nodeClass + number, nodeClass, size, null, null, port, null);
+  }
+
+  NodeSpec toSpec(int id, String spareLoopbackAddress, Path poolDir) {
+    return new NodeSpec(
+        id,
+        name,
+        nodeClass,
+        0,
+        requireNonNullElse(host, requireNonNullElse(address, "localhost")),
+        requireNonNullElse(address, spareLoopbackAddress),
+        port,
+        size.cores(),
+        size.memoryBytes(),
+        size.diskBytes(),
+        poolDir.resolve(requireNonNullElse(dir, "nodes/" + name)).normalize().toString());
+  }
+}

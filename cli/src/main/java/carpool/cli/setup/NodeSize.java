@@ -1,0 +1,42 @@
+package carpool.cli.setup;
+
+import carpool.pool.UserError;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** What a node may use. Memory is its executor's; disk is a ceiling, not a reservation. */
+record NodeSize(int cores, long memoryBytes, long diskBytes) {
+  static final long MIB = 1L << 20;
+  static final long GIB = 1L << 30;
+
+  /** Spark refuses a heap much smaller than this leaves it. */
+  private static final long LEAST_MEMORY_BYTES = 700 * MIB;
+
+  private static final Pattern BYTES = Pattern.compile("(\\d{1,7}(?:\\.\\d+)?) ?([kmgt])i?b?");
+
+  NodeSize {
+    if (cores < 1 || memoryBytes < LEAST_MEMORY_BYTES) {
+      throw new UserError("a node needs at least 1 core and 700m of memory.");
+    }
+  }
+
+  static NodeSize standard(int cores) {
+    return new NodeSize(cores, cores * 1536L * MIB, cores * 16L * GIB);
+  }
+
+  NodeSize withMemoryScaled(double factor) {
+    long scaledBytes = (long) (memoryBytes * factor) / MIB * MIB;
+    return new NodeSize(cores, Math.max(LEAST_MEMORY_BYTES, scaledBytes), diskBytes);
+  }
+
+  /** Reads {@code 700m} or {@code 1.5g}, in powers of 1024 as the JVM and Spark do. */
+  static long parseBytes(String text) {
+    Matcher size = BYTES.matcher(text.toLowerCase(Locale.ROOT));
+    if (!size.matches()) {
+      throw new UserError("'" + text + "' is not a size. Write it as \"700m\", \"1.5g\" or \"2t\".");
+    }
+    int power = "kmgt".indexOf(size.group(2)) + 1;
+    return (long) (Double.parseDouble(size.group(1)) * Math.pow(1024, power));
+  }
+}

@@ -1,0 +1,84 @@
+package carpool.cli.setup;
+
+import static java.util.Objects.requireNonNullElse;
+
+import carpool.pool.UserError;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
+import com.fasterxml.jackson.dataformat.toml.TomlMapper;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** {@code --pool FILE}: a pool described in TOML, as docs/pools.md explains. */
+public final class PoolFile {
+  private PoolFile() {}
+
+  /**
+   * @throws UserError that names the file, whatever is wrong with it
+   */
+  public static PoolRequest read(Path file) {
+    try {
+      return new TomlMapper().readValue(Files.readString(file), Contents.class).toRequest();
+    } catch (UnrecognizedPropertyException e) {
+      throw new UserError(
+          "%s: there is no setting '%s'. Use one of %s.".formatted(file, e.getPropertyName(), e.getKnownPropertyIds()));
+    } catch (JsonProcessingException e) {
+      throw new UserError(file + " is not a pool file (see docs/pools.md): " + e.getOriginalMessage());
+    } catch (IOException e) {
+      throw new UserError("cannot read " + file + ". Check the path.", e);
+    } catch (UserError e) {
+      throw new UserError(file + ": " + e.getMessage());
+    }
+  }
+
+  record Contents(
+      Map<String, NodeClass> classes, List<Node> nodes, Integer port, String zookeeper, Boolean multicast) {
+    Contents {
+      classes = requireNonNullElse(classes, Map.of());
+      nodes = requireNonNullElse(nodes, List.of());
+      port = requireNonNullElse(port, NodeRequest.DEFAULT_PORT);
+    }
+
+    PoolRequest toRequest() {
+      List<NodeRequest> requests = new ArrayList<>();
+      classes.forEach(
+          (name, nodeClass) -> {
+            if (nodeClass.count() > PoolRequest.MOST_NODES) {
+              throw new UserError("a pool has at most " + PoolRequest.MOST_NODES + " nodes.");
+            }
+            for (int number = 1; number <= nodeClass.count(); number++) {
+              requests.add(NodeRequest.local(name, number, nodeClass.size(), port));
+            }
+          });
+      nodes.forEach(node -> requests.add(toRequest(node)));
+      return new PoolRequest(requests, zookeeper, requireNonNullElse(multicast, true));
+    }
+
+    private NodeRequest toRequest(Node node) {
+      if (node.nodeClass() == null || !classes.containsKey(node.nodeClass())) {
+        throw new UserError("give node " + node.name() + " one of the file's classes: " + classes.keySet() + ".");
+      }
+      NodeSize size = classes.get(node.nodeClass()).size();
+      return new NodeRequest(
+          node.name(), node.nodeClass(), size, node.host(), node.address(), requireNonNullElse(node.port(), port), node.dir());
+    }
+  }
+
+  record NodeClass(int count, int cores, String memory, String disk) {
+    NodeSize size() {
+      NodeSize standard = NodeSize.standard(cores);
+      return new NodeSize(
+          cores,
+          memory == null ? standard.memoryBytes() : NodeSize.parseBytes(memory),
+          disk == null ? standard.diskBytes() : NodeSize.parseBytes(disk));
+    }
+  }
+
+  record Node(
+      String name, @JsonProperty("class") String nodeClass, String host, String address, Integer port, String dir) {}
+}

@@ -1,0 +1,85 @@
+package carpool.cli.setup;
+
+import carpool.pool.NodeSpec;
+import carpool.pool.PoolSpec;
+import carpool.pool.UserError;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+
+/** A pool as the operator asked for it. What was left open is settled by {@link #toSpec}. */
+public final class PoolRequest {
+  private static final int NODES_PER_SUBNET = 250;
+  private static final int SUBNETS = 4;
+  static final int MOST_NODES = NODES_PER_SUBNET * SUBNETS;
+
+  private final List<NodeRequest> nodes;
+  private final String externalZooKeeper;
+  private final boolean multicast;
+
+  PoolRequest(List<NodeRequest> nodes, String externalZooKeeper, boolean multicast) {
+    if (nodes.size() < 2 || nodes.size() > MOST_NODES) {
+      throw new UserError(
+          "a pool has from 2 nodes (everything is kept twice) to %d, not %d.".formatted(MOST_NODES, nodes.size()));
+    }
+    if (nodes.stream().map(node -> node.address() == null).distinct().count() > 1) {
+      throw new UserError("give every node an address, or none: other machines cannot reach a loopback address.");
+    }
+    this.nodes = List.copyOf(nodes);
+    this.externalZooKeeper = externalZooKeeper;
+    this.multicast = multicast;
+    requireOwn("name", NodeRequest::name);
+    requireOwn("address or port", node -> node.address() == null ? null : node.address() + ":" + node.port());
+    requireOwn("dir", node -> node.dir() == null ? null : node.address() + ":" + node.dir());
+  }
+
+  /**
+   * Whether an existing pool is the one asked for. Memory and disk are not compared, because they
+   * follow the host that the pool was made on.
+   */
+  public boolean isMetBy(PoolSpec spec) {
+    return nodes.stream()
+        .map(node -> node.name() + "/" + node.size().cores())
+        .toList()
+        .equals(spec.nodes().stream().map(node -> node.name() + "/" + node.cores()).toList());
+  }
+
+  /**
+   * Loopback addresses and the multicast group are drawn at random, so that pools on one host or
+   * network stay apart without knowing of each other.
+   */
+  public PoolSpec toSpec(Path poolDir, RandomGenerator random) {
+    int network = random.nextInt(16, 255);
+    int firstSubnet = SUBNETS * random.nextInt(256 / SUBNETS);
+    List<NodeSpec> specs = new ArrayList<>();
+    for (int id = 0; id < nodes.size(); id++) {
+      int subnet = firstSubnet + id / NODES_PER_SUBNET;
+      String loopback = "127." + network + "." + subnet + "." + (1 + id % NODES_PER_SUBNET);
+      specs.add(nodes.get(id).toSpec(id, loopback, poolDir));
+    }
+    // The port lies below the kernel's ephemeral range, where no other socket lands by chance.
+    return new PoolSpec(
+        UUID.randomUUID().toString(),
+        specs,
+        externalZooKeeper == null ? PoolSpec.chooseKeepers(specs) : List.of(),
+        externalZooKeeper,
+        "239.255." + random.nextInt(250) + "." + random.nextInt(1, 255),
+        random.nextInt(20_000, 30_000),
+        multicast);
+  }
+
+  /** A null setting is one that was left open. */
+  private void requireOwn(String what, Function<NodeRequest, String> setting) {
+    Set<String> taken = new HashSet<>();
+    for (NodeRequest node : nodes) {
+      if (setting.apply(node) != null && !taken.add(setting.apply(node))) {
+        throw new UserError("give node " + node.name() + " its own " + what + ": another has the same.");
+      }
+    }
+  }
+}
