@@ -1,0 +1,81 @@
+package carpool.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import carpool.system.harness.FileTree;
+import carpool.system.harness.Host;
+import carpool.system.harness.Parcels;
+import carpool.system.harness.Report;
+import carpool.system.harness.TestPool;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** P6, and what coding saves: by the report, and by the kernel's meter. */
+class LinkBytesTest {
+  private static final int ROWS = 8_000_000;
+
+  private final TestPool pool = new TestPool("link-bytes");
+  private Path even;
+
+  @BeforeAll
+  void start() {
+    pool.upOnLink("1000mbit", "--nodes", "2,5,1");
+    even = Parcels.table(pool.oracle(), "even", ROWS, 0);
+    pool.load(even, 4);
+  }
+
+  @AfterAll
+  void stop() {
+    pool.close();
+  }
+
+  @Test
+  void codingAtFourShufflesAThirdOfTheBytes() {
+    Report night = pool.run(4, pool.job("coded", Parcels.job("even")));
+
+    pool.oracle().assertAnswers(pool.get("coded"), Parcels.job("even"));
+    assertThat(night.ratio("uncoded_shuffle_bytes", "shuffle_bytes")).isGreaterThan(3);
+    assertThat(night.ratio("shuffle_bytes", "computed_shuffle_bytes")).isBetween(1.0, 1.5);
+    assertThat(night.ratio("shuffle_bytes", "theory_shuffle_bytes")).isLessThan(1.5);
+  }
+
+  @Test
+  void aKeyWithThirtyPercentOfTheRowsStaysNearTheComputedLoad() {
+    pool.load(Parcels.table(pool.oracle(), "skewed", ROWS / 2, 30), 4);
+
+    Report night = pool.run(4, pool.job("hot", Parcels.job("skewed")));
+
+    pool.oracle().assertAnswers(pool.get("hot"), Parcels.job("skewed"));
+    assertThat(night.figure("computed_shuffle_bytes")).isGreaterThan(1_000_000);
+    assertThat(night.ratio("shuffle_bytes", "computed_shuffle_bytes")).isBetween(1.0, 1.5);
+  }
+
+  @Test
+  void theKernelAgreesWithTheReport() {
+    assumeTrue(Host.SHAPES_LINKS);
+    Path job = pool.job("metered", Parcels.job("even"));
+
+    long uncoded = pool.linkBytesOf(() -> pool.carpool("run", "--again", "--coding", 1, job).succeeds());
+    long coded = pool.linkBytesOf(() -> pool.carpool("run", "--again", "--coding", 4, job).succeeds());
+
+    long reported = pool.report().figure("shuffle_bytes");
+    long output = pool.get("metered").bytes();
+    assertThat((double) coded / (reported + output)).isBetween(0.95, 1.25);
+    assertThat((double) (uncoded - output) / (coded - output)).isGreaterThan(2.3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 4})
+  void loadingSendsATableOnceHoweverManyHoldIt(int coding) {
+    assumeTrue(Host.SHAPES_LINKS);
+
+    long bytes = pool.linkBytesOf(() -> pool.carpool("load", "--coding", coding, "copy", even).succeeds());
+
+    assertThat((double) bytes / new FileTree(even).bytes()).isLessThan(1.3);
+  }
+}

@@ -1,0 +1,127 @@
+package carpool.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import carpool.system.harness.FileTree;
+import carpool.system.harness.Meanwhile;
+import carpool.system.harness.TestNode;
+import carpool.system.harness.TestPool;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** P1 where it is hardest to keep: some executors spill and others do not. */
+class SameBytesTest {
+  private static final String NODES =
+      """
+      [classes.cramped]
+      count = 2
+      cores = 4
+      memory = "700m"
+
+      [classes.roomy]
+      count = 2
+      cores = 1
+      memory = "4g"
+      """;
+
+  /** Sums of these weights depend on the order of adding: they span twelve powers of ten. */
+  private static final String READINGS =
+      """
+      SELECT i AS id, CASE WHEN i %% 17 > 0 THEN (hash(i) %% 1000)::INTEGER END AS sensor,
+        (hash(-i) %% 500000)::INTEGER AS batch, pow(10, i %% 12) / (3 + i %% 1000) AS weight,
+        repeat('x', 500) || i AS note
+      FROM range(%d, %d) t(i)""";
+
+  private final TestPool pool = new TestPool("same-bytes");
+
+  @BeforeAll
+  void start() {
+    pool.up("--pool", pool.folder().write("pool.toml", NODES));
+    pool.oracle().addFile("readings", "part-0", READINGS.formatted(0, 0));
+    pool.oracle().addFile("readings", "part-1", READINGS.formatted(0, 1_000_000));
+    pool.oracle().addFile("readings", "part-2", READINGS.formatted(0, 0));
+    pool.load(pool.oracle().addFile("readings", "part-3", READINGS.formatted(1_000_000, 2_000_000)), 2);
+  }
+
+  @AfterAll
+  void stop() {
+    pool.close();
+  }
+
+  @Test
+  void sumsOfDoubles() {
+    FileTree output =
+        runSpilling("sums", "SELECT batch, sum(weight) AS weight, max(note) AS note, count(*) AS n FROM readings GROUP BY batch");
+
+    pool.oracle()
+        .assertAnswers(
+            output,
+            "SELECT batch, note, n, abs(output.weight / exact.weight - 1) < 1e-9 FROM output"
+                + " JOIN (SELECT batch, sum(weight) AS weight FROM readings GROUP BY batch) exact USING (batch)",
+            "SELECT batch, max(note), count(*), true FROM readings GROUP BY batch");
+  }
+
+  @Test
+  void collectedLists() {
+    FileTree output = runSpilling("lists", "SELECT batch, collect_list(note) AS notes FROM readings GROUP BY batch");
+
+    pool.oracle().assertAnswers(output, "SELECT batch, unnest(notes) FROM output", "SELECT batch, note FROM readings");
+  }
+
+  @Test
+  void aSortWithTiesAndNullKeys() {
+    FileTree output = runSpilling("sorted", "SELECT sensor, id, note FROM readings ORDER BY sensor NULLS FIRST");
+
+    pool.oracle().assertAnswers(output, "SELECT sensor, id, note FROM readings");
+    pool.oracle()
+        .assertAnswers(
+            output,
+            "SELECT rowid + 1, sensor FROM output",
+            "SELECT row_number() OVER (ORDER BY sensor NULLS FIRST), sensor FROM readings");
+  }
+
+  @Test
+  void anEmptyResult() {
+    String sql = "SELECT sensor, count(*) AS n FROM readings WHERE id < 0 GROUP BY sensor ORDER BY n";
+    pool.run(2, pool.job("none", sql));
+
+    pool.oracle().assertAnswers(identicalOutput("none"), sql);
+  }
+
+  @Test
+  void aTableOfEmptyFiles() {
+    pool.load(pool.oracle().makeTable("unused", READINGS.formatted(0, 0)), 2);
+    String sql = "SELECT count(*) AS n, max(sensor) AS sensor FROM unused";
+    pool.run(2, pool.job("nothing", sql));
+
+    pool.oracle().assertAnswers(identicalOutput("nothing"), sql);
+  }
+
+  private FileTree runSpilling(String job, String sql) {
+    Path file = pool.job(job, sql);
+    List<TestNode> nodes = pool.nodes();
+    Set<String> spilled = new HashSet<>();
+    Meanwhile.during(
+        () -> pool.run(2, file),
+        () -> nodes.stream().filter(SameBytesTest::isSpilling).map(TestNode::name).forEach(spilled::add));
+
+    assertThat(spilled).as("nodes that spilled").containsAnyOf("cramped1", "cramped2");
+    return identicalOutput(job);
+  }
+
+  private FileTree identicalOutput(String job) {
+    FileTree output = pool.get(job);
+    output.assertIdenticalTo(pool.reference(job));
+    return output;
+  }
+
+  private static boolean isSpilling(TestNode node) {
+    return node.folder().resolve("scratch").files().stream()
+        .anyMatch(file -> file.getFileName().toString().startsWith("temp_local_"));
+  }
+}

@@ -1,0 +1,131 @@
+package carpool.system.harness;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * A pool in a folder of its own, driven as a user would drive it. Closing it stops the pool and
+ * deletes everything but its logs, which are kept in {@code target/logs}.
+ */
+public final class TestPool implements AutoCloseable {
+  private final String name;
+  private final FileTree folder;
+  private final Oracle oracle;
+  private final Thread stopOnExit = new Thread(() -> carpool("down"));
+
+  /** Nothing runs until {@link #up}. */
+  public TestPool(String name) {
+    this.name = name;
+    folder = new FileTree(Unchecked.call(() -> Files.createTempDirectory("carpool-" + name)));
+    oracle = new Oracle(folder.root().resolve("data"));
+    Runtime.getRuntime().addShutdownHook(stopOnExit);
+    carpool("--version").succeeds(); // Builds, so that no later command's output tells of that.
+  }
+
+  /** A place for the test's own files. */
+  public FileTree folder() {
+    return folder;
+  }
+
+  public Oracle oracle() {
+    return oracle;
+  }
+
+  /** Runs ./carpool on this pool. An array among the arguments is spread. */
+  public Outcome carpool(Object... arguments) {
+    var command = new ArrayList<>(List.of(Host.ROOT.resolve("carpool").toString()));
+    Arrays.stream(arguments)
+        .flatMap(argument -> argument instanceof Object[] many ? Stream.of(many) : Stream.of(argument))
+        .forEach(argument -> command.add(argument.toString()));
+    return Outcome.of(command, Map.of("CARPOOL_DIR", folder.root().resolve("pool").toString()));
+  }
+
+  /** Starts the pool on a metered link of its own, where the host can make one. */
+  public void up(Object... options) {
+    upOnLink("0", options);
+  }
+
+  public void upOnLink(String rate, Object... options) {
+    carpool("up", options, Host.SHAPES_LINKS ? new Object[] {"--link", rate} : new Object[0]).succeeds();
+  }
+
+  /** Loads the folder as the table of the same name. */
+  public void load(Path table, int coding) {
+    carpool("load", "--coding", coding, table.getFileName(), table).succeeds();
+  }
+
+  /** Writes a job's file. */
+  public Path job(String job, String sql) {
+    return folder.write("jobs/" + job + ".sql", sql);
+  }
+
+  /** Runs jobs that must all complete. */
+  public Report run(int coding, Path... jobs) {
+    carpool("run", "--coding", coding, jobs).succeeds();
+    return report();
+  }
+
+  public Report report() {
+    return new Report(carpool("report", "--json").json());
+  }
+
+  public FileTree get(String job) {
+    return fetch("get", job);
+  }
+
+  public FileTree reference(String job) {
+    return fetch("reference", job);
+  }
+
+  public List<TestNode> nodes() {
+    return carpool("status", "--json").json().required("nodes").valueStream().map(TestNode::new).toList();
+  }
+
+  public List<String> tables() {
+    return carpool("tables", "--json").json().required("tables").findValuesAsText("name");
+  }
+
+  /** What the kernel saw cross the link during the work. Needs {@link Host#SHAPES_LINKS}. */
+  public long linkBytesOf(Runnable work) {
+    long before = linkBytes();
+    work.run();
+    return linkBytes() - before;
+  }
+
+  @Override
+  public void close() {
+    carpool("down").succeeds();
+    Runtime.getRuntime().removeShutdownHook(stopOnExit);
+    oracle.close();
+    keepLogs();
+    folder.delete();
+  }
+
+  private long linkBytes() {
+    return carpool("status", "--json").json().required("link_bytes").asLong();
+  }
+
+  private FileTree fetch(String command, String job) {
+    FileTree output = folder.resolve(command + "/" + job);
+    carpool(command, job, output.root()).succeeds();
+    return output;
+  }
+
+  private void keepLogs() {
+    var kept = new FileTree(Host.ROOT.resolve("system-tests/target/logs/" + name));
+    kept.delete();
+    FileTree nodes = folder.resolve("pool/nodes");
+    for (Path log : nodes.files()) {
+      if (log.getParent().endsWith("logs")) {
+        Path copy = kept.root().resolve(nodes.root().relativize(log));
+        Unchecked.call(() -> Files.createDirectories(copy.getParent()));
+        Unchecked.call(() -> Files.copy(log, copy));
+      }
+    }
+  }
+}

@@ -1,0 +1,18 @@
+package carpool.system.harness;
+
+import java.util.concurrent.Callable;
+
+/** Keeps {@code throws} clauses out of the tests: any exception fails a test anyway. */
+final class Unchecked {
+  private Unchecked() {}
+
+  static <T> T call(Callable<T> work) {
+    try {
+      return work.call();
+    } catch (RuntimeException e) {
+      throw e;
+    } catch (Exception e) {
+      throw new IllegalStateException(e);
+    }
+  }
+}
