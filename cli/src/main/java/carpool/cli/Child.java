@@ -29,7 +29,8 @@ final class Child {
   }
 
   /** Runs one of the spark module's programs, whose classes the command line does not load. */
-  static int runSpark(String mainClass, List<String> arguments) throws IOException, InterruptedException {
+  static int runSpark(String mainClass, List<String> arguments)
+      throws IOException, InterruptedException {
     return run(Jvm.installed().spark(mainClass, SPARK_HEAP_BYTES, arguments));
   }
 

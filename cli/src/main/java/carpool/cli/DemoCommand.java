@@ -22,10 +22,16 @@ import picocli.CommandLine.Option;
       "It makes its own data and pool, and leaves nothing behind."
     })
 final class DemoCommand implements Callable<Integer> {
-  @Option(names = "--rows", paramLabel = "N", description = "How much data to make. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--rows",
+      paramLabel = "N",
+      description = "How much data to make. Default: ${DEFAULT-VALUE}.")
   private int rows = 3_000_000;
 
-  @Option(names = "--link", paramLabel = "RATE", description = "The link's speed. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--link",
+      paramLabel = "RATE",
+      description = "The link's speed. Default: ${DEFAULT-VALUE}.")
   private LinkRate rate = new LinkRate(20);
 
   @Override
@@ -34,14 +40,18 @@ final class DemoCommand implements Callable<Integer> {
     var pool = new LocalPool(folder.resolve("pool"));
     // As a hook, it also runs after Ctrl-C, which does not reach the pool's own processes.
     Runtime.getRuntime().addShutdownHook(new Thread(() -> cleanUp(pool, folder)));
-    new Demo(folder, pool, arguments -> carpool(pool, folder.resolve("printed"), arguments)).run(rows, rate);
+    new Demo(folder, pool, arguments -> carpool(pool, folder.resolve("printed"), arguments))
+        .run(rows, rate);
     return ExitCode.OK;
   }
 
-  private static String carpool(LocalPool pool, Path printed, String... arguments) throws IOException, InterruptedException {
+  private static String carpool(LocalPool pool, Path printed, String... arguments)
+      throws IOException, InterruptedException {
     var builder = new ProcessBuilder(pool.link().entering(Child.carpool(List.of(arguments))));
     builder.environment().put(Main.DIR_VARIABLE, pool.dir().toString());
-    if (Child.await(builder.redirectError(Redirect.INHERIT).redirectOutput(printed.toFile()).start()) != ExitCode.OK) {
+    if (Child.await(
+            builder.redirectError(Redirect.INHERIT).redirectOutput(printed.toFile()).start())
+        != ExitCode.OK) {
       throw new UserError("the demo stopped, because `carpool " + arguments[0] + "` failed.");
     }
     return Files.readString(printed);

@@ -6,7 +6,9 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.ParentCommand;
 
-@Command(name = "down", description = "Stop every process of the pool on this host, and keep its data.")
+@Command(
+    name = "down",
+    description = "Stop every process of the pool on this host, and keep its data.")
 final class DownCommand implements Callable<Integer> {
   @ParentCommand private Main main;
 

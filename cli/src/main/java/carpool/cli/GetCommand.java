@@ -24,7 +24,10 @@ final class GetCommand extends PoolCommand {
   @Parameters(index = "0", paramLabel = "JOB", description = "The name of its file, without .sql.")
   private String job;
 
-  @Parameters(index = "1", paramLabel = "DIR", description = "Where to put the part files. They replace any that are there.")
+  @Parameters(
+      index = "1",
+      paramLabel = "DIR",
+      description = "Where to put the part files. They replace any that are there.")
   private Path target;
 
   @Override
@@ -34,7 +37,8 @@ final class GetCommand extends PoolCommand {
       try (var folder = new OutputFolder(target);
           var calls = pool.newCalls(null);
           var progress = new Progress()) {
-        new Download(pool.spec(), new StoreClient(calls), progress).into(folder.draft(), output.files());
+        new Download(pool.spec(), new StoreClient(calls), progress)
+            .into(folder.draft(), output.files());
         folder.publish();
       }
       return ExitCode.OK;
@@ -45,11 +49,16 @@ final class GetCommand extends PoolCommand {
     JobRecord record =
         pool.journal()
             .job(job)
-            .orElseThrow(() -> new UserError("no job is named " + job + ". `carpool report` lists the last run's."));
+            .orElseThrow(
+                () ->
+                    new UserError(
+                        "no job is named " + job + ". `carpool report` lists the last run's."));
     return switch (record.state()) {
       case COMPLETE -> record.output();
-      case FAILED -> throw new UserError(job + " has no output, because it failed: " + record.error());
-      case QUEUED, RUNNING -> throw new UserError(job + " has not finished. `carpool run` waits for it.");
+      case FAILED ->
+          throw new UserError(job + " has no output, because it failed: " + record.error());
+      case QUEUED, RUNNING ->
+          throw new UserError(job + " has not finished. `carpool run` waits for it.");
     };
   }
 }

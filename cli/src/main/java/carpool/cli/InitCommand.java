@@ -16,17 +16,23 @@ import picocli.CommandLine.Option;
     footerHeading = "%nExample:%n",
     footer = "  carpool init --dir /srv/carpool --pool pool.toml")
 final class InitCommand extends PoolCommand {
-  @Option(names = "--pool", required = true, paramLabel = "FILE", description = "The nodes, in TOML: see docs/pools.md.")
+  @Option(
+      names = "--pool",
+      required = true,
+      paramLabel = "FILE",
+      description = "The nodes, in TOML: see docs/pools.md.")
   private Path poolFile;
 
   @Override
   int run(LocalPool local) throws IOException {
     if (local.exists()) {
-      throw new UserError("there is already a pool in " + local.dir() + ". Name a new folder with --dir.");
+      throw new UserError(
+          "there is already a pool in " + local.dir() + ". Name a new folder with --dir.");
     }
     local.create(PoolFile.read(poolFile).toSpec(local.dir(), new Random()));
     System.out.printf(
-        "Copy %s to the same path on each machine, and there run `carpool node NAME`.%n", local.dir());
+        "Copy %s to the same path on each machine, and there run `carpool node NAME`.%n",
+        local.dir());
     return ExitCode.OK;
   }
 }

@@ -12,7 +12,10 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "load",
-    description = {"Store a table.", "It replaces any table of that name once all of it is stored."},
+    description = {
+      "Store a table.",
+      "It replaces any table of that name once all of it is stored."
+    },
     footerHeading = "%nExamples:%n",
     footer = {
       "  carpool load scans data/scans",
@@ -34,10 +37,16 @@ final class LoadCommand extends PoolCommand {
       description = "The highest r that jobs can use on this table. Default: auto.")
   private Coding coding;
 
-  @Option(names = "--format", paramLabel = "FORMAT", description = "${COMPLETION-CANDIDATES}. Default: parquet.")
+  @Option(
+      names = "--format",
+      paramLabel = "FORMAT",
+      description = "${COMPLETION-CANDIDATES}. Default: parquet.")
   private Format format = Format.parquet;
 
-  @Option(names = "--schema", paramLabel = "DDL", description = "The columns, for files that do not name them.")
+  @Option(
+      names = "--schema",
+      paramLabel = "DDL",
+      description = "The columns, for files that do not name them.")
   private String schema;
 
   @Option(names = "--append", description = "Add these rows to the table.")

@@ -13,8 +13,8 @@ import java.util.function.Function;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
-import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
@@ -62,7 +62,11 @@ public final class Main {
       description = "The pool's folder. Default: $CARPOOL_DIR, or else ~/.carpool.")
   private Path dir;
 
-  @Option(names = {"-h", "--help"}, usageHelp = true, scope = ScopeType.INHERIT, description = "Show this help.")
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Show this help.")
   private boolean help;
 
   @Option(names = "--version", versionHelp = true, description = "Show the version.")
@@ -116,7 +120,8 @@ public final class Main {
   }
 
   /** Only what is our own fault gets a stack trace. */
-  private static int explainFailure(Exception failure, CommandLine command, ParseResult parsed) throws Exception {
+  private static int explainFailure(Exception failure, CommandLine command, ParseResult parsed)
+      throws Exception {
     Exception cause = failure instanceof UncheckedIOException io ? io.getCause() : failure;
     if (cause instanceof UserError) {
       System.err.println("carpool: " + cause.getMessage());

@@ -5,7 +5,6 @@ import carpool.pool.NodeSpec;
 import carpool.pool.UserError;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
-import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -24,9 +23,17 @@ final class NodeCommand extends PoolCommand {
         local.spec().nodes().stream()
             .filter(candidate -> candidate.name().equals(name))
             .findAny()
-            .orElseThrow(() -> new UserError("the pool has no node " + name + ". `carpool status` lists its nodes."));
+            .orElseThrow(
+                () ->
+                    new UserError(
+                        "the pool has no node " + name + ". `carpool status` lists its nodes."));
     if (!local.isHere(node)) {
-      throw new UserError("this machine does not have the address " + node.address() + ". Run " + name + " on the one that has.");
+      throw new UserError(
+          "this machine does not have the address "
+              + node.address()
+              + ". Run "
+              + name
+              + " on the one that has.");
     }
     Process daemon;
     try (var lock = local.lock()) {

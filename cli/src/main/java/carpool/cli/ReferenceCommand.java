@@ -21,7 +21,10 @@ final class ReferenceCommand extends PoolCommand {
   @Parameters(index = "0", paramLabel = "JOB", description = "The name of its file, without .sql.")
   private String job;
 
-  @Parameters(index = "1", paramLabel = "DIR", description = "Where to put the part files. They replace any that are there.")
+  @Parameters(
+      index = "1",
+      paramLabel = "DIR",
+      description = "Where to put the part files. They replace any that are there.")
   private Path target;
 
   @Override
@@ -29,7 +32,9 @@ final class ReferenceCommand extends PoolCommand {
     requireRunning(local);
     try (var folder = new OutputFolder(target)) {
       int status =
-          Child.runSpark("carpool.spark.ReferenceMain", List.of(local.dir().toString(), job, folder.draft().toString()));
+          Child.runSpark(
+              "carpool.spark.ReferenceMain",
+              List.of(local.dir().toString(), job, folder.draft().toString()));
       if (status == ExitCode.OK) {
         folder.publish();
       }

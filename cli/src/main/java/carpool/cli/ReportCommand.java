@@ -25,8 +25,12 @@ final class ReportCommand extends PoolCommand {
       Night night =
           journal
               .lastNight()
-              .orElseThrow(() -> new UserError("nothing has run on this pool yet. Start with `carpool run`."));
-      var report = new NightReport(night.jobs().stream().flatMap(job -> journal.job(job.name()).stream()).toList());
+              .orElseThrow(
+                  () ->
+                      new UserError("nothing has run on this pool yet. Start with `carpool run`."));
+      var report =
+          new NightReport(
+              night.jobs().stream().flatMap(job -> journal.job(job.name()).stream()).toList());
       System.out.print(json ? report.toJson() : report.toText(stages));
       return ExitCode.OK;
     }

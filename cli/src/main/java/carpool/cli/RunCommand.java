@@ -30,7 +30,8 @@ final class RunCommand extends PoolCommand {
       names = "--coding",
       paramLabel = "auto|1..4",
       defaultValue = "auto",
-      description = "How many nodes map each chunk, in every stage that can be coded. Default: auto.")
+      description =
+          "How many nodes map each chunk, in every stage that can be coded. Default: auto.")
   private Coding coding;
 
   @Option(names = "--no-share", description = "Keep jobs from sharing work.")
@@ -39,7 +40,10 @@ final class RunCommand extends PoolCommand {
   @Option(names = "--again", description = "Reuse nothing from earlier runs.")
   private boolean again;
 
-  @Parameters(arity = "1..*", paramLabel = "JOB", description = "A .sql file, or a folder of them. A job is named after its file.")
+  @Parameters(
+      arity = "1..*",
+      paramLabel = "JOB",
+      description = "A .sql file, or a folder of them. A job is named after its file.")
   private List<Path> paths;
 
   @Override
@@ -51,7 +55,14 @@ final class RunCommand extends PoolCommand {
           "--coding %d needs at least %d nodes, and this pool has %d. Use a lower --coding."
               .formatted(coding.r(), coding.r() + 1, nodes));
     }
-    var night = new Night(UUID.randomUUID().toString(), jobs, coding.r(), !noShare, again, System.currentTimeMillis());
+    var night =
+        new Night(
+            UUID.randomUUID().toString(),
+            jobs,
+            coding.r(),
+            !noShare,
+            again,
+            System.currentTimeMillis());
     try (Pool pool = connect(local);
         var progress = new Progress()) {
       pool.journal().submit(night);

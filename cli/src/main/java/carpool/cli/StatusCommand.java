@@ -8,7 +8,9 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
 
-@Command(name = "status", description = "Show each node, and which of them run the driver and ZooKeeper.")
+@Command(
+    name = "status",
+    description = "Show each node, and which of them run the driver and ZooKeeper.")
 final class StatusCommand extends PoolCommand {
   @Option(names = "--json", description = "For programs.")
   private boolean json;

@@ -46,7 +46,12 @@ final class TablesCommand extends PoolCommand {
   private static String toText(List<Summary> tables) {
     var text = new TextTable("TABLE", ">ROWS", ">SIZE", ">CHUNKS", ">COPIES");
     for (Summary table : tables) {
-      text.row(table.name(), Units.count(table.rows()), Units.bytes(table.bytes()), table.chunks(), table.copies());
+      text.row(
+          table.name(),
+          Units.count(table.rows()),
+          Units.bytes(table.bytes()),
+          table.chunks(),
+          table.copies());
     }
     return text.toString();
   }

@@ -33,7 +33,10 @@ final class UpCommand extends PoolCommand {
       description = "How many small, mid and large nodes, of 1, 2 and 4 cores.")
   private StandardNodes nodes;
 
-  @Option(names = "--pool", paramLabel = "FILE", description = "Other sizes or machines, in TOML: see docs/pools.md.")
+  @Option(
+      names = "--pool",
+      paramLabel = "FILE",
+      description = "Other sizes or machines, in TOML: see docs/pools.md.")
   private Path poolFile;
 
   @Option(
@@ -64,7 +67,10 @@ final class UpCommand extends PoolCommand {
     try (var lock = local.lock();
         var progress = new Progress()) {
       boolean isNew = !local.exists();
-      PoolSpec spec = isNew ? local.create(request().orElseThrow().toSpec(local.dir(), new Random())) : local.spec();
+      PoolSpec spec =
+          isNew
+              ? local.create(request().orElseThrow().toSpec(local.dir(), new Random()))
+              : local.spec();
       warn(spec, progress);
       try {
         int started = new Startup(local, progress).run();
@@ -94,7 +100,9 @@ final class UpCommand extends PoolCommand {
     Optional<PoolRequest> request = request();
     if (!local.exists() && request.isEmpty()) {
       throw new UserError(
-          "there is no pool in " + local.dir() + " yet. Say which nodes it has, such as --nodes 2,4,1.");
+          "there is no pool in "
+              + local.dir()
+              + " yet. Say which nodes it has, such as --nodes 2,4,1.");
     }
     if (local.exists() && request.isPresent() && !request.get().isMetBy(local.spec())) {
       throw new UserError(
@@ -126,7 +134,8 @@ final class UpCommand extends PoolCommand {
           "This network has no multicast, so coding would save nothing: `auto` will run jobs uncoded.");
     }
     if (nodes != null && !nodes.fit(StandardNodes.hostMemoryBytes())) {
-      progress.print("This host has too little memory for so many nodes: large jobs may exhaust it.");
+      progress.print(
+          "This host has too little memory for so many nodes: large jobs may exhaust it.");
     }
   }
 }

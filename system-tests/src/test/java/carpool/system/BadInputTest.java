@@ -48,7 +48,8 @@ class BadInputTest {
 
   @Test
   void badSql() {
-    pool.carpool("run", pool.job("garbled", "SELEC id FROM parcels")).failsSaying("garbled", "SELEC");
+    pool.carpool("run", pool.job("garbled", "SELEC id FROM parcels"))
+        .failsSaying("garbled", "SELEC");
 
     assertNoOutput("garbled");
   }
@@ -56,13 +57,18 @@ class BadInputTest {
   @Test
   void brokenJobsDoNotStopTheRestOfTheNight() {
     Path unknownColumn = pool.job("a_column", "SELECT colour FROM parcels");
-    Path failsMidway = pool.job("b_midway", "SELECT parcel, sum(1 / (id - 777)) AS s FROM parcels GROUP BY parcel");
+    Path failsMidway =
+        pool.job(
+            "b_midway", "SELECT parcel, sum(1 / (id - 777)) AS s FROM parcels GROUP BY parcel");
     Path sound = pool.job("c_sound", Parcels.job("parcels"));
 
-    pool.carpool("run", unknownColumn, failsMidway, sound).failsSaying("colour", "DIVIDE_BY_ZERO", "2 of 3 jobs failed");
+    pool.carpool("run", unknownColumn, failsMidway, sound)
+        .failsSaying("colour", "DIVIDE_BY_ZERO", "2 of 3 jobs failed");
 
     Report night = pool.report();
-    assertThat(night.jobs()).extracting(job -> job.text("state")).containsExactly("failed", "failed", "complete");
+    assertThat(night.jobs())
+        .extracting(job -> job.text("state"))
+        .containsExactly("failed", "failed", "complete");
     assertThat(night.job("a_column").text("error")).contains("colour");
     assertNoOutput("b_midway");
     pool.oracle().assertAnswers(pool.get("c_sound"), Parcels.job("parcels"));
@@ -73,7 +79,8 @@ class BadInputTest {
     pool.carpool("run", "nowhere.sql").failsSaying("nowhere.sql");
     pool.carpool("load", "lost", pool.folder().root().resolve("nowhere")).failsSaying("nowhere");
     pool.carpool("drop", "lost").failsSaying("lost");
-    pool.carpool("reference", "never_run", pool.folder().root().resolve("out")).failsSaying("never_run");
+    pool.carpool("reference", "never_run", pool.folder().root().resolve("out"))
+        .failsSaying("never_run");
     assertNoOutput("never_run");
   }
 
@@ -104,14 +111,16 @@ class BadInputTest {
   @Test
   void tooFewNodesForTheCoding() {
     pool.carpool("load", "--coding", 4, "wide", parcels).failsSaying("nodes", "--coding");
-    pool.carpool("run", "--coding", 4, pool.job("wide", "SELECT 1")).failsSaying("nodes", "--coding");
+    pool.carpool("run", "--coding", 4, pool.job("wide", "SELECT 1"))
+        .failsSaying("nodes", "--coding");
 
     assertThat(pool.tables()).containsExactly("parcels");
   }
 
   @Test
   void aTableThatDoesNotFit() {
-    pool.carpool("load", "huge", Parcels.table(pool.oracle(), "huge", 8_000_000, 0)).failsSaying("huge", "disk");
+    pool.carpool("load", "huge", Parcels.table(pool.oracle(), "huge", 8_000_000, 0))
+        .failsSaying("huge", "disk");
 
     assertThat(pool.tables()).containsExactly("parcels");
   }
@@ -124,11 +133,14 @@ class BadInputTest {
       String toml = "port = " + squatter.getLocalPort() + "\n[classes.any]\ncores = 1\n";
       Path file = other.folder().write("pool.toml", toml + node.formatted(2) + node.formatted(3));
 
-      other.carpool("up", "--pool", file).failsSaying("n2", Integer.toString(squatter.getLocalPort()));
+      other
+          .carpool("up", "--pool", file)
+          .failsSaying("n2", Integer.toString(squatter.getLocalPort()));
 
       other.carpool("status").failsSaying("no pool");
       String dir = other.folder().root().toString();
-      assertThat(ProcessHandle.allProcesses()).noneMatch(process -> process.info().commandLine().orElse("").contains(dir));
+      assertThat(ProcessHandle.allProcesses())
+          .noneMatch(process -> process.info().commandLine().orElse("").contains(dir));
     }
   }
 

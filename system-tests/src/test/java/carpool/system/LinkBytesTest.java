@@ -60,8 +60,10 @@ class LinkBytesTest {
     assumeTrue(Host.SHAPES_LINKS);
     Path job = pool.job("metered", Parcels.job("even"));
 
-    long uncoded = pool.linkBytesOf(() -> pool.carpool("run", "--again", "--coding", 1, job).succeeds());
-    long coded = pool.linkBytesOf(() -> pool.carpool("run", "--again", "--coding", 4, job).succeeds());
+    long uncoded =
+        pool.linkBytesOf(() -> pool.carpool("run", "--again", "--coding", 1, job).succeeds());
+    long coded =
+        pool.linkBytesOf(() -> pool.carpool("run", "--again", "--coding", 4, job).succeeds());
 
     long reported = pool.report().figure("shuffle_bytes");
     long output = pool.get("metered").bytes();
@@ -74,7 +76,8 @@ class LinkBytesTest {
   void loadingSendsATableOnceHoweverManyHoldIt(int coding) {
     assumeTrue(Host.SHAPES_LINKS);
 
-    long bytes = pool.linkBytesOf(() -> pool.carpool("load", "--coding", coding, "copy", even).succeeds());
+    long bytes =
+        pool.linkBytesOf(() -> pool.carpool("load", "--coding", coding, "copy", even).succeeds());
 
     assertThat((double) bytes / new FileTree(even).bytes()).isLessThan(1.3);
   }

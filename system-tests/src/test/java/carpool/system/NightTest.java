@@ -44,7 +44,8 @@ class NightTest {
   }
 
   static Stream<String> jobs() {
-    return new FileTree(JOBS).files().stream().map(file -> file.getFileName().toString().replace(".sql", ""));
+    return new FileTree(JOBS)
+        .files().stream().map(file -> file.getFileName().toString().replace(".sql", ""));
   }
 
   @ParameterizedTest
@@ -61,17 +62,25 @@ class NightTest {
 
   @Test
   void everyJobCompletesAndEveryNodeWorks() {
-    assertThat(night.jobs()).hasSize(40).allSatisfy(job -> assertThat(job.text("state")).isEqualTo("complete"));
+    assertThat(night.jobs())
+        .hasSize(40)
+        .allSatisfy(job -> assertThat(job.text("state")).isEqualTo("complete"));
     assertThat(night.figure("nodes_used")).isEqualTo(pool.nodes().size());
   }
 
   @Test
   void everyLargeShuffleStaysNearItsComputedLoad() {
-    List<Report> large = night.jobs().stream().filter(job -> job.figure("computed_shuffle_bytes") > 1_000_000).toList();
+    List<Report> large =
+        night.jobs().stream()
+            .filter(job -> job.figure("computed_shuffle_bytes") > 1_000_000)
+            .toList();
 
     assertThat(large)
         .isNotEmpty()
         .allSatisfy(
-            job -> assertThat(job.ratio("shuffle_bytes", "computed_shuffle_bytes")).as(job.text("name")).isBetween(1.0, 1.5));
+            job ->
+                assertThat(job.ratio("shuffle_bytes", "computed_shuffle_bytes"))
+                    .as(job.text("name"))
+                    .isBetween(1.0, 1.5));
   }
 }

@@ -104,7 +104,8 @@ class PoolLifeTest {
 
   @Test
   void getNamesAFileWhoseLastCopyIsGone() {
-    List<FileTree> stores = pool.nodes().stream().map(node -> node.folder().resolve("blobs")).toList();
+    List<FileTree> stores =
+        pool.nodes().stream().map(node -> node.folder().resolve("blobs")).toList();
     pool.run(2, pool.job("doomed", "SELECT 'the only one of its kind' AS note"));
     FileTree output = pool.get("doomed");
     Path part = output.files().get(0);

@@ -45,7 +45,8 @@ class SameBytesTest {
     pool.oracle().addFile("readings", "part-0", READINGS.formatted(0, 0));
     pool.oracle().addFile("readings", "part-1", READINGS.formatted(0, 1_000_000));
     pool.oracle().addFile("readings", "part-2", READINGS.formatted(0, 0));
-    pool.load(pool.oracle().addFile("readings", "part-3", READINGS.formatted(1_000_000, 2_000_000)), 2);
+    pool.load(
+        pool.oracle().addFile("readings", "part-3", READINGS.formatted(1_000_000, 2_000_000)), 2);
   }
 
   @AfterAll
@@ -56,7 +57,9 @@ class SameBytesTest {
   @Test
   void sumsOfDoubles() {
     FileTree output =
-        runSpilling("sums", "SELECT batch, sum(weight) AS weight, max(note) AS note, count(*) AS n FROM readings GROUP BY batch");
+        runSpilling(
+            "sums",
+            "SELECT batch, sum(weight) AS weight, max(note) AS note, count(*) AS n FROM readings GROUP BY batch");
 
     pool.oracle()
         .assertAnswers(
@@ -68,14 +71,19 @@ class SameBytesTest {
 
   @Test
   void collectedLists() {
-    FileTree output = runSpilling("lists", "SELECT batch, collect_list(note) AS notes FROM readings GROUP BY batch");
+    FileTree output =
+        runSpilling(
+            "lists", "SELECT batch, collect_list(note) AS notes FROM readings GROUP BY batch");
 
-    pool.oracle().assertAnswers(output, "SELECT batch, unnest(notes) FROM output", "SELECT batch, note FROM readings");
+    pool.oracle()
+        .assertAnswers(
+            output, "SELECT batch, unnest(notes) FROM output", "SELECT batch, note FROM readings");
   }
 
   @Test
   void aSortWithTiesAndNullKeys() {
-    FileTree output = runSpilling("sorted", "SELECT sensor, id, note FROM readings ORDER BY sensor NULLS FIRST");
+    FileTree output =
+        runSpilling("sorted", "SELECT sensor, id, note FROM readings ORDER BY sensor NULLS FIRST");
 
     pool.oracle().assertAnswers(output, "SELECT sensor, id, note FROM readings");
     pool.oracle()
@@ -87,7 +95,8 @@ class SameBytesTest {
 
   @Test
   void anEmptyResult() {
-    String sql = "SELECT sensor, count(*) AS n FROM readings WHERE id < 0 GROUP BY sensor ORDER BY n";
+    String sql =
+        "SELECT sensor, count(*) AS n FROM readings WHERE id < 0 GROUP BY sensor ORDER BY n";
     pool.run(2, pool.job("none", sql));
 
     pool.oracle().assertAnswers(identicalOutput("none"), sql);
@@ -108,7 +117,11 @@ class SameBytesTest {
     Set<String> spilled = new HashSet<>();
     Meanwhile.during(
         () -> pool.run(2, file),
-        () -> nodes.stream().filter(SameBytesTest::isSpilling).map(TestNode::name).forEach(spilled::add));
+        () ->
+            nodes.stream()
+                .filter(SameBytesTest::isSpilling)
+                .map(TestNode::name)
+                .forEach(spilled::add));
 
     assertThat(spilled).as("nodes that spilled").containsAnyOf("cramped1", "cramped2");
     return identicalOutput(job);

@@ -75,7 +75,9 @@ class WrongBytesTest {
 
     Report job = pool.run(3, pool.job("clock", sql)).job("clock");
 
-    pool.oracle().assertAnswers(pool.get("clock"), "SELECT id FROM output", "SELECT id FROM parcels WHERE id % 4 = 0");
+    pool.oracle()
+        .assertAnswers(
+            pool.get("clock"), "SELECT id FROM output", "SELECT id FROM parcels WHERE id % 4 = 0");
     assertThat(job.figure("pulls")).isPositive();
     assertThat(job.json().required("notes")).as("a note that P1 cannot apply").isNotEmpty();
   }

@@ -14,7 +14,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 
-/** Runs the same jobs uncoded and coded on a small pool, with the commands that a user would type. */
+/**
+ * Runs the same jobs uncoded and coded on a small pool, with the commands that a user would type.
+ */
 public final class Demo {
   /** Runs a command on the demo's pool and returns what it printed, or throws if it failed. */
   public interface Commands {
@@ -44,12 +46,22 @@ public final class Demo {
     try {
       pool.link().open(rate);
     } catch (UserError cannotShape) {
-      System.out.println("A link cannot be shaped on this machine. Carrying on without: coding will save bytes, but no time.");
+      System.out.println(
+          "A link cannot be shaped on this machine. Carrying on without: coding will save bytes, but no time.");
     }
     carpool.run("up", "--nodes", "2,4,0");
 
     step("Loading the scans, each chunk multicast once to " + CODING + " nodes");
-    carpool.run("load", "--coding", CODING, "--format", "json", "--schema", DemoData.SCHEMA, DemoData.TABLE, path("scans"));
+    carpool.run(
+        "load",
+        "--coding",
+        CODING,
+        "--format",
+        "json",
+        "--schema",
+        DemoData.SCHEMA,
+        DemoData.TABLE,
+        path("scans"));
 
     step("Warming the JVMs up, so that neither timed run pays for that");
     carpool.run("run", "--coding", CODING, path("jobs"));
@@ -64,7 +76,8 @@ public final class Demo {
       requireEqualToReference("uncoded", job);
       requireEqualToReference("coded", job);
     }
-    System.out.println("\n" + compare(uncoded, coded) + "\nEvery output is byte-identical to the reference.");
+    System.out.println(
+        "\n" + compare(uncoded, coded) + "\nEvery output is byte-identical to the reference.");
   }
 
   private Result night(String coding, String outputs) throws IOException, InterruptedException {
@@ -72,7 +85,8 @@ public final class Demo {
     long startNanos = System.nanoTime();
     carpool.run("run", "--again", "--coding", coding, path("jobs"));
     double seconds = (System.nanoTime() - startNanos) / 1e9;
-    Optional<Long> linkBytes = pool.link().bytes().flatMap(after -> bytesBefore.map(before -> after - before));
+    Optional<Long> linkBytes =
+        pool.link().bytes().flatMap(after -> bytesBefore.map(before -> after - before));
     JsonNode report = Json.MAPPER.readTree(carpool.run("report", "--json"));
     for (String job : DemoData.JOBS) {
       carpool.run("get", job, path(outputs + "/" + job));
@@ -89,7 +103,12 @@ public final class Demo {
       equal &= Files.exists(twin) && Files.mismatch(part, twin) < 0;
     }
     if (!equal) {
-      throw new UserError("the " + outputs + " output of " + job + " differs from the reference. This is a bug in Carpool.");
+      throw new UserError(
+          "the "
+              + outputs
+              + " output of "
+              + job
+              + " differs from the reference. This is a bug in Carpool.");
     }
   }
 
@@ -97,10 +116,14 @@ public final class Demo {
     var table = new TextTable("", ">UNCODED", ">CODED", ">GAIN");
     addBytes(table, "shuffled", uncoded.shuffleBytes(), coded.shuffleBytes());
     if (uncoded.linkBytes().isPresent() && coded.linkBytes().isPresent()) {
-      addBytes(table, "on the link, by the kernel", uncoded.linkBytes().get(), coded.linkBytes().get());
+      addBytes(
+          table, "on the link, by the kernel", uncoded.linkBytes().get(), coded.linkBytes().get());
     }
     return table.row(
-        "time", Units.seconds(uncoded.seconds()), Units.seconds(coded.seconds()), Units.gain(uncoded.seconds(), coded.seconds()));
+        "time",
+        Units.seconds(uncoded.seconds()),
+        Units.seconds(coded.seconds()),
+        Units.gain(uncoded.seconds(), coded.seconds()));
   }
 
   private static void addBytes(TextTable table, String what, long uncoded, long coded) {

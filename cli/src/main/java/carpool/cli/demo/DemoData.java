@@ -14,7 +14,8 @@ final class DemoData {
       "parcel BIGINT, scanned_at BIGINT, depot INT, event STRING, grams INT, scanner BIGINT";
   static final List<String> JOBS = List.of("depot_dwell", "scanner_pace", "weight_disputes");
 
-  private static final List<String> EVENTS = List.of("PICKUP", "ARRIVE", "SORT", "DEPART", "DELIVER");
+  private static final List<String> EVENTS =
+      List.of("PICKUP", "ARRIVE", "SORT", "DEPART", "DELIVER");
   private static final int FILES = 8;
   private static final int SCANS_PER_PARCEL = 8;
   private static final int DEPOTS = 600;

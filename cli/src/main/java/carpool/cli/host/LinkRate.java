@@ -14,7 +14,8 @@ public record LinkRate(int mbit) {
     if (!rate.matches()) {
       throw new UserError("'" + text + "' is not a link rate. Write it as 400mbit or 1gbit.");
     }
-    return new LinkRate(Integer.parseInt(rate.group(1)) * ("gbit".equals(rate.group(2)) ? 1000 : 1));
+    return new LinkRate(
+        Integer.parseInt(rate.group(1)) * ("gbit".equals(rate.group(2)) ? 1000 : 1));
   }
 
   @Override

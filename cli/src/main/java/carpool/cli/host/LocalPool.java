@@ -50,7 +50,9 @@ public final class LocalPool {
     return exists() && spec().nodes().stream().anyMatch(node -> group(node).id().isPresent());
   }
 
-  /** Whether the pool is known not to run: all its nodes are on this host, and none of them runs. */
+  /**
+   * Whether the pool is known not to run: all its nodes are on this host, and none of them runs.
+   */
   public boolean isDown() {
     return !hasRunningNodes() && spec().nodes().stream().allMatch(this::isHere);
   }
@@ -85,11 +87,14 @@ public final class LocalPool {
   /** Waits until no other command is starting nodes, and keeps others waiting until closed. */
   public Closeable lock() throws IOException {
     Path file = Files.createDirectories(ProcessGroup.runDir(dir)).resolve("lock");
-    return FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE).lock().channel();
+    return FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE)
+        .lock()
+        .channel();
   }
 
   /** Starts a node's daemon, once whatever is left of its last life has been ended. */
-  public Process start(NodeSpec node, ProcessBuilder.Redirect output) throws IOException, InterruptedException {
+  public Process start(NodeSpec node, ProcessBuilder.Redirect output)
+      throws IOException, InterruptedException {
     stop(List.of(node));
     var daemon = new ProcessBuilder(Jvm.installed().daemon(dir, node));
     return group(node).start(daemon.redirectErrorStream(true).redirectOutput(output));

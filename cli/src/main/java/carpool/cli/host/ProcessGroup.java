@@ -55,7 +55,8 @@ public final class ProcessGroup {
     // Our child is no group leader, so setsid needs no fork, and its pid is the group's id.
     builder.command(Stream.concat(Stream.of("setsid"), builder.command().stream()).toList());
     Files.createDirectories(pidFile.getParent());
-    Process leader = builder.directory(poolDir.toFile()).redirectInput(new File("/dev/null")).start();
+    Process leader =
+        builder.directory(poolDir.toFile()).redirectInput(new File("/dev/null")).start();
     long startTicks = ProcessStat.of(leader.pid()).map(ProcessStat::startTicks).orElse(0L);
     Path draft = pidFile.resolveSibling(pidFile.getFileName() + ".new");
     Files.writeString(draft, leader.pid() + " " + startTicks + " " + bootId() + "\n");
@@ -94,7 +95,10 @@ public final class ProcessGroup {
 
   private static List<Long> members(Collection<ProcessGroup> groups) {
     List<ProcessStat> all = ProcessStat.all().stream().filter(ProcessStat::isAlive).toList();
-    return groups.stream().flatMap(g -> g.membersAmong(all).stream()).map(ProcessStat::pid).toList();
+    return groups.stream()
+        .flatMap(g -> g.membersAmong(all).stream())
+        .map(ProcessStat::pid)
+        .toList();
   }
 
   private List<ProcessStat> membersAmong(List<ProcessStat> all) {
@@ -107,12 +111,14 @@ public final class ProcessGroup {
     // Orphans have no leader to vouch for them, but each of our JVMs is given the pool's folder.
     boolean ours =
         members.stream()
-            .anyMatch(p -> started.get().is(p) || p.pid() != id && p.hasArgument(poolDir.toString()));
+            .anyMatch(
+                p -> started.get().is(p) || p.pid() != id && p.hasArgument(poolDir.toString()));
     return ours ? members : List.of();
   }
 
   private Optional<ProcessStat> leader() {
-    return started().flatMap(s -> ProcessStat.of(s.pid()).filter(s::is).filter(ProcessStat::isAlive));
+    return started()
+        .flatMap(s -> ProcessStat.of(s.pid()).filter(s::is).filter(ProcessStat::isAlive));
   }
 
   private Optional<Started> started() {

@@ -17,7 +17,8 @@ public record Roll(Set<Integer> members, Optional<DriverAddress> driver) {
 
   /** Empty if ZooKeeper does not answer in time, as when it has no quorum. */
   public static Optional<Roll> call(Path poolDir, Duration patience) {
-    return CompletableFuture.supplyAsync(() -> call(poolDir), task -> new Thread(task, "roll-call").start())
+    return CompletableFuture.supplyAsync(
+            () -> call(poolDir), task -> new Thread(task, "roll-call").start())
         .completeOnTimeout(Optional.empty(), patience.toMillis(), TimeUnit.MILLISECONDS)
         .join();
   }

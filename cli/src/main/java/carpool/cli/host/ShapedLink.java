@@ -40,7 +40,9 @@ public final class ShapedLink {
 
   /** Makes the namespace, which must not be open. */
   public void open(LinkRate rate) throws IOException {
-    var command = List.of("unshare", "--map-root-user", "--net", "sh", "-c", script(), "link", "" + rate.mbit());
+    var command =
+        List.of(
+            "unshare", "--map-root-user", "--net", "sh", "-c", script(), "link", "" + rate.mbit());
     String said = output(anchor.start(new ProcessBuilder(command).redirectErrorStream(true)));
     if (!said.endsWith("ready")) {
       throw new UserError(

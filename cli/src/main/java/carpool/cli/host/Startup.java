@@ -54,7 +54,8 @@ public final class Startup {
           started.put(node, local.start(node, Redirect.to(output(node).toFile())));
         }
       }
-      // On a thread of its own: ZooKeeper's client blocks, and a daemon's death is to be told at once.
+      // On a thread of its own: ZooKeeper's client blocks, and a daemon's death is to be told at
+      // once.
       watcher.start();
       var deadline = Deadline.after(PATIENCE);
       while (awaited != null) {
@@ -88,7 +89,12 @@ public final class Startup {
                 .filter(line -> line.startsWith(USER_ERROR_PREFIX))
                 .map(line -> line.substring(USER_ERROR_PREFIX.length()))
                 .findFirst()
-                .orElse("it ended with status " + daemon.getValue().exitValue() + ". Look in " + node.logs() + ".");
+                .orElse(
+                    "it ended with status "
+                        + daemon.getValue().exitValue()
+                        + ". Look in "
+                        + node.logs()
+                        + ".");
         throw new UserError("node " + node.name() + " did not start: " + reason);
       }
     }
@@ -114,13 +120,16 @@ public final class Startup {
   private Optional<String> missing(Roll roll) {
     String absent =
         spec.nodes().stream()
-            .filter(node -> !roll.members().contains(node.id()) || !Network.listens(node.socketAddress()))
+            .filter(
+                node ->
+                    !roll.members().contains(node.id()) || !Network.listens(node.socketAddress()))
             .map(NodeSpec::name)
             .collect(Collectors.joining(", "));
     if (!absent.isEmpty()) {
       return Optional.of(absent);
     }
-    boolean driverIsReady = roll.driver().filter(DriverAddress::ready).filter(Startup::listens).isPresent();
+    boolean driverIsReady =
+        roll.driver().filter(DriverAddress::ready).filter(Startup::listens).isPresent();
     return driverIsReady ? Optional.empty() : Optional.of("the driver and its executors");
   }
 

@@ -28,7 +28,8 @@ public record Download(PoolSpec spec, StoreClient store, Progress progress) {
   public void into(Path folder, List<StoredFile> files) throws IOException, InterruptedException {
     ExecutorService threads = Executors.newFixedThreadPool(FILES_AT_ONCE);
     try {
-      List<Future<Path>> fetches = files.stream().map(file -> threads.submit(() -> fetch(file, folder))).toList();
+      List<Future<Path>> fetches =
+          files.stream().map(file -> threads.submit(() -> fetch(file, folder))).toList();
       for (int i = 0; i < fetches.size(); i++) {
         progress.update("fetching file " + (i + 1) + " of " + files.size());
         fetches.get(i).get();

@@ -92,13 +92,19 @@ public final class NightWatch {
         case COMPLETE -> end(job, "complete in " + Units.seconds(record.get().seconds()));
         case FAILED -> {
           failures++;
-          end(job, "failed: " + record.map(JobRecord::error).orElse("another run replaced it with a different job."));
+          end(
+              job,
+              "failed: "
+                  + record
+                      .map(JobRecord::error)
+                      .orElse("another run replaced it with a different job."));
         }
       }
     }
     if (pool.membership().driver(Roll.POD).filter(DriverAddress::ready).isPresent()) {
       driverDue = Deadline.after(PATIENCE);
-      progress.update(tally() + (running.isEmpty() ? "queued" : "running " + String.join(", ", running)));
+      progress.update(
+          tally() + (running.isEmpty() ? "queued" : "running " + String.join(", ", running)));
     } else {
       progress.update(tally() + "waiting for a driver");
     }

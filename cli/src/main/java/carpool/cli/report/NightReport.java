@@ -25,7 +25,8 @@ public record NightReport(List<JobRecord> jobs) {
   /** With {@code stages}, each job is followed by its stages and the reasons for uncoded ones. */
   public String toText(boolean stages) {
     var table =
-        new TextTable("JOB", "STATE", ">TIME", ">UNCODED", ">COMPUTED", ">SHUFFLED", ">GAIN", ">REPAIRS", "");
+        new TextTable(
+            "JOB", "STATE", ">TIME", ">UNCODED", ">COMPUTED", ">SHUFFLED", ">GAIN", ">REPAIRS", "");
     var remarks = new StringBuilder();
     for (JobRecord job : jobs) {
       String name = job.job().name();
@@ -56,10 +57,17 @@ public record NightReport(List<JobRecord> jobs) {
 
   private static void addRow(TextTable table, StageReport stage) {
     String why = stage.uncodedReason() == null ? "" : " (uncoded: " + stage.uncodedReason() + ")";
-    addRow(table, "  stage", "r=" + stage.coding(), Units.seconds(stage.seconds()), stage.figures(), stage.description() + why);
+    addRow(
+        table,
+        "  stage",
+        "r=" + stage.coding(),
+        Units.seconds(stage.seconds()),
+        stage.figures(),
+        stage.description() + why);
   }
 
-  private static void addRow(TextTable table, String name, String state, String time, Figures figures, String remark) {
+  private static void addRow(
+      TextTable table, String name, String state, String time, Figures figures, String remark) {
     table.row(
         name,
         state,

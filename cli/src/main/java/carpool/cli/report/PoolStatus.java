@@ -62,7 +62,8 @@ public record PoolStatus(
     PoolSpec spec = local.spec();
     Optional<Roll> roll = local.isDown() ? Optional.empty() : Roll.call(local.dir(), PATIENCE);
     Optional<DriverAddress> driver =
-        roll.flatMap(Roll::driver).filter(at -> state(spec.node(at.node()), local, roll).equals("up"));
+        roll.flatMap(Roll::driver)
+            .filter(at -> state(spec.node(at.node()), local, roll).equals("up"));
     List<Node> nodes =
         spec.nodes().stream()
             .map(
@@ -106,7 +107,9 @@ public record PoolStatus(
   }
 
   public String toText() {
-    var table = new TextTable("NODE", "CLASS", "STATE", "ADDRESS", ">CORES", ">MEMORY", ">PGID", "ALSO RUNS");
+    var table =
+        new TextTable(
+            "NODE", "CLASS", "STATE", "ADDRESS", ">CORES", ">MEMORY", ">PGID", "ALSO RUNS");
     for (Node node : nodes) {
       table.row(
           node.name(),

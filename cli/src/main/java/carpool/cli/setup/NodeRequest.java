@@ -14,12 +14,19 @@ import java.nio.file.Path;
  * @param dir null for {@code nodes/NAME} in the pool's folder
  */
 record NodeRequest(
-    String name, String nodeClass, NodeSize size, String host, String address, int port, String dir) {
+    String name,
+    String nodeClass,
+    NodeSize size,
+    String host,
+    String address,
+    int port,
+    String dir) {
   static final int DEFAULT_PORT = 7400;
 
   NodeRequest {
     if (name == null || !name.matches("[A-Za-z0-9][A-Za-z0-9._-]{0,63}")) {
-      throw new UserError("every node needs a name of letters, digits, dots and dashes, not '" + name + "'.");
+      throw new UserError(
+          "every node needs a name of letters, digits, dots and dashes, not '" + name + "'.");
     }
     if (port < 1024 || port > 65000) {
       throw new UserError("give node " + name + " a port from 1024 to 65000, not " + port + ".");

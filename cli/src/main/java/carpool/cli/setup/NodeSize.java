@@ -34,7 +34,8 @@ record NodeSize(int cores, long memoryBytes, long diskBytes) {
   static long parseBytes(String text) {
     Matcher size = BYTES.matcher(text.toLowerCase(Locale.ROOT));
     if (!size.matches()) {
-      throw new UserError("'" + text + "' is not a size. Write it as \"700m\", \"1.5g\" or \"2t\".");
+      throw new UserError(
+          "'" + text + "' is not a size. Write it as \"700m\", \"1.5g\" or \"2t\".");
     }
     int power = "kmgt".indexOf(size.group(2)) + 1;
     return (long) (Double.parseDouble(size.group(1)) * Math.pow(1024, power));

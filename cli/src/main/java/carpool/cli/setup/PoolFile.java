@@ -26,9 +26,11 @@ public final class PoolFile {
       return new TomlMapper().readValue(Files.readString(file), Contents.class).toRequest();
     } catch (UnrecognizedPropertyException e) {
       throw new UserError(
-          "%s: there is no setting '%s'. Use one of %s.".formatted(file, e.getPropertyName(), e.getKnownPropertyIds()));
+          "%s: there is no setting '%s'. Use one of %s."
+              .formatted(file, e.getPropertyName(), e.getKnownPropertyIds()));
     } catch (JsonProcessingException e) {
-      throw new UserError(file + " is not a pool file (see docs/pools.md): " + e.getOriginalMessage());
+      throw new UserError(
+          file + " is not a pool file (see docs/pools.md): " + e.getOriginalMessage());
     } catch (IOException e) {
       throw new UserError("cannot read " + file + ". Check the path.", e);
     } catch (UserError e) {
@@ -37,7 +39,11 @@ public final class PoolFile {
   }
 
   record Contents(
-      Map<String, NodeClass> classes, List<Node> nodes, Integer port, String zookeeper, Boolean multicast) {
+      Map<String, NodeClass> classes,
+      List<Node> nodes,
+      Integer port,
+      String zookeeper,
+      Boolean multicast) {
     Contents {
       classes = requireNonNullElse(classes, Map.of());
       nodes = requireNonNullElse(nodes, List.of());
@@ -61,11 +67,18 @@ public final class PoolFile {
 
     private NodeRequest toRequest(Node node) {
       if (node.nodeClass() == null || !classes.containsKey(node.nodeClass())) {
-        throw new UserError("give node " + node.name() + " one of the file's classes: " + classes.keySet() + ".");
+        throw new UserError(
+            "give node " + node.name() + " one of the file's classes: " + classes.keySet() + ".");
       }
       NodeSize size = classes.get(node.nodeClass()).size();
       return new NodeRequest(
-          node.name(), node.nodeClass(), size, node.host(), node.address(), requireNonNullElse(node.port(), port), node.dir());
+          node.name(),
+          node.nodeClass(),
+          size,
+          node.host(),
+          node.address(),
+          requireNonNullElse(node.port(), port),
+          node.dir());
     }
   }
 
@@ -80,5 +93,10 @@ public final class PoolFile {
   }
 
   record Node(
-      String name, @JsonProperty("class") String nodeClass, String host, String address, Integer port, String dir) {}
+      String name,
+      @JsonProperty("class") String nodeClass,
+      String host,
+      String address,
+      Integer port,
+      String dir) {}
 }

@@ -25,16 +25,20 @@ public final class PoolRequest {
   PoolRequest(List<NodeRequest> nodes, String externalZooKeeper, boolean multicast) {
     if (nodes.size() < 2 || nodes.size() > MOST_NODES) {
       throw new UserError(
-          "a pool has from 2 nodes (everything is kept twice) to %d, not %d.".formatted(MOST_NODES, nodes.size()));
+          "a pool has from 2 nodes (everything is kept twice) to %d, not %d."
+              .formatted(MOST_NODES, nodes.size()));
     }
     if (nodes.stream().map(node -> node.address() == null).distinct().count() > 1) {
-      throw new UserError("give every node an address, or none: other machines cannot reach a loopback address.");
+      throw new UserError(
+          "give every node an address, or none: other machines cannot reach a loopback address.");
     }
     this.nodes = List.copyOf(nodes);
     this.externalZooKeeper = externalZooKeeper;
     this.multicast = multicast;
     requireOwn("name", NodeRequest::name);
-    requireOwn("address or port", node -> node.address() == null ? null : node.address() + ":" + node.port());
+    requireOwn(
+        "address or port",
+        node -> node.address() == null ? null : node.address() + ":" + node.port());
     requireOwn("dir", node -> node.dir() == null ? null : node.address() + ":" + node.dir());
   }
 
@@ -78,7 +82,8 @@ public final class PoolRequest {
     Set<String> taken = new HashSet<>();
     for (NodeRequest node : nodes) {
       if (setting.apply(node) != null && !taken.add(setting.apply(node))) {
-        throw new UserError("give node " + node.name() + " its own " + what + ": another has the same.");
+        throw new UserError(
+            "give node " + node.name() + " its own " + what + ": another has the same.");
       }
     }
   }

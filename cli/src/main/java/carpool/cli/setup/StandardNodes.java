@@ -19,7 +19,8 @@ public record StandardNodes(List<Integer> counts) {
 
   public static StandardNodes parse(String text) {
     if (!text.matches("\\d{1,4},\\d{1,4},\\d{1,4}")) {
-      throw new UserError("give the numbers of small, mid and large nodes, such as 2,10,3, not '" + text + "'.");
+      throw new UserError(
+          "give the numbers of small, mid and large nodes, such as 2,10,3, not '" + text + "'.");
     }
     return new StandardNodes(Arrays.stream(text.split(",")).map(Integer::valueOf).toList());
   }

@@ -41,7 +41,8 @@ public record FileTree(Path root) {
   public void assertIdenticalTo(FileTree expected) {
     assertThat(names()).as("files in %s", root).isNotEmpty().isEqualTo(expected.names());
     for (Path name : names()) {
-      long offset = Unchecked.call(() -> Files.mismatch(root.resolve(name), expected.root.resolve(name)));
+      long offset =
+          Unchecked.call(() -> Files.mismatch(root.resolve(name), expected.root.resolve(name)));
       assertThat(offset).as("first byte that differs in %s", root.resolve(name)).isEqualTo(-1);
     }
   }

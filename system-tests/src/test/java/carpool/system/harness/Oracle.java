@@ -10,7 +10,8 @@ import java.util.List;
 
 /** DuckDB, which makes the tests' tables and knows the right answers. It shares no code with us. */
 public final class Oracle implements AutoCloseable {
-  private final Connection connection = Unchecked.call(() -> DriverManager.getConnection("jdbc:duckdb:"));
+  private final Connection connection =
+      Unchecked.call(() -> DriverManager.getConnection("jdbc:duckdb:"));
   private final Path data;
 
   /** Each table is a folder of Parquet files in {@code data}. */
@@ -23,11 +24,12 @@ public final class Oracle implements AutoCloseable {
     String script = Unchecked.call(() -> Files.readString(Host.ROOT.resolve("night/generate.sql")));
     execute("SET VARIABLE rows = " + rows + ";\n" + script.replace("TO 'data", "TO '" + data));
     List<Path> tables =
-        new FileTree(data).files().stream()
-            .filter(file -> file.toString().endsWith(".parquet"))
-            .map(Path::getParent)
-            .distinct()
-            .toList();
+        new FileTree(data)
+            .files().stream()
+                .filter(file -> file.toString().endsWith(".parquet"))
+                .map(Path::getParent)
+                .distinct()
+                .toList();
     tables.forEach(this::register);
     return tables;
   }
@@ -54,8 +56,12 @@ public final class Oracle implements AutoCloseable {
     execute("CREATE OR REPLACE TABLE output AS FROM '" + output.root() + "/part-*.parquet'");
     execute("CREATE OR REPLACE TABLE actual AS " + view);
     execute("CREATE OR REPLACE TABLE expected AS " + query);
-    assertThat(count("FROM expected EXCEPT ALL FROM actual")).as("rows missing from %s", output.root()).isZero();
-    assertThat(count("FROM actual EXCEPT ALL FROM expected")).as("rows too many in %s", output.root()).isZero();
+    assertThat(count("FROM expected EXCEPT ALL FROM actual"))
+        .as("rows missing from %s", output.root())
+        .isZero();
+    assertThat(count("FROM actual EXCEPT ALL FROM expected"))
+        .as("rows too many in %s", output.root())
+        .isZero();
   }
 
   @Override
@@ -79,7 +85,8 @@ public final class Oracle implements AutoCloseable {
   }
 
   private void register(Path table) {
-    execute("CREATE OR REPLACE VIEW %s AS FROM '%s/*.parquet'".formatted(table.getFileName(), table));
+    execute(
+        "CREATE OR REPLACE VIEW %s AS FROM '%s/*.parquet'".formatted(table.getFileName(), table));
   }
 
   private void execute(String sql) {

@@ -20,13 +20,15 @@ public record Outcome(List<String> command, int status, String out, String err) 
         () -> {
           Path out = Files.createTempFile("carpool-test", ".out");
           Path err = Files.createTempFile("carpool-test", ".err");
-          var builder = new ProcessBuilder(command).redirectOutput(out.toFile()).redirectError(err.toFile());
+          var builder =
+              new ProcessBuilder(command).redirectOutput(out.toFile()).redirectError(err.toFile());
           builder.environment().putAll(environment);
           Process process = builder.start();
           try {
             boolean ended = process.waitFor(HANG_MINUTES, TimeUnit.MINUTES);
             assertThat(ended).as("%s hung, after:%n%s", command, Files.readString(err)).isTrue();
-            return new Outcome(command, process.exitValue(), Files.readString(out), Files.readString(err));
+            return new Outcome(
+                command, process.exitValue(), Files.readString(out), Files.readString(err));
           } finally {
             process.destroy();
             Files.delete(out);

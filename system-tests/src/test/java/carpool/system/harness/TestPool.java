@@ -40,7 +40,8 @@ public final class TestPool implements AutoCloseable {
   public Outcome carpool(Object... arguments) {
     var command = new ArrayList<>(List.of(Host.ROOT.resolve("carpool").toString()));
     Arrays.stream(arguments)
-        .flatMap(argument -> argument instanceof Object[] many ? Stream.of(many) : Stream.of(argument))
+        .flatMap(
+            argument -> argument instanceof Object[] many ? Stream.of(many) : Stream.of(argument))
         .forEach(argument -> command.add(argument.toString()));
     return Outcome.of(command, Map.of("CARPOOL_DIR", folder.root().resolve("pool").toString()));
   }
@@ -51,7 +52,8 @@ public final class TestPool implements AutoCloseable {
   }
 
   public void upOnLink(String rate, Object... options) {
-    carpool("up", options, Host.SHAPES_LINKS ? new Object[] {"--link", rate} : new Object[0]).succeeds();
+    carpool("up", options, Host.SHAPES_LINKS ? new Object[] {"--link", rate} : new Object[0])
+        .succeeds();
   }
 
   /** Loads the folder as the table of the same name. */
@@ -83,7 +85,12 @@ public final class TestPool implements AutoCloseable {
   }
 
   public List<TestNode> nodes() {
-    return carpool("status", "--json").json().required("nodes").valueStream().map(TestNode::new).toList();
+    return carpool("status", "--json")
+        .json()
+        .required("nodes")
+        .valueStream()
+        .map(TestNode::new)
+        .toList();
   }
 
   public List<String> tables() {
