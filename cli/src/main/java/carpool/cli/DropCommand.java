@@ -15,10 +15,9 @@ final class DropCommand extends PoolCommand {
   @Override
   int run(LocalPool local) {
     try (Pool pool = connect(local)) {
-      if (pool.catalog().table(table).isEmpty()) {
+      if (!pool.catalog().drop(table)) {
         throw new UserError("there is no table " + table + ". `carpool tables` lists them.");
       }
-      pool.catalog().drop(table);
       return ExitCode.OK;
     }
   }

@@ -8,6 +8,7 @@ import carpool.cli.setup.PoolFile;
 import carpool.cli.setup.PoolRequest;
 import carpool.cli.setup.StandardNodes;
 import carpool.cli.text.Progress;
+import carpool.pool.Keeper;
 import carpool.pool.PoolSpec;
 import carpool.pool.UserError;
 import java.io.IOException;
@@ -45,6 +46,12 @@ final class UpCommand extends PoolCommand {
       description = "Give the pool a shaped link of its own, such as 400mbit. 0 only counts bytes.")
   private LinkRate rate;
 
+  @Option(
+      names = "--force-quorum",
+      description =
+          "Start although a keeper's machine is lost for good. Give it on each other keeper's.")
+  private boolean forceQuorum;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     LocalPool local = main.pool();
@@ -72,6 +79,11 @@ final class UpCommand extends PoolCommand {
               ? local.create(request().orElseThrow().toSpec(local.dir(), new Random()))
               : local.spec();
       warn(spec, progress);
+      if (forceQuorum) {
+        spec.keepers().stream()
+            .filter(id -> local.isHere(spec.node(id)))
+            .forEach(id -> Keeper.allowColdStart(spec, id));
+      }
       try {
         int started = new Startup(local, progress).run();
         progress.print(

@@ -5,6 +5,7 @@ import carpool.pool.DriverAddress;
 import carpool.pool.NodeSpec;
 import carpool.pool.Pool;
 import carpool.pool.PoolSpec;
+import carpool.pool.UnavailableException;
 import carpool.pool.UserError;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -24,13 +25,14 @@ import java.util.stream.Collectors;
 public final class Startup {
   private static final Duration PATIENCE = Duration.ofMinutes(5);
   private static final long POLL_MILLIS = 200;
+  private static final String QUORUM = "ZooKeeper (after a full stop it needs all its keepers)";
   private static final String USER_ERROR_PREFIX = "carpool: ";
 
   private final LocalPool local;
   private final PoolSpec spec;
   private final Progress progress;
   private final Map<NodeSpec, Process> started = new LinkedHashMap<>();
-  private volatile String awaited = "ZooKeeper";
+  private volatile String awaited = QUORUM;
 
   public Startup(LocalPool local, Progress progress) {
     this.local = local;
@@ -101,14 +103,13 @@ public final class Startup {
   }
 
   private void awaitReady() {
-    try {
+    try (Pool pool = Pool.open(local.dir())) {
       while (awaited != null) {
-        try (Pool pool = Pool.connect(local.dir())) {
-          while ((awaited = missing(Roll.of(pool)).orElse(null)) != null) {
-            Thread.sleep(POLL_MILLIS);
-          }
-        } catch (UserError noQuorumYet) {
-          Thread.sleep(POLL_MILLIS);
+        Thread.sleep(POLL_MILLIS);
+        try {
+          awaited = missing(Roll.of(pool)).orElse(null);
+        } catch (UnavailableException noQuorum) {
+          awaited = QUORUM;
         }
       }
     } catch (InterruptedException abandoned) {
