@@ -11,6 +11,10 @@ import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.retry.RetryNTimes;
 import org.apache.zookeeper.ZooDefs;
+import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.client.ConnectStringParser;
+import org.apache.zookeeper.client.HostProvider;
+import org.apache.zookeeper.client.StaticHostProvider;
 import org.apache.zookeeper.client.ZKClientConfig;
 import org.apache.zookeeper.data.ACL;
 import org.apache.zookeeper.data.Id;
@@ -67,7 +71,9 @@ record Ensemble(String connectString, String root, ZKClientConfig config, String
     CuratorFrameworkFactory.Builder builder =
         CuratorFrameworkFactory.builder()
             .connectString(connectString)
-            .zkClientConfig(config)
+            .zookeeperFactory(
+                (hosts, timeoutMillis, watcher, readOnly) ->
+                    new ZooKeeper(hosts, timeoutMillis, watcher, readOnly, hostProvider(), config))
             .ensembleTracker(false)
             .sessionTimeoutMs(SESSION_TIMEOUT_MILLIS)
             .connectionTimeoutMs(SESSION_TIMEOUT_MILLIS)
@@ -76,6 +82,12 @@ record Ensemble(String connectString, String root, ZKClientConfig config, String
       builder.authorization("digest", login.getBytes(StandardCharsets.UTF_8));
     }
     return builder.build();
+  }
+
+  private HostProvider hostProvider() {
+    return login == null
+        ? new KeeperHosts(connectString)
+        : new StaticHostProvider(new ConnectStringParser(connectString).getServerAddresses());
   }
 
   /** Who may read and write what we create. */

@@ -13,6 +13,7 @@ import org.apache.zookeeper.server.ZooKeeperServer;
 import org.apache.zookeeper.server.auth.ProviderRegistry;
 import org.apache.zookeeper.server.quorum.Election;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import org.apache.zookeeper.server.quorum.Vote;
 import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
 import org.apache.zookeeper.util.ServiceUtils;
@@ -95,6 +96,7 @@ final class Peer extends QuorumPeer {
     SETTINGS.forEach((name, value) -> System.setProperty("zookeeper." + name, value));
     Tls.configureServer(secret);
     ProviderRegistry.reset();
+    QuorumPeerConfig.setStandaloneEnabled(false);
     ServiceUtils.setSystemExitProcedure(
         status -> {
           FATAL_ERRORS.incrementAndGet();

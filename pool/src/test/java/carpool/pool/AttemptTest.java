@@ -1,0 +1,94 @@
+package carpool.pool;
+
+import static carpool.pool.LocalKeepers.await;
+import static carpool.pool.Samples.bytes;
+import static carpool.pool.Samples.completed;
+import static carpool.pool.Samples.files;
+import static carpool.pool.Samples.job;
+import static carpool.pool.Samples.night;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class AttemptTest extends OneKeeper {
+  private final Job job = job("j", 100);
+  private final Output output = new Output("f", files("out", 20));
+
+  @Test
+  void aDeposedAttemptCanWriteNothing() {
+    pool.journal().submit(night("one", job));
+    Attempt old = pool.journal().takeOver(0);
+    old.decide("kept", bytes(1, 10));
+    old.publishDriver(new DriverAddress(old.epoch(), 0, "old", true));
+    Attempt otherPods = pool.journal().takeOver(1);
+    Attempt current = keepers.connect().journal().takeOver(0);
+
+    List<Runnable> writes =
+        List.of(
+            () -> old.update("j", job, r -> completed(r, output)),
+            () -> old.update("j", job, r -> r),
+            () -> old.decide("small", bytes(2, 10)),
+            () -> old.decide("large", bytes(3, 2 << 20)),
+            () -> old.forget("kept"),
+            () -> old.publishDriver(new DriverAddress(old.epoch(), 0, "old", true)));
+    writes.forEach(write -> assertThatThrownBy(write::run).isInstanceOf(FencedException.class));
+
+    assertThat(List.of(old.isCurrent(), current.isCurrent(), otherPods.isCurrent()))
+        .containsExactly(false, true, true);
+    assertThat(current.epoch()).isEqualTo(old.epoch() + 1);
+    assertThat(current.decidedKeys()).containsExactly("kept");
+    assertThat(pool.membership().driver(0)).isEmpty();
+    assertThat(pool.journal().job("j")).contains(JobRecord.queued(job, "one"));
+  }
+
+  @Test
+  void aCommitThatWasUnderWayAtTheTakeoverIsRefused() {
+    pool.journal().submit(night("one", job));
+    Attempt old = keepers.connect(wire).journal().takeOver(0);
+    wire.holdWrites(true);
+    CompletableFuture<Boolean> commit =
+        CompletableFuture.supplyAsync(() -> old.update("j", job, r -> completed(r, output)));
+    await("the commit is on the wire", () -> wire.writesStruck.get() > 0);
+    pool.journal().takeOver(0);
+    wire.holdWrites(false);
+
+    assertThatThrownBy(commit::join).hasCauseInstanceOf(FencedException.class);
+    assertThat(pool.journal().job("j")).contains(JobRecord.queued(job, "one"));
+  }
+
+  @Test
+  void anUpdateWhoseReplyIsLostAppliesOnce() {
+    pool.journal().submit(night("one", job));
+    Attempt attempt = keepers.connect(wire).journal().takeOver(0);
+    wire.loseNextReply();
+    assertThat(attempt.update("j", job, r -> r.withSeconds(r.seconds() + 1))).isTrue();
+    assertThat(wire.writesStruck).hasValue(1);
+    assertThat(pool.journal().job("j").orElseThrow().seconds()).isEqualTo(1);
+  }
+
+  @Test
+  void ofRivalDecisionsOfAnySizeAllLearnTheSameOne() {
+    Attempt attempt = pool.journal().takeOver(0);
+    String key = "roots/../é 1";
+    for (int size : new int[] {0, 100, 3 << 20}) {
+      List<byte[]> winners =
+          IntStream.range(0, 4)
+              .parallel()
+              .mapToObj(i -> attempt.decide(key, bytes(i, size)))
+              .toList();
+      byte[] decided = attempt.decided(key).orElseThrow();
+      assertThat(decided).hasSize(size);
+      assertThat(winners).allSatisfy(winner -> assertThat(winner).isEqualTo(decided));
+      assertThat(attempt.decidedKeys()).containsExactly(key);
+      attempt.forget(key);
+      assertThat(attempt.decided(key)).isEmpty();
+    }
+    try (Session session = newSession()) {
+      assertThat(session.children(Paths.PARTS)).isEmpty();
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package carpool.pool;
+
+import static carpool.pool.LocalKeepers.await;
+import static carpool.pool.LocalKeepers.sleep;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Test;
+
+class CandidacyTest extends OneKeeper {
+  private final List<String> events = new CopyOnWriteArrayList<>();
+
+  @Test
+  void aLeaderThatIsCutOffIsReplacedAndLearnsOfIt() {
+    stand(keepers.connect(wire), 1);
+    await("1 leads", () -> events.contains("1 won"));
+    pool.journal().takeOver(0).publishDriver(new DriverAddress(1, 1, "url", true));
+    Subscription second = stand(pool, 2);
+
+    wire.silence(true);
+    await("2 leads", () -> events.contains("2 won"));
+    assertThat(pool.membership().driver(0)).isEmpty();
+    wire.silence(false);
+    await("1 knows", () -> events.contains("1 lost"));
+    second.close();
+    await("1 leads again", () -> events.size() == 4);
+    assertThat(events).containsExactly("1 won", "2 won", "1 lost", "1 won");
+  }
+
+  @Test
+  void aLeaderOutlastsAnOutageOfZooKeeperThatIsLongerThanItsSession() {
+    stand(pool, 1);
+    await("1 leads", () -> events.contains("1 won"));
+    DriverAddress driver = new DriverAddress(1, 1, "url", true);
+    pool.journal().takeOver(0).publishDriver(driver);
+    stand(keepers.connect(), 2);
+
+    keepers.stopAll();
+    sleep(Duration.ofMillis(2L * Ensemble.SESSION_TIMEOUT_MILLIS));
+    keepers.startAll();
+    sleep(Duration.ofMillis(Ensemble.SESSION_TIMEOUT_MILLIS + 2_000));
+    assertThat(events).containsExactly("1 won");
+    assertThat(pool.membership().driver(0)).contains(driver);
+  }
+
+  @Test
+  void aLeaderWhosePoolIsClosedIsReplaced() {
+    Pool first = keepers.connect();
+    stand(first, 1);
+    await("1 leads", () -> events.contains("1 won"));
+    stand(pool, 2);
+    first.close();
+    try (Session session = newSession()) {
+      await("2 leads", () -> events.contains("2 won"));
+      assertThat(session.children(Paths.RECEIPTS)).hasSize(1);
+    }
+    assertThat(events).containsExactly("1 won", "2 won");
+  }
+
+  private Subscription stand(Pool client, int node) {
+    return client
+        .membership()
+        .elect(0, node, () -> events.add(node + " won"), () -> events.add(node + " lost"));
+  }
+}

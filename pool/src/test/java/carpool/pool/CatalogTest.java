@@ -1,0 +1,105 @@
+package carpool.pool;
+
+import static carpool.pool.Samples.SCHEMA;
+import static carpool.pool.Samples.segment;
+import static carpool.pool.Samples.table;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class CatalogTest extends OneKeeper {
+  @Test
+  void tablesAreReplacedAppendedToAndDroppedWhateverTheCaseOfTheirNames() {
+    Catalog other = keepers.connect().catalog();
+    pool.catalog().commit(table("Trips", 3));
+    assertThat(other.table("TRIPS")).contains(table("Trips", 3));
+    pool.catalog().append("trIps", SCHEMA, segment("more", 2));
+    assertThat(other.tables()).singleElement().satisfies(t -> assertThat(t.chunks()).hasSize(5));
+    assertThatThrownBy(() -> other.append("trips", "{}", segment("odd", 1)))
+        .isInstanceOf(UserError.class);
+
+    assertThat(pool.catalog().drop("trips")).isTrue();
+    assertThat(pool.catalog().drop("trips")).isFalse();
+    pool.catalog().commit(table("trips", 1));
+    assertThat(other.tables()).containsExactly(table("trips", 1));
+    assertThat(other.table("../jobs")).isEmpty();
+  }
+
+  @Test
+  void concurrentAppendsAllApply() {
+    List<Catalog> catalogs = List.of(pool.catalog(), keepers.connect().catalog());
+    IntStream.range(0, 30)
+        .parallel()
+        .forEach(i -> catalogs.get(i % 2).append("t", SCHEMA, segment("s" + i, 1)));
+    assertThat(pool.catalog().table("t").orElseThrow().segments())
+        .hasSize(30)
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void anAppendWhoseReplyIsLostAppliesOnce() {
+    Catalog catalog = keepers.connect(wire).catalog();
+    catalog.append("t", SCHEMA, segment("first", 9));
+    wire.loseNextReply();
+    catalog.append("t", SCHEMA, segment("second", 9));
+    assertThat(wire.writesStruck).hasValue(1);
+    assertThat(pool.catalog().table("t").orElseThrow().segments())
+        .extracting(Segment::id)
+        .containsExactly("first", "second");
+  }
+
+  @Test
+  void aTableFarLargerThanAZooKeeperNodeIsSeenWholeWhileItIsReplaced() {
+    List<Table> versions = List.of(table("big", 100_000), table("big", 60_000));
+    pool.catalog().commit(versions.get(0));
+    Catalog reader = keepers.connect().catalog();
+    CompletableFuture<Void> writer =
+        CompletableFuture.runAsync(
+            () ->
+                IntStream.rangeClosed(1, 4)
+                    .forEach(i -> pool.catalog().commit(versions.get(i % 2))));
+    do {
+      assertThat(versions.contains(reader.table("big").orElseThrow())).isTrue();
+    } while (!writer.isDone());
+    writer.join();
+
+    try (Session session = newSession()) {
+      assertThat(session.children(Paths.PARTS).size() * Staging.PART_BYTES).isGreaterThan(2 << 20);
+      reader.drop("big");
+      assertThat(session.children(Paths.PARTS)).isEmpty();
+      assertThat(session.children(Paths.STAGED)).isEmpty();
+    }
+  }
+
+  @Test
+  void whatHasNotChangedIsNotFetchedAgain() {
+    pool.catalog().commit(table("t", 5_000));
+    Pool reader = keepers.connect(wire);
+    assertThat(bytesOnWire(() -> reader.catalog().table("t"))).isGreaterThan(100_000);
+    reader.holdings().all();
+    assertThat(bytesOnWire(() -> reader.catalog().table("t"))).isLessThan(1_000);
+    assertThat(bytesOnWire(() -> reader.holdings().all())).isLessThan(1_000);
+  }
+
+  @Test
+  void aSweepRemovesWhatADeadClientStagedAndDoesNotHarmALiveOne() throws Exception {
+    pool.catalog().commit(table("kept", 20_000));
+    try (Session session = newSession()) {
+      Writer writer = new Writer(session);
+      List<String> kept = session.children(Paths.PARTS);
+      writer.write(
+          null,
+          List.of(
+              session.create(Paths.of(Paths.STAGED, "dead"), Session.EMPTY),
+              session.create(Paths.of(Paths.PARTS, "dead-0"), Session.EMPTY)));
+      new Documents(session, writer).sweep(Long.MAX_VALUE);
+      assertThat(session.children(Paths.PARTS)).isEqualTo(kept);
+    }
+    pool.catalog().append("kept", SCHEMA, segment("after", 1));
+    assertThat(pool.catalog().table("kept").orElseThrow().chunks()).hasSize(20_001);
+  }
+}

@@ -1,0 +1,158 @@
+package carpool.pool;
+
+import static carpool.pool.JobRecord.State.COMPLETE;
+import static carpool.pool.JobRecord.State.QUEUED;
+import static carpool.pool.JobRecord.State.RUNNING;
+import static carpool.pool.LocalKeepers.await;
+import static carpool.pool.Samples.completed;
+import static carpool.pool.Samples.files;
+import static carpool.pool.Samples.job;
+import static carpool.pool.Samples.night;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class JournalTest extends OneKeeper {
+  private final Job a = job("a.v2", 600);
+  private final Job b = job("b", 600);
+  private final Output output = new Output("f", files("out", 60));
+
+  @Test
+  void submittingAgainAdoptsWhatIsUnfinishedAndRequeuesTheRestWithItsOutput() {
+    Journal journal = pool.journal();
+    assertThat(journal.lastNight()).isEmpty();
+    journal.submit(night("one", a, b));
+    Attempt attempt = journal.takeOver(0);
+    Decisions decisions = new Decisions(8, "salt", Map.of("t", List.of("s")));
+    attempt.update(a.name(), a, r -> completed(r, output).withDecisions(decisions));
+    attempt.update(b.name(), b, r -> r.withState(RUNNING).withProgress("mapping"));
+
+    Journal client = keepers.connect().journal();
+    client.submit(night("two", a, b));
+    assertThat(journal.jobs())
+        .containsExactly(
+            JobRecord.queued(a, "two").withDecisions(decisions).withOutput(output),
+            JobRecord.queued(b, "two").withState(RUNNING).withProgress("mapping"));
+    assertThat(journal.lastNight()).contains(night("two", a, b));
+    assertThat(client.night("one")).contains(night("one", a, b));
+    assertThat(pool.holdings().all()).map(Holding::file).isEqualTo(output.files());
+  }
+
+  @Test
+  void aJobWhoseTextWasReplacedCannotBeCommitted() {
+    pool.journal().submit(night("one", b));
+    Attempt attempt = pool.journal().takeOver(0);
+    keepers.connect().journal().submit(night("two", job("b", 10)));
+    assertThat(attempt.update("b", b, r -> completed(r, output))).isFalse();
+    assertThat(pool.journal().job("b").orElseThrow().state()).isEqualTo(QUEUED);
+  }
+
+  @Test
+  void aSubmissionThatIsRepeatedDoesNotRequeueWhatCompletedMeanwhile() {
+    Journal client = keepers.connect(wire).journal();
+    client.lastNight();
+    Attempt attempt = pool.journal().takeOver(0);
+    wire.loseNextReply();
+    CompletableFuture<Void> submit =
+        CompletableFuture.runAsync(() -> client.submit(night("one", b)));
+    await("it is committed", () -> attempt.update("b", b, r -> completed(r, output)));
+    submit.join();
+    client.submit(night("one", b));
+    assertThat(wire.writesStruck).hasValue(1);
+    assertThat(client.job("b").orElseThrow().state()).isEqualTo(COMPLETE);
+  }
+
+  @Test
+  void nightsOfHundredsOfLongJobsAppearAllAtOnce() {
+    List<Job> jobs = IntStream.range(100, 700).mapToObj(i -> job("j" + i, 6_000)).toList();
+    Journal reader = keepers.connect().journal();
+    reader.watch(() -> {});
+    CompletableFuture<Void> submits =
+        CompletableFuture.runAsync(
+            () -> IntStream.range(0, 4).forEach(i -> pool.journal().submit(night("n" + i, jobs))));
+    do {
+      List<JobRecord> seen = reader.jobs();
+      assertThat(seen.size()).isIn(0, 600);
+      assertThat(seen.stream().map(JobRecord::night).distinct()).hasSizeLessThan(2);
+    } while (!submits.isDone());
+    submits.join();
+    assertThat(reader.jobs()).map(JobRecord::job).isEqualTo(jobs);
+  }
+
+  @Test
+  void aWatcherFetchesOnlyWhatChanged() {
+    List<Job> jobs = IntStream.range(100, 140).mapToObj(i -> job("j" + i, 4_000)).toList();
+    pool.journal().submit(night("one", jobs));
+    Attempt attempt = pool.journal().takeOver(0);
+    jobs.forEach(job -> attempt.update(job.name(), job, r -> r.withOutput(output)));
+    Journal reader = keepers.connect(wire).journal();
+    reader.watch(() -> {});
+    long first = bytesOnWire(reader::jobs);
+
+    long later =
+        bytesOnWire(
+            () -> {
+              for (Job job : jobs) {
+                attempt.update(job.name(), job, r -> r.withProgress("reducing"));
+                assertThat(reader.jobs().get(jobs.indexOf(job)).progress()).isEqualTo("reducing");
+              }
+            });
+    assertThat(first).isGreaterThan(150_000);
+    assertThat(later / jobs.size()).isLessThan(1_200);
+  }
+
+  @Test
+  void aWatcherCatchesUpWithWhatHappenedWhileItsSessionWasLost() {
+    pool.journal().submit(night("one", b));
+    Pool watcher = keepers.connect(wire);
+    AtomicReference<List<JobRecord>> seen = new AtomicReference<>(List.of());
+    watcher.journal().watch(() -> seen.set(watcher.journal().jobs()));
+    watcher.membership().join(keepers.spec.node(0));
+    await("it sees the job", () -> !seen.get().isEmpty() && !pool.membership().live().isEmpty());
+
+    wire.silence(true);
+    await("its session expires", () -> pool.membership().live().isEmpty());
+    Attempt attempt = pool.journal().takeOver(0);
+    attempt.update("b", b, r -> r.withState(RUNNING));
+    wire.silence(false);
+    await("it sees what it missed", () -> seen.get().get(0).state() == RUNNING);
+    await("it joins again", () -> !pool.membership().live().isEmpty());
+    attempt.update("b", b, r -> completed(r, output));
+    await("it sees what follows", () -> seen.get().get(0).state() == COMPLETE);
+  }
+
+  @Test
+  void holdersThatWereMendedSurviveAnUpdateFromAnOlderRead() {
+    pool.journal().submit(night("one", b));
+    pool.catalog().commit(Samples.table("t", 3));
+    Attempt attempt = pool.journal().takeOver(0);
+    attempt.update("b", b, r -> completed(r, output));
+    Holdings holdings = keepers.connect().holdings();
+    StoredFile chunk = Samples.table("t", 3).chunks().get(1);
+    assertThat(holdings.replaceHolders(chunk, List.of(1, 2))).isTrue();
+    assertThat(holdings.replaceHolders(chunk, List.of(0, 2))).isFalse();
+    assertThat(pool.catalog().table("t").orElseThrow().chunks().get(1).holders())
+        .containsExactly(1, 2);
+
+    boolean[] raced = {false};
+    attempt.update(
+        "b",
+        b,
+        record -> {
+          raced[0] = raced[0] || holdings.replaceHolders(output.files().get(0), List.of(1, 2));
+          return record.withSeconds(3);
+        });
+    assertThat(holdersOfFirstFile()).containsExactly(1, 2);
+    attempt.update("b", b, record -> record.withOutput(output));
+    assertThat(holdersOfFirstFile()).contains(1, 2);
+  }
+
+  private List<Integer> holdersOfFirstFile() {
+    return pool.journal().job("b").orElseThrow().output().files().get(0).holders();
+  }
+}

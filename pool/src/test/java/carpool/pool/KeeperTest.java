@@ -1,0 +1,203 @@
+package carpool.pool;
+
+import static carpool.pool.LocalKeepers.await;
+import static carpool.pool.LocalKeepers.sleep;
+import static carpool.pool.Samples.SCHEMA;
+import static carpool.pool.Samples.segment;
+import static carpool.pool.Samples.table;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class KeeperTest {
+  /** Several times what two members need to form a quorum when nothing stops them. */
+  private static final Duration LONG_ENOUGH_TO_ELECT = Duration.ofSeconds(4);
+
+  private final Table confirmed = table("confirmed", 5);
+  private LocalKeepers keepers;
+
+  enum Damage {
+    WIPED,
+    ROLLED_BACK,
+    CORRUPT
+  }
+
+  @BeforeEach
+  void start(@TempDir Path dir) throws IOException {
+    keepers = new LocalKeepers(dir, 3).startAll();
+  }
+
+  @AfterEach
+  void stop() {
+    keepers.close();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aMemberThatForgotAWriteFormsNoQuorumWithOneThatNeverHadIt(Damage damage) throws IOException {
+    leaveTheWriteOnlyOnKeeperZero(damage);
+    keepers.start(1);
+    keepers.start(2);
+    sleep(LONG_ENOUGH_TO_ELECT);
+    assertThat(keepers.anyServes()).isFalse();
+
+    keepers.startAll();
+    keepers.stop(0);
+    assertThat(keepers.connectTo(1).catalog().table("confirmed")).contains(confirmed);
+  }
+
+  @Test
+  void hearingFromTheMemberWithTheWriteIsNotEnoughIfItThenDies() throws IOException {
+    leaveTheWriteOnlyOnKeeperZero(Damage.ROLLED_BACK);
+    Position ahead = new Position(Integer.MAX_VALUE, 0);
+    CopyOnWriteArrayList<Position> told = new CopyOnWriteArrayList<>();
+    try (StatusPort zero =
+        new StatusPort(
+            keepers.spec,
+            keepers.spec.node(0),
+            keepers.secret,
+            () -> java.util.Optional.of(ahead).filter(told::add))) {
+      keepers.start(1);
+      keepers.start(2);
+      await("both have heard", () -> told.size() >= 2);
+      sleep(LONG_ENOUGH_TO_ELECT);
+    }
+    assertThat(keepers.keeper(1).peer().isAlive()).isTrue();
+    assertThat(keepers.anyServes()).isFalse();
+  }
+
+  @Test
+  void theOperatorCanStartWithoutAMemberThatIsLostForGood() throws IOException {
+    keepers.connect().catalog().commit(confirmed);
+    keepers.closeClients();
+    keepers.stopAll();
+    keepers.wipe(0);
+    for (int id : List.of(1, 2)) {
+      keepers.start(id);
+      Keeper.allowColdStart(keepers.spec, id);
+    }
+    assertThat(keepers.connect().catalog().table("confirmed")).contains(confirmed);
+    await(
+        "the override lapses", () -> !new KeeperFolder(keepers.spec.node(1)).isColdStartAllowed());
+
+    keepers.startAll();
+    assertThat(keepers.connectTo(0).catalog().table("confirmed")).contains(confirmed);
+  }
+
+  @Test
+  void membersThatAreAllDamagedDoNotStartAnEmptyPool() throws IOException {
+    keepers.stopAll();
+    for (int id : keepers.spec.keepers()) {
+      corrupt(id);
+      keepers.start(id);
+    }
+    sleep(LONG_ENOUGH_TO_ELECT);
+    assertThat(keepers.anyServes()).isFalse();
+    assertThat(new KeeperFolder(keepers.spec.node(0)).isDamaged()).isTrue();
+  }
+
+  @Test
+  void aServerThatDiesIsStartedAgain() {
+    Peer dead = keepers.keeper(1).peer();
+    dead.shutdown();
+    keepers.connectTo(0).catalog().commit(confirmed);
+    assertThat(keepers.connectTo(1).catalog().table("confirmed")).contains(confirmed);
+    assertThat(keepers.keeper(1).peer()).isNotSameAs(dead);
+  }
+
+  @Test
+  void appendsApplyOnceAndThePodKeepsItsLeaderWhileZooKeepersLeadersAreWipedInTurn()
+      throws IOException {
+    Pool pool = keepers.connect();
+    List<String> events = new CopyOnWriteArrayList<>();
+    pool.membership().elect(0, 1, () -> events.add("won"), () -> events.add("lost"));
+    await("it leads", () -> !events.isEmpty());
+    keepers.connect().membership().elect(0, 2, () -> events.add("rival won"), () -> {});
+    List<String> appended = new CopyOnWriteArrayList<>();
+    AtomicBoolean done = new AtomicBoolean();
+    CompletableFuture<Void> load =
+        CompletableFuture.runAsync(
+            () -> {
+              while (!done.get()) {
+                String id = "s" + appended.size();
+                pool.catalog().append("t", SCHEMA, segment(id, 1));
+                appended.add(id);
+              }
+            });
+    for (int round = 0; round < 4; round++) {
+      int before = appended.size();
+      await("appends go on", () -> appended.size() > before + 5);
+      int leader = keepers.leader();
+      keepers.stop(leader);
+      keepers.wipe(leader);
+      keepers.startAll();
+    }
+    done.set(true);
+    load.join();
+
+    for (int id : keepers.spec.keepers()) {
+      assertThat(keepers.connectTo(id).catalog().table("t").orElseThrow().segments())
+          .map(Segment::id)
+          .isEqualTo(appended);
+    }
+    assertThat(events).containsExactly("won");
+  }
+
+  @Test
+  void clientsAreToldWhenThePoolIsDownOrHasNoQuorum() {
+    Pool impatient =
+        keepers.connect(KeeperPort.CLIENT.hostAndPort(keepers.spec.node(0)), Duration.ofSeconds(3));
+    keepers.stop(1);
+    keepers.stop(2);
+    assertThatThrownBy(() -> impatient.catalog().tables()).isInstanceOf(UnavailableException.class);
+    assertThatThrownBy(() -> Keeper.start(keepers.spec, 0, keepers.secret))
+        .hasMessageContaining("cannot listen");
+    keepers.stop(0);
+    assertThatThrownBy(keepers::connect)
+        .isInstanceOf(UserError.class)
+        .hasMessageContaining("not running");
+  }
+
+  /** Keepers 0 and 1 confirm a write while 2 is down. Then all stop, and 1 loses it. */
+  private void leaveTheWriteOnlyOnKeeperZero(Damage damage) throws IOException {
+    keepers.stop(1);
+    keepers.backUp(1);
+    keepers.startAll();
+    keepers.stop(2);
+    keepers.connectTo(0).catalog().commit(confirmed);
+    keepers.closeClients();
+    keepers.stopAll();
+    switch (damage) {
+      case WIPED -> keepers.wipe(1);
+      case ROLLED_BACK -> keepers.restore(1);
+      case CORRUPT -> corrupt(1);
+    }
+  }
+
+  private void corrupt(int id) throws IOException {
+    try (Stream<Path> files = Files.walk(keepers.spec.node(id).zooKeeper())) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        byte[] bytes = Files.readAllBytes(file);
+        for (int i = 40; i < bytes.length; i += 97) {
+          bytes[i] ^= 0x10;
+        }
+        Files.write(file, bytes);
+      }
+    }
+  }
+}

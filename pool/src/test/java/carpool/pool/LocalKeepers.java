@@ -1,0 +1,171 @@
+package carpool.pool;
+
+import carpool.link.PoolSecret;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** A pool of nothing but keepers, in this JVM, on loopback addresses of its own. */
+final class LocalKeepers implements AutoCloseable {
+  final Path dir;
+  final PoolSpec spec;
+  final PoolSecret secret;
+  private final Map<Integer, Keeper> running = new HashMap<>();
+  private final List<Pool> clients = new ArrayList<>();
+
+  LocalKeepers(Path dir, int count) throws IOException {
+    this.dir = dir;
+    Random random = new Random();
+    String subnet = "127." + (1 + random.nextInt(250)) + "." + random.nextInt(250) + ".";
+    List<NodeSpec> nodes =
+        IntStream.range(0, count)
+            .mapToObj(
+                id ->
+                    new NodeSpec(
+                        id,
+                        "n" + id,
+                        "mid",
+                        0,
+                        "host",
+                        subnet + (id + 1),
+                        9300,
+                        2,
+                        1L << 30,
+                        1L << 30,
+                        dir.resolve("n" + id).toString()))
+            .toList();
+    spec =
+        new PoolSpec("test", nodes, PoolSpec.chooseKeepers(nodes), null, "239.1.1.1", 9299, true);
+    spec.write(dir);
+    secret = PoolSecret.create(PoolSpec.secretDir(dir));
+  }
+
+  static void await(String what, BooleanSupplier condition) {
+    long deadline = System.nanoTime() + Duration.ofSeconds(90).toNanos();
+    while (!condition.getAsBoolean()) {
+      if (System.nanoTime() - deadline > 0) {
+        throw new AssertionError("never happened: " + what);
+      }
+      sleep(Duration.ofMillis(20));
+    }
+  }
+
+  static void sleep(Duration duration) {
+    try {
+      Thread.sleep(duration.toMillis());
+    } catch (InterruptedException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  LocalKeepers startAll() {
+    spec.keepers().stream().filter(id -> !running.containsKey(id)).forEach(this::start);
+    awaitServing();
+    return this;
+  }
+
+  void start(int id) {
+    running.put(id, Keeper.start(spec, id, secret));
+  }
+
+  void stop(int id) {
+    running.remove(id).close();
+  }
+
+  void stopAll() {
+    List.copyOf(running.keySet()).forEach(this::stop);
+  }
+
+  Keeper keeper(int id) {
+    return running.get(id);
+  }
+
+  void awaitServing() {
+    await("all serve", () -> running.values().stream().allMatch(Keeper::isServing));
+  }
+
+  boolean anyServes() {
+    return running.values().stream().anyMatch(Keeper::isServing);
+  }
+
+  int leader() {
+    awaitServing();
+    return running.keySet().stream()
+        .filter(id -> running.get(id).peer().getServerState().equals("leading"))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  Pool connect() {
+    return track(Pool.connect(dir));
+  }
+
+  /** A client of one keeper, or of a wire that leads to it. */
+  Pool connect(String hostAndPort, Duration patience) {
+    return track(
+        new Pool(spec, secret, new Session(Ensemble.embedded(hostAndPort, secret), patience)));
+  }
+
+  Pool connect(Wire wire) {
+    return connect(wire.hostAndPort(), Duration.ofSeconds(60));
+  }
+
+  Pool connectTo(int id) {
+    return connect(KeeperPort.CLIENT.hostAndPort(spec.node(id)), Duration.ofSeconds(60));
+  }
+
+  Wire wire() throws IOException {
+    return new Wire(KeeperPort.CLIENT.address(spec.node(0)));
+  }
+
+  void closeClients() {
+    clients.forEach(Pool::close);
+    clients.clear();
+  }
+
+  void wipe(int id) throws IOException {
+    try (Stream<Path> paths = Files.walk(spec.node(id).zooKeeper())) {
+      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(path);
+      }
+    }
+  }
+
+  void backUp(int id) throws IOException {
+    copy(spec.node(id).zooKeeper(), dir.resolve("backup" + id));
+  }
+
+  void restore(int id) throws IOException {
+    wipe(id);
+    copy(dir.resolve("backup" + id), spec.node(id).zooKeeper());
+  }
+
+  @Override
+  public void close() {
+    closeClients();
+    stopAll();
+  }
+
+  private Pool track(Pool pool) {
+    clients.add(pool);
+    return pool;
+  }
+
+  private static void copy(Path from, Path to) throws IOException {
+    try (Stream<Path> paths = Files.walk(from)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, to.resolve(from.relativize(path)));
+      }
+    }
+  }
+}

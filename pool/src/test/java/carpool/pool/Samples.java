@@ -1,0 +1,61 @@
+package carpool.pool;
+
+import carpool.coding.Layout;
+import carpool.coding.Member;
+import carpool.link.Digest;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+
+/** Records for tests. Their content is random, so that it does not compress. */
+final class Samples {
+  static final String SCHEMA = "{\"type\":\"struct\"}";
+
+  private Samples() {}
+
+  static byte[] bytes(long seed, int count) {
+    byte[] bytes = new byte[count];
+    new Random(seed).nextBytes(bytes);
+    return bytes;
+  }
+
+  static List<StoredFile> files(String seed, int count) {
+    Random random = new Random(seed.hashCode());
+    return IntStream.range(0, count)
+        .mapToObj(
+            i ->
+                new StoredFile(
+                    "part-" + i,
+                    new Digest(random.nextLong(), random.nextLong()),
+                    random.nextInt(1 << 24),
+                    random.nextInt(1 << 20),
+                    List.of(0, 1)))
+        .toList();
+  }
+
+  static Segment segment(String id, int chunks) {
+    List<Member> members = List.of(new Member(0, 1), new Member(1, 2), new Member(2, 4));
+    return new Segment(id, Layout.complete(members, 2), files(id, chunks));
+  }
+
+  static Table table(String name, int chunks) {
+    return new Table(name, SCHEMA, List.of(segment(name + chunks, chunks)));
+  }
+
+  static Job job(String name, int textBytes) {
+    return new Job(name, Job.SQL, HexFormat.of().formatHex(bytes(name.hashCode(), textBytes / 2)));
+  }
+
+  static Night night(String id, Job... jobs) {
+    return night(id, List.of(jobs));
+  }
+
+  static Night night(String id, List<Job> jobs) {
+    return new Night(id, jobs, 0, true, false, 0);
+  }
+
+  static JobRecord completed(JobRecord record, Output output) {
+    return record.withState(JobRecord.State.COMPLETE).withOutput(output);
+  }
+}
