@@ -11,6 +11,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.SecureRandom;
+import java.util.Base64;
 import java.util.HexFormat;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
@@ -23,6 +24,7 @@ import javax.crypto.spec.SecretKeySpec;
 public final class PoolSecret {
   private static final String KEY_FILE = "pool.key";
   private static final String KEY_STORE_FILE = "pool.p12";
+  private static final String CERTIFICATE_FILE = "pool.pem";
   private static final String ALIAS = "carpool";
   private static final String HMAC = "HmacSHA256";
   private static final int KEY_BYTES = 32;
@@ -43,6 +45,7 @@ public final class PoolSecret {
     new SecureRandom().nextBytes(key);
     PoolSecret secret = new PoolSecret(dir, key);
     secret.createIdentity();
+    secret.exportCertificate();
     seal(Files.write(dir.resolve(KEY_FILE), key));
     sync(dir);
     return secret;
@@ -67,9 +70,14 @@ public final class PoolSecret {
     }
   }
 
-  /** A PKCS12 file with the pool's key and certificate. It serves as the trust store too. */
+  /** A PKCS12 file with the pool's key and certificate. */
   public Path keyStore() {
     return dir.resolve(KEY_STORE_FILE);
+  }
+
+  /** A PEM file with the certificate alone, for libraries that trust nothing in a key's entry. */
+  public Path certificate() {
+    return dir.resolve(CERTIFICATE_FILE);
   }
 
   public String keyStorePassword() {
@@ -132,6 +140,19 @@ public final class PoolSecret {
       throw new InterruptedIOException("interrupted while making the pool's identity");
     }
     seal(keyStore());
+  }
+
+  private void exportCertificate() throws IOException {
+    try {
+      String encoded =
+          Base64.getMimeEncoder().encodeToString(identity().getCertificate().getEncoded());
+      seal(
+          Files.writeString(
+              certificate(),
+              "-----BEGIN CERTIFICATE-----\n" + encoded + "\n-----END CERTIFICATE-----\n"));
+    } catch (GeneralSecurityException e) {
+      throw new IOException("cannot encode the pool's certificate", e);
+    }
   }
 
   private static void seal(Path file) throws IOException {

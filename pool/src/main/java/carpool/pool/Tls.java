@@ -26,11 +26,11 @@ final class Tls {
   }
 
   private static void configure(String prefix, PoolSecret secret, BiConsumer<String, String> set) {
-    for (String store : new String[] {"keyStore", "trustStore"}) {
-      set.accept(prefix + store + ".location", secret.keyStore().toAbsolutePath().toString());
-      set.accept(prefix + store + ".password", secret.keyStorePassword());
-      set.accept(prefix + store + ".type", "PKCS12");
-    }
+    set.accept(prefix + "keyStore.location", secret.keyStore().toString());
+    set.accept(prefix + "keyStore.password", secret.keyStorePassword());
+    set.accept(prefix + "keyStore.type", "PKCS12");
+    set.accept(prefix + "trustStore.location", secret.certificate().toString());
+    set.accept(prefix + "trustStore.type", "PEM");
     set.accept(prefix + "protocol", "TLSv1.3");
     set.accept(prefix + "enabledProtocols", "TLSv1.3");
     set.accept(prefix + "clientAuth", "need");
