@@ -11,10 +11,13 @@ import org.apache.spark.sql.catalyst.expressions.UnsafeArrayData;
 import org.apache.spark.sql.catalyst.expressions.UnsafeRow;
 
 /**
- * Gathers one column from a buffer of rows in Spark's unsafe layout, and writes it. It reads only
- * the bytes that belong to a value, never a null's slot or the padding.
+ * Gathers one column from a buffer of rows in Spark's unsafe layout, and writes it. Nothing in a
+ * null's slot or in the padding reaches the output.
  */
 final class ColumnEncoder {
+  /** So many rows stay in the first-level cache while each of their fields is picked out. */
+  private static final int TILE_ROWS = 128;
+
   private final Shape shape;
   private final Codecs codecs;
   private final ColumnEncoder[] children;
@@ -25,6 +28,8 @@ final class ColumnEncoder {
   /** For each row, 1 if it is null. */
   private byte[] nulls = new byte[0];
 
+  private int rowCount;
+  private int present;
   private long[] lengths = new long[0];
 
   ColumnEncoder(Shape shape, Codecs codecs) {
@@ -36,35 +41,69 @@ final class ColumnEncoder {
             .toArray(ColumnEncoder[]::new);
   }
 
-  /** Writes one field of the unsafe rows at {@code rows[from]} and after, which are spans. */
-  void writeField(
-      byte[] bytes, long[] rows, int from, int count, int field, int fields, Output out) {
-    prepare(count);
-    int slot = UnsafeRow.calculateBitSetWidthInBytes(fields) + field * Long.BYTES;
-    int present = gatherField(bytes, rows, from, count, field, slot);
-    write(bytes, count, present, out);
+  /** Gathers every field of the unsafe rows that {@code rows[from]} up to {@code rows[to]} span. */
+  static void gatherFields(ColumnEncoder[] fields, byte[] bytes, long[] rows, int from, int to) {
+    for (ColumnEncoder field : fields) {
+      field.begin(to - from);
+    }
+    int firstSlot = UnsafeRow.calculateBitSetWidthInBytes(fields.length);
+    for (int start = from; start < to; start += TILE_ROWS) {
+      int end = Math.min(to, start + TILE_ROWS);
+      for (int i = 0; i < fields.length; i++) {
+        fields[i].gatherField(bytes, rows, start, end, i, firstSlot + i * Long.BYTES);
+      }
+    }
   }
 
-  private void prepare(int count) {
-    values = Buffers.atLeast(values, count);
-    nulls = Buffers.atLeast(nulls, count);
+  /** Writes what was gathered, from the same buffer. */
+  void write(byte[] bytes, Output out) {
+    if (present == 0 || shape.kind() == Shape.Kind.NULL) {
+      out.u8(BlockFormat.ALL_NULL);
+      return;
+    }
+    if (present < rowCount) {
+      out.u8(BlockFormat.SOME_NULL);
+      writeNulls(rowCount, out);
+    }
+    switch (shape.kind()) {
+      case INTEGER -> codecs.integers.write(values, present, out);
+      case DOUBLE -> codecs.doubles.write(values, present, out);
+      case STRING -> codecs.strings.write(bytes, values, present, out);
+      case WIDE_DECIMAL -> writeWideDecimals(bytes, present, out);
+      case ARRAY -> writeArrays(bytes, present, out);
+      case MAP -> writeMaps(bytes, present, out);
+      case STRUCT -> writeStructs(bytes, present, out);
+      case INTERVAL -> writeIntervals(bytes, present, out);
+      case VARIANT -> writeVariants(bytes, present, out);
+      default -> throw new AssertionError(shape);
+    }
   }
 
-  private int gatherField(byte[] bytes, long[] rows, int from, int count, int field, int slot) {
+  private void begin(int capacity) {
+    values = Buffers.atLeast(values, capacity);
+    nulls = Buffers.atLeast(nulls, capacity);
+    rowCount = 0;
+    present = 0;
+  }
+
+  private void gatherField(byte[] bytes, long[] rows, int from, int to, int field, int slot) {
     long[] values = this.values;
     byte[] nulls = this.nulls;
     int unusedBits = unusedBits();
     long rowMask = rowMask();
-    int present = 0;
-    for (int i = 0; i < count; i++) {
-      long span = rows[from + i];
+    int nextRow = rowCount;
+    int nextValue = present;
+    for (int i = from; i < to; i++) {
+      long span = rows[i];
       int row = offset(span);
       int isNull = bytes[row + (field >>> 3)] >> (field & 7) & 1;
-      nulls[i] = (byte) isNull;
-      values[present] = (word(bytes, row + slot) << unusedBits >> unusedBits) + (span & rowMask);
-      present += 1 - isNull;
+      nulls[nextRow++] = (byte) isNull;
+      // Written even for a null, and then overwritten: a branch here would be unpredictable.
+      values[nextValue] = (word(bytes, row + slot) << unusedBits >> unusedBits) + (span & rowMask);
+      nextValue += 1 - isNull;
     }
-    return present;
+    rowCount = nextRow;
+    present = nextValue;
   }
 
   /** How much of a word lies past a value of this type. */
@@ -80,10 +119,8 @@ final class ColumnEncoder {
   /** Writes the elements of some unsafe arrays, which number {@code total}. */
   private void writeElements(byte[] bytes, long[] arrays, int count, int total, Output out) {
     out.claim((long) total * Long.BYTES);
-    prepare(total);
+    begin(total);
     int unusedBits = unusedBits();
-    int rows = 0;
-    int present = 0;
     for (int i = 0; i < count; i++) {
       int array = offset(arrays[i]);
       int size = (int) word(bytes, array);
@@ -91,36 +128,13 @@ final class ColumnEncoder {
       long base = arrays[i] & rowMask();
       for (int element = 0; element < size; element++, slot += shape.slotBytes()) {
         int isNull = bytes[array + Long.BYTES + (element >>> 3)] >> (element & 7) & 1;
-        nulls[rows++] = (byte) isNull;
+        nulls[rowCount++] = (byte) isNull;
         if (isNull == 0) {
           values[present++] = (word(bytes, slot) << unusedBits >> unusedBits) + base;
         }
       }
     }
-    write(bytes, total, present, out);
-  }
-
-  private void write(byte[] bytes, int rows, int present, Output out) {
-    if (present == 0 || shape.kind() == Shape.Kind.NULL) {
-      out.u8(BlockFormat.ALL_NULL);
-      return;
-    }
-    if (present < rows) {
-      out.u8(BlockFormat.SOME_NULL);
-      writeNulls(rows, out);
-    }
-    switch (shape.kind()) {
-      case INTEGER -> codecs.integers.write(values, present, out);
-      case DOUBLE -> codecs.doubles.write(values, present, out);
-      case STRING -> codecs.strings.write(bytes, values, present, out);
-      case WIDE_DECIMAL -> writeWideDecimals(bytes, present, out);
-      case ARRAY -> writeArrays(bytes, present, out);
-      case MAP -> writeMaps(bytes, present, out);
-      case STRUCT -> writeStructs(bytes, present, out);
-      case INTERVAL -> writeIntervals(bytes, present, out);
-      case VARIANT -> writeVariants(bytes, present, out);
-      default -> throw new AssertionError(shape);
-    }
+    write(bytes, out);
   }
 
   private void writeNulls(int rows, Output out) {
@@ -182,8 +196,9 @@ final class ColumnEncoder {
 
   private void writeStructs(byte[] bytes, int count, Output out) {
     out.u8(BlockFormat.STRUCT);
-    for (int field = 0; field < children.length; field++) {
-      children[field].writeField(bytes, values, 0, count, field, children.length, out);
+    gatherFields(children, bytes, values, 0, count);
+    for (ColumnEncoder field : children) {
+      field.write(bytes, out);
     }
   }
 
@@ -216,11 +231,12 @@ final class ColumnEncoder {
     out.u8(BlockFormat.STRUCT);
     for (int part = 0; part < parts.length; part++) {
       ColumnEncoder child = children[part];
-      child.prepare(count);
+      child.begin(count);
       for (int i = 0; i < count; i++) {
-        child.values[i] = parts[part].applyAsLong(values[i]);
+        child.values[child.present++] = parts[part].applyAsLong(values[i]);
       }
-      child.write(bytes, count, count, out);
+      child.rowCount = count;
+      child.write(bytes, out);
     }
   }
 }

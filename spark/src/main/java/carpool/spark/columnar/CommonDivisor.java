@@ -30,6 +30,12 @@ final class CommonDivisor {
 
   /** Replaces each value by {@code (value - least) / divisor}, which must be exact. */
   static void divide(long[] values, int count, long least, long divisor) {
+    if (divisor == 1) {
+      for (int i = 0; i < count; i++) {
+        values[i] -= least;
+      }
+      return;
+    }
     int twos = Long.numberOfTrailingZeros(divisor);
     long inverse = inverse(divisor >>> twos);
     for (int i = 0; i < count; i++) {

@@ -166,8 +166,9 @@ public final class PartitionedEncoder implements AutoCloseable {
     section.clear();
     block.u8(BlockFormat.VERSION);
     block.varint(count);
+    ColumnEncoder.gatherFields(columns, buffer, sortedRows, from, from + count);
     for (int field = 0; field < columns.length; field++) {
-      columns[field].writeField(buffer, sortedRows, from, count, field, columns.length, section);
+      columns[field].write(buffer, section);
       if (count > BlockFormat.SMALL_ROWS || field == columns.length - 1) {
         section.drainSectionTo(block);
       }
