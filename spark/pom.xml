@@ -70,7 +70,7 @@
         <configuration>
           <scala>
             <scalafmt>
-              <version>3.8.3</version>
+              <version>3.8.1</version>
               <file>${maven.multiModuleProjectDirectory}/.scalafmt.conf</file>
             </scalafmt>
           </scala>

@@ -1,9 +1,9 @@
 package carpool.spark.columnar;
 
+import static carpool.spark.columnar.Buffers.word;
 import static carpool.spark.columnar.Spans.length;
 import static carpool.spark.columnar.Spans.offset;
 import static carpool.spark.columnar.Spans.span;
-import static carpool.spark.columnar.Buffers.word;
 
 import java.util.Arrays;
 import java.util.function.LongUnaryOperator;

@@ -1,6 +1,5 @@
 package carpool.spark.columnar;
 
-
 import java.util.Arrays;
 
 /** Finds the distinct strings of a column, in the order of their first use. */
@@ -58,7 +57,8 @@ final class StringDictionary {
       int slot = (int) (hash >>> (Long.SIZE - tableBits));
       int code = table[slot];
       int probes = 0;
-      while (code != NEW && !(hashes[code - 1] == hash && Spans.same(bytes, entries[code - 1], span))) {
+      while (code != NEW
+          && !(hashes[code - 1] == hash && Spans.same(bytes, entries[code - 1], span))) {
         if (++probes == MAX_PROBES) {
           return false;
         }

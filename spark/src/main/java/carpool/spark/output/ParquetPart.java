@@ -18,9 +18,9 @@ import scala.collection.Iterator;
  * microseconds.
  *
  * <p>The bytes are a function of the schema and the rows alone. Parquet's own file writer cannot
- * promise that, so this package lays out the file itself, from that library's
- * structures. It also chooses an encoding for each column from its values, because every byte of
- * output crosses the link. journal/output-files.md has the measurements.
+ * promise that, so this package lays out the file itself, from that library's structures. It also
+ * chooses an encoding for each column from its values, because every byte of output crosses the
+ * link. journal/output-files.md has the measurements.
  */
 public final class ParquetPart {
   /** As buffered, before encoding. This, not the heap, decides where a row group ends. */

@@ -83,7 +83,12 @@ private final class PlanWalk(numbers: mutable.Map[Any, Int]) {
     case leaf: Identified => node("identified", leaf.identity, leaf.output)
     case LocalTableScanExec(output, rows, None) =>
       val slices = plan.conf.getConf(SQLConf.LEAF_NODE_DEFAULT_PARALLELISM)
-      node("rows", output, rows.size, slices.getOrElse(plan.session.sparkContext.defaultParallelism))
+      node(
+        "rows",
+        output,
+        rows.size,
+        slices.getOrElse(plan.session.sparkContext.defaultParallelism)
+      )
       rows.foreach(addRow(_, output.map(_.dataType)))
     case range: RangeExec =>
       node("range", range.start, range.end, range.step, range.numSlices, range.output)

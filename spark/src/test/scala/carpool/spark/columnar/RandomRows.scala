@@ -71,19 +71,19 @@ object RandomRows {
   private def present(dataType: DataType, random: Random): () => Any = {
     val long = longs(random)
     dataType match {
-      case NullType                             => () => null
-      case BooleanType                          => () => long() % 2 == 0
-      case ByteType                             => () => long().toByte
-      case ShortType                            => () => long().toShort
+      case NullType => () => null
+      case BooleanType => () => long() % 2 == 0
+      case ByteType => () => long().toByte
+      case ShortType => () => long().toShort
       case IntegerType | _: YearMonthIntervalType => () => long().toInt
-      case DateType                             => () => (long() % 100000).toInt
-      case TimestampType | TimestampNTZType     => () => long() % 4000000000000000L
+      case DateType => () => (long() % 100000).toInt
+      case TimestampType | TimestampNTZType => () => long() % 4000000000000000L
       case LongType | _: DayTimeIntervalType | _: TimeType => () => long()
-      case FloatType                            => () => long().toFloat / 8
-      case DoubleType                           => doubles(long, random)
-      case t: DecimalType                       => decimals(t, long, random)
-      case _: StringType                        => strings(long, random)
-      case BinaryType                           => () => BigInteger.valueOf(long()).toByteArray
+      case FloatType => () => long().toFloat / 8
+      case DoubleType => doubles(long, random)
+      case t: DecimalType => decimals(t, long, random)
+      case _: StringType => strings(long, random)
+      case BinaryType => () => BigInteger.valueOf(long()).toByteArray
       case CalendarIntervalType => () => new CalendarInterval(long().toInt, long().toInt, long())
       case VariantType =>
         () => {
