@@ -1,0 +1,70 @@
+package carpool.spark
+
+import java.util.{HexFormat, TimeZone}
+
+import carpool.link.PoolSecret
+
+/** Spark's settings, in every process that runs jobs. */
+object Settings {
+
+  /** Raise it whenever the same plan could give other bytes: it is part of every fingerprint. */
+  private val FormatVersion = 1
+
+  val TimeZoneKey = "spark.sql.session.timeZone"
+
+  /** These shape plans, and so results. None may depend on the pool. */
+  val Sql: Map[String, String] = Map(
+    TimeZoneKey -> "UTC",
+    // It decides by compressed sizes and by which stage ends first.
+    "spark.sql.adaptive.enabled" -> "false",
+    // Equal stages are found by fingerprint instead, across jobs too.
+    "spark.sql.exchange.reuse" -> "false",
+    "spark.sql.execution.reuseSubquery" -> "false",
+    // A broadcast crosses the link once for every node. A coded shuffle crosses it a quarter time.
+    "spark.sql.autoBroadcastJoinThreshold" -> "2m",
+    "spark.sql.optimizer.runtime.bloomFilter.enabled" -> "false",
+    "spark.sql.optimizer.dynamicPartitionPruning.enabled" -> "false",
+    "spark.sql.unionOutputPartitioning" -> "false",
+    "spark.sql.leafNodeDefaultParallelism" -> "8",
+    "spark.sql.runSQLOnFiles" -> "false"
+  )
+
+  /** All that shapes a job's bytes besides its plan. */
+  val Identity: String =
+    s"$FormatVersion ${org.apache.spark.SPARK_VERSION} ${Sql.toSeq.sorted.mkString}"
+
+  val Engine: Map[String, String] = Map(
+    "spark.ui.enabled" -> "false",
+    "spark.ui.showConsoleProgress" -> "false",
+    "spark.sql.artifact.isolation.enabled" -> "false",
+    "spark.sql.codegen.cache.maxEntries" -> "1000"
+  )
+
+  val Cluster: Map[String, String] = Map(
+    // Spark compresses each stage's code with this before it crosses the link.
+    "spark.io.compression.codec" -> "zstd",
+    // Executors fetch that code from each other, so a paused one must be given up quickly.
+    "spark.shuffle.io.connectionTimeout" -> "4s",
+    "spark.shuffle.io.connectionCreationTimeout" -> "4s",
+    "spark.shuffle.io.maxRetries" -> "0",
+    "spark.cleaner.referenceTracking.blocking" -> "false",
+    "spark.ui.retainedJobs" -> "200",
+    "spark.ui.retainedStages" -> "200"
+  )
+
+  /** Needed before an executor can ask the driver for anything. */
+  def security(secret: PoolSecret): Map[String, String] = Map(
+    "spark.authenticate" -> "true",
+    "spark.authenticate.secret" -> HexFormat.of().formatHex(secret.derive("spark")),
+    "spark.network.crypto.enabled" -> "true",
+    "spark.network.crypto.cipher" -> "AES/GCM/NoPadding",
+    "spark.network.crypto.authEngineVersion" -> "2",
+    "spark.network.crypto.saslFallback" -> "false"
+  )
+
+  /** A machine's own time zone and language must not reach a job's results. */
+  def neutraliseJvm(): Unit = {
+    TimeZone.setDefault(TimeZone.getTimeZone("UTC"))
+    java.util.Locale.setDefault(java.util.Locale.US)
+  }
+}

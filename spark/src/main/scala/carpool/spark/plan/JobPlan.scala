@@ -1,0 +1,83 @@
+package carpool.spark.plan
+
+import scala.jdk.CollectionConverters._
+
+import carpool.pool.{Decisions, Job, Table, UserError}
+import org.apache.spark.sql.{classic, AnalysisException, Encoders, SparkSession}
+import org.apache.spark.sql.catalyst.plans.logical.{Command, LogicalPlan, ParsedStatement}
+import org.apache.spark.sql.catalyst.trees.TreePattern.{CURRENT_LIKE, EXPRESSION_WITH_RANDOM_SEED}
+import org.apache.spark.sql.execution._
+import org.apache.spark.sql.execution.exchange.ShuffleExchangeExec
+import org.apache.spark.sql.internal.SQLConf
+
+/**
+ * A job, as far as Spark plans it.
+ *
+ * @param isRepeatable false if the job's own logic can give other rows each time
+ */
+final class JobPlan private (
+    val physical: SparkPlan,
+    val decisions: Decisions,
+    val isRepeatable: Boolean
+) {
+
+  /** The last of the stages that the job has by itself. Its id names the job's output. */
+  val stages: Stage = cut(decisions.salt, _ => None)
+
+  def cut(salt: String, shortcut: ShuffleExchangeExec => Option[SparkPlan]): Stage =
+    physical.session.withActive(new StageCutter(salt, shortcut).lastStage(physical))
+}
+
+object JobPlan {
+
+  /** `decide` is told which tables the job reads. Throws [[UserError]] or Spark's own errors. */
+  def apply(
+      root: SparkSession,
+      job: Job,
+      tables: Seq[Table],
+      decide: Seq[Snapshot] => Decisions
+  ): JobPlan = {
+    val session = root.newSession().asInstanceOf[classic.SparkSession]
+    session.withActive {
+      session.experimental.extraStrategies = Seq(StoredTable.Strategy)
+      val query = analyse(session, job, tables)
+      val read = query.analyzed.collectWithSubqueries { case table: StoredTable => table.snapshot }
+      val decisions = decide(read.distinct)
+      session.conf.set(SQLConf.SHUFFLE_PARTITIONS.key, decisions.partitions.toLong)
+      new JobPlan(prepare(query.executedPlan), decisions, isRepeatable(query.analyzed))
+    }
+  }
+
+  def segmentsOf(tables: Seq[Snapshot]): java.util.Map[String, java.util.List[String]] =
+    tables.map(snapshot => snapshot.table.name -> snapshot.segmentIds.asJava).toMap.asJava
+
+  private def analyse(session: classic.SparkSession, job: Job, tables: Seq[Table]) = {
+    val parsed = session.sessionState.sqlParser.parsePlan(job.text)
+    if (parsed.exists(node => node.isInstanceOf[Command] || node.isInstanceOf[ParsedStatement])) {
+      throw new UserError("a job must be one SELECT: its result is the job's output")
+    }
+    val text = job.text.toLowerCase
+    tables.filter(table => text.contains(table.name)).foreach { table =>
+      val relation = StoredTable(new Snapshot(table))
+      new classic.Dataset(session, relation, Encoders.row(relation.schema))
+        .createTempView(s"`${table.name}`")
+    }
+    val query = session.sessionState.executePlan(parsed, CommandExecutionMode.SKIP)
+    try query.assertAnalyzed()
+    catch {
+      case e: AnalysisException if e.getCondition == "TABLE_OR_VIEW_NOT_FOUND" =>
+        val name = e.getMessageParameters.get("relationName")
+        throw new UserError(s"there is no table $name: see `carpool tables`, or `carpool load` it")
+    }
+    query
+  }
+
+  private def isRepeatable(plan: LogicalPlan): Boolean =
+    plan.deterministic && !plan.containsAnyPattern(CURRENT_LIKE, EXPRESSION_WITH_RANDOM_SEED)
+
+  /** Code is generated for each stage once it is bound, so Spark's own arrangements are undone. */
+  private[plan] def prepare(executed: SparkPlan): SparkPlan = Repeatable(executed.transformUp {
+    case codegen: WholeStageCodegenExec => codegen.child
+    case adapter: InputAdapter => adapter.child
+  })
+}

@@ -1,0 +1,115 @@
+package carpool.spark.plan
+
+import scala.jdk.CollectionConverters._
+
+import carpool.link.Digest
+import carpool.pool.{StoredFile, UserError}
+import carpool.spark.Settings
+import carpool.spark.task._
+import org.apache.spark.rdd.RDD
+import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.catalyst.expressions.{BindReferences, Literal}
+import org.apache.spark.sql.catalyst.plans.physical._
+import org.apache.spark.sql.execution._
+import org.apache.spark.sql.types.StructType
+
+/** Gives a stage the data that it names. Stages it asks about have been run, or are run now. */
+trait Binder {
+  def chunk(file: StoredFile): BlockSource
+  def partition(stage: Stage, partition: Int): BlockSource
+
+  /** The blocks of a stage that has one partition. */
+  def fetch(stage: Stage): Array[Byte]
+}
+
+/**
+ * The operators between two exchanges. Stages with the same id give the same bytes, so one can
+ * stand in for another, in any job and any attempt.
+ *
+ * @param partitioning of its output, or none for a job's last stage, which writes files
+ * @param sample of its keys, if it is partitioned by range
+ */
+final class Stage(
+    val plan: SparkPlan,
+    val partitioning: Option[Partitioning],
+    val sample: Option[Stage],
+    val salt: String
+) {
+  val schema: StructType = plan.schema
+
+  val id: Digest = {
+    val destination = partitioning.getOrElse(schema.json)
+    val extra = Seq(Settings.Identity, salt, destination) ++ sample.map(_.id.hex)
+    Digest.parse(Fingerprint.of(plan, extra).take(2 * Digest.BYTES))
+  }
+
+  def partitions: Int = partitioning.fold(0)(_.numPartitions)
+
+  val scans: Seq[ChunkScan] = plan.collect { case scan: ChunkScan => scan }
+
+  /** The stages whose partitions its tasks read. */
+  val inputs: Seq[Stage] = plan.collect { case scan: StageScan => scan.stage }
+
+  /** The stages whose rows the driver needs before this one can start. */
+  val fetched: Seq[Stage] =
+    plan.collect { case broadcast: StageBroadcast => broadcast.stage } ++
+      plan.flatMap(_.subqueries).flatMap(_.collect { case scan: StageScan => scan.stage }) ++
+      sample
+
+  /** This stage and all that it needs, each once, those needed first. */
+  lazy val lineage: Seq[Stage] =
+    ((fetched ++ inputs).flatMap(_.lineage) :+ this).distinctBy(_.id)
+
+  override def toString: String = {
+    val from = (scans.map(_.snapshot.toString) ++ inputs.map(_.id.hex.take(6))).distinct
+    val to = partitioning.fold("files") {
+      case hash: HashPartitioning => hash.expressions.map(_.sql).mkString("hash(", ", ", ")")
+      case range: RangePartitioning => range.ordering.map(_.child.sql).mkString("range(", ", ", ")")
+      case other => s"${other.numPartitions} partition(s)"
+    }
+    s"${if (from.isEmpty) "values" else from.mkString(" + ")} to $to"
+  }
+
+  /** Generates the stage's code. It may take seconds, and it runs no task. */
+  def bind(binder: Binder): Stage.Bound = plan.session.withActive {
+    def rowsOf(stage: Stage) = RowsBroadcast.decode(binder.fetch(stage), stage.schema)
+    val withValues = plan.transformAllExpressions { case subquery: ScalarSubquery =>
+      val rows = rowsOf(subquery.plan.collectFirst { case scan: StageScan => scan.stage }.get)
+      if (rows.length > 1) throw new UserError("a subquery used as a value gave more than one row")
+      Literal(rows.headOption.map(_.get(0, subquery.dataType)).orNull, subquery.dataType)
+    }
+    val bound = withValues.transformUp {
+      case ChunkScan(snapshot, columns, output) =>
+        val chunks = snapshot.table.chunks.asScala.toIndexedSeq.map(binder.chunk)
+        BlockScanExec(output, snapshot.schema, columns, chunks)
+      case StageScan(stage, columns, output) =>
+        val partitions = (0 until stage.partitions).map(binder.partition(stage, _))
+        BlockScanExec(output, stage.schema, columns, partitions)
+      case StageBroadcast(stage, mode, output) =>
+        val blocks = plan.session.sparkContext.broadcast(binder.fetch(stage))
+        RowsBroadcastExec(output, new RowsBroadcast(blocks, stage.schema, mode))
+    }
+    val withRows = ApplyColumnarRulesAndInsertTransitions(Nil, outputsColumnar = false)(bound)
+    val rows = CollapseCodegenStages()(withRows).execute()
+    val atLeastOneInput =
+      if (rows.getNumPartitions > 0) rows else rows.context.parallelize(Seq.empty[InternalRow], 1)
+    Stage.Bound(atLeastOneInput, router(sample.map(rowsOf)))
+  }
+
+  private def router(samples: Option[Array[InternalRow]]): Router = partitioning match {
+    case Some(hash: HashPartitioning) =>
+      val id = BindReferences.bindReference(hash.partitionIdExpression, plan.output)
+      Router.ByExpression(partitions, id)
+    case Some(range: RangePartitioning) =>
+      val order = BindReferences.bindReferences(range.ordering, plan.output)
+      Router.byRange(partitions, order, samples.get)
+    case Some(SinglePartition | _: RoundRobinPartitioning) | None => Router.InTurn(partitions)
+    case Some(other) => throw new UserError(s"Carpool can't shuffle by $other")
+  }
+}
+
+object Stage {
+
+  /** The partitions of `rows` are the stage's inputs. */
+  final case class Bound(rows: RDD[InternalRow], router: Router)
+}

@@ -1,0 +1,70 @@
+package carpool.spark.plan
+
+import carpool.spark.task.KeySampleExec
+import org.apache.spark.sql.catalyst.expressions.{Alias, AttributeReference, AttributeSet}
+import org.apache.spark.sql.catalyst.plans.physical._
+import org.apache.spark.sql.execution._
+import org.apache.spark.sql.execution.exchange._
+import org.apache.spark.sql.types.DoubleType
+
+/**
+ * Cuts a plan into stages at its exchanges.
+ *
+ * @param shortcut may give something else to read in place of an exchange
+ */
+private final class StageCutter(salt: String, shortcut: ShuffleExchangeExec => Option[SparkPlan]) {
+  import StageCutter._
+
+  def lastStage(plan: SparkPlan): Stage = new Stage(cut(plan), None, None, salt)
+
+  private def cut(plan: SparkPlan): SparkPlan = plan
+    .transformDown {
+      case exchange: ShuffleExchangeExec => shortcut(exchange).getOrElse(StageScan(shuffle(exchange)))
+      case BroadcastExchangeExec(mode, child) => StageBroadcast(gather(cut(child)), mode, child.output)
+    }
+    .transformAllExpressions { case subquery: ScalarSubquery =>
+      val value = StageScan(gather(cut(JobPlan.prepare(subquery.plan.child))))
+      subquery.withNewPlan(SubqueryExec("value", value))
+    }
+
+  private def gather(plan: SparkPlan): Stage = new Stage(plan, Some(SinglePartition), None, salt)
+
+  private def shuffle(exchange: ShuffleExchangeExec): Stage = {
+    val plan = cut(exchange.child)
+    exchange.outputPartitioning match {
+      case range: RangePartitioning =>
+        val ranges = if (exchange.shuffleOrigin == ENSURE_REQUIREMENTS) narrowed(range, plan) else range
+        new Stage(plan, Some(ranges), Some(gather(sample(ranges, plan))), salt)
+      case other => new Stage(plan, Some(other), None, salt)
+    }
+  }
+}
+
+private object StageCutter {
+  private val SamplesPerRange = 30
+  private val NarrowRangeBytes = 2L << 20
+  private val MostRangesPerPartition = 16
+
+  /**
+   * Where the key follows the table's order, a chunk's rows fall in a few ranges and units are too
+   * unequal to code well. Many narrow ranges, dealt to the owners in turn, even them out.
+   */
+  def narrowed(range: RangePartitioning, plan: SparkPlan): RangePartitioning = {
+    val bytes = plan.collect { case scan: ChunkScan => scan.snapshot.bytes }.sum
+    val factor = (bytes / NarrowRangeBytes / range.numPartitions).max(1).min(MostRangesPerPartition)
+    range.copy(numPartitions = range.numPartitions * factor.toInt)
+  }
+
+  def sample(range: RangePartitioning, plan: SparkPlan): SparkPlan = {
+    val keys = range.ordering.map(order => Alias(order.child, "key")())
+    val source = plan match {
+      case ChunkScan(snapshot, columns, output) =>
+        val used = AttributeSet(keys.flatMap(_.references))
+        val (keyColumns, keyOutput) = columns.zip(output).filter(c => used.contains(c._2)).unzip
+        ChunkScan(snapshot, keyColumns, keyOutput)
+      case other => other
+    }
+    val weight = AttributeReference("weight", DoubleType, nullable = false)()
+    KeySampleExec(SamplesPerRange * range.numPartitions, weight, ProjectExec(keys, source))
+  }
+}

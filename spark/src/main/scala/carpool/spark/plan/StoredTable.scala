@@ -1,0 +1,51 @@
+package carpool.spark.plan
+
+import scala.jdk.CollectionConverters._
+
+import carpool.pool.Table
+import org.apache.spark.sql.catalyst.analysis.MultiInstanceRelation
+import org.apache.spark.sql.catalyst.expressions.{And, Attribute, AttributeSet}
+import org.apache.spark.sql.catalyst.planning.PhysicalOperation
+import org.apache.spark.sql.catalyst.plans.logical.{LeafNode, LogicalPlan, Statistics}
+import org.apache.spark.sql.catalyst.types.DataTypeUtils
+import org.apache.spark.sql.execution.{FilterExec, ProjectExec, SparkPlan, SparkStrategy}
+import org.apache.spark.sql.types.{DataType, StructType}
+
+/** A table as it was when a job was planned. Compared by identity, since it can be long. */
+final class Snapshot(val table: Table) {
+  val schema: StructType = DataType.fromJson(table.schemaJson).asInstanceOf[StructType]
+  val bytes: Long = table.chunks.asScala.map(_.bytes).sum
+  val segmentIds: Seq[String] = table.segments.asScala.map(_.id).toSeq
+
+  /** Names these rows and no others. */
+  val identity: String = s"${table.name} ${segmentIds.mkString(" ")}"
+
+  override def toString: String = table.name
+}
+
+/** What a table's name in a query stands for. */
+final case class StoredTable(snapshot: Snapshot, output: Seq[Attribute])
+    extends LeafNode
+    with MultiInstanceRelation {
+  override def newInstance(): StoredTable = copy(output = output.map(_.newInstance()))
+
+  override def computeStats(): Statistics = Statistics(math.max(1, snapshot.bytes))
+}
+
+object StoredTable {
+  def apply(snapshot: Snapshot): StoredTable =
+    StoredTable(snapshot, DataTypeUtils.toAttributes(snapshot.schema))
+
+  /** Scans only the columns that are used. */
+  object Strategy extends SparkStrategy {
+    override def apply(plan: LogicalPlan): Seq[SparkPlan] = plan match {
+      case PhysicalOperation(projections, filters, StoredTable(snapshot, all)) =>
+        val used = AttributeSet((projections ++ filters).flatMap(_.references))
+        val columns = all.indices.filter(column => used.contains(all(column)))
+        val scan: SparkPlan = ChunkScan(snapshot, columns, columns.map(all))
+        val filtered = filters.reduceOption(And).fold(scan)(FilterExec(_, scan))
+        Seq(if (projections == scan.output) filtered else ProjectExec(projections, filtered))
+      case _ => Nil
+    }
+  }
+}

@@ -1,0 +1,68 @@
+package carpool.spark.task
+
+import java.io.InputStream
+
+import carpool.exchange.SealedPartition
+import carpool.pool.StoredFile
+import carpool.spark.columnar.BlockDecoder
+import org.apache.spark.{InterruptibleIterator, Partition, SparkContext, TaskContext}
+import org.apache.spark.rdd.RDD
+import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.catalyst.expressions.Attribute
+import org.apache.spark.sql.execution.LeafExecNode
+import org.apache.spark.sql.types.StructType
+import org.apache.spark.sql.vectorized.ColumnarBatch
+
+/** Columnar blocks end to end, opened in the task that reads them. */
+trait BlockSource extends Serializable {
+  def open(): InputStream
+}
+
+final case class ChunkSource(file: StoredFile) extends BlockSource {
+  override def open(): InputStream = LocalNode.current.chunk(file)
+}
+
+final case class PartitionSource(partition: SealedPartition) extends BlockSource {
+  override def open(): InputStream = LocalNode.current.exchange.open(partition)
+}
+
+/** Reads some columns of a table's chunks or of a stage's partitions, one source a partition. */
+final case class BlockScanExec(
+    output: Seq[Attribute],
+    stored: StructType,
+    columns: Seq[Int],
+    @transient sources: IndexedSeq[BlockSource]
+) extends LeafExecNode {
+  override def supportsColumnar: Boolean = true
+
+  override protected def stringArgs: Iterator[Any] = Iterator(output)
+
+  override protected def doExecuteColumnar(): RDD[ColumnarBatch] =
+    new BlockRDD(sparkContext, stored, columns.toArray, sources)
+
+  override protected def doExecute(): RDD[InternalRow] =
+    throw new IllegalStateException("blocks are read as columns")
+}
+
+final case class BlockPartition(index: Int, source: BlockSource) extends Partition
+
+private final class BlockRDD(
+    sc: SparkContext,
+    stored: StructType,
+    columns: Array[Int],
+    @transient private val sources: IndexedSeq[BlockSource]
+) extends RDD[ColumnarBatch](sc, Nil) {
+
+  override protected def getPartitions: Array[Partition] =
+    Array.tabulate(sources.size)(index => BlockPartition(index, sources(index)))
+
+  override def compute(split: Partition, task: TaskContext): Iterator[ColumnarBatch] = {
+    val in = split.asInstanceOf[BlockPartition].source.open()
+    val decoder = new BlockDecoder(stored, columns)
+    task.addTaskCompletionListener[Unit] { _ =>
+      decoder.close()
+      in.close()
+    }
+    new InterruptibleIterator(task, decoder.batches(in))
+  }
+}

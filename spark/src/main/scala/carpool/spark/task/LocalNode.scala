@@ -1,0 +1,70 @@
+package carpool.spark.task
+
+import java.io.{ByteArrayInputStream, IOException, InputStream}
+import java.nio.file.{Files, Path}
+import java.util.concurrent.{CompletableFuture, CompletionException, ThreadLocalRandom}
+
+import carpool.exchange.{DiskBudget, LocalExchange}
+import carpool.exchange.driver.{Part, StageFailure}
+import carpool.exchange.driver.StageFailure.Blame
+import carpool.link.{Digest, Meter, RefusedException, UnixCalls}
+import carpool.node.StoreClient
+import carpool.pool.{NodeSpec, StoredFile}
+
+/** The node that this process belongs to: its files, and its daemon behind a Unix socket. */
+final class LocalNode private (spec: NodeSpec) {
+  private val calls = new UnixCalls(spec.localSocket)
+  private val store = new StoreClient(calls)
+
+  val exchange = new LocalExchange(
+    spec.stages,
+    request => await(calls.call(spec.id, request, new Meter)),
+    () => ThreadLocalRandom.current().nextLong()
+  )
+
+  /** Verified. The daemon fetches a chunk that is damaged, or that this node does not hold. */
+  def chunk(file: StoredFile): InputStream = {
+    val bytes = intact(file).orElse {
+      await(store.copy(spec.id, file))
+      intact(file)
+    }
+    new ByteArrayInputStream(bytes.getOrElse {
+      throw new StageFailure(Blame.NODE, s"${spec.name} can't read ${file.name} from its disk")
+    })
+  }
+
+  private def intact(file: StoredFile): Option[Array[Byte]] =
+    try Some(Files.readAllBytes(spec.blob(file.digest))).filter(Digest.of(_) == file.digest)
+    catch { case _: IOException => None }
+
+  /** Has `write` make a file and count its rows, and returns once the daemon has synced it. */
+  def keep(write: Path => Long): Part = {
+    val name = s"part-${java.util.UUID.randomUUID()}"
+    val file = spec.scratch.resolve(name)
+    try {
+      val rows = write(file)
+      val part = new Part(Digest.of(file), Files.size(file), rows)
+      await(store.keep(spec.id, name, part.digest, part.bytes))
+      part
+    } finally Files.deleteIfExists(file)
+  }
+
+  private def await[T](answer: CompletableFuture[T]): T =
+    try answer.join()
+    catch {
+      case e: CompletionException =>
+        val blame = e.getCause match {
+          case refused: RefusedException if refused.code == DiskBudget.FULL => Blame.DISK
+          case _ => Blame.NODE
+        }
+        throw StageFailure.of(e, blame)
+    }
+}
+
+object LocalNode {
+  @volatile private var node: LocalNode = _
+
+  def become(spec: NodeSpec): Unit = node = new LocalNode(spec)
+
+  def current: LocalNode = node
+}

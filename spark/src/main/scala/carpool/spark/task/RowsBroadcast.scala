@@ -1,0 +1,62 @@
+package carpool.spark.task
+
+import java.io.ByteArrayInputStream
+
+import scala.jdk.CollectionConverters._
+
+import carpool.spark.columnar.BlockDecoder
+import org.apache.spark.broadcast.Broadcast
+import org.apache.spark.rdd.RDD
+import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.catalyst.expressions.{Attribute, UnsafeProjection}
+import org.apache.spark.sql.catalyst.plans.physical.BroadcastMode
+import org.apache.spark.sql.execution.LeafExecNode
+import org.apache.spark.sql.types.StructType
+
+/** The build side of a broadcast join, whose rows the driver already has. */
+final case class RowsBroadcastExec(output: Seq[Attribute], relation: RowsBroadcast)
+    extends LeafExecNode {
+  override def doExecuteBroadcast[T](): Broadcast[T] = relation.asInstanceOf[Broadcast[T]]
+
+  override protected def doExecute(): RDD[InternalRow] =
+    throw new IllegalStateException("a broadcast has no partitions")
+}
+
+/**
+ * Sends the rows as columnar blocks, a fraction of the size of Spark's hash table, and lets each
+ * process build the table once for itself.
+ */
+final class RowsBroadcast(blocks: Broadcast[Array[Byte]], schema: StructType, mode: BroadcastMode)
+    extends Broadcast[Any](blocks.id) {
+
+  override protected def getValue(): Any = {
+    val bytes = blocks.value
+    bytes.synchronized {
+      RowsBroadcast.built.asScala
+        .getOrElseUpdate(bytes, mode.transform(RowsBroadcast.decode(bytes, schema)))
+    }
+  }
+
+  override protected def doUnpersist(blocking: Boolean): Unit = blocks.unpersist(blocking)
+
+  override protected def doDestroy(blocking: Boolean): Unit = blocks.destroy()
+}
+
+object RowsBroadcast {
+
+  /** A table lives as long as Spark keeps the blocks that it was built from. */
+  private val built =
+    java.util.Collections.synchronizedMap(new java.util.WeakHashMap[Array[Byte], Any])
+
+  def decode(blocks: Array[Byte], schema: StructType): Array[InternalRow] = {
+    val decoder = new BlockDecoder(schema, schema.indices.toArray)
+    val toUnsafe = UnsafeProjection.create(schema)
+    try
+      decoder
+        .batches(new ByteArrayInputStream(blocks))
+        .flatMap(_.rowIterator.asScala)
+        .map[InternalRow](toUnsafe(_).copy())
+        .toArray
+    finally decoder.close()
+  }
+}

@@ -1,0 +1,75 @@
+package carpool.spark.task
+
+import java.io.IOException
+
+import scala.util.Using
+
+import carpool.exchange.MissingPieceException
+import carpool.exchange.driver.StageFailure
+import carpool.exchange.driver.StageFailure.Blame
+import carpool.spark.Failures
+import org.apache.spark.{Partition, SparkContext, TaskContext, TaskKilledException}
+import org.apache.spark.carpool.Tasks
+import org.apache.spark.internal.Logging
+import org.apache.spark.memory.SparkOutOfMemoryError
+import org.apache.spark.rdd.RDD
+import org.apache.spark.sql.catalyst.InternalRow
+
+/** Either why a task failed, or its result for each input. */
+final case class Outcome[R](failure: Option[StageFailure], results: Seq[R])
+
+/**
+ * One partition for each task: it runs some of a stage's inputs in turn. A failure comes back as a
+ * value, because the driver and not Spark decides whether and where to try again.
+ */
+final class TaskRDD[R](
+    sc: SparkContext,
+    rows: RDD[InternalRow],
+    writer: InputWriter[R],
+    @transient private val inputsByTask: Seq[Seq[Int]]
+) extends RDD[Outcome[R]](sc, Nil) {
+  private val inputs = rows.getNumPartitions
+
+  override protected def getPartitions: Array[Partition] =
+    inputsByTask.zipWithIndex.map { case (mine, index) =>
+      TaskRDD.Inputs(index, mine.map(rows.partitions).toArray)
+    }.toArray
+
+  override def compute(split: Partition, task: TaskContext): Iterator[Outcome[R]] =
+    try {
+      val results = Using.resource(writer.open(LocalNode.current)) { out =>
+        split.asInstanceOf[TaskRDD.Inputs].splits.toList.map { input =>
+          Tasks.asPartition(task, input.index, inputs) { own =>
+            out.write(input.index, rows.iterator(input, own))
+          }
+        }
+      }
+      Iterator(Outcome(None, results))
+    } catch {
+      case killed: TaskKilledException => throw killed
+      case e @ (_: Exception | _: SparkOutOfMemoryError | _: StackOverflowError) =>
+        Iterator(Outcome(Some(TaskRDD.blame(e)), Nil))
+    }
+}
+
+object TaskRDD extends Logging {
+  private final case class Inputs(index: Int, splits: Array[Partition]) extends Partition
+
+  /** A class and not a lambda, which Spark would take apart for every job. */
+  final class First[T] extends (Iterator[T] => T) with Serializable {
+    override def apply(all: Iterator[T]): T = all.next()
+  }
+
+  private def blame(failure: Throwable): StageFailure = {
+    logWarning("A task failed", failure)
+    Failures
+      .causes(failure)
+      .collectFirst {
+        case known: StageFailure => known
+        case e: MissingPieceException => new StageFailure(Blame.INPUT, e.getMessage)
+        case e: IOException if s"$e".contains("No space left") => new StageFailure(Blame.DISK, s"$e")
+        case e @ (_: IOException | _: OutOfMemoryError) => new StageFailure(Blame.NODE, s"$e")
+      }
+      .getOrElse(new StageFailure(Blame.JOB, Failures.explain(failure)))
+  }
+}

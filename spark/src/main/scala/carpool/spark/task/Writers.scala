@@ -1,0 +1,69 @@
+package carpool.spark.task
+
+import scala.util.Using
+
+import carpool.exchange.MapOutputWriter
+import carpool.exchange.driver.Part
+import carpool.link.Digest
+import carpool.spark.columnar.{BlockSink, PartitionedEncoder}
+import carpool.spark.output.ParquetPart
+import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.types.StructType
+
+/** What a task does with each input's rows. `R` goes back to the driver. */
+trait InputWriter[R] extends Serializable {
+
+  /** Once for each task. */
+  def open(node: LocalNode): InputWriter.Open[R]
+}
+
+object InputWriter {
+  trait Open[R] extends AutoCloseable {
+    def write(input: Int, rows: Iterator[InternalRow]): R
+    override def close(): Unit = ()
+  }
+}
+
+/** Makes a map output of each input, and gives its encoded report. */
+final case class PieceWriter(stage: Digest, schema: StructType, router: Router)
+    extends InputWriter[Array[Byte]] {
+
+  override def open(node: LocalNode): InputWriter.Open[Array[Byte]] =
+    new InputWriter.Open[Array[Byte]] with BlockSink {
+      private val route = router.open()
+      private val encoder = new PartitionedEncoder(schema, router.partitions, this)
+      private var output: MapOutputWriter = _
+
+      override def write(partition: Int, bytes: Array[Byte], offset: Int, length: Int): Unit =
+        output.append(partition, bytes, offset, length)
+
+      override def write(input: Int, rows: Iterator[InternalRow]): Array[Byte] =
+        Using.resource(node.exchange.newOutput(router.partitions)) { opened =>
+          output = opened
+          route.begin(input)
+          while (rows.hasNext) {
+            val row = rows.next()
+            encoder.add(route(row), row)
+          }
+          encoder.flush()
+          node.exchange.keep(stage, input, opened).encode()
+        }
+
+      override def close(): Unit = encoder.close()
+    }
+}
+
+/** Makes an output file of each input. */
+final case class PartWriter(schema: StructType) extends InputWriter[Part] {
+  override def open(node: LocalNode): InputWriter.Open[Part] = (input, rows) =>
+    if (PartWriter.isWritten(input, rows)) node.keep(ParquetPart.write(rows, schema, _))
+    else Part.NONE
+}
+
+object PartWriter {
+
+  /** The first part is written even if it is empty, so that an empty result has its schema. */
+  def isWritten(input: Int, rows: Iterator[InternalRow]): Boolean = input == 0 || rows.hasNext
+
+  def fileName(input: Int): String = f"part-$input%05d.parquet"
+}

@@ -1,0 +1,56 @@
+package org.apache.spark.carpool
+
+import org.apache.spark.{TaskContext, TaskContextImpl}
+import org.apache.spark.executor.CoarseGrainedExecutorBackend
+
+/** What an executor needs of Spark's internals. */
+object Tasks {
+
+  /** Registers with the driver and runs tasks until it goes away. */
+  def serve(driverUrl: String, node: Int, address: String, cores: Int): Unit =
+    CoarseGrainedExecutorBackend.main(
+      Array(
+        "--driver-url" -> driverUrl,
+        "--executor-id" -> PinnedCluster.executorId(node),
+        "--hostname" -> address,
+        "--cores" -> cores.toString,
+        "--app-id" -> PinnedCluster.Master
+      ).flatMap { case (option, value) => Seq(option, value) }
+    )
+
+  /**
+   * Runs `body` as if it were a task of its own for that partition. So an input sees the same
+   * partition id on every holder, however inputs are packed into tasks, and its operators give back
+   * their memory before the next input begins.
+   */
+  def asPartition[T](task: TaskContext, partition: Int, partitions: Int)(
+      body: TaskContext => T
+  ): T = {
+    val own = new TaskContextImpl(
+      task.stageId(),
+      task.stageAttemptNumber(),
+      partition,
+      task.taskAttemptId(),
+      task.attemptNumber(),
+      partitions,
+      task.taskMemoryManager(),
+      task.getLocalProperties,
+      null,
+      task.taskMetrics(),
+      task.cpus(),
+      task.resources()
+    ) {
+      override def isInterrupted(): Boolean = task.isInterrupted()
+      override def killTaskIfInterrupted(): Unit = task.killTaskIfInterrupted()
+    }
+    TaskContext.setTaskContext(own)
+    try {
+      task.killTaskIfInterrupted()
+      body(own)
+    } finally {
+      try own.markTaskCompleted(None)
+      finally TaskContext.setTaskContext(task)
+      task.taskMemoryManager().cleanUpAllAllocatedMemory()
+    }
+  }
+}
