@@ -158,7 +158,7 @@ public final class Shuffle {
   }
 
   private CompletableFuture<Void> seal() {
-    List<Digest> ours = inputs.stream().map(input -> outputs.of(input).accepted().root()).toList();
+    List<Digest> ours = acceptedRoots();
     return pod.onLoop(roots.propose(ours))
         .thenAccept(
             winner -> {
@@ -181,16 +181,19 @@ public final class Shuffle {
     outputs.onFailure(new StageFailure(Blame.FINAL, "the stage was cancelled"));
   }
 
+  public Digest id() {
+    return plan.id();
+  }
+
   public Tally tally() {
     return tally;
   }
 
-  /** The part of the inputs that have been mapped. */
-  public double progress() {
-    return accepted.size() / (double) inputs.size();
-  }
-
   // What follows is for after start() has completed.
+
+  public List<Digest> acceptedRoots() {
+    return inputs.stream().map(input -> outputs.of(input).accepted().root()).toList();
+  }
 
   public long bytes(int partition) {
     return partitionBytes[partition];

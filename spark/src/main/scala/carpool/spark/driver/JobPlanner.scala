@@ -1,0 +1,63 @@
+package carpool.spark.driver
+
+import scala.concurrent.Future
+import scala.jdk.CollectionConverters._
+import scala.jdk.FutureConverters._
+import scala.util.{Success, Try}
+
+import carpool.pool.{Decisions, JobRecord, Night, Output}
+import carpool.spark.plan.{JobPlan, Snapshot}
+
+/** Plans jobs on the tables as they are now, and tells which need not run at all. */
+private final class JobPlanner(cluster: Cluster) {
+  import cluster.onLoop
+
+  /** A job that can't be planned fails alone. */
+  def plan(night: Night, records: Seq[JobRecord]): Future[Seq[Try[JobPlan]]] =
+    cluster.background(cluster.pool.catalog.tables.asScala.toSeq).flatMap { tables =>
+      Future.traverse(records) { record =>
+        cluster
+          .background(JobPlan(cluster.session, record.job, tables, decide(night, record, _)))
+          .transform(Success(_))
+      }
+    }
+
+  /** Earlier decisions stand while the tables do, so that a second attempt has the same stages. */
+  private def decide(night: Night, record: JobRecord, tables: Seq[Snapshot]): Decisions = {
+    val segments = JobPlan.segmentsOf(tables)
+    val earlier = Option(record.decisions).filter(_.tableSegments == segments)
+    val largest = tables.map(_.bytes).maxOption.getOrElse(0L)
+    val rounds = largest / (JobPlanner.PartitionBytes * cluster.cores) + 1
+    val salt = earlier.map(_.salt).filter(salt => !night.again || salt.startsWith(night.id))
+    new Decisions(
+      earlier.fold(cluster.cores * rounds.toInt)(_.partitions),
+      salt.getOrElse(if (night.again) night.id else ""),
+      segments
+    )
+  }
+
+  /** Is the job's last output what this plan would give, and are all its files still safe? */
+  def stillHolds(output: Option[Output], plan: JobPlan): Future[Boolean] =
+    output.filter(_.fingerprint == plan.stages.id.hex).fold(Future.successful(false)) { same =>
+      val checks = same.files.asScala.toSeq.map { file =>
+        val copies = file.holders.asScala.toSeq.map { node =>
+          cluster.store.verify(node, file.digest).asScala.map(_.booleanValue).recover(_ => false)
+        }
+        Future.sequence(copies).map(_.count(identity) >= 2)
+      }
+      Future.sequence(checks).map(_.forall(identity))
+    }
+
+  /** Blocks. */
+  def tablesAreUnchanged(decisions: Decisions): Boolean =
+    decisions.tableSegments.asScala.forall { case (name, ids) =>
+      val now = cluster.pool.catalog.table(name)
+      now.isPresent && now.get.segments.asScala.map(_.id) == ids.asScala
+    }
+}
+
+private object JobPlanner {
+
+  /** Of the largest table, as stored. Its rows take several times that in a reducer's memory. */
+  private val PartitionBytes = 48L << 20
+}

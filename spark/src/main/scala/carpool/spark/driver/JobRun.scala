@@ -1,0 +1,90 @@
+package carpool.spark.driver
+
+import java.util.concurrent.{CompletableFuture, CompletionException}
+
+import scala.concurrent.{Future, Promise}
+import scala.jdk.CollectionConverters._
+import scala.jdk.FutureConverters._
+
+import carpool.exchange.driver.{Part, Publication, StageFailure}
+import carpool.exchange.driver.StageFailure.Blame
+import carpool.link.{Digest, RefusedException}
+import carpool.node.StoreClient
+import carpool.pool.{Output, StageReport, StoredFile}
+import carpool.spark.plan.{JobPlan, Stage}
+import carpool.spark.task.PartWriter
+
+/** One try at a job: from claiming its stages to an output that is fit to commit. */
+private final class JobRun(
+    cluster: Cluster,
+    runs: StageRuns,
+    val plan: JobPlan,
+    last: Stage,
+    tactics: Stage => Tactics
+) {
+  import cluster.onLoop
+
+  private val earlier = last.lineage.init
+  private val result = Promise[Output]()
+  private var publication = Option.empty[Publication]
+  private var seconds = 0.0
+  private var unused = Seq.empty[Digest]
+
+  runs.claim(earlier, tactics)
+
+  def output: Future[Output] = result.future
+
+  def start(): Unit = if (!result.isCompleted) {
+    result.completeWith(runs.prepare(last).flatMap { case (_, inputs) => publish(inputs) })
+  }
+
+  def progress: String = s"${earlier.count(runs.isReady)} of ${earlier.size + 1} stages"
+
+  def cancel(): Unit = result.tryFailure(new StageFailure(Blame.FINAL, "the job was replaced"))
+
+  /** Only once the outcome is in the journal: until then a successor could use the data. */
+  def deleteData(): Unit = runs.delete(unused)
+
+  /** Call once, when the output is done. */
+  def close(keepData: Boolean): Seq[StageReport] = {
+    publication.foreach(_.cancel())
+    val (reports, released) = runs.release(earlier, keepData)
+    unused = released
+    reports ++ publication.map { written =>
+      val figures = Accounts.of(written.tally, last)
+      new StageReport(last.id.hex, s"$last", 1, "it writes the output", 1, figures, seconds)
+    }
+  }
+
+  private def publish(inputs: StageInputs): Future[Output] =
+    if (result.isCompleted) result.future
+    else {
+      val writer = PartWriter(last.schema)
+      val priority = tactics(last).priority
+      val work = new SparkWork[Part, Part](cluster, s"$last", priority, inputs, writer, identity)
+      val writers = if (tactics(last).seating.twins) 2 else 1
+      val startMillis = cluster.loop.nowMillis
+      publication = Some(new Publication(cluster.pod, work, writers, copy))
+      publication.get.start().asScala.map { parts =>
+        seconds = (cluster.loop.nowMillis - startMillis) / 1000.0
+        val files = parts.asScala.map(p => file(PartWriter.fileName(p.input), p.part, p.holders))
+        new Output(plan.stages.id.hex, files.asJava)
+      }
+    }
+
+  private def file(name: String, part: Part, holders: java.util.List[Integer]) =
+    new StoredFile(name, part.digest, part.bytes, part.rows, holders)
+
+  private def copy(
+      node: Int,
+      part: Part,
+      sources: java.util.List[Integer]
+  ): CompletableFuture[java.lang.Long] =
+    cluster.store.copy(node, file("output", part, sources)).exceptionally { failure =>
+      val blame = failure.getCause match {
+        case refused: RefusedException if refused.code == StoreClient.GONE => Blame.INPUT
+        case _ => Blame.NODE
+      }
+      throw new CompletionException(StageFailure.of(failure, blame))
+    }
+}

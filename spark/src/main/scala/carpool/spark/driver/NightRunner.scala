@@ -1,0 +1,148 @@
+package carpool.spark.driver
+
+import scala.collection.mutable
+import scala.concurrent.Future
+import scala.jdk.CollectionConverters._
+import scala.util.{Failure, Success}
+
+import carpool.link.Digest
+import carpool.pool.{JobRecord, Night}
+import carpool.spark.plan.JobPlan
+
+/**
+ * Runs whatever the journal says is unfinished, whoever submitted it and whether or not a client
+ * is still waiting. A new night and one that an earlier driver left take the same path.
+ */
+final class NightRunner(cluster: Cluster) {
+  import NightRunner._
+  import cluster.onLoop
+
+  private val journal = cluster.pool.journal
+  private val planner = new JobPlanner(cluster)
+  private val runs = new StageRuns(cluster)
+  private val inCare = mutable.Map.empty[String, Submission]
+  private val waiting = mutable.Queue.empty[Submission]
+  private val running = mutable.Set.empty[Submission]
+  private var isReading = false
+  private var mustReadAgain = false
+
+  /** Blocks until the nodes that are up have executors, or have had their chance. */
+  def prepare(): Unit = {
+    val start = System.nanoTime()
+    def waitedMillis = (System.nanoTime() - start) / 1000000
+    def missing = cluster.nodes.map(_.id).toSet
+      .intersect(cluster.pool.membership.live.asScala.map(_.toInt)) -- cluster.nodesWithExecutors
+    while (missing.nonEmpty && waitedMillis < MostExecutorWaitMillis) Thread.sleep(200)
+    Thread.sleep(2 * Cluster.ExecutorPollMillis)
+  }
+
+  /** Never returns. */
+  def serve(): Unit = {
+    journal.watch(() => cluster.loop.execute(() => read()))
+    cluster.every(ProgressMillis)(cluster.loop.execute(() => running.foreach(_.showProgress())))
+    cluster.every(SweepMillis) {
+      if (!cluster.attempt.isCurrent) sys.error("another driver has taken over")
+      cluster.loop.execute(() => read())
+    }
+    Thread.currentThread().join()
+  }
+
+  /** A reading that overlaps the end of a job could still show it unfinished, and is discarded. */
+  private def read(): Unit =
+    if (isReading) mustReadAgain = true
+    else {
+      isReading = true
+      val before = inCare.values.toSet
+      cluster.background(readJournal()).onComplete { found =>
+        isReading = false
+        val (records, nights, last) = found.get
+        if (before.forall(job => inCare.get(job.name).contains(job))) admit(records, nights, last)
+        else mustReadAgain = true
+        if (mustReadAgain) {
+          mustReadAgain = false
+          read()
+        }
+      }
+    }
+
+  private def readJournal() = {
+    val records = journal.jobs.asScala.toSeq
+    val open = records.filterNot(_.state.finished).map(_.night).distinct
+    val last = if (open.isEmpty) journal.lastNight.map(_.id).orElse("") else ""
+    (records, open.map(journal.night(_).get).sortBy(_.submittedAtMillis), last)
+  }
+
+  private def admit(records: Seq[JobRecord], nights: Seq[Night], lastNight: String): Unit = {
+    val byName = records.map(record => record.job.name -> record).toMap
+    inCare.values.filterNot(job => byName.get(job.name).exists(_.job == job.record.job)).foreach(_.cancel())
+    nights.foreach { night =>
+      val mine = night.jobs.asScala.toSeq.flatMap(job => byName.get(job.name)).filter(_.night == night.id)
+      val fresh = mine.filter(record => !record.state.finished && !inCare.contains(record.job.name))
+      if (fresh.nonEmpty) begin(night, mine, fresh.map(new Submission(cluster, planner, _, night)))
+    }
+    if (nights.isEmpty && inCare.isEmpty) {
+      val failed = records.filter(r => r.night == lastNight && r.state == JobRecord.State.FAILED)
+      runs.sweep(failed.flatMap(_.stages.asScala).map(stage => Digest.parse(stage.id)).toSet)
+    }
+  }
+
+  /** Finished jobs are planned too, so that a resumed night has the stages that it began with. */
+  private def begin(night: Night, all: Seq[JobRecord], fresh: Seq[Submission]): Unit = {
+    fresh.foreach(job => inCare(job.name) = job)
+    val started = for {
+      tries <- planner.plan(night, all)
+      plans = all.map(_.job.name).zip(tries)
+      sound = plans.collect { case (name, Success(plan)) => name -> plan }
+      nightPlan <- cluster.background(new NightPlan(night, sound))
+      toRun <- Future.traverse(fresh)(job => triage(job, plans.toMap.apply(job.name)))
+    } yield {
+      val byName = toRun.flatten.map { case (job, plan) => job.name -> (job, plan) }.toMap
+      for ((name, last) <- nightPlan.lastStages; (job, plan) <- byName.get(name)) {
+        waiting += job
+        until(job, job.follow(new JobRun(cluster, runs, plan, last, nightPlan.tactics)))
+      }
+      startMore()
+    }
+    started.failed.foreach(failure => fresh.foreach(job => until(job, job.fail(failure))))
+  }
+
+  /** Ends a job that can't run or need not, and returns any other. */
+  private def triage(
+      job: Submission,
+      planned: scala.util.Try[JobPlan]
+  ): Future[Option[(Submission, JobPlan)]] = planned match {
+    case Failure(failure) =>
+      until(job, job.fail(failure))
+      Future.successful(None)
+    case Success(plan) =>
+      planner.stillHolds(Option(job.record.output), plan).map { holds =>
+        if (holds) until(job, job.keepOutput(plan))
+        Option.unless(holds)(job -> plan)
+      }
+  }
+
+  private def until(job: Submission, journalled: Future[Unit]): Unit = journalled.onComplete {
+    written =>
+      written.get
+      inCare -= job.name
+      waiting -= job
+      running -= job
+      startMore()
+      read()
+  }
+
+  private def startMore(): Unit = while (running.size < JobsAtOnce && waiting.nonEmpty) {
+    val next = waiting.dequeue()
+    running += next
+    next.start()
+  }
+}
+
+private object NightRunner {
+
+  /** Enough to keep the link and the cores busy together. More only fills the disks. */
+  private val JobsAtOnce = 12
+  private val MostExecutorWaitMillis = 45000L
+  private val ProgressMillis = 5000L
+  private val SweepMillis = 10000L
+}

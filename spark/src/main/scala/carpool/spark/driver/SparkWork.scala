@@ -1,0 +1,100 @@
+package carpool.spark.driver
+
+import java.util.concurrent.CompletableFuture
+
+import scala.concurrent.Future
+import scala.jdk.CollectionConverters._
+import scala.jdk.FutureConverters._
+
+import carpool.exchange.driver.{StageFailure, Task, Work}
+import carpool.exchange.driver.StageFailure.Blame
+import carpool.spark.{Failures, Settings}
+import carpool.spark.task.{InputWriter, Outcome, TaskRDD}
+import org.apache.spark.carpool.{PinnedCluster, Pins}
+
+/**
+ * Runs a stage's tasks as Spark jobs. A task is handed to Spark only when its node has verified all
+ * the partitions that it reads, so no core ever waits for the link.
+ *
+ * @param read turns what `writer` sends back into the result
+ */
+private final class SparkWork[W, R](
+    cluster: Cluster,
+    title: String,
+    urgency: Int,
+    stage: StageInputs,
+    writer: InputWriter[W],
+    read: W => R
+) extends Work[R] {
+  import cluster.onLoop
+
+  override def inputs(): Int = stage.count
+  override def bytes(input: Int): Long = stage.bytes(input)
+  override def describe(input: Int): String = stage.describe(input)
+  override def candidates(input: Int): java.util.List[Integer] =
+    stage.candidates(input).map(Int.box).asJava
+
+  override def run(tasks: java.util.List[Task[R]]): Unit = {
+    val (supplied, waiting) = tasks.asScala.toSeq
+      .groupBy(_.node)
+      .values
+      .map(mine => mine -> supply(mine))
+      .partition { case (_, supply) => supply.isDone && !supply.isCompletedExceptionally }
+    if (supplied.nonEmpty) submit(supplied.flatMap(_._1).toIndexedSeq)
+    waiting.foreach { case (mine, supply) =>
+      supply.asScala.onComplete(
+        _.fold(e => mine.foreach(_.failed(StageFailure.of(e, Blame.NODE))), _ => submit(mine))
+      )
+    }
+  }
+
+  private def partitionsOf(task: Task[R]) = task.inputs.asScala.flatMap(stage.partitionsOf(_))
+
+  private def supply(tasks: Seq[Task[R]]): CompletableFuture[Void] = {
+    val deliveries = tasks.flatMap(partitionsOf).groupMap(_._1)(read => Int.box(read._2)).map {
+      case (shuffle, partitions) => shuffle.deliver(tasks.head.node, partitions.asJava)
+    }
+    CompletableFuture.allOf(deliveries.toSeq: _*)
+  }
+
+  private def submit(tasks: Seq[Task[R]]): Unit = cluster
+    .background {
+      val sc = cluster.session.sparkContext
+      val unpin = PinnedCluster.pin(sc, java.util.UUID.randomUUID().toString, pins(tasks))
+      sc.setLocalProperty(Settings.TimeZoneKey, Settings.Sql(Settings.TimeZoneKey))
+      sc.setCallSite(title)
+      val inputs = tasks.map(_.inputs.asScala.map(_.toInt).toSeq)
+      val job = sc.submitJob(
+        new TaskRDD(sc, stage.bound.rows, writer, inputs),
+        new TaskRDD.First[Outcome[W]],
+        tasks.indices,
+        (index, outcome: Outcome[W]) => Future(report(tasks(index), outcome)).failed.foreach(Cluster.abandon),
+        ()
+      )
+      job.onComplete(_ => unpin())
+      // Spark would wait for ever for the tasks that were withdrawn or lost.
+      CompletableFuture.allOf(tasks.map(_.outcome): _*).asScala.failed.foreach(_ => job.cancel())
+      job
+    }
+    .flatten
+    .failed
+    .foreach(e => tasks.foreach(_.failed(new StageFailure(Blame.JOB, Failures.explain(e)))))
+
+  private def pins(tasks: Seq[Task[R]]): Pins = new Pins {
+    override def priority: Int = urgency
+    override def node(task: Int): Int = tasks(task).node
+    override def mayLaunch(task: Int): Boolean = {
+      tasks(task).started()
+      !tasks(task).outcome.isDone
+    }
+    override def lost(task: Int, reason: String): Unit =
+      tasks(task).failed(new StageFailure(Blame.NODE, reason))
+  }
+
+  private def report(task: Task[R], outcome: Outcome[W]): Unit = outcome.failure match {
+    case None => task.finished(outcome.results.map(read).asJava)
+    case Some(failure) =>
+      if (failure.blame == Blame.INPUT) partitionsOf(task).foreach(_._1.distrust(task.node))
+      task.failed(failure)
+  }
+}

@@ -1,0 +1,89 @@
+package carpool.spark.driver
+
+import scala.jdk.CollectionConverters._
+
+import carpool.coding.{Layout, Ownership}
+import carpool.exchange.driver.Shuffle
+import carpool.pool.StoredFile
+import carpool.spark.plan.{Binder, Stage}
+import carpool.spark.task._
+import org.apache.spark.NarrowDependency
+import org.apache.spark.rdd.RDD
+
+/** A stage bound to this pod's data, with what each of its inputs reads and where that is. */
+private final class StageInputs(
+    cluster: Cluster,
+    stage: Stage,
+    earlier: Map[Stage, Shuffle],
+    fetched: Map[Stage, Array[Byte]]
+) {
+  import StageInputs._
+
+  val bound: Stage.Bound = stage.bind(new Binder {
+    override def chunk(file: StoredFile) = ChunkSource(file)
+    override def partition(from: Stage, partition: Int) =
+      PartitionSource(earlier(from).`sealed`(partition))
+    override def fetch(from: Stage) = fetched(from)
+  })
+
+  private val chunks = (for {
+    scan <- stage.scans
+    segment <- scan.snapshot.table.segments.asScala
+    file <- segment.chunks.asScala
+  } yield file -> Chunk(scan.snapshot.toString, file, segment.layout)).toMap
+
+  private val shuffles = earlier.values.map(shuffle => shuffle.id -> shuffle).toMap
+
+  private val reads: IndexedSeq[Seq[BlockSource]] =
+    bound.rows.partitions.indices.map(sourcesOf(bound.rows, _))
+
+  def count: Int = reads.size
+
+  /** The layouts of the inputs that are one chunk and nothing else. Only they can be coded. */
+  val layouts: Map[Int, Layout] = reads.zipWithIndex.collect {
+    case (Seq(ChunkSource(file)), input) => input -> chunks(file).layout
+  }.toMap
+
+  def partitionsOf(input: Int): Seq[(Shuffle, Int)] = reads(input).collect {
+    case PartitionSource(read) => shuffles(read.stage) -> read.partition
+  }
+
+  private def chunksOf(input: Int) = reads(input).collect { case ChunkSource(f) => chunks(f) }
+
+  def bytes(input: Int): Long =
+    chunksOf(input).map(_.file.bytes).sum + partitionsOf(input).map { case (s, p) => s.bytes(p) }.sum
+
+  /** A chunk is read where it is stored. A partition is best read where it was sent. */
+  def candidates(input: Int): Seq[Int] = chunksOf(input).maxByOption(_.file.bytes) match {
+    case Some(chunk) =>
+      val holders = chunk.file.holders.asScala.map(_.toInt).toSeq
+      val (before, after) = holders.splitAt(input % holders.size)
+      after ++ before
+    case None =>
+      val largest = partitionsOf(input).maxByOption { case (shuffle, p) => shuffle.bytes(p) }
+      val owners = largest.toSeq.flatMap { case (shuffle, p) => shuffle.owners(p).asScala }
+      (owners.map(_.toInt) ++ heir(input) ++ cluster.nodes.map(_.id)).distinct
+  }
+
+  /** Where the input goes if its owner is away: the node that later stages deal it to. */
+  private def heir(input: Int): Option[Int] = {
+    val live = cluster.pod.availableMembers.asScala.map(member => Int.box(member.node)).toSet
+    Option.when(live.nonEmpty)(Ownership.deal(count, cluster.pod.members, live.asJava)(input))
+  }
+
+  def describe(input: Int): String = chunksOf(input).headOption
+    .fold(s"partition $input of stage '$stage'")(c => s"${c.file.name} of table ${c.table}")
+}
+
+private object StageInputs {
+  private final case class Chunk(table: String, file: StoredFile, layout: Layout)
+
+  private def sourcesOf(rdd: RDD[_], index: Int): Seq[BlockSource] = rdd.partitions(index) match {
+    case BlockPartition(_, source) if rdd.dependencies.isEmpty => Seq(source)
+    case _ =>
+      rdd.dependencies.flatMap {
+        case narrow: NarrowDependency[_] => narrow.getParents(index).flatMap(sourcesOf(narrow.rdd, _))
+        case _ => throw new IllegalStateException(s"$rdd shuffles by itself")
+      }
+  }
+}

@@ -1,0 +1,101 @@
+package carpool.spark.driver
+
+import java.util.Optional
+
+import scala.concurrent.Future
+import scala.jdk.CollectionConverters._
+import scala.jdk.FutureConverters._
+import scala.util.Using
+
+import carpool.exchange.MapReport
+import carpool.exchange.driver._
+import carpool.exchange.driver.StageFailure.Blame
+import carpool.link.{Digest, WireReader, WireWriter}
+import carpool.pool.{Figures, StageReport}
+import carpool.spark.plan.Stage
+import carpool.spark.task.{LocalNode, PieceWriter}
+
+/** A stage that shuffles, run once for all the jobs that need it. */
+private final class StageRun(
+    cluster: Cluster,
+    stage: Stage,
+    tactics: Tactics,
+    policy: CodingPolicy,
+    prepared: Future[(Digest, StageInputs)]
+) {
+  import cluster.onLoop
+
+  private var shuffle = Option.empty[Shuffle]
+  private var coding = Coding(1, None)
+  private var cancelled = false
+  private var seconds = 0.0
+  private var charged = Figures.NONE
+
+  /** Completes when later stages can read it. */
+  val ready: Future[Shuffle] = prepared.flatMap { case (id, inputs) =>
+    if (cancelled) throw new StageFailure(Blame.FINAL, "the stage was cancelled")
+    coding = policy.choose(stage, inputs, tactics.coding)
+    val layouts = inputs.layouts.map { case (input, layout) => Int.box(input) -> layout }.asJava
+    val plan = new Shuffle.Plan(id, stage.partitions, coding.r, tactics.priority, tactics.seating, layouts)
+    val writer = PieceWriter(id, stage.schema, inputs.bound.router)
+    val work = new SparkWork(cluster, s"$stage", tactics.priority, inputs, writer, MapReport.decode)
+    val started = new Shuffle(cluster.pod, plan, work, new StageRun.JournalledRoots(cluster, id))
+    val startMillis = cluster.loop.nowMillis
+    shuffle = Some(started)
+    started.start().asScala.map { _ =>
+      seconds = (cluster.loop.nowMillis - startMillis) / 1000.0
+      started
+    }
+  }
+
+  /** The blocks of a stage of one partition, read through the driver's own node. */
+  lazy val blocks: Future[Array[Byte]] = ready.flatMap(fetch(_, StageRun.MostFetches))
+
+  private def fetch(from: Shuffle, tries: Int): Future[Array[Byte]] = from
+    .deliver(cluster.self.id, java.util.List.of(0))
+    .asScala
+    .map(_ => LocalNode.current.exchange -> from.`sealed`(0))
+    .flatMap { case (exchange, partition) =>
+      cluster.background(Using.resource(exchange.open(partition))(_.readAllBytes()))
+    }
+    .recoverWith { case _ if tries > 1 =>
+      from.distrust(cluster.self.id)
+      fetch(from, tries - 1)
+    }
+
+  /** The name of its data on the nodes, once it has any. */
+  def storedAs: Option[Digest] = shuffle.map(_.id)
+
+  def cancel(): Unit = {
+    cancelled = true
+    shuffle.foreach(_.cancel())
+  }
+
+  /** One job's share of what no job has been charged yet, so that a night's jobs add up. */
+  def charge(payers: Int, sharers: Int): Option[StageReport] = shuffle.map { started =>
+    val share = Accounts.share(Accounts.of(started.tally, stage), charged, payers)
+    charged = charged.plus(share)
+    val reason = coding.uncodedReason.orNull
+    new StageReport(started.id.hex, s"$stage", coding.r, reason, sharers, share, seconds)
+  }
+}
+
+private object StageRun {
+  private val MostFetches = 4
+
+  private type Digests = java.util.List[Digest]
+
+  /** Keyed by the stage's name on the nodes. */
+  private final class JournalledRoots(cluster: Cluster, id: Digest) extends Roots {
+    override def read() = inJournal(cluster.attempt.decided(id.hex).map(decode): Optional[Digests])
+
+    override def propose(roots: Digests) = inJournal {
+      val bytes = new WireWriter().list(roots, (out: WireWriter, root: Digest) => out.digest(root))
+      decode(cluster.attempt.decide(id.hex, bytes.toBytes))
+    }
+
+    
+    private def decode(bytes: Array[Byte]): Digests = new WireReader(bytes).list(_.digest)
+    private def inJournal[T](body: => T) = cluster.background(body).asJava.toCompletableFuture
+  }
+}

@@ -1,0 +1,104 @@
+package carpool.spark.driver
+
+import scala.collection.mutable
+import scala.concurrent.{Future, Promise}
+import scala.jdk.CollectionConverters._
+
+import carpool.link.Digest
+import carpool.pool.StageReport
+import carpool.spark.plan.Stage
+
+/** The stages that unfinished jobs need. Each runs once, and its data goes when its last job does. */
+private final class StageRuns(cluster: Cluster) {
+  import cluster.onLoop
+
+  private final class Entry(val tactics: Tactics) {
+    var users = 0
+    var mostUsers = 0
+    var keepsData = false
+    var run = Option.empty[StageRun]
+  }
+
+  private val policy = new CodingPolicy(cluster)
+  private val entries = mutable.Map.empty[Digest, Entry]
+
+  /** A job says what it will need, which may be long before it starts. */
+  def claim(stages: Seq[Stage], tactics: Stage => Tactics): Unit = stages.foreach { stage =>
+    val entry = entries.getOrElseUpdate(stage.id, new Entry(tactics(stage)))
+    entry.users += 1
+    entry.mostUsers = math.max(entry.mostUsers, entry.users)
+  }
+
+  /**
+   * Gives the job's share of the costs, and the data that may now be deleted. Data that is kept is
+   * left for a later sweep.
+   */
+  def release(stages: Seq[Stage], keepData: Boolean): (Seq[StageReport], Seq[Digest]) = {
+    val mine = stages.map(stage => entries(stage.id))
+    val reports = mine.flatMap(entry => entry.run.flatMap(_.charge(entry.users, entry.mostUsers)))
+    mine.foreach { entry =>
+      entry.users -= 1
+      entry.keepsData ||= keepData
+    }
+    entries.filterInPlace((_, entry) => entry.users > 0)
+    val unused = mine.filter(_.users == 0)
+    unused.flatMap(_.run).foreach(_.cancel())
+    (reports, unused.filterNot(_.keepsData).flatMap(_.run).flatMap(_.storedAs))
+  }
+
+  def delete(stored: Seq[Digest]): Unit = {
+    val unused = stored.diff(entries.values.flatMap(_.run).flatMap(_.storedAs).toSeq)
+    if (unused.nonEmpty) cluster.pod.drop(false, unused.asJava)
+    cluster.background(unused.foreach(name => cluster.attempt.forget(name.hex)))
+  }
+
+  /** Deletes the data of all stages but these. Only for when no job is unfinished. */
+  def sweep(keep: Set[Digest]): Unit = if (entries.isEmpty) {
+    cluster.pod.drop(true, keep.toSeq.asJava)
+    cluster.background(cluster.attempt.decidedKeys.asScala.toSet -- keep.map(_.hex)).foreach {
+      stale => if (entries.isEmpty) cluster.background(stale.foreach(cluster.attempt.forget))
+    }
+  }
+
+  def isReady(stage: Stage): Boolean =
+    entries.get(stage.id).flatMap(_.run).exists(_.ready.isCompleted)
+
+  /**
+   * Runs all that the stage needs, and binds it. Also gives the name for its data, which covers the
+   * accepted roots of what it reads: so even a job that is not deterministic can never mix outputs
+   * that were made from different rows.
+   */
+  def prepare(stage: Stage): Future[(Digest, StageInputs)] = {
+    val needed = stage.fetched ++ stage.inputs
+    val runs = needed.map(from => from -> run(from)).toMap
+    val blocks = stage.fetched.map(runs(_).blocks)
+    StageRuns.all(needed.map(runs(_).ready)).zip(StageRuns.all(blocks)).flatMap {
+      case (shuffles, bytes) =>
+        val name = Digest.hasher().putDigest(stage.id)
+        shuffles.foreach(_.acceptedRoots.forEach(name.putDigest(_)))
+        val (earlier, fetched) = (needed.zip(shuffles).toMap, stage.fetched.zip(bytes).toMap)
+        cluster.background(name.finish() -> new StageInputs(cluster, stage, earlier, fetched))
+    }
+  }
+
+  /** A stage that failed for one job is tried afresh for the next. */
+  private def run(stage: Stage): StageRun = {
+    val entry = entries(stage.id)
+    if (entry.run.forall(_.ready.value.exists(_.isFailure))) {
+      entry.run = Some(new StageRun(cluster, stage, entry.tactics, policy, prepare(stage)))
+    }
+    entry.run.get
+  }
+}
+
+private object StageRuns {
+
+  /** Like `Future.sequence`, but fails as soon as any one does. */
+  private def all[T](futures: Seq[Future[T]]): Future[Seq[T]] = {
+    implicit val sameThread: scala.concurrent.ExecutionContext =
+      scala.concurrent.ExecutionContext.parasitic
+    val result = Promise[Seq[T]]().completeWith(Future.sequence(futures))
+    futures.foreach(_.failed.foreach(result.tryFailure))
+    result.future
+  }
+}

@@ -1,0 +1,123 @@
+package carpool.spark.driver
+
+import scala.concurrent.Future
+import scala.jdk.CollectionConverters._
+import scala.util.{Failure, Success, Try}
+
+import carpool.exchange.driver.StageFailure
+import carpool.exchange.driver.StageFailure.Blame
+import carpool.pool._
+import carpool.pool.JobRecord.State
+import carpool.spark.Failures
+import carpool.spark.plan.JobPlan
+import org.apache.spark.internal.Logging
+
+/** An unfinished job in this driver's care, and all that is written to the journal about it. */
+private final class Submission(
+    cluster: Cluster,
+    planner: JobPlanner,
+    val record: JobRecord,
+    night: Night
+) extends Logging {
+  import Submission._
+  import cluster.onLoop
+
+  private var run = Option.empty[JobRun]
+  private var lastWrite: Future[Any] = Future.unit
+  private var lastProgress = ""
+  private var cancelled = false
+
+  def name: String = record.job.name
+
+  def cancel(): Unit = {
+    cancelled = true
+    run.foreach(_.cancel())
+  }
+
+  def fail(failure: Throwable): Future[Unit] = finish(Failure(failure), Nil, record.decisions)
+
+  /** The earlier output is committed again, as it is in the journal by now. */
+  def keepOutput(plan: JobPlan): Future[Unit] = write { now =>
+    val maps = plan.stages.lineage.flatMap(_.scans).map(_.snapshot.table.chunks.size.toLong).sum
+    val note = "nothing has changed since its last run, so its output stands (see --again)"
+    ended(now, plan.decisions, State.COMPLETE)
+      .withFigures(Accounts.allReused(maps))
+      .withNotes(java.util.List.of(note))
+  }
+
+  /** Completes when the journal has the outcome, which may be that the job is queued again. */
+  def follow(started: JobRun): Future[Unit] = {
+    run = Some(started)
+    if (cancelled) started.cancel()
+    started.output.transformWith { outcome =>
+      val isWorthKeeping = outcome.isFailure && !cancelled && !isIrreproducible(outcome)
+      val reports = started.close(isWorthKeeping)
+      finish(outcome, reports, started.plan.decisions).andThen(_ => started.deleteData())
+    }
+  }
+
+  def start(): Unit = run.foreach { started =>
+    write(_.withState(State.RUNNING).withDecisions(started.plan.decisions))
+    started.start()
+  }
+
+  def showProgress(): Unit =
+    run.filterNot(_.output.isCompleted).map(_.progress).filter(_ != lastProgress).foreach { text =>
+      lastProgress = text
+      write(_.withProgress(text))
+    }
+
+  private def finish(outcome: Try[Output], reports: Seq[StageReport], decisions: Decisions) = {
+    def charged(now: JobRecord) = now
+      .withFigures(reports.map(_.figures).foldLeft(now.figures)(_.plus(_)))
+      .withStages(reports.asJava)
+    outcome match {
+      case _ if cancelled => Future.unit
+      case Success(output) =>
+        val notes = Seq(NotRepeatable).filter(_ => run.exists(!_.plan.isRepeatable)).asJava
+        write { now =>
+          // A later night took this job over, and expects the tables as they were by then.
+          if (now.night != night.id && !planner.tablesAreUnchanged(decisions)) {
+            charged(now).withState(State.QUEUED)
+          } else ended(charged(now), decisions, State.COMPLETE).withOutput(output).withNotes(notes)
+        }
+      case _ if isIrreproducible(outcome) && record.notes.size < MostRedos =>
+        val salt = s"${night.id} ${java.util.UUID.randomUUID()}"
+        val afresh = new Decisions(decisions.partitions, salt, decisions.tableSegments)
+        val notes = record.notes.asScala :+ s"started again: ${explain(outcome.failed.get)}"
+        write(charged(_).withState(State.QUEUED).withDecisions(afresh).withNotes(notes.asJava))
+      case Failure(failure) =>
+        logWarning(s"Job $name failed", failure)
+        write(now => ended(charged(now), decisions, State.FAILED).withError(explain(failure)))
+    }
+  }
+
+  private def ended(now: JobRecord, decisions: Decisions, state: State) = now
+    .withState(state)
+    .withDecisions(decisions)
+    .withProgress("")
+    .withSeconds(math.max(0, System.currentTimeMillis() - night.submittedAtMillis) / 1000.0)
+
+  /** Writes go in order. One that comes after the job's text was replaced changes nothing. */
+  private def write(change: JobRecord => JobRecord): Future[Unit] = {
+    val done = lastWrite.transformWith { _ =>
+      cluster.background[Unit](cluster.attempt.update(name, record.job, change(_)))
+    }
+    lastWrite = done
+    done
+  }
+}
+
+private object Submission {
+  private val MostRedos = 3
+  private val NotRepeatable =
+    "its logic is not deterministic, so its output can't be compared with the reference (P1)"
+
+  private def known(failure: Throwable) =
+    Failures.causes(failure).collectFirst { case stage: StageFailure => stage }
+
+  private def isIrreproducible(outcome: Try[_]) =
+    outcome.failed.toOption.flatMap(known).exists(_.blame == Blame.IRREPRODUCIBLE)
+
+  private def explain(failure: Throwable) = known(failure).fold(Failures.explain(failure))(_.getMessage)
+}
