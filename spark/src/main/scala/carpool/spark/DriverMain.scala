@@ -5,7 +5,7 @@ import java.nio.file.Path
 import carpool.pool.{DriverAddress, Pool}
 import carpool.spark.driver.{Cluster, NightRunner}
 import carpool.spark.task.LocalNode
-import org.apache.spark.carpool.PinnedCluster
+import org.apache.spark.scheduler.carpool.PinnedCluster
 import org.apache.spark.sql.SparkSession
 
 /**

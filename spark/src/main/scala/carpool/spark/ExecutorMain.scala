@@ -5,7 +5,7 @@ import java.nio.file.Path
 import carpool.link.PoolSecret
 import carpool.pool.PoolSpec
 import carpool.spark.task.LocalNode
-import org.apache.spark.carpool.Tasks
+import org.apache.spark.scheduler.carpool.Tasks
 
 /** `POOLDIR NODEID DRIVERURL`: a node's Spark executor, started by its daemon. */
 object ExecutorMain {

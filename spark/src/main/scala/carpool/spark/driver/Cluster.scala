@@ -8,7 +8,7 @@ import scala.jdk.CollectionConverters._
 import carpool.exchange.driver.{Loop, Pod}
 import carpool.node.StoreClient
 import carpool.pool.{Attempt, FencedException, NodeSpec, Pool, UnavailableException}
-import org.apache.spark.carpool.PinnedCluster
+import org.apache.spark.scheduler.carpool.PinnedCluster
 import org.apache.spark.internal.Logging
 import org.apache.spark.sql.SparkSession
 

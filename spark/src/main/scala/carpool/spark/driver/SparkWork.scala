@@ -10,7 +10,7 @@ import carpool.exchange.driver.{StageFailure, Task, Work}
 import carpool.exchange.driver.StageFailure.Blame
 import carpool.spark.{Failures, Settings}
 import carpool.spark.task.{InputWriter, Outcome, TaskRDD}
-import org.apache.spark.carpool.{PinnedCluster, Pins}
+import org.apache.spark.scheduler.carpool.{PinnedCluster, Pins}
 
 /**
  * Runs a stage's tasks as Spark jobs. A task is handed to Spark only when its node has verified all

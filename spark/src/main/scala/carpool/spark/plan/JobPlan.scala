@@ -3,6 +3,7 @@ package carpool.spark.plan
 import scala.jdk.CollectionConverters._
 
 import carpool.pool.{Decisions, Job, Table, UserError}
+import carpool.spark.output.ParquetPart
 import org.apache.spark.sql.{classic, AnalysisException, Encoders, SparkSession}
 import org.apache.spark.sql.catalyst.plans.logical.{Command, LogicalPlan, ParsedStatement}
 import org.apache.spark.sql.catalyst.trees.TreePattern.{CURRENT_LIKE, EXPRESSION_WITH_RANDOM_SEED}
@@ -41,6 +42,7 @@ object JobPlan {
     session.withActive {
       session.experimental.extraStrategies = Seq(StoredTable.Strategy)
       val query = analyse(session, job, tables)
+      ParquetPart.check(query.analyzed.schema)
       val read = query.analyzed.collectWithSubqueries { case table: StoredTable => table.snapshot }
       val decisions = decide(read.distinct)
       session.conf.set(SQLConf.SHUFFLE_PARTITIONS.key, decisions.partitions.toLong)

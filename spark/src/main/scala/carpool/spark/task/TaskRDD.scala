@@ -9,7 +9,7 @@ import carpool.exchange.driver.StageFailure
 import carpool.exchange.driver.StageFailure.Blame
 import carpool.spark.Failures
 import org.apache.spark.{Partition, SparkContext, TaskContext, TaskKilledException}
-import org.apache.spark.carpool.Tasks
+import org.apache.spark.scheduler.carpool.Tasks
 import org.apache.spark.internal.Logging
 import org.apache.spark.memory.SparkOutOfMemoryError
 import org.apache.spark.rdd.RDD

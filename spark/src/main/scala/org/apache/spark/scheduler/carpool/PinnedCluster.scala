@@ -1,4 +1,4 @@
-package org.apache.spark.carpool
+package org.apache.spark.scheduler.carpool
 
 import java.util.concurrent.ConcurrentHashMap
 

@@ -1,4 +1,4 @@
-package org.apache.spark.carpool
+package org.apache.spark.scheduler.carpool
 
 import org.apache.spark.{TaskContext, TaskContextImpl}
 import org.apache.spark.executor.CoarseGrainedExecutorBackend
