@@ -30,7 +30,9 @@ final class NightRunner(cluster: Cluster) {
   def prepare(): Unit = {
     val start = System.nanoTime()
     def waitedMillis = (System.nanoTime() - start) / 1000000
-    def missing = cluster.nodes.map(_.id).toSet
+    def missing = cluster.nodes
+      .map(_.id)
+      .toSet
       .intersect(cluster.pool.membership.live.asScala.map(_.toInt)) -- cluster.nodesWithExecutors
     while (missing.nonEmpty && waitedMillis < MostExecutorWaitMillis) Thread.sleep(200)
     Thread.sleep(2 * Cluster.ExecutorPollMillis)
@@ -74,9 +76,12 @@ final class NightRunner(cluster: Cluster) {
 
   private def admit(records: Seq[JobRecord], nights: Seq[Night], lastNight: String): Unit = {
     val byName = records.map(record => record.job.name -> record).toMap
-    inCare.values.filterNot(job => byName.get(job.name).exists(_.job == job.record.job)).foreach(_.cancel())
+    inCare.values
+      .filterNot(job => byName.get(job.name).exists(_.job == job.record.job))
+      .foreach(_.cancel())
     nights.foreach { night =>
-      val mine = night.jobs.asScala.toSeq.flatMap(job => byName.get(job.name)).filter(_.night == night.id)
+      val mine =
+        night.jobs.asScala.toSeq.flatMap(job => byName.get(job.name)).filter(_.night == night.id)
       val fresh = mine.filter(record => !record.state.finished && !inCare.contains(record.job.name))
       if (fresh.nonEmpty) begin(night, mine, fresh.map(new Submission(cluster, planner, _, night)))
     }

@@ -68,7 +68,8 @@ private final class SparkWork[W, R](
         new TaskRDD(sc, stage.bound.rows, writer, inputs),
         new TaskRDD.First[Outcome[W]],
         tasks.indices,
-        (index, outcome: Outcome[W]) => Future(report(tasks(index), outcome)).failed.foreach(Cluster.abandon),
+        (index, outcome: Outcome[W]) =>
+          Future(report(tasks(index), outcome)).failed.foreach(Cluster.abandon),
         ()
       )
       job.onComplete(_ => unpin())

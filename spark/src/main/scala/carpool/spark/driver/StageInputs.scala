@@ -51,7 +51,9 @@ private final class StageInputs(
   private def chunksOf(input: Int) = reads(input).collect { case ChunkSource(f) => chunks(f) }
 
   def bytes(input: Int): Long =
-    chunksOf(input).map(_.file.bytes).sum + partitionsOf(input).map { case (s, p) => s.bytes(p) }.sum
+    chunksOf(input).map(_.file.bytes).sum + partitionsOf(input).map { case (s, p) =>
+      s.bytes(p)
+    }.sum
 
   /** A chunk is read where it is stored. A partition is best read where it was sent. */
   def candidates(input: Int): Seq[Int] = chunksOf(input).maxByOption(_.file.bytes) match {
@@ -82,7 +84,8 @@ private object StageInputs {
     case BlockPartition(_, source) if rdd.dependencies.isEmpty => Seq(source)
     case _ =>
       rdd.dependencies.flatMap {
-        case narrow: NarrowDependency[_] => narrow.getParents(index).flatMap(sourcesOf(narrow.rdd, _))
+        case narrow: NarrowDependency[_] =>
+          narrow.getParents(index).flatMap(sourcesOf(narrow.rdd, _))
         case _ => throw new IllegalStateException(s"$rdd shuffles by itself")
       }
   }

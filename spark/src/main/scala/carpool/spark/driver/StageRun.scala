@@ -36,7 +36,8 @@ private final class StageRun(
     if (cancelled) throw new StageFailure(Blame.FINAL, "the stage was cancelled")
     coding = policy.choose(stage, inputs, tactics.coding)
     val layouts = inputs.layouts.map { case (input, layout) => Int.box(input) -> layout }.asJava
-    val plan = new Shuffle.Plan(id, stage.partitions, coding.r, tactics.priority, tactics.seating, layouts)
+    val plan =
+      new Shuffle.Plan(id, stage.partitions, coding.r, tactics.priority, tactics.seating, layouts)
     val writer = PieceWriter(id, stage.schema, inputs.bound.router)
     val work = new SparkWork(cluster, s"$stage", tactics.priority, inputs, writer, MapReport.decode)
     val started = new Shuffle(cluster.pod, plan, work, new StageRun.JournalledRoots(cluster, id))
@@ -58,9 +59,10 @@ private final class StageRun(
     .flatMap { case (exchange, partition) =>
       cluster.background(Using.resource(exchange.open(partition))(_.readAllBytes()))
     }
-    .recoverWith { case _ if tries > 1 =>
-      from.distrust(cluster.self.id)
-      fetch(from, tries - 1)
+    .recoverWith {
+      case _ if tries > 1 =>
+        from.distrust(cluster.self.id)
+        fetch(from, tries - 1)
     }
 
   /** The name of its data on the nodes, once it has any. */
@@ -94,7 +96,6 @@ private object StageRun {
       decode(cluster.attempt.decide(id.hex, bytes.toBytes))
     }
 
-    
     private def decode(bytes: Array[Byte]): Digests = new WireReader(bytes).list(_.digest)
     private def inJournal[T](body: => T) = cluster.background(body).asJava.toCompletableFuture
   }

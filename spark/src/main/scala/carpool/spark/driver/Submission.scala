@@ -119,5 +119,6 @@ private object Submission {
   private def isIrreproducible(outcome: Try[_]) =
     outcome.failed.toOption.flatMap(known).exists(_.blame == Blame.IRREPRODUCIBLE)
 
-  private def explain(failure: Throwable) = known(failure).fold(Failures.explain(failure))(_.getMessage)
+  private def explain(failure: Throwable) =
+    known(failure).fold(Failures.explain(failure))(_.getMessage)
 }

@@ -19,8 +19,10 @@ private final class StageCutter(salt: String, shortcut: ShuffleExchangeExec => O
 
   private def cut(plan: SparkPlan): SparkPlan = plan
     .transformDown {
-      case exchange: ShuffleExchangeExec => shortcut(exchange).getOrElse(StageScan(shuffle(exchange)))
-      case BroadcastExchangeExec(mode, child) => StageBroadcast(gather(cut(child)), mode, child.output)
+      case exchange: ShuffleExchangeExec =>
+        shortcut(exchange).getOrElse(StageScan(shuffle(exchange)))
+      case BroadcastExchangeExec(mode, child) =>
+        StageBroadcast(gather(cut(child)), mode, child.output)
     }
     .transformAllExpressions { case subquery: ScalarSubquery =>
       val value = StageScan(gather(cut(JobPlan.prepare(subquery.plan.child))))
@@ -33,7 +35,8 @@ private final class StageCutter(salt: String, shortcut: ShuffleExchangeExec => O
     val plan = cut(exchange.child)
     exchange.outputPartitioning match {
       case range: RangePartitioning =>
-        val ranges = if (exchange.shuffleOrigin == ENSURE_REQUIREMENTS) narrowed(range, plan) else range
+        val ranges =
+          if (exchange.shuffleOrigin == ENSURE_REQUIREMENTS) narrowed(range, plan) else range
         new Stage(plan, Some(ranges), Some(gather(sample(ranges, plan))), salt)
       case other => new Stage(plan, Some(other), None, salt)
     }

@@ -67,7 +67,8 @@ object TaskRDD extends Logging {
       .collectFirst {
         case known: StageFailure => known
         case e: MissingPieceException => new StageFailure(Blame.INPUT, e.getMessage)
-        case e: IOException if s"$e".contains("No space left") => new StageFailure(Blame.DISK, s"$e")
+        case e: IOException if s"$e".contains("No space left") =>
+          new StageFailure(Blame.DISK, s"$e")
         case e @ (_: IOException | _: OutOfMemoryError) => new StageFailure(Blame.NODE, s"$e")
       }
       .getOrElse(new StageFailure(Blame.JOB, Failures.explain(failure)))
