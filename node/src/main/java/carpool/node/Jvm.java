@@ -48,7 +48,7 @@ public final class Jvm {
             "-XX:ReservedCodeCacheSize=64m",
             "-Dio.netty.allocator.maxOrder=7",
             "-Dio.netty.leakDetection.level=disabled");
-    return command(flags, "DAEMON", "node", "carpool.node.Daemon", arguments(poolDir, node));
+    return command(flags, "DAEMON", "node", Daemon.class.getName(), arguments(poolDir, node));
   }
 
   public List<String> driver(Path poolDir, NodeSpec node) {

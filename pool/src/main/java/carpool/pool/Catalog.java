@@ -3,16 +3,19 @@ package carpool.pool;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /** The tables. Names ignore case. Every method is atomic and linearizable. */
 public final class Catalog {
   private final Session session;
   private final Documents documents;
+  private final Watches watches;
   private final Folder<Table> tables;
 
-  Catalog(Session session, Documents documents, Folder<Table> tables) {
+  Catalog(Session session, Documents documents, Watches watches, Folder<Table> tables) {
     this.session = session;
     this.documents = documents;
+    this.watches = watches;
     this.tables = tables;
   }
 
@@ -31,6 +34,35 @@ public final class Catalog {
     return tables.all().stream().map(Document::value).toList();
   }
 
+  /** The listener runs once now, and after changes to the tables or the leases. Never blocks. */
+  public Subscription watch(Runnable listener) {
+    Subscription ofTables = watches.on(Paths.TABLES).subscribe(listener);
+    Subscription ofLeases = watches.on(Paths.LEASES).subscribe(listener);
+    return () -> {
+      ofTables.close();
+      ofLeases.close();
+    };
+  }
+
+  /** Take one before storing any chunk, and commit with it. */
+  public Lease lease() {
+    return new Lease(session, documents);
+  }
+
+  /**
+   * {@link #commit(Table)}, only while the lease is held.
+   *
+   * @throws UserError if it was lost
+   */
+  public void commit(Table table, Lease lease) {
+    documents.transact(
+        null,
+        transaction -> {
+          lease.guard(transaction);
+          return transaction.put(read(table.name()), table);
+        });
+  }
+
   /** Creates the table or replaces it. Its chunks must be synced on their holders. */
   public void commit(Table table) {
     documents.transact(null, transaction -> transaction.put(read(table.name()), table));
@@ -42,10 +74,21 @@ public final class Catalog {
    * @throws UserError if the table has another schema
    */
   public void append(String name, String schemaJson, Segment segment) {
+    append(name, schemaJson, segment, transaction -> {});
+  }
+
+  /** {@link #append(String, String, Segment)}, only while the lease is held. */
+  public void append(String name, String schemaJson, Segment segment, Lease lease) {
+    append(name, schemaJson, segment, lease::guard);
+  }
+
+  private void append(
+      String name, String schemaJson, Segment segment, Consumer<Transaction> guard) {
     session.barrier();
     documents.transact(
         null,
         transaction -> {
+          guard.accept(transaction);
           Document<Table> current = read(name);
           Table table = current.optional().orElse(new Table(name, schemaJson, List.of()));
           if (!table.schemaJson().equals(schemaJson)) {

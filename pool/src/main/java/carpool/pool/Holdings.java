@@ -2,7 +2,9 @@ package carpool.pool;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
  * Every file that a table or a job's output refers to, the output that a queued or failed job kept
@@ -14,6 +16,7 @@ public final class Holdings {
   private final JobStore store;
   private final Folder<Table> tables;
   private final Folder<KeptOutput> outputs;
+  private final Folder<JobStore.Head> jobs;
 
   Holdings(Session session, Documents documents, JobStore store, Folder<Table> tables) {
     this.session = session;
@@ -21,6 +24,23 @@ public final class Holdings {
     this.store = store;
     this.tables = tables;
     outputs = new Folder<>(session, documents, Paths.OUTPUTS, KeptOutput.class);
+    jobs = new Folder<>(session, documents, Paths.JOBS, JobStore.Head.class);
+  }
+
+  /** Reflects all that was confirmed before this call, and fetches only what changed. */
+  public Inventory inventory() {
+    session.barrier();
+    Set<String> leases = Set.copyOf(session.children(Paths.LEASES));
+    Set<String> unfinished =
+        jobs.all().stream()
+            .filter(job -> !job.value().record().state().finished())
+            .map(job -> Paths.nameOf(job.path()))
+            .collect(Collectors.toSet());
+    return new Inventory(
+        leases,
+        unfinished,
+        tables.all().stream().map(Document::value).toList(),
+        outputs.all().stream().map(kept -> kept.value().output()).toList());
   }
 
   /**

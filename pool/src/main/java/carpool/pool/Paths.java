@@ -35,6 +35,9 @@ final class Paths {
   /** By node: ephemeral. */
   static final String LIVE = "/live";
 
+  /** By id: ephemeral. See {@link Lease}. */
+  static final String LEASES = "/leases";
+
   /** See {@link Staging}. */
   static final String PARTS = "/parts";
 
@@ -51,7 +54,7 @@ final class Paths {
   static final List<String> FOLDERS =
       List.of(
           TABLES, JOBS, TEXTS, OUTPUTS, NIGHTS, DECIDED, EPOCHS, DRIVERS, TERMS, LEADERS, LIVE,
-          PARTS, STAGED, RECEIPTS, LAST);
+          PARTS, STAGED, RECEIPTS, LEASES, LAST);
 
   private Paths() {}
 

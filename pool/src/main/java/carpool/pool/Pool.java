@@ -38,7 +38,7 @@ public final class Pool implements Closeable {
     Documents documents = new Documents(session, writer);
     JobStore store = new JobStore(documents);
     Folder<Table> tables = new Folder<>(session, documents, Paths.TABLES, Table.class);
-    catalog = new Catalog(session, documents, tables);
+    catalog = new Catalog(session, documents, watches, tables);
     journal = new Journal(session, documents, watches, store);
     membership = new Membership(session, documents, watches);
     holdings = new Holdings(session, documents, store, tables);

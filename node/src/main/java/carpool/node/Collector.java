@@ -1,0 +1,130 @@
+package carpool.node;
+
+import carpool.link.Digest;
+import carpool.node.BlobStore.Blob;
+import carpool.node.BlobStore.Claimant;
+import carpool.pool.Inventory;
+import carpool.pool.StoredFile;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Deletes the blobs that nothing refers to, and that nothing will. Not thread-safe.
+ *
+ * <p>Whoever may commit a blob has first claimed it in the store, and before that became a
+ * <em>writer</em>: it took a lease, or it is an unfinished job. So an inventory that is read after
+ * the claim shows either that writer or all that it committed. A blob is <em>marked</em> with the
+ * writers of such an inventory, and deleted when a later one shows none of them and still no
+ * reference. A new claim voids the mark. No clocks are compared, and a restart only forgets marks.
+ */
+final class Collector {
+  private static final Logger LOG = LoggerFactory.getLogger(Collector.class);
+
+  /** An operator who pointed the pool at the wrong ZooKeeper gets this long to notice. */
+  static final Duration EMPTY_POOL_GRACE = Duration.ofMinutes(30);
+
+  private record Mark(long version, Set<String> leases, Set<String> jobs, long sinceNanos) {}
+
+  private final int self;
+  private final BlobStore store;
+  private final Duration grace;
+  private final LongSupplier clockNanos;
+  private Map<Digest, Mark> marks = new HashMap<>();
+  private final Set<Digest> onceReferenced = new HashSet<>();
+  private boolean inGrace;
+
+  Collector(int self, BlobStore store, Duration grace, LongSupplier clockNanos) {
+    this.self = self;
+    this.store = store;
+    this.grace = grace;
+    this.clockNanos = clockNanos;
+  }
+
+  /**
+   * Reads one inventory, collects by it, and returns it.
+   *
+   * @param holdsIntact asks another node; false if it does not answer
+   */
+  Inventory collect(Supplier<Inventory> freshInventory, BiPredicate<Integer, Digest> holdsIntact)
+      throws IOException {
+    List<Blob> blobs = store.list(); // First: the argument above depends on this order.
+    Inventory inventory = freshInventory.get();
+    Map<Digest, List<StoredFile>> references =
+        inventory.files().stream().collect(Collectors.groupingBy(StoredFile::digest));
+    Map<Digest, Mark> standing = new HashMap<>();
+    inGrace = false;
+    for (Blob blob : blobs) {
+      Set<Integer> holders = new HashSet<>();
+      for (StoredFile file : references.getOrDefault(blob.digest(), List.of())) {
+        holders.addAll(file.holders());
+        onceReferenced.add(blob.digest());
+      }
+      if (holders.contains(self)) {
+        continue;
+      }
+      Mark mark = mark(blob, inventory);
+      // A copy that was borrowed, or whose holder was replaced, may yet turn out to be the last.
+      if (isRipe(blob, mark, inventory)
+          && holders.stream().allMatch(holder -> holdsIntact.test(holder, blob.digest()))
+          && store.delete(blob)) {
+        LOG.debug("collected blob {}", blob.digest());
+        onceReferenced.remove(blob.digest());
+      } else {
+        standing.put(blob.digest(), mark);
+      }
+    }
+    marks = standing;
+    return inventory;
+  }
+
+  /** Whether some blob was spared only because it had not been garbage for long enough. */
+  boolean hasGarbageInGrace() {
+    return inGrace;
+  }
+
+  private Mark mark(Blob blob, Inventory inventory) {
+    Mark old = marks.get(blob.digest());
+    if (old != null && old.version() == blob.version()) {
+      return old;
+    }
+    Set<String> jobs = isFailedLoad(blob) ? Set.of() : inventory.unfinishedJobs();
+    return new Mark(blob.version(), inventory.leases(), jobs, clockNanos.getAsLong());
+  }
+
+  /** No job wrote it or can be reading it, so it need not wait for the night to end. */
+  private boolean isFailedLoad(Blob blob) {
+    return blob.claimant() == Claimant.LOAD && !onceReferenced.contains(blob.digest());
+  }
+
+  private boolean isRipe(Blob blob, Mark mark, Inventory inventory) {
+    if (!Collections.disjoint(mark.leases(), inventory.leases())
+        || !Collections.disjoint(mark.jobs(), inventory.unfinishedJobs())) {
+      return false;
+    }
+    if (isFailedLoad(blob)) {
+      return true; // Its commit was tied to its lease.
+    }
+    long ageNanos = clockNanos.getAsLong() - mark.sinceNanos();
+    if (blob.claimant() == Claimant.UNKNOWN
+        && !onceReferenced.contains(blob.digest())
+        && inventory.files().isEmpty()) {
+      return ageNanos >= EMPTY_POOL_GRACE.toNanos();
+    }
+    // An inventory is read record by record, and could miss a reference that moves between two.
+    boolean aged = ageNanos >= grace.toNanos();
+    inGrace |= !aged;
+    return aged;
+  }
+}

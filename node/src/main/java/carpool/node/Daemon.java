@@ -1,0 +1,82 @@
+package carpool.node;
+
+import carpool.pool.NodeSpec;
+import carpool.pool.Pool;
+import carpool.pool.PoolSpec;
+import carpool.pool.UserError;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.LoggerFactory;
+
+/** {@code Daemon POOLDIR NODEID}: runs a {@link Node} and its children until it is signalled. */
+public final class Daemon {
+  /** Leaving politely saves the others a timeout, and nothing depends on it. */
+  private static final long SHUTDOWN_SECONDS = 3;
+
+  private Daemon() {}
+
+  public static void main(String[] args) throws InterruptedException {
+    PrintStream console = System.err;
+    Resources resources = new Resources();
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDown(resources)));
+    try {
+      start(args, resources);
+    } catch (UserError | IOException e) {
+      console.println("carpool: " + (e instanceof UserError ? e.getMessage() : e));
+      System.exit(1);
+    } catch (RuntimeException e) {
+      e.printStackTrace(console);
+      System.exit(1);
+    }
+    new CountDownLatch(1).await();
+  }
+
+  private static void start(String[] args, Resources resources)
+      throws IOException, InterruptedException {
+    if (args.length != 2 || !args[1].matches("[0-9]{1,9}")) {
+      throw new UserError("usage: Daemon POOLDIR NODEID");
+    }
+    Path poolDir = Path.of(args[0]);
+    PoolSpec spec = PoolSpec.read(poolDir);
+    int id = Integer.parseInt(args[1]);
+    if (id >= spec.nodes().size()) {
+      throw new UserError(PoolSpec.file(poolDir) + " has no node " + id);
+    }
+    NodeSpec self = spec.node(id);
+    Jvm jvm = Jvm.installed();
+    Durably.createFolder(Path.of(self.dir()));
+    logToFile(self);
+
+    Node node = resources.add(Node.serve(poolDir, id, Patience.DEFAULT));
+    Pool pool = node.join();
+    resources.add(new Supervision(pool, self, node.candidacy(), poolDir, jvm));
+    LoggerFactory.getLogger(Daemon.class).info("up, on {}", self.socketAddress());
+  }
+
+  /** Must come before the first logger is made. */
+  private static void logToFile(NodeSpec self) {
+    setLogOption("showDateTime", "true");
+    setLogOption("dateTimeFormat", "yyyy-MM-dd HH:mm:ss.SSS '" + self.name() + "'");
+    setLogOption("showShortLogName", "true");
+    setLogOption("log.org.apache.zookeeper", "error");
+    setLogOption("log.org.apache.curator", "warn");
+    LogFile log = new LogFile(self.logs().resolve("daemon.log"));
+    System.setErr(new PrintStream(log, true, StandardCharsets.UTF_8));
+  }
+
+  private static void setLogOption(String name, String value) {
+    System.getProperties().putIfAbsent("org.slf4j.simpleLogger." + name, value);
+  }
+
+  private static void shutDown(Resources resources) {
+    try {
+      TimeUnit.SECONDS.timedJoin(Threads.start("shutdown", resources::close), SHUTDOWN_SECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

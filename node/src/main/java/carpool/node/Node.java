@@ -1,0 +1,172 @@
+package carpool.node;
+
+import carpool.exchange.NodeExchange;
+import carpool.link.CallServer;
+import carpool.link.PoolSecret;
+import carpool.link.TcpCalls;
+import carpool.link.UdpFrames;
+import carpool.pool.Keeper;
+import carpool.pool.NodeSpec;
+import carpool.pool.Pool;
+import carpool.pool.PoolSpec;
+import carpool.pool.UserError;
+import com.sun.security.auth.module.UnixSystem;
+import java.io.File;
+import java.io.IOException;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.function.IntFunction;
+
+/**
+ * Everything that a daemon does but run children. It starts in two steps, and the first waits for
+ * no other node: so nodes that start together, each lacking what another has, cannot deadlock.
+ */
+final class Node implements AutoCloseable {
+  private static final int COPY_THREADS = 12;
+  private static final int DISK_THREADS = 4;
+
+  private final Path poolDir;
+  private final PoolSpec spec;
+  private final NodeSpec self;
+  private final Resources resources = new Resources();
+  private Upkeep upkeep;
+  private Candidacy candidacy;
+
+  private Node(Path poolDir, int id) {
+    this.poolDir = poolDir;
+    this.spec = PoolSpec.read(poolDir);
+    this.self = spec.node(id);
+  }
+
+  /**
+   * Returns a node that serves its blobs, whether or not ZooKeeper is there.
+   *
+   * @throws UserError if the node is already running, or a port is in use
+   */
+  static Node serve(Path poolDir, int id, Patience patience) throws IOException {
+    Node node = new Node(poolDir, id);
+    try {
+      node.lock();
+      node.listen(patience);
+      return node;
+    } catch (BindException e) {
+      node.close();
+      throw new UserError(
+          "%s cannot start (%s): stop whatever uses that address, or change it in %s"
+              .formatted(node.self.name(), e.getMessage(), PoolSpec.file(poolDir)),
+          e);
+    } catch (IOException | RuntimeException e) {
+      node.close();
+      throw e;
+    }
+  }
+
+  /** Waits for ZooKeeper however long it takes, fetches what the disk lacks, and joins the pool. */
+  Pool join() throws InterruptedException {
+    Pool pool = resources.add(Pool.open(poolDir));
+    upkeep.catchUp(pool);
+    candidacy = new PodCandidacy(pool.membership(), self);
+    upkeep.begin(pool, () -> candidacy.term() != Candidacy.NONE, resources);
+    resources.add(pool.membership().join(self));
+    return pool;
+  }
+
+  /** Once joined. While it leads, the node also replaces holders that are gone. */
+  Candidacy candidacy() {
+    return candidacy;
+  }
+
+  @Override
+  public void close() {
+    resources.close();
+  }
+
+  private void lock() throws IOException {
+    Path folder = Path.of(self.dir());
+    Durably.createFolder(folder);
+    FileChannel file =
+        resources.add(
+            FileChannel.open(
+                folder.resolve("daemon.lock"),
+                StandardOpenOption.CREATE,
+                StandardOpenOption.WRITE));
+    if (file.tryLock() == null) {
+      throw new UserError(self.name() + " is already running: stop it first with `carpool down`");
+    }
+  }
+
+  private void listen(Patience patience) throws IOException {
+    PoolSecret secret = PoolSecret.load(PoolSpec.secretDir(poolDir));
+    InetAddress address = self.socketAddress().getAddress();
+    IntFunction<InetSocketAddress> nodes = node -> spec.node(node).socketAddress();
+    Services services = new Services();
+    TcpCalls calls = resources.add(new TcpCalls(secret, address, nodes));
+    UdpFrames frames =
+        resources.add(
+            UdpFrames.open(
+                secret,
+                self.id(),
+                address,
+                spec.multicastGroup(),
+                spec.multicast(),
+                nodes,
+                services));
+
+    Disk disk = new Disk(self.name(), self.diskBytes(), new File(self.dir())::getUsableSpace);
+    BlobStore store = new BlobStore(self.blobs(), self.scratch(), disk);
+    Uploads uploads = resources.add(new Uploads(store, System::nanoTime));
+    Copier copier = new Copier(self.id(), store, calls);
+    StoreClient client = new StoreClient(calls);
+    Mender mender = new Mender(spec, self, store, copier, client, resources.threads("mend", 4));
+    upkeep = new Upkeep(self.id(), store, mender, client, patience);
+    resources.add(new Chore("upload-expiry", 5_000, uploads::expire));
+    services.add(
+        StoreOp.SERVICE,
+        new StoreService(
+            store,
+            disk,
+            uploads,
+            copier,
+            resources.threads("copy", COPY_THREADS),
+            mender::missingCopies));
+    services.add(
+        NodeExchange.SERVICE,
+        resources.add(
+            new NodeExchange(
+                self.id(),
+                self.stages(),
+                calls,
+                frames,
+                disk,
+                resources.threads("disk", DISK_THREADS))));
+    disk.enforce();
+    for (Path folder :
+        List.of(self.blobs(), self.scratch(), self.stages(), self.localSocket().getParent())) {
+      makePrivate(folder);
+    }
+
+    resources.add(CallServer.tcp(secret, self.socketAddress(), services));
+    resources.add(CallServer.unix(self.localSocket(), services));
+    if (spec.keepers().contains(self.id())) {
+      resources.add(Keeper.start(spec, self.id(), secret));
+    }
+  }
+
+  /** The socket's folder may be under /tmp, where another user could have made it first. */
+  private static void makePrivate(Path folder) throws IOException {
+    Files.createDirectories(folder);
+    int owner = (Integer) Files.getAttribute(folder, "unix:uid", LinkOption.NOFOLLOW_LINKS);
+    if (owner != new UnixSystem().getUid()) {
+      throw new UserError(folder + " belongs to another user: remove it");
+    }
+    Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
+  }
+}

@@ -1,0 +1,77 @@
+package carpool.node;
+
+import carpool.exchange.Folders;
+import carpool.pool.DriverAddress;
+import carpool.pool.Membership;
+import carpool.pool.NodeSpec;
+import carpool.pool.Pool;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+
+/** Gives a node's two supervisors a thread, a clock, and news of the pool. */
+final class Supervision implements AutoCloseable {
+  private static final long TICK_MILLIS = 100;
+
+  /** A longer tick means that this daemon was paused, and its children with it. */
+  private static final long LONGEST_TICK_MILLIS = 1_000;
+
+  /** A task keeps its file as soon as it is written, so one this old was a dead executor's. */
+  private static final long ORPHAN_AGE_MILLIS = TimeUnit.MINUTES.toMillis(1);
+
+  private final Resources resources = new Resources();
+  private final DriverSupervisor driver;
+  private final ExecutorSupervisor executor;
+  private volatile Optional<DriverAddress> published = Optional.empty();
+  private long lastTickNanos = System.nanoTime();
+
+  Supervision(Pool pool, NodeSpec self, Candidacy candidacy, Path poolDir, Jvm jvm) {
+    LogFile driverLog = resources.add(new LogFile(self.logs().resolve("driver.log")));
+    LogFile executorLog = resources.add(new LogFile(self.logs().resolve("executor.log")));
+    driver =
+        new DriverSupervisor(
+            candidacy,
+            DriverSupervisor.delayMillis(pool.spec(), self),
+            () -> new Child(jvm.driver(poolDir, self), Jvm.driverTemp(self), driverLog));
+    executor =
+        new ExecutorSupervisor(
+            url ->
+                () -> {
+                  deleteOrphans(self.scratch());
+                  return new Child(
+                      jvm.executor(poolDir, self, url), Jvm.executorTemp(self), executorLog);
+                });
+    resources.add(driver::stop);
+    resources.add(executor::stop);
+    Membership membership = pool.membership();
+    resources.add(
+        membership.watchDriver(self.pod(), () -> published = membership.driver(self.pod())));
+    resources.add(new Chore("supervision", TICK_MILLIS, this::tick));
+  }
+
+  @Override
+  public void close() {
+    resources.close();
+  }
+
+  private void tick() throws IOException {
+    long now = System.nanoTime();
+    long elapsedMillis =
+        Math.min(LONGEST_TICK_MILLIS, TimeUnit.NANOSECONDS.toMillis(now - lastTickNanos));
+    lastTickNanos = now;
+    driver.tick(elapsedMillis);
+    executor.tick(elapsedMillis, published);
+  }
+
+  private static void deleteOrphans(Path scratch) throws IOException {
+    for (Path entry : Folders.list(Files.createDirectories(scratch))) {
+      if (BlobStore.isScratchName(entry.getFileName().toString())
+          && Files.isRegularFile(entry)
+          && System.currentTimeMillis() - entry.toFile().lastModified() > ORPHAN_AGE_MILLIS) {
+        Files.deleteIfExists(entry);
+      }
+    }
+  }
+}

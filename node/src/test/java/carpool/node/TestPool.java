@@ -1,0 +1,98 @@
+package carpool.node;
+
+import carpool.exchange.Folders;
+import carpool.link.PoolSecret;
+import carpool.pool.NodeSpec;
+import carpool.pool.Pool;
+import carpool.pool.PoolSpec;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+
+/** Real nodes in this JVM, without children. Node 0 keeps ZooKeeper. */
+final class TestPool implements AutoCloseable {
+  private static final Patience BRISK =
+      new Patience(
+          Duration.ofMillis(500),
+          Duration.ofHours(1),
+          Duration.ofMillis(500),
+          Duration.ofSeconds(3),
+          Duration.ofSeconds(1),
+          Duration.ofMillis(500));
+
+  final Path dir;
+  final PoolSpec spec;
+  private final Map<Integer, Node> running = new HashMap<>();
+
+  /** Only describes the pool. Its addresses are random, so that tests can run side by side. */
+  TestPool(Path dir, int size, long diskBytes) throws IOException {
+    ThreadLocalRandom random = ThreadLocalRandom.current();
+    String network = random.nextInt(100, 250) + "." + random.nextInt(250) + ".";
+    List<NodeSpec> nodes =
+        IntStream.range(0, size)
+            .mapToObj(
+                id ->
+                    new NodeSpec(
+                        id,
+                        "n" + id,
+                        "small",
+                        0,
+                        "host",
+                        "127." + network + (id + 1),
+                        21_300,
+                        1,
+                        1L << 30,
+                        diskBytes,
+                        dir.resolve("nodes/n" + id).toString()))
+            .toList();
+    this.dir = dir;
+    this.spec = new PoolSpec("test", nodes, List.of(0), null, "239." + network + 1, 21_299, true);
+    spec.write(dir);
+    PoolSecret.create(PoolSpec.secretDir(dir));
+  }
+
+  /** Starts the nodes together, and returns when all have joined. */
+  void start(int... ids) throws Exception {
+    List<Future<Pool>> joining = new ArrayList<>();
+    for (int id : ids) {
+      FutureTask<Pool> join = new FutureTask<>(serve(id)::join);
+      Threads.start("join", join);
+      joining.add(join);
+    }
+    for (Future<Pool> join : joining) {
+      join.get(90, TimeUnit.SECONDS);
+    }
+  }
+
+  Node serve(int id) throws IOException {
+    running.put(id, Node.serve(dir, id, BRISK));
+    return running.get(id);
+  }
+
+  void elect(int id) {
+    running.get(id).candidacy().stand();
+  }
+
+  void stop(int... ids) {
+    IntStream.of(ids).forEach(id -> running.remove(id).close());
+  }
+
+  void destroy(int id) throws IOException {
+    stop(id);
+    Folders.delete(Path.of(spec.node(id).dir()));
+  }
+
+  @Override
+  public void close() {
+    stop(running.keySet().stream().mapToInt(id -> -id).sorted().map(id -> -id).toArray());
+  }
+}

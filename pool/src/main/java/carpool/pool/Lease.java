@@ -1,0 +1,42 @@
+package carpool.pool;
+
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * Tells the nodes that a load may yet commit the blobs that it stores. It ends with its holder's
+ * session, and a commit that names it succeeds only while it lasts.
+ */
+public final class Lease implements AutoCloseable {
+  private final Session session;
+  private final String path = Paths.of(Paths.LEASES, UUID.randomUUID().toString());
+
+  Lease(Session session, Documents documents) {
+    this.session = session;
+    documents.transact(
+        null,
+        transaction -> {
+          transaction.add(session.createEphemeral(path));
+          return null;
+        });
+  }
+
+  /** Linearizable. Once false, it stays so. */
+  public boolean isHeld() {
+    session.barrier();
+    return session.stat(path) != null;
+  }
+
+  @Override
+  public void close() {
+    session.tryWrite(List.of(session.delete(path, -1)));
+  }
+
+  /** Makes the transaction depend on this lease. */
+  void guard(Transaction transaction) {
+    if (session.stat(path) == null) {
+      throw new UserError("the load was out of touch with the pool for too long: run it again");
+    }
+    transaction.add(session.check(path, -1));
+  }
+}
