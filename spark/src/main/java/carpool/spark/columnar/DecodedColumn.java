@@ -107,8 +107,13 @@ final class DecodedColumn extends ColumnVector {
   private void readChildren(Input in, int rows) {
     for (DecodedColumn child : children) {
       child.read(in, rows);
-      boolean isPart = shape.kind() == Shape.Kind.INTERVAL || shape.kind() == Shape.Kind.VARIANT;
-      Input.require(!isPart || !child.hasNull(), "a value lacks a part");
+      boolean mayBeNull =
+          switch (shape.kind()) {
+            case INTERVAL, VARIANT -> false;
+            case MAP -> child != children[0];
+            default -> true;
+          };
+      Input.require(mayBeNull || !child.hasNull(), "a null where none can be");
     }
   }
 

@@ -1,7 +1,6 @@
 package carpool.spark.output;
 
-import com.github.luben.zstd.Zstd;
-import com.github.luben.zstd.ZstdCompressCtx;
+import carpool.spark.output.EncodingTrials.Choice;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -19,25 +18,16 @@ import org.apache.parquet.format.Util;
 import org.apache.parquet.format.converter.ParquetMetadataConverter;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 
-/** Writes a column of a row group as pages, in the encoding that compresses a sample of it best. */
+/** Writes a column of a row group as pages. */
 final class ColumnPages implements AutoCloseable {
-  private static final int ZSTD_LEVEL = Integer.getInteger("level", 3);
   private static final int PAGE_ENTRIES = 1 << 16;
-  private static final int SAMPLE_VALUES = 2048;
-
-  /** Fewer values are written plain: trials would cost more than they could save. */
-  private static final int LEAST_FOR_TRIALS = 16;
-
-  /** A dictionary page's header, and its mention in the footer. */
-  private static final int DICTIONARY_OVERHEAD_BYTES = 24;
-
   private static final int MAX_BOUND_BYTES = 64;
 
   private final PositionedOutput out;
   private final PageBuffer page = new PageBuffer();
   private final PageEncoder encoder = new PageEncoder(page);
-  private final ZstdCompressCtx compressor = new ZstdCompressCtx().setLevel(ZSTD_LEVEL);
-  private byte[] compressed = new byte[0];
+  private final PageCompressor compressor = new PageCompressor();
+  private final EncodingTrials trials = new EncodingTrials(compressor);
   private long bytesSavedByZstd;
 
   ColumnPages(PositionedOutput out) {
@@ -46,12 +36,9 @@ final class ColumnPages implements AutoCloseable {
 
   ColumnMetaData write(ColumnBuffer column) throws IOException {
     Values values = column.values();
-    Optional<Dictionary> dictionary = Optional.empty();
-    Encoding encoding = Encoding.PLAIN;
-    if (values.count() >= LEAST_FOR_TRIALS && values.typeName() != PrimitiveTypeName.BOOLEAN) {
-      dictionary = Dictionary.of(values);
-      encoding = choose(values, dictionary);
-    }
+    Choice choice = trials.choose(values);
+    Encoding encoding = choice.encoding();
+    Optional<Dictionary> dictionary = choice.dictionary();
     ColumnMetaData metadata =
         new ColumnMetaData()
             .setType(typeOf(values))
@@ -61,14 +48,14 @@ final class ColumnPages implements AutoCloseable {
             .setEncodings(List.of(Encoding.RLE, encoding));
     long start = out.position();
     bytesSavedByZstd = 0;
-    if (encoding == Encoding.RLE_DICTIONARY) {
-      writeDictionaryPage(dictionary.orElseThrow());
+    if (dictionary.isPresent()) {
+      writeDictionaryPage(dictionary.get().entries());
       metadata
           .setDictionary_page_offset(start)
           .setEncodings(List.of(Encoding.PLAIN, Encoding.RLE, encoding));
     }
     metadata.setData_page_offset(out.position());
-    writeDataPages(column, encoding, dictionary);
+    writeDataPages(column, choice);
 
     Statistics<?> statistics = dictionary.map(Dictionary::entries).orElse(values).bounds();
     statistics.incrementNumNulls(column.entryCount() - values.count());
@@ -83,64 +70,22 @@ final class ColumnPages implements AutoCloseable {
     compressor.close();
   }
 
-  private Encoding choose(Values values, Optional<Dictionary> dictionary) {
-    // From the middle: at the start, a dictionary's ids are still small and flatter it.
-    int sampled = Math.min(values.count(), SAMPLE_VALUES);
-    int from = values.from() + (values.count() - sampled) / 2;
-    Values sample = values.slice(from, from + sampled);
-    Encoding best = Encoding.PLAIN;
-    long bestBytes = Long.MAX_VALUE;
-    for (Encoding candidate : candidates(values)) {
-      page.clear();
-      encoder.values(candidate, sample);
-      long bytes = (long) compress() * values.count() / sampled;
-      if (bytes < bestBytes) {
-        best = candidate;
-        bestBytes = bytes;
-      }
-    }
-    if (dictionary.isEmpty()) {
-      return best;
-    }
-    page.clear();
-    encoder.ids(dictionary.get(), sample);
-    long bytes = (long) compress() * values.count() / sampled + DICTIONARY_OVERHEAD_BYTES;
-    if (bytes < bestBytes) {
-      page.clear();
-      encoder.values(Encoding.PLAIN, dictionary.get().entries());
-      bytes += compress();
-    }
-    return bytes < bestBytes ? Encoding.RLE_DICTIONARY : best;
-  }
-
-  /** Those that Spark's vectorised reader knows, which BYTE_STREAM_SPLIT is not among. */
-  private static List<Encoding> candidates(Values values) {
-    return switch (values.typeName()) {
-      case INT32, INT64 -> List.of(Encoding.PLAIN, Encoding.DELTA_BINARY_PACKED);
-      case BINARY ->
-          List.of(Encoding.PLAIN, Encoding.DELTA_LENGTH_BYTE_ARRAY, Encoding.DELTA_BYTE_ARRAY);
-      default -> List.of(Encoding.PLAIN);
-    };
-  }
-
   private static Type typeOf(Values values) {
     return values.typeName() == PrimitiveTypeName.BINARY
         ? Type.BYTE_ARRAY
         : Type.valueOf(values.typeName().name());
   }
 
-  private void writeDictionaryPage(Dictionary dictionary) throws IOException {
+  private void writeDictionaryPage(Values entries) throws IOException {
     page.clear();
-    encoder.values(Encoding.PLAIN, dictionary.entries());
+    encoder.values(Encoding.PLAIN, entries);
+    DictionaryPageHeader header = new DictionaryPageHeader(entries.count(), Encoding.PLAIN);
     writePage(
-        new PageHeader()
-            .setType(PageType.DICTIONARY_PAGE)
-            .setDictionary_page_header(
-                new DictionaryPageHeader(dictionary.entries().count(), Encoding.PLAIN)));
+        new PageHeader().setType(PageType.DICTIONARY_PAGE).setDictionary_page_header(header),
+        entries);
   }
 
-  private void writeDataPages(
-      ColumnBuffer column, Encoding encoding, Optional<Dictionary> dictionary) throws IOException {
+  private void writeDataPages(ColumnBuffer column, Choice choice) throws IOException {
     ColumnDescriptor descriptor = column.descriptor();
     int nextValue = 0;
     for (int from = 0, to; from < column.entryCount(); from = to) {
@@ -150,16 +95,10 @@ final class ColumnPages implements AutoCloseable {
       page.clear();
       encoder.levels(column.repetitionLevels(), from, to, descriptor.getMaxRepetitionLevel());
       encoder.levels(column.definitionLevels(), from, to, descriptor.getMaxDefinitionLevel());
-      if (encoding == Encoding.RLE_DICTIONARY) {
-        encoder.ids(dictionary.orElseThrow(), values);
-      } else {
-        encoder.values(encoding, values);
-      }
-      writePage(
-          new PageHeader()
-              .setType(PageType.DATA_PAGE)
-              .setData_page_header(
-                  new DataPageHeader(to - from, encoding, Encoding.RLE, Encoding.RLE)));
+      choice.encode(values, encoder);
+      DataPageHeader header =
+          new DataPageHeader(to - from, choice.encoding(), Encoding.RLE, Encoding.RLE);
+      writePage(new PageHeader().setType(PageType.DATA_PAGE).setData_page_header(header), values);
     }
   }
 
@@ -182,20 +121,11 @@ final class ColumnPages implements AutoCloseable {
     return count;
   }
 
-  private void writePage(PageHeader header) throws IOException {
-    int size = compress();
+  private void writePage(PageHeader header, Values values) throws IOException {
+    int size = compressor.compress(page, values.typeName());
     Util.writePageHeader(
         header.setUncompressed_page_size(page.size()).setCompressed_page_size(size), out);
-    out.write(compressed, 0, size);
+    out.write(compressor.bytes(), 0, size);
     bytesSavedByZstd += page.size() - size;
-  }
-
-  /** Compresses the page into {@link #compressed}, and returns the size. */
-  private int compress() {
-    int bound = Math.toIntExact(Zstd.compressBound(page.size()));
-    if (compressed.length < bound) {
-      compressed = new byte[bound];
-    }
-    return compressor.compressByteArray(compressed, 0, bound, page.bytes(), 0, page.size());
   }
 }

@@ -1,14 +1,18 @@
 package carpool.spark.output;
 
 import carpool.spark.columnar.Spans;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 
 /**
- * The distinct values of a column in one row group.
+ * The distinct values of a column in one row group. They are sorted, which puts like next to like
+ * for zstd.
  *
  * @param ids for each value, by its index in the array of values, which entry it is
+ * @param idBits how wide an id is written
  */
-record Dictionary(Values entries, int[] ids) {
+record Dictionary(Values entries, int[] ids, int idBits) {
   /** Ids of more than two bytes gain too little to be worth the hashing. */
   private static final int MAX_ENTRIES = 1 << 16;
 
@@ -55,15 +59,35 @@ record Dictionary(Values entries, int[] ids) {
     }
     return size == 0
         ? Optional.empty()
-        : Optional.of(new Dictionary(new Values(values.type(), entries, bytes, 0, size), ids));
+        : Optional.of(sorted(new Values(values.type(), entries, bytes, 0, size), ids));
   }
 
   /**
-   * Rounded up to a width that does not straddle bytes. That takes more room before compression and
-   * less after it, because zstd sees the same id as the same bytes.
+   * This dictionary, and the same with ids that do not straddle bytes. Those take more room before
+   * compression but often less after it, because zstd sees the same id as the same bytes.
    */
-  int idBits() {
-    int bits = Integer.SIZE - Integer.numberOfLeadingZeros(entries.count() - 1);
-    return bits <= 1 ? 1 : Integer.highestOneBit(bits - 1) << 1;
+  List<Dictionary> atEachWidth() {
+    return Integer.bitCount(idBits) == 1
+        ? List.of(this)
+        : List.of(this, new Dictionary(entries, ids, Integer.highestOneBit(idBits) << 1));
+  }
+
+  private static Dictionary sorted(Values entries, int[] ids) {
+    Integer[] order = new Integer[entries.count()];
+    Arrays.setAll(order, id -> id);
+    Arrays.sort(order, entries::compare);
+    long[] sorted = new long[order.length];
+    int[] newIds = new int[order.length];
+    for (int i = 0; i < order.length; i++) {
+      sorted[i] = entries.array()[order[i]];
+      newIds[order[i]] = i;
+    }
+    for (int i = 0; i < ids.length; i++) {
+      ids[i] = newIds[ids[i]];
+    }
+    return new Dictionary(
+        new Values(entries.type(), sorted, entries.bytes(), 0, sorted.length),
+        ids,
+        Math.max(1, Integer.SIZE - Integer.numberOfLeadingZeros(sorted.length - 1)));
   }
 }

@@ -1,6 +1,7 @@
 package carpool.spark.output;
 
 import carpool.spark.columnar.Spans;
+import java.util.Arrays;
 import org.apache.parquet.column.statistics.Statistics;
 import org.apache.parquet.io.api.Binary;
 import org.apache.parquet.schema.PrimitiveType;
@@ -26,6 +27,17 @@ record Values(PrimitiveType type, long[] array, byte[] bytes, int from, int to) 
 
   Values slice(int sliceFrom, int sliceTo) {
     return new Values(type, array, bytes, sliceFrom, sliceTo);
+  }
+
+  /** Orders two values, given by index, so that similar ones are close. It is not SQL's order. */
+  int compare(int first, int second) {
+    if (!areSpans()) {
+      return Long.compare(array[first], array[second]);
+    }
+    int a = Spans.offset(array[first]);
+    int b = Spans.offset(array[second]);
+    return Arrays.compare(
+        bytes, a, a + Spans.length(array[first]), bytes, b, b + Spans.length(array[second]));
   }
 
   /** The least and the greatest, which let readers skip a row group. */
