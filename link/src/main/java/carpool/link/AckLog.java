@@ -14,11 +14,13 @@ final class AckLog {
   private long highestTurn = -1;
   private long heard;
   private long highestAtNanos;
+  private boolean busy;
   private int untoldFrames;
   private int untoldBytes;
   private long untoldSinceNanos;
 
-  void record(long turn, int bytes, long nowNanos) {
+  void record(long turn, int bytes, boolean busyNow, long nowNanos) {
+    busy = busyNow || busy && hasNews();
     if (turn > highestTurn) {
       heard = turn - Ack.HISTORY > highestTurn ? 0 : heard << (turn - highestTurn);
       highestTurn = turn;
@@ -43,7 +45,7 @@ final class AckLog {
         || hasNews() && nowNanos - untoldSinceNanos >= MAX_DELAY_NANOS;
   }
 
-  Ack tell(long session, int self, boolean busy, long nowNanos) {
+  Ack tell(long session, int self, long nowNanos) {
     untoldFrames = 0;
     untoldBytes = 0;
     long turnsThatExist = Long.MAX_VALUE >>> Math.max(0, Ack.HISTORY - 1 - highestTurn);

@@ -9,6 +9,7 @@ final class Acker {
   /** One attempt to send a frame. */
   record Flight(Frame frame, long turn, int wireBytes, long sentNanos) {}
 
+  private static final int RUN_BYTES = 128 << 10;
   private static final int STRIKES_WHEN_GONE = 6;
   private static final long REST_PER_STRIKE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
@@ -21,6 +22,7 @@ final class Acker {
   private long lastChosenNanos;
   private long lastHeardNanos;
   private long lastStrikeNanos;
+  private int runBytes;
   private int strikes;
 
   Acker(int node, long nowNanos) {
@@ -28,7 +30,8 @@ final class Acker {
     lastChosenNanos = lastHeardNanos = lastStrikeNanos = nowNanos - 1;
   }
 
-  long takeTurn(long nowNanos) {
+  long takeTurn(int payloadBytes, long nowNanos) {
+    runBytes = runBytes + payloadBytes < RUN_BYTES ? runBytes + payloadBytes : 0;
     lastChosenNanos = nowNanos;
     return nextTurn++;
   }
@@ -58,14 +61,23 @@ final class Acker {
 
   /** One that fell silent is tried again after a rest, with one frame at a time. */
   boolean isDueForTrial(long nowNanos) {
-    return flights.isEmpty() && nowNanos - lastStrikeNanos >= strikes * REST_PER_STRIKE_NANOS;
+    return flights.isEmpty() && hasRested(nowNanos);
   }
 
-  boolean isGone() {
-    return strikes == STRIKES_WHEN_GONE;
+  /** Not during a trial: if it has returned, the frames behind the trial must not be given up. */
+  boolean isGone(long nowNanos) {
+    return strikes == STRIKES_WHEN_GONE && !hasRested(nowNanos);
   }
 
-  boolean wasChosenBefore(Acker other) {
+  /** Whoever is furthest into a run finishes it. A new run goes to whoever has waited longest. */
+  boolean goesBefore(Acker other) {
+    if (runBytes != other.runBytes) {
+      return runBytes > other.runBytes;
+    }
     return lastChosenNanos - other.lastChosenNanos < 0;
+  }
+
+  private boolean hasRested(long nowNanos) {
+    return nowNanos - lastStrikeNanos >= strikes * REST_PER_STRIKE_NANOS;
   }
 }

@@ -25,6 +25,9 @@ final class CongestionWindow {
   /** More loss than this is congestion even behind a short queue: the buffer may be shallow. */
   private static final double NOISE_LOSS_RATE = 0.03;
 
+  /** How long after a cut the window grows by only a tenth of a frame a round. */
+  private static final double CALM_SECONDS = 1;
+
   private static final double LOSS_RATE_GAIN = 1.0 / 256;
   private static final double IDLE_HALF_LIFE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -116,9 +119,10 @@ final class CongestionWindow {
   private double growth(long nowNanos) {
     if (!isCongested()) {
       probingSinceNanos = nowNanos;
-      return bytes * FAST_GROWTH;
+      // Small windows wait for the acker's timer, so their rounds are slow.
+      return Math.max(bytes * FAST_GROWTH, MIN_FRAMES * frameBytes);
     }
-    double seconds = (nowNanos - probingSinceNanos) / 1e9;
+    double seconds = Math.max(0, (nowNanos - probingSinceNanos) / 1e9 - CALM_SECONDS);
     return Math.min(bytes * FAST_GROWTH, frameBytes * (0.1 + 0.5 * seconds * seconds));
   }
 

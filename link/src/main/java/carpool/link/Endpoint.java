@@ -72,9 +72,11 @@ final class Endpoint {
   /**
    * Takes any bytes at all, and does not keep the array.
    *
-   * @throws MalformedException if they are not an authentic datagram; then nothing has changed
+   * @param crowded whether the socket is falling behind, which senders are then told
+   * @throws MalformedException if they are not an authentic datagram
    */
-  void onDatagram(byte[] datagram, int length, InetSocketAddress source, long nowNanos) {
+  void onDatagram(
+      byte[] datagram, int length, InetSocketAddress source, boolean crowded, long nowNanos) {
     WireReader in = new WireReader(datagram, 0, length);
     Header header = Header.read(in);
     if (!header.isAck() && !header.receivers().contains(self)) {
@@ -100,7 +102,7 @@ final class Endpoint {
       if (!peer.log.hasNews()) {
         owedAnAck.add(peer);
       }
-      peer.log.record(header.turn(), length, nowNanos);
+      peer.log.record(header.turn(), length, crowded || inbox.isBusy(nowNanos), nowNanos);
       sendDueAcks(nowNanos);
     }
   }
@@ -127,7 +129,7 @@ final class Endpoint {
     for (int i = owedAnAck.size() - 1; i >= 0; i--) {
       if (owedAnAck.get(i).log.isDue(nowNanos)) {
         Peer peer = owedAnAck.remove(i);
-        Ack ack = peer.log.tell(peer.session, self, inbox.isBusy(nowNanos), nowNanos);
+        Ack ack = peer.log.tell(peer.session, self, nowNanos);
         byte[] datagram = cipher.seal(Header.ofAck(session, sequence++), ack.toBytes());
         network.send.accept(datagram, peer.address);
       }

@@ -70,10 +70,15 @@ final class Inbox {
     while (!closed && entries.isEmpty()) {
       wait();
     }
-    if (closed) {
+    return closed ? null : poll();
+  }
+
+  /** Null if it is empty. */
+  synchronized byte[] poll() {
+    Entry entry = entries.poll();
+    if (entry == null) {
       return null;
     }
-    Entry entry = entries.remove();
     bytes -= entry.bytes();
     return entry.payload;
   }

@@ -51,12 +51,12 @@ final class Sender {
     Acker acker =
         frame.progress().isAbandoned() || frame.attempts() == MAX_ATTEMPTS
             ? null
-            : ackers.choose(frame.receivers(), frame.payload().length, nowNanos);
+            : ackers.choose(frame.receivers(), nowNanos);
     if (acker == null) {
       frame.progress().release();
       return true;
     }
-    long turn = acker.takeTurn(nowNanos);
+    long turn = acker.takeTurn(frame.payload().length, nowNanos);
     int wireBytes = wire.send(frame, acker.node, turn);
     frame.progress().meter.add(wireBytes);
     acker.flights.add(new Flight(frame.afterAttempt(), turn, wireBytes, nowNanos));

@@ -156,8 +156,8 @@ public final class UdpFrames implements Frames, Closeable {
 
   private final class Arrivals implements UdpSockets.Listener {
     @Override
-    public void onDatagram(byte[] datagram, int length, InetSocketAddress source) {
-      endpoint.onDatagram(datagram, length, source, System.nanoTime());
+    public void onDatagram(byte[] datagram, int length, InetSocketAddress source, boolean crowded) {
+      endpoint.onDatagram(datagram, length, source, crowded, System.nanoTime());
     }
 
     @Override

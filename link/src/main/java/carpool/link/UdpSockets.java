@@ -31,7 +31,6 @@ final class UdpSockets {
   private static final Logger LOG = LoggerFactory.getLogger(UdpSockets.class);
   private static final int MAX_MTU = 9000;
   private static final int MAX_DATAGRAM_BYTES = MAX_MTU + 2 * Header.MAX_RECEIVERS;
-  private static final int DATAGRAMS_PER_BATCH = 64;
   private static final int ROUTER_HOPS = 8;
 
   /** The kernel grants no more than net.core.rmem_max and wmem_max. */
@@ -39,8 +38,11 @@ final class UdpSockets {
 
   /** Called on the I/O thread. */
   interface Listener {
-    /** The array is reused. */
-    void onDatagram(byte[] datagram, int length, InetSocketAddress source);
+    /**
+     * @param datagram is reused
+     * @param crowded whether the socket's buffer has been filling up
+     */
+    void onDatagram(byte[] datagram, int length, InetSocketAddress source, boolean crowded);
 
     void afterBatch();
   }
@@ -120,8 +122,10 @@ final class UdpSockets {
         .setSendBufferSize(SOCKET_BUFFER_BYTES)
         .setRecvByteBufAllocator(
             new FixedRecvByteBufAllocator(MAX_DATAGRAM_BYTES)
-                .maxMessagesPerRead(DATAGRAMS_PER_BATCH));
-    socket.pipeline().addLast(new Reader(listener));
+                .maxMessagesPerRead(SocketBacklog.BATCH_DATAGRAMS));
+    socket
+        .pipeline()
+        .addLast(new Reader(listener, new SocketBacklog(socket.config().getReceiveBufferSize())));
     loop.register(socket).syncUninterruptibly();
     sockets.add(socket);
     return socket;
@@ -135,8 +139,10 @@ final class UdpSockets {
 
   private final class Reader extends SimpleChannelInboundHandler<DatagramPacket> {
     private final Listener listener;
+    private final SocketBacklog backlog;
 
-    Reader(Listener listener) {
+    Reader(Listener listener, SocketBacklog backlog) {
+      this.backlog = backlog;
       this.listener = listener;
     }
 
@@ -144,11 +150,13 @@ final class UdpSockets {
     protected void channelRead0(ChannelHandlerContext context, DatagramPacket packet) {
       int length = packet.content().readableBytes();
       packet.content().readBytes(received, 0, length);
-      listener.onDatagram(received, length, packet.sender());
+      backlog.onRead(length);
+      listener.onDatagram(received, length, packet.sender(), backlog.isCrowded());
     }
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
+      backlog.onBatchEnd();
       listener.afterBatch();
     }
 

@@ -94,7 +94,8 @@ class UdpFramesTest {
     UdpSockets.Listener listener =
         new UdpSockets.Listener() {
           @Override
-          public void onDatagram(byte[] datagram, int length, InetSocketAddress source) {
+          public void onDatagram(
+              byte[] datagram, int length, InetSocketAddress source, boolean crowded) {
             passed.add(Header.read(new WireReader(datagram, 0, length)).receivers());
           }
 

@@ -1,0 +1,123 @@
+package carpool.link;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Congestion control and repair in a {@link SimulatedPod}. All times are simulated. */
+class FrameProtocolTest {
+  private static PoolSecret secret;
+
+  @BeforeAll
+  static void createSecret(@TempDir Path dir) throws IOException {
+    secret = PoolSecret.create(dir);
+  }
+
+  @ParameterizedTest(name = "{2} senders at {0} Mbit/s, MTU {1}")
+  @CsvSource({"100, 9000, 15, 12", "100, 1500, 15, 6", "1000, 9000, 15, 3", "100, 9000, 1, 6"})
+  void sendersFillTheLinkWithFewRepairs(int mbit, int mtu, int senders, double seconds) {
+    SimulatedPod pod = new SimulatedPod(secret, mbit, mtu);
+    pod.offerLoad(senders, seconds);
+
+    double tookSeconds = pod.run();
+
+    assertThat(seconds / tookSeconds).as("payload's share of the link").isGreaterThan(0.9);
+    assertThat(pod.repairsPerFrame()).isLessThan(0.03);
+    assertThat(pod.nodes).allMatch(node -> node.missed() == 0);
+  }
+
+  @Test
+  void onePercentLossCostsLittleMoreThanItsRepairs() {
+    SimulatedPod pod = new SimulatedPod(secret, 100, 9000);
+    pod.lossRate = 0.01;
+    pod.offerLoad(15, 10);
+
+    assertThat(10 / pod.run()).isGreaterThan(0.9);
+    assertThat(pod.repairsPerFrame()).isGreaterThan(0.005);
+    assertThat(pod.costPerPayloadByte()).isLessThan(1.05);
+  }
+
+  @Test
+  void fivePercentLossIsRepaired() {
+    SimulatedPod pod = new SimulatedPod(secret, 100, 9000);
+    pod.lossRate = 0.05;
+    pod.offerLoad(15, 6);
+
+    assertThat(6 / pod.run()).isGreaterThan(0.5);
+    assertThat(pod.repairsPerFrame()).isBetween(0.04, 0.12);
+    assertThat(pod.nodes).allMatch(node -> node.missed() <= 1);
+  }
+
+  @Test
+  void aDeadReceiverHoldsNobodyBack() {
+    SimulatedPod pod = new SimulatedPod(secret, 100, 9000);
+    pod.nodes.get(14).alive = false;
+    pod.offerLoad(14, 10);
+
+    assertThat(10 / pod.run()).isGreaterThan(0.9);
+    assertThat(pod.repairsPerFrame()).isLessThan(0.04);
+    assertThat(pod.nodes.subList(0, 14)).allMatch(node -> node.missed() == 0);
+  }
+
+  @Test
+  void sendersWaitForReceiversThatAreAllBusy() {
+    SimulatedPod pod = new SimulatedPod(secret, 1000, 9000);
+    pod.nodes.forEach(node -> node.handledBytesPerSecond = 30e6);
+    pod.send(0, List.of(1, 2, 3), 10_000);
+
+    double tookSeconds = pod.run();
+
+    assertThat(tookSeconds).isBetween(2.0, 3.5);
+    assertThat(pod.nodes).allMatch(node -> node.missed() == 0);
+  }
+
+  @Test
+  void aFarSlowerReceiverMissesFramesInsteadOfSettingThePace() {
+    SimulatedPod pod = new SimulatedPod(secret, 1000, 9000);
+    pod.nodes.get(3).handledBytesPerSecond = 1e6;
+    pod.send(0, List.of(1, 2, 3), 10_000);
+
+    assertThat(pod.run()).isLessThan(3);
+    assertThat(pod.nodes.get(3).missed()).isPositive();
+    assertThat(pod.nodes.subList(0, 3)).allMatch(node -> node.missed() == 0);
+  }
+
+  @Test
+  void framesForAGoneReceiverAreGivenUpUnsentUntilItReturns() {
+    SimulatedPod pod = new SimulatedPod(secret, 100, 9000);
+    SimulatedPod.Node receiver = pod.nodes.get(1);
+    receiver.alive = false;
+    pod.send(0, List.of(1), 1000);
+
+    assertThat(pod.run()).isLessThan(5);
+    assertThat(pod.costPerPayloadByte()).isLessThan(0.05);
+
+    receiver.alive = true;
+    pod.idle(3);
+    pod.send(0, List.of(1), 1000);
+    pod.run();
+    assertThat(receiver.heard.cardinality()).isEqualTo(1000);
+  }
+
+  @Test
+  void aCancelledTransmissionStops() {
+    SimulatedPod pod = new SimulatedPod(secret, 100, 9000);
+    CompletableFuture<Void> result = pod.send(0, List.of(1, 2), 1000);
+    pod.idle(0.2);
+    long sentBytes = pod.meter.bytes();
+
+    result.cancel(false);
+    pod.idle(1);
+
+    assertThat(sentBytes).isPositive();
+    assertThat(pod.meter.bytes() - sentBytes).as("only acks").isLessThan(9000);
+  }
+}
