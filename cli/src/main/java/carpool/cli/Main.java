@@ -78,6 +78,7 @@ public final class Main {
     System.exit(
         new CommandLine(new Main())
             .setExpandAtFiles(false)
+            .setUsageHelpWidth(100)
             .setCaseInsensitiveEnumValuesAllowed(true)
             .registerConverter(Coding.class, converter(Coding::parse))
             .registerConverter(LinkRate.class, converter(LinkRate::parse))
