@@ -1,0 +1,250 @@
+package carpool.node;
+
+import static carpool.node.Answers.await;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import carpool.coding.Layout;
+import carpool.link.Digest;
+import carpool.pool.Job;
+import carpool.pool.JobRecord;
+import carpool.pool.Lease;
+import carpool.pool.Night;
+import carpool.pool.NodeSpec;
+import carpool.pool.Output;
+import carpool.pool.Pool;
+import carpool.pool.Segment;
+import carpool.pool.StoredFile;
+import carpool.pool.Table;
+import carpool.pool.UserError;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Four nodes with real sockets, multicast, disks and ZooKeeper. */
+class DurabilityTest {
+  private static final int DISK_BYTES = 20_000_000;
+
+  @TempDir Path dir;
+  private final Resources resources = new Resources();
+  private TestPool nodes;
+  private Pool pool;
+  private StoreClient client;
+  private long seed;
+
+  @BeforeEach
+  void start() throws Exception {
+    nodes = resources.add(new TestPool(dir, 4, DISK_BYTES));
+    nodes.start(0, 1, 2, 3);
+    pool = resources.add(Pool.connect(dir));
+    client = new StoreClient(resources.add(pool.newCalls(null)));
+  }
+
+  @AfterEach
+  void stop() {
+    resources.close();
+  }
+
+  @Test
+  void aChunkCrossesTheLinkOnceForAllItsHolders() {
+    byte[] bytes = TestStore.randomBytes(8_000_000, 0);
+    try (Uploader uploader = new Uploader(pool)) {
+      StoredFile chunk = uploader.upload("chunk", bytes, 1, List.of(0, 1, 2, 3));
+      long wireBytes = uploader.wireBytes();
+      assertThat(chunk.holders()).containsExactly(0, 1, 2, 3);
+      assertThat(wireBytes).isBetween(8_000_000L, 10_400_000L);
+      assertIntact(chunk);
+
+      uploader.upload("again", bytes, 1, List.of(0, 1, 2, 3));
+      assertThat(uploader.wireBytes() - wireBytes).isLessThan(10_000);
+    }
+  }
+
+  @Test
+  void aDeadHolderIsLeftOutOrReplacedButNeverLeavesOneCopy() {
+    nodes.stop(3);
+    assertThat(load("three", 1, 2, 3).holders()).containsExactly(1, 2);
+    StoredFile replaced = load("two", 2, 3);
+    assertThat(replaced.holders()).hasSize(2).contains(2).doesNotContain(3);
+    assertIntact(replaced);
+
+    nodes.stop(1, 2);
+    assertThatThrownBy(() -> load("one", 0, 1))
+        .isInstanceOf(UserError.class)
+        .hasMessageContaining("carpool up");
+  }
+
+  @Test
+  void aLoadThatDoesNotFitSaysSoAndItsChunksAreCollected() {
+    StoredFile kept = load("kept", 0, 1);
+    try (Uploader uploader = new Uploader(pool)) {
+      assertThatThrownBy(
+              () -> {
+                for (int i = 0; i < 20; i++) {
+                  uploader.upload("c", TestStore.randomBytes(4_000_000, ++seed), 1, List.of(0, 1));
+                }
+              })
+          .isInstanceOf(UserError.class)
+          .hasMessageContaining("does not fit");
+    }
+    Eventually.holds(
+        () ->
+            assertThat(List.of(0, 1, 2, 3))
+                .map(node -> await(client.stats(node)).usedBytes())
+                .containsExactly(kept.bytes(), kept.bytes(), 0L, 0L));
+  }
+
+  @Test
+  void aLoadThatLostItsLeaseCannotCommitWhatWasCollected() {
+    try (Uploader uploader = new Uploader(pool)) {
+      StoredFile chunk = uploader.upload("c", TestStore.randomBytes(1000, 0), 1, List.of(1, 2));
+      Lease lost = uploader.lease();
+      lost.close();
+      Eventually.holds(
+          () -> assertThat(List.of(file(1, chunk), file(2, chunk))).noneMatch(Files::exists));
+
+      assertThatThrownBy(() -> pool.catalog().commit(table("t", chunk), lost))
+          .isInstanceOf(UserError.class);
+      assertThatThrownBy(uploader::lease).isInstanceOf(UserError.class);
+      assertThat(pool.catalog().tables()).isEmpty();
+    }
+  }
+
+  @Test
+  void aWipedNodeHasItsCopiesBackWhenItJoins() throws Exception {
+    StoredFile chunk = load("t", 1, 2);
+    StoredFile part = commitOutput("job", 1, 3);
+    nodes.destroy(1);
+    nodes.start(1);
+
+    assertIntact(chunk);
+    assertIntact(part);
+  }
+
+  @Test
+  void nodesThatEachLackWhatTheOtherHasCanStartTogether() throws Exception {
+    StoredFile first = load("first", 1, 2);
+    StoredFile second = load("second", 1, 2);
+    nodes.stop(1, 2);
+    Files.delete(file(1, first));
+    Files.delete(file(2, second));
+    nodes.start(1, 2);
+
+    assertIntact(first);
+    assertIntact(second);
+  }
+
+  @Test
+  void aNodeJoinsWithoutABlobWhoseOtherHolderIsDownAndFetchesItLater() throws Exception {
+    StoredFile chunk = load("t", 1, 2);
+    nodes.stop(2);
+    nodes.destroy(1);
+    nodes.start(1);
+    assertThat(await(client.stats(1)).missingCopies()).isOne();
+
+    nodes.start(2);
+    Eventually.holds(() -> assertThat(await(client.stats(1)).missingCopies()).isZero());
+    assertIntact(chunk);
+  }
+
+  @Test
+  void theScrubReplacesAFlippedBitAndADeletedFile() throws Exception {
+    StoredFile chunk = load("t", 1, 2, 3);
+    TestStore.flipBit(file(1, chunk));
+    Files.delete(file(2, chunk));
+
+    Eventually.holds(() -> assertIntact(chunk));
+  }
+
+  @Test
+  void theLeaderReplacesAGoneHolderOfALastCopyAndItsOldCopyIsCollected() throws Exception {
+    StoredFile chunk = load("pair", 1, 3);
+    load("triple", 1, 2, 3);
+    commitOutput("job", 2, 3);
+    nodes.elect(1);
+    nodes.stop(3);
+
+    Eventually.holds(() -> assertThat(chunkOf("pair").holders()).hasSize(2).doesNotContain(3));
+    Eventually.holds(() -> assertThat(partOf("job").holders()).hasSize(2).doesNotContain(3));
+    assertIntact(chunkOf("pair"));
+    assertIntact(partOf("job"));
+    assertThat(chunkOf("triple").holders()).containsExactly(1, 2, 3);
+
+    nodes.start(3);
+    Eventually.holds(() -> assertThat(file(3, chunk)).doesNotExist());
+    assertIntact(chunkOf("triple"));
+  }
+
+  @Test
+  void blobsAreServedWhileZooKeeperIsAway() throws Exception {
+    StoredFile chunk = load("t", 1, 2);
+    nodes.stop(1, 2, 3, 0);
+    nodes.serve(1);
+    client.download(chunk, dir.resolve("got"));
+
+    assertThat(Digest.of(dir.resolve("got"))).isEqualTo(chunk.digest());
+  }
+
+  @Test
+  void aNodeThatStopsLeavesTheMembership() {
+    Eventually.holds(() -> assertThat(pool.membership().live()).isEqualTo(Set.of(0, 1, 2, 3)));
+    nodes.stop(2);
+    Eventually.holds(() -> assertThat(pool.membership().live()).isEqualTo(Set.of(0, 1, 3)));
+  }
+
+  /** A table of one chunk. */
+  private StoredFile load(String name, Integer... holders) {
+    try (Uploader uploader = new Uploader(pool)) {
+      byte[] bytes = TestStore.randomBytes(700_000, ++seed);
+      StoredFile chunk = uploader.upload(name, bytes, 1, List.of(holders));
+      pool.catalog().commit(table(name, chunk), uploader.lease());
+      return chunk;
+    }
+  }
+
+  private Table table(String name, StoredFile chunk) {
+    Layout layout =
+        Layout.complete(
+            nodes.spec.nodes().stream().map(NodeSpec::member).toList(), chunk.holders().size());
+    return new Table(name, "{}", List.of(new Segment(name, layout, List.of(chunk))));
+  }
+
+  /** A job of one file, stored as an executor would. */
+  private StoredFile commitOutput(String name, int writer, int second) throws Exception {
+    Job job = new Job(name, "sql", "select 1");
+    pool.journal().submit(new Night("night", List.of(job), 0, true, false, 0));
+    byte[] bytes = TestStore.randomBytes(900, ++seed);
+    StoredFile part =
+        new StoredFile("part-0", Digest.of(bytes), bytes.length, 1, List.of(writer, second));
+    Files.write(nodes.spec.node(writer).scratch().resolve("part"), bytes);
+    await(client.keep(writer, "part", part.digest(), part.bytes()));
+    await(client.copy(second, part));
+    Output output = new Output("fingerprint", List.of(part));
+    pool.journal()
+        .takeOver(0)
+        .update(name, job, record -> record.withState(JobRecord.State.COMPLETE).withOutput(output));
+    return part;
+  }
+
+  private StoredFile chunkOf(String table) {
+    return pool.catalog().table(table).orElseThrow().chunks().get(0);
+  }
+
+  private StoredFile partOf(String job) {
+    return pool.journal().job(job).orElseThrow().output().files().get(0);
+  }
+
+  private Path file(int node, StoredFile file) {
+    return nodes.spec.node(node).blob(file.digest());
+  }
+
+  private void assertIntact(StoredFile file) {
+    assertThat(file.holders())
+        .allSatisfy(node -> assertThat(Digest.of(file(node, file))).isEqualTo(file.digest()));
+  }
+}
