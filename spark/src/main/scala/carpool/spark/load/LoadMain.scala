@@ -1,0 +1,59 @@
+package carpool.spark.load
+
+import java.util.TimeZone
+import java.util.concurrent.CompletableFuture
+
+import scala.util.Using
+
+import org.apache.spark.sql.classic.SparkSession
+
+import carpool.pool.{Pool, UserError}
+
+/** `carpool load`. It runs in the client, and uses Spark only for its file readers. */
+object LoadMain {
+  private val MaxThreads = 8
+
+  /** A Parquet row group, the encoder's buffer, and a chunk with its copy. */
+  private val HeapBytesPerThread = 384L << 20
+
+  def main(args: Array[String]): Unit = {
+    System.setProperty("log4j2.configurationFile", "classpath:carpool/spark/load/log4j2.properties")
+    TimeZone.setDefault(TimeZone.getTimeZone("UTC"))
+    try {
+      println(load(LoadRequest.parse(args.toList)))
+      sys.exit(0)
+    } catch {
+      case e: UserError =>
+        System.err.println(s"carpool: ${e.getMessage}")
+        sys.exit(1)
+    }
+  }
+
+  private def load(request: LoadRequest): String = Using.Manager { use =>
+    val runtime = Runtime.getRuntime
+    val threads =
+      (runtime.maxMemory / HeapBytesPerThread).toInt
+        .min(runtime.availableProcessors)
+        .min(MaxThreads)
+    val workers = use(new Workers(threads.max(1)))
+    val progress = use(new Progress(Option(System.console).map(_ => System.err)))
+    progress.show(s"${request.table}: reading ${request.path}")
+
+    // Spark takes seconds to start, and the pool can answer meanwhile.
+    val spark = CompletableFuture.supplyAsync(() => localSpark(workers.threads))
+    val load = new TableLoad(request, use(Pool.connect(request.poolDir)), workers, progress)
+    load.run(Source.open(spark.join(), request.path, request.format, request.schema))
+  }.get
+
+  private[load] def localSpark(threads: Int): SparkSession = SparkSession
+    .builder()
+    .master(s"local[$threads]")
+    .appName("carpool load")
+    .config("spark.ui.enabled", false)
+    .config("spark.driver.host", "127.0.0.1")
+    .config("spark.driver.bindAddress", "127.0.0.1")
+    // Even local Spark listens on ports, which the host's other users must not be able to use.
+    .config("spark.authenticate", true)
+    .config("spark.sql.session.timeZone", "UTC")
+    .getOrCreate()
+}

@@ -1,0 +1,44 @@
+package carpool.spark.load
+
+import java.nio.file.Path
+
+import carpool.pool.UserError
+
+/**
+ * What `carpool load` was asked to do.
+ *
+ * @param coding the r to store the table for, or `None` to choose one
+ * @param schema columns as DDL, or `None` to take them from the files
+ */
+final case class LoadRequest(
+    poolDir: Path,
+    table: String,
+    path: String,
+    coding: Option[Int] = None,
+    format: String = "parquet",
+    schema: Option[String] = None,
+    append: Boolean = false
+)
+
+object LoadRequest {
+  private val Usage =
+    "usage: POOLDIR TABLE PATH [--coding N] [--format F] [--schema DDL] [--append]"
+
+  /** `--coding 0` means auto. */
+  def parse(args: List[String]): LoadRequest = args match {
+    case poolDir :: table :: path :: options =>
+      withOptions(LoadRequest(Path.of(poolDir), table, path), options)
+    case _ => throw new UserError(Usage)
+  }
+
+  private def withOptions(request: LoadRequest, options: List[String]): LoadRequest =
+    options match {
+      case Nil => request
+      case "--coding" :: r :: rest if r.toIntOption.exists(_ >= 0) =>
+        withOptions(request.copy(coding = r.toIntOption.filter(_ > 0)), rest)
+      case "--format" :: format :: rest => withOptions(request.copy(format = format), rest)
+      case "--schema" :: ddl :: rest => withOptions(request.copy(schema = Some(ddl)), rest)
+      case "--append" :: rest => withOptions(request.copy(append = true), rest)
+      case _ => throw new UserError(Usage)
+    }
+}

@@ -1,0 +1,43 @@
+package carpool.spark.load
+
+import scala.jdk.CollectionConverters._
+
+import org.apache.spark.SparkThrowable
+
+import carpool.pool.UserError
+
+/** Turns the deep failures of Spark's readers into one line that names the file. */
+private[load] object ReadErrors {
+  private val MaxQuotedChars = 200
+
+  def unreadable(file: String, failure: Throwable): UserError = new UserError(
+    s"cannot read ${shown(file)}: ${reason(failure)}; " +
+      "repair or remove it, or check --format and --schema"
+  )
+
+  def malformed(file: String, line: Long, record: String): UserError = new UserError(
+    s"${shown(file)}, line $line: malformed record '${brief(record)}'; " +
+      "correct the line, or check --format and --schema"
+  )
+
+  def fileNamedIn(failure: Throwable): Option[String] =
+    causes(failure)
+      .collect { case e: SparkThrowable => e.getMessageParameters.asScala }
+      .flatMap(parameters => parameters.get("path").orElse(parameters.get("file")))
+      .headOption
+
+  /** The innermost message, which is the one that says what is wrong. */
+  def reason(failure: Throwable): String =
+    causes(failure).flatMap(e => Option(e.getMessage)).lastOption.fold(failure.toString)(brief)
+
+  private def causes(failure: Throwable): Seq[Throwable] =
+    Iterator.iterate(failure)(_.getCause).takeWhile(_ != null).toSeq
+
+  private def shown(file: String): String = file.replaceFirst("^file:/+", "/")
+
+  /** One short line, safe to print on a terminal. */
+  private def brief(text: String): String = {
+    val line = text.trim.takeWhile(_ != '\n').replaceAll("\\p{Cntrl}", " ").stripSuffix(".")
+    if (line.length > MaxQuotedChars) line.take(MaxQuotedChars) + "..." else line
+  }
+}

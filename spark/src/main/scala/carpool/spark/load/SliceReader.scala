@@ -1,0 +1,128 @@
+package carpool.spark.load
+
+import scala.util.Using
+import scala.util.control.NonFatal
+
+import org.apache.spark.carpool.InlineTask
+import org.apache.spark.sql.catalyst.{InternalRow, ProjectingInternalRow}
+import org.apache.spark.sql.execution.datasources.{
+  FileFormat,
+  HadoopFileLinesReader,
+  HadoopFsRelation,
+  PartitionedFile
+}
+import org.apache.spark.sql.execution.datasources.csv.CSVFileFormat
+import org.apache.spark.sql.execution.datasources.json.JsonFileFormat
+import org.apache.spark.sql.internal.SQLConf
+import org.apache.spark.sql.types.{StringType, StructField, StructType}
+
+/**
+ * Reads slices of a [[Source]] with Spark's own readers, but on the caller's threads: a Spark job
+ * would pack the slices in an order of its own. Thread-safe. Bad input raises a `UserError`.
+ */
+final class SliceReader(relation: HadoopFsRelation) {
+  import SliceReader._
+
+  private val state = relation.sparkSession.sessionState
+  private val folderColumns = relation.partitionSchema
+  private val fileColumns =
+    StructType(relation.dataSchema.filterNot(c => folderColumns.exists(sameName(c.name))))
+
+  private val rowReader = readerOf(fileColumns, "FAILFAST")
+
+  private val parsesLines = relation.fileFormat match {
+    case _: CSVFileFormat | _: JsonFileFormat => true
+    case _ => false
+  }
+
+  private val countReader =
+    if (parsesLines) readerOf(fileColumns.add(MalformedColumn, StringType), "PERMISSIVE")
+    else readerOf(new StructType(), "FAILFAST")
+
+  /** Hands `consume` the slice's rows, which are reused. It may stop early. */
+  def read[T](slice: PartitionedFile)(consume: Iterator[InternalRow] => T): T =
+    open(rowReader, slice)(rows => consume(inTableOrder(rows)))
+
+  /** Counts the slice's rows. CSV and JSON are checked on the way; Parquet needs only footers. */
+  def count(slice: PartitionedFile): Long = open(countReader, slice) { rows =>
+    var count = 0L
+    while (rows.hasNext) {
+      val row = rows.next()
+      if (parsesLines && !row.isNullAt(fileColumns.size)) {
+        val record = row.getString(fileColumns.size)
+        throw ReadErrors.malformed(slice.toPath.toString, lineOf(record, slice), record)
+      }
+      count += 1
+    }
+    count
+  }
+
+  private def open[T](reader: ThreadLocal[Reader], slice: PartitionedFile)(
+      consume: Iterator[InternalRow] => T
+  ): T = SQLConf.withExistingConf(state.conf) {
+    // Only the reader's failures are the file's fault, not those of `consume`.
+    def blamingTheFile[A](step: => A): A =
+      try step
+      catch { case NonFatal(e) => throw ReadErrors.unreadable(slice.toPath.toString, e) }
+
+    val readSlice = blamingTheFile(reader.get)
+    InlineTask.run {
+      val rows = blamingTheFile(readSlice(slice))
+      consume(new Iterator[InternalRow] {
+        def hasNext: Boolean = blamingTheFile(rows.hasNext)
+        def next(): InternalRow = blamingTheFile(rows.next())
+      })
+    }
+  }
+
+  /** Spark's reader functions keep buffers, so each thread has its own. */
+  private def readerOf(columns: StructType, mode: String): ThreadLocal[Reader] = {
+    val options = relation.options ++ Map(
+      "mode" -> mode,
+      "columnNameOfCorruptRecord" -> MalformedColumn,
+      FileFormat.OPTION_RETURNING_BATCH -> "false"
+    )
+    ThreadLocal.withInitial { () =>
+      relation.fileFormat.buildReaderWithPartitionValues(
+        relation.sparkSession,
+        StructType(relation.dataSchema ++ columns.filter(_.name == MalformedColumn)),
+        folderColumns,
+        columns,
+        filters = Nil,
+        options,
+        state.newHadoopConfWithOptions(options)
+      )
+    }
+  }
+
+  /** Readers put folder columns last, but one that the files also have keeps its place. */
+  private def inTableOrder(rows: Iterator[InternalRow]): Iterator[InternalRow] = {
+    val asRead = fileColumns ++ folderColumns
+    val ordinals = relation.schema.map(c => asRead.indexWhere(sameName(c.name))).toIndexedSeq
+    if (ordinals == asRead.indices) rows
+    else {
+      val reordered = ProjectingInternalRow(relation.schema, ordinals)
+      rows.map { row =>
+        reordered.project(row)
+        reordered
+      }
+    }
+  }
+
+  /** Parsers give a bad record's text but not its place, so look for it from the file's start. */
+  private def lineOf(record: String, slice: PartitionedFile): Long = {
+    val wholeFile = slice.copy(start = 0, length = slice.fileSize)
+    Using.resource(new HadoopFileLinesReader(wholeFile, state.newHadoopConf())) { lines =>
+      lines.takeWhile(_.toString != record).foldLeft(1L)((line, _) => line + 1)
+    }
+  }
+}
+
+private object SliceReader {
+  private type Reader = PartitionedFile => Iterator[InternalRow]
+
+  private val MalformedColumn = "_carpool_malformed_record"
+
+  private def sameName(name: String)(column: StructField): Boolean =
+    column.name.equalsIgnoreCase(name)
+}

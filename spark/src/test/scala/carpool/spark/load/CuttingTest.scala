@@ -1,0 +1,179 @@
+package carpool.spark.load
+
+import java.io.ByteArrayInputStream
+import java.nio.charset.StandardCharsets.UTF_8
+import java.nio.file.{Files, Path}
+import java.util.zip.GZIPOutputStream
+
+import scala.jdk.CollectionConverters._
+import scala.util.{Random, Using}
+
+import org.apache.spark.sql.Row
+import org.apache.spark.sql.catalyst.CatalystTypeConverters
+import org.apache.spark.sql.types.StructType
+import org.assertj.core.api.Assertions.assertThat
+import org.junit.jupiter.api.{AfterAll, Test, TestInstance}
+import org.junit.jupiter.api.Assertions.{assertEquals, assertThrows, assertTrue}
+import org.junit.jupiter.api.io.TempDir
+
+import carpool.coding.{Chunking, Cut, Layout, Member}
+import carpool.pool.UserError
+import carpool.spark.columnar.BlockDecoder
+
+/** From files to chunks, without a pool. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class CuttingTest {
+  private val spark = LoadMain.localSpark(threads = 2)
+  private val workers = new Workers(3)
+  private val layout = Layout.complete((0 until 5).map(new Member(_, 1)).asJava, 2)
+
+  @AfterAll def stop(): Unit = {
+    workers.close()
+    spark.stop()
+  }
+
+  @Test def unevenParquetFilesKeepNameOrderAndNestedColumns(@TempDir dir: Path): Unit = {
+    val ranges = Seq((0, 3), (3, 3), (3, 20000), (20000, 20001), (20001, 20700))
+    val columns = Seq(
+      "id",
+      "if(id % 7 = 0, null, concat('s', id)) AS text",
+      "named_struct('a', array(id, null), 'm', map('k', id / 3)) AS nested",
+      "cast(id AS decimal(25, 2)) AS amount",
+      "timestamp_seconds(id) AS at"
+    )
+    for (((from, until), i) <- ranges.zipWithIndex)
+      spark.range(from, until, 1, 1).selectExpr(columns: _*).write.parquet(s"$dir/part$i")
+
+    val loaded = load(dir, "parquet")
+
+    assertEquals(spark.read.parquet(s"$dir/part0").schema, loaded.schema)
+    assertEquals(spark.range(20700).selectExpr(columns: _*).collect().toSeq, loaded.rows)
+    assertEquals(loaded.cuts.map(_.rows), loaded.chunks.map(_.rows))
+    assertEquals(loaded.cuts.map(_.holders), loaded.chunks.map(_.holders))
+    assertEquals(10, loaded.chunks.size)
+  }
+
+  @Test def partitionFoldersBecomeColumns(@TempDir dir: Path): Unit = {
+    write(dir, "day=2/a.json", """{"day": 9, "n": 3}""")
+    write(dir, "day=1/a.json", """{"day": 9, "n": 1}""", """{"n": 2}""")
+    val loaded = load(dir, "json")
+    assertEquals(spark.read.json(dir.toString).schema, loaded.schema)
+    assertEquals(Seq(Row(1, 1L), Row(1, 2L), Row(2, 3L)), loaded.rows)
+  }
+
+  @Test def csvIsInferredAcrossPlainEmptyAndGzippedFiles(@TempDir dir: Path): Unit = {
+    write(dir, "a.csv", "id,name", "1,one", "", "2,\"t,wo\"")
+    write(dir, "b.csv")
+    write(dir, "c.csv", "id,name")
+    gzip(dir.resolve("d.csv.gz"), "id,name\n3,\n")
+    val loaded = load(dir, "csv")
+    assertEquals(StructType.fromDDL("id INT, name STRING"), loaded.schema)
+    assertEquals(Seq(Row(1, "one"), Row(2, "t,wo"), Row(3, null)), loaded.rows)
+  }
+
+  @Test def aLargeFileIsReadInSlicesAndHugeRowsMakeMoreChunks(@TempDir dir: Path): Unit = {
+    val random = new Random(1)
+    val lines = (0 until 400000).map(i => s"$i ${random.alphanumeric.take(20).mkString}")
+    val source = Source.open(spark, write(dir, "log", lines: _*).toString, "text", None)
+    val survey = Survey.of(source, workers)
+    val holders = List[Integer](0, 1).asJava
+    val cuts = Seq(new Cut(399999, holders), new Cut(1, holders))
+
+    val chunks = new Cutter(source, survey, fullChunkBytes = 1 << 20).cut(cuts, workers)(identity)
+
+    assertTrue(survey.slices.size > 1 && chunks.size > 3)
+    assertEquals(chunks.map(_.rows).scanLeft(0L)(_ + _).init, chunks.map(_.firstRow))
+    assertTrue(lines == decode(source.schema, chunks).map(_.getString(0)))
+    assertEquals(1.0, survey.estimatedBytes.toDouble / chunks.map(_.bytes.length).sum, 0.2)
+  }
+
+  @Test def anEmptyTableHasColumnsAndNoChunks(@TempDir dir: Path): Unit = {
+    assertThat(refusal(dir, "csv")).contains("--schema")
+    val loaded = load(dir, "csv", Some("id BIGINT NOT NULL"))
+    assertEquals(StructType.fromDDL("id BIGINT"), loaded.schema)
+    assertEquals(Nil, loaded.chunks)
+  }
+
+  @Test def aMalformedRecordIsNamedByFileAndLine(@TempDir dir: Path): Unit = {
+    val csv = write(dir, "a.csv", "id,n", "1,2", "", "x,3")
+    assertThat(refusal(csv, "csv", Some("id INT, n INT"))).contains(s"$csv, line 4", "x,3")
+    val wide = write(dir, "b.csv", "id,n", "1,2,3")
+    assertThat(refusal(wide, "csv")).contains(s"$wide, line 2")
+    val json = gzip(dir.resolve("a.json.gz"), "{\"a\": 1}\n{\"a\": 2}\n{\"a\": \n")
+    assertThat(refusal(json, "json")).contains(s"$json, line 3")
+    assertThat(refusal(csv, "json")).contains(s"$csv has no records", "--format")
+  }
+
+  @Test def aCorruptFileIsNamed(@TempDir dir: Path): Unit = {
+    spark.range(10).write.parquet(s"$dir/t")
+    for (name <- Seq("a-first.parquet", "z-last.parquet")) {
+      val corrupt = write(dir, s"t/$name", "this is not Parquet")
+      assertThat(refusal(dir.resolve("t"), "parquet")).startsWith(s"cannot read $corrupt:")
+      Files.delete(corrupt)
+    }
+    val truncated = gzip(dir.resolve("a.gz"), (1 to 9999).mkString("\n"))
+    Files.write(truncated, Files.readAllBytes(truncated).take(5000))
+    for (format <- Seq("text", "csv", "json"))
+      assertThat(refusal(truncated, format)).startsWith(s"cannot read $truncated:")
+  }
+
+  @Test def aBadRequestSaysWhatToDo(@TempDir dir: Path): Unit = {
+    assertThat(refusal(dir.resolve("absent"), "parquet")).contains("absent does not exist")
+    assertThat(refusal(dir, "xls")).contains("unknown format")
+    assertThat(refusal(dir, "csv", Some("id WHAT,"))).contains("--schema")
+  }
+
+  @Test def aFileThatChangesMeanwhileIsRefused(@TempDir dir: Path): Unit = {
+    val source = Source.open(spark, write(dir, "a", "1", "2", "3").toString, "text", None)
+    val survey = Survey.of(source, workers)
+    write(dir, "a", "12345")
+    val cuts = Seq(new Cut(3, List[Integer](0, 1).asJava))
+    val error =
+      assertThrows(
+        classOf[UserError],
+        () => new Cutter(source, survey).cut(cuts, workers)(identity)
+      )
+    assertThat(error.getMessage).contains("changed")
+  }
+
+  private case class Loaded(schema: StructType, cuts: Seq[Cut], chunks: Seq[Chunk]) {
+    def rows: Seq[Row] = decode(schema, chunks)
+  }
+
+  private def load(path: Path, format: String, ddl: Option[String] = None): Loaded = {
+    val source = Source.open(spark, path.toString, format, ddl)
+    val survey = Survey.of(source, workers)
+    val cuts = Chunking.cut(layout, survey.rows, survey.estimatedBytes, 1).asScala.toSeq
+    Loaded(source.schema, cuts, new Cutter(source, survey).cut(cuts, workers)(identity))
+  }
+
+  private def refusal(path: Path, format: String, ddl: Option[String] = None): String = {
+    val message = assertThrows(classOf[UserError], () => load(path, format, ddl)).getMessage
+    assertThat(message).hasLineCount(1)
+    message
+  }
+
+  private def decode(schema: StructType, chunks: Seq[Chunk]): Seq[Row] = {
+    val toRow = CatalystTypeConverters.createToScalaConverter(schema)
+    Using.resource(new BlockDecoder(schema, schema.indices.toArray)) { decoder =>
+      chunks.flatMap { chunk =>
+        val rows = decoder
+          .batches(new ByteArrayInputStream(chunk.bytes))
+          .flatMap(_.rowIterator.asScala.map(toRow(_).asInstanceOf[Row]))
+          .toSeq
+        assertEquals(chunk.rows, rows.size.toLong)
+        rows
+      }
+    }
+  }
+
+  private def write(dir: Path, name: String, lines: String*): Path = {
+    Files.createDirectories(dir.resolve(name).getParent)
+    Files.write(dir.resolve(name), lines.asJava)
+  }
+
+  private def gzip(file: Path, text: String): Path = {
+    Using.resource(new GZIPOutputStream(Files.newOutputStream(file)))(_.write(text.getBytes(UTF_8)))
+    file
+  }
+}

@@ -1,0 +1,46 @@
+package carpool.spark.load
+
+import org.apache.spark.sql.types.StructType
+import org.assertj.core.api.Assertions.assertThat
+import org.junit.jupiter.api.Assertions.{assertEquals, assertThrows}
+import org.junit.jupiter.api.Test
+
+import carpool.pool.{NodeSpec, Table, UserError}
+
+class PlacementTest {
+  private val MB = 1000000L
+
+  @Test def autoTakesAsManyCopiesAsNodesAndDisksAllow(): Unit = {
+    assertEquals(4, Placement.choose(None, 100 * MB, rooms(8, 1000 * MB)).r)
+    assertEquals(3, Placement.choose(None, 100 * MB, rooms(3, 1000 * MB)).r)
+    assertEquals(3, Placement.choose(None, 100 * MB, rooms(8, 80 * MB)).r)
+    assertEquals(2, Placement.choose(None, 100 * MB, rooms(8, 30 * MB)).r)
+  }
+
+  @Test def aForcedRIsKeptButNeverBelowTwoCopies(): Unit = {
+    assertEquals(4, Placement.choose(Some(4), 100 * MB, rooms(8, 60 * MB)).r)
+    assertEquals(2, Placement.choose(Some(1), 100 * MB, rooms(8, 1000 * MB)).r)
+  }
+
+  @Test def tooFewNodesOrTooLittleDiskIsRefused(): Unit = {
+    assertThat(refusal(Placement.choose(Some(4), MB, rooms(3, 1000 * MB))))
+      .contains("4 nodes", "--coding 3")
+    assertThat(refusal(Placement.choose(Some(1), MB, rooms(1, 1000 * MB)))).contains("2 nodes")
+    assertThat(refusal(Placement.choose(Some(4), 100 * MB, rooms(8, 40 * MB))))
+      .contains("does not fit", "50.0 MB", "40.0 MB", "lower --coding")
+  }
+
+  @Test def anAppendNeedsTheTablesColumns(): Unit = {
+    val table = new Table("t", StructType.fromDDL("id BIGINT").json, java.util.List.of())
+    assertEquals(table.schemaJson, TableLoad.schemaForAppend(table, StructType.fromDDL("ID LONG")))
+    assertThat(refusal(TableLoad.schemaForAppend(table, StructType.fromDDL("id INT"))))
+      .contains("'id BIGINT'", "'id INT'")
+  }
+
+  private def rooms(nodes: Int, freeBytes: Long): Seq[Room] = (0 until nodes).map { id =>
+    Room(new NodeSpec(id, s"n$id", "mid", 0, "host", "127.0.0.1", 1, 2, 0, 0, "dir"), freeBytes)
+  }
+
+  private def refusal(action: => Any): String =
+    assertThrows(classOf[UserError], () => action).getMessage
+}
