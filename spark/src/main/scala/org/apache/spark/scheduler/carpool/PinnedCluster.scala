@@ -31,13 +31,17 @@ trait Pins {
 object PinnedCluster {
   val Master = "carpool"
 
+  private val MostNodes = 10000
   private val PinsProperty = "carpool.pins"
   private val pending = new ConcurrentHashMap[String, Pins]
 
-  /** Unique to this launch of the executor. */
-  def executorId(node: Int): String = s"$node-${System.currentTimeMillis().toHexString}"
+  /** Spark wants an int, and a new one for each launch. Its last four digits are the node. */
+  def executorId(node: Int): String = {
+    val launch = java.util.concurrent.ThreadLocalRandom.current().nextInt(Int.MaxValue / MostNodes)
+    (launch * MostNodes + node).toString
+  }
 
-  private[carpool] def nodeOf(executorId: String): Int = executorId.takeWhile(_ != '-').toInt
+  private[carpool] def nodeOf(executorId: String): Int = executorId.toInt % MostNodes
 
   def driverUrl(sc: SparkContext): String =
     RpcEndpointAddress(sc.env.rpcEnv.address, CoarseGrainedSchedulerBackend.ENDPOINT_NAME).toString
