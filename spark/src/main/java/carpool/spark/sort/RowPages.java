@@ -61,25 +61,75 @@ final class RowPages {
   }
 
   void point(UnsafeRow target, int row) {
-    long address = addresses[row];
-    byte[] holder = pages[(int) (address >>> 32)];
-    long offset = Platform.BYTE_ARRAY_OFFSET + (long) (int) address;
-    target.pointTo(holder, offset + HEADER_BYTES, Platform.getInt(holder, offset));
+    pointAt(target, addresses[row]);
   }
 
-  /** The rows with these numbers, in this order. */
-  Run inOrder(long[] rows) {
-    return new Run() {
-      private int position;
+  private void pointAt(UnsafeRow target, long address) {
+    target.pointTo(pageAt(address), offsetAt(address) + HEADER_BYTES, lengthAt(address));
+  }
 
-      @Override
-      public boolean next(UnsafeRow row) {
-        if (position == rows.length) {
-          return false;
-        }
-        point(row, (int) rows[position++]);
-        return true;
+  private byte[] pageAt(long address) {
+    return pages[(int) (address >>> 32)];
+  }
+
+  private static long offsetAt(long address) {
+    return Platform.BYTE_ARRAY_OFFSET + (long) (int) address;
+  }
+
+  private int lengthAt(long address) {
+    return Platform.getInt(pageAt(address), offsetAt(address));
+  }
+
+  /** The rows with these numbers, in this order. It takes over the array. */
+  Run inOrder(long[] rows) {
+    for (int i = 0; i < rows.length; i++) {
+      rows[i] = addresses[(int) rows[i]];
+    }
+    return new Gather(rows);
+  }
+
+  /**
+   * Every row is a cache miss, and waiting for them one by one costs more than the sort. So rows are
+   * touched ahead in tight loops, where the processor waits for many at once.
+   */
+  private final class Gather implements Run {
+    private static final int BATCH_ROWS = 128;
+    private static final int CACHE_LINE_BYTES = 64;
+
+    private final long[] ordered;
+
+    /** Stored so that the compiler keeps the loads. */
+    private final int[] touched = new int[BATCH_ROWS];
+
+    private int position;
+
+    Gather(long[] ordered) {
+      this.ordered = ordered;
+    }
+
+    @Override
+    public boolean next(UnsafeRow row) {
+      if (position == ordered.length) {
+        return false;
       }
-    };
+      if (position % BATCH_ROWS == 0) {
+        touch(Math.min(BATCH_ROWS, ordered.length - position));
+      }
+      pointAt(row, ordered[position++]);
+      return true;
+    }
+
+    private void touch(int count) {
+      for (int i = 0; i < count; i++) {
+        touched[i] = lengthAt(ordered[position + i]);
+      }
+      for (int i = 0; i < count; i++) {
+        long address = ordered[position + i];
+        byte[] bytes = pageAt(address);
+        int last = (int) address + HEADER_BYTES + touched[i] - 1;
+        // The last line, and the second: rows of up to three lines are then all in the cache.
+        touched[i] = bytes[last] + bytes[Math.min(last, (int) address + CACHE_LINE_BYTES)];
+      }
+    }
   }
 }
