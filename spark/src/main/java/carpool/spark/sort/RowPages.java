@@ -89,8 +89,8 @@ final class RowPages {
   }
 
   /**
-   * Every row is a cache miss, and waiting for them one by one costs more than the sort. So rows are
-   * touched ahead in tight loops, where the processor waits for many at once.
+   * Every row is a cache miss, and waiting for them one by one costs more than the sort. So rows
+   * are touched ahead in tight loops, where the processor waits for many at once.
    */
   private final class Gather implements Run {
     private static final int BATCH_ROWS = 128;

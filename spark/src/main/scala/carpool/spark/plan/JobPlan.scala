@@ -41,6 +41,7 @@ object JobPlan {
     val session = root.newSession().asInstanceOf[classic.SparkSession]
     session.withActive {
       session.experimental.extraStrategies = Seq(StoredTable.Strategy)
+      session.experimental.extraOptimizations = Seq(DistinctsInQueryOrder)
       val query = analyse(session, job, tables)
       ParquetPart.check(query.analyzed.schema)
       val read = query.analyzed.collectWithSubqueries { case table: StoredTable => table.snapshot }

@@ -10,7 +10,8 @@ import org.apache.spark.sql.execution.joins.BaseJoinExec
  * nothing. No operator of the result hides a shuffle. See journal/byte-identical-output.md.
  *
  * The plan must be free of whole-stage code generation and of columnar transitions. The result
- * needs no further `EnsureRequirements`. Subquery expressions are left to the caller.
+ * needs no further `EnsureRequirements`. Subquery expressions are left to the caller, and so is
+ * [[DistinctsInQueryOrder]], which has to run before there is a physical plan.
  */
 object Repeatable {
 

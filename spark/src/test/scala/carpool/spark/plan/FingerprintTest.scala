@@ -74,7 +74,8 @@ class FingerprintTest {
     val known = spark.stockPlan("SELECT 1")
     val shared = spark.session.sparkContext.broadcast(1)
     for (opaque <- Seq(new Object, () => shared.value)) {
-      assertThat(Fingerprint.of(known, Seq(opaque))).isNotEqualTo(Fingerprint.of(known, Seq(opaque)))
+      assertThat(Fingerprint.of(known, Seq(opaque)))
+        .isNotEqualTo(Fingerprint.of(known, Seq(opaque)))
     }
   }
 }
@@ -101,23 +102,71 @@ object FingerprintTest {
   private val NearMisses = {
     val long = (1 to 300).mkString(", ")
     val columns = Seq(
-      "0.0D", "-0.0D", "0.0F", "0.0", "0.00", "0", "0L", "'0'", "X'30'", "X'31'", "DATE'1970-01-01'",
-      "CAST(NULL AS INT)", "CAST(NULL AS LONG)", "'Aa'", "'BB'", "'Aa' COLLATE UTF8_LCASE",
-      "'a', 'bc'", "'ab', 'c'", s"array($long, 1)", s"array($long, 2)",
-      "map(1, array(2))", "map(1, array(3))", "named_struct('a', 1)", "named_struct('b', 1)",
-      "make_interval(1)", "make_interval(2)", "parse_json('1')", "parse_json('2')",
-      "lat", "lon", "lat, lon, lat", "lat, lon, lon", "lat - lon", "lon - lat",
-      "truck_id + 1", "try_add(truck_id, 1)", "CAST(lat AS INT)", "try_cast(lat AS INT)",
-      s"truck_id IN ($long, 301)", s"truck_id IN ($long, 302)", "rand(1)", "rand(2)",
+      "0.0D",
+      "-0.0D",
+      "0.0F",
+      "0.0",
+      "0.00",
+      "0",
+      "0L",
+      "'0'",
+      "X'30'",
+      "X'31'",
+      "DATE'1970-01-01'",
+      "CAST(NULL AS INT)",
+      "CAST(NULL AS LONG)",
+      "'Aa'",
+      "'BB'",
+      "'Aa' COLLATE UTF8_LCASE",
+      "'a', 'bc'",
+      "'ab', 'c'",
+      s"array($long, 1)",
+      s"array($long, 2)",
+      "map(1, array(2))",
+      "map(1, array(3))",
+      "named_struct('a', 1)",
+      "named_struct('b', 1)",
+      "make_interval(1)",
+      "make_interval(2)",
+      "parse_json('1')",
+      "parse_json('2')",
+      "lat",
+      "lon",
+      "lat, lon, lat",
+      "lat, lon, lon",
+      "lat - lon",
+      "lon - lat",
+      "truck_id + 1",
+      "try_add(truck_id, 1)",
+      "CAST(lat AS INT)",
+      "try_cast(lat AS INT)",
+      s"truck_id IN ($long, 301)",
+      s"truck_id IN ($long, 302)",
+      "rand(1)",
+      "rand(2)",
       "zip_with(array(lat), array(lon), (a, b) -> a - b)",
       "zip_with(array(lat), array(lon), (a, b) -> b - a)",
-      "plus_one(truck_id)", "plus_two(truck_id)", "max(lat)", "min(lat)", "sum(lat)",
-      "sum(DISTINCT lat)", "sum(lat) FILTER (WHERE engine_on)", "first(lat)", "first(lat, true)",
-      "lag(lat) OVER (ORDER BY lon)", "lag(lat) OVER (ORDER BY lon NULLS LAST)",
-      "to_json(struct(lat), map('a', 'b'))", "to_json(struct(lat), map('a', 'c'))",
-      "(SELECT max(id) FROM range(5))", "(SELECT max(id) FROM range(6))"
+      "plus_one(truck_id)",
+      "plus_two(truck_id)",
+      "max(lat)",
+      "min(lat)",
+      "sum(lat)",
+      "sum(DISTINCT lat)",
+      "sum(lat) FILTER (WHERE engine_on)",
+      "first(lat)",
+      "first(lat, true)",
+      "lag(lat) OVER (ORDER BY lon)",
+      "lag(lat) OVER (ORDER BY lon NULLS LAST)",
+      "to_json(struct(lat), map('a', 'b'))",
+      "to_json(struct(lat), map('a', 'c'))",
+      "(SELECT max(id) FROM range(5))",
+      "(SELECT max(id) FROM range(6))"
     )
     columns.map(column => s"SELECT $column FROM telemetry") ++ Seq(
+      """SELECT truck_id, count(DISTINCT lat, lon), count(DISTINCT lon) FILTER (WHERE engine_on),
+        |  sum(DISTINCT odometer_m % 7) / count(DISTINCT ping_ts), max(lat), avg(DISTINCT fuel_pct)
+        |FROM telemetry GROUP BY truck_id HAVING count(DISTINCT driver_id) > 1""".stripMargin,
+      "SELECT count(DISTINCT lat, lon, ping_ts, truck_id, driver_id) FILTER (WHERE engine_on) FROM telemetry",
       "SELECT customer_id FROM customers",
       "SELECT customer_id FROM shipments",
       "SELECT * FROM VALUES (1), (2)",
@@ -130,7 +179,9 @@ object FingerprintTest {
   }
 
   private lazy val nightJobs: Seq[String] =
-    Using.resource(Files.list(Path.of("../night/jobs")))(_.toScala(Seq).sorted.map(Files.readString))
+    Using.resource(Files.list(Path.of("../night/jobs")))(
+      _.toScala(Seq).sorted.map(Files.readString)
+    )
 
   private def queries = nightJobs ++ NearMisses
 

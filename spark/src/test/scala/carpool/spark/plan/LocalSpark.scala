@@ -7,6 +7,8 @@ import org.apache.spark.TaskContext
 import org.apache.spark.api.plugin.{DriverPlugin, ExecutorPlugin, SparkPlugin}
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
+import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.execution._
 
 /** A one-thread Spark that plans as the runner does. Its local shuffles are read in map order. */
@@ -27,14 +29,17 @@ final class LocalSpark(settings: (String, String)*) extends AutoCloseable {
     .getOrCreate()
 
   /** Spark's own plan, without code generation and columnar transitions. */
-  def stockPlan(sql: String): SparkPlan = bare(session.sql(sql).queryExecution.executedPlan)
+  def stockPlan(sql: String): SparkPlan = plan(sql, Nil)
 
-  def repeatablePlan(sql: String): SparkPlan = Repeatable(stockPlan(sql))
+  def repeatablePlan(sql: String): SparkPlan = Repeatable(plan(sql, Seq(DistinctsInQueryOrder)))
 
-  def bare(plan: SparkPlan): SparkPlan = plan.transformUp {
-    case WholeStageCodegenExec(child) => child
-    case InputAdapter(child) => child
-    case ColumnarToRowExec(child) => child
+  private def plan(sql: String, rules: Seq[Rule[LogicalPlan]]): SparkPlan = {
+    session.experimental.extraOptimizations = rules
+    session.sql(sql).queryExecution.executedPlan.transformUpWithSubqueries {
+      case WholeStageCodegenExec(child) => child
+      case InputAdapter(child) => child
+      case ColumnarToRowExec(child) => child
+    }
   }
 
   def executable(plan: SparkPlan): SparkPlan =

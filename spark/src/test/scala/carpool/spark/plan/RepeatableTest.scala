@@ -34,14 +34,15 @@ class RepeatableTest {
   }
 
   @Test def rowsAreThoseOfStockSpark(): Unit = for (sql <- Exact) {
-    val stock = spark.stockPlan(sql)
-    assert(rowDigests(spark, Repeatable(stock)).sorted == rowDigests(spark, stock).sorted, sql)
+    val ours = rowDigests(spark, spark.repeatablePlan(sql))
+    assert(ours.sorted == rowDigests(spark, spark.stockPlan(sql)).sorted, sql)
   }
 
   @Test def limitsGiveTheRowsOfAStableSortInOrder(): Unit = {
     val all = longs(spark.repeatablePlan("SELECT id FROM t ORDER BY few DESC"))
     for ((limit, offset) <- Seq((1, 0), (700, 0), (700, 300), (30000, 5), (Rows + 1, 0))) {
-      val plan = spark.repeatablePlan(s"SELECT id FROM t ORDER BY few DESC LIMIT $limit OFFSET $offset")
+      val plan =
+        spark.repeatablePlan(s"SELECT id FROM t ORDER BY few DESC LIMIT $limit OFFSET $offset")
       assert(longs(plan) == all.slice(offset, offset + limit), s"limit $limit offset $offset")
     }
     assert(longs(spark.repeatablePlan("SELECT id FROM t LIMIT 3 OFFSET 2")) == Seq(2, 3, 4))
@@ -76,12 +77,15 @@ class RepeatableTest {
     }
 
   @Test def onlyWhatNeedsSortingIsSorted(): Unit = {
-    def shape(sql: String) = spark.repeatablePlan(sql).collect {
-      case _: StableSortExec => "sort"
-      case _: HashAggregateExec => "hash"
-      case _: SortAggregateExec => "fold"
-      case _: ShuffleExchangeExec => "exchange"
-    }.mkString(" ")
+    def shape(sql: String) = spark
+      .repeatablePlan(sql)
+      .collect {
+        case _: StableSortExec => "sort"
+        case _: HashAggregateExec => "hash"
+        case _: SortAggregateExec => "fold"
+        case _: ShuffleExchangeExec => "exchange"
+      }
+      .mkString(" ")
     assertThat(shape("SELECT few, max(x), sum(id) FROM t GROUP BY few"))
       .isEqualTo("sort hash exchange sort hash")
     assertThat(shape("SELECT few, sum(x) FROM t GROUP BY few"))
@@ -131,6 +135,10 @@ object RepeatableTest {
     "SELECT few + 1 FROM t GROUP BY few, tie",
     "SELECT few, count(DISTINCT many), max(x), avg(tie) FROM t GROUP BY few",
     "SELECT few, count(DISTINCT many), count(DISTINCT s), min(x) FROM t GROUP BY few",
+    """SELECT few, count(DISTINCT s, tie), count(DISTINCT tie) FILTER (WHERE id > 9), max(id),
+      |  sum(DISTINCT many % 7) / count(DISTINCT zero), count(DISTINCT few, many, s)
+      |FROM t GROUP BY few HAVING count(DISTINCT id) > 1""".stripMargin,
+    "SELECT max(gid), count(*) FROM (SELECT DISTINCT tie AS gid, few FROM t GROUP BY CUBE(tie, few))",
     "SELECT count(DISTINCT many), max(x) FILTER (WHERE tie = 1), max(DISTINCT x) FROM t",
     "SELECT few, tie, sum(CAST(id AS DECIMAL(20, 2))) FROM t GROUP BY ROLLUP(few, tie)",
     "SELECT few, array_sort(collect_list(id)), percentile(id, 0.5) FROM t GROUP BY few",

@@ -114,15 +114,37 @@ class StableSortTest {
 
 object StableSortTest {
   private val Types: Seq[DataType] = Seq(
-    BooleanType, ByteType, ShortType, IntegerType, LongType, FloatType, DoubleType, DateType,
-    TimestampType, TimestampNTZType, DayTimeIntervalType(), YearMonthIntervalType(),
-    DecimalType(18, 2), DecimalType(30, 2), StringType, StringType("UTF8_LCASE"), BinaryType,
-    ArrayType(IntegerType), new StructType().add("x", DoubleType), NullType
+    BooleanType,
+    ByteType,
+    ShortType,
+    IntegerType,
+    LongType,
+    FloatType,
+    DoubleType,
+    DateType,
+    TimestampType,
+    TimestampNTZType,
+    DayTimeIntervalType(),
+    YearMonthIntervalType(),
+    DecimalType(18, 2),
+    DecimalType(30, 2),
+    StringType,
+    StringType("UTF8_LCASE"),
+    BinaryType,
+    ArrayType(IntegerType),
+    new StructType().add("x", DoubleType),
+    NullType
   )
 
   private val Doubles = Seq(
-    0.0, -0.0, Double.NaN, java.lang.Double.longBitsToDouble(-1), Double.MinPositiveValue,
-    -Double.MinPositiveValue, Double.PositiveInfinity, Double.NegativeInfinity
+    0.0,
+    -0.0,
+    Double.NaN,
+    java.lang.Double.longBitsToDouble(-1),
+    Double.MinPositiveValue,
+    -Double.MinPositiveValue,
+    Double.PositiveInfinity,
+    Double.NegativeInfinity
   )
 
   private def pick[T](random: Random, from: Seq[T]): T = from(random.nextInt(from.size))
@@ -185,5 +207,7 @@ object StableSortTest {
     Iterator.continually(sorter.next()).takeWhile(_ != null).map(_.copy()).toVector
 
   private def spillFiles(dir: String): Seq[Path] =
-    Using.resource(Files.walk(Path.of(dir)))(_.toScala(Seq).filter(_.toString.contains("temp_local")))
+    Using.resource(Files.walk(Path.of(dir)))(
+      _.toScala(Seq).filter(_.toString.contains("temp_local"))
+    )
 }
