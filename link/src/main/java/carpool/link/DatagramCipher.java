@@ -16,7 +16,6 @@ final class DatagramCipher {
   static final int TAG_BYTES = 16;
 
   private static final int NONCE_BYTES = 12;
-  private static final int WARM_UP_ROUNDS = 20_000;
 
   private final SecretKeySpec key;
   private final Cipher cipher;
@@ -27,19 +26,6 @@ final class DatagramCipher {
       cipher = Cipher.getInstance("AES/GCM/NoPadding");
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("every JDK has AES-GCM", e);
-    }
-  }
-
-  /**
-   * The JDK uses the processor's AES instructions only after thousands of calls, whatever their
-   * size. Making those calls with tiny datagrams is far cheaper than with full ones.
-   */
-  static void warmUp(PoolSecret secret, long unusedSession) {
-    DatagramCipher cipher = new DatagramCipher(secret, unusedSession);
-    byte[] body = new byte[100];
-    for (int sequence = 0; sequence < WARM_UP_ROUNDS; sequence++) {
-      byte[] datagram = cipher.seal(Header.ofAck(unusedSession, sequence), body);
-      cipher.open(sequence, datagram, datagram.length - body.length - TAG_BYTES, datagram.length);
     }
   }
 

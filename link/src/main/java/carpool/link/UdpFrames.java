@@ -46,8 +46,8 @@ public final class UdpFrames implements Frames, Closeable {
             sockets::send);
     maxPayloadBytes = network.maxPayloadBytes();
     outbox = new Outbox(maxPayloadBytes, () -> sockets.loop().execute(this::sendBurst));
-    endpoint =
-        new Endpoint(secret, self, newSession(), network, outbox::poll, inbox, System.nanoTime());
+    long session = new SecureRandom().nextLong();
+    endpoint = new Endpoint(secret, self, session, network, outbox::poll, inbox, System.nanoTime());
   }
 
   /**
@@ -83,7 +83,6 @@ public final class UdpFrames implements Frames, Closeable {
     }
     Threads.start("frames-out", frames.outbox::run);
     Threads.start("frames-in", () -> frames.inbox.run(handler));
-    Threads.start("frames-warm-up", () -> DatagramCipher.warmUp(secret, newSession()));
     return frames;
   }
 
@@ -120,10 +119,6 @@ public final class UdpFrames implements Frames, Closeable {
       probe.connect(node);
       return probe.getLocalAddress();
     }
-  }
-
-  private static long newSession() {
-    return new SecureRandom().nextLong();
   }
 
   private void sendBurst() {

@@ -8,7 +8,7 @@ final class WireCost {
   static final int IP_AND_UDP_BYTES = 20 + 8;
 
   /** Opening a connection: the TCP and TLS handshakes. */
-  static final int HANDSHAKE_BYTES = 2400;
+  static final int HANDSHAKE_BYTES = 2900;
 
   /** The TCP header has its timestamp option. */
   private static final int SEGMENT_HEADER_BYTES = ETHERNET_BYTES + 20 + 32;
@@ -27,7 +27,7 @@ final class WireCost {
     long plain = Message.HEADER_BYTES + bodyBytes;
     long encrypted = plain + ceilDiv(plain, TLS_RECORD_BYTES) * TLS_RECORD_OVERHEAD_BYTES;
     long segments = ceilDiv(encrypted, segmentBytes);
-    return encrypted + segments * SEGMENT_HEADER_BYTES * 3 / 2;
+    return encrypted + (segments + segments / 2) * SEGMENT_HEADER_BYTES;
   }
 
   private static long ceilDiv(long dividend, long divisor) {
