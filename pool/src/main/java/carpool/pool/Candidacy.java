@@ -1,11 +1,9 @@
 package carpool.pool;
 
 import java.time.Duration;
-import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import org.apache.zookeeper.data.Stat;
 
 /**
@@ -21,8 +19,16 @@ final class Candidacy implements Subscription {
   /** Out of touch for so long, a leader assumes that it was replaced. */
   private static final Duration GIVE_UP_AFTER = Duration.ofSeconds(30);
 
+  private static final long NOT_LEADING = 0;
+
   /** Who took the seat last. Every taking rewrites this, so that two cannot both succeed. */
   record Term(int node, String candidate) {}
+
+  private enum Outcome {
+    LOST,
+    KEPT,
+    WON
+  }
 
   private final Session session;
   private final Documents documents;
@@ -30,18 +36,17 @@ final class Candidacy implements Subscription {
   private final Term ours;
   private final Runnable won;
   private final Runnable lost;
+  private final Nudge contender = new Nudge("pool-contender", this::contend);
   private final Nudge announcer = new Nudge("pool-election", this::announce);
-  private final AtomicLong connectionChanges = new AtomicLong();
-  private Subscription watching;
+  private volatile Subscription connectionWatch;
   private volatile boolean closed;
 
-  /** The version of the term document while we lead, else -1. */
-  private volatile int termVersion = -1;
+  /** Numbers the times that we led, so that a loss is announced even if we have won again. */
+  private volatile long reign = NOT_LEADING;
 
-  /** Counts the times that we began to lead, so that a brief loss is still announced. */
-  private final AtomicLong reigns = new AtomicLong();
-
-  private long announcedReign;
+  private long reigns;
+  private long announcedReign = NOT_LEADING;
+  private long connections;
 
   Candidacy(Session session, Documents documents, int pod, int node, Runnable won, Runnable lost) {
     this.session = session;
@@ -53,93 +58,103 @@ final class Candidacy implements Subscription {
   }
 
   void start(Watch seatWatch) {
-    session.onConnectionChange(this::giveUpIfOutOfTouch);
-    watching = seatWatch.subscribe(this::contend);
+    connectionWatch = session.onConnectionChange(this::onConnectionChange);
+    // The watch closes both with the pool.
+    seatWatch.add(announcer);
+    seatWatch.add(contender);
   }
 
+  /** Vacates the seat in the background, so that it happens even if we are disconnected now. */
   @Override
   public void close() {
     closed = true;
-    watching.close();
+    connectionWatch.close();
     announcer.close();
-    vacate();
+    contender.nudge();
   }
 
   private void contend() {
-    Outcome outcome = documents.transact(null, this::takeSeatIfFree);
-    if (outcome.termVersion() >= 0 && (outcome.anew() || termVersion < 0)) {
-      reigns.incrementAndGet();
-    }
-    termVersion = outcome.termVersion();
     if (closed) {
-      vacate();
+      documents.transact(null, this::vacateSeat);
+      contender.close();
+    } else {
+      record(documents.transact(null, this::takeSeatIfFree));
     }
-    announcer.nudge();
   }
 
-  /**
-   * @param anew whether another led before this term
-   */
-  private record Outcome(int termVersion, boolean anew) {}
-
   private Outcome takeSeatIfFree(Transaction transaction) {
-    Document<Term> term = documents.read(Paths.of(Paths.TERMS, pod), Term.class);
+    Document<Term> term = readTerm();
     Stat seat = session.stat(seatPath());
     boolean ledLast = ours.equals(term.value());
-    if (ledLast && seat != null && seat.getEphemeralOwner() == session.id()) {
-      return new Outcome(term.version(), false);
+    if (ledLast && session.owns(seat)) {
+      return Outcome.KEPT;
     }
-    // A node runs one daemon, so a seat in our node's name is that of a session that is over.
+    // A node runs one daemon, so a seat in our node's name is left from an earlier session.
     boolean ourNodes = term.value() != null && term.value().node() == ours.node();
-    if (closed || (seat != null && !ourNodes)) {
-      return new Outcome(-1, false);
+    if (seat != null && !ourNodes) {
+      return Outcome.LOST;
     }
+    transaction.put(term, ours);
     if (seat != null) {
       transaction.add(session.delete(seatPath(), -1));
     }
     transaction.add(session.createEphemeral(seatPath()));
-    if (!ledLast || termVersion < 0) {
-      transaction.remove(documents.read(Paths.of(Paths.DRIVERS, pod), DriverAddress.class));
+    if (ledLast && reign != NOT_LEADING) {
+      return Outcome.KEPT;
     }
-    return new Outcome(transaction.put(term, ours), !ledLast);
+    transaction.remove(documents.read(Paths.of(Paths.DRIVERS, pod), DriverAddress.class));
+    return Outcome.WON;
+  }
+
+  private Void vacateSeat(Transaction transaction) {
+    Document<Term> term = readTerm();
+    if (ours.equals(term.value()) && session.stat(seatPath()) != null) {
+      transaction.remove(term);
+      transaction.add(session.delete(seatPath(), -1));
+    }
+    return null;
+  }
+
+  private synchronized void record(Outcome outcome) {
+    if (outcome == Outcome.LOST) {
+      reign = NOT_LEADING;
+    } else if (outcome == Outcome.WON || reign == NOT_LEADING) {
+      reign = ++reigns;
+    }
+    announcer.nudge();
   }
 
   private void announce() {
-    long reign = termVersion >= 0 ? reigns.get() : 0;
-    if (announcedReign != 0 && announcedReign != reign) {
-      announcedReign = 0;
+    long current = reign;
+    if (announcedReign != NOT_LEADING && announcedReign != current) {
       lost.run();
+      announcedReign = NOT_LEADING;
     }
-    if (announcedReign != reign) {
-      announcedReign = reign;
+    if (announcedReign != current) {
       won.run();
+      announcedReign = current;
     }
   }
 
-  private void giveUpIfOutOfTouch() {
+  private synchronized void onConnectionChange() {
     if (session.isConnected()) {
-      connectionChanges.incrementAndGet();
-      return;
+      connections++;
+    } else {
+      long lastConnection = connections;
+      CompletableFuture.delayedExecutor(
+              GIVE_UP_AFTER.toMillis(), TimeUnit.MILLISECONDS, Runnable::run)
+          .execute(() -> giveUpUnlessConnectedSince(lastConnection));
     }
-    long reconnections = connectionChanges.get();
-    CompletableFuture.delayedExecutor(
-            GIVE_UP_AFTER.toMillis(), TimeUnit.MILLISECONDS, Runnable::run)
-        .execute(
-            () -> {
-              if (connectionChanges.get() == reconnections && !session.isConnected()) {
-                termVersion = -1;
-                announcer.nudge();
-              }
-            });
   }
 
-  private void vacate() {
-    int version = termVersion;
-    if (version >= 0) {
-      session.tryWrite(
-          List.of(
-              session.check(Paths.of(Paths.TERMS, pod), version), session.delete(seatPath(), -1)));
+  private synchronized void giveUpUnlessConnectedSince(long lastConnection) {
+    if (connections == lastConnection && !session.isConnected()) {
+      record(Outcome.LOST);
     }
+  }
+
+  private Document<Term> readTerm() {
+    return documents.read(Paths.of(Paths.TERMS, pod), Term.class);
   }
 
   private String seatPath() {

@@ -1,11 +1,8 @@
 package carpool.pool;
 
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.atomic.AtomicBoolean;
-import org.apache.zookeeper.data.Stat;
 
 /**
  * Which nodes are up, who leads each pod, and where its driver is. The methods that return a {@link
@@ -26,15 +23,9 @@ public final class Membership {
   /** Keeps the node among the live ones, and brings it back after its session was lost. */
   public Subscription join(NodeSpec node) {
     String path = Paths.of(Paths.LIVE, node.id());
-    AtomicBoolean left = new AtomicBoolean();
-    Subscription watching =
-        watches.on(path).subscribe(() -> documents.transact(null, t -> claim(t, path, left)));
-    return () -> {
-      if (left.compareAndSet(false, true)) {
-        watching.close();
-        session.tryWrite(List.of(session.delete(path, -1)));
-      }
-    };
+    Presence presence = new Presence(session, documents, path);
+    presence.start(watches.on(path));
+    return presence;
   }
 
   /** The nodes that ZooKeeper heard from within the session timeout. */
@@ -70,17 +61,5 @@ public final class Membership {
     Candidacy candidacy = new Candidacy(session, documents, pod, node, won, lost);
     candidacy.start(watches.on(Paths.of(Paths.LEADERS, pod)));
     return candidacy;
-  }
-
-  /** Replaces what an earlier session of the node left, so it is never seen to be missing. */
-  private Void claim(Transaction transaction, String path, AtomicBoolean left) {
-    Stat stat = session.stat(path);
-    if (!left.get() && (stat == null || stat.getEphemeralOwner() != session.id())) {
-      if (stat != null) {
-        transaction.add(session.delete(path, -1));
-      }
-      transaction.add(session.createEphemeral(path));
-    }
-    return null;
   }
 }

@@ -36,6 +36,10 @@ final class Nudge implements Subscription {
     notifyAll();
   }
 
+  synchronized boolean isClosed() {
+    return closed;
+  }
+
   private void serve(Runnable task) {
     try {
       while (awaitNudge()) {

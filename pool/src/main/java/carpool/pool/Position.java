@@ -2,6 +2,7 @@ package carpool.pool;
 
 import carpool.link.WireReader;
 import carpool.link.WireWriter;
+import org.apache.zookeeper.server.util.ZxidUtils;
 
 /**
  * How far a keeper's log goes, in the order that ZooKeeper elects by: of any members that include
@@ -9,6 +10,14 @@ import carpool.link.WireWriter;
  */
 record Position(long epoch, long zxid) implements Comparable<Position> {
   static final Position EMPTY = new Position(0, 0);
+
+  /**
+   * Members that have logged nothing in an epoch yet hold the same history. But its leader counts
+   * from the epoch's first zxid and its followers from their last write, so make them equal.
+   */
+  Position {
+    zxid = Math.max(zxid, ZxidUtils.makeZxid(epoch, 0));
+  }
 
   /**
    * @throws carpool.link.MalformedException if the bytes are no position

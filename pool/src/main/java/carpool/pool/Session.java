@@ -77,8 +77,9 @@ final class Session implements Closeable {
   }
 
   /** The listener must not block. */
-  void onConnectionChange(Runnable listener) {
+  Subscription onConnectionChange(Runnable listener) {
     onConnectionChange.add(listener);
+    return () -> onConnectionChange.remove(listener);
   }
 
   boolean isConnected() {
@@ -94,7 +95,7 @@ final class Session implements Closeable {
     }
   }
 
-  /** Sends the operations once and does not wait: for tidying up that expiry or a sweep backs. */
+  /** Sends the operations once and does not wait: for tidying up that a sweep would also do. */
   void tryWrite(List<Op> ops) {
     try {
       if (!closed && isConnected()) {
@@ -105,9 +106,14 @@ final class Session implements Closeable {
     }
   }
 
-  /** The id of the current session, which owns the ephemeral nodes that we create now. */
+  /** The id of the current session. Waits for one. */
   long id() {
     return retrying(ZooKeeper::getSessionId);
+  }
+
+  /** Whether the node exists, and is an ephemeral one of the current session. */
+  boolean owns(Stat node) {
+    return node != null && node.getEphemeralOwner() == id();
   }
 
   String absolute(String path) {

@@ -34,12 +34,15 @@ final class Watch {
   /** The listener runs once now, and then after changes. */
   Subscription subscribe(Runnable listener) {
     Nudge nudge = new Nudge("pool-listener" + path, listener);
-    listeners.add(nudge);
-    nudge.nudge();
-    return () -> {
-      listeners.remove(nudge);
-      nudge.close();
-    };
+    add(nudge);
+    return nudge;
+  }
+
+  /** Nudges it now and after changes, and closes it with the pool. */
+  void add(Nudge listener) {
+    listeners.removeIf(Nudge::isClosed);
+    listeners.add(listener);
+    listener.nudge();
   }
 
   /** The children that changed since the last call, or empty if we may have missed some. */

@@ -59,6 +59,21 @@ class CandidacyTest extends OneKeeper {
     assertThat(events).containsExactly("1 won", "2 won");
   }
 
+  @Test
+  void aLeaderThatResignsWhileDisconnectedIsStillReplaced() {
+    Pool first = keepers.connect();
+    Subscription candidacy = stand(first, 1);
+    Subscription presence = first.membership().join(keepers.spec.node(0));
+    await("1 leads", () -> events.contains("1 won") && !pool.membership().live().isEmpty());
+    stand(pool, 2);
+    keepers.stopAll();
+    candidacy.close();
+    presence.close();
+    keepers.startAll();
+    await("2 leads", () -> events.contains("2 won") && pool.membership().live().isEmpty());
+    assertThat(events).containsExactly("1 won", "2 won");
+  }
+
   private Subscription stand(Pool client, int node) {
     return client
         .membership()

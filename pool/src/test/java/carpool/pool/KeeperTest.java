@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -71,7 +72,7 @@ class KeeperTest {
             keepers.spec,
             keepers.spec.node(0),
             keepers.secret,
-            () -> java.util.Optional.of(ahead).filter(told::add))) {
+            () -> Optional.of(ahead).filter(told::add))) {
       keepers.start(1);
       keepers.start(2);
       await("both have heard", () -> told.size() >= 2);
@@ -79,6 +80,18 @@ class KeeperTest {
     }
     assertThat(keepers.keeper(1).peer().isAlive()).isTrue();
     assertThat(keepers.anyServes()).isFalse();
+  }
+
+  @Test
+  void aMemberThatRejoinedAnIdleQuorumCanReplaceItsLeader() {
+    keepers.connect().catalog().commit(table("earlier", 1));
+    keepers.closeClients();
+    int first = keepers.leader();
+    keepers.stop(first);
+    await("another leads", () -> keepers.leader() != first);
+    keepers.startAll();
+    keepers.stop(keepers.leader());
+    keepers.connect().catalog().commit(confirmed);
   }
 
   @Test

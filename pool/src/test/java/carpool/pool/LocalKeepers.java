@@ -99,11 +99,18 @@ final class LocalKeepers implements AutoCloseable {
   }
 
   int leader() {
-    awaitServing();
-    return running.keySet().stream()
-        .filter(id -> running.get(id).peer().getServerState().equals("leading"))
-        .findFirst()
-        .orElseThrow();
+    int[] leader = {-1};
+    await(
+        "one leads",
+        () -> {
+          running.forEach((id, keeper) -> leader[0] = leads(keeper) ? id : leader[0]);
+          return leader[0] >= 0;
+        });
+    return leader[0];
+  }
+
+  private static boolean leads(Keeper keeper) {
+    return keeper.isServing() && keeper.peer().getServerState().equals("leading");
   }
 
   Pool connect() {

@@ -2,6 +2,7 @@ package carpool.pool;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,7 +28,7 @@ abstract class OneKeeper {
   }
 
   Session newSession() {
-    return new Session(Ensemble.of(keepers.spec, keepers.secret), java.time.Duration.ofSeconds(60));
+    return new Session(Ensemble.of(keepers.spec, keepers.secret), Duration.ofSeconds(60));
   }
 
   long bytesOnWire(Runnable action) {

@@ -1,0 +1,56 @@
+package carpool.pool;
+
+import org.apache.zookeeper.data.Stat;
+
+/** Keeps a node's ephemeral entry among the live ones, through any number of sessions. */
+final class Presence implements Subscription {
+  private final Session session;
+  private final Documents documents;
+  private final String path;
+  private final Nudge settler = new Nudge("pool-presence", this::settle);
+  private volatile boolean closed;
+
+  Presence(Session session, Documents documents, String path) {
+    this.session = session;
+    this.documents = documents;
+    this.path = path;
+  }
+
+  void start(Watch entryWatch) {
+    entryWatch.add(settler);
+  }
+
+  /** Leaves in the background, so that it takes effect even if we are disconnected now. */
+  @Override
+  public void close() {
+    closed = true;
+    settler.nudge();
+  }
+
+  private void settle() {
+    boolean leaving = closed;
+    documents.transact(null, transaction -> leaving ? leave(transaction) : enter(transaction));
+    if (leaving) {
+      settler.close();
+    }
+  }
+
+  /** Replaces what an earlier session of the node left, so that it is never seen to be missing. */
+  private Void enter(Transaction transaction) {
+    Stat entry = session.stat(path);
+    if (!session.owns(entry)) {
+      if (entry != null) {
+        transaction.add(session.delete(path, -1));
+      }
+      transaction.add(session.createEphemeral(path));
+    }
+    return null;
+  }
+
+  private Void leave(Transaction transaction) {
+    if (session.owns(session.stat(path))) {
+      transaction.add(session.delete(path, -1));
+    }
+    return null;
+  }
+}
