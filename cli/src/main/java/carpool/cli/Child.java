@@ -2,9 +2,10 @@ package carpool.cli;
 
 import carpool.node.Jvm;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** A process that does this command's work, on its terminal, and does not outlive it. */
 final class Child {
@@ -36,15 +37,11 @@ final class Child {
 
   /** The command line that runs this very build of carpool with the given arguments. */
   static List<String> carpool(List<String> arguments) {
-    var jvm =
-        Stream.of(
-            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-            "-XX:+UseSerialGC",
-            "-XX:-UsePerfData",
-            "-Dcarpool.home=" + System.getProperty("carpool.home"),
-            "-cp",
-            System.getProperty("java.class.path"),
-            Main.class.getName());
-    return Stream.concat(jvm, arguments.stream()).toList();
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
+    command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName()));
+    command.addAll(arguments);
+    return command;
   }
 }
