@@ -76,7 +76,10 @@ class PinnedClusterManager extends ExternalClusterManager {
       master: String,
       scheduler: TaskScheduler
   ): SchedulerBackend =
-    new CoarseGrainedSchedulerBackend(scheduler.asInstanceOf[TaskSchedulerImpl], sc.env.rpcEnv)
+    new CoarseGrainedSchedulerBackend(scheduler.asInstanceOf[TaskSchedulerImpl], sc.env.rpcEnv) {
+      // Executors authenticate under this name before they have met the driver.
+      override def applicationId(): String = PinnedCluster.Master
+    }
 
   override def initialize(scheduler: TaskScheduler, backend: SchedulerBackend): Unit =
     scheduler.asInstanceOf[TaskSchedulerImpl].initialize(backend)
