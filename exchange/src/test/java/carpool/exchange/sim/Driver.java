@@ -1,0 +1,195 @@
+package carpool.exchange.sim;
+
+import carpool.coding.Layout;
+import carpool.exchange.MapOutputWriter;
+import carpool.exchange.MapReport;
+import carpool.exchange.driver.Part;
+import carpool.exchange.driver.Pod;
+import carpool.exchange.driver.Publication;
+import carpool.exchange.driver.Roots;
+import carpool.exchange.driver.Seating;
+import carpool.exchange.driver.Shuffle;
+import carpool.exchange.driver.StageFailure;
+import carpool.exchange.driver.StageFailure.Blame;
+import carpool.exchange.driver.Tally;
+import carpool.link.Digest;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * One attempt at the job: the real {@link Pod}, {@link Shuffle} and {@link Publication}, joined by
+ * a model of the job runner.
+ */
+final class Driver {
+  private static final int MOST_REDOS = 3;
+  private static final long START_MILLIS = 500;
+  private static final long POLL_MILLIS = 250;
+
+  final Program program;
+  final long epoch;
+  final long startedAtMillis;
+  final List<Tally> shuffles = new ArrayList<>();
+
+  private final World world;
+  private final Scenario scenario;
+  private final Job job;
+  private final Pod pod;
+  private final Set<Disk.Mapped> mappedBefore = new HashSet<>();
+
+  Driver(World world, int node) {
+    this.world = world;
+    this.scenario = world.scenario;
+    this.job = scenario.job();
+    this.program = new Program(world.events, node);
+    this.epoch = world.journal.takeOver();
+    this.startedAtMillis = program.nowMillis();
+    this.pod =
+        new Pod(
+            scenario.nodes(), epoch, program, world.network.callsOf(program), world.events.random);
+    world.machines.forEach(machine -> mappedBefore.addAll(machine.disk.mapped));
+    pollExecutors();
+    program.schedule(START_MILLIS, () -> inJournal(this::readJob).thenAccept(Runnable::run));
+  }
+
+  private void pollExecutors() {
+    world.machines.forEach(machine -> pod.setHasExecutor(machine.id(), machine.hasExecutor()));
+    program.schedule(POLL_MILLIS, this::pollExecutors);
+  }
+
+  private Optional<Runnable> readJob() {
+    int redos = world.journal.redos();
+    return Optional.of(world.journal.outcome().isPresent() ? this::sweep : () -> run(redos));
+  }
+
+  void sweep() {
+    pod.drop(true, List.of());
+  }
+
+  private void run(int redos) {
+    Digest firstId = Digest.hasher().putLong(redos).finish();
+    shuffle(firstId, Optional.empty(), job.chunks(), job.firstPartitions(), false)
+        .thenCompose(
+            first -> {
+              Digest.Hasher id = Digest.hasher().putDigest(firstId);
+              first.acceptedRoots().forEach(id::putDigest);
+              return shuffle(
+                  id.finish(),
+                  Optional.of(first),
+                  job.firstPartitions(),
+                  job.secondPartitions(),
+                  scenario.twins());
+            })
+        .thenCompose(this::publish)
+        .whenComplete((outcome, failure) -> program.execute(() -> end(redos, outcome, failure)));
+  }
+
+  private void end(int redos, Journal.Outcome outcome, Throwable failure) {
+    if (failure == null) {
+      finish(outcome);
+      return;
+    }
+    StageFailure reason = StageFailure.of(failure, Blame.JOB);
+    if (reason.blame() == Blame.IRREPRODUCIBLE && redos < MOST_REDOS) {
+      inJournal(() -> world.journal.redo(epoch)).thenAccept(this::run);
+    } else {
+      finish(new Journal.Outcome(null, null, 0, reason.getMessage()));
+    }
+  }
+
+  private void finish(Journal.Outcome outcome) {
+    inJournal(() -> world.journal.finish(epoch, outcome)).thenRun(this::sweep);
+  }
+
+  private CompletableFuture<Shuffle> shuffle(
+      Digest id, Optional<Shuffle> earlier, int inputs, int partitions, boolean twins) {
+    Map<Integer, Layout> layouts = new HashMap<>();
+    if (earlier.isEmpty()) {
+      IntStream.range(0, inputs).forEach(input -> layouts.put(input, scenario.layout()));
+    }
+    Seating.Policy seating = new Seating.Policy(job.skewed(), twins || scenario.codedTwins());
+    Engine<MapReport> engine =
+        new Engine<>(
+            world,
+            program,
+            earlier,
+            inputs,
+            (machine, input, rows) -> map(machine, id, input, rows, partitions),
+            input -> world.promises.onMapLaunched(this, mappedBefore, id, input));
+    Shuffle.Plan plan = new Shuffle.Plan(id, partitions, scenario.r(), 0, seating, layouts);
+    Shuffle shuffle = new Shuffle(pod, plan, engine, rootsOf(id));
+    shuffles.add(shuffle.tally());
+    return shuffle.start().thenApply(ignored -> shuffle);
+  }
+
+  private MapReport map(Machine machine, Digest stage, int input, byte[] rows, int partitions)
+      throws IOException {
+    long whim = world.events.chance(job.whimOdds()) ? world.events.random.nextLong() : 0;
+    List<byte[]> pieces = job.map(rows, partitions, whim);
+    try (MapOutputWriter output = machine.local.newOutput(partitions)) {
+      for (int partition = 0; partition < partitions; partition++) {
+        if (pieces.get(partition).length > 0) {
+          output.append(partition, pieces.get(partition), 0, pieces.get(partition).length);
+        }
+      }
+      MapReport report = machine.local.keep(stage, input, output);
+      machine.disk.mapped.add(new Disk.Mapped(stage, input, report.root()));
+      world.promises.onMapped(report.root(), pieces);
+      return report;
+    }
+  }
+
+  private Roots rootsOf(Digest stage) {
+    return new Roots() {
+      @Override
+      public CompletableFuture<Optional<List<Digest>>> read() {
+        return inJournal(() -> Optional.of(world.journal.roots(stage)));
+      }
+
+      @Override
+      public CompletableFuture<List<Digest>> propose(List<Digest> roots) {
+        return inJournal(() -> world.journal.decide(epoch, stage, roots));
+      }
+    };
+  }
+
+  private CompletableFuture<Journal.Outcome> publish(Shuffle last) {
+    Engine<Part> engine =
+        new Engine<>(
+            world, program, Optional.of(last), job.secondPartitions(), Driver::write, input -> {});
+    return new Publication(pod, engine, scenario.twins() ? 2 : 1, new Copier(world, program))
+        .start()
+        .thenApply(
+            parts -> new Journal.Outcome(last.id(), parts, program.informedUntilMillis(), null));
+  }
+
+  private static Part write(Machine machine, int input, byte[] rows) {
+    if (rows.length == 0) {
+      return Part.NONE;
+    }
+    machine.disk.sync(rows);
+    return new Part(Digest.of(rows), rows.length, 1);
+  }
+
+  /** A driver that is fenced off, or can't reach the journal, ends. */
+  private <T> CompletableFuture<T> inJournal(Supplier<Optional<T>> operation) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    world
+        .network
+        .ask(
+            program,
+            world.journal.program,
+            () -> CompletableFuture.completedFuture(operation.get()))
+        .exceptionally(failure -> Optional.empty())
+        .thenAccept(answer -> answer.ifPresentOrElse(result::complete, program::kill));
+    return result;
+  }
+}
