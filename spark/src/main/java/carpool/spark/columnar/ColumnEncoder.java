@@ -32,6 +32,9 @@ final class ColumnEncoder {
   private int present;
   private long[] lengths = new long[0];
 
+  /** Never read: it only keeps the JIT from dropping {@link #prefetch}. */
+  private int prefetched;
+
   ColumnEncoder(Shape shape, Codecs codecs) {
     this.shape = shape;
     this.codecs = codecs;
@@ -49,6 +52,9 @@ final class ColumnEncoder {
     int firstSlot = UnsafeRow.calculateBitSetWidthInBytes(fields.length);
     for (int start = from; start < to; start += TILE_ROWS) {
       int end = Math.min(to, start + TILE_ROWS);
+      if (fields.length > 0) {
+        fields[0].prefetch(bytes, rows, start, end);
+      }
       for (int i = 0; i < fields.length; i++) {
         fields[i].gatherField(bytes, rows, start, end, i, firstSlot + i * Long.BYTES);
       }
@@ -77,6 +83,20 @@ final class ColumnEncoder {
       case VARIANT -> writeVariants(bytes, present, out);
       default -> throw new AssertionError(shape);
     }
+  }
+
+  /**
+   * A partition's rows are scattered over the buffer. These reads depend on nothing, so their cache
+   * misses overlap, which those of {@link #gatherField} cannot.
+   */
+  private void prefetch(byte[] bytes, long[] rows, int from, int to) {
+    int sum = 0;
+    for (int i = from; i < to; i++) {
+      int row = offset(rows[i]);
+      int length = length(rows[i]);
+      sum += bytes[row] + bytes[row + length / 2] + bytes[row + length - 1];
+    }
+    prefetched = sum;
   }
 
   private void begin(int capacity) {

@@ -1,6 +1,5 @@
 package carpool.spark.columnar;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -8,7 +7,6 @@ import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.UnsafeProjection;
 import org.apache.spark.sql.catalyst.expressions.UnsafeRow;
 import org.apache.spark.sql.types.StructType;
-import org.apache.spark.unsafe.Platform;
 
 /**
  * Turns rows, each bound for a partition, into blocks. A partition's rows keep their order.
@@ -19,9 +17,6 @@ import org.apache.spark.unsafe.Platform;
  */
 public final class PartitionedEncoder implements AutoCloseable {
   private static final long MAX_BUFFERED_BYTES = 32 << 20;
-
-  /** What {@link #rows}, {@link #sortedRows} and {@link #partitionOfRow} take for each row. */
-  private static final int BOOKKEEPING_BYTES = 20;
 
   private final StructType schema;
   private final int partitions;
@@ -36,12 +31,7 @@ public final class PartitionedEncoder implements AutoCloseable {
   private UnsafeProjection toUnsafe;
 
   // Adding a row is one copy. Columns are gathered at the flush, a block at a time and so in cache.
-  private byte[] buffer = new byte[16 << 10];
-  private int bufferSize;
-  private long[] rows = new long[256];
-  private long[] sortedRows = new long[0];
-  private int[] partitionOfRow = new int[rows.length];
-  private int rowCount;
+  private RowBuffer rows = RowBuffer.acquire();
   private long contentBytes;
 
   /**
@@ -73,23 +63,22 @@ public final class PartitionedEncoder implements AutoCloseable {
       // Dead space is not counted towards a flush, so it must not be allowed to fill the buffer.
       unsafe = project(unsafe);
     }
-    append(partition, unsafe);
-    contentBytes += content + BOOKKEEPING_BYTES;
-    if (contentBytes >= MAX_BUFFERED_BYTES || rowCount >= maxBufferedRows) {
+    rows.append(partition, unsafe);
+    contentBytes += content + RowBuffer.BOOKKEEPING_BYTES;
+    if (contentBytes >= MAX_BUFFERED_BYTES || rows.count() >= maxBufferedRows) {
       flush();
     }
   }
 
   /** Hands every buffered row to the sink, in order of partition. More rows may follow. */
   public void flush() {
-    int count = rowCount;
-    rowCount = 0;
-    bufferSize = 0;
-    contentBytes = 0;
-    if (count == 0) {
+    if (rows.count() == 0) {
       return;
     }
-    int[] ends = sortByPartition(count);
+    int[] ends = rows.sortByPartition(partitions);
+    // Emptied first, so that if the sink fails, closing does not send the same rows again.
+    rows.clear();
+    contentBytes = 0;
     int from = 0;
     for (int partition = 0; partition < partitions; partition++) {
       while (from < ends[partition]) {
@@ -100,11 +89,17 @@ public final class PartitionedEncoder implements AutoCloseable {
     }
   }
 
-  /** Flushes, and frees native memory. */
+  /** Flushes, and frees native memory. Closing again does nothing. */
   @Override
   public void close() {
+    if (rows == null) {
+      return;
+    }
     try (codecs) {
       flush();
+    } finally {
+      rows.release();
+      rows = null;
     }
   }
 
@@ -124,51 +119,14 @@ public final class PartitionedEncoder implements AutoCloseable {
     return bytes;
   }
 
-  private void append(int partition, UnsafeRow row) {
-    int size = row.getSizeInBytes();
-    if (buffer.length - Buffers.SLACK - bufferSize < size) {
-      buffer = Buffers.extended(buffer, (long) bufferSize + size);
-    }
-    if (rowCount == rows.length) {
-      rows = Arrays.copyOf(rows, 2 * rowCount);
-      partitionOfRow = Arrays.copyOf(partitionOfRow, 2 * rowCount);
-    }
-    if (row.getBaseObject() instanceof byte[] source) {
-      // Unlike the general copy, this is fast even before the JIT's last tier has been here.
-      int offset = (int) (row.getBaseOffset() - Platform.BYTE_ARRAY_OFFSET);
-      System.arraycopy(source, offset, buffer, bufferSize, size);
-    } else {
-      row.writeToMemory(buffer, (long) Platform.BYTE_ARRAY_OFFSET + bufferSize);
-    }
-    rows[rowCount] = Spans.span(bufferSize, size);
-    partitionOfRow[rowCount++] = partition;
-    bufferSize += size;
-  }
-
-  /** A stable counting sort into {@link #sortedRows}. Returns where each partition ends. */
-  private int[] sortByPartition(int count) {
-    int[] next = new int[partitions + 1];
-    for (int i = 0; i < count; i++) {
-      next[partitionOfRow[i] + 1]++;
-    }
-    for (int partition = 0; partition < partitions; partition++) {
-      next[partition + 1] += next[partition];
-    }
-    sortedRows = Buffers.atLeast(sortedRows, count);
-    for (int i = 0; i < count; i++) {
-      sortedRows[next[partitionOfRow[i]]++] = rows[i];
-    }
-    return next;
-  }
-
   private void writeBlock(int partition, int from, int count) {
     block.clear();
     section.clear();
     block.u8(BlockFormat.VERSION);
     block.varint(count);
-    ColumnEncoder.gatherFields(columns, buffer, sortedRows, from, from + count);
+    ColumnEncoder.gatherFields(columns, rows.bytes(), rows.sortedRows(), from, from + count);
     for (int field = 0; field < columns.length; field++) {
-      columns[field].write(buffer, section);
+      columns[field].write(rows.bytes(), section);
       if (count > BlockFormat.SMALL_ROWS || field == columns.length - 1) {
         section.drainSectionTo(block);
       }
