@@ -1,13 +1,13 @@
 package carpool.spark.load
 
-import java.util.TimeZone
 import java.util.concurrent.CompletableFuture
 
 import scala.util.Using
 
 import org.apache.spark.sql.classic.SparkSession
 
-import carpool.pool.{Pool, UserError}
+import carpool.pool.Pool
+import carpool.spark.CommandMain
 
 /** `carpool load`. It runs in the client, and uses Spark only for its file readers. */
 object LoadMain {
@@ -18,15 +18,7 @@ object LoadMain {
 
   def main(args: Array[String]): Unit = {
     System.setProperty("log4j2.configurationFile", "classpath:carpool/spark/load/log4j2.properties")
-    TimeZone.setDefault(TimeZone.getTimeZone("UTC"))
-    try {
-      println(load(LoadRequest.parse(args.toList)))
-      sys.exit(0)
-    } catch {
-      case e: UserError =>
-        System.err.println(s"carpool: ${e.getMessage}")
-        sys.exit(1)
-    }
+    CommandMain.run(println(load(LoadRequest.parse(args.toList))))
   }
 
   private def load(request: LoadRequest): String = Using.Manager { use =>
