@@ -15,6 +15,9 @@ public final class Chunking {
   /** At a lower r, {@link Mappers} gains almost nothing from more chunks to a batch. */
   private static final int CHUNKS_PER_BATCH = 2;
 
+  /** A chunk is mapped by one thread, and a small pool's few batches would leave cores idle. */
+  private static final int CHUNKS_PER_NODE = 12;
+
   private static final int CONTROL_BYTES_PER_CHUNK_AND_NODE = 100;
   private static final int LEAST_MEAN_BATCH_ROWS = 250;
   private static final int TINY_TABLE_CHUNK_ROWS = 1_000;
@@ -41,7 +44,7 @@ public final class Chunking {
             && bytes / batches.size() >= 2 * controlBytes(nodes);
     List<Batch> chunks =
         fillsEveryBatch
-            ? divide(batches, bytes)
+            ? divide(batches, bytes, nodes)
             : sample(batches, fewChunks(rows, bytes, nodes), random);
     Collections.shuffle(chunks, random);
     return toRows(chunks, rows);
@@ -52,8 +55,9 @@ public final class Chunking {
     return (long) CONTROL_BYTES_PER_CHUNK_AND_NODE * nodes;
   }
 
-  private static List<Batch> divide(List<Batch> batches, long bytes) {
-    long wantedBytes = Math.max(SMALL_CHUNK_BYTES, bytes / batches.size() / CHUNKS_PER_BATCH);
+  private static List<Batch> divide(List<Batch> batches, long bytes, int nodes) {
+    int wanted = Math.max(CHUNKS_PER_BATCH * batches.size(), CHUNKS_PER_NODE * nodes);
+    long wantedBytes = Math.max(SMALL_CHUNK_BYTES, bytes / wanted);
     List<Batch> chunks = new ArrayList<>();
     for (Batch batch : batches) {
       double batchBytes = batch.share() * bytes;

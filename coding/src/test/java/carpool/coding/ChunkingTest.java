@@ -47,6 +47,12 @@ class ChunkingTest {
   }
 
   @Example
+  void aSmallPoolGetsEnoughChunksForItsCores() {
+    Layout fiveBatches = Layout.complete(Pod.of(1, 3, 1).members(), 4);
+    assertThat(Chunking.cut(fiveBatches, 10_000_000, 200_000_000, 1)).hasSizeBetween(50, 60);
+  }
+
+  @Example
   void tinyTablesGetFewChunks() {
     assertThat(Chunking.cut(grid, 300, 10_000, 1)).hasSize(1);
     assertThat(Chunking.cut(grid, 5_000, 200_000, 1)).hasSize(5);

@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture
 import scala.util.Using
 
 import org.apache.spark.sql.classic.SparkSession
+import org.slf4j.LoggerFactory
 
 import carpool.pool.Pool
 import carpool.spark.CommandMain
@@ -18,6 +19,8 @@ object LoadMain {
 
   def main(args: Array[String]): Unit = {
     System.setProperty("log4j2.configurationFile", "classpath:carpool/spark/load/log4j2.properties")
+    // SLF4J complains on stderr if a second thread logs while the first still sets it up.
+    LoggerFactory.getILoggerFactory
     CommandMain.run(println(load(LoadRequest.parse(args.toList))))
   }
 

@@ -1,0 +1,38 @@
+# Loading
+
+## Reading in order, in parallel
+
+A table's rows must keep file-name order, and `Chunking` needs the row count before the first cut. A Spark job gives
+neither: it packs splits by size, and its tasks would have to reach the one uploader through a static. So the loader
+takes only the schema and the reader functions from Spark, and runs them on its own threads, in two passes:
+
+1. **Survey.** Count each slice's rows. Parquet needs only footers. CSV and JSON are parsed, so a malformed record is
+   found before anything is uploaded. A sample of up to eight slices is encoded to estimate the stored size.
+2. **Cut.** A task makes the chunks that start in one slice, and reads on into the next to finish its last. Chunks
+   never depend on the thread count. The price is that a slice's first rows are decoded twice.
+
+A single gzip file or Parquet row group is read by one thread. Other ways to read were not measured.
+
+## Sizes, on the night's tables at 10M rows
+
+| Table | Parquet | Estimated | Stored (default grid) | Stored / Parquet |
+|---|---|---|---|---|
+| scan_events | 260.7 MB | 202.5 MB | 197.1 MB | 0.76 |
+| telemetry | 115.8 MB | 67.2 MB | 66.6 MB | 0.58 |
+| invoice_lines | 29.9 MB | 23.9 MB | 24.0 MB | 0.80 |
+| shipments | 27.0 MB | 15.7 MB | 15.8 MB | 0.59 |
+| customers | 199 kB | 133 kB | 176 kB | 0.88 |
+
+The estimate is low for tiny tables, whose chunks are smaller than the sample, and does not matter there.
+By the kernel's meter, on a pool of 1, 3, 1 at r=4, scan_events put 199.8 MB on the link (0.77x its source, against
+a limit of 1.3x) and shipments 16.1 MB (0.60x).
+
+That run also showed that five batches made only 9 chunks of a 197 MB table for 11 cores. `Chunking` now aims at
+twelve chunks a node, where they can be 1.5 MB or more.
+
+## Time
+
+Measured on a host with more than twice as many busy threads as cores, so only the proportions count. Reading and
+encoding scan_events took 12.8 s from the JVM's start: 4.7 s to start Spark, 3.3 s to list the files and infer the
+schema, 1.9 s for the survey and 3.0 s to cut. Start-up dominates, so the pool is contacted meanwhile. A class-data
+archive cut a tiny load from 12.9 and 11.4 s to 8.8 and 7.7 s, but is 133 MB and took about 20 s to write; not adopted.
