@@ -11,13 +11,20 @@ final class AckTimeout {
 
   private long meanNanos = TimeUnit.MILLISECONDS.toNanos(100);
   private long deviationNanos = TimeUnit.MILLISECONDS.toNanos(100);
+  private double slackNanos = MIN_SLACK_NANOS;
+
+  /** Rare long delays hardly move the deviation, so a false alarm widens the slack for a while. */
+  void onTooShort() {
+    slackNanos = Math.min(MAX_NANOS, slackNanos * 1.5);
+  }
 
   void onRoundTrip(long nanos) {
+    slackNanos -= (slackNanos - MIN_SLACK_NANOS) / 256;
     deviationNanos += (Math.abs(nanos - meanNanos) - deviationNanos) / 4;
     meanNanos += (nanos - meanNanos) / 8;
   }
 
   long nanos() {
-    return Math.min(MAX_NANOS, meanNanos + Math.max(MIN_SLACK_NANOS, 4 * deviationNanos));
+    return Math.min(MAX_NANOS, meanNanos + Math.max((long) slackNanos, 4 * deviationNanos));
   }
 }

@@ -18,6 +18,11 @@ final class Acker {
   /** Oldest first. */
   final Deque<Flight> flights = new ArrayDeque<>();
 
+  /**
+   * Those that timed out and were blamed on the link, until an ack settles whether they were lost.
+   */
+  final Deque<Flight> overdue = new ArrayDeque<>();
+
   private long nextTurn;
   private long lastChosenNanos;
   private long lastHeardNanos;
@@ -48,6 +53,9 @@ final class Acker {
    */
   boolean onTimeout(Flight flight, long nowNanos) {
     boolean wasAnswering = strikes == 0;
+    if (wasAnswering) {
+      overdue.add(flight);
+    }
     if (flight.sentNanos - lastHeardNanos >= 0 && flight.sentNanos - lastStrikeNanos >= 0) {
       strikes = Math.min(STRIKES_WHEN_GONE, strikes + 1);
       lastStrikeNanos = nowNanos;

@@ -40,6 +40,10 @@ final class CongestionWindow {
   private long probingSinceNanos;
   private long lastActiveNanos;
 
+  private double bytesBeforeCut;
+  private long probingBeforeCutNanos;
+  private int reasonsForCut;
+
   private long roundStartNanos;
   private long roundPeakBytes;
   private long roundLeastTripNanos = Long.MAX_VALUE;
@@ -97,6 +101,15 @@ final class CongestionWindow {
     }
   }
 
+  /** Takes back an {@link #onLost}, and with the last of its reasons the cut (RFC 4015). */
+  void onFalseLoss(long sentNanos) {
+    lossRate = Math.max(0, lossRate - LOSS_RATE_GAIN);
+    if (sentNanos - lastCutNanos < 0 && reasonsForCut > 0 && --reasonsForCut == 0) {
+      bytes = Math.max(bytes, bytesBeforeCut);
+      probingSinceNanos = probingBeforeCutNanos;
+    }
+  }
+
   /** Frees a frame whose fate says nothing about the link. */
   void release(int wireBytes, long nowNanos) {
     inFlightBytes -= wireBytes;
@@ -106,10 +119,14 @@ final class CongestionWindow {
   /** Slows down, unless the frame that prompts it was sent before the last cut. */
   void cut(long sentNanos, long nowNanos) {
     if (sentNanos - lastCutNanos >= 0) {
+      bytesBeforeCut = bytes;
+      probingBeforeCutNanos = probingSinceNanos;
+      reasonsForCut = 0;
       bytes = Math.max(MIN_FRAMES * frameBytes, bytes * CUT);
       lastCutNanos = probingSinceNanos = nowNanos;
       startRound(nowNanos);
     }
+    reasonsForCut++;
   }
 
   private boolean isCongested() {

@@ -71,6 +71,7 @@ final class Sender {
       return;
     }
     acker.onHeard(nowNanos);
+    forgiveLateAcks(acker, ack, nowNanos);
     while (!acker.flights.isEmpty() && acker.flights.element().turn() <= ack.turn()) {
       Flight flight = acker.flights.remove();
       if (flight.turn() == ack.turn()) {
@@ -111,6 +112,20 @@ final class Sender {
   /** Whether any frame waits for its ack. */
   boolean isWaiting() {
     return !window.isEmpty();
+  }
+
+  /** A frame that timed out may have arrived after all, while its acker waited for a processor. */
+  private void forgiveLateAcks(Acker acker, Ack ack, long nowNanos) {
+    while (!acker.overdue.isEmpty() && acker.overdue.element().turn() <= ack.turn()) {
+      Flight flight = acker.overdue.remove();
+      if (ack.confirms(flight.turn())) {
+        window.onFalseLoss(flight.sentNanos());
+      }
+      // Had a later frame prompted this ack, the first would have been lost and not late.
+      if (flight.turn() == ack.turn()) {
+        timeout.onTooShort();
+      }
+    }
   }
 
   private void onAnswer(Flight flight, Ack ack, long nowNanos) {

@@ -57,6 +57,16 @@ class FrameProtocolTest {
   }
 
   @Test
+  void nodesThatWaitForProcessorsTwoThirdsOfTheTimeStillFillTheLink() {
+    SimulatedPod pod = new SimulatedPod(secret, 100, 9000);
+    pod.meanStallMillis = 20;
+    pod.offerLoad(15, 8);
+
+    assertThat(8 / pod.run()).isGreaterThan(0.9);
+    assertThat(pod.repairsPerFrame()).isLessThan(0.03);
+  }
+
+  @Test
   void aDeadReceiverHoldsNobodyBack() {
     SimulatedPod pod = new SimulatedPod(secret, 100, 9000);
     pod.nodes.get(14).alive = false;

@@ -19,6 +19,7 @@ final class SimulatedPod {
 
   private static final long STEP_NANOS = 250_000;
   private static final long TICK_NANOS = 10_000_000;
+  private static final int STEPS_BETWEEN_STALLS = 40;
   private static final double QUEUE_SECONDS = 0.05;
   private static final InetSocketAddress MULTICAST = new InetSocketAddress(NODES);
 
@@ -37,7 +38,10 @@ final class SimulatedPod {
     private final Queue<Frame> queued = new ArrayDeque<>();
     private final Inbox inbox = new Inbox();
     private final Endpoint endpoint;
+    private final Queue<Packet> socket = new ArrayDeque<>();
     private double handlerCreditBytes;
+    private long stalledUntilNanos;
+    private long nextTickNanos;
 
     private Node(PoolSecret secret, int self, int mtu) {
       Endpoint.Network network =
@@ -52,7 +56,18 @@ final class SimulatedPod {
     }
 
     private void step() {
-      if (nowNanos % TICK_NANOS == 0) {
+      if (nowNanos < stalledUntilNanos) {
+        return;
+      }
+      if (meanStallMillis > 0 && random.nextInt(STEPS_BETWEEN_STALLS) == 0) {
+        stalledUntilNanos = nowNanos + (long) (random.nextExponential() * meanStallMillis * 1e6);
+      }
+      for (Packet packet; (packet = socket.poll()) != null; ) {
+        InetSocketAddress source = new InetSocketAddress(packet.from);
+        endpoint.onDatagram(packet.datagram, packet.datagram.length, source, false, nowNanos);
+      }
+      if (nowNanos >= nextTickNanos) {
+        nextTickNanos = nowNanos + TICK_NANOS;
         endpoint.onTick(nowNanos);
       }
       while (endpoint.sendNext(nowNanos)) {
@@ -70,6 +85,9 @@ final class SimulatedPod {
   final List<Node> nodes = new ArrayList<>();
   final Meter meter = new Meter();
   double lossRate;
+
+  /** How long a node waits for a processor, after running for 10 ms on average. */
+  double meanStallMillis;
 
   private final Random random = new Random(1);
   private final double linkBytesPerSecond;
@@ -121,12 +139,14 @@ final class SimulatedPod {
         step();
       }
     }
+    double seconds = (nowNanos - startNanos) / 1e9;
+    idle(1);
     for (Node node : nodes) {
       for (byte[] payload; (payload = node.inbox.poll()) != null; ) {
         node.heard.set(Numbered.numberOf(payload));
       }
     }
-    return (nowNanos - startNanos) / 1e9;
+    return seconds;
   }
 
   double repairsPerFrame() {
@@ -169,10 +189,9 @@ final class SimulatedPod {
 
   /** A node's port is its number. */
   private void deliver(Packet packet) {
-    InetSocketAddress source = new InetSocketAddress(packet.from);
     for (Node node : packet.to == MULTICAST ? nodes : List.of(nodes.get(packet.to.getPort()))) {
       if (node.alive) {
-        node.endpoint.onDatagram(packet.datagram, packet.datagram.length, source, false, nowNanos);
+        node.socket.add(packet);
       }
     }
   }
