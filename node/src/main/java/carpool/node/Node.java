@@ -60,8 +60,8 @@ final class Node implements AutoCloseable {
     } catch (BindException e) {
       node.close();
       throw new UserError(
-          "%s cannot start (%s): stop whatever uses that address, or change it in %s"
-              .formatted(node.self.name(), e.getMessage(), PoolSpec.file(poolDir)),
+          "%s. Stop whatever uses that address, or give %s another port."
+              .formatted(e.getMessage(), node.self.name()),
           e);
     } catch (IOException | RuntimeException e) {
       node.close();
