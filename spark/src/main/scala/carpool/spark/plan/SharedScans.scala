@@ -1,0 +1,94 @@
+package carpool.spark.plan
+
+import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.plans.physical.HashPartitioning
+import org.apache.spark.sql.catalyst.types.DataTypeUtils
+import org.apache.spark.sql.execution.{FilterExec, ProjectExec, SparkPlan}
+import org.apache.spark.sql.execution.exchange.ShuffleExchangeExec
+
+/**
+ * Where several jobs shuffle the same table by the same columns, maps and sends their columns once
+ * and lets each job filter afterwards. A partition's rows keep their order, so a job's output is
+ * byte for byte what it would be alone. See journal/sharing.md.
+ */
+final class SharedScans(jobs: Seq[JobPlan]) {
+  import SharedScans._
+
+  private val shortcuts = new java.util.IdentityHashMap[ShuffleExchangeExec, (ScanUse, Ride)]
+
+  jobs
+    .flatMap(job => ScanUse.in(job.physical).map(job.decisions.salt -> _))
+    .groupMap { case (salt, use) => (salt, use.scan.snapshot.identity, use.exchange.numPartitions) }(_._2)
+    .foreach { case ((salt, _, _), uses) =>
+      for (riders <- groupByKeys(uses) if riders.size > 1) {
+        val ride = riders.head.exchange.session.withActive(new Ride(riders, salt))
+        riders.foreach(use => shortcuts.put(use.exchange, use -> ride))
+      }
+    }
+
+  /** The job's last stage. */
+  def stagesOf(job: JobPlan): Stage = job.cut(
+    job.decisions.salt,
+    exchange => Option(shortcuts.get(exchange)).map { case (use, ride) => ride.readBy(use) }
+  )
+}
+
+private object SharedScans {
+
+  /**
+   * Plain uses only ever gain by sharing. Any other might send next to nothing by itself, so it
+   * comes along only where nearly all that it needs is being sent anyway.
+   */
+  private def groupByKeys(uses: Seq[ScanUse]): Seq[Seq[ScanUse]] = {
+    val (plain, others) = uses.partition(_.isPlain)
+    val groups = plain.map(_.keys).distinct.map(keys => plain.filter(_.keys == keys))
+    def suits(use: ScanUse)(group: Seq[ScanUse]) = {
+      val (keys, whole) = (group.head.keys, group.filter(_.takesNearlyAllRows))
+      val keysFit = if (use.needsEveryKey) use.keys == keys else keys.forall(use.keys.contains)
+      keysFit && whole.nonEmpty && use.scan.columns.diff(whole.flatMap(_.scan.columns)).size <= 1
+    }
+    val joiners = others.groupBy(use => groups.indexWhere(suits(use)))
+    groups.zipWithIndex.map { case (group, index) => group ++ joiners.getOrElse(index, Nil) }
+  }
+
+  /** One stage for several uses. The first of them has its keys. */
+  private final class Ride(riders: Seq[ScanUse], salt: String) {
+    private val snapshot = riders.head.scan.snapshot
+    private val table = DataTypeUtils.toAttributes(snapshot.schema)
+    private val columns = riders.flatMap(_.scan.columns).distinct.sorted
+
+    private val stage = {
+      val scan: SparkPlan = ChunkScan(snapshot, columns, columns.map(table))
+      val wanted = wantedBy(riders)
+      val tested = riders.head.keys ++
+        riders.flatMap(_.condition).flatMap(_.collect { case bound: BoundReference => bound.ordinal })
+      // A column that only some riders read is left empty in the rows that they don't want.
+      val values = columns.map { column =>
+        wantedBy(riders.filter(_.scan.columns.contains(column))) match {
+          case Some(test) if !wanted.contains(test) && !tested.contains(column) =>
+            val blank = Literal(null, table(column).dataType)
+            Alias(If(test, table(column), blank), table(column).name)()
+          case _ => table(column)
+        }
+      }
+      val keys = HashPartitioning(riders.head.keys.map(table), riders.head.exchange.numPartitions)
+      new Stage(ProjectExec(values, wanted.fold(scan)(FilterExec(_, scan))), Some(keys), None, salt)
+    }
+
+    private def wantedBy(uses: Seq[ScanUse]): Option[Expression] =
+      Option.when(uses.forall(_.condition.nonEmpty)) {
+        uses.flatMap(conditionOf(_, table)).distinct.reduce(Or)
+      }
+
+    private def conditionOf(use: ScanUse, column: Int => Attribute): Option[Expression] =
+      use.condition.reduceOption(And).map(_.transform { case BoundReference(at, _, _) => column(at) })
+
+    /** The job's own steps see only rows that meet its condition, so never a blanked column. */
+    def readBy(use: ScanUse): SparkPlan = use.steps.transformUp { case scan: ChunkScan =>
+      val shared: SparkPlan = StageScan(stage, scan.columns.map(columns.indexOf), scan.output)
+      val own = scan.columns.zip(scan.output).toMap
+      // Tested as a whole, so that Spark goes on treating the columns as nullable.
+      conditionOf(use, own).fold(shared)(test => FilterExec(EqualNullSafe(test, Literal(true)), shared))
+    }
+  }
+}
