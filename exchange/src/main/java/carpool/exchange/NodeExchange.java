@@ -152,6 +152,8 @@ public final class NodeExchange implements CallHandler, FrameHandler, Closeable 
       stage(scrub.stage()).scrub();
     } else if (request instanceof Request.Drop drop) {
       drop(drop);
+    } else if (request instanceof Request.Fill) {
+      return new byte[Request.Fill.BYTES];
     }
     return NOTHING;
   }

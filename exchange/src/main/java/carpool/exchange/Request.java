@@ -31,6 +31,7 @@ public sealed interface Request {
           case 6 -> new Locate(in.digest(), in.int64(), in.varint32());
           case 7 -> new Scrub(in.digest());
           case 8 -> new Drop(in.varint(), in.bool(), in.list(WireReader::digest));
+          case 9 -> new Fill();
           default -> throw new MalformedException("unknown exchange request " + kind);
         };
     in.end();
@@ -138,6 +139,16 @@ public sealed interface Request {
     @Override
     public byte[] encode() {
       return begin(8).varint(epoch).bool(allBut).list(stages, WireWriter::digest).toBytes();
+    }
+  }
+
+  /** Answered with zeros, by which the driver measures the link. */
+  record Fill() implements Request {
+    public static final int BYTES = 48 << 10;
+
+    @Override
+    public byte[] encode() {
+      return begin(9).toBytes();
     }
   }
 

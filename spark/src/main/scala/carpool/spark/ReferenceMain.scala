@@ -12,10 +12,10 @@ import scala.util.Using
 import carpool.exchange.Folders
 import carpool.node.StoreClient
 import carpool.pool.{Decisions, Pool, StoredFile, Table, UserError}
-import carpool.spark.columnar.{BlockSink, PartitionedEncoder}
+import carpool.spark.columnar.BlockSink
 import carpool.spark.output.ParquetPart
 import carpool.spark.plan.{Binder, JobPlan, Stage}
-import carpool.spark.task.{BlockSource, PartWriter}
+import carpool.spark.task.{BlockSource, PartWriter, RoutedEncoder}
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.InternalRow
 
@@ -93,12 +93,7 @@ private class Reference(store: StoreClient, scratch: Path) extends Binder {
         Using.resource(Files.newOutputStream(Path.of(prefix + partition), CREATE, APPEND)) {
           _.write(bytes, offset, length)
         }
-      val encoder = new PartitionedEncoder(schema, router.partitions, sink)
-      val route = router.open()
-      route.begin(input)
-      rows.foreach(row => encoder.add(route(row), row))
-      encoder.flush()
-      encoder.close()
+      Using.resource(new RoutedEncoder(schema, router, sink))(_.encode(input, rows))
     }
   }
 }

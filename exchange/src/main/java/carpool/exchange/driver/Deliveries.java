@@ -30,10 +30,10 @@ final class Deliveries {
   private final Tally tally;
   private final Map<Seat, CompletableFuture<Void>> delivered = new HashMap<>();
 
-  Deliveries(Pod pod, Digest stage, Outputs outputs, Tally tally) {
+  Deliveries(Pod pod, Digest stage, long session, Outputs outputs, Tally tally) {
     this.pod = pod;
     this.stage = stage;
-    this.session = pod.newId();
+    this.session = session;
     this.outputs = outputs;
     this.tally = tally;
   }

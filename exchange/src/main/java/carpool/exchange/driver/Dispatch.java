@@ -78,9 +78,15 @@ final class Dispatch<R> {
 
   /** Runs each input on the nodes given, or anywhere if there are none. Others count as done. */
   void start(Map<Integer, List<Integer>> nodesByInput) {
-    Map<Integer, List<Integer>> inputsByNode = new TreeMap<>();
     for (int input = 0; input < inputs.size(); input++) {
       inputs.get(input).hasResult = !nodesByInput.containsKey(input);
+    }
+    begin(nodesByInput);
+  }
+
+  private void begin(Map<Integer, List<Integer>> nodesByInput) {
+    Map<Integer, List<Integer>> inputsByNode = new TreeMap<>();
+    for (int input = 0; input < inputs.size(); input++) {
       unsettled.add(input);
       for (int node : nodesByInput.getOrDefault(input, List.of())) {
         inputsByNode.computeIfAbsent(node, key -> new ArrayList<>()).add(input);
@@ -88,6 +94,17 @@ final class Dispatch<R> {
     }
     launch(inputsByNode);
     advance();
+  }
+
+  /** Like {@link #start}, but an input is settled even if its nodes give no result. */
+  void offer(Map<Integer, List<Integer>> nodesByInput) {
+    inputs.forEach(input -> input.hasResult = true);
+    begin(nodesByInput);
+  }
+
+  /** How long the tasks that finished took, together. */
+  long taskMillis() {
+    return pace.totalMillis();
   }
 
   /** These inputs' results are gone from the nodes named. */

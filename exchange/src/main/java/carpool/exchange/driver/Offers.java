@@ -56,10 +56,9 @@ final class Offers {
     this.heldBefore = heldBefore;
     this.waves = new Waves(pod, plan.id(), plan.priority(), shares, tally);
     this.podCapacity = pod.members().stream().mapToDouble(Member::capacity).sum();
-    double seats = shares.values().stream().mapToInt(List::size).sum();
     shares.forEach(
         (owner, partitions) -> {
-          keyShares.put(owner, partitions.size() / seats);
+          keyShares.put(owner, partitions.size() / (double) plan.partitions());
           pulledByOwner.put(owner, new BitSet());
         });
   }
@@ -103,17 +102,16 @@ final class Offers {
   private void predict(MapReport report, Layout layout, List<Integer> mappers) {
     double uncoded = 0;
     for (int partition = 0; partition < plan.partitions(); partition++) {
-      int owner = seating.owners().get(partition).get(0);
+      int owner = seating.owners().get(partition);
       // Had one node mapped it, the odds that this was the owner follow the owner's capacity.
       double stays =
           mappers.size() > 1 ? pod.capacity(owner) / podCapacity : mappers.contains(owner) ? 1 : 0;
       uncoded += report.pieceBytes()[partition] * (1 - stays);
     }
-    double copies = seating.owners().get(0).size();
     long bytes = Arrays.stream(report.pieceBytes()).sum();
     tally.uncodedBytes += uncoded;
     tally.theoryBytes +=
-        copies * (layout == null ? uncoded : bytes * layout.theoryLoad(mappers.size(), keyShares));
+        layout == null ? uncoded : bytes * layout.theoryLoad(mappers.size(), keyShares);
   }
 
   private void pullEarly() {

@@ -18,6 +18,10 @@ final class Pace {
     insert(millisPerByte, elapsedMillis / (bytes + 1.0));
   }
 
+  long totalMillis() {
+    return (long) millis.stream().mapToDouble(Double::doubleValue).sum();
+  }
+
   /** Several times the median task's time, and more for a task that is larger than most. */
   OptionalLong allowedMillis(long bytes) {
     if (millis.size() < FEWEST_SAMPLES) {

@@ -50,7 +50,7 @@ public final class Publication implements Dispatch.Listener<Part> {
 
   private final Pod pod;
   private final Work<Part> work;
-  private final int writers;
+  private final Twins twins;
   private final Copier copier;
   private final Dispatch<Part> dispatch;
   private final Tally tally = new Tally();
@@ -58,11 +58,11 @@ public final class Publication implements Dispatch.Listener<Part> {
   private final Map<Integer, Long> copiedBytesByNode = new HashMap<>();
   private final CompletableFuture<List<Kept>> done = new CompletableFuture<>();
 
-  /** Each input is run on its first {@code writers} candidates. There is at least one input. */
-  public Publication(Pod pod, Work<Part> work, int writers, Copier copier) {
+  /** There is at least one input. */
+  public Publication(Pod pod, Work<Part> work, Twinning twinning, Copier copier) {
     this.pod = pod;
     this.work = work;
-    this.writers = writers;
+    this.twins = new Twins(pod, work, twinning, tally, this, this::secure);
     this.copier = copier;
     this.dispatch = new Dispatch<>(pod, work, this);
   }
@@ -73,7 +73,7 @@ public final class Publication implements Dispatch.Listener<Part> {
     for (int input = 0; input < work.inputs(); input++) {
       parts.add(new Progress());
       nodesByInput.put(
-          input, work.candidates(input).stream().limit(writers).filter(pod::isAvailable).toList());
+          input, work.candidates(input).stream().limit(1).filter(pod::isAvailable).toList());
     }
     dispatch.start(nodesByInput);
     return done;
@@ -95,12 +95,14 @@ public final class Publication implements Dispatch.Listener<Part> {
 
   @Override
   public void onSettled(int input) {
-    secure(input);
+    long bytes = bestHeld(input).map(kept -> kept.part.bytes()).orElse(0L);
+    twins.onWritten(input, bytes, dispatch.taskMillis());
   }
 
   @Override
   public void onFailure(StageFailure failure) {
     dispatch.stop();
+    twins.stop();
     done.completeExceptionally(failure);
   }
 

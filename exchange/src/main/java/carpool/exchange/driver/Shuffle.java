@@ -33,6 +33,7 @@ public final class Shuffle {
   /**
    * @param r how many nodes map each input that has a layout
    * @param priority of its frames; lower goes first
+   * @param seatsBySize whether owners may be chosen by the partitions' sizes
    * @param layouts by input, for those that are chunks of a table
    */
   public record Plan(
@@ -40,7 +41,7 @@ public final class Shuffle {
       int partitions,
       int r,
       int priority,
-      Seating.Policy seating,
+      boolean seatsBySize,
       Map<Integer, Layout> layouts) {
     Optional<Layout> layout(int input) {
       return Optional.ofNullable(layouts.get(input));
@@ -69,7 +70,7 @@ public final class Shuffle {
     this.roots = roots;
     this.inputs = IntStream.range(0, work.inputs()).boxed().toList();
     this.outputs = new Outputs(pod, work, tally, this::onAccepted, ready::completeExceptionally);
-    this.deliveries = new Deliveries(pod, plan.id(), outputs, tally);
+    this.deliveries = new Deliveries(pod, plan.id(), pod.newId(), outputs, tally);
     this.partitionBytes = new long[plan.partitions()];
   }
 
@@ -143,7 +144,7 @@ public final class Shuffle {
     if (offers != null) {
       offers.offer(input);
     } else if (accepted.size() * SAMPLE_ONE_IN >= inputs.size()) {
-      Seating seating = Seating.choose(pod, plan.seating, partitionBytes);
+      Seating seating = Seating.choose(pod, plan.seatsBySize, partitionBytes);
       offers = new Offers(pod, plan, outputs, deliveries, tally, seating, heldBefore);
       for (int each : inputs) {
         offers.expect(each, mappersByInput.getOrDefault(each, outputs.of(each).nodes()));
@@ -199,9 +200,19 @@ public final class Shuffle {
     return partitionBytes[partition];
   }
 
-  /** Where the partition was sent: its owner, then its twin if it has one. */
-  public List<Integer> owners(int partition) {
+  /** Where the partition was sent. */
+  public int owner(int partition) {
     return offers.seating().owners().get(partition);
+  }
+
+  /** Sends every partition once more, to other nodes. Completes with the bytes that this took. */
+  public CompletableFuture<Long> offerTo(Seating twins) {
+    Tally apart = new Tally();
+    Deliveries theirs = new Deliveries(pod, plan.id(), deliveries.session(), outputs, apart);
+    Offers again = new Offers(pod, plan, outputs, theirs, apart, twins, heldBefore);
+    inputs.forEach(input -> again.expect(input, outputs.of(input).nodes()));
+    inputs.forEach(again::offer);
+    return again.finish(inputs.size()).thenApply(ignored -> apart.measuredBytes());
   }
 
   public SealedPartition sealed(int partition) {

@@ -12,6 +12,7 @@ import carpool.exchange.driver.Shuffle;
 import carpool.exchange.driver.StageFailure;
 import carpool.exchange.driver.StageFailure.Blame;
 import carpool.exchange.driver.Tally;
+import carpool.exchange.driver.Twinning;
 import carpool.link.Digest;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -76,17 +77,13 @@ final class Driver {
 
   private void run(int redos) {
     Digest firstId = Digest.hasher().putLong(redos).finish();
-    shuffle(firstId, Optional.empty(), job.chunks(), job.firstPartitions(), false)
+    shuffle(firstId, Optional.empty(), job.chunks(), job.firstPartitions())
         .thenCompose(
             first -> {
               Digest.Hasher id = Digest.hasher().putDigest(firstId);
               first.acceptedRoots().forEach(id::putDigest);
               return shuffle(
-                  id.finish(),
-                  Optional.of(first),
-                  job.firstPartitions(),
-                  job.secondPartitions(),
-                  scenario.twins());
+                  id.finish(), Optional.of(first), job.firstPartitions(), job.secondPartitions());
             })
         .thenCompose(this::publish)
         .whenComplete((outcome, failure) -> program.execute(() -> end(redos, outcome, failure)));
@@ -110,12 +107,11 @@ final class Driver {
   }
 
   private CompletableFuture<Shuffle> shuffle(
-      Digest id, Optional<Shuffle> earlier, int inputs, int partitions, boolean twins) {
+      Digest id, Optional<Shuffle> earlier, int inputs, int partitions) {
     Map<Integer, Layout> layouts = new HashMap<>();
     if (earlier.isEmpty()) {
       IntStream.range(0, inputs).forEach(input -> layouts.put(input, scenario.layout()));
     }
-    Seating.Policy seating = new Seating.Policy(job.skewed(), twins || scenario.codedTwins());
     Engine<MapReport> engine =
         new Engine<>(
             world,
@@ -124,10 +120,20 @@ final class Driver {
             inputs,
             (machine, input, rows) -> map(machine, id, input, rows, partitions),
             input -> world.promises.onMapLaunched(this, mappedBefore, id, input));
-    Shuffle.Plan plan = new Shuffle.Plan(id, partitions, scenario.r(), 0, seating, layouts);
+    Shuffle.Plan plan = new Shuffle.Plan(id, partitions, scenario.r(), 0, job.skewed(), layouts);
     Shuffle shuffle = new Shuffle(pod, plan, engine, rootsOf(id));
     shuffles.add(shuffle.tally());
-    return shuffle.start().thenApply(ignored -> shuffle);
+    CompletableFuture<?> ready = shuffle.start();
+    if (scenario.codedTwins()) {
+      ready = ready.thenCompose(ignored -> shuffle.offerTo(twinsOf(shuffle, partitions)));
+    }
+    return ready.thenApply(ignored -> shuffle);
+  }
+
+  private Seating twinsOf(Shuffle shuffle, int partitions) {
+    int nodes = pod.members().size();
+    return new Seating(
+        IntStream.range(0, partitions).mapToObj(p -> (shuffle.owner(p) + 1) % nodes).toList());
   }
 
   private MapReport map(Machine machine, Digest stage, int input, byte[] rows, int partitions)
@@ -165,7 +171,19 @@ final class Driver {
     Engine<Part> engine =
         new Engine<>(
             world, program, Optional.of(last), job.secondPartitions(), Driver::write, input -> {});
-    return new Publication(pod, engine, scenario.twins() ? 2 : 1, new Copier(world, program))
+    Twinning twinning =
+        new Twinning() {
+          @Override
+          public boolean pays(long outputBytes, long taskMillis) {
+            return scenario.twins();
+          }
+
+          @Override
+          public CompletableFuture<Long> supply(List<Integer> twins) {
+            return last.offerTo(new Seating(twins));
+          }
+        };
+    return new Publication(pod, engine, twinning, new Copier(world, program))
         .start()
         .thenApply(
             parts -> new Journal.Outcome(last.id(), parts, program.informedUntilMillis(), null));

@@ -69,7 +69,7 @@ final class Engine<R> implements Work<R> {
       return world.scenario.holders().get(input);
     }
     Stream<Integer> all = world.machines.stream().map(Machine::id);
-    return Stream.concat(earlier.get().owners(input).stream(), all).distinct().toList();
+    return Stream.concat(Stream.of(earlier.get().owner(input)), all).distinct().toList();
   }
 
   @Override

@@ -6,7 +6,7 @@ import scala.concurrent.{Future, Promise}
 import scala.jdk.CollectionConverters._
 import scala.jdk.FutureConverters._
 
-import carpool.exchange.driver.{Part, Publication, StageFailure}
+import carpool.exchange.driver.{Part, Publication, Seating, StageFailure, Twinning}
 import carpool.exchange.driver.StageFailure.Blame
 import carpool.link.{Digest, RefusedException}
 import carpool.node.StoreClient
@@ -62,15 +62,29 @@ private final class JobRun(
       val writer = PartWriter(last.schema)
       val priority = tactics(last).priority
       val work = new SparkWork[Part, Part](cluster, s"$last", priority, inputs, writer, identity)
-      val writers = if (tactics(last).seating.twins) 2 else 1
       val startMillis = cluster.loop.nowMillis
-      publication = Some(new Publication(cluster.pod, work, writers, copy))
+      publication = Some(new Publication(cluster.pod, work, twinning(inputs), copy))
       publication.get.start().asScala.map { parts =>
         seconds = (cluster.loop.nowMillis - startMillis) / 1000.0
         val files = parts.asScala.map(p => file(PartWriter.fileName(p.input), p.part, p.holders))
         new Output(plan.stages.id.hex, files.asJava)
       }
     }
+
+  private def twinning(inputs: StageInputs): Twinning = new Twinning {
+    private val shuffles = inputs.alignedShuffles.filter(_ => plan.isRepeatable)
+
+    override def pays(outputBytes: Long, taskMillis: Long): Boolean = shuffles.exists { all =>
+      val saved = outputBytes - all.map(_.tally.computedBytes).sum
+      saved > JobRun.LeastTwinSavingBytes &&
+      tactics(last).prices.seconds(-saved.toDouble, taskMillis / 1000.0) < 0
+    }
+
+    override def supply(twins: java.util.List[Integer]): CompletableFuture[java.lang.Long] = {
+      val offers = shuffles.get.map(_.offerTo(new Seating(twins)))
+      CompletableFuture.allOf(offers: _*).thenApply(_ => offers.map(_.join.toLong).sum)
+    }
+  }
 
   private def file(name: String, part: Part, holders: java.util.List[Integer]) =
     new StoredFile(name, part.digest, part.bytes, part.rows, holders)
@@ -87,4 +101,10 @@ private final class JobRun(
       }
       throw new CompletionException(StageFailure.of(failure, blame))
     }
+}
+
+private object JobRun {
+
+  /** Below this, a second round of calls and tasks costs more than it saves. */
+  private val LeastTwinSavingBytes = 2L << 20
 }

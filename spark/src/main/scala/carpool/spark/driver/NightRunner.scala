@@ -19,6 +19,7 @@ final class NightRunner(cluster: Cluster) {
 
   private val journal = cluster.pool.journal
   private val planner = new JobPlanner(cluster)
+  private val link = new LinkRate(cluster)
   private val runs = new StageRuns(cluster)
   private val inCare = mutable.Map.empty[String, Submission]
   private val waiting = mutable.Queue.empty[Submission]
@@ -95,10 +96,10 @@ final class NightRunner(cluster: Cluster) {
   private def begin(night: Night, all: Seq[JobRecord], fresh: Seq[Submission]): Unit = {
     fresh.foreach(job => inCare(job.name) = job)
     val started = for {
-      tries <- planner.plan(night, all)
+      (tries, rate) <- planner.plan(night, all).zip(link.bytesPerSecond())
       plans = all.map(_.job.name).zip(tries)
       sound = plans.collect { case (name, Success(plan)) => name -> plan }
-      nightPlan <- cluster.background(new NightPlan(night, sound))
+      nightPlan <- cluster.background(new NightPlan(night, sound, Prices(rate, cluster.cores)))
       toRun <- Future.traverse(fresh)(job => triage(job, plans.toMap.apply(job.name)))
     } yield {
       val byName = toRun.flatten.map { case (job, plan) => job.name -> (job, plan) }.toMap

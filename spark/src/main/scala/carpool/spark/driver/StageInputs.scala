@@ -48,6 +48,16 @@ private final class StageInputs(
     case PartitionSource(read) => shuffles(read.stage) -> read.partition
   }
 
+  /** The shuffles that it reads, if each input is the same partition of all and nothing else. */
+  def alignedShuffles: Option[Seq[Shuffle]] = {
+    val all = partitionsOf(0).map(_._1)
+    Option
+      .when(all.nonEmpty && stage.scans.isEmpty && stage.inputs.forall(_.partitions == count))(
+        all.distinct
+      )
+      .filter(_ => reads.indices.forall(input => partitionsOf(input) == all.map(_ -> input)))
+  }
+
   private def chunksOf(input: Int) = reads(input).collect { case ChunkSource(f) => chunks(f) }
 
   def bytes(input: Int): Long =
@@ -63,8 +73,8 @@ private final class StageInputs(
       after ++ before
     case None =>
       val largest = partitionsOf(input).maxByOption { case (shuffle, p) => shuffle.bytes(p) }
-      val owners = largest.toSeq.flatMap { case (shuffle, p) => shuffle.owners(p).asScala }
-      (owners.map(_.toInt) ++ heir(input) ++ cluster.nodes.map(_.id)).distinct
+      val owner = largest.map { case (shuffle, p) => shuffle.owner(p) }
+      (owner ++ heir(input) ++ cluster.nodes.map(_.id)).toSeq.distinct
   }
 
   /** Where the input goes if its owner is away: the node that later stages deal it to. */

@@ -32,12 +32,25 @@ private final class StageRun(
   private var charged = Figures.NONE
 
   /** Completes when later stages can read it. */
-  val ready: Future[Shuffle] = prepared.flatMap { case (id, inputs) =>
+  val ready: Future[Shuffle] = for {
+    (id, inputs) <- prepared
+    chosen <- policy.choose(stage, inputs, tactics)
+    done <- start(id, inputs, chosen)
+  } yield done
+
+  private def start(id: Digest, inputs: StageInputs, chosen: Coding): Future[Shuffle] = {
     if (cancelled) throw new StageFailure(Blame.FINAL, "the stage was cancelled")
-    coding = policy.choose(stage, inputs, tactics.coding)
+    coding = chosen
     val layouts = inputs.layouts.map { case (input, layout) => Int.box(input) -> layout }.asJava
     val plan =
-      new Shuffle.Plan(id, stage.partitions, coding.r, tactics.priority, tactics.seating, layouts)
+      new Shuffle.Plan(
+        id,
+        stage.partitions,
+        coding.r,
+        tactics.priority,
+        tactics.seatsBySize,
+        layouts
+      )
     val writer = PieceWriter(id, stage.schema, inputs.bound.router)
     val work = new SparkWork(cluster, s"$stage", tactics.priority, inputs, writer, MapReport.decode)
     val started = new Shuffle(cluster.pod, plan, work, new StageRun.JournalledRoots(cluster, id))

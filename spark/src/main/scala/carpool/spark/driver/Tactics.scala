@@ -1,13 +1,12 @@
 package carpool.spark.driver
 
-import carpool.exchange.driver.Seating
-
 /**
  * How a stage is run. None of it can change the stage's bytes.
  *
+ * @param coding the r that the user forced, or 0
  * @param priority for cores and for the link; lower goes first
  */
-private final case class Tactics(priority: Int, seating: Seating.Policy, coding: Int)
+private final case class Tactics(priority: Int, seatsBySize: Boolean, coding: Int, prices: Prices)
 
 /** The r that a stage runs at, and why if that is 1. */
 private final case class Coding(r: Int, uncodedReason: Option[String])

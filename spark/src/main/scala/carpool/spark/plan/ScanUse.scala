@@ -54,7 +54,15 @@ private object ScanUse extends PredicateHelper {
         BoundReference(columnOf(column, scan, scan).get, column.dataType, nullable = true)
       })
       val isPlain = rest.isEmpty && aggregate.isEmpty
-      ScanUse(exchange, aggregate.getOrElse(rowByRow), scan, keys, needsEveryKey, condition, isPlain)
+      ScanUse(
+        exchange,
+        aggregate.getOrElse(rowByRow),
+        scan,
+        keys,
+        needsEveryKey,
+        condition,
+        isPlain
+      )
     }
   }
 
@@ -78,7 +86,8 @@ private object ScanUse extends PredicateHelper {
 
   private def scanUnder(plan: SparkPlan): Option[ChunkScan] = plan match {
     case scan: ChunkScan => Some(scan)
-    case _: ProjectExec | _: FilterExec | _: ExpandExec if plan.expressions.forall(_.deterministic) =>
+    case _: ProjectExec | _: FilterExec | _: ExpandExec
+        if plan.expressions.forall(_.deterministic) =>
       scanUnder(plan.children.head)
     case _ => None
   }

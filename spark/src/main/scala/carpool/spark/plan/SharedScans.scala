@@ -18,7 +18,9 @@ final class SharedScans(jobs: Seq[JobPlan]) {
 
   jobs
     .flatMap(job => ScanUse.in(job.physical).map(job.decisions.salt -> _))
-    .groupMap { case (salt, use) => (salt, use.scan.snapshot.identity, use.exchange.numPartitions) }(_._2)
+    .groupMap { case (salt, use) =>
+      (salt, use.scan.snapshot.identity, use.exchange.numPartitions)
+    }(_._2)
     .foreach { case ((salt, _, _), uses) =>
       for (riders <- groupByKeys(uses) if riders.size > 1) {
         val ride = riders.head.exchange.session.withActive(new Ride(riders, salt))
@@ -61,7 +63,9 @@ private object SharedScans {
       val scan: SparkPlan = ChunkScan(snapshot, columns, columns.map(table))
       val wanted = wantedBy(riders)
       val tested = riders.head.keys ++
-        riders.flatMap(_.condition).flatMap(_.collect { case bound: BoundReference => bound.ordinal })
+        riders
+          .flatMap(_.condition)
+          .flatMap(_.collect { case bound: BoundReference => bound.ordinal })
       // A column that only some riders read is left empty in the rows that they don't want.
       val values = columns.map { column =>
         wantedBy(riders.filter(_.scan.columns.contains(column))) match {
@@ -81,14 +85,18 @@ private object SharedScans {
       }
 
     private def conditionOf(use: ScanUse, column: Int => Attribute): Option[Expression] =
-      use.condition.reduceOption(And).map(_.transform { case BoundReference(at, _, _) => column(at) })
+      use.condition
+        .reduceOption(And)
+        .map(_.transform { case BoundReference(at, _, _) => column(at) })
 
     /** The job's own steps see only rows that meet its condition, so never a blanked column. */
     def readBy(use: ScanUse): SparkPlan = use.steps.transformUp { case scan: ChunkScan =>
       val shared: SparkPlan = StageScan(stage, scan.columns.map(columns.indexOf), scan.output)
       val own = scan.columns.zip(scan.output).toMap
       // Tested as a whole, so that Spark goes on treating the columns as nullable.
-      conditionOf(use, own).fold(shared)(test => FilterExec(EqualNullSafe(test, Literal(true)), shared))
+      conditionOf(use, own).fold(shared)(test =>
+        FilterExec(EqualNullSafe(test, Literal(true)), shared)
+      )
     }
   }
 }

@@ -45,6 +45,8 @@ final class Stage(
 
   def partitions: Int = partitioning.fold(0)(_.numPartitions)
 
+  def isDeterministic: Boolean = !plan.exists(_.expressions.exists(!_.deterministic))
+
   val scans: Seq[ChunkScan] = plan.collect { case scan: ChunkScan => scan }
 
   /** The stages whose partitions its tasks read. */

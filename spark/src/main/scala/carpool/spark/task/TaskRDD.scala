@@ -39,9 +39,10 @@ final class TaskRDD[R](
     try {
       val results = Using.resource(writer.open(LocalNode.current)) { out =>
         split.asInstanceOf[TaskRDD.Inputs].splits.toList.map { input =>
-          Tasks.asPartition(task, input.index, inputs) { own =>
+          def pass() = Tasks.asPartition(task, input.index, inputs) { own =>
             out.write(input.index, rows.iterator(input, own))
           }
+          Seq.fill(writer.passes)(pass()).last
         }
       }
       Iterator(Outcome(None, results))

@@ -15,6 +15,9 @@ trait InputWriter[R] extends Serializable {
 
   /** Once for each task. */
   def open(node: LocalNode): InputWriter.Open[R]
+
+  /** How often each input is run. The last result counts. */
+  def passes: Int = 1
 }
 
 object InputWriter {
@@ -24,14 +27,31 @@ object InputWriter {
   }
 }
 
+/** Turns an input's rows into blocks for their partitions. For one thread. */
+final class RoutedEncoder(schema: StructType, router: Router, sink: BlockSink)
+    extends AutoCloseable {
+  private val route = router.open()
+  private val encoder = new PartitionedEncoder(schema, router.partitions, sink)
+
+  def encode(input: Int, rows: Iterator[InternalRow]): Unit = {
+    route.begin(input)
+    while (rows.hasNext) {
+      val row = rows.next()
+      encoder.add(route(row), row)
+    }
+    encoder.flush()
+  }
+
+  override def close(): Unit = encoder.close()
+}
+
 /** Makes a map output of each input, and gives its encoded report. */
 final case class PieceWriter(stage: Digest, schema: StructType, router: Router)
     extends InputWriter[Array[Byte]] {
 
   override def open(node: LocalNode): InputWriter.Open[Array[Byte]] =
     new InputWriter.Open[Array[Byte]] with BlockSink {
-      private val route = router.open()
-      private val encoder = new PartitionedEncoder(schema, router.partitions, this)
+      private val encoder = new RoutedEncoder(schema, router, this)
       private var output: MapOutputWriter = _
 
       override def write(partition: Int, bytes: Array[Byte], offset: Int, length: Int): Unit =
@@ -40,17 +60,37 @@ final case class PieceWriter(stage: Digest, schema: StructType, router: Router)
       override def write(input: Int, rows: Iterator[InternalRow]): Array[Byte] =
         Using.resource(node.exchange.newOutput(router.partitions)) { opened =>
           output = opened
-          route.begin(input)
-          while (rows.hasNext) {
-            val row = rows.next()
-            encoder.add(route(row), row)
-          }
-          encoder.flush()
+          encoder.encode(input, rows)
           node.exchange.keep(stage, input, opened).encode()
         }
 
       override def close(): Unit = encoder.close()
     }
+}
+
+/** What mapping one input took and gave. */
+final case class Sample(cpuNanos: Long, outputBytes: Long)
+
+/** Maps an input for the figures alone. The fastest pass counts, since the first run cold code. */
+final case class SampleWriter(schema: StructType, router: Router) extends InputWriter[Sample] {
+  override def passes: Int = 3
+
+  override def open(node: LocalNode): InputWriter.Open[Sample] = new InputWriter.Open[Sample] {
+    private val clock = java.lang.management.ManagementFactory.getThreadMXBean
+    private var bytes = 0L
+    private var fastest = Map.empty[Int, Long].withDefaultValue(Long.MaxValue)
+    private val encoder = new RoutedEncoder(schema, router, (_, _, _, length) => bytes += length)
+
+    override def write(input: Int, rows: Iterator[InternalRow]): Sample = {
+      val start = clock.getCurrentThreadCpuTime
+      bytes = 0
+      encoder.encode(input, rows)
+      fastest += input -> math.min(fastest(input), clock.getCurrentThreadCpuTime - start)
+      Sample(fastest(input), bytes)
+    }
+
+    override def close(): Unit = encoder.close()
+  }
 }
 
 /** Makes an output file of each input. */
