@@ -2,9 +2,13 @@ package carpool.node;
 
 import carpool.pool.NodeSpec;
 import carpool.pool.UserError;
+import com.sun.management.HotSpotDiagnosticMXBean;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 
@@ -35,19 +39,24 @@ public final class Jvm {
     return new Jvm(Path.of(home), System.getenv());
   }
 
-  /** Sized so that hundreds fit on a host. C2 stays on: AES-GCM is ten times slower without it. */
+  /** Sized so that hundreds fit on a host. C2 stays on, for its AES-GCM intrinsics. */
   public List<String> daemon(Path poolDir, NodeSpec node) {
-    List<String> flags =
-        List.of(
-            "-XX:+UseSerialGC",
-            "-Xms24m",
-            "-Xmn16m",
-            "-Xmx" + Math.max(256, (node.memoryBytes() >> 20) / 4) + "m",
-            "-Xss512k",
-            "-XX:ActiveProcessorCount=2",
-            "-XX:ReservedCodeCacheSize=64m",
-            "-Dio.netty.allocator.maxOrder=7",
-            "-Dio.netty.leakDetection.level=disabled");
+    List<String> flags = new ArrayList<>();
+    Collections.addAll(
+        flags,
+        "-XX:+UseSerialGC",
+        "-Xms24m",
+        "-Xmn16m",
+        "-Xmx" + Math.max(256, (node.memoryBytes() >> 20) / 4) + "m",
+        "-Xss512k",
+        "-XX:ActiveProcessorCount=2",
+        "-XX:ReservedCodeCacheSize=64m",
+        "-Dio.netty.allocator.maxOrder=7",
+        "-Dio.netty.leakDetection.level=disabled");
+    if (hasFlag("TrimNativeHeapInterval")) {
+      // Gives back the 20 MB or so that the compilers leave in malloc's hands.
+      flags.add("-XX:TrimNativeHeapInterval=5000");
+    }
     return command(flags, "DAEMON", "node", Daemon.class.getName(), arguments(poolDir, node));
   }
 
@@ -82,14 +91,30 @@ public final class Jvm {
   }
 
   private List<String> sparkFlags(long heapBytes) {
-    return new ArrayList<>(
-        List.of(
-            "@" + home.resolve("lib/spark/jvm.options"),
-            "-Xmx" + (heapBytes >> 20) + "m",
-            "-XX:+UseParallelGC",
-            "-XX:ReservedCodeCacheSize=384m",
-            // Or loading Spark's classes sets off a full collection at 21, 35 and 58 MB.
-            "-XX:MetaspaceSize=256m"));
+    List<String> flags = new ArrayList<>();
+    flags.add("@" + home.resolve("lib/spark/jvm.options"));
+    flags.add("-Xmx" + (heapBytes >> 20) + "m");
+    flags.add("-XX:+UseParallelGC");
+    flags.add("-XX:ReservedCodeCacheSize=384m");
+    // Or loading Spark's classes sets off several full collections.
+    flags.add("-XX:MetaspaceSize=256m");
+    Path classArchive = home.resolve("spark.jsa");
+    if (Files.exists(classArchive)) {
+      // The JVM passes over an archive of other jars or of another JVM, and needn't say so.
+      flags.add("-XX:SharedArchiveFile=" + classArchive);
+      flags.add("-Xlog:cds*=off");
+    }
+    return flags;
+  }
+
+  /** Children run on this JVM's installation, and an unknown flag would stop them. */
+  private static boolean hasFlag(String name) {
+    try {
+      ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class).getVMOption(name);
+      return true;
+    } catch (IllegalArgumentException e) {
+      return false;
+    }
   }
 
   private static List<String> arguments(Path poolDir, NodeSpec node) {
