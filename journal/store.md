@@ -39,7 +39,8 @@ Killing the leader of five nodes, which held 31 chunks of a table at r=2: anothe
 5.6 s, and all 31 had a new holder after 16.3 s. Ten of those seconds are deliberate.
 
 Not handled: a holder that is up, has lost a copy and has no room to fetch it stays on the list.
-Its `missingCopies` shows it.
+Its `missingCopies` shows it. Nor is anything moved back: that leader returned, was told by the
+catalog that it held nothing, and deleted its 31 copies. Only a new load gives it a share again.
 
 ## Transfers
 
@@ -67,7 +68,8 @@ Resident MB, three seconds after joining.
 | That, and C1 alone | 102 | 123 |
 
 We guessed the heap, then malloc's arenas. It was memory that the JVM had freed and malloc had
-kept. Right after a load a plain daemon has about 130 MB, and a keeper 150.
+kept. Right after a load a plain daemon has about 130 MB, and a keeper 150 to 165. One that
+had only rejoined that pool had 114.
 
 ## Spark's start
 

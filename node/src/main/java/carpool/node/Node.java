@@ -60,8 +60,8 @@ final class Node implements AutoCloseable {
     } catch (BindException e) {
       node.close();
       throw new UserError(
-          "%s. Stop whatever uses that address, or give %s another port."
-              .formatted(e.getMessage(), node.self.name()),
+          "%s. Stop whatever uses that address, or give %s another port in %s."
+              .formatted(e.getMessage(), node.self.name(), PoolSpec.file(poolDir)),
           e);
     } catch (IOException | RuntimeException e) {
       node.close();
