@@ -16,17 +16,29 @@ object DistinctsInQueryOrder extends Rule[LogicalPlan] {
 
   override def apply(plan: LogicalPlan): LogicalPlan = plan.transformUp {
     case outer @ Aggregate(_, results, inner @ Aggregate(_, _, expand: Expand, _), _) =>
-      expand.output.find(isGid(_, expand)).fold(outer) { gid =>
-        val (newResults, newExpand) = renumber(results, expand, gid)
-        val newInner = orderColumns(inner, newExpand, distinctColumns(outer, inner, gid))
-        outer.copy(aggregateExpressions = newResults, child = newInner)
+      expand.output.find(c => tagsCopies(c, expand) && isOnlyTested(c, outer, inner)).fold(outer) {
+        gid =>
+          val (newResults, newExpand) = renumber(results, expand, gid)
+          val newInner = orderColumns(inner, newExpand, distinctColumns(outer, inner, gid))
+          outer.copy(aggregateExpressions = newResults, child = newInner)
       }
   }
 
-  /** No column of a user's can have a different constant in each copy. */
-  private def isGid(column: Attribute, expand: Expand): Boolean = column.name == "gid" && {
+  private def tagsCopies(column: Attribute, expand: Expand): Boolean = column.name == "gid" && {
     val values = expand.projections.map(_(expand.output.indexOf(column)))
     values.collect { case IntegerLiteral(n) => n }.distinct.size == values.size
+  }
+
+  /** Then its values can't reach the result, even if it is a user's column with the same name. */
+  private def isOnlyTested(gid: Attribute, outer: Aggregate, inner: Aggregate): Boolean = {
+    def readsValue(expression: Expression): Boolean = expression match {
+      case EqualTo(_: Attribute, IntegerLiteral(_)) => false
+      case column: Attribute => column.exprId == gid.exprId
+      case other => other.children.exists(readsValue)
+    }
+    inner.expressions.forall(e => e == gid || !e.references.contains(gid)) &&
+    !outer.groupingExpressions.exists(_.references.contains(gid)) &&
+    !outer.aggregateExpressions.exists(readsValue)
   }
 
   /** Zero tags the copy for the aggregates without DISTINCT, and is left alone. */
