@@ -10,14 +10,22 @@ import java.util.List;
  * @param pulls bundles that were pulled, in whole or in part
  * @param repairs those of them that frames or an earlier pull should have brought
  * @param lost inputs of which no source gave an intact bundle
+ * @param silent sources that could not be reached
  */
-public record Collected(long wireBytes, long pulls, long repairs, List<Integer> lost) {
+public record Collected(
+    long wireBytes, long pulls, long repairs, List<Integer> lost, List<Integer> silent) {
   byte[] encode() {
-    return new WireWriter().varint(wireBytes).varint(pulls).varint(repairs).ints(lost).toBytes();
+    return new WireWriter()
+        .varint(wireBytes)
+        .varint(pulls)
+        .varint(repairs)
+        .ints(lost)
+        .ints(silent)
+        .toBytes();
   }
 
   public static Collected decode(byte[] bytes) {
     WireReader in = new WireReader(bytes);
-    return new Collected(in.varint(), in.varint(), in.varint(), in.ints());
+    return new Collected(in.varint(), in.varint(), in.varint(), in.ints(), in.ints());
   }
 }

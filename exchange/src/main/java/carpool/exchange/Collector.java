@@ -1,6 +1,7 @@
 package carpool.exchange;
 
 import carpool.link.Meter;
+import carpool.link.UnreachableException;
 import carpool.link.WireReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -49,6 +50,7 @@ final class Collector {
   private final List<Item> items = new ArrayList<>();
   private final List<Integer> lost = new ArrayList<>();
   private final Set<Integer> failedSources = ConcurrentHashMap.newKeySet();
+  private final Set<Integer> silentSources = ConcurrentHashMap.newKeySet();
 
   Collector(Request.Collect request, StageStore store, PullQueue pulls, Executor shortlyAfter) {
     this.request = request;
@@ -59,6 +61,7 @@ final class Collector {
 
   CompletableFuture<Collected> run() throws IOException {
     List<Region> offered = new ArrayList<>();
+    List<Request.Wanted> unoffered = new ArrayList<>();
     for (Request.Wanted wanted : request.wanted()) {
       store.accept(request.session(), wanted.input(), wanted.root());
       if (request.partitions().stream()
@@ -66,9 +69,18 @@ final class Collector {
         continue;
       }
       Optional<Region> coded = store.claim(wanted, request.partitions());
-      coded.ifPresent(offered::add);
-      Region region = coded.isPresent() ? coded.get() : store.allocate(wanted.bytes());
-      items.add(new Item(wanted, region, coded.isPresent() || store.wasDamaged(wanted.input())));
+      if (coded.isPresent()) {
+        offered.add(coded.get());
+        items.add(new Item(wanted, coded.get(), true));
+      } else {
+        unoffered.add(wanted);
+      }
+    }
+    // All or nothing: a collection that won't fit must not take what room is left.
+    store.reserve(unoffered.stream().mapToLong(Request.Wanted::bytes).sum());
+    for (Request.Wanted wanted : unoffered) {
+      Region region = store.inbox().allocate(wanted.bytes());
+      items.add(new Item(wanted, region, store.wasDamaged(wanted.input())));
     }
     return lastFrames(offered, Long.MAX_VALUE)
         .thenCompose(
@@ -82,7 +94,8 @@ final class Collector {
                     meter.bytes(),
                     items.stream().filter(item -> item.pulled).count(),
                     items.stream().filter(item -> item.pulled && item.shouldHaveCome).count(),
-                    lost));
+                    lost,
+                    silentSources.stream().sorted().toList()));
   }
 
   /** The senders are done, but frames may still be queued here. Waits while gaps are closing. */
@@ -157,6 +170,8 @@ final class Collector {
             failure -> {
               if (failure instanceof UncheckedIOException ourDisk) {
                 throw new CompletionException(ourDisk);
+              } else if (failure instanceof UnreachableException) {
+                silentSources.add(source);
               }
               failedSources.add(source);
               return null;

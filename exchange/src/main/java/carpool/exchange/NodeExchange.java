@@ -23,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
@@ -48,6 +49,7 @@ public final class NodeExchange implements CallHandler, FrameHandler, Closeable 
 
   private final int self;
   private final Path folder;
+  private final Calls calls;
   private final Frames frames;
   private final DiskBudget budget;
   private final Executor shortlyAfter;
@@ -80,6 +82,7 @@ public final class NodeExchange implements CallHandler, FrameHandler, Closeable 
       Executor shortlyAfter) {
     this.self = self;
     this.folder = folder;
+    this.calls = calls;
     this.frames = frames;
     this.budget = budget;
     this.shortlyAfter = shortlyAfter;
@@ -118,6 +121,8 @@ public final class NodeExchange implements CallHandler, FrameHandler, Closeable 
       Request request = Request.decode(bytes);
       if (request instanceof Request.Code code) {
         return code(code);
+      } else if (request instanceof Request.Probe probe) {
+        return probe(probe.peers());
       } else if (request instanceof Request.Collect collect) {
         return new Collector(collect, stage(collect.stage()), pulls, shortlyAfter)
             .run()
@@ -131,7 +136,8 @@ public final class NodeExchange implements CallHandler, FrameHandler, Closeable 
 
   private byte[] answer(Request request) throws IOException {
     if (request instanceof Request.Ping ping) {
-      latestEpoch.accumulateAndGet(ping.epoch(), Math::max);
+      long before = latestEpoch.getAndAccumulate(ping.epoch(), Math::max);
+      return new WireWriter().bool(before >= ping.epoch()).toBytes();
     } else if (request instanceof Request.Adopt adopt) {
       Path file = folder.resolve(INCOMING).resolve(Long.toHexString(adopt.ticket()));
       stage(adopt.stage()).adopt(file, adopt.input());
@@ -156,6 +162,18 @@ public final class NodeExchange implements CallHandler, FrameHandler, Closeable 
       return new byte[Request.Fill.BYTES];
     }
     return NOTHING;
+  }
+
+  private CompletableFuture<byte[]> probe(List<Integer> peers) {
+    byte[] ping = new Request.Ping(0).encode();
+    Map<Integer, CompletableFuture<byte[]>> pings = new TreeMap<>();
+    peers.forEach(peer -> pings.computeIfAbsent(peer, key -> calls.call(peer, ping, new Meter())));
+    return CompletableFuture.allOf(pings.values().toArray(CompletableFuture<?>[]::new))
+        .handle(
+            (ignored, failure) -> {
+              pings.values().removeIf(answer -> !answer.isCompletedExceptionally());
+              return new WireWriter().ints(List.copyOf(pings.keySet())).toBytes();
+            });
   }
 
   private CompletableFuture<byte[]> code(Request.Code code) throws IOException {

@@ -3,10 +3,13 @@ package carpool.exchange;
 import carpool.link.Calls;
 import carpool.link.Meter;
 import carpool.link.UnreachableException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Iterator;
-import java.util.LinkedList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -29,7 +32,7 @@ final class PullQueue {
 
   private final Calls calls;
   private final Executor diskThreads;
-  private final List<Pull> waiting = new LinkedList<>();
+  private final Map<Integer, Deque<Pull>> waitingBySource = new LinkedHashMap<>();
   private final List<Integer> busySources = new ArrayList<>();
 
   PullQueue(Calls calls, Executor diskThreads) {
@@ -42,7 +45,7 @@ final class PullQueue {
       int source, Request.Pull request, Meter meter, Consumer<byte[]> store) {
     Pull pull = new Pull(source, request, meter, store, new CompletableFuture<>());
     synchronized (this) {
-      waiting.add(pull);
+      waitingBySource.computeIfAbsent(source, key -> new ArrayDeque<>()).add(pull);
     }
     startMore();
     return pull.done;
@@ -59,13 +62,17 @@ final class PullQueue {
   }
 
   private synchronized Pull takeNext() {
-    for (Iterator<Pull> pulls = waiting.iterator();
-        pulls.hasNext() && busySources.size() < MOST_AT_ONCE; ) {
-      Pull pull = pulls.next();
-      if (busySources.stream().filter(busy -> busy == pull.source).count() < MOST_FROM_ONE_SOURCE) {
-        pulls.remove();
-        busySources.add(pull.source);
-        return pull;
+    if (busySources.size() == MOST_AT_ONCE) {
+      return null;
+    }
+    for (Deque<Pull> waiting : waitingBySource.values()) {
+      int source = waiting.element().source;
+      if (Collections.frequency(busySources, source) < MOST_FROM_ONE_SOURCE) {
+        if (waiting.size() == 1) {
+          waitingBySource.remove(source);
+        }
+        busySources.add(source);
+        return waiting.remove();
       }
     }
     return null;
@@ -76,9 +83,9 @@ final class PullQueue {
     List<Pull> finished = new ArrayList<>(List.of(pull));
     synchronized (this) {
       busySources.remove(Integer.valueOf(pull.source));
-      if (cause instanceof UnreachableException) {
+      if (cause instanceof UnreachableException && waitingBySource.containsKey(pull.source)) {
         // Each of these would wait out the same silence.
-        waiting.removeIf(other -> other.source == pull.source && finished.add(other));
+        finished.addAll(waitingBySource.remove(pull.source));
       }
     }
     startMore();

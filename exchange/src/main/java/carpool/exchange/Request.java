@@ -32,6 +32,7 @@ public sealed interface Request {
           case 7 -> new Scrub(in.digest());
           case 8 -> new Drop(in.varint(), in.bool(), in.list(WireReader::digest));
           case 9 -> new Fill();
+          case 10 -> new Probe(in.ints());
           default -> throw new MalformedException("unknown exchange request " + kind);
         };
     in.end();
@@ -42,7 +43,10 @@ public sealed interface Request {
     return new WireWriter().u8(NodeExchange.SERVICE).u8(kind);
   }
 
-  /** From the driver of this epoch. */
+  /**
+   * From the driver of this epoch. Answered with whether this daemon has heard from it before: a
+   * restart can be quicker than the time between two pings.
+   */
   record Ping(long epoch) implements Request {
     @Override
     public byte[] encode() {
@@ -149,6 +153,14 @@ public sealed interface Request {
     @Override
     public byte[] encode() {
       return begin(9).toBytes();
+    }
+  }
+
+  /** Ping these nodes. Answered with those that were silent. */
+  record Probe(List<Integer> peers) implements Request {
+    @Override
+    public byte[] encode() {
+      return begin(10).ints(peers).toBytes();
     }
   }
 

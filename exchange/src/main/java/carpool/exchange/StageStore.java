@@ -101,12 +101,15 @@ final class StageStore implements Closeable {
     }
   }
 
-  private void reserve(long bytes) throws IOException {
+  /** Takes room from the node's budget until the stage is deleted. */
+  synchronized void reserve(long bytes) throws IOException {
     if (deleted) {
       throw new IOException("the stage has been deleted");
     }
-    budget.reserve(bytes);
-    reservedBytes += bytes;
+    if (bytes > 0) {
+      budget.reserve(bytes);
+      reservedBytes += bytes;
+    }
   }
 
   synchronized Optional<MapOutput> output(int input, Digest root) {
@@ -120,14 +123,10 @@ final class StageStore implements Closeable {
     return outputs.getOrDefault(input, List.of()).stream().findFirst();
   }
 
-  synchronized Region allocate(long bytes) throws IOException {
-    reserve(bytes);
-    return inbox.allocate(bytes);
-  }
-
   /** Makes room for a bundle that frames will bring. */
   synchronized Region expect(int input, List<Integer> partitions, long bytes) throws IOException {
-    Region region = allocate(bytes);
+    reserve(bytes);
+    Region region = inbox.allocate(bytes);
     arrivals.put(new Arrival(input, partitions, bytes), region);
     return region;
   }

@@ -102,16 +102,23 @@ final class Deliveries {
               tally.pullBytes += collected.wireBytes();
               tally.pulls += collected.pulls();
               tally.repairPulls += round == 1 ? collected.repairs() : collected.pulls();
+              CompletableFuture<Void> examined = pod.examine(node, collected.silent());
+              if (collected.lost().isEmpty()) {
+                return CompletableFuture.completedFuture(null);
+              }
               Map<Integer, Integer> lost = new TreeMap<>();
               collected.lost().forEach(input -> lost.put(input, versions.get(input)));
-              return lost.isEmpty()
-                  ? CompletableFuture.completedFuture(null)
-                  : outputs
-                      .replace(lost)
-                      .thenCompose(
-                          ignored ->
-                              collect(node, partitions, List.copyOf(lost.keySet()), round + 1));
+              return examined
+                  .thenCompose(ignored -> replace(node, lost))
+                  .thenCompose(ignored -> collect(node, partitions, collected.lost(), round + 1));
             });
+  }
+
+  /** A node that is itself cut off is not believed when it says that outputs are lost. */
+  private CompletableFuture<Void> replace(int node, Map<Integer, Integer> versionsByInput) {
+    return pod.isReachable(node)
+        ? outputs.replace(versionsByInput)
+        : CompletableFuture.completedFuture(null);
   }
 
   private StageFailure blame(int node, Throwable failure) {

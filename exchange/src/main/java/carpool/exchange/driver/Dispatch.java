@@ -2,7 +2,6 @@ package carpool.exchange.driver;
 
 import carpool.exchange.driver.StageFailure.Blame;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,23 +12,21 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Gets at least one result for every input of a stage, whatever nodes do. It waits for all the
  * replicas that were asked for, but only on nodes that keep up. No wait and no retry is unbounded.
  */
 final class Dispatch<R> {
+  private static final Logger LOG = LoggerFactory.getLogger(Dispatch.class);
   private static final long TICK_MILLIS = 250;
   private static final long LATE_AFTER_MILLIS = 3_000;
   private static final long MOST_STRANDED_MILLIS = 90_000;
   private static final int MOST_JOB_FAILURES = 3;
   private static final int MOST_FAILURES = 16;
   private static final int MOST_AT_ONCE_FOR_AN_INPUT = 3;
-
-  /** Launching a task crosses the link, so small inputs share one. */
-  private static final long SMALL_TASK_BYTES = 1 << 20;
-
-  private static final long LARGE_TASK_BYTES = 24 << 20;
 
   interface Listener<R> {
     void onResult(int input, int node, R result);
@@ -41,16 +38,6 @@ final class Dispatch<R> {
     void onFailure(StageFailure failure);
   }
 
-  private static final class Input {
-    boolean hasResult;
-    int awaited;
-    int running;
-    int failures;
-    int jobFailures;
-    Long strandedSinceMillis;
-    final Set<Integer> disappointed = new HashSet<>();
-  }
-
   private static final class Attempt {
     long bytes;
     boolean awaited = true;
@@ -60,10 +47,17 @@ final class Dispatch<R> {
   private final Pod pod;
   private final Work<R> work;
   private final Listener<R> listener;
-  private final List<Input> inputs = new ArrayList<>();
-  private final Set<Integer> unsettled = new TreeSet<>();
+  private final List<InputState<R>> inputs = new ArrayList<>();
+
+  /** Inputs that something has happened to. No others are looked at, for there may be 100,000. */
+  private final TreeSet<Integer> changed = new TreeSet<>();
+
+  /** Inputs that failed or that no node could take, to be tried again at the next tick. */
+  private final Set<Integer> unplaced = new HashSet<>();
+
   private final Map<Task<R>, Attempt> attempts = new LinkedHashMap<>();
   private final Pace pace = new Pace();
+  private boolean advancing;
   private boolean ticking;
   private boolean stopped;
 
@@ -72,7 +66,7 @@ final class Dispatch<R> {
     this.work = work;
     this.listener = listener;
     for (int input = 0; input < work.inputs(); input++) {
-      inputs.add(new Input());
+      inputs.add(new InputState<>());
     }
   }
 
@@ -87,7 +81,7 @@ final class Dispatch<R> {
   private void begin(Map<Integer, List<Integer>> nodesByInput) {
     Map<Integer, List<Integer>> inputsByNode = new TreeMap<>();
     for (int input = 0; input < inputs.size(); input++) {
-      unsettled.add(input);
+      changed.add(input);
       for (int node : nodesByInput.getOrDefault(input, List.of())) {
         inputsByNode.computeIfAbsent(node, key -> new ArrayList<>()).add(input);
       }
@@ -112,8 +106,9 @@ final class Dispatch<R> {
     nodesByInput.forEach(
         (input, nodes) -> {
           inputs.get(input).hasResult = false;
-          inputs.get(input).disappointed.addAll(nodes);
-          unsettled.add(input);
+          inputs.get(input).settled = false;
+          nodes.forEach(node -> inputs.get(input).disappointedBy(node, pod.loop().nowMillis()));
+          changed.add(input);
         });
     advance();
   }
@@ -125,47 +120,49 @@ final class Dispatch<R> {
 
   /** Settles what can be, and finds a node for every input that is waiting for none. */
   private void advance() {
+    if (advancing) {
+      return;
+    }
+    advancing = true;
     Map<Integer, List<Integer>> inputsByNode = new TreeMap<>();
-    for (int index : List.copyOf(unsettled)) {
-      Input input = inputs.get(index);
-      if (stopped || input.awaited > 0 || !unsettled.contains(index)) {
+    while (!stopped && !changed.isEmpty()) {
+      int index = changed.pollFirst();
+      InputState<R> input = inputs.get(index);
+      if (input.settled || input.awaited > 0) {
         continue;
       }
       if (input.hasResult) {
-        unsettled.remove(index);
-        listener.onSettled(index);
-      } else if (input.running < MOST_AT_ONCE_FOR_AN_INPUT) {
+        settle(index);
+      } else {
         place(index)
-            .ifPresent(n -> inputsByNode.computeIfAbsent(n, key -> new ArrayList<>()).add(index));
+            .ifPresentOrElse(
+                node -> inputsByNode.computeIfAbsent(node, key -> new ArrayList<>()).add(index),
+                () -> unplaced.add(index));
       }
     }
-    for (Task<R> task : List.copyOf(attempts.keySet())) {
-      if (task.inputs().stream().noneMatch(unsettled::contains)) {
-        withdraw(task);
-      }
-    }
+    advancing = false;
     launch(inputsByNode);
-    if (!ticking && !stopped && !unsettled.isEmpty()) {
+    if (!ticking && !stopped && !(attempts.isEmpty() && unplaced.isEmpty())) {
       ticking = true;
-      pod.loop().schedule(TICK_MILLIS, this::tick);
+      pod.loop().schedule(TICK_MILLIS, () -> orFail(this::tick));
     }
   }
 
+  private void settle(int index) {
+    inputs.get(index).settled = true;
+    for (Task<R> task : List.copyOf(inputs.get(index).running)) {
+      if (task.inputs().stream().allMatch(input -> inputs.get(input).settled)) {
+        withdraw(task);
+      }
+    }
+    listener.onSettled(index);
+  }
+
   private Optional<Integer> place(int index) {
-    Input input = inputs.get(index);
-    Set<Integer> busy =
-        attempts.keySet().stream()
-            .filter(task -> task.inputs().contains(index))
-            .map(Task::node)
-            .collect(Collectors.toSet());
-    Optional<Integer> best =
-        work.candidates(index).stream()
-            .filter(node -> pod.canWork(node) && !busy.contains(node))
-            .min(
-                Comparator.comparing((Integer node) -> input.disappointed.contains(node))
-                    .thenComparing(node -> !pod.isAvailable(node)));
+    InputState<R> input = inputs.get(index);
+    Optional<Integer> best = input.bestOf(work.candidates(index), pod);
     long now = pod.loop().nowMillis();
-    if (best.isPresent() || input.running > 0) {
+    if (best.isPresent() || !input.running.isEmpty()) {
       input.strandedSinceMillis = null;
     } else if (input.strandedSinceMillis == null) {
       input.strandedSinceMillis = now;
@@ -176,7 +173,8 @@ final class Dispatch<R> {
           "no node that can read %s is up (%s). Bring one back with `carpool up` and run the job again"
               .formatted(work.describe(index), nodes));
     }
-    return best;
+    return best.filter(
+        node -> input.running.size() < MOST_AT_ONCE_FOR_AN_INPUT && input.mayTry(node, now));
   }
 
   private void launch(Map<Integer, List<Integer>> inputsByNode) {
@@ -184,35 +182,28 @@ final class Dispatch<R> {
       return;
     }
     List<Task<R>> tasks = new ArrayList<>();
-    inputsByNode.forEach((node, mine) -> tasks.addAll(cut(node, mine)));
+    inputsByNode.forEach((node, mine) -> tasks.addAll(TaskCutter.cut(pod, work, node, mine)));
     for (Task<R> task : tasks) {
       Attempt attempt = new Attempt();
       for (int input : task.inputs()) {
         attempt.bytes += work.bytes(input);
         inputs.get(input).awaited++;
-        inputs.get(input).running++;
+        inputs.get(input).running.add(task);
       }
       attempts.put(task, attempt);
-      task.outcome().whenCompleteAsync((all, failure) -> ended(task, all, failure), pod.loop());
+      task.outcome().whenCompleteAsync((all, e) -> orFail(() -> ended(task, all, e)), pod.loop());
     }
     work.run(tasks);
   }
 
-  /** Enough tasks to use the node's cores, of about equal bytes. */
-  private List<Task<R>> cut(int node, List<Integer> mine) {
-    long total = mine.stream().mapToLong(input -> work.bytes(input) + 1).sum();
-    long cores = (long) Math.ceil(pod.capacity(node));
-    long rounds = (total - 1) / (LARGE_TASK_BYTES * cores) + 1;
-    long count = Math.min(cores * rounds, (total - 1) / SMALL_TASK_BYTES + 1);
-    Map<Long, List<Integer>> shares = new TreeMap<>();
-    long before = 0;
-    for (int input : mine) {
-      long bytes = work.bytes(input) + 1;
-      long share = (long) ((before + bytes / 2.0) / total * count);
-      shares.computeIfAbsent(share, key -> new ArrayList<>()).add(input);
-      before += bytes;
+  /** A future would swallow the exception, and the stage would wait for ever. */
+  private void orFail(Runnable step) {
+    try {
+      step.run();
+    } catch (RuntimeException e) {
+      LOG.error("A stage met an unexpected error", e);
+      fail(StageFailure.of(e, Blame.FINAL));
     }
-    return shares.values().stream().map(share -> new Task<R>(node, share, pod.loop())).toList();
   }
 
   private void ended(Task<R> task, List<R> results, Throwable failure) {
@@ -226,6 +217,7 @@ final class Dispatch<R> {
     }
     withdraw(task);
     if (failure == null) {
+      pod.succeeded(task.node());
       for (int i = 0; i < results.size() && !stopped; i++) {
         inputs.get(task.inputs().get(i)).hasResult = true;
         listener.onResult(task.inputs().get(i), task.node(), results.get(i));
@@ -241,17 +233,22 @@ final class Dispatch<R> {
       fail(failure);
     } else if (failure.blame() == Blame.DISK) {
       pod.bench(task.node(), failure.getMessage());
+    } else if (failure.blame() == Blame.NODE) {
+      pod.failed(task.node(), failure.getMessage());
     }
     for (int index : task.inputs()) {
-      Input input = inputs.get(index);
+      InputState<R> input = inputs.get(index);
       input.failures++;
       input.jobFailures += failure.blame() == Blame.JOB ? 1 : 0;
       if (failure.blame() != Blame.INPUT || input.failures > MOST_FAILURES / 4) {
-        input.disappointed.add(task.node());
+        input.disappointedBy(task.node(), pod.loop().nowMillis());
       }
       if (input.hasResult) {
         continue;
       }
+      // Failures come in bursts, so their retries wait for the tick and are launched together.
+      changed.remove(index);
+      unplaced.add(index);
       if (failure.blame() == Blame.JOB && input.jobFailures >= MOST_JOB_FAILURES) {
         fail(failure.getMessage());
       } else if (input.failures >= MOST_FAILURES) {
@@ -268,6 +265,8 @@ final class Dispatch<R> {
 
   private void tick() {
     ticking = false;
+    changed.addAll(unplaced);
+    unplaced.clear();
     for (Task<R> task : List.copyOf(attempts.keySet())) {
       Attempt attempt = attempts.get(task);
       if (!pod.canWork(task.node())) {
@@ -291,7 +290,7 @@ final class Dispatch<R> {
 
   private boolean hasHope(int input) {
     return work.candidates(input).stream()
-        .anyMatch(node -> pod.isAvailable(node) && !inputs.get(input).disappointed.contains(node));
+        .anyMatch(node -> pod.isAvailable(node) && inputs.get(input).trusts(node));
   }
 
   /** A task that is merely on time so far earns its node no credit until it has finished. */
@@ -312,12 +311,14 @@ final class Dispatch<R> {
     if (attempt.awaited) {
       attempt.awaited = false;
       task.inputs().forEach(input -> inputs.get(input).awaited--);
+      changed.addAll(task.inputs());
     }
   }
 
   private void withdraw(Task<R> task) {
     stopAwaiting(task, attempts.remove(task));
-    task.inputs().forEach(input -> inputs.get(input).running--);
+    task.inputs().forEach(input -> inputs.get(input).running.remove(task));
+    changed.addAll(task.inputs());
     task.outcome().cancel(false);
   }
 

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,6 +34,7 @@ final class Offers {
   private final Waves waves;
   private final double podCapacity;
   private final Map<Integer, Double> keyShares = new TreeMap<>();
+  private final Map<Layout, Map<Integer, Double>> theoryLoads = new IdentityHashMap<>();
   private final Map<Integer, List<Integer>> toPullByOwner = new TreeMap<>();
   private final Map<Integer, BitSet> pulledByOwner = new HashMap<>();
   private final List<CompletableFuture<?>> pulling = new ArrayList<>();
@@ -110,8 +112,14 @@ final class Offers {
     }
     long bytes = Arrays.stream(report.pieceBytes()).sum();
     tally.uncodedBytes += uncoded;
-    tally.theoryBytes +=
-        layout == null ? uncoded : bytes * layout.theoryLoad(mappers.size(), keyShares);
+    tally.theoryBytes += layout == null ? uncoded : bytes * theoryLoad(layout, mappers.size());
+  }
+
+  /** More than r nodes can have an output, if a chunk was copied after an earlier attempt. */
+  private double theoryLoad(Layout layout, int mappers) {
+    return theoryLoads
+        .computeIfAbsent(layout, key -> new HashMap<>())
+        .computeIfAbsent(Math.min(mappers, layout.r()), r -> layout.theoryLoad(r, keyShares));
   }
 
   private void pullEarly() {

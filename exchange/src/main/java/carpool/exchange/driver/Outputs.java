@@ -13,13 +13,17 @@ import java.util.function.IntConsumer;
 
 /** A stage's map outputs: has them made, accepts one for each input, and replaces lost ones. */
 final class Outputs implements Dispatch.Listener<MapReport> {
+  /** The nodes that had an output, and what completes when it has been made again. */
+  private record Loss(List<Integer> nodes, CompletableFuture<Void> replaced) {}
+
+  private final Pod pod;
   private final Work<MapReport> work;
   private final Tally tally;
   private final IntConsumer onAccepted;
   private final Consumer<StageFailure> onFailure;
   private final Dispatch<MapReport> dispatch;
   private final List<Replicas> replicas = new ArrayList<>();
-  private final Map<Integer, CompletableFuture<Void>> beingReplaced = new HashMap<>();
+  private final Map<Integer, Loss> beingReplaced = new HashMap<>();
   private StageFailure failure;
 
   Outputs(
@@ -28,6 +32,7 @@ final class Outputs implements Dispatch.Listener<MapReport> {
       Tally tally,
       IntConsumer onAccepted,
       Consumer<StageFailure> onFailure) {
+    this.pod = pod;
     this.work = work;
     this.tally = tally;
     this.onAccepted = onAccepted;
@@ -61,10 +66,10 @@ final class Outputs implements Dispatch.Listener<MapReport> {
           if (!beingReplaced.containsKey(input) && of(input).version() == version) {
             lostFrom.put(input, of(input).nodes());
             of(input).forgetNodes();
-            beingReplaced.put(input, new CompletableFuture<>());
+            beingReplaced.put(input, new Loss(lostFrom.get(input), new CompletableFuture<>()));
           }
           if (beingReplaced.containsKey(input)) {
-            waits.add(beingReplaced.get(input));
+            waits.add(beingReplaced.get(input).replaced);
           }
         });
     dispatch.redo(lostFrom);
@@ -82,10 +87,16 @@ final class Outputs implements Dispatch.Listener<MapReport> {
   @Override
   public void onSettled(int input) {
     if (!of(input).accept()) {
+      if (beingReplaced.containsKey(input)) {
+        // The job starts afresh, and must not count on the same nodes to keep its rows.
+        beingReplaced.get(input).nodes.stream()
+            .filter(pod::isReachable)
+            .forEach(node -> pod.bench(node, "it lost rows that can't be made again"));
+      }
       String message = "the output of %s was lost, and mapping it again gave other rows";
       onFailure(new StageFailure(Blame.IRREPRODUCIBLE, message.formatted(work.describe(input))));
     } else if (beingReplaced.containsKey(input)) {
-      beingReplaced.remove(input).complete(null);
+      beingReplaced.remove(input).replaced.complete(null);
     } else {
       onAccepted.accept(input);
     }
@@ -97,7 +108,8 @@ final class Outputs implements Dispatch.Listener<MapReport> {
       failure = reason;
       dispatch.stop();
       onFailure.accept(reason);
-      List.copyOf(beingReplaced.values()).forEach(wait -> wait.completeExceptionally(reason));
+      List.copyOf(beingReplaced.values())
+          .forEach(loss -> loss.replaced.completeExceptionally(reason));
     }
   }
 }

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,23 +20,25 @@ import org.slf4j.LoggerFactory;
  */
 public final class Pod {
   private static final Logger LOG = LoggerFactory.getLogger(Pod.class);
-  private static final long PING_EVERY_MILLIS = 500;
-  private static final long SUSPECT_AFTER_MILLIS = 2_500;
   private static final long FIRST_BENCH_MILLIS = 30_000;
   private static final long LONGEST_BENCH_MILLIS = 600_000;
   private static final double MOST_CAPACITY_BENCHED = 0.25;
   private static final long MOST_LAG_MILLIS_PER_CORE = 3_000;
+  private static final int MOST_FAILURES_IN_A_ROW = 3;
+
+  /** Failures this close count as one: a crash fails many tasks before it is noticed. */
+  private static final long BURST_MILLIS = 1_000;
 
   /** A node's name, for messages, and its failure domain. Its capacity is its cores. */
   public record Node(Member member, String name, String host) {}
 
   private static final class State {
     Node node;
-    boolean answering = true;
+    Reachability reachability;
     boolean hasExecutor;
-    long pingSentAtMillis;
-    int outages;
     long lagMillis;
+    int failuresInARow;
+    long failedAtMillis;
     long benchedUntilMillis = Long.MIN_VALUE;
     long nextBenchMillis = FIRST_BENCH_MILLIS;
   }
@@ -56,26 +59,10 @@ public final class Pod {
     for (Node node : nodes) {
       State state = new State();
       state.node = node;
-      state.pingSentAtMillis = loop.nowMillis();
+      state.reachability = new Reachability(this, node.member.node(), epoch, control);
       states.put(node.member.node(), state);
     }
-    loop.execute(() -> states.keySet().forEach(this::ping));
-  }
-
-  private void ping(int node) {
-    State state = states.get(node);
-    state.pingSentAtMillis = loop.nowMillis();
-    call(node, new Request.Ping(epoch), control)
-        .whenComplete(
-            (answer, failure) -> {
-              if (state.answering != (failure == null)) {
-                LOG.warn("{} {}", name(node), failure == null ? "is back" : "does not answer");
-              }
-              state.answering = failure == null;
-              state.outages += failure == null ? 0 : 1;
-              state.pingSentAtMillis = loop.nowMillis() + PING_EVERY_MILLIS;
-              loop.schedule(PING_EVERY_MILLIS, () -> ping(node));
-            });
+    loop.execute(() -> states.values().forEach(state -> state.reachability.beat()));
   }
 
   public Loop loop() {
@@ -121,12 +108,24 @@ public final class Pod {
             || states.values().stream().allMatch(state -> state.node.host.equals(host)));
   }
 
-  /** Does its daemon answer? */
+  /** Does its daemon answer, and is it not known to be cut off from the others? */
   public boolean isReachable(int node) {
-    State state = states.get(node);
-    return state != null
-        && state.answering
-        && loop.nowMillis() - state.pingSentAtMillis < SUSPECT_AFTER_MILLIS;
+    return states.containsKey(node) && states.get(node).reachability.isReachable();
+  }
+
+  /**
+   * One node got no answer from others. Completes once {@link #isReachable} shows which of them, if
+   * any, are cut off.
+   */
+  CompletableFuture<Void> examine(int complainant, List<Integer> silent) {
+    List<Integer> suspects = silent.stream().filter(this::isReachable).toList();
+    if (suspects.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return CompletableFuture.allOf(
+        Stream.concat(Stream.of(complainant), suspects.stream())
+            .map(node -> states.get(node).reachability.examine())
+            .toArray(CompletableFuture<?>[]::new));
   }
 
   /** Could it run a task, if only slowly? */
@@ -144,11 +143,28 @@ public final class Pod {
 
   /** Changes whenever the node may have been restarted, perhaps with another disk. */
   int outages(int node) {
-    return states.get(node).outages;
+    return states.get(node).reachability.outages();
   }
 
   public void setHasExecutor(int node, boolean hasExecutor) {
     states.get(node).hasExecutor = hasExecutor;
+  }
+
+  void succeeded(int node) {
+    states.get(node).failuresInARow = 0;
+  }
+
+  /** Takes note of a task's failure. A node that looks well but finishes nothing is benched. */
+  void failed(int node, String reason) {
+    State state = states.get(node);
+    long now = loop.nowMillis();
+    if (canWork(node)
+        && (state.failuresInARow == 0 || now >= state.failedAtMillis + BURST_MILLIS)) {
+      state.failedAtMillis = now;
+      if (++state.failuresInARow >= MOST_FAILURES_IN_A_ROW) {
+        bench(node, "its tasks keep failing: " + reason);
+      }
+    }
   }
 
   /** Takes note that a task ran this much longer than it was allowed, or shorter if negative. */

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -42,7 +43,7 @@ public final class Publication implements Dispatch.Listener<Part> {
   private static final class Progress {
     final Map<Integer, Copy> copies = new LinkedHashMap<>();
     final Set<Integer> refused = new HashSet<>();
-    Kept kept;
+    final Set<Integer> losers = new TreeSet<>();
     int rewrites;
     Long waitingSinceMillis;
     String lastRefusal = "too few nodes are up";
@@ -55,6 +56,7 @@ public final class Publication implements Dispatch.Listener<Part> {
   private final Dispatch<Part> dispatch;
   private final Tally tally = new Tally();
   private final List<Progress> parts = new ArrayList<>();
+  private final Map<Integer, Kept> safe = new TreeMap<>();
   private final Map<Integer, Long> copiedBytesByNode = new HashMap<>();
   private final CompletableFuture<List<Kept>> done = new CompletableFuture<>();
 
@@ -112,8 +114,8 @@ public final class Publication implements Dispatch.Listener<Part> {
     }
     Progress progress = parts.get(input);
     Optional<Kept> best = bestHeld(input);
-    progress.kept = best.filter(this::isSafe).orElse(null);
-    if (progress.kept != null) {
+    if (best.filter(this::isSafe).isPresent()) {
+      safe.put(input, best.get());
       progress.waitingSinceMillis = null;
       finishIfAllSafe();
     } else if (best.isPresent()) {
@@ -121,7 +123,9 @@ public final class Publication implements Dispatch.Listener<Part> {
     } else if (++progress.rewrites > MOST_REWRITES) {
       fail("the output of %s was lost each time it was written".formatted(work.describe(input)));
     } else {
-      List<Integer> losers = List.copyOf(progress.copies.keySet());
+      progress.losers.addAll(progress.copies.keySet());
+      List<Integer> losers = List.copyOf(progress.losers);
+      progress.losers.clear();
       progress.copies.clear();
       dispatch.redo(Map.of(input, losers));
     }
@@ -168,7 +172,7 @@ public final class Publication implements Dispatch.Listener<Part> {
     Copy copy = new Copy(held.part, pod.outages(target));
     copiedBytesByNode.merge(target, held.part.bytes(), Long::sum);
     pod.onLoop(copier.copy(target, held.part, held.holders))
-        .whenComplete(
+        .handle(
             (wireBytes, failure) -> {
               if (failure == null) {
                 tally.copyBytes += wireBytes;
@@ -179,9 +183,17 @@ public final class Publication implements Dispatch.Listener<Part> {
                 progress.lastRefusal = refusal.getMessage();
                 if (refusal.blame() == Blame.INPUT) {
                   progress.copies.keySet().removeAll(held.holders);
+                  progress.losers.addAll(held.holders);
+                  pod.examine(target, held.holders);
                 }
               }
-              secure(held.input);
+              return held.input;
+            })
+        .thenAccept(this::secure)
+        .exceptionally(
+            mistake -> {
+              onFailure(StageFailure.of(mistake, Blame.FINAL));
+              return null;
             });
   }
 
@@ -200,16 +212,16 @@ public final class Publication implements Dispatch.Listener<Part> {
 
   /** A holder of an early part may have failed while later ones were being written. */
   private void finishIfAllSafe() {
-    if (parts.stream().anyMatch(progress -> progress.kept == null)) {
+    if (safe.size() < parts.size()) {
       return;
     }
-    List<Kept> all = parts.stream().map(progress -> progress.kept).toList();
+    List<Kept> all = List.copyOf(safe.values());
     List<Kept> changed =
         all.stream().filter(kept -> !bestHeld(kept.input).equals(Optional.of(kept))).toList();
     if (changed.isEmpty()) {
       done.complete(all.stream().filter(kept -> kept.part.bytes() > 0).toList());
     } else {
-      changed.forEach(kept -> parts.get(kept.input).kept = null);
+      changed.forEach(kept -> safe.remove(kept.input));
       changed.forEach(kept -> secure(kept.input));
     }
   }

@@ -30,7 +30,7 @@ public final class Trial<R> implements Dispatch.Listener<R> {
   public void onResult(int input, int node, R result) {
     results.put(input, result);
     if (results.size() == count) {
-      done.complete(Map.copyOf(results));
+      done.complete(new TreeMap<>(results));
     }
   }
 

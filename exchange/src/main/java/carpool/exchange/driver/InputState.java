@@ -1,0 +1,51 @@
+package carpool.exchange.driver;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/** How far a {@link Dispatch} has come with one input, and where it should be tried next. */
+final class InputState<R> {
+  private static final long FIRST_BACKOFF_MILLIS = 125;
+  private static final long LONGEST_BACKOFF_MILLIS = 8_000;
+
+  final List<Task<R>> running = new ArrayList<>(0);
+  boolean hasResult;
+  boolean settled;
+  int awaited;
+  int failures;
+  int jobFailures;
+  Long strandedSinceMillis;
+
+  /** A node is here once for each time that it failed the input or lost its result. */
+  private final List<Integer> disappointments = new ArrayList<>(0);
+
+  private long disappointedAtMillis;
+
+  void disappointedBy(int node, long nowMillis) {
+    disappointments.add(node);
+    disappointedAtMillis = nowMillis;
+  }
+
+  boolean trusts(int node) {
+    return !disappointments.contains(node);
+  }
+
+  /** The candidate that has failed it least, so that retries go round all of them. */
+  Optional<Integer> bestOf(List<Integer> candidates, Pod pod) {
+    return candidates.stream()
+        .filter(node -> pod.canWork(node) && running.stream().noneMatch(t -> t.node() == node))
+        .min(
+            Comparator.comparing((Integer node) -> Collections.frequency(disappointments, node))
+                .thenComparing(node -> !pod.isAvailable(node)));
+  }
+
+  /** A node that has failed it gets time to recover, or a brief fault would use up every try. */
+  boolean mayTry(int node, long nowMillis) {
+    long backoffMillis =
+        Math.min(LONGEST_BACKOFF_MILLIS, FIRST_BACKOFF_MILLIS << Math.min(failures, 16));
+    return trusts(node) || failures == 0 || nowMillis >= disappointedAtMillis + backoffMillis;
+  }
+}

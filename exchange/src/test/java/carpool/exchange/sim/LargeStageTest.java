@@ -1,0 +1,138 @@
+package carpool.exchange.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import carpool.coding.Batch;
+import carpool.coding.Layout;
+import carpool.coding.Member;
+import carpool.exchange.MapReport;
+import carpool.exchange.driver.Pod;
+import carpool.exchange.driver.Roots;
+import carpool.exchange.driver.Shuffle;
+import carpool.exchange.driver.StageFailure;
+import carpool.exchange.driver.Task;
+import carpool.exchange.driver.Work;
+import carpool.link.Digest;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * The driver's side alone, on nodes that agree to everything, at sizes where a square would show.
+ */
+class LargeStageTest {
+  private static final int INPUTS = Integer.getInteger("carpool.large.inputs", 100_000);
+  private static final int PARTITIONS = 8;
+
+  /** It reads as an empty list, or as no bytes sent, wherever one is expected. */
+  private static final byte[] AGREED = new byte[8];
+
+  private final Events events = new Events(0);
+  private final Program loop = new Program(events, 0);
+  private final List<Member> members =
+      IntStream.range(0, 8).mapToObj(n -> new Member(n, 2)).toList();
+  private final Layout layout = Layout.complete(members, 2);
+  private final List<Batch> batches = layout.batches();
+  private final Pod pod =
+      new Pod(
+          members.stream().map(member -> new Pod.Node(member, "n" + member.node(), "h")).toList(),
+          1,
+          loop,
+          (node, request, meter) -> CompletableFuture.completedFuture(AGREED),
+          events.random);
+  private final Roots roots =
+      new Roots() {
+        @Override
+        public CompletableFuture<Optional<List<Digest>>> read() {
+          return CompletableFuture.completedFuture(Optional.empty());
+        }
+
+        @Override
+        public CompletableFuture<List<Digest>> propose(List<Digest> proposed) {
+          return CompletableFuture.completedFuture(proposed);
+        }
+      };
+
+  @Test
+  void aStageOfManyInputsEndsThoughANodeIsLostHalfWay() {
+    long[] pieceBytes = LongStream.range(0, PARTITIONS).map(partition -> 1_000).toArray();
+    Shuffle shuffle =
+        shuffle(INPUTS, input -> new MapReport(input, new Digest(0, input), pieceBytes));
+    loop.schedule(INPUTS / 20, () -> pod.setHasExecutor(3, false));
+
+    await(shuffle.start()).join();
+
+    assertThat(shuffle.bytes(0)).isEqualTo(1_000L * INPUTS);
+    assertThat(shuffle.tally().mapsRun).isBetween((long) INPUTS, 2L * INPUTS - 1);
+  }
+
+  @Test
+  void aMistakeInTheDriverFailsTheStageInsteadOfHangingIt() {
+    Shuffle shuffle = shuffle(4, input -> new MapReport(input, new Digest(0, input), new long[1]));
+
+    assertThatThrownBy(await(shuffle.start())::join).hasCauseInstanceOf(StageFailure.class);
+  }
+
+  private <T> CompletableFuture<T> await(CompletableFuture<T> future) {
+    while (!future.isDone()) {
+      assertThat(events.nowMillis()).isLessThan(600_000);
+      events.runNext();
+    }
+    return future;
+  }
+
+  private Shuffle shuffle(int inputs, IntFunction<MapReport> map) {
+    members.forEach(member -> pod.setHasExecutor(member.node(), true));
+    Map<Integer, Layout> layouts = new HashMap<>();
+    IntStream.range(0, inputs).forEach(input -> layouts.put(input, layout));
+    Shuffle.Plan plan = new Shuffle.Plan(new Digest(1, 1), PARTITIONS, 2, 0, false, layouts);
+    return new Shuffle(pod, plan, new Chunks(inputs, map), roots);
+  }
+
+  /** Each is large enough to be a task of its own. */
+  private final class Chunks implements Work<MapReport> {
+    private final int inputs;
+    private final IntFunction<MapReport> map;
+
+    Chunks(int inputs, IntFunction<MapReport> map) {
+      this.inputs = inputs;
+      this.map = map;
+    }
+
+    @Override
+    public int inputs() {
+      return inputs;
+    }
+
+    @Override
+    public long bytes(int input) {
+      return 48 << 20;
+    }
+
+    @Override
+    public List<Integer> candidates(int input) {
+      return batches.get(input % batches.size()).holders();
+    }
+
+    @Override
+    public String describe(int input) {
+      return "chunk " + input;
+    }
+
+    @Override
+    public void run(List<Task<MapReport>> tasks) {
+      for (Task<MapReport> task : tasks) {
+        loop.schedule(
+            events.random.nextInt(inputs / 10 + 1),
+            () -> task.finished(task.inputs().stream().map(map::apply).toList()));
+      }
+    }
+  }
+}
