@@ -26,6 +26,8 @@ private final case class ScanUse(
     condition: Seq[Expression],
     isPlain: Boolean
 ) {
+  def partitions: Int = exchange.outputPartitioning.numPartitions
+
   def takesNearlyAllRows: Boolean = isPlain && condition.forall(_.isInstanceOf[IsNotNull])
 }
 

@@ -19,7 +19,7 @@ final class SharedScans(jobs: Seq[JobPlan]) {
   jobs
     .flatMap(job => ScanUse.in(job.physical).map(job.decisions.salt -> _))
     .groupMap { case (salt, use) =>
-      (salt, use.scan.snapshot.identity, use.exchange.numPartitions)
+      (salt, use.scan.snapshot.identity, use.partitions)
     }(_._2)
     .foreach { case ((salt, _, _), uses) =>
       for (riders <- groupByKeys(uses) if riders.size > 1) {
@@ -75,7 +75,7 @@ private object SharedScans {
           case _ => table(column)
         }
       }
-      val keys = HashPartitioning(riders.head.keys.map(table), riders.head.exchange.numPartitions)
+      val keys = HashPartitioning(riders.head.keys.map(table), riders.head.partitions)
       new Stage(ProjectExec(values, wanted.fold(scan)(FilterExec(_, scan))), Some(keys), None, salt)
     }
 
