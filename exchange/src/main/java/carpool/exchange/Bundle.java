@@ -21,6 +21,7 @@ import java.util.Optional;
  */
 final class Bundle {
   private static final int MOST_VARINT_BYTES = 10;
+  private static final long MOST_BYTES = 1L << 40;
 
   private Bundle() {}
 
@@ -29,6 +30,15 @@ final class Bundle {
     return rows == 0
         ? 0
         : Digest.BYTES + Arrays.stream(pieceBytes).map(WireWriter::varintBytes).sum() + rows;
+  }
+
+  /** Reads the length of a bundle that has rows. Any message's lengths add up without overflow. */
+  static long readLength(WireReader in) {
+    long bytes = in.varint();
+    if (bytes <= Digest.BYTES || bytes > MOST_BYTES) {
+      throw new MalformedException("no bundle has " + bytes + " bytes");
+    }
+    return bytes;
   }
 
   /** Adds the bundle of these partitions to the end of a unit. */

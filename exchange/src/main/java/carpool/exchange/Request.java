@@ -193,7 +193,7 @@ public sealed interface Request {
       int number = in.varint32();
       List<Integer> members = in.ints();
       List<List<Integer>> units = members.stream().map(member -> in.ints()).toList();
-      return new Group(number, members, units, in.list(WireReader::varint));
+      return new Group(number, members, units, in.list(Bundle::readLength));
     }
   }
 
@@ -204,7 +204,7 @@ public sealed interface Request {
     }
 
     static Wanted read(WireReader in) {
-      return new Wanted(in.varint32(), in.digest(), in.varint(), in.ints());
+      return new Wanted(in.varint32(), in.digest(), Bundle.readLength(in), in.ints());
     }
   }
 

@@ -12,6 +12,7 @@ import carpool.exchange.driver.Shuffle;
 import carpool.exchange.driver.StageFailure;
 import carpool.exchange.driver.StageFailure.Blame;
 import carpool.exchange.driver.Tally;
+import carpool.exchange.driver.Trial;
 import carpool.exchange.driver.Twinning;
 import carpool.link.Digest;
 import java.io.IOException;
@@ -77,7 +78,9 @@ final class Driver {
 
   private void run(int redos) {
     Digest firstId = Digest.hasher().putLong(redos).finish();
-    shuffle(firstId, Optional.empty(), job.chunks(), job.firstPartitions())
+    trial()
+        .thenCompose(
+            samples -> shuffle(firstId, Optional.empty(), job.chunks(), job.firstPartitions()))
         .thenCompose(
             first -> {
               Digest.Hasher id = Digest.hasher().putDigest(firstId);
@@ -87,6 +90,21 @@ final class Driver {
             })
         .thenCompose(this::publish)
         .whenComplete((outcome, failure) -> program.execute(() -> end(redos, outcome, failure)));
+  }
+
+  private CompletableFuture<?> trial() {
+    if (!scenario.hasTrial()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    Engine<Integer> engine =
+        new Engine<>(
+            world,
+            program,
+            Optional.empty(),
+            job.chunks(),
+            (on, input, rows) -> input,
+            input -> {});
+    return Trial.run(pod, engine, List.of(0, job.chunks() / 2));
   }
 
   private void end(int redos, Journal.Outcome outcome, Throwable failure) {
@@ -131,9 +149,8 @@ final class Driver {
   }
 
   private Seating twinsOf(Shuffle shuffle, int partitions) {
-    int nodes = pod.members().size();
     return new Seating(
-        IntStream.range(0, partitions).mapToObj(p -> (shuffle.owner(p) + 1) % nodes).toList());
+        IntStream.range(0, partitions).mapToObj(p -> scenario.twinOf(shuffle.owner(p))).toList());
   }
 
   private MapReport map(Machine machine, Digest stage, int input, byte[] rows, int partitions)

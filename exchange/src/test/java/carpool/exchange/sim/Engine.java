@@ -69,7 +69,10 @@ final class Engine<R> implements Work<R> {
       return world.scenario.holders().get(input);
     }
     Stream<Integer> all = world.machines.stream().map(Machine::id);
-    return Stream.concat(Stream.of(earlier.get().owner(input)), all).distinct().toList();
+    int owner = earlier.get().owner(input);
+    int first =
+        world.scenario.codedTwins() && input % 2 == 1 ? world.scenario.twinOf(owner) : owner;
+    return Stream.concat(Stream.of(first), all).distinct().toList();
   }
 
   @Override

@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
  * @param holders by chunk
  * @param r at which the first stage runs; at most the layout's
  * @param twins whether two nodes write each part
- * @param codedTwins whether every stage's partitions have two owners
+ * @param codedTwins whether every stage's partitions are sent to twins too, who read half of them
  */
 record Scenario(
     long seed,
@@ -104,6 +104,14 @@ record Scenario(
       strikes.add(new Strike(fault, random.nextInt(nodes), atMillis, forMillis));
     }
     return strikes;
+  }
+
+  boolean hasTrial() {
+    return seed / 10 % 4 == 3;
+  }
+
+  int twinOf(int owner) {
+    return (owner + 1) % nodes.size();
   }
 
   int frameBytes() {

@@ -1,0 +1,154 @@
+package carpool.exchange;
+
+import static carpool.exchange.TestNode.collection;
+import static carpool.exchange.TestNode.randomBytes;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import carpool.link.Calls;
+import carpool.link.RefusedException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Three nodes on real files, with the test as their driver. */
+class NodeExchangeTest {
+  private static final long DISK_BYTES = 64 << 20;
+  private static final byte[] ROWS = randomBytes(5_000, 1);
+
+  private final List<TestNode> nodes = new ArrayList<>();
+  private final Calls calls = (node, request, meter) -> nodes.get(node).exchange.handle(request);
+  private TestNode owner;
+
+  @BeforeEach
+  void start(@TempDir Path dir) {
+    IntStream.range(0, 3)
+        .forEach(n -> nodes.add(new TestNode(n, dir.resolve("n" + n), DISK_BYTES, calls)));
+    owner = nodes.get(0);
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    for (TestNode node : nodes) {
+      node.close();
+    }
+  }
+
+  private Collected collect(MapReport report, int partition, Integer... sources) {
+    return Collected.decode(owner.ask(collection(report, partition, sources)));
+  }
+
+  private byte[] read(MapReport report, int partition) throws IOException {
+    try (InputStream in = owner.open(report, partition)) {
+      return in.readAllBytes();
+    }
+  }
+
+  private static void flip(Path file, int position) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[position] ^= 4;
+    Files.write(file, bytes);
+  }
+
+  @Test
+  void piecesLargerThanAWindowAndTheWritersMemoryArriveWhole() throws IOException {
+    byte[][] pieces = {randomBytes(9 << 20, 1), {}, randomBytes((13 << 20) + 1, 2), ROWS};
+    MapReport report = nodes.get(1).map(0, pieces);
+
+    for (int partition : List.of(0, 2, 3)) {
+      assertThat(collect(report, partition, 1).lost()).isEmpty();
+      assertThat(Arrays.mismatch(read(report, partition), pieces[partition])).isNegative();
+    }
+    assertThat(nodes.get(1).folder.resolve(NodeExchange.INCOMING)).isEmptyDirectory();
+  }
+
+  @Test
+  void notOneByteOfALargePieceIsGivenIfItsLastWindowIsDamaged() throws IOException {
+    MapReport report = nodes.get(1).map(0, randomBytes(9 << 20, 1));
+    collect(report, 0, 1);
+    flip(owner.file("inbox"), 9 << 20);
+
+    try (InputStream in = owner.open(report, 0)) {
+      assertThatThrownBy(in::read).isInstanceOf(MissingPieceException.class);
+    }
+  }
+
+  @Test
+  void damageAfterALargePieceWasVerifiedIsCaughtToo() throws IOException {
+    MapReport report = nodes.get(1).map(0, randomBytes(9 << 20, 1));
+    collect(report, 0, 1);
+
+    try (InputStream in = owner.open(report, 0)) {
+      assertThat(in.read()).isNotNegative();
+      flip(owner.file("inbox"), 9 << 20);
+      assertThatThrownBy(in::readAllBytes).isInstanceOf(MissingPieceException.class);
+    }
+  }
+
+  @Test
+  void aStoredBundleThatRotsIsPulledAgainAsARepair() throws IOException {
+    MapReport report = nodes.get(1).map(0, ROWS);
+    assertThat(collect(report, 0, 1).repairs()).isZero();
+    flip(owner.file("inbox"), 100);
+
+    assertThatThrownBy(() -> read(report, 0)).isInstanceOf(MissingPieceException.class);
+    assertThat(collect(report, 0, 1).repairs()).isOne();
+    assertThat(read(report, 0)).isEqualTo(ROWS);
+  }
+
+  @Test
+  void aSourceWithADamagedOutputIsPassedOver() throws IOException {
+    MapReport report = nodes.get(1).map(0, ROWS);
+    nodes.get(2).map(0, ROWS);
+    flip(nodes.get(1).file(MapOutput.fileName(0, report.root())), 100);
+
+    assertThat(collect(report, 0, 1).lost()).containsExactly(0);
+    assertThat(collect(report, 0, 1, 2).repairs()).isOne();
+    assertThat(read(report, 0)).isEqualTo(ROWS);
+  }
+
+  @Test
+  void aReplicaThatDiffersIsNeverTakenForTheAcceptedOne() throws IOException {
+    MapReport accepted = nodes.get(1).map(0, ROWS);
+    nodes.get(2).map(0, randomBytes(ROWS.length, 2));
+    owner.map(0, randomBytes(ROWS.length, 3));
+
+    assertThat(collect(accepted, 0, 2).lost()).containsExactly(0);
+    assertThatThrownBy(() -> read(accepted, 0)).isInstanceOf(MissingPieceException.class);
+    assertThat(collect(accepted, 0, 2, 1).lost()).isEmpty();
+    assertThat(read(accepted, 0)).isEqualTo(ROWS);
+  }
+
+  @Test
+  void aCollectionThatDoesNotFitTakesNoRoom() {
+    List<Request.Wanted> wanted =
+        IntStream.range(0, 3)
+            .mapToObj(
+                input -> new Request.Wanted(input, TestNode.STAGE, DISK_BYTES / 2, List.of(1)))
+            .toList();
+
+    assertThatThrownBy(() -> owner.ask(new Request.Collect(TestNode.STAGE, 1, List.of(0), wanted)))
+        .hasCauseInstanceOf(RefusedException.class);
+    assertThat(owner.freeBytes()).isEqualTo(DISK_BYTES);
+  }
+
+  @Test
+  void onlyTheLatestDriverCanDelete() throws IOException {
+    owner.map(0, ROWS);
+    owner.ask(new Request.Ping(2));
+
+    owner.ask(new Request.Drop(1, true, List.of()));
+    assertThat(owner.freeBytes()).isLessThan(DISK_BYTES);
+    owner.ask(new Request.Drop(2, true, List.of()));
+    assertThat(owner.freeBytes()).isEqualTo(DISK_BYTES);
+  }
+}
