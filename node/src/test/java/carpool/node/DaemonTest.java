@@ -37,7 +37,8 @@ class DaemonTest {
   void aPortInUseIsOneMessage() throws Exception {
     resources.add(new ServerSocket()).bind(nodes.spec.node(0).socketAddress());
 
-    assertThat(complaint(startDaemon())).contains("n0", nodes.spec.node(0).address(), "pool.json");
+    assertThat(complaint(startDaemon()))
+        .contains("n0", nodes.spec.node(0).address(), "another port");
   }
 
   @Test

@@ -16,7 +16,7 @@ public final class TestPool implements AutoCloseable {
   private final String name;
   private final FileTree folder;
   private final Oracle oracle;
-  private final Thread stopOnExit = new Thread(() -> carpool("down"));
+  private final Thread stopOnExit = new Thread(this::tearDown);
 
   /** Nothing runs until {@link #up}. */
   public TestPool(String name) {
@@ -106,9 +106,13 @@ public final class TestPool implements AutoCloseable {
 
   @Override
   public void close() {
-    carpool("down").succeeds();
     Runtime.getRuntime().removeShutdownHook(stopOnExit);
+    tearDown();
     oracle.close();
+  }
+
+  private void tearDown() {
+    carpool("down").succeeds();
     keepLogs();
     folder.delete();
   }
