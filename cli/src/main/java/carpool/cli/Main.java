@@ -40,6 +40,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       TablesCommand.class,
       DropCommand.class,
       DownCommand.class,
+      ChaosCommand.class,
       InitCommand.class,
       NodeCommand.class
     },

@@ -10,6 +10,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
 
 /** The part of a pool that is on this host: its folder, its processes and its link. */
@@ -95,8 +96,15 @@ public final class LocalPool {
   /** Starts a node's daemon, once whatever is left of its last life has been ended. */
   public Process start(NodeSpec node, ProcessBuilder.Redirect output)
       throws IOException, InterruptedException {
+    return start(node, List.of(), output);
+  }
+
+  /** The same, through a wrapper such as {@code nsenter} that becomes the command after it. */
+  public Process start(NodeSpec node, List<String> wrapper, ProcessBuilder.Redirect output)
+      throws IOException, InterruptedException {
     stop(List.of(node));
-    var daemon = new ProcessBuilder(Jvm.installed().daemon(dir, node));
+    var daemon = new ProcessBuilder(new ArrayList<>(wrapper));
+    daemon.command().addAll(Jvm.installed().daemon(dir, node));
     return group(node).start(daemon.redirectErrorStream(true).redirectOutput(output));
   }
 

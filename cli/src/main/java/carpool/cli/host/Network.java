@@ -1,5 +1,6 @@
 package carpool.cli.host;
 
+import carpool.pool.DriverAddress;
 import carpool.pool.NodeSpec;
 import java.io.IOException;
 import java.net.DatagramPacket;
@@ -9,9 +10,10 @@ import java.net.InetSocketAddress;
 import java.net.MulticastSocket;
 import java.net.NetworkInterface;
 import java.net.Socket;
+import java.net.URI;
 
 /** Questions that only the network can answer. */
-final class Network {
+public final class Network {
   private static final int PATIENCE_MILLIS = 1000;
 
   private Network() {}
@@ -25,7 +27,12 @@ final class Network {
     }
   }
 
-  static boolean listens(InetSocketAddress address) {
+  public static boolean listens(DriverAddress driver) {
+    URI url = URI.create(driver.url());
+    return listens(new InetSocketAddress(url.getHost(), url.getPort()));
+  }
+
+  public static boolean listens(InetSocketAddress address) {
     try (var socket = new Socket()) {
       socket.connect(address, PATIENCE_MILLIS);
       return true;

@@ -8,10 +8,10 @@ import java.util.List;
 import java.util.Optional;
 
 /** What Linux says of a process in {@code /proc/PID/stat}; proc(5) numbers the fields. */
-record ProcessStat(long pid, char state, long group, int threads, long startTicks) {
+public record ProcessStat(long pid, char state, long group, int threads, long startTicks) {
   private static final int FIRST_FIELD_AFTER_NAME = 3;
 
-  static Optional<ProcessStat> of(long pid) {
+  public static Optional<ProcessStat> of(long pid) {
     return read(pid, "stat").map(stat -> parse(pid, stat));
   }
 
@@ -20,15 +20,15 @@ record ProcessStat(long pid, char state, long group, int threads, long startTick
   }
 
   /** A zombie counts until its last thread has gone, because until then it holds its ports. */
-  boolean isAlive() {
+  public boolean isAlive() {
     return state != 'Z' || threads > 1;
   }
 
-  boolean isPaused() {
+  public boolean isPaused() {
     return state == 'T';
   }
 
-  boolean hasArgument(String argument) {
+  public boolean hasArgument(String argument) {
     return read(pid, "cmdline").orElse("").contains('\0' + argument + '\0');
   }
 

@@ -9,8 +9,6 @@ import carpool.pool.UnavailableException;
 import carpool.pool.UserError;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
-import java.net.InetSocketAddress;
-import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -130,13 +128,8 @@ public final class Startup {
       return Optional.of(absent);
     }
     boolean driverIsReady =
-        roll.driver().filter(DriverAddress::ready).filter(Startup::listens).isPresent();
+        roll.driver().filter(DriverAddress::ready).filter(Network::listens).isPresent();
     return driverIsReady ? Optional.empty() : Optional.of("the driver and its executors");
-  }
-
-  private static boolean listens(DriverAddress driver) {
-    URI url = URI.create(driver.url());
-    return Network.listens(new InetSocketAddress(url.getHost(), url.getPort()));
   }
 
   private static Path output(NodeSpec node) {

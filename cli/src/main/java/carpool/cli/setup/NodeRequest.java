@@ -38,6 +38,10 @@ record NodeRequest(
     return new NodeRequest(nodeClass + number, nodeClass, size, null, null, port, null);
   }
 
+  NodeRequest at(String otherAddress) {
+    return new NodeRequest(name, nodeClass, size, host, otherAddress, port, dir);
+  }
+
   NodeSpec toSpec(int id, String spareLoopbackAddress, Path poolDir) {
     return new NodeSpec(
         id,

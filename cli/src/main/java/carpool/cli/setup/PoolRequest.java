@@ -10,7 +10,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /** A pool as the operator asked for it. What was left open is settled by {@link #toSpec}. */
 public final class PoolRequest {
@@ -40,6 +42,16 @@ public final class PoolRequest {
         "address or port",
         node -> node.address() == null ? null : node.address() + ":" + node.port());
     requireOwn("dir", node -> node.dir() == null ? null : node.address() + ":" + node.dir());
+  }
+
+  /** The same nodes, each on a machine of its own with the address given for its id. */
+  public PoolRequest at(IntFunction<String> addresses) {
+    return new PoolRequest(
+        IntStream.range(0, nodes.size())
+            .mapToObj(id -> nodes.get(id).at(addresses.apply(id)))
+            .toList(),
+        externalZooKeeper,
+        multicast);
   }
 
   /**

@@ -1,0 +1,154 @@
+package carpool.cli;
+
+import carpool.cli.chaos.Chaos;
+import carpool.cli.chaos.History;
+import carpool.cli.chaos.Kind;
+import carpool.cli.chaos.Summary;
+import carpool.cli.host.LinkRate;
+import carpool.cli.setup.StandardNodes;
+import carpool.pool.UserError;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "chaos",
+    description = {
+      "Strike a pool with random faults while clients use it, and check every promise.",
+      "It makes its own data, pool, network and disks, and keeps only a history and the logs.",
+      "It needs user namespaces, iproute2 and nftables, but no root."
+    },
+    footerHeading = "%nExamples:%n",
+    footer = {
+      "  carpool chaos --faults 200 --seed 7",
+      "  carpool chaos --only partition,one_way",
+      "  carpool chaos --check chaos-7/history.jsonl"
+    })
+final class ChaosCommand implements Callable<Integer> {
+  /** Three keepers, a leader, and a node with no office. */
+  private static final int FEWEST_NODES = 5;
+
+  private static final int FEWEST_ROWS = 10_000;
+
+  @Option(
+      names = "--seed",
+      paramLabel = "N",
+      description = "Fixes the faults and the clients' choices, not their timing. Default: random.")
+  private long seed = new Random().nextInt(1_000_000);
+
+  @Option(
+      names = "--faults",
+      paramLabel = "N",
+      description = "Default: ${DEFAULT-VALUE}, which is every kind on every role.")
+  private int faults = 55;
+
+  @Option(
+      names = "--only",
+      paramLabel = "KIND",
+      split = ",",
+      description = "Some of: ${COMPLETION-CANDIDATES}.")
+  private Set<Kind> kinds;
+
+  @Option(names = "--minutes", paramLabel = "N", description = "Begin no fault after this long.")
+  private int minutes = 1_000_000;
+
+  @Option(names = "--nodes", paramLabel = "S,M,L", description = "As for `up`. Default: 1,4,1.")
+  private StandardNodes nodes = StandardNodes.parse("1,4,1");
+
+  @Option(
+      names = "--rows",
+      paramLabel = "N",
+      description = "Of the main table. Default: ${DEFAULT-VALUE}.")
+  private int rows = 800_000;
+
+  @Option(
+      names = "--link",
+      paramLabel = "RATE",
+      description = "The speed of each node's port. Default: ${DEFAULT-VALUE}.")
+  private LinkRate rate = new LinkRate(100);
+
+  @Option(
+      names = "--out",
+      paramLabel = "DIR",
+      description = "Where the history and the logs go. Default: chaos-SEED.")
+  private Path out;
+
+  @Option(names = "--check", paramLabel = "FILE", description = "Only judge an earlier history.")
+  private Path earlierHistory;
+
+  /** Given when the command has started itself again, in namespaces of its own. */
+  @Option(names = "--testbed", hidden = true)
+  private Path testbed;
+
+  @Spec private CommandSpec command;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (earlierHistory != null) {
+      return judge(new History(earlierHistory));
+    }
+    if (nodes.counts().stream().mapToInt(count -> count).sum() < FEWEST_NODES
+        || rows < FEWEST_ROWS) {
+      throw new UserError(
+          "chaos needs at least %d nodes and %d rows.".formatted(FEWEST_NODES, FEWEST_ROWS));
+    }
+    return testbed == null ? enterNamespaces() : run();
+  }
+
+  private int enterNamespaces() throws IOException, InterruptedException {
+    Path mountPoint = Files.createTempDirectory("carpool-chaos");
+    mountPoint.toFile().deleteOnExit();
+    List<String> line = new ArrayList<>(List.of("unshare", "--map-root-user", "--net", "--mount"));
+    line.addAll(Child.carpool(command.root().commandLine().getParseResult().originalArgs()));
+    line.addAll(List.of("--testbed", mountPoint.toString()));
+    return Child.run(line);
+  }
+
+  private int run() throws IOException, InterruptedException {
+    Path results = Files.createDirectories(out == null ? Path.of("chaos-" + seed) : out);
+    Path file = results.resolve("history.jsonl");
+    Files.writeString(file, "");
+    System.err.println("Seed " + seed + ". The history and the logs go to " + results + ".");
+    var settings =
+        new Chaos.Settings(
+            seed,
+            faults,
+            kinds == null ? EnumSet.allOf(Kind.class) : kinds,
+            Duration.ofMinutes(minutes),
+            nodes.on(StandardNodes.hostMemoryBytes()),
+            rows,
+            rate);
+    var history = new History(file);
+    var chaos = new Chaos(settings, testbed, history, Child.carpool(List.of()));
+    // As a hook, it also runs after Ctrl-C, which does not reach the pool's own processes.
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> close(chaos, results.resolve("logs"))));
+    chaos.run();
+    return judge(history);
+  }
+
+  private static int judge(History history) throws IOException {
+    Summary summary = Summary.of(history.read());
+    System.out.print(summary.toText());
+    return summary.violations() == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
+  }
+
+  private static void close(Chaos chaos, Path logs) {
+    try {
+      chaos.close(logs);
+    } catch (IOException | InterruptedException e) {
+      System.err.println("carpool: could not clean up: " + e.getMessage());
+    }
+  }
+}

@@ -1,0 +1,58 @@
+package carpool.cli.chaos;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * A fault that is planned.
+ *
+ * @param phase the one to wait for
+ * @param seed decides the victim among those in the role, and all other details
+ */
+record Blow(Kind kind, Role role, Phase phase, long holdMillis, long seed) {
+  private static final long LEAST_HOLD_MILLIS = 1_000;
+
+  /** Half as long again as a ZooKeeper session, so that some victims lose theirs and some don't. */
+  private static final long MOST_HOLD_MILLIS = 9_000;
+
+  /** Deals every pair of kind and role once before any twice, and the kinds in turn. */
+  static List<Blow> plan(long seed, int count, Set<Kind> kinds) {
+    var random = new Random(seed);
+    List<Blow> blows = new ArrayList<>();
+    while (blows.size() < count) {
+      Map<Kind, List<Role>> deck = new LinkedHashMap<>();
+      for (Kind kind : shuffled(kinds.stream().sorted(), random)) {
+        deck.put(kind, shuffled(Arrays.stream(Role.values()).filter(kind::canStrike), random));
+      }
+      while (deck.values().stream().anyMatch(roles -> !roles.isEmpty())) {
+        deck.forEach(
+            (kind, roles) -> {
+              if (!roles.isEmpty()) {
+                Phase phase = Phase.values()[blows.size() % Phase.values().length];
+                long holdMillis = random.nextLong(LEAST_HOLD_MILLIS, MOST_HOLD_MILLIS);
+                blows.add(new Blow(kind, roles.remove(0), phase, holdMillis, random.nextLong()));
+              }
+            });
+      }
+    }
+    return blows.subList(0, count);
+  }
+
+  /** Whether it takes no node and no driver away, so that it may overlap a fault that does. */
+  boolean isMild() {
+    return kind == Kind.SLOW || kind == Kind.LOSS || role == Role.CLIENT || role == Role.EXECUTOR;
+  }
+
+  private static <T> List<T> shuffled(Stream<T> items, Random random) {
+    List<T> list = new ArrayList<>(items.toList());
+    Collections.shuffle(list, random);
+    return list;
+  }
+}

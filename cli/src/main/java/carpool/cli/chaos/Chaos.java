@@ -1,0 +1,193 @@
+package carpool.cli.chaos;
+
+import carpool.cli.host.Deadline;
+import carpool.cli.host.LinkRate;
+import carpool.cli.setup.PoolRequest;
+import carpool.pool.Figures;
+import carpool.pool.NodeSpec;
+import carpool.pool.UserError;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.Collectors;
+
+/** One run: a calm night, a storm of faults, a blackout, and a last look at what was confirmed. */
+public final class Chaos {
+  /**
+   * @param storm after which no further fault is begun
+   */
+  public record Settings(
+      long seed,
+      int faults,
+      Set<Kind> kinds,
+      Duration storm,
+      PoolRequest nodes,
+      int rows,
+      LinkRate rate) {}
+
+  private interface Task {
+    void run() throws IOException, InterruptedException;
+  }
+
+  private final Settings settings;
+  private final History history;
+  private final List<String> carpool;
+  private final Testbed testbed;
+  private final Observer observer;
+  private final Workload workload;
+  private final ExecutorService threads = Executors.newCachedThreadPool();
+  private volatile boolean storming = true;
+
+  /**
+   * The process must have user, network and mount namespaces of its own.
+   *
+   * @param carpool the command line, before its arguments
+   */
+  public Chaos(Settings settings, Path folder, History history, List<String> carpool)
+      throws IOException, InterruptedException {
+    this.settings = settings;
+    this.history = history;
+    this.carpool = carpool;
+    testbed = new Testbed(folder, settings.nodes(), settings.rate());
+    observer = new Observer(testbed);
+    workload = new Workload(settings.rows());
+  }
+
+  public void run() throws IOException, InterruptedException {
+    step("Starting " + testbed.spec().nodes().size() + " nodes, each as a machine of its own");
+    start();
+    step("A night without faults, and its references");
+    calmNight();
+    step("Faults, while four clients load, run and get");
+    storm();
+    step("Killing every process between map and reduce");
+    blackout();
+    step("Fetching all that was confirmed");
+    workload.review(client("operator"));
+  }
+
+  /** From any thread, at any time. */
+  public void close(Path logs) throws IOException, InterruptedException {
+    threads.shutdownNow();
+    testbed.close(logs);
+  }
+
+  private void start() throws IOException, InterruptedException {
+    testbed.startAll();
+    Optional<String> amiss = observer.awaitHealth();
+    if (amiss.isPresent()) {
+      throw new UserError("the pool did not start: " + amiss.get());
+    }
+  }
+
+  private void calmNight() throws IOException, InterruptedException {
+    if (!workload.prepare(client("operator"))) {
+      throw new UserError("the pool failed before any fault.");
+    }
+    List<Future<?>> references = new ArrayList<>();
+    for (var job : workload.archive().entrySet()) {
+      Figures figures = observer.job(job.getKey()).figures();
+      history.add(
+          new Event.Measured(job.getKey(), figures.shuffleBytes(), figures.computedShuffleBytes()));
+      references.add(begin(() -> client(job.getKey()).reference(job.getKey(), job.getValue())));
+    }
+    for (NodeSpec node : testbed.spec().nodes()) {
+      testbed.disk(node).backUp();
+    }
+    await(references);
+  }
+
+  /** Mild faults overlap the others, which come one at a time. */
+  private void storm() throws IOException, InterruptedException {
+    List<Client> clients = new ArrayList<>();
+    List<Future<?>> work = new ArrayList<>();
+    for (var round : workload.rounds().entrySet()) {
+      Client client = client(round.getKey());
+      var random = new Random(settings.seed() * 31 + round.getKey().hashCode());
+      clients.add(client);
+      work.add(
+          begin(
+              () -> {
+                while (storming) {
+                  round.getValue().play(client, random);
+                }
+              }));
+    }
+    var nemesis = new Nemesis(testbed, observer, clients, history);
+    var deadline = Deadline.after(settings.storm());
+    await(
+        Blow.plan(settings.seed(), settings.faults(), settings.kinds()).stream()
+            .collect(Collectors.partitioningBy(Blow::isMild))
+            .values()
+            .stream()
+            .<Future<?>>map(blows -> begin(() -> nemesis.carryOut(blows, deadline)))
+            .toList());
+    storming = false;
+    await(work);
+    Optional<String> stuck = observer.awaitIdleness();
+    if (stuck.isPresent()) {
+      throw new UserError("a job never ended (P4): " + stuck.get());
+    }
+  }
+
+  /** Nothing else runs by now, so the first output file shows that this job has mapped. */
+  private void blackout() throws IOException, InterruptedException {
+    String job = "interrupted";
+    Query query = workload.simplest();
+    Client client = client("operator");
+    client.beginFault();
+    Future<?> night = begin(() -> client.run(Map.of(job, query), List.of("--again")));
+    while (!night.isDone() && !observer.phases(false).contains(Phase.REDUCE)) {
+      Thread.sleep(2);
+    }
+    testbed.kill(testbed.spec().nodes());
+    client.process().ifPresent(ProcessHandle::destroyForcibly);
+    await(List.of(night));
+    client.endFault();
+    start();
+    if (client.run(Map.of(job, query), List.of())) {
+      Figures figures = observer.job(job).figures();
+      history.add(new Event.Resumed(job, figures.mapsRun(), figures.mapsReused()));
+      client.get(job, query);
+    }
+  }
+
+  private Client client(String name) {
+    return new Client(name, testbed, observer, history, carpool);
+  }
+
+  private Future<?> begin(Task task) {
+    return threads.submit(
+        () -> {
+          task.run();
+          return null;
+        });
+  }
+
+  private static void await(List<Future<?>> tasks) throws IOException, InterruptedException {
+    for (Future<?> task : tasks) {
+      try {
+        task.get();
+      } catch (ExecutionException e) {
+        if (e.getCause() instanceof RuntimeException unchecked) {
+          throw unchecked;
+        }
+        throw new IOException(e.getCause());
+      }
+    }
+  }
+
+  private static void step(String what) {
+    System.err.printf("%tT ==> %s%n", System.currentTimeMillis(), what);
+  }
+}

@@ -1,0 +1,145 @@
+package carpool.cli.chaos;
+
+import carpool.cli.chaos.Event.Call;
+import carpool.cli.chaos.Event.Ending;
+import carpool.cli.chaos.Event.Fault;
+import carpool.cli.chaos.Event.Fetched;
+import carpool.cli.chaos.Event.Listed;
+import carpool.cli.chaos.Event.Loaded;
+import carpool.cli.chaos.Event.Measured;
+import carpool.cli.chaos.Event.Reference;
+import carpool.cli.chaos.Event.Resumed;
+import carpool.link.Digest;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Holds a history against each promise of docs/guarantees.md. */
+public final class Checker {
+  private static final double MOST_SHUFFLE_OVERHEAD = 1.5;
+
+  /** Below this, a shuffle is mostly the fixed cost of its messages. */
+  private static final long LEAST_JUDGED_SHUFFLE_BYTES = 1_000_000;
+
+  /**
+   * @param checks how many events bore on it
+   */
+  public record Verdict(String promise, int checks, List<String> violations) {}
+
+  private final List<Event> events;
+
+  public Checker(List<Event> events) {
+    this.events = events;
+  }
+
+  public List<Verdict> verdicts() {
+    return List.of(
+        sameBytesAsTheReference(),
+        outputsSurvive(),
+        everyRowOnce(),
+        nothingHangs(),
+        commandsComplete(),
+        mapsAreReused(),
+        shufflesStayNearTheirLoad(),
+        tablesAreWholeAndKept(),
+        judge("the pool heals", all(Fault.class), fault -> fault.unhealed() == null),
+        judge("every fault struck", all(Fault.class), fault -> fault.evidence() != null));
+  }
+
+  /** The faults that struck. */
+  public List<Fault> faults() {
+    return all(Fault.class).filter(fault -> fault.evidence() != null).toList();
+  }
+
+  private Verdict sameBytesAsTheReference() {
+    Map<String, Digest> references = new HashMap<>();
+    all(Reference.class).forEach(reference -> references.put(reference.query(), reference.files()));
+    return judge(
+        "P1 outputs equal the reference",
+        all(Fetched.class).filter(got -> references.containsKey(got.query())),
+        got -> got.files().equals(references.get(got.query())));
+  }
+
+  private Verdict outputsSurvive() {
+    Stream<Call> gets = all(Call.class).filter(call -> call.command().get(0).equals("get"));
+    return judge(
+        "P2 outputs survive",
+        Stream.<Event>concat(all(Fetched.class), gets),
+        event -> event instanceof Fetched got ? got.copies() >= 2 : isInOrder((Call) event));
+  }
+
+  /** The jobs also audit their own input, and fail with a word that is looked for here. */
+  private Verdict everyRowOnce() {
+    Stream<Call> runs = all(Call.class).filter(call -> call.command().get(0).equals("run"));
+    return judge(
+        "P3 every row once, none stale",
+        Stream.<Event>concat(all(Fetched.class), runs),
+        event ->
+            event instanceof Fetched got
+                ? got.rows() == got.expectedRows()
+                : !((Call) event).said().contains(Query.ALARM));
+  }
+
+  private Verdict nothingHangs() {
+    return judge("P4 nothing hangs", all(Call.class), call -> call.ending() != Ending.HUNG);
+  }
+
+  /** P4 allows an explicit failure. But no more than one node is ever away, which excuses none. */
+  private Verdict commandsComplete() {
+    return judge("P4 every command completes", all(Call.class), Checker::isInOrder);
+  }
+
+  private Verdict mapsAreReused() {
+    return judge(
+        "P5 a restart reuses maps",
+        all(Resumed.class),
+        job -> job.mapsRun() == 0 && job.mapsReused() > 0);
+  }
+
+  private Verdict shufflesStayNearTheirLoad() {
+    return judge(
+        "P6 bytes within 1.5x",
+        all(Measured.class).filter(job -> job.computedShuffleBytes() >= LEAST_JUDGED_SHUFFLE_BYTES),
+        job -> job.shuffleBytes() <= MOST_SHUFFLE_OVERHEAD * job.computedShuffleBytes());
+  }
+
+  /** One client writes each table, and every load has its own number of rows. */
+  private Verdict tablesAreWholeAndKept() {
+    Map<String, Set<Long>> possibleRows = new HashMap<>();
+    List<String> violations = new ArrayList<>();
+    for (Event event : events) {
+      if (event instanceof Loaded load) {
+        Set<Long> before = possibleRows.getOrDefault(load.table(), Set.of(0L));
+        Set<Long> after = new TreeSet<>(load.confirmed() ? Set.of() : before);
+        before.forEach(rows -> after.add(load.rows() + (load.append() ? rows : 0)));
+        possibleRows.put(load.table(), after);
+      } else if (event instanceof Listed listed) {
+        Set<Long> possible = possibleRows.getOrDefault(listed.table(), Set.of(0L));
+        if (!possible.contains(listed.rows())) {
+          violations.add(listed + ", but its loads allow only " + possible);
+        }
+        possibleRows.put(listed.table(), Set.of(listed.rows()));
+      }
+    }
+    return new Verdict("tables are whole and kept", (int) all(Listed.class).count(), violations);
+  }
+
+  private static boolean isInOrder(Call call) {
+    return call.ending() == Ending.SUCCEEDED || call.excused();
+  }
+
+  private static <T> Verdict judge(String promise, Stream<T> events, Predicate<T> holds) {
+    List<T> judged = events.toList();
+    return new Verdict(
+        promise, judged.size(), judged.stream().filter(holds.negate()).map(T::toString).toList());
+  }
+
+  private <T> Stream<T> all(Class<T> type) {
+    return events.stream().filter(type::isInstance).map(type::cast);
+  }
+}

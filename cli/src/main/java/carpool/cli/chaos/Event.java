@@ -1,0 +1,85 @@
+package carpool.cli.chaos;
+
+import carpool.link.Digest;
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+import java.util.Set;
+
+/** A line of the history. Times are the wall clock's, as in the nodes' logs. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "event")
+@JsonSubTypes({
+  @JsonSubTypes.Type(Event.Call.class),
+  @JsonSubTypes.Type(Event.Fault.class),
+  @JsonSubTypes.Type(Event.Reference.class),
+  @JsonSubTypes.Type(Event.Fetched.class),
+  @JsonSubTypes.Type(Event.Loaded.class),
+  @JsonSubTypes.Type(Event.Listed.class),
+  @JsonSubTypes.Type(Event.Measured.class),
+  @JsonSubTypes.Type(Event.Resumed.class)
+})
+public sealed interface Event {
+  enum Ending {
+    SUCCEEDED,
+    FAILED,
+    HUNG
+  }
+
+  /**
+   * A command, and all that it printed.
+   *
+   * @param excused the client itself was killed, paused or cut off meanwhile
+   */
+  record Call(
+      String client,
+      List<String> command,
+      long startMillis,
+      long endMillis,
+      Ending ending,
+      boolean excused,
+      String said)
+      implements Event {}
+
+  /**
+   * @param phases what the pool was seen doing as it struck
+   * @param evidence what showed that it struck, or null if nothing did
+   * @param unhealed what was still amiss long after it was lifted, or null
+   */
+  record Fault(
+      Kind kind,
+      Role role,
+      String victim,
+      Set<Phase> phases,
+      long startMillis,
+      long liftedMillis,
+      long healedMillis,
+      String evidence,
+      String unhealed)
+      implements Event {}
+
+  /**
+   * @param files a digest of the names and bytes of what {@code reference} wrote
+   */
+  record Reference(String query, Digest files) implements Event {}
+
+  /**
+   * What {@code get} gave.
+   *
+   * @param expectedRows counted from the data as it was made, without Spark
+   * @param copies of the file that has the fewest, by the journal
+   */
+  record Fetched(String job, String query, Digest files, long rows, long expectedRows, int copies)
+      implements Event {}
+
+  /** A load that is not confirmed may take effect or not, but wholly. */
+  record Loaded(String table, boolean append, long rows, boolean confirmed) implements Event {}
+
+  /** What {@code tables} showed. A table that is absent has no rows. */
+  record Listed(String table, long rows) implements Event {}
+
+  /** A job of a night without faults. */
+  record Measured(String job, long shuffleBytes, long computedShuffleBytes) implements Event {}
+
+  /** A job that was run again, after every process was killed while it reduced. */
+  record Resumed(String job, long mapsRun, long mapsReused) implements Event {}
+}

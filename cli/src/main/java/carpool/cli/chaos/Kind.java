@@ -1,0 +1,26 @@
+package carpool.cli.chaos;
+
+/** What can go wrong. */
+public enum Kind {
+  KILL,
+  PAUSE,
+  /** Stopped for nine tenths of the time. */
+  SLOW,
+  PARTITION,
+  /** It hears but is not heard, or the reverse. */
+  ONE_WAY,
+  /** 5% of packets, each way. */
+  LOSS,
+  FULL_DISK,
+  WIPED_DISK,
+  OLD_DISK,
+  FLIPPED_BITS;
+
+  boolean canStrike(Role role) {
+    return switch (this) {
+      case KILL, PAUSE, SLOW -> true;
+      case PARTITION, ONE_WAY, LOSS -> role.isNode() || role == Role.CLIENT;
+      case FULL_DISK, WIPED_DISK, OLD_DISK, FLIPPED_BITS -> role.isNode();
+    };
+  }
+}

@@ -1,0 +1,129 @@
+package carpool.cli.chaos;
+
+import carpool.cli.host.Deadline;
+import carpool.pool.UserError;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+
+/** Carries out blows one after another: each in its phase if that comes, and on a healed pool. */
+final class Nemesis {
+  /** After this, any phase will do. */
+  private static final Duration PHASE_PATIENCE = Duration.ofSeconds(4);
+
+  /** After this, so will none. */
+  private static final Duration IDLE_PATIENCE = Duration.ofSeconds(60);
+
+  private static final Duration VICTIM_PATIENCE = Duration.ofMinutes(5);
+  private static final long POLL_MILLIS = 20;
+  private static final int MOST_TRIES = 5;
+
+  private final Testbed testbed;
+  private final Observer observer;
+  private final List<Client> clients;
+  private final Victims victims;
+  private final History history;
+
+  Nemesis(Testbed testbed, Observer observer, List<Client> clients, History history) {
+    this.testbed = testbed;
+    this.observer = observer;
+    this.clients = clients;
+    this.victims = new Victims(testbed, observer, clients);
+    this.history = history;
+  }
+
+  /** Thread-safe. Stops early at the deadline, or if the pool does not heal. */
+  void carryOut(List<Blow> blows, Deadline deadline) throws IOException, InterruptedException {
+    for (int i = 0; i < blows.size() && !deadline.hasPassed(); i++) {
+      Event.Fault fault = strike(blows.get(i));
+      for (int tries = 1; tries < MOST_TRIES && isHarmlessMiss(fault); tries++) {
+        fault = strike(blows.get(i));
+      }
+      history.add(fault);
+      System.err.printf(
+          "%tT %s on %s %s, in %s: %s; healed after %d s%n",
+          fault.startMillis(),
+          fault.kind(),
+          fault.role(),
+          fault.victim(),
+          fault.phases(),
+          fault.evidence(),
+          (fault.healedMillis() - fault.liftedMillis()) / 1000);
+      if (fault.unhealed() != null) {
+        return;
+      }
+    }
+  }
+
+  private static boolean isHarmlessMiss(Event.Fault fault) {
+    return fault.evidence() == null && fault.unhealed() == null;
+  }
+
+  private Event.Fault strike(Blow blow) throws IOException, InterruptedException {
+    var random = new Random(blow.seed());
+    var deadline = Deadline.after(VICTIM_PATIENCE);
+    while (!deadline.hasPassed()) {
+      // Roles are looked up first, because that takes longer than a phase may last.
+      List<Victim> candidates = victims.in(blow.role());
+      if (!candidates.isEmpty()) {
+        Victim victim = candidates.get(random.nextInt(candidates.size()));
+        Set<Phase> phases = await(blow.phase());
+        if (victims.take(victim)) {
+          return strike(blow, victim, phases);
+        }
+      }
+      Thread.sleep(10 * POLL_MILLIS);
+    }
+    throw new UserError("nobody had the role " + blow.role() + ". Try more --nodes.");
+  }
+
+  private Event.Fault strike(Blow blow, Victim victim, Set<Phase> phases)
+      throws IOException, InterruptedException {
+    List<Client> excused =
+        clients.stream().filter(client -> excuses(blow, victim, client)).toList();
+    long startMillis = System.currentTimeMillis();
+    excused.forEach(Client::beginFault);
+    Optional<String> evidence = new Strike(testbed, blow, victim).inflict();
+    excused.forEach(Client::endFault);
+    victims.release(victim);
+    long liftedMillis = System.currentTimeMillis();
+    Optional<String> unhealed = blow.isMild() ? Optional.empty() : observer.awaitHealth();
+    return new Event.Fault(
+        blow.kind(),
+        blow.role(),
+        victim.name(),
+        phases,
+        startMillis,
+        liftedMillis,
+        System.currentTimeMillis(),
+        evidence.orElse(null),
+        unhealed.orElse(null));
+  }
+
+  /** The clients share a machine, so cutting one off cuts off all. */
+  private static boolean excuses(Blow blow, Victim victim, Client client) {
+    return blow.role() == Role.CLIENT
+        && switch (blow.kind()) {
+          case PARTITION, ONE_WAY -> true;
+          case KILL, PAUSE -> client.name().equals(victim.name());
+          default -> false;
+        };
+  }
+
+  private Set<Phase> await(Phase wanted) throws InterruptedException {
+    var anyWillDo = Deadline.after(PHASE_PATIENCE);
+    var noneWillDo = Deadline.after(IDLE_PATIENCE);
+    while (true) {
+      Set<Phase> phases = observer.phases(clients.stream().anyMatch(Client::isLoading));
+      if (phases.contains(wanted)
+          || !phases.isEmpty() && anyWillDo.hasPassed()
+          || noneWillDo.hasPassed()) {
+        return phases;
+      }
+      Thread.sleep(POLL_MILLIS);
+    }
+  }
+}

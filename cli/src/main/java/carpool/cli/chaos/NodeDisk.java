@@ -1,0 +1,125 @@
+package carpool.cli.chaos;
+
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import carpool.cli.host.Folders;
+import carpool.link.Digest;
+import carpool.pool.NodeSpec;
+import carpool.pool.StoredFile;
+import java.io.File;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+
+/**
+ * A node's folder, as a file system in memory that only this mount namespace sees. Logs are spared
+ * by every fault but a full disk, so that they tell the whole story.
+ */
+final class NodeDisk {
+  private static final int FLIPS_A_FOLDER = 6;
+
+  private final NodeSpec node;
+  private final Path oldCopy;
+
+  NodeDisk(NodeSpec node, Path oldCopy) throws IOException, InterruptedException {
+    this.node = node;
+    this.oldCopy = oldCopy;
+    Shell.run(
+        "mkdir -p \"$1\"; mount -t tmpfs -o size=$2 disk \"$1\"; mkdir \"$1/logs\"",
+        node.dir(),
+        node.diskBytes());
+  }
+
+  /** Copies the folder as a backup program would: file by file, while the node runs. */
+  void backUp() throws IOException, InterruptedException {
+    Shell.run("rm -rf \"$2\"; cp -a \"$1\" \"$2\" || true; rm -r \"$2/logs\"", node.dir(), oldCopy);
+  }
+
+  /** Returns how many files it deleted. */
+  int wipe() throws IOException {
+    int files = files(Path.of(node.dir())).size() - files(node.logs()).size();
+    for (Path entry : Folders.list(Path.of(node.dir()))) {
+      if (!entry.equals(node.logs())) {
+        Folders.delete(entry);
+      }
+    }
+    return files;
+  }
+
+  /** Returns how many files it put back. */
+  int restore() throws IOException, InterruptedException {
+    wipe();
+    Shell.run("cp -a \"$1/.\" \"$2\"", oldCopy, node.dir());
+    return files(oldCopy).size();
+  }
+
+  /** Leaves no free block, and returns whether a write then failed. */
+  boolean fill() throws IOException, InterruptedException {
+    // A tmpfs cannot shrink below its use, which may be growing.
+    String said =
+        Shell.run(
+            """
+            until mount -o remount,size=$(($(df -k --output=used "$1" | tail -1) + 1024))k "$1"
+            do sleep 0.01; done
+            LC_ALL=C cat /dev/zero >"$1/ballast" || true""",
+            node.dir());
+    return said.contains("No space left");
+  }
+
+  void makeRoom() throws IOException, InterruptedException {
+    Shell.run(
+        "rm -f \"$1/ballast\"; mount -o remount,size=$2 \"$1\"", node.dir(), node.diskBytes());
+  }
+
+  /** Damages some blobs and some shuffle data, keeping lengths and times. Returns how many. */
+  int flipBits(Random random) {
+    int flipped = 0;
+    for (Path folder : List.of(node.blobs(), node.stages())) {
+      List<File> files = new ArrayList<>(files(folder));
+      Collections.shuffle(files, random);
+      for (File file : files.subList(0, Math.min(FLIPS_A_FOLDER, files.size()))) {
+        flipped += flipBit(file, random) ? 1 : 0;
+      }
+    }
+    return flipped;
+  }
+
+  boolean holdsIntact(StoredFile file) {
+    try {
+      return Digest.of(node.blob(file.digest())).equals(file.digest());
+    } catch (IOException absent) {
+      return false;
+    }
+  }
+
+  private static boolean flipBit(File file, Random random) {
+    long modifiedMillis = file.lastModified();
+    try (var channel = FileChannel.open(file.toPath(), READ, WRITE)) {
+      long offset = random.nextLong(Math.max(1, channel.size()));
+      ByteBuffer one = ByteBuffer.allocate(1);
+      if (channel.read(one, offset) != 1) {
+        return false;
+      }
+      channel.write(one.put(0, (byte) (one.get(0) ^ 1 << random.nextInt(8))).flip(), offset);
+      return file.setLastModified(modifiedMillis);
+    } catch (IOException deleted) {
+      return false;
+    }
+  }
+
+  /** Unlike Files.walk, it does not mind a file that vanishes meanwhile. */
+  private static List<File> files(Path path) {
+    File[] children = path.toFile().listFiles();
+    return children == null
+        ? Stream.of(path.toFile()).filter(File::isFile).toList()
+        : Arrays.stream(children).sorted().flatMap(file -> files(file.toPath()).stream()).toList();
+  }
+}

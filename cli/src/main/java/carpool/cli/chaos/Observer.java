@@ -1,0 +1,155 @@
+package carpool.cli.chaos;
+
+import carpool.cli.host.Deadline;
+import carpool.cli.host.Network;
+import carpool.cli.host.Roll;
+import carpool.pool.DriverAddress;
+import carpool.pool.Holding;
+import carpool.pool.JobRecord;
+import carpool.pool.NodeSpec;
+import carpool.pool.Pool;
+import carpool.pool.StoredFile;
+import carpool.pool.UserError;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** Looks into the pool from where no fault reaches: at ZooKeeper, the nodes' disks and /proc. */
+final class Observer {
+  private static final Duration HEALING_PATIENCE = Duration.ofMinutes(5);
+  private static final long POLL_MILLIS = 250;
+
+  /** A file that was written this recently is still being worked on. */
+  private static final long FRESH_MILLIS = 100;
+
+  private static final long COMMIT_FOLLOWS_REDUCE_MILLIS = 1_000;
+
+  /** Of a keeper's ports, only the leader listens on this one. */
+  private static final int QUORUM_PORT_OFFSET = 2;
+
+  private final Testbed testbed;
+  private final Pool pool;
+  private volatile long reducedAtMillis;
+
+  Observer(Testbed testbed) {
+    this.testbed = testbed;
+    this.pool = Pool.open(testbed.poolDir());
+  }
+
+  JobRecord job(String name) {
+    return pool.journal().job(name).orElseThrow();
+  }
+
+  Optional<NodeSpec> leader() {
+    return pool.membership().driver(Roll.POD).map(driver -> testbed.spec().node(driver.node()));
+  }
+
+  boolean leadsZooKeeper(NodeSpec node) throws IOException, InterruptedException {
+    String enter = String.join(" ", testbed.network().behind(node.id()));
+    return !Shell.run("$1 ss -Hltn sport = $2", enter, node.port() + QUORUM_PORT_OFFSET).isEmpty();
+  }
+
+  /** Each phase leaves its own kind of file while it lasts. */
+  Set<Phase> phases(boolean aClientLoads) {
+    Set<Phase> phases = EnumSet.noneOf(Phase.class);
+    long nowMillis = System.currentTimeMillis();
+    Predicate<File> isFresh = file -> nowMillis - file.lastModified() < FRESH_MILLIS;
+    for (NodeSpec node : testbed.spec().nodes()) {
+      if (entries(node.stages().resolve("incoming")).anyMatch(isFresh)) {
+        phases.add(Phase.MAP);
+      }
+      if (entries(node.stages()).map(stage -> new File(stage, "inbox")).anyMatch(isFresh)) {
+        phases.add(Phase.SHUFFLE);
+      }
+      if (entries(node.scratch()).filter(f -> f.getName().startsWith("part-")).anyMatch(isFresh)) {
+        phases.add(Phase.REDUCE);
+        reducedAtMillis = nowMillis;
+      }
+      if (isFresh.test(node.blobs().toFile()) && entries(node.blobs()).anyMatch(isFresh)) {
+        if (nowMillis - reducedAtMillis < COMMIT_FOLLOWS_REDUCE_MILLIS) {
+          phases.add(Phase.COMMIT);
+        } else if (aClientLoads) {
+          phases.add(Phase.LOAD);
+        }
+      }
+    }
+    return phases;
+  }
+
+  /** Waits until the pool could take any other fault. Returns what is amiss if it never can. */
+  Optional<String> awaitHealth() throws InterruptedException {
+    return awaitNo(() -> absentee().or(this::badCopy));
+  }
+
+  /** Waits for the jobs of clients that were killed. Returns the name of one that never ends. */
+  Optional<String> awaitIdleness() throws InterruptedException {
+    return awaitNo(
+        () ->
+            pool.journal().jobs().stream()
+                .filter(record -> !record.state().finished())
+                .map(record -> record.job().name())
+                .findAny());
+  }
+
+  private static Optional<String> awaitNo(Supplier<Optional<String>> complaint)
+      throws InterruptedException {
+    var deadline = Deadline.after(HEALING_PATIENCE);
+    while (true) {
+      Optional<String> amiss;
+      try {
+        amiss = complaint.get();
+      } catch (UserError noQuorum) {
+        amiss = Optional.of(noQuorum.getMessage());
+      }
+      if (amiss.isEmpty() || deadline.hasPassed()) {
+        return amiss;
+      }
+      Thread.sleep(POLL_MILLIS);
+    }
+  }
+
+  /** ZooKeeper remembers the killed until their sessions expire, so each must also listen. */
+  private Optional<String> absentee() {
+    Set<Integer> members = pool.membership().live();
+    for (NodeSpec node : testbed.spec().nodes()) {
+      if (!members.contains(node.id()) || !Network.listens(node.socketAddress())) {
+        return Optional.of(node.name() + " is no member");
+      }
+    }
+    return pool.membership()
+            .driver(Roll.POD)
+            .filter(DriverAddress::ready)
+            .filter(Network::listens)
+            .isPresent()
+        ? Optional.empty()
+        : Optional.of("no driver is ready");
+  }
+
+  private Optional<String> badCopy() {
+    for (Holding holding : pool.holdings().all()) {
+      StoredFile file = holding.file();
+      if (file.holders().size() < 2) {
+        return Optional.of(file.name() + " of " + holding.owner() + " has one holder");
+      }
+      for (int id : file.holders()) {
+        NodeSpec holder = testbed.spec().node(id);
+        if (!testbed.disk(holder).holdsIntact(file)) {
+          return Optional.of(holder.name() + " lacks " + file.name() + " of " + holding.owner());
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static Stream<File> entries(Path folder) {
+    return Stream.ofNullable(folder.toFile().listFiles()).flatMap(Arrays::stream);
+  }
+}

@@ -1,0 +1,96 @@
+package carpool.cli.chaos;
+
+import carpool.cli.host.LinkRate;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/**
+ * A bridge, with a network namespace behind each port. On loopback a node's unbound sockets look
+ * like anyone's, and a multicast cannot be kept from one receiver; a port catches everything.
+ */
+final class Switch {
+  /** Set aside for benchmarks by RFC 2544. */
+  private static final String NETWORK = "198.18.0.";
+
+  static final int MOST_PORTS = 253;
+  private static final Pattern PACKETS = Pattern.compile("counter packets (\\d+)");
+
+  private final Path folder;
+  private final LinkRate rate;
+
+  /** This process becomes a machine on the bridge itself, which no fault touches. */
+  Switch(Path folder, LinkRate rate) throws IOException, InterruptedException {
+    this.folder = Files.createDirectories(folder);
+    this.rate = rate;
+    Shell.run(
+        """
+        ip link set lo up
+        ip link add hub up type bridge mcast_snooping 0
+        ip address add "$1/24" dev hub
+        nft list ruleset""",
+        address(MOST_PORTS));
+  }
+
+  static String address(int port) {
+    return NETWORK + (port + 1);
+  }
+
+  void plug(int port) throws IOException, InterruptedException {
+    Shell.run(
+        """
+        touch "$1"
+        unshare --net="$1" true
+        ip link add "$2" mtu 9000 master hub up type veth peer name eth0 mtu 9000 netns "$1"
+        [ "$4" = 0mbit ] || tc qdisc add dev "$2" root tbf rate "$4" burst 256k latency 50ms
+        nsenter --net="$1" sh -ec "ip link set lo up; ip link set eth0 up
+          ip address add $3/24 dev eth0; ip route add 224.0.0.0/4 dev eth0"
+        """,
+        namespace(port),
+        device(port),
+        address(port),
+        rate);
+  }
+
+  /** What to put before a command, for it to run behind the port. */
+  List<String> behind(int port) {
+    return List.of("nsenter", "--net=" + namespace(port));
+  }
+
+  /** Silently drops these shares of the packets that come from the port, and that go to it. */
+  void drop(int port, int fromPercent, int toPercent) throws IOException, InterruptedException {
+    Shell.run(
+        """
+        nft "table bridge $1 {
+          chain faults {
+            type filter hook forward priority 0
+            iifname $1 numgen random mod 100 < $2 counter drop
+            oifname $1 numgen random mod 100 < $3 counter drop
+          }
+        }"
+        """,
+        device(port),
+        fromPercent,
+        toPercent);
+  }
+
+  /** Ends a {@link #drop}, and returns how many packets it cost. */
+  long mend(int port) throws IOException, InterruptedException {
+    String rules = Shell.run("nft list table bridge $1; nft delete table bridge $1", device(port));
+    return PACKETS
+        .matcher(rules)
+        .results()
+        .mapToLong(found -> Long.parseLong(found.group(1)))
+        .sum();
+  }
+
+  private Path namespace(int port) {
+    return folder.resolve(device(port));
+  }
+
+  private static String device(int port) {
+    return "port" + port;
+  }
+}

@@ -1,0 +1,128 @@
+package carpool.cli.chaos;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.TreeMap;
+
+/** What the clients do. Each has jobs and tables of its own, so it knows what it must get. */
+final class Workload {
+  private static final String SCANS = "scans";
+  private static final String FEED = "feed";
+  private static final String ARCHIVED = "archived_";
+  private static final List<String> RUN_CODINGS = List.of("auto", "auto", "1", "2", "3");
+  private static final List<String> LOAD_CODINGS = List.of("auto", "2", "3");
+  private static final int LEAST_FEED_PARCELS = 10_000;
+  private static final long READER_REST_MILLIS = 3_000;
+
+  /** A step that a client repeats for as long as faults strike. */
+  interface Round {
+    void play(Client client, Random random) throws IOException, InterruptedException;
+  }
+
+  private final Ledger scans;
+  private final Query audit;
+  private final Query pairs;
+  private final Query dice = Query.dice(SCANS);
+  private final List<Query> editions = List.of(Query.buckets(SCANS, 0), Query.buckets(SCANS, 1));
+  private final Map<String, Query> archive = new TreeMap<>();
+  private long nextFeedParcel;
+
+  Workload(int rows) {
+    scans = new Ledger(0, rows / Ledger.ROWS_A_PARCEL);
+    audit = Query.audit("audit", SCANS, scans.rows());
+    pairs = Query.pairs(SCANS, scans.rows());
+    for (Query query : List.of(audit, pairs, dice, editions.get(0), editions.get(1))) {
+      archive.put(ARCHIVED + archive.size(), query);
+    }
+  }
+
+  /** Every query on the main table, as a job that is run once, before any fault. */
+  Map<String, Query> archive() {
+    return archive;
+  }
+
+  /** A job of one shuffle. */
+  Query simplest() {
+    return audit;
+  }
+
+  boolean prepare(Client client) throws IOException, InterruptedException {
+    return client.load(SCANS, scans, false, "3") && client.run(archive, List.of("--coding", "3"));
+  }
+
+  /** By the client's name. */
+  Map<String, Round> rounds() {
+    return Map.of(
+        "sharer",
+        (client, random) ->
+            night(client, random, Map.of("audit", audit, "buckets", pick(editions, random))),
+        "joiner",
+        (client, random) -> night(client, random, Map.of("pairs", pairs, "dice", dice)),
+        "loader",
+        this::feed,
+        "reader",
+        this::reread);
+  }
+
+  /** Once the faults are over: is everything that was confirmed still there? */
+  void review(Client client) throws IOException, InterruptedException {
+    client.rowsOf(SCANS);
+    for (var job : archive.entrySet()) {
+      client.get(job.getKey(), job.getValue());
+    }
+    Optional<Query> feed = auditFeed(client, List.of("--again"));
+    if (feed.isPresent()) {
+      client.reference(FEED, feed.get());
+    }
+  }
+
+  private static void night(Client client, Random random, Map<String, Query> jobs)
+      throws IOException, InterruptedException {
+    List<String> options = new ArrayList<>(List.of("--coding", pick(RUN_CODINGS, random)));
+    options.addAll(random.nextInt(4) > 0 ? List.of("--again") : List.of());
+    options.addAll(random.nextInt(5) == 0 ? List.of("--no-share") : List.of());
+    if (client.run(jobs, options)) {
+      for (var job : jobs.entrySet()) {
+        client.get(job.getKey(), job.getValue());
+      }
+    }
+  }
+
+  /** The job's text never changes, so an output that is wrongly reused has the wrong row count. */
+  private void feed(Client client, Random random) throws IOException, InterruptedException {
+    var rows = new Ledger(nextFeedParcel, LEAST_FEED_PARCELS + random.nextInt(LEAST_FEED_PARCELS));
+    boolean append = nextFeedParcel > 0 && random.nextBoolean();
+    if (client.load(FEED, rows, append, pick(LOAD_CODINGS, random)) || nextFeedParcel > 0) {
+      nextFeedParcel += rows.parcels();
+    }
+    auditFeed(client, List.of("--coding", pick(RUN_CODINGS, random)));
+  }
+
+  private Optional<Query> auditFeed(Client client, List<String> options)
+      throws IOException, InterruptedException {
+    Optional<Query> query =
+        client
+            .rowsOf(FEED)
+            .filter(rows -> rows > 0)
+            .map(rows -> Query.audit(FEED + " up to parcel " + nextFeedParcel, FEED, rows));
+    if (query.isEmpty() || !client.run(Map.of(FEED, query.get()), options)) {
+      return Optional.empty();
+    }
+    client.get(FEED, query.get());
+    return query;
+  }
+
+  private void reread(Client client, Random random) throws IOException, InterruptedException {
+    String job = ARCHIVED + random.nextInt(archive.size());
+    client.get(job, archive.get(job));
+    Thread.sleep(READER_REST_MILLIS);
+  }
+
+  private static <T> T pick(List<T> choices, Random random) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+}
