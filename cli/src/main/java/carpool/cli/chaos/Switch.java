@@ -61,19 +61,11 @@ final class Switch {
 
   /** Silently drops these shares of the packets that come from the port, and that go to it. */
   void drop(int port, int fromPercent, int toPercent) throws IOException, InterruptedException {
-    Shell.run(
-        """
-        nft "table bridge $1 {
-          chain faults {
-            type filter hook forward priority 0
-            iifname $1 numgen random mod 100 < $2 counter drop
-            oifname $1 numgen random mod 100 < $3 counter drop
-          }
-        }"
-        """,
-        device(port),
-        fromPercent,
-        toPercent);
+    String table =
+        "table bridge %s { chain faults { type filter hook forward priority 0; %s %s }; }"
+            .formatted(
+                device(port), rule("iifname", port, fromPercent), rule("oifname", port, toPercent));
+    Shell.run("nft \"$1\"", table);
   }
 
   /** Ends a {@link #drop}, and returns how many packets it cost. */
@@ -84,6 +76,13 @@ final class Switch {
         .results()
         .mapToLong(found -> Long.parseLong(found.group(1)))
         .sum();
+  }
+
+  private static String rule(String way, int port, int percent) {
+    return percent == 0
+        ? ""
+        : "%s %s numgen random mod 100 <= %d counter drop;"
+            .formatted(way, device(port), percent - 1);
   }
 
   private Path namespace(int port) {

@@ -13,15 +13,17 @@ public final class Host {
 
   /** Whether the kernel can shape and meter a link for us. */
   public static final boolean SHAPES_LINKS =
-      Outcome.of(
-                  List.of(
-                      "sh",
-                      "-c",
-                      "PATH=$PATH:/usr/sbin:/sbin unshare --map-root-user --net sh -c"
-                          + " 'ip link add link0 type ifb && tc qdisc add dev lo ingress'"),
-                  Map.of())
-              .status()
-          == 0;
+      canInNamespace("ip link add link0 type ifb && tc qdisc add dev lo ingress");
+
+  /** Whether the kernel can give each node a port of a bridge, and filter it. */
+  public static final boolean SWITCHES_NETWORKS =
+      canInNamespace(
+          "ip link add hub type bridge && ip link add type veth && nft add table bridge t");
 
   private Host() {}
+
+  private static boolean canInNamespace(String script) {
+    String shell = "PATH=$PATH:/usr/sbin:/sbin unshare --map-root-user --net sh -c \"$0\"";
+    return Outcome.of(List.of("sh", "-c", shell, script), Map.of()).status() == 0;
+  }
 }

@@ -1,0 +1,100 @@
+package carpool.cli.chaos;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import carpool.cli.chaos.Event.Call;
+import carpool.cli.chaos.Event.Ending;
+import carpool.cli.chaos.Event.Fault;
+import carpool.cli.chaos.Event.Fetched;
+import carpool.cli.chaos.Event.Listed;
+import carpool.cli.chaos.Event.Loaded;
+import carpool.cli.chaos.Event.Measured;
+import carpool.cli.chaos.Event.Reference;
+import carpool.cli.chaos.Event.Resumed;
+import carpool.link.Digest;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A checker that finds nothing proves nothing, unless it finds each broken promise here. */
+class CheckerTest {
+  private static final Digest RIGHT = new Digest(1, 1);
+  private static final List<Event> SOUND =
+      List.of(
+          new Reference("q", RIGHT),
+          new Fetched("job", "q", RIGHT, 10, 10, 2),
+          call("run", Ending.FAILED, true, ""),
+          fault("3 processes killed", null),
+          new Measured("job", 3_000_000, 2_000_000),
+          new Resumed("job", 0, 12),
+          new Loaded("t", false, 100, true),
+          new Loaded("t", true, 7, false));
+
+  @Test
+  void aSoundHistoryPassesAndIsReadBackAsItWasWritten(@TempDir Path dir) throws IOException {
+    var history = new History(dir.resolve("history.jsonl"));
+    for (Event event : SOUND) {
+      history.add(event);
+    }
+
+    assertThat(history.read()).isEqualTo(SOUND);
+    assertThat(brokenBy()).isEmpty();
+  }
+
+  @Test
+  void eachBrokenPromiseIsFound() {
+    assertThat(brokenBy(new Fetched("job", "q", new Digest(2, 2), 10, 10, 2))).contains("P1");
+    assertThat(brokenBy(new Fetched("job", "q", RIGHT, 10, 10, 1))).contains("P2");
+    assertThat(brokenBy(call("get", Ending.FAILED, false, ""))).contains("P2");
+    assertThat(brokenBy(new Fetched("job", "q", RIGHT, 11, 10, 2))).contains("P3");
+    assertThat(brokenBy(call("run", Ending.FAILED, true, Query.ALARM))).contains("P3");
+    assertThat(brokenBy(call("run", Ending.HUNG, true, ""))).contains("hangs");
+    assertThat(brokenBy(call("load", Ending.FAILED, false, ""))).contains("completes");
+    assertThat(brokenBy(new Resumed("job", 1, 11))).contains("P5");
+    assertThat(brokenBy(new Measured("job", 3_000_001, 2_000_000))).contains("P6");
+    assertThat(brokenBy(fault(null, null))).contains("struck");
+    assertThat(brokenBy(fault("1 files damaged", "mid1 lacks a chunk"))).contains("heals");
+  }
+
+  @Test
+  void anUnconfirmedLoadTakesEffectWhollyOrNotAtAllAndThenForGood() {
+    assertThat(brokenBy(new Listed("t", 100))).isEmpty();
+    assertThat(brokenBy(new Listed("t", 107))).isEmpty();
+    assertThat(brokenBy(new Listed("t", 103))).contains("tables");
+    assertThat(brokenBy(new Listed("t", 0))).contains("tables");
+    assertThat(brokenBy(new Listed("t", 107), new Listed("t", 100))).contains("tables");
+  }
+
+  @Test
+  void aSeedFixesThePlanAndEveryKindMeetsEveryRoleItCan() {
+    Set<Kind> kinds = EnumSet.allOf(Kind.class);
+    List<Blow> plan = Blow.plan(1, 55, kinds);
+
+    assertThat(plan).isEqualTo(Blow.plan(1, 55, kinds)).isNotEqualTo(Blow.plan(2, 55, kinds));
+    assertThat(plan).map(blow -> blow.kind() + " " + blow.role()).doesNotHaveDuplicates();
+    assertThat(plan.subList(0, kinds.size())).map(Blow::kind).containsAll(kinds);
+  }
+
+  private static String brokenBy(Event... more) {
+    return new Checker(Stream.concat(SOUND.stream(), Stream.of(more)).toList())
+        .verdicts().stream()
+            .filter(verdict -> !verdict.violations().isEmpty())
+            .map(Checker.Verdict::promise)
+            .collect(Collectors.joining(", "));
+  }
+
+  private static Call call(String command, Ending ending, boolean excused, String said) {
+    return new Call("client", List.of(command), 0, 1, ending, excused, said);
+  }
+
+  private static Fault fault(String evidence, String unhealed) {
+    return new Fault(
+        Kind.KILL, Role.WORKER, "mid1", Set.of(Phase.MAP), 0, 1, 2, evidence, unhealed);
+  }
+}
