@@ -37,6 +37,21 @@ public record NodeSpec(
     return new InetSocketAddress(address, port);
   }
 
+  /** Where a driver on this node listens for its executors. */
+  public int driverPort() {
+    return port + 6;
+  }
+
+  /** Where a driver on this node serves the code of its stages. */
+  public int driverBlocksPort() {
+    return port + 7;
+  }
+
+  /** Where this node's executor passes that code on to others. */
+  public int executorBlocksPort() {
+    return port + 8;
+  }
+
   public Member member() {
     return new Member(id, cores);
   }

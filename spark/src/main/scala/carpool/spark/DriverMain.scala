@@ -25,7 +25,7 @@ object DriverMain {
       .appName("carpool")
       .master(PinnedCluster.Master)
       .config(Settings.Sql ++ Settings.Engine ++ Settings.Cluster ++ Settings.security(pool.secret))
-      .config("spark.driver.host", node.address)
+      .config(Settings.driverAddresses(node))
       .getOrCreate()
     val url = PinnedCluster.driverUrl(session.sparkContext)
     attempt.publishDriver(new DriverAddress(attempt.epoch, node.id, url, false))

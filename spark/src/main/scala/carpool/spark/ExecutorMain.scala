@@ -14,6 +14,7 @@ object ExecutorMain {
     val poolDir = Path.of(args(0))
     val node = PoolSpec.read(poolDir).node(args(1).toInt)
     sys.props ++= Settings.security(PoolSecret.load(PoolSpec.secretDir(poolDir)))
+    sys.props ++= Settings.executorAddresses(node)
     LocalNode.become(node)
     Tasks.serve(args(2), node.id, node.address, node.cores)
   }

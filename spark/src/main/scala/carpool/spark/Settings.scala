@@ -3,6 +3,7 @@ package carpool.spark
 import java.util.{HexFormat, TimeZone}
 
 import carpool.link.PoolSecret
+import carpool.pool.NodeSpec
 
 /** Spark's settings, in every process that runs jobs. */
 object Settings {
@@ -51,6 +52,20 @@ object Settings {
     "spark.ui.retainedJobs" -> "200",
     "spark.ui.retainedStages" -> "200"
   )
+
+  /** Left to itself Spark takes any free port, which a firewall between machines would block. */
+  def driverAddresses(node: NodeSpec): Map[String, String] = Map(
+    "spark.driver.host" -> node.address,
+    "spark.driver.bindAddress" -> node.address,
+    "spark.driver.port" -> node.driverPort.toString,
+    "spark.driver.blockManager.port" -> node.driverBlocksPort.toString,
+    // Executors inherit this. The next port up is not ours to take.
+    "spark.port.maxRetries" -> "0"
+  )
+
+  /** The driver must not set this key: its value would replace every executor's own. */
+  def executorAddresses(node: NodeSpec): Map[String, String] =
+    Map("spark.blockManager.port" -> node.executorBlocksPort.toString)
 
   /** Needed before an executor can ask the driver for anything. */
   def security(secret: PoolSecret): Map[String, String] = Map(
