@@ -14,6 +14,7 @@ import carpool.link.Transmission;
 import carpool.link.WireWriter;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -154,6 +155,8 @@ public final class NodeExchange implements CallHandler, FrameHandler, Closeable 
               .map(store -> store.locate(locate.session(), locate.partition()))
               .orElse(List.of());
       return new WireWriter().list(pieces, (out, piece) -> piece.write(out)).toBytes();
+    } else if (request instanceof Request.Read read) {
+      return serve(read);
     } else if (request instanceof Request.Scrub scrub) {
       stage(scrub.stage()).scrub();
     } else if (request instanceof Request.Drop drop) {
@@ -198,6 +201,15 @@ public final class NodeExchange implements CallHandler, FrameHandler, Closeable 
     }
     return CompletableFuture.allOf(sends.toArray(CompletableFuture<?>[]::new))
         .handle((ignored, failure) -> new WireWriter().varint(meter.bytes()).toBytes());
+  }
+
+  /** Reads as this node's own tasks do, so every byte is verified. */
+  private byte[] serve(Request.Read read) throws IOException {
+    var local = new LocalExchange(folder, request -> handle(request).join(), () -> 0);
+    try (InputStream in = local.open(read.sealed())) {
+      in.skipNBytes(read.offset());
+      return in.readNBytes(Request.Read.WINDOW_BYTES);
+    }
   }
 
   private byte[] serve(Request.Pull pull) {

@@ -33,6 +33,10 @@ public sealed interface Request {
           case 8 -> new Drop(in.varint(), in.bool(), in.list(WireReader::digest));
           case 9 -> new Fill();
           case 10 -> new Probe(in.ints());
+          case 11 ->
+              new Read(
+                  new SealedPartition(in.digest(), in.int64(), in.varint32(), in.digest()),
+                  in.varint());
           default -> throw new MalformedException("unknown exchange request " + kind);
         };
     in.end();
@@ -161,6 +165,23 @@ public sealed interface Request {
     @Override
     public byte[] encode() {
       return begin(10).ints(peers).toBytes();
+    }
+  }
+
+  /** From the driver. Answered with a window of a partition that the node has collected. */
+  record Read(SealedPartition sealed, long offset) implements Request {
+    /** A shorter answer is the last. */
+    public static final int WINDOW_BYTES = 4 << 20;
+
+    @Override
+    public byte[] encode() {
+      return begin(11)
+          .digest(sealed.stage())
+          .int64(sealed.session())
+          .varint(sealed.partition())
+          .digest(sealed.seal())
+          .varint(offset)
+          .toBytes();
     }
   }
 

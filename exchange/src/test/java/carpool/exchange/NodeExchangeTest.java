@@ -72,6 +72,22 @@ class NodeExchangeTest {
   }
 
   @Test
+  void theDriverReadsACollectedPartitionInWindows() throws IOException {
+    int window = Request.Read.WINDOW_BYTES;
+    byte[] piece = randomBytes(window + 7, 1);
+    MapReport report = nodes.get(1).map(0, piece);
+    SealedPartition sealed = TestNode.sealed(report, 0);
+    assertThat(owner.exchange.handle(new Request.Read(sealed, 0).encode()))
+        .isCompletedExceptionally();
+
+    collect(report, 0, 1);
+
+    assertThat(Arrays.mismatch(owner.ask(new Request.Read(sealed, 0)), piece)).isEqualTo(window);
+    assertThat(owner.ask(new Request.Read(sealed, window)))
+        .isEqualTo(Arrays.copyOfRange(piece, window, piece.length));
+  }
+
+  @Test
   void notOneByteOfALargePieceIsGivenIfItsLastWindowIsDamaged() throws IOException {
     MapReport report = nodes.get(1).map(0, randomBytes(9 << 20, 1));
     collect(report, 0, 1);

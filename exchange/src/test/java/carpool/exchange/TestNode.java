@@ -75,9 +75,13 @@ final class TestNode implements Closeable {
   }
 
   InputStream open(MapReport report, int partition) throws IOException {
+    return local.open(sealed(report, partition));
+  }
+
+  static SealedPartition sealed(MapReport report, int partition) {
     Digest.Hasher seal = Digest.hasher();
     SealedPartition.include(seal, report.input(), report.root(), report.pieceBytes()[partition]);
-    return local.open(new SealedPartition(STAGE, SESSION, partition, seal.finish()));
+    return new SealedPartition(STAGE, SESSION, partition, seal.finish());
   }
 
   Path file(String name) {

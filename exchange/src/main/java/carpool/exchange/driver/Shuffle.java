@@ -9,6 +9,7 @@ import carpool.exchange.Request;
 import carpool.exchange.SealedPartition;
 import carpool.exchange.driver.StageFailure.Blame;
 import carpool.link.Digest;
+import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -227,6 +228,23 @@ public final class Shuffle {
   /** Completes when the node has verified every piece of these partitions. */
   public CompletableFuture<Void> deliver(int node, List<Integer> partitions) {
     return deliveries.deliver(node, partitions, inputs);
+  }
+
+  /** Brings the driver a partition that was delivered to this node. */
+  public CompletableFuture<byte[]> read(int node, int partition) {
+    return read(node, sealed(partition), new ByteArrayOutputStream());
+  }
+
+  private CompletableFuture<byte[]> read(
+      int node, SealedPartition sealed, ByteArrayOutputStream rows) {
+    return pod.call(node, new Request.Read(sealed, rows.size()), tally.control)
+        .thenCompose(
+            window -> {
+              rows.writeBytes(window);
+              return window.length < Request.Read.WINDOW_BYTES
+                  ? CompletableFuture.completedFuture(rows.toByteArray())
+                  : read(node, sealed, rows);
+            });
   }
 
   /** A reader on this node found pieces missing: the next delivery there looks again. */

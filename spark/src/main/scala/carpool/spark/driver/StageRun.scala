@@ -5,7 +5,6 @@ import java.util.Optional
 import scala.concurrent.Future
 import scala.jdk.CollectionConverters._
 import scala.jdk.FutureConverters._
-import scala.util.Using
 
 import carpool.exchange.MapReport
 import carpool.exchange.driver._
@@ -13,7 +12,7 @@ import carpool.exchange.driver.StageFailure.Blame
 import carpool.link.{Digest, WireReader, WireWriter}
 import carpool.pool.{Figures, StageReport}
 import carpool.spark.plan.Stage
-import carpool.spark.task.{LocalNode, PieceWriter}
+import carpool.spark.task.PieceWriter
 
 /** A stage that shuffles, run once for all the jobs that need it. */
 private final class StageRun(
@@ -62,21 +61,8 @@ private final class StageRun(
     }
   }
 
-  /** The blocks of a stage of one partition, read through the driver's own node. */
-  lazy val blocks: Future[Array[Byte]] = ready.flatMap(fetch(_, StageRun.MostFetches))
-
-  private def fetch(from: Shuffle, tries: Int): Future[Array[Byte]] = from
-    .deliver(cluster.self.id, java.util.List.of(0))
-    .asScala
-    .map(_ => LocalNode.current.exchange -> from.`sealed`(0))
-    .flatMap { case (exchange, partition) =>
-      cluster.background(Using.resource(exchange.open(partition))(_.readAllBytes()))
-    }
-    .recoverWith {
-      case _ if tries > 1 =>
-        from.distrust(cluster.self.id)
-        fetch(from, tries - 1)
-    }
+  /** The blocks of a stage of one partition. */
+  lazy val blocks: Future[Array[Byte]] = ready.flatMap(new Fetch(cluster, _).blocks())
 
   /** The name of its data on the nodes, once it has any. */
   def storedAs: Option[Digest] = shuffle.map(_.id)
@@ -96,8 +82,6 @@ private final class StageRun(
 }
 
 private object StageRun {
-  private val MostFetches = 4
-
   private type Digests = java.util.List[Digest]
 
   /** Keyed by the stage's name on the nodes. */

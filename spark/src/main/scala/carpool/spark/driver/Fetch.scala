@@ -1,0 +1,52 @@
+package carpool.spark.driver
+
+import scala.concurrent.{Future, Promise}
+import scala.jdk.FutureConverters._
+import scala.util.Using
+
+import carpool.exchange.driver.{Shuffle, StageFailure}
+import carpool.exchange.driver.StageFailure.Blame
+import carpool.spark.task.LocalNode
+
+/**
+ * Brings the driver a stage of one partition. Its own node is tried first, because that spares the
+ * link; but a job must not depend on that node's disk or daemon, so the others follow in turn.
+ */
+private final class Fetch(cluster: Cluster, from: Shuffle) {
+  import cluster.onLoop
+
+  private val self = cluster.self.id
+  private val nodes = (self +: cluster.nodes.map(_.id)).distinct
+
+  def blocks(tries: Int = 0): Future[Array[Byte]] = {
+    val node = nodes(tries % nodes.size)
+    through(node).recoverWith {
+      case failure if tries + 1 < Fetch.MostTries && !isFinal(failure) =>
+        from.distrust(node)
+        val again = Promise[Array[Byte]]()
+        cluster.loop.schedule(
+          tries * Fetch.BackOffMillis,
+          () => again.completeWith(blocks(tries + 1))
+        )
+        again.future
+    }
+  }
+
+  private def through(node: Int): Future[Array[Byte]] =
+    from.deliver(node, java.util.List.of(0)).asScala.flatMap { _ =>
+      val partition = from.`sealed`(0)
+      if (node != self) from.read(node, 0).asScala
+      else
+        cluster.background(
+          Using.resource(LocalNode.current.exchange.open(partition))(_.readAllBytes())
+        )
+    }
+
+  private def isFinal(failure: Throwable): Boolean =
+    Set(Blame.FINAL, Blame.IRREPRODUCIBLE)(StageFailure.of(failure, Blame.NODE).blame)
+}
+
+private object Fetch {
+  private val MostTries = 16
+  private val BackOffMillis = 250L
+}
