@@ -61,6 +61,13 @@ final class ChaosCommand implements Callable<Integer> {
       description = "Some of: ${COMPLETION-CANDIDATES}.")
   private Set<Kind> kinds;
 
+  @Option(
+      names = "--lasting",
+      paramLabel = "PERCENT",
+      description =
+          "How many faults stay until a night has run in spite of them. Default: ${DEFAULT-VALUE}.")
+  private int lastingPercent = 20;
+
   @Option(names = "--minutes", paramLabel = "N", description = "Begin no fault after this long.")
   private int minutes = 1_000_000;
 
@@ -126,6 +133,7 @@ final class ChaosCommand implements Callable<Integer> {
             seed,
             faults,
             kinds == null ? EnumSet.allOf(Kind.class) : kinds,
+            lastingPercent,
             Duration.ofMinutes(minutes),
             nodes.on(StandardNodes.hostMemoryBytes()),
             rows,

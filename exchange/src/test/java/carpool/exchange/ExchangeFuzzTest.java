@@ -121,7 +121,7 @@ class ExchangeFuzzTest {
             new Request.Scrub(STAGE),
             new Request.Drop(9, false, List.of(STAGE)),
             new Request.Fill(),
-            new Request.Read(new SealedPartition(STAGE, SESSION, 0, wanted.root()), 3),
+            new Request.Read(new SealedPartition(STAGE, SESSION, 0, Digest.hasher().finish()), 0),
             new Request.Probe(List.of(1, 8)));
     byte[] output = Files.readAllBytes(owner.file(MapOutput.fileName(1, wanted.root())));
     fuzz(

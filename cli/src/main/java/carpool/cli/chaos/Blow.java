@@ -14,16 +14,17 @@ import java.util.stream.Stream;
  * A fault that is planned.
  *
  * @param phase the one to wait for
+ * @param lasting see {@link Hold}
  * @param seed decides the victim among those in the role, and all other details
  */
-record Blow(Kind kind, Role role, Phase phase, long holdMillis, long seed) {
+record Blow(Kind kind, Role role, Phase phase, long holdMillis, boolean lasting, long seed) {
   private static final long LEAST_HOLD_MILLIS = 1_000;
 
   /** Half as long again as a ZooKeeper session, so that some victims lose theirs and some don't. */
   private static final long MOST_HOLD_MILLIS = 9_000;
 
   /** Deals every pair of kind and role once before any twice, and the kinds in turn. */
-  static List<Blow> plan(long seed, int count, Set<Kind> kinds) {
+  static List<Blow> plan(long seed, int count, Set<Kind> kinds, int lastingPercent) {
     var random = new Random(seed);
     List<Blow> blows = new ArrayList<>();
     while (blows.size() < count) {
@@ -37,7 +38,11 @@ record Blow(Kind kind, Role role, Phase phase, long holdMillis, long seed) {
               if (!roles.isEmpty()) {
                 Phase phase = Phase.values()[blows.size() % Phase.values().length];
                 long holdMillis = random.nextLong(LEAST_HOLD_MILLIS, MOST_HOLD_MILLIS);
-                blows.add(new Blow(kind, roles.remove(0), phase, holdMillis, random.nextLong()));
+                Role role = roles.remove(0);
+                long details = random.nextLong();
+                boolean lasting =
+                    kind.canLast(role) && Math.floorMod(details, 100) < lastingPercent;
+                blows.add(new Blow(kind, role, phase, holdMillis, lasting, details));
               }
             });
       }
@@ -45,9 +50,10 @@ record Blow(Kind kind, Role role, Phase phase, long holdMillis, long seed) {
     return blows.subList(0, count);
   }
 
-  /** Whether it takes no node and no driver away, so that it may overlap a fault that does. */
+  /** Whether it is brief and takes no node or driver away, so that it may overlap any other. */
   boolean isMild() {
-    return kind == Kind.SLOW || kind == Kind.LOSS || role == Role.CLIENT || role == Role.EXECUTOR;
+    return !lasting
+        && (kind == Kind.SLOW || kind == Kind.LOSS || role == Role.CLIENT || role == Role.EXECUTOR);
   }
 
   private static <T> List<T> shuffled(Stream<T> items, Random random) {

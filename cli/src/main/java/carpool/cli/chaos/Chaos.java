@@ -30,6 +30,7 @@ public final class Chaos {
       long seed,
       int faults,
       Set<Kind> kinds,
+      int lastingPercent,
       Duration storm,
       PoolRequest nodes,
       int rows,
@@ -126,7 +127,8 @@ public final class Chaos {
     var nemesis = new Nemesis(testbed, observer, clients, history);
     var deadline = Deadline.after(settings.storm());
     await(
-        Blow.plan(settings.seed(), settings.faults(), settings.kinds()).stream()
+        Blow.plan(settings.seed(), settings.faults(), settings.kinds(), settings.lastingPercent())
+            .stream()
             .collect(Collectors.partitioningBy(Blow::isMild))
             .values()
             .stream()

@@ -44,6 +44,10 @@ public final class Checker {
         everyRowOnce(),
         nothingHangs(),
         commandsComplete(),
+        judge(
+            "P4 work goes on while a fault lasts",
+            all(Fault.class).filter(Fault::lasting),
+            fault -> !fault.stalled()),
         mapsAreReused(),
         shufflesStayNearTheirLoad(),
         tablesAreWholeAndKept(),

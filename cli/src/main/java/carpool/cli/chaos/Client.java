@@ -35,6 +35,8 @@ final class Client {
 
   private volatile Process process;
   private volatile boolean loading;
+  private volatile long lastCallBeganAtMillis;
+  private volatile long lastGoodRunBeganAtMillis;
 
   /**
    * @param carpool the command line, before its arguments
@@ -58,6 +60,14 @@ final class Client {
 
   boolean isLoading() {
     return loading;
+  }
+
+  long lastCallBeganAtMillis() {
+    return lastCallBeganAtMillis;
+  }
+
+  long lastGoodRunBeganAtMillis() {
+    return lastGoodRunBeganAtMillis;
   }
 
   void beginFault() {
@@ -104,7 +114,11 @@ final class Client {
       Path file = Files.createDirectories(folder).resolve(job.getKey() + ".sql");
       command.add(Files.writeString(file, job.getValue().text()).toString());
     }
-    return call(command).isPresent();
+    boolean succeeded = call(command).isPresent();
+    if (succeeded) {
+      lastGoodRunBeganAtMillis = lastCallBeganAtMillis;
+    }
+    return succeeded;
   }
 
   /** The job must be complete, and nobody may submit it meanwhile. */
@@ -150,6 +164,7 @@ final class Client {
     builder.command().addAll(arguments);
     int edges = faultEdges.get();
     long startMillis = System.currentTimeMillis();
+    lastCallBeganAtMillis = startMillis;
     process = builder.redirectErrorStream(true).redirectOutput(printed.toFile()).start();
     Ending ending = await(process);
     boolean excused = edges % 2 == 1 || faultEdges.get() != edges;

@@ -43,17 +43,20 @@ public sealed interface Event {
   /**
    * @param phases what the pool was seen doing as it struck
    * @param evidence what showed that it struck, or null if nothing did
+   * @param stalled it was a lasting one, and no work went on
    * @param unhealed what was still amiss long after it was lifted, or null
    */
   record Fault(
       Kind kind,
       Role role,
       String victim,
+      boolean lasting,
       Set<Phase> phases,
       long startMillis,
       long liftedMillis,
       long healedMillis,
       String evidence,
+      boolean stalled,
       String unhealed)
       implements Event {}
 

@@ -16,6 +16,15 @@ public enum Kind {
   OLD_DISK,
   FLIPPED_BITS;
 
+  /** False for what is over at once, and for a client, whose own commands would have to wait. */
+  boolean canLast(Role role) {
+    return switch (this) {
+      case KILL -> role.isNode() || role == Role.DAEMON;
+      case WIPED_DISK, OLD_DISK, FLIPPED_BITS -> false;
+      default -> role != Role.CLIENT;
+    };
+  }
+
   boolean canStrike(Role role) {
     return switch (this) {
       case KILL, PAUSE, SLOW -> true;

@@ -44,13 +44,15 @@ final class Nemesis {
       }
       history.add(fault);
       System.err.printf(
-          "%tT %s on %s %s, in %s: %s; healed after %d s%n",
+          "%tT %s on %s %s, in %s: %s; lifted after %d s%s, healed after %d s%n",
           fault.startMillis(),
           fault.kind(),
           fault.role(),
           fault.victim(),
           fault.phases(),
           fault.evidence(),
+          (fault.liftedMillis() - fault.startMillis()) / 1000,
+          fault.stalled() ? " without progress" : "",
           (fault.healedMillis() - fault.liftedMillis()) / 1000);
       if (fault.unhealed() != null) {
         return;
@@ -86,7 +88,8 @@ final class Nemesis {
         clients.stream().filter(client -> excuses(blow, victim, client)).toList();
     long startMillis = System.currentTimeMillis();
     excused.forEach(Client::beginFault);
-    Optional<String> evidence = new Strike(testbed, blow, victim).inflict();
+    var hold = new Hold(blow, clients);
+    Optional<String> evidence = new Strike(testbed, blow, victim, hold).inflict();
     excused.forEach(Client::endFault);
     victims.release(victim);
     long liftedMillis = System.currentTimeMillis();
@@ -95,11 +98,13 @@ final class Nemesis {
         blow.kind(),
         blow.role(),
         victim.name(),
+        blow.lasting(),
         phases,
         startMillis,
         liftedMillis,
         System.currentTimeMillis(),
         evidence.orElse(null),
+        hold.stalled(),
         unhealed.orElse(null));
   }
 

@@ -1,5 +1,6 @@
 package carpool.cli.chaos;
 
+import carpool.cli.host.ProcessStat;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -10,14 +11,15 @@ import java.util.stream.Collectors;
 final class Strike {
   private static final int ALL_PERCENT = 100;
   private static final int LOSS_PERCENT = 5;
-  private static final long SLOW_CYCLE_MILLIS = 200;
 
   private final Testbed testbed;
   private final Blow blow;
   private final Victim victim;
+  private final Hold hold;
   private final Random random;
 
-  Strike(Testbed testbed, Blow blow, Victim victim) {
+  Strike(Testbed testbed, Blow blow, Victim victim, Hold hold) {
+    this.hold = hold;
     this.testbed = testbed;
     this.blow = blow;
     this.victim = victim;
@@ -28,12 +30,8 @@ final class Strike {
   Optional<String> inflict() throws IOException, InterruptedException {
     return switch (blow.kind()) {
       case KILL -> evidence(kill(), "processes killed");
-      case PAUSE -> evidence(stopAndGo(1, blow.holdMillis(), 0), "times seen stopped");
-      case SLOW -> {
-        long cycles = blow.holdMillis() / SLOW_CYCLE_MILLIS;
-        long goMillis = SLOW_CYCLE_MILLIS / 10;
-        yield evidence(stopAndGo(cycles, 9 * goMillis, goMillis), "times seen stopped");
-      }
+      case PAUSE -> evidence(pause(), "processes stopped");
+      case SLOW -> evidence(slow(), "times seen stopped");
       case PARTITION -> evidence(drop(ALL_PERCENT, ALL_PERCENT), "packets dropped");
       case ONE_WAY ->
           random.nextBoolean()
@@ -42,7 +40,7 @@ final class Strike {
       case LOSS -> evidence(drop(LOSS_PERCENT, LOSS_PERCENT), "packets dropped");
       case FULL_DISK -> {
         boolean full = disk().fill();
-        Thread.sleep(blow.holdMillis());
+        hold.await();
         disk().makeRoom();
         yield evidence(full ? 1 : 0, "write refused for lack of space");
       }
@@ -66,34 +64,53 @@ final class Strike {
   private long kill() throws IOException, InterruptedException {
     long killed = victim.processes().stream().filter(ProcessHandle::destroyForcibly).count();
     if (blow.role().isNode() || blow.role() == Role.DAEMON) {
-      Thread.sleep(blow.holdMillis());
+      hold.await();
       testbed.ensureRunning(victim.node());
     }
     return killed;
   }
 
-  /** Returns in how many cycles the kernel showed the victim as stopped. */
-  private long stopAndGo(long cycles, long stopMillis, long goMillis)
-      throws IOException, InterruptedException {
-    String pids =
-        victim.processes().stream().map(it -> "" + it.pid()).collect(Collectors.joining(" "));
-    String seen =
-        Shell.run(
-            """
-            exec 2>/dev/null; set +e; seen=0
-            for ((cycle = 0; cycle < $2; cycle++)); do
-              kill -STOP $1; sleep $3
-              read -r stat <"/proc/${1%% *}/stat" && [[ $stat == *") T "* ]] && ((++seen))
-              kill -CONT $1; sleep $4
-            done
-            echo $seen""",
-            pids, cycles, stopMillis / 1000.0, goMillis / 1000.0);
-    return Long.parseLong(seen);
+  private long pause() throws IOException, InterruptedException {
+    List<ProcessHandle> processes = victim.processes();
+    Shell.run("kill -STOP $1 || true; sleep 0.2", pids(processes));
+    long stopped =
+        processes.stream()
+            .flatMap(it -> ProcessStat.of(it.pid()).stream())
+            .filter(ProcessStat::isPaused)
+            .count();
+    hold.await();
+    Shell.run("kill -CONT $1 || true", pids(processes));
+    return stopped;
+  }
+
+  /** Looks for new children every second. */
+  private long slow() throws IOException, InterruptedException {
+    String second =
+        """
+        exec 2>/dev/null; set +e; seen=0
+        for cycle in {1..5}; do
+          kill -STOP $1; sleep 0.18
+          read -r stat <"/proc/${1%% *}/stat" && [[ $stat == *") T "* ]] && ((++seen))
+          kill -CONT $1; sleep 0.02
+        done
+        echo $seen""";
+    long seen = 0;
+    while (!hold.isOver() && victim.root().isAlive()) {
+      seen += Long.parseLong(Shell.run(second, pids(victim.processes())));
+    }
+    return seen;
+  }
+
+  private static String pids(List<ProcessHandle> processes) {
+    return processes.stream()
+        .filter(ProcessHandle::isAlive)
+        .map(it -> "" + it.pid())
+        .collect(Collectors.joining(" "));
   }
 
   private long drop(int fromPercent, int toPercent) throws IOException, InterruptedException {
     testbed.network().drop(victim.port(), fromPercent, toPercent);
-    Thread.sleep(blow.holdMillis());
+    hold.await();
     return testbed.network().mend(victim.port());
   }
 

@@ -30,7 +30,7 @@ class CheckerTest {
           new Reference("q", RIGHT),
           new Fetched("job", "q", RIGHT, 10, 10, 2),
           call("run", Ending.FAILED, true, ""),
-          fault("3 processes killed", null),
+          fault("3 processes killed", false, null),
           new Measured("job", 3_000_000, 2_000_000),
           new Resumed("job", 0, 12),
           new Loaded("t", false, 100, true),
@@ -58,8 +58,9 @@ class CheckerTest {
     assertThat(brokenBy(call("load", Ending.FAILED, false, ""))).contains("completes");
     assertThat(brokenBy(new Resumed("job", 1, 11))).contains("P5");
     assertThat(brokenBy(new Measured("job", 3_000_001, 2_000_000))).contains("P6");
-    assertThat(brokenBy(fault(null, null))).contains("struck");
-    assertThat(brokenBy(fault("1 files damaged", "mid1 lacks a chunk"))).contains("heals");
+    assertThat(brokenBy(fault("3 processes stopped", true, null))).contains("goes on");
+    assertThat(brokenBy(fault(null, false, null))).contains("struck");
+    assertThat(brokenBy(fault("1 files damaged", false, "mid1 lacks a chunk"))).contains("heals");
   }
 
   @Test
@@ -74,9 +75,11 @@ class CheckerTest {
   @Test
   void aSeedFixesThePlanAndEveryKindMeetsEveryRoleItCan() {
     Set<Kind> kinds = EnumSet.allOf(Kind.class);
-    List<Blow> plan = Blow.plan(1, 55, kinds);
+    List<Blow> plan = Blow.plan(1, 55, kinds, 20);
 
-    assertThat(plan).isEqualTo(Blow.plan(1, 55, kinds)).isNotEqualTo(Blow.plan(2, 55, kinds));
+    assertThat(plan)
+        .isEqualTo(Blow.plan(1, 55, kinds, 20))
+        .isNotEqualTo(Blow.plan(2, 55, kinds, 20));
     assertThat(plan).map(blow -> blow.kind() + " " + blow.role()).doesNotHaveDuplicates();
     assertThat(plan.subList(0, kinds.size())).map(Blow::kind).containsAll(kinds);
   }
@@ -93,8 +96,18 @@ class CheckerTest {
     return new Call("client", List.of(command), 0, 1, ending, excused, said);
   }
 
-  private static Fault fault(String evidence, String unhealed) {
+  private static Fault fault(String evidence, boolean stalled, String unhealed) {
     return new Fault(
-        Kind.KILL, Role.WORKER, "mid1", Set.of(Phase.MAP), 0, 1, 2, evidence, unhealed);
+        Kind.KILL,
+        Role.WORKER,
+        "mid1",
+        true,
+        Set.of(Phase.MAP),
+        0,
+        1,
+        2,
+        evidence,
+        stalled,
+        unhealed);
   }
 }
