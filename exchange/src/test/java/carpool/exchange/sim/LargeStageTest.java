@@ -80,6 +80,15 @@ class LargeStageTest {
     assertThatThrownBy(await(shuffle.start())::join).hasCauseInstanceOf(StageFailure.class);
   }
 
+  @Test
+  void aDriverThatStallsOverALargeStageSuspectsNobody() {
+    events.after(1_000, () -> events.after(20_000, loop.pause()));
+    CompletableFuture<Boolean> atOnce = new CompletableFuture<>();
+    loop.schedule(1_001, () -> atOnce.complete(pod.isReachable(1)));
+
+    assertThat(await(atOnce).join()).isTrue();
+  }
+
   private <T> CompletableFuture<T> await(CompletableFuture<T> future) {
     while (!future.isDone()) {
       assertThat(events.nowMillis()).isLessThan(600_000);
