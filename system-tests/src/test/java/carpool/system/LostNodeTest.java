@@ -74,7 +74,7 @@ class LostNodeTest {
     assertThat(copies).hasSize(2).allMatch(copy -> copy.toFile().delete());
 
     pool.carpool("run", pool.job("orphan", Parcels.job("doomed")))
-        .failsSaying("no intact copy of row-", "table doomed");
+        .failsSaying("no intact copy of blob " + chunk, "table doomed");
 
     pool.carpool("get", "orphan", pool.folder().root().resolve("orphan")).failsSaying("failed");
     pool.carpool("drop", "doomed").succeeds();

@@ -184,7 +184,9 @@ public final class Chaos {
         if (e.getCause() instanceof RuntimeException unchecked) {
           throw unchecked;
         }
-        throw new IOException(e.getCause());
+        throw e.getCause() instanceof InterruptedException
+            ? new UserError("interrupted. `--check` judges the history so far.")
+            : new UserError(e.getCause().toString(), e);
       }
     }
   }

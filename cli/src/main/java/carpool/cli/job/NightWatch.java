@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
@@ -55,6 +56,8 @@ public final class NightWatch {
    * @throws UserError if the pool stops, or has had no driver for minutes
    */
   public int await() throws InterruptedException {
+    var watchdog = Executors.newSingleThreadScheduledExecutor();
+    watchdog.scheduleWithFixedDelay(this::hangUpIfDown, 1, 1, TimeUnit.SECONDS);
     var changes = new Semaphore(0);
     try (var watch = pool.journal().watch(changes::release)) {
       while (!unfinished.isEmpty()) {
@@ -68,8 +71,17 @@ public final class NightWatch {
           progress.update("waiting for ZooKeeper");
         }
       }
+    } finally {
+      watchdog.shutdown();
     }
     return failures;
+  }
+
+  /** A look that is under way would otherwise wait a minute for a ZooKeeper that has gone. */
+  private void hangUpIfDown() {
+    if (local.isDown()) {
+      pool.close();
+    }
   }
 
   private void requireHope() {

@@ -29,7 +29,10 @@ object Placement {
     }
   }
 
-  /** The layout for the r that was asked for, or else for the highest that the disks allow. */
+  /**
+   * The layout for the r that was asked for, or else for the highest that the disks allow. Nodes
+   * without room for their share are left out, if the others can take it.
+   */
   def choose(coding: Option[Int], tableBytes: Long, rooms: Seq[Room]): Layout = {
     requireEnoughNodes(coding, rooms.size)
     val members = rooms.map(_.node.member).asJava
@@ -50,9 +53,11 @@ object Placement {
       .map(layoutFor)
       .find(leavesRoom)
       .getOrElse(layoutFor(leastCopies(coding)))
-    for ((room, bytes) <- neededBytes(layout) if bytes > room.freeBytes)
-      throw doesNotFit(layout.r, room, bytes)
-    layout
+    val overfull = neededBytes(layout).filter { case (room, bytes) => bytes > room.freeBytes }
+    overfull.headOption.fold(layout) { case (room, bytes) =>
+      try choose(coding, tableBytes, rooms.diff(overfull.map(_._1)))
+      catch { case _: UserError => throw doesNotFit(layout.r, room, bytes) }
+    }
   }
 
   private def doesNotFit(r: Int, room: Room, neededBytes: Long): UserError = {

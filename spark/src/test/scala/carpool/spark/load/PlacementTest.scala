@@ -30,6 +30,13 @@ class PlacementTest {
       .contains("does not fit", "50.0 MB", "40.0 MB", "lower --coding")
   }
 
+  @Test def aFullNodeIsLeftOut(): Unit = {
+    val oneFull = rooms(6, 1000 * MB).updated(0, rooms(1, 0).head)
+    val layout = Placement.choose(None, 100 * MB, oneFull)
+    assertEquals(4, layout.r)
+    assertEquals(java.util.Set.of(1, 2, 3, 4, 5), layout.heldShares.keySet)
+  }
+
   @Test def anAppendNeedsTheTablesColumns(): Unit = {
     val table = new Table("t", StructType.fromDDL("id BIGINT").json, java.util.List.of())
     assertEquals(table.schemaJson, TableLoad.schemaForAppend(table, StructType.fromDDL("ID LONG")))
