@@ -1,0 +1,1 @@
+SELECT sort_key, payload FROM records ORDER BY sort_key
