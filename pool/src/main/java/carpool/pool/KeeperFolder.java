@@ -2,6 +2,7 @@ package carpool.pool;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.stream.Stream;
@@ -28,9 +29,23 @@ final class KeeperFolder {
     return data;
   }
 
-  /** ZooKeeper syncs its files' contents, but not the folders that name them. */
-  void syncFolders() throws IOException {
-    for (Path folder : new Path[] {data.resolve("version-2"), data, root, root.getParent()}) {
+  /**
+   * Makes all that ZooKeeper has written survive a power loss. By itself it syncs what it appends
+   * to its log, but not most snapshots, nor a log that it cuts short, nor the folders that name its
+   * files.
+   */
+  void sync() throws IOException {
+    Path files = data.resolve("version-2");
+    try (Stream<Path> listing = Files.list(files)) {
+      for (Path file : listing.toList()) {
+        try {
+          DurableFiles.sync(file);
+        } catch (NoSuchFileException purgedOrRenamed) {
+          // Whoever renames a file syncs again afterwards.
+        }
+      }
+    }
+    for (Path folder : new Path[] {files, data, root, root.getParent()}) {
       DurableFiles.sync(folder);
     }
   }

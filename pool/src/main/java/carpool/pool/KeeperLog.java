@@ -1,10 +1,16 @@
 package carpool.pool;
 
+import java.io.File;
 import java.io.IOException;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 
-/** ZooKeeper's log, which also tells how far it goes and whether a write to it failed. */
+/**
+ * ZooKeeper's log and snapshots, made to survive a power loss. It also tells how far the log goes
+ * and whether a write to it failed.
+ */
 final class KeeperLog extends FileTxnSnapLog {
   private final KeeperFolder folder;
   private volatile long appendedZxid;
@@ -46,12 +52,36 @@ final class KeeperLog extends FileTxnSnapLog {
     try {
       super.commit();
       if (newFile && appendedZxid > rolledAtZxid) {
-        folder.syncFolders();
+        folder.sync();
         newFile = false;
       }
     } catch (IOException e) {
       failed = true;
       throw e;
+    }
+  }
+
+  /** A log cannot be read without a snapshot to start from, even the empty one of a new pool. */
+  @Override
+  public File save(DataTree tree, ConcurrentHashMap<Long, Integer> sessions, boolean atomic)
+      throws IOException {
+    File snapshot = super.save(tree, sessions, true);
+    folder.sync();
+    return snapshot;
+  }
+
+  @Override
+  public boolean truncateLog(long zxid) {
+    boolean truncated = super.truncateLog(zxid);
+    appendedZxid = Math.min(appendedZxid, zxid);
+    rolledAtZxid = appendedZxid;
+    newFile = true;
+    try {
+      folder.sync();
+      return truncated;
+    } catch (IOException e) {
+      failed = true;
+      return false;
     }
   }
 

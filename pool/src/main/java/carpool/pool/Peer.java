@@ -58,13 +58,16 @@ final class Peer extends QuorumPeer {
   private static final AtomicInteger FATAL_ERRORS = new AtomicInteger();
 
   private final NodeSpec node;
+  private final KeeperFolder folder;
   private final KeeperLog log;
   private final Admission admission;
   private final int fatalErrorsAtBirth = FATAL_ERRORS.get();
 
-  private Peer(PoolSpec spec, NodeSpec node, KeeperLog log, Admission admission)
+  private Peer(
+      PoolSpec spec, NodeSpec node, KeeperFolder folder, KeeperLog log, Admission admission)
       throws IOException {
     this.node = node;
+    this.folder = folder;
     this.log = log;
     this.admission = admission;
     Map<Long, QuorumServer> members = new HashMap<>();
@@ -109,7 +112,7 @@ final class Peer extends QuorumPeer {
       throws IOException {
     KeeperLog log = new KeeperLog(folder);
     try {
-      Peer peer = new Peer(spec, node, log, admission);
+      Peer peer = new Peer(spec, node, folder, log, admission);
       peer.getLastLoggedZxid();
       return peer;
     } catch (IOException | RuntimeException e) {
@@ -150,6 +153,19 @@ final class Peer extends QuorumPeer {
     shutdown();
     interrupt();
     join(SHUTDOWN_WAIT_MILLIS);
+  }
+
+  /** An epoch is a promise to a leader. ZooKeeper renames it into place, and syncs no folder. */
+  @Override
+  public void setAcceptedEpoch(long epoch) throws IOException {
+    super.setAcceptedEpoch(epoch);
+    folder.sync();
+  }
+
+  @Override
+  public void setCurrentEpoch(long epoch) throws IOException {
+    super.setCurrentEpoch(epoch);
+    folder.sync();
   }
 
   @Override
