@@ -117,6 +117,10 @@ final class Endpoint {
     return sender.isWaiting() || !owedAnAck.isEmpty();
   }
 
+  boolean hasPeers() {
+    return !peers.isEmpty();
+  }
+
   private Peer remember(Peer peer) {
     if (peers.size() == MAX_PEERS) {
       peers.remove(peers.keySet().iterator().next());

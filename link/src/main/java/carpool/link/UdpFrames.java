@@ -9,6 +9,7 @@ import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 
@@ -23,11 +24,13 @@ public final class UdpFrames implements Frames, Closeable {
   private static final int FRAMES_PER_BURST = 32;
 
   private final UdpSockets sockets;
-  private final boolean useMulticast;
   private final int maxPayloadBytes;
   private final Inbox inbox = new Inbox();
   private final Outbox outbox;
   private final Endpoint endpoint;
+  private final CountDownLatch heardFromAnyone = new CountDownLatch(1);
+  private final boolean hasGroup;
+  private volatile boolean useMulticast;
   private boolean tickScheduled;
   private boolean burstScheduled;
 
@@ -38,11 +41,15 @@ public final class UdpFrames implements Frames, Closeable {
       InetSocketAddress multicastOrNull,
       IntFunction<InetSocketAddress> nodes) {
     this.sockets = sockets;
-    useMulticast = multicastOrNull != null;
+    hasGroup = multicastOrNull != null;
+    useMulticast = hasGroup;
     Endpoint.Network network =
         new Endpoint.Network(
             sockets.mtu(),
-            receivers -> useMulticast ? multicastOrNull : nodes.apply(receivers.get(0)),
+            receivers ->
+                useMulticast || receivers.size() > 1
+                    ? multicastOrNull
+                    : nodes.apply(receivers.get(0)),
             sockets::send);
     maxPayloadBytes = network.maxPayloadBytes();
     outbox = new Outbox(maxPayloadBytes, () -> sockets.loop().execute(this::sendBurst));
@@ -105,6 +112,19 @@ public final class UdpFrames implements Frames, Closeable {
     return outbox.add(transmission, audiences, meter);
   }
 
+  /**
+   * Changes how later transmissions are sent, but not what is listened to. Frames that were opened
+   * without multicast stay so.
+   */
+  public void useMulticast(boolean use) {
+    useMulticast = use && hasGroup;
+  }
+
+  /** Opens with the first authentic frame or acknowledgement. */
+  CountDownLatch heardFromAnyone() {
+    return heardFromAnyone;
+  }
+
   /** Gives up all transmissions, and drops the frames that the handler has not yet been given. */
   @Override
   public void close() {
@@ -157,6 +177,9 @@ public final class UdpFrames implements Frames, Closeable {
 
     @Override
     public void afterBatch() {
+      if (endpoint.hasPeers()) {
+        heardFromAnyone.countDown();
+      }
       sendBurst();
     }
   }

@@ -162,6 +162,30 @@ class UdpFramesTest {
     open(secret, 0, true);
   }
 
+  @Test
+  void aProbeTellsNoMulticastFromNoAnswer() throws Exception {
+    open(secret, 0, true);
+    open(secret, 1, false);
+    var probe = new MulticastProbe(secret, null, multicastAddress(), this::address);
+
+    assertThat(probe.reaches(List.of(0, 2))).contains(true);
+    assertThat(probe.reaches(List.of(1, 2))).contains(false);
+    assertThat(probe.reaches(List.of(2))).isEmpty();
+  }
+
+  @Test
+  void framesReachANodeThatHearsNoMulticastOnceItIsTurnedOff() throws Exception {
+    open(secret, 0, true);
+    open(secret, 1, false);
+    UdpFrames sender = open(secret, 2, true);
+
+    sender.useMulticast(false);
+    sender.send(new Numbered(List.of(0, 1), 0, 0, 8, 100), meter).join();
+
+    awaitFrames(0, 8);
+    awaitFrames(1, 8);
+  }
+
   private UdpFrames open(PoolSecret key, int node, boolean multicast) throws IOException {
     Set<Integer> numbers = heard.computeIfAbsent(node, n -> ConcurrentHashMap.newKeySet());
     UdpFrames frames =

@@ -119,6 +119,12 @@ final class Node implements AutoCloseable {
                 spec.multicast(),
                 nodes,
                 services));
+    MulticastCheck multicast = new MulticastCheck(spec, secret, address);
+    resources.add(
+        new Chore(
+            "multicast",
+            MulticastCheck.CHECK_MILLIS,
+            () -> frames.useMulticast(multicast.check())));
 
     Disk disk = new Disk(self.name(), self.diskBytes(), new File(self.dir())::getUsableSpace);
     BlobStore store = new BlobStore(self.blobs(), self.scratch(), disk);

@@ -60,11 +60,14 @@ public final class Uploader implements Closeable {
               -1,
               null,
               spec.multicastGroup(),
-              spec.multicast(),
+              new MulticastCheck(spec, pool.secret(), null).check(),
               node -> spec.node(node).socketAddress(),
               payload -> {});
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IllegalStateException("interrupted while probing the network", e);
     }
   }
 

@@ -6,7 +6,7 @@ import scala.concurrent.{ExecutionContext, Future}
 import scala.jdk.CollectionConverters._
 
 import carpool.exchange.driver.{Loop, Pod}
-import carpool.node.StoreClient
+import carpool.node.{MulticastCheck, StoreClient}
 import carpool.pool.{Attempt, FencedException, NodeSpec, Pool, UnavailableException}
 import org.apache.spark.scheduler.carpool.PinnedCluster
 import org.apache.spark.internal.Logging
@@ -29,6 +29,7 @@ final class Cluster(
   private val threads = ExecutionContext.fromExecutor(Executors.newCachedThreadPool())
 
   val store = new StoreClient(calls)
+  val multicast = new MulticastCheck(pool.spec, pool.secret, self.socketAddress.getAddress)
   val loop: Loop = Loop.onThread("exchange")
   val pod = new Pod(
     nodes.map(node => new Pod.Node(node.member, node.name, node.host)).asJava,
@@ -61,6 +62,8 @@ final class Cluster(
 
   /** From any thread. */
   def nodesWithExecutors: Set[Int] = PinnedCluster.nodesWithExecutors(session.sparkContext)
+
+  every(MulticastCheck.CHECK_MILLIS)(multicast.check())
 
   every(Cluster.ExecutorPollMillis) {
     val present = nodesWithExecutors

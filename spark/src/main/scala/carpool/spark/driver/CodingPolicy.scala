@@ -30,7 +30,7 @@ private final class CodingPolicy(cluster: Cluster) {
     else if (stage.partitions == 1) uncoded("all its rows go to one node")
     else if (tactics.coding == 1) uncoded("--coding 1")
     else if (tactics.coding > 1) Future.successful(Coding(math.min(tactics.coding, copies), None))
-    else if (!cluster.pool.spec.multicast) uncoded("this network has no multicast")
+    else if (!cluster.multicast.works) uncoded("this network has no multicast")
     else if (!stage.isDeterministic) uncoded("its replicas might differ")
     else if (tactics.prices.seconds(tableBytes.toDouble, 0) < SmallSeconds) uncoded(Small)
     else byTrial(stage, inputs, tableBytes, tactics.prices)

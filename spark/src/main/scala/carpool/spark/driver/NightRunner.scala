@@ -36,6 +36,7 @@ final class NightRunner(cluster: Cluster) {
       .toSet
       .intersect(cluster.pool.membership.live.asScala.map(_.toInt)) -- cluster.nodesWithExecutors
     while (missing.nonEmpty && waitedMillis < MostExecutorWaitMillis) Thread.sleep(200)
+    cluster.multicast.check()
     Thread.sleep(2 * Cluster.ExecutorPollMillis)
   }
 

@@ -1,0 +1,92 @@
+package carpool.node;
+
+import carpool.link.MulticastProbe;
+import carpool.link.PoolSecret;
+import carpool.pool.NodeSpec;
+import carpool.pool.PoolSpec;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.NetworkInterface;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Whether this machine's multicasts reach the pool's other machines. The pool's file can only
+ * forbid multicast: whether it works is found by trying, again and again, because a switch may stop
+ * forwarding a group long after it was joined. Thread-safe.
+ */
+public final class MulticastCheck {
+  private static final Logger LOG = LoggerFactory.getLogger(MulticastCheck.class);
+
+  /** How often a long-lived process should call {@link #check}. */
+  public static final long CHECK_MILLIS = 2_000;
+
+  private static final long FRESH_NANOS = TimeUnit.MINUTES.toNanos(1);
+  private static final int WITNESSES = 3;
+
+  private final PoolSpec spec;
+  private final MulticastProbe probe;
+  private long freshUntilNanos = System.nanoTime();
+  private volatile boolean works;
+
+  public MulticastCheck(PoolSpec spec, PoolSecret secret, InetAddress bindOrNull) {
+    this.spec = spec;
+    probe =
+        new MulticastProbe(
+            secret, bindOrNull, spec.multicastGroup(), node -> spec.node(node).socketAddress());
+    works = spec.multicast();
+  }
+
+  /** The latest finding, or the pool's setting while there is none. Never blocks. */
+  public boolean works() {
+    return works;
+  }
+
+  /** As {@link #works}, but first probes, for up to three seconds, unless its finding is fresh. */
+  public synchronized boolean check() throws InterruptedException {
+    if (spec.multicast() && System.nanoTime() - freshUntilNanos >= 0) {
+      try {
+        List<Integer> witnesses = witnesses();
+        (witnesses.isEmpty() ? Optional.of(true) : probe.reaches(witnesses)).ifPresent(this::note);
+      } catch (IOException e) {
+        LOG.warn("cannot probe for multicast: {}", e.toString());
+      }
+    }
+    return works;
+  }
+
+  private void note(boolean found) {
+    if (found != works) {
+      LOG.info(
+          found
+              ? "multicast reaches the other machines again"
+              : "multicast does not reach the other machines, so frames go by unicast");
+    }
+    works = found;
+    freshUntilNanos = System.nanoTime() + FRESH_NANOS;
+  }
+
+  /** Drawn afresh each time, since some may be down. */
+  private List<Integer> witnesses() throws IOException {
+    List<NodeSpec> candidates = new ArrayList<>(spec.nodes());
+    Collections.shuffle(candidates);
+    List<Integer> witnesses = new ArrayList<>();
+    for (NodeSpec node : candidates) {
+      if (witnesses.size() < WITNESSES && isElsewhere(node.socketAddress().getAddress())) {
+        witnesses.add(node.id());
+      }
+    }
+    return witnesses;
+  }
+
+  private static boolean isElsewhere(InetAddress addressOrNull) throws IOException {
+    return addressOrNull != null
+        && !addressOrNull.isLoopbackAddress()
+        && NetworkInterface.getByInetAddress(addressOrNull) == null;
+  }
+}
