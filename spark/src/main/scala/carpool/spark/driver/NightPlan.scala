@@ -4,6 +4,7 @@ import scala.util.control.NonFatal
 
 import carpool.pool.Night
 import carpool.spark.plan.{JobPlan, SharedScans, Stage}
+import org.apache.spark.sql.execution.aggregate.BaseAggregateExec
 import org.slf4j.LoggerFactory
 
 /** How the jobs that were submitted together are run: their stages, in what order, and where. */
@@ -17,9 +18,10 @@ private final class NightPlan(night: Night, jobs: Seq[(String, JobPlan)], prices
     }
 
   /** Each job's last stage, in the order that jobs start. */
-  val lastStages: Seq[(String, Stage)] = jobs.map { case (name, plan) =>
-    name -> shared.fold(plan.cut(s"${plan.decisions.salt} $name", _ => None))(_.stagesOf(plan))
-  }
+  val lastStages: Seq[(String, Stage)] =
+    NightPlan.heavyAndLightInTurn(jobs).map { case (name, plan) =>
+      name -> shared.fold(plan.cut(s"${plan.decisions.salt} $name", _ => None))(_.stagesOf(plan))
+    }
 
   private val stages = lastStages.map(_._2).flatMap(_.lineage).distinctBy(_.id)
   private val priorities = stages.map(_.id).zipWithIndex.toMap
@@ -31,4 +33,24 @@ private final class NightPlan(night: Night, jobs: Seq[(String, JobPlan)], prices
 
   def tactics(stage: Stage): Tactics =
     Tactics(priorities(stage.id), !joined(stage.id) && stage.sample.isEmpty, night.coding, prices)
+}
+
+private object NightPlan {
+
+  /**
+   * The jobs that load the link most start first, so that it is never left with a backlog when the
+   * cores are done. The lightest go between them, use the cores meanwhile, and end early.
+   */
+  private def heavyAndLightInTurn(jobs: Seq[(String, JobPlan)]): Seq[(String, JobPlan)] = {
+    val sorted = jobs.sortBy { case (_, plan) => -linkWeight(plan.stages) }.toIndexedSeq
+    sorted.indices.map(i => sorted(if (i % 2 == 0) i / 2 else sorted.size - 1 - i / 2))
+  }
+
+  /** A guess from the plan alone: the columns scanned, far less if aggregated before they travel. */
+  private def linkWeight(last: Stage): Double = last.lineage.map { stage =>
+    val scanned = stage.scans.map { scan =>
+      scan.snapshot.bytes.toDouble * scan.columns.size / math.max(1, scan.snapshot.schema.size)
+    }
+    if (stage.plan.exists(_.isInstanceOf[BaseAggregateExec])) scanned.sum / 10 else scanned.sum
+  }.sum
 }

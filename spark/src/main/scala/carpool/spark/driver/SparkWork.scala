@@ -48,6 +48,8 @@ private final class SparkWork[W, R](
     }
   }
 
+  private lazy val isSmall = (0 until stage.count).map(stage.bytes).sum < (cluster.cores << 18)
+
   private def partitionsOf(task: Task[R]) = task.inputs.asScala.flatMap(stage.partitionsOf(_))
 
   private def supply(tasks: Seq[Task[R]]): CompletableFuture[Void] = {
@@ -82,7 +84,8 @@ private final class SparkWork[W, R](
     .foreach(e => tasks.foreach(_.failed(new StageFailure(Blame.JOB, Failures.explain(e)))))
 
   private def pins(tasks: Seq[Task[R]]): Pins = new Pins {
-    override def priority: Int = urgency
+    // A small stage holds up its job for longer than it would hold up anything else.
+    override val priority: Int = if (isSmall) -1 else urgency
     override def node(task: Int): Int = tasks(task).node
     override def mayLaunch(task: Int): Boolean = {
       tasks(task).started()

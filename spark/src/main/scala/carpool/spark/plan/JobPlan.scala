@@ -5,7 +5,12 @@ import scala.jdk.CollectionConverters._
 import carpool.pool.{Decisions, Job, Table, UserError}
 import carpool.spark.output.ParquetPart
 import org.apache.spark.sql.{classic, AnalysisException, Encoders, SparkSession}
-import org.apache.spark.sql.catalyst.plans.logical.{Command, LogicalPlan, ParsedStatement}
+import org.apache.spark.sql.catalyst.plans.logical.{
+  Command,
+  LogicalPlan,
+  ParsedStatement,
+  UnionLoop
+}
 import org.apache.spark.sql.catalyst.trees.TreePattern.{CURRENT_LIKE, EXPRESSION_WITH_RANDOM_SEED}
 import org.apache.spark.sql.execution._
 import org.apache.spark.sql.execution.exchange.ShuffleExchangeExec
@@ -43,6 +48,9 @@ object JobPlan {
       session.experimental.extraStrategies = Seq(StoredTable.Strategy)
       session.experimental.extraOptimizations = Seq(DistinctsInQueryOrder)
       val query = analyse(session, job, tables)
+      if (query.analyzed.collectWithSubqueries { case loop: UnionLoop => loop }.nonEmpty) {
+        throw new UserError("WITH RECURSIVE is not supported: unroll it, or use several jobs")
+      }
       ParquetPart.check(query.analyzed.schema)
       val read = query.analyzed.collectWithSubqueries { case table: StoredTable => table.snapshot }
       val decisions = decide(read.distinct)

@@ -5,6 +5,7 @@ import org.apache.spark.sql.catalyst.plans.physical.HashPartitioning
 import org.apache.spark.sql.execution._
 import org.apache.spark.sql.execution.aggregate.HashAggregateExec
 import org.apache.spark.sql.execution.exchange.{ENSURE_REQUIREMENTS, ShuffleExchangeExec}
+import org.apache.spark.sql.execution.window.{Partial, WindowGroupLimitExec}
 
 /**
  * An exchange that shuffles a table by some of its columns, with only such operators in between as
@@ -40,7 +41,8 @@ private object ScanUse extends PredicateHelper {
 
   private def of(exchange: ShuffleExchangeExec, isRegrouped: Boolean): Option[ScanUse] = {
     val aggregate = partialAggregateUnder(exchange)
-    val rowByRow = aggregate.fold(exchange.child)(_.child)
+    val trimmed = rowsBeforeTrimming(exchange)
+    val rowByRow = aggregate.map(_.child).orElse(trimmed).getOrElse(exchange.child)
     for {
       hash <- Some(exchange.outputPartitioning).collect { case hash: HashPartitioning => hash }
       scan <- scanUnder(rowByRow)
@@ -55,7 +57,7 @@ private object ScanUse extends PredicateHelper {
       val condition = safe.map(_.transform { case column: Attribute =>
         BoundReference(columnOf(column, scan, scan).get, column.dataType, nullable = true)
       })
-      val isPlain = rest.isEmpty && aggregate.isEmpty
+      val isPlain = rest.isEmpty && aggregate.isEmpty && trimmed.isEmpty
       ScanUse(
         exchange,
         aggregate.getOrElse(rowByRow),
@@ -75,6 +77,12 @@ private object ScanUse extends PredicateHelper {
           if partial.requiredChildDistributionExpressions.isEmpty &&
             Aggregates.ignoresOrder(partial) =>
         partial
+    }
+
+  /** Each input keeps only a window's first rows. The stable sort above finds the same ones. */
+  private def rowsBeforeTrimming(exchange: ShuffleExchangeExec): Option[SparkPlan] =
+    Some(exchange.child).filter(_ => exchange.shuffleOrigin == ENSURE_REQUIREMENTS).collect {
+      case WindowGroupLimitExec(_, _, _, _, Partial, StableSortExec(_, rows)) => rows
     }
 
   /** The exchange below, if nothing on the way cares which partition a group of rows is in. */
