@@ -70,6 +70,14 @@ class SqlTest {
               "SELECT /*+ BROADCAST(s) */ s.shop, count(o.id) AS n FROM orders o"
                   + " RIGHT JOIN shops s ON o.id < s.shop - 10 GROUP BY 1"),
           entry(
+              "unequal_anti_join",
+              "SELECT shop FROM shops s WHERE NOT EXISTS (SELECT 1 FROM orders o WHERE o.shop > s.shop)"),
+          entry(
+              "one_broadcast_two_keys",
+              "WITH d AS (SELECT shop AS one, shop % 5 AS many FROM shops WHERE shop IS NOT NULL)"
+                  + " SELECT count(a.many) AS n, sum(b.one) AS s FROM orders o"
+                  + " JOIN d b ON o.shop = b.many JOIN d a ON o.id = a.one"),
+          entry(
               "full_self_join",
               "SELECT count(a.id) AS a, count(b.id) AS b FROM orders a FULL JOIN orders b ON a.id = b.buyer"),
           entry("top", "SELECT id, price FROM orders ORDER BY price DESC, id LIMIT 7 OFFSET 3"),

@@ -74,6 +74,7 @@ private final class SparkWork[W, R](
           Future(report(tasks(index), outcome)).failed.foreach(Cluster.abandon),
         ()
       )
+      sc.clearCallSite()
       job.onComplete(_ => unpin())
       // Spark would wait for ever for the tasks that were withdrawn or lost.
       CompletableFuture.allOf(tasks.map(_.outcome): _*).asScala.failed.foreach(_ => job.cancel())

@@ -16,7 +16,10 @@ import org.apache.spark.sql.execution.joins.BaseJoinExec
 object Repeatable {
 
   def apply(plan: SparkPlan): SparkPlan =
-    rewrite(plan.transformUp(Limits.withExplicitExchange), orderMatters = true)
+    rewrite(
+      plan.transformUp(Limits.withExplicitExchange.orElse(NestedLoops.withExplicitExchange)),
+      orderMatters = true
+    )
 
   /** The result always gives the same rows; if `orderMatters`, in the same order too. */
   private def rewrite(plan: SparkPlan, orderMatters: Boolean): SparkPlan = plan match {

@@ -2,6 +2,7 @@ package carpool.spark.task
 
 import java.io.ByteArrayInputStream
 
+import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 
 import carpool.spark.columnar.BlockDecoder
@@ -32,8 +33,9 @@ final class RowsBroadcast(blocks: Broadcast[Array[Byte]], schema: StructType, mo
   override protected def getValue(): Any = {
     val bytes = blocks.value
     bytes.synchronized {
-      RowsBroadcast.built.asScala
-        .getOrElseUpdate(bytes, mode.transform(RowsBroadcast.decode(bytes, schema)))
+      RowsBroadcast.built
+        .computeIfAbsent(bytes, _ => mutable.Map.empty)
+        .getOrElseUpdate(mode, mode.transform(RowsBroadcast.decode(bytes, schema)))
     }
   }
 
@@ -44,9 +46,10 @@ final class RowsBroadcast(blocks: Broadcast[Array[Byte]], schema: StructType, mo
 
 object RowsBroadcast {
 
-  /** A table lives as long as Spark keeps the blocks that it was built from. */
-  private val built =
-    java.util.Collections.synchronizedMap(new java.util.WeakHashMap[Array[Byte], Any])
+  /** Tables live as long as Spark keeps the blocks. Joins may build them on different keys. */
+  private val built = java.util.Collections.synchronizedMap(
+    new java.util.WeakHashMap[Array[Byte], mutable.Map[BroadcastMode, Any]]
+  )
 
   def decode(blocks: Array[Byte], schema: StructType): Array[InternalRow] = {
     val decoder = new BlockDecoder(schema, schema.indices.toArray)
