@@ -36,7 +36,7 @@ final class Client {
   private volatile Process process;
   private volatile boolean loading;
   private volatile long lastCallBeganAtMillis;
-  private volatile long lastGoodRunBeganAtMillis;
+  private volatile long lastFullNightBeganAtMillis;
 
   /**
    * @param carpool the command line, before its arguments
@@ -66,8 +66,8 @@ final class Client {
     return lastCallBeganAtMillis;
   }
 
-  long lastGoodRunBeganAtMillis() {
-    return lastGoodRunBeganAtMillis;
+  long lastFullNightBeganAtMillis() {
+    return lastFullNightBeganAtMillis;
   }
 
   void beginFault() {
@@ -115,8 +115,8 @@ final class Client {
       command.add(Files.writeString(file, job.getValue().text()).toString());
     }
     boolean succeeded = call(command).isPresent();
-    if (succeeded) {
-      lastGoodRunBeganAtMillis = lastCallBeganAtMillis;
+    if (succeeded && options.contains("--again")) {
+      lastFullNightBeganAtMillis = lastCallBeganAtMillis;
     }
     return succeeded;
   }

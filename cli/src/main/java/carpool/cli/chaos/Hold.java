@@ -41,9 +41,9 @@ final class Hold {
     return stalled;
   }
 
-  /** Every command that was under way has ended, and a later night is complete. */
+  /** Every command that was under way has ended, and a later night ran from scratch. */
   private boolean workWentOn() {
     return clients.stream().allMatch(client -> client.lastCallBeganAtMillis() > startMillis)
-        && clients.stream().anyMatch(client -> client.lastGoodRunBeganAtMillis() > startMillis);
+        && clients.stream().anyMatch(client -> client.lastFullNightBeganAtMillis() > startMillis);
   }
 }
