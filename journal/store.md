@@ -80,8 +80,8 @@ One local session and one query, on two processors, twice each:
 | No class archive | 9.7, 11.0 | 18.0, 18.0 |
 | With one | 4.8, 5.4 | 10.4, 11.0 |
 
-Recording it took 23.5 s and 140 MB, and it is valid for one build's jars only. So a first build
-makes it, a rebuild only with `CARPOOL_ARCHIVE=1`, and `Jvm` uses it if it is there. Compare
+Recording it took 23.5 s and 140 MB, and it is valid for one build's jars only. Every build
+makes it unless `CARPOOL_ARCHIVE=0`, and `Jvm` uses it if it is there. Compare
 timings only between builds that are alike in this. Its effect on a night was not measured.
 
 ## Fuzzing

@@ -15,6 +15,7 @@ import java.util.Map;
 /**
  * The command lines of Carpool's processes. An operator's flags, from {@code CARPOOL_DAEMON_OPTS},
  * {@code CARPOOL_DRIVER_OPTS} and {@code CARPOOL_EXECUTOR_OPTS}, come after ours and so prevail.
+ * The measurements behind ours are in journal/jvm-and-warm-up.md.
  */
 public final class Jvm {
   private static final long DRIVER_HEAP_BYTES = 3L << 30;
@@ -51,6 +52,10 @@ public final class Jvm {
         "-Xss512k",
         "-XX:ActiveProcessorCount=2",
         "-XX:ReservedCodeCacheSize=64m",
+        // C2 is worth its time only for what runs for every frame.
+        "-XX:Tier4InvocationThreshold=15000",
+        "-XX:Tier4MinInvocationThreshold=2000",
+        "-XX:Tier4CompileThreshold=40000",
         "-Dio.netty.allocator.maxOrder=7",
         "-Dio.netty.leakDetection.level=disabled");
     if (hasFlag("TrimNativeHeapInterval")) {
@@ -64,6 +69,8 @@ public final class Jvm {
     List<String> flags = sparkFlags(DRIVER_HEAP_BYTES);
     flags.add("-XX:+ExitOnOutOfMemoryError");
     flags.add("-XX:ParallelGCThreads=4");
+    // Planning runs much code briefly, on many threads. Profiling it for C2 doubles its cost.
+    flags.add("-XX:TieredStopAtLevel=1");
     flags.add("-Djava.io.tmpdir=" + driverTemp(node));
     return command(flags, "DRIVER", "spark", "carpool.spark.DriverMain", arguments(poolDir, node));
   }
@@ -71,6 +78,15 @@ public final class Jvm {
   public List<String> executor(Path poolDir, NodeSpec node, String driverUrl) {
     List<String> flags = sparkFlags(node.memoryBytes() / 4 * 3);
     flags.add("-XX:ActiveProcessorCount=" + Math.max(2, node.cores()));
+    Collections.addAll(
+        flags,
+        // Every stage brings new classes, and C2 would compile the same helpers into each of them
+        // while the rows wait in slow code.
+        "-XX:InlineSmallCode=1000",
+        "-XX:FreqInlineSize=150",
+        "-XX:MaxInlineLevel=9",
+        "-XX:+UnlockDiagnosticVMOptions",
+        "-XX:CompilerDirectivesFile=" + home.resolve("lib/spark/executor.directives"));
     flags.add("-Djava.io.tmpdir=" + executorTemp(node));
     List<String> arguments = arguments(poolDir, node);
     arguments.add(driverUrl);

@@ -5,6 +5,7 @@ import java.nio.file.Files
 import scala.util.Using
 
 import carpool.exchange.Folders
+import carpool.spark.plan.Exercises
 import org.apache.spark.sql.SparkSession
 
 /**
@@ -32,6 +33,11 @@ object ClassTour {
         session.sql(Rows).write.option("compression", "zstd").parquet(table)
         session.read.parquet(table).createTempView("rows")
         session.sql(Query).collect()
+        val reference = new Reference((_, _) => sys.error("an exercise reads no table"), scratch)
+        (0 until Exercises.Count).foreach { index =>
+          val plan = Exercises.plan(session, index, partitions = 2, rowsPerPartition = 500, "")
+          reference.write(plan.stages, Files.createDirectory(scratch.resolve(s"output-$index")))
+        }
       }
     finally Folders.delete(scratch)
   }

@@ -39,7 +39,8 @@ object ReferenceMain {
         val tables = tablesAsDecided(pool, decisions)
         val plan = JobPlan(session, record.job, tables, _ => decisions)
         val store = new StoreClient(pool.newCalls(null))
-        new Reference(store, scratch).write(plan.stages, Files.createDirectories(Path.of(args(2))))
+        new Reference(store.download, scratch)
+          .write(plan.stages, Files.createDirectories(Path.of(args(2))))
       } finally Folders.delete(scratch)
     }
   }
@@ -56,7 +57,7 @@ object ReferenceMain {
 }
 
 /** Runs stages with none of the exchange: a partition is a file that inputs append to in turn. */
-private class Reference(store: StoreClient, scratch: Path) extends Binder {
+private class Reference(download: (StoredFile, Path) => Unit, scratch: Path) extends Binder {
   private val finished = mutable.Set.empty[String]
 
   def write(last: Stage, folder: Path): Unit = {
@@ -71,7 +72,7 @@ private class Reference(store: StoreClient, scratch: Path) extends Binder {
 
   override def chunk(file: StoredFile): BlockSource = {
     val copy = scratch.resolve(file.digest.hex)
-    if (Files.notExists(copy)) store.download(file, copy)
+    if (Files.notExists(copy)) download(file, copy)
     Reference.FileSource(copy.toString)
   }
 

@@ -198,6 +198,16 @@ public final class Pod {
     }
   }
 
+  /** Forgets how the nodes have done so far: a slow start says nothing of them. */
+  public void pardonAll() {
+    for (State state : states.values()) {
+      state.lagMillis = 0;
+      state.failuresInARow = 0;
+      state.benchedUntilMillis = Long.MIN_VALUE;
+      state.nextBenchMillis = FIRST_BENCH_MILLIS;
+    }
+  }
+
   /** Has the nodes that answer delete these stages, or all but these. */
   public void drop(boolean allBut, List<Digest> stages) {
     states.keySet().stream()

@@ -27,7 +27,7 @@ final class NightRunner(cluster: Cluster) {
   private var isReading = false
   private var mustReadAgain = false
 
-  /** Blocks until the nodes that are up have executors, or have had their chance. */
+  /** Blocks until the nodes that are up have executors, or have had their chance, and are warm. */
   def prepare(): Unit = {
     val start = System.nanoTime()
     def waitedMillis = (System.nanoTime() - start) / 1000000
@@ -38,6 +38,7 @@ final class NightRunner(cluster: Cluster) {
     while (missing.nonEmpty && waitedMillis < MostExecutorWaitMillis) Thread.sleep(200)
     cluster.multicast.check()
     Thread.sleep(2 * Cluster.ExecutorPollMillis)
+    if (WarmUp.isWanted(cluster)) new WarmUp(cluster, runs).run()
   }
 
   /** Never returns. */

@@ -38,15 +38,18 @@ final class LocalNode private (spec: NodeSpec) {
     catch { case _: IOException => None }
 
   /** Has `write` make a file and count its rows, and returns once the daemon has synced it. */
-  def keep(write: Path => Long): Part = {
-    val name = s"part-${java.util.UUID.randomUUID()}"
-    val file = spec.scratch.resolve(name)
-    try {
-      val rows = write(file)
-      val part = new Part(Digest.of(file), Files.size(file), rows)
-      await(store.keep(spec.id, name, part.digest, part.bytes))
-      part
-    } finally Files.deleteIfExists(file)
+  def keep(write: Path => Long): Part = withScratchFile { file =>
+    val rows = write(file)
+    val part = new Part(Digest.of(file), Files.size(file), rows)
+    await(store.keep(spec.id, file.getFileName.toString, part.digest, part.bytes))
+    part
+  }
+
+  /** Gives `body` a path that is free, and deletes whatever it leaves there. */
+  def withScratchFile[T](body: Path => T): T = {
+    val file = spec.scratch.resolve(s"part-${java.util.UUID.randomUUID()}")
+    try body(file)
+    finally Files.deleteIfExists(file)
   }
 
   private def await[T](answer: CompletableFuture[T]): T =

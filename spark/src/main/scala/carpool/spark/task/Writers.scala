@@ -107,3 +107,9 @@ object PartWriter {
 
   def fileName(input: Int): String = f"part-$input%05d.parquet"
 }
+
+/** Writes each input as an output file would be written, deletes it, and gives its row count. */
+final case class ScrapWriter(schema: StructType) extends InputWriter[Long] {
+  override def open(node: LocalNode): InputWriter.Open[Long] = (_, rows) =>
+    node.withScratchFile(ParquetPart.write(rows, schema, _))
+}

@@ -17,6 +17,7 @@ public final class TestPool implements AutoCloseable {
   private final FileTree folder;
   private final Oracle oracle;
   private final Thread stopOnExit = new Thread(this::tearDown);
+  private boolean warmsUp;
 
   /** Nothing runs until {@link #up}. */
   public TestPool(String name) {
@@ -43,7 +44,13 @@ public final class TestPool implements AutoCloseable {
         .flatMap(
             argument -> argument instanceof Object[] many ? Stream.of(many) : Stream.of(argument))
         .forEach(argument -> command.add(argument.toString()));
-    return Outcome.of(command, Map.of("CARPOOL_DIR", folder.root().resolve("pool").toString()));
+    String dir = folder.root().resolve("pool").toString();
+    return Outcome.of(command, Map.of("CARPOOL_DIR", dir, "CARPOOL_WARM_UP", warmsUp ? "1" : "0"));
+  }
+
+  /** Lets the pool warm up when it starts, which most tests have no time for. */
+  public void allowWarmUp() {
+    warmsUp = true;
   }
 
   /** Starts the pool on a metered link of its own, where the host can make one. */

@@ -1,0 +1,87 @@
+package carpool.spark.driver
+
+import java.util.concurrent.TimeUnit
+
+import scala.concurrent.{Await, Future, Promise}
+import scala.concurrent.duration.Duration
+import scala.jdk.CollectionConverters._
+import scala.jdk.FutureConverters._
+import scala.util.Using
+
+import carpool.exchange.driver.Trial
+import carpool.spark.plan.{Exercises, Stage}
+import carpool.spark.task.ScrapWriter
+import org.slf4j.LoggerFactory
+
+/**
+ * Runs the [[Exercises]] on an idle pod, so that its first night finds classes loaded and common
+ * code compiled. It keeps no output and records no job. See journal/jvm-and-warm-up.md.
+ */
+private final class WarmUp(cluster: Cluster, runs: StageRuns) {
+  import WarmUp._
+  import cluster.onLoop
+
+  private val journal = cluster.pool.journal
+  private val salt = s"warm-up ${cluster.attempt.epoch}"
+  private val tactics = Tactics(Int.MaxValue, seatsBySize = false, 1, Prices(1, cluster.cores))
+  private val ended = Promise[String]()
+  private var claims = List.empty[Seq[Stage]]
+
+  /** Not on the loop. Blocks until it is done, fails, runs out of time or a job is submitted. */
+  def run(): Unit = if (isIdle) {
+    val start = System.nanoTime()
+    Using.resource(journal.watch(() => if (!isIdle) ended.trySuccess("jobs are waiting"))) { _ =>
+      cluster.loop.schedule(MostMillis, () => ended.trySuccess("its time is up"))
+      Future
+        .traverse((0 until Exercises.Count).toList)(exercise)
+        .onComplete(result => ended.trySuccess(result.fold(e => s"it failed: $e", _ => "done")))
+      val outcome = Await.result(ended.future.andThen(_ => cleanUp()), Duration.Inf)
+      val millis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - start)
+      log.info(s"The warm-up ended after $millis ms: $outcome")
+    }
+  }
+
+  private def isIdle: Boolean = journal.jobs.asScala.forall(_.state.finished)
+
+  private def exercise(index: Int): Future[Any] = for {
+    plan <- cluster.background(
+      Exercises.plan(cluster.session, index, cluster.cores, RowsPerCore, salt)
+    )
+    last = plan.stages
+    (_, inputs) <- unlessEnded {
+      runs.claim(last.lineage.init, _ => tactics)
+      claims ::= last.lineage.init
+      runs.prepare(last)
+    }
+    writer = ScrapWriter(last.schema)
+    work = new SparkWork[Long, Long](cluster, "warm-up", tactics.priority, inputs, writer, identity)
+    _ <- unlessEnded(
+      Trial.run(cluster.pod, work, (0 until inputs.count).map(Int.box).asJava).asScala
+    )
+  } yield ()
+
+  private def unlessEnded[T](next: => Future[T]): Future[T] =
+    if (ended.isCompleted) Future.never else next
+
+  /** What a straggler writes after this goes with the next sweep. */
+  private def cleanUp(): Unit = {
+    claims.foreach(stages => runs.delete(runs.release(stages, keepData = false)._2))
+    cluster.pod.pardonAll()
+  }
+}
+
+private object WarmUp {
+  private val log = LoggerFactory.getLogger(classOf[WarmUp])
+  private val Switch = "CARPOOL_WARM_UP"
+  private val RowsPerCore = 30000
+  private val MostMillis = 10000L
+
+  /**
+   * Not if the operator says no, nor where the nodes on the driver's machine claim more than twice
+   * the processors that it has: it would run out of time with little done.
+   */
+  def isWanted(cluster: Cluster): Boolean = {
+    val claimed = cluster.nodes.filter(_.host == cluster.self.host).map(_.cores).sum
+    !sys.env.get(Switch).contains("0") && claimed <= 2 * Runtime.getRuntime.availableProcessors
+  }
+}
