@@ -37,7 +37,14 @@ case class StableSortExec(sortOrder: Seq[SortOrder], child: SparkPlan)
   /** The name of the generated field that holds the sorter. */
   private var sorter: String = _
 
-  override protected def doProduce(ctx: CodegenContext): String = {
+  /**
+   * For a parent that pulls rows, in place of `produce`.
+   *
+   * @return
+   *   statements that sort the input the first time they run, and an expression for the next row,
+   *   which is null after the last
+   */
+  def produceOnDemand(ctx: CodegenContext): (String, String) = {
     sorter = ctx.addMutableState(classOf[StableSorter].getName, "sorter", forceInline = true)
     val fillName = ctx.freshName("fillSorter")
     // The child's code may use `partitionIndex`, and may end up in a nested class.
@@ -47,13 +54,20 @@ case class StableSortExec(sortOrder: Seq[SortOrder], child: SparkPlan)
          |  ${child.asInstanceOf[CodegenSupport].produce(ctx, this)}
          |}""".stripMargin
     )
+    val sort =
+      s"""if ($sorter == null) {
+         |  $sorter = ${ctx.addReferenceObj("sorters", sorters)}.create();
+         |  $fill(partitionIndex);
+         |}""".stripMargin
+    (sort, s"$sorter.next()")
+  }
+
+  override protected def doProduce(ctx: CodegenContext): String = {
+    val (sort, nextRow) = produceOnDemand(ctx)
     val row = ctx.freshName("sortedRow")
-    s"""if ($sorter == null) {
-       |  $sorter = ${ctx.addReferenceObj("sorters", sorters)}.create();
-       |  $fill(partitionIndex);
-       |}
+    s"""$sort
        |while ($limitNotReachedCond $sorter != null) {
-       |  UnsafeRow $row = $sorter.next();
+       |  UnsafeRow $row = $nextRow;
        |  if ($row == null) break;
        |  ${consume(ctx, null, row)}
        |  if (shouldStop()) return;

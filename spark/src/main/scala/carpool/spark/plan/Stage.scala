@@ -6,6 +6,7 @@ import carpool.link.Digest
 import carpool.pool.{StoredFile, UserError}
 import carpool.spark.Settings
 import carpool.spark.task._
+import carpool.spark.window.CompiledWindows
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.{BindReferences, Literal}
@@ -91,7 +92,8 @@ final class Stage(
         val blocks = plan.session.sparkContext.broadcast(binder.fetch(stage))
         RowsBroadcastExec(output, new RowsBroadcast(blocks, stage.schema, mode))
     }
-    val withRows = ApplyColumnarRulesAndInsertTransitions(Nil, outputsColumnar = false)(bound)
+    val faster = UtcArithmetic(CompiledWindows(bound))
+    val withRows = ApplyColumnarRulesAndInsertTransitions(Nil, outputsColumnar = false)(faster)
     val rows = CollapseCodegenStages()(withRows).execute()
     val atLeastOneInput =
       if (rows.getNumPartitions > 0) rows else rows.context.parallelize(Seq.empty[InternalRow], 1)
