@@ -43,7 +43,7 @@ public final class NodeExchange implements CallHandler, FrameHandler, Closeable 
   public static final long LAST_FRAMES_MILLIS = 200;
 
   /** The folder, beside the stages, where the executor writes map outputs for adoption. */
-  static final String INCOMING = "incoming";
+  public static final String INCOMING = "incoming";
 
   private static final Logger LOG = LoggerFactory.getLogger(NodeExchange.class);
   private static final byte[] NOTHING = {};

@@ -52,6 +52,7 @@ public final class Daemon {
     logToFile(self);
 
     Node node = resources.add(Node.serve(poolDir, id, Patience.DEFAULT));
+    resources.add(DiskWatchdog.of(Path.of(self.dir())));
     Pool pool = node.join();
     resources.add(new Supervision(pool, self, node.candidacy(), poolDir, jvm));
     LoggerFactory.getLogger(Daemon.class).info("up, on {}", self.socketAddress());

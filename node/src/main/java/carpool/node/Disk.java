@@ -2,12 +2,16 @@ package carpool.node;
 
 import carpool.exchange.DiskBudget;
 import carpool.link.RefusedException;
+import java.io.File;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
 import java.util.function.LongSupplier;
 
 /**
  * A node's one {@link DiskBudget}, shared by its store and its exchange. It keeps a reserve, for
- * logs, spills and ZooKeeper, within both the declared size and the file system's free space.
+ * logs and ZooKeeper, within both the declared size and the file system's free space.
  */
 final class Disk implements DiskBudget {
   private static final long MAX_FILE_SYSTEM_RESERVE_BYTES = 256L << 20;
@@ -17,6 +21,7 @@ final class Disk implements DiskBudget {
   private final long fileSystemReserveBytes;
   private final LongSupplier fileSystemFreeBytes;
   private long usedBytes;
+  private long unreservedBytes;
   private boolean enforced;
 
   Disk(String nodeName, long declaredBytes, LongSupplier fileSystemFreeBytes) {
@@ -48,13 +53,27 @@ final class Disk implements DiskBudget {
     usedBytes -= bytes;
   }
 
+  /** Takes note of what is in these folders, where the executor writes without asking first. */
+  void measureUnreserved(List<Path> folders) {
+    long bytes = folders.stream().map(Path::toFile).mapToLong(Disk::bytesIn).sum();
+    synchronized (this) {
+      unreservedBytes = bytes;
+    }
+  }
+
+  /** A file that vanishes meanwhile counts as nothing. */
+  private static long bytesIn(File file) {
+    File[] entries = file.listFiles();
+    return entries == null ? file.length() : Arrays.stream(entries).mapToLong(Disk::bytesIn).sum();
+  }
+
   synchronized long usedBytes() {
     return usedBytes;
   }
 
   synchronized long freeBytes() {
     long onFileSystem = fileSystemFreeBytes.getAsLong() - fileSystemReserveBytes;
-    return Math.max(0, Math.min(capacityBytes - usedBytes, onFileSystem));
+    return Math.max(0, Math.min(capacityBytes - usedBytes - unreservedBytes, onFileSystem));
   }
 
   /** What to tell a caller about a failed read or write. */

@@ -32,6 +32,7 @@ import java.util.function.IntFunction;
 final class Node implements AutoCloseable {
   private static final int COPY_THREADS = 12;
   private static final int DISK_THREADS = 4;
+  private static final long DISK_USE_MILLIS = 500;
 
   private final Path poolDir;
   private final PoolSpec spec;
@@ -154,6 +155,9 @@ final class Node implements AutoCloseable {
                 disk,
                 resources.threads("disk", DISK_THREADS))));
     disk.enforce();
+    List<Path> unreserved =
+        List.of(Jvm.executorTemp(self), self.stages().resolve(NodeExchange.INCOMING));
+    resources.add(new Chore("disk-use", DISK_USE_MILLIS, () -> disk.measureUnreserved(unreserved)));
     for (Path folder :
         List.of(self.blobs(), self.scratch(), self.stages(), self.localSocket().getParent())) {
       makePrivate(folder);

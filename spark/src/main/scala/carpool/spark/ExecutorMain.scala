@@ -16,6 +16,7 @@ object ExecutorMain {
     sys.props ++= Settings.security(PoolSecret.load(PoolSpec.secretDir(poolDir)))
     sys.props ++= Settings.executorAddresses(node)
     LocalNode.become(node)
+    LocalNode.current.watchDisk()
     Tasks.serve(args(2), node.id, node.address, node.cores)
   }
 }

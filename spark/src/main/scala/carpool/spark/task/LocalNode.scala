@@ -3,6 +3,7 @@ package carpool.spark.task
 import java.io.{ByteArrayInputStream, IOException, InputStream}
 import java.nio.file.{Files, Path}
 import java.util.concurrent.{CompletableFuture, CompletionException, ThreadLocalRandom}
+import java.util.concurrent.TimeUnit.MILLISECONDS
 
 import carpool.exchange.{DiskBudget, LocalExchange}
 import carpool.exchange.driver.{Part, StageFailure}
@@ -21,6 +22,17 @@ final class LocalNode private (spec: NodeSpec) {
     request => await(calls.call(spec.id, request, new Meter)),
     () => ThreadLocalRandom.current().nextLong()
   )
+
+  @volatile private var isFull = false
+
+  /** Spills ask nobody for room, so the daemon measures them and tasks stop when none is left. */
+  def watchDisk(): Unit = store
+    .stats(spec.id)
+    .thenAccept(disk => isFull = disk.freeBytes == 0)
+    .whenCompleteAsync((_, _) => watchDisk(), CompletableFuture.delayedExecutor(500, MILLISECONDS))
+
+  def requireRoom(): Unit =
+    if (isFull) throw new StageFailure(Blame.DISK, s"the disk of ${spec.name} is full")
 
   /** Verified. The daemon fetches a chunk that is damaged, or that this node does not hold. */
   def chunk(file: StoredFile): InputStream = {

@@ -37,9 +37,10 @@ final class TaskRDD[R](
 
   override def compute(split: Partition, task: TaskContext): Iterator[Outcome[R]] =
     try {
-      val results = Using.resource(writer.open(LocalNode.current)) { out =>
+      val node = LocalNode.current
+      val results = Using.resource(writer.open(node)) { out =>
         split.asInstanceOf[TaskRDD.Inputs].splits.toList.map { input =>
-          def pass() = Tasks.asPartition(task, input.index, inputs) { own =>
+          def pass() = Tasks.asPartition(task, input.index, inputs, node.requireRoom _) { own =>
             out.write(input.index, rows.iterator(input, own))
           }
           Seq.fill(writer.passes)(pass()).last

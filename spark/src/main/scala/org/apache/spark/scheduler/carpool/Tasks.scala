@@ -21,9 +21,9 @@ object Tasks {
   /**
    * Runs `body` as if it were a task of its own for that partition. So an input sees the same
    * partition id on every holder, however inputs are packed into tasks, and its operators give back
-   * their memory before the next input begins.
+   * their memory before the next input begins. Operators call `check` often, and it may throw.
    */
-  def asPartition[T](task: TaskContext, partition: Int, partitions: Int)(
+  def asPartition[T](task: TaskContext, partition: Int, partitions: Int, check: () => Unit)(
       body: TaskContext => T
   ): T = {
     val own = new TaskContextImpl(
@@ -41,7 +41,10 @@ object Tasks {
       task.resources()
     ) {
       override def isInterrupted(): Boolean = task.isInterrupted()
-      override def killTaskIfInterrupted(): Unit = task.killTaskIfInterrupted()
+      override def killTaskIfInterrupted(): Unit = {
+        task.killTaskIfInterrupted()
+        check()
+      }
     }
     TaskContext.setTaskContext(own)
     try {

@@ -1,0 +1,56 @@
+package carpool.node;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * Turns a disk that hangs into a crash. A daemon stuck on its disk would go on answering signs of
+ * life, so the others would wait for it; of one that has ended they know what to do.
+ */
+final class DiskWatchdog implements AutoCloseable {
+  static final long TICK_MILLIS = 2_000;
+
+  /** Counted in ticks and not by the clock, so that a pause of the whole process is not blamed. */
+  private static final int MOST_SILENT_TICKS = 60;
+
+  private final AtomicInteger silentTicks = new AtomicInteger();
+  private final Resources chores = new Resources();
+
+  /** Runs {@code onHang} when {@code touch} has not returned, even with an error, for too long. */
+  DiskWatchdog(long tickMillis, Chore.Step touch, Runnable onHang) {
+    Chore.Step probe =
+        () -> {
+          try {
+            touch.run();
+          } catch (IOException e) {
+            // A full or failing disk answers, and so refuses work by itself.
+          }
+          silentTicks.set(0);
+        };
+    Chore.Step count =
+        () -> {
+          if (silentTicks.incrementAndGet() == MOST_SILENT_TICKS) {
+            onHang.run();
+          }
+        };
+    chores.add(new Chore("disk-probe", 5 * tickMillis, probe));
+    chores.add(new Chore("disk-watchdog", tickMillis, count));
+  }
+
+  /** Halts the process, without a word in the log: that is on the same disk. */
+  static DiskWatchdog of(Path folder) {
+    Path file = folder.resolve("disk-probe");
+    return new DiskWatchdog(
+        TICK_MILLIS,
+        () -> Files.write(file, new byte[1], StandardOpenOption.CREATE, StandardOpenOption.DSYNC),
+        () -> Runtime.getRuntime().halt(1));
+  }
+
+  @Override
+  public void close() {
+    chores.close();
+  }
+}
