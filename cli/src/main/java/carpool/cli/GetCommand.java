@@ -37,7 +37,7 @@ final class GetCommand extends PoolCommand {
       try (var folder = new OutputFolder(target);
           var calls = pool.newCalls(null);
           var progress = new Progress()) {
-        new Download(pool.spec(), new StoreClient(calls), progress)
+        new Download(pool.spec(), pool.membership().live(), new StoreClient(calls), progress)
             .into(folder.draft(), output.files());
         folder.publish();
       }

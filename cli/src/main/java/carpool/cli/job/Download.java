@@ -9,15 +9,21 @@ import carpool.pool.StoredFile;
 import carpool.pool.UserError;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 
-/** Fetches an output's files, several at a time, each from any holder that has it intact. */
-public record Download(PoolSpec spec, StoreClient store, Progress progress) {
+/**
+ * Fetches an output's files, several at a time, each from any holder that has it intact.
+ *
+ * @param live these are asked first: a machine that is gone refuses nothing, and must be waited for
+ */
+public record Download(PoolSpec spec, Set<Integer> live, StoreClient store, Progress progress) {
   private static final int FILES_AT_ONCE = 8;
 
   /**
@@ -51,7 +57,8 @@ public record Download(PoolSpec spec, StoreClient store, Progress progress) {
       throw new IOException("the journal names a file outside the output's folder: " + file.name());
     }
     try {
-      store.download(file, target);
+      Comparator<Integer> liveFirst = Comparator.comparing(node -> !live.contains(node));
+      store.download(file.withHolders(file.holders().stream().sorted(liveFirst).toList()), target);
       return target;
     } catch (RefusedException | UnreachableException e) {
       List<String> holders = file.holders().stream().map(id -> spec.node(id).name()).toList();
