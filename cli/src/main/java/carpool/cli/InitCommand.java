@@ -20,7 +20,7 @@ final class InitCommand extends PoolCommand {
       names = "--pool",
       required = true,
       paramLabel = "FILE",
-      description = "The nodes, in TOML: see docs/pools.md.")
+      description = "The nodes, in TOML: see docs/deploying.md.")
   private Path poolFile;
 
   @Override

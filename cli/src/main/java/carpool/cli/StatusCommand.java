@@ -16,7 +16,7 @@ final class StatusCommand extends PoolCommand {
   private boolean json;
 
   @Override
-  int run(LocalPool local) throws IOException {
+  int run(LocalPool local) throws IOException, InterruptedException {
     PoolStatus status = PoolStatus.of(local);
     System.out.print(json ? Json.pretty(status) + "\n" : status.toText());
     return ExitCode.OK;

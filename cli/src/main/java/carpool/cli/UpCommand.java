@@ -4,6 +4,7 @@ import carpool.cli.host.LinkRate;
 import carpool.cli.host.LocalPool;
 import carpool.cli.host.ShapedLink;
 import carpool.cli.host.Startup;
+import carpool.cli.report.PoolStatus;
 import carpool.cli.setup.PoolFile;
 import carpool.cli.setup.PoolRequest;
 import carpool.cli.setup.StandardNodes;
@@ -78,7 +79,7 @@ final class UpCommand extends PoolCommand {
           isNew
               ? local.create(request().orElseThrow().toSpec(local.dir(), new Random()))
               : local.spec();
-      warn(spec, progress);
+      warnOfMemory(progress);
       if (forceQuorum) {
         spec.keepers().stream()
             .filter(id -> local.isHere(spec.node(id)))
@@ -86,6 +87,9 @@ final class UpCommand extends PoolCommand {
       }
       try {
         int started = new Startup(local, progress).run();
+        if (!local.hasMulticast()) {
+          progress.print(PoolStatus.NO_MULTICAST);
+        }
         progress.print(
             "The pool in %s is ready: %d nodes, %d of them started now."
                 .formatted(local.dir(), spec.nodes().size(), started));
@@ -140,11 +144,7 @@ final class UpCommand extends PoolCommand {
     return true;
   }
 
-  private void warn(PoolSpec spec, Progress progress) {
-    if (!spec.multicast()) {
-      progress.print(
-          "This network has no multicast, so coding would save nothing: `auto` will run jobs uncoded.");
-    }
+  private void warnOfMemory(Progress progress) {
     if (nodes != null && !nodes.fit(StandardNodes.hostMemoryBytes())) {
       progress.print(
           "This host has too little memory for so many nodes: large jobs may exhaust it.");

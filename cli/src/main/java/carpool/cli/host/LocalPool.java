@@ -2,6 +2,7 @@ package carpool.cli.host;
 
 import carpool.link.PoolSecret;
 import carpool.node.Jvm;
+import carpool.node.MulticastCheck;
 import carpool.pool.NodeSpec;
 import carpool.pool.PoolSpec;
 import java.io.Closeable;
@@ -44,6 +45,11 @@ public final class LocalPool {
 
   public boolean isHere(NodeSpec node) {
     return Network.isHere(node);
+  }
+
+  /** Whether this machine's multicasts reach the nodes that are up. It may take a few seconds. */
+  public boolean hasMulticast() throws IOException, InterruptedException {
+    return new MulticastCheck(spec(), PoolSecret.load(PoolSpec.secretDir(dir)), null).check();
   }
 
   /** Whether any node runs on this host. */

@@ -22,6 +22,10 @@ import java.util.stream.Collectors;
 /** One attempt to start this host's nodes that are down, and to see the pool ready. */
 public final class Startup {
   private static final Duration PATIENCE = Duration.ofMinutes(5);
+
+  /** Another machine may be gone for good, and this one's nodes must start all the same. */
+  private static final Duration PATIENCE_WITH_OTHER_MACHINES = Duration.ofSeconds(30);
+
   private static final long POLL_MILLIS = 200;
   private static final String QUORUM = "ZooKeeper (after a full stop it needs all its keepers)";
   private static final String USER_ERROR_PREFIX = "carpool: ";
@@ -30,7 +34,9 @@ public final class Startup {
   private final PoolSpec spec;
   private final Progress progress;
   private final Map<NodeSpec, Process> started = new LinkedHashMap<>();
+  private final Deadline otherMachines = Deadline.after(PATIENCE_WITH_OTHER_MACHINES);
   private volatile String awaited = QUORUM;
+  private volatile List<NodeSpec> absent = List.of();
 
   public Startup(LocalPool local, Progress progress) {
     this.local = local;
@@ -70,6 +76,9 @@ public final class Startup {
       }
       checkDaemons();
       ready = true;
+      if (!absent.isEmpty()) {
+        progress.print("Carrying on without " + names(absent) + ", on other machines.");
+      }
       return started.size();
     } finally {
       watcher.interrupt();
@@ -117,19 +126,24 @@ public final class Startup {
 
   /** ZooKeeper remembers the killed until their sessions expire, so each must also answer. */
   private Optional<String> missing(Roll roll) {
-    String absent =
+    absent =
         spec.nodes().stream()
             .filter(
                 node ->
                     !roll.members().contains(node.id()) || !Network.listens(node.socketAddress()))
-            .map(NodeSpec::name)
-            .collect(Collectors.joining(", "));
-    if (!absent.isEmpty()) {
-      return Optional.of(absent);
+            .toList();
+    List<NodeSpec> needed =
+        absent.stream().filter(node -> local.isHere(node) || !otherMachines.hasPassed()).toList();
+    if (!needed.isEmpty()) {
+      return Optional.of(names(needed));
     }
     boolean driverIsReady =
         roll.driver().filter(DriverAddress::ready).filter(Network::listens).isPresent();
     return driverIsReady ? Optional.empty() : Optional.of("the driver and its executors");
+  }
+
+  private static String names(List<NodeSpec> nodes) {
+    return nodes.stream().map(NodeSpec::name).collect(Collectors.joining(", "));
   }
 
   private static Path output(NodeSpec node) {

@@ -34,6 +34,9 @@ public record PoolStatus(
     @JsonInclude(JsonInclude.Include.NON_NULL) Long linkBytes,
     List<Node> nodes) {
 
+  public static final String NO_MULTICAST =
+      "This network has no multicast, so coding would save nothing: `auto` will run jobs uncoded.";
+
   private static final Duration PATIENCE = Duration.ofSeconds(10);
 
   /**
@@ -58,7 +61,7 @@ public record PoolStatus(
       boolean keeper,
       boolean driver) {}
 
-  public static PoolStatus of(LocalPool local) throws IOException {
+  public static PoolStatus of(LocalPool local) throws IOException, InterruptedException {
     PoolSpec spec = local.spec();
     Optional<Roll> roll = local.isDown() ? Optional.empty() : Roll.call(local.dir(), PATIENCE);
     Optional<DriverAddress> driver =
@@ -88,7 +91,7 @@ public record PoolStatus(
         roll.isPresent(),
         driver.map(at -> spec.node(at.node()).name()).orElse(null),
         driver.filter(DriverAddress::ready).isPresent(),
-        spec.multicast(),
+        roll.isPresent() ? local.hasMulticast() : spec.multicast(),
         local.link().bytes().orElse(null),
         nodes);
   }
@@ -122,7 +125,7 @@ public record PoolStatus(
           (node.keeper() ? "keeper " : "") + (node.driver() ? "driver" : ""));
     }
     String meter = linkBytes == null ? "" : Units.bytes(linkBytes) + " have crossed the link.\n";
-    return table + "\n" + verdict() + "\n" + meter;
+    return table + "\n" + verdict() + "\n" + (multicast ? "" : NO_MULTICAST + "\n") + meter;
   }
 
   private String verdict() {
@@ -130,7 +133,8 @@ public record PoolStatus(
       return "The pool is down: `carpool up` starts it.";
     }
     if (!quorum) {
-      return "ZooKeeper does not answer: most keepers must be up. `carpool up` restarts them.";
+      return "ZooKeeper does not answer: most keepers must be up, and after a full stop all of them."
+          + " `carpool up` restarts those on this machine.";
     }
     return driverReady ? "The pool takes jobs." : "No driver is ready yet: jobs will wait for one.";
   }
