@@ -80,9 +80,11 @@ public final class Jvm {
     flags.add("-XX:ActiveProcessorCount=" + Math.max(2, node.cores()));
     Collections.addAll(
         flags,
+        // Sorts and hash maps reach all over the heap. Where Linux declines, the JVM carries on.
+        "-XX:+UseTransparentHugePages",
         // Every stage brings new classes, and C2 would compile the same helpers into each of them
         // while the rows wait in slow code.
-        "-XX:InlineSmallCode=1000",
+        "-XX:InlineSmallCode=500",
         "-XX:FreqInlineSize=150",
         "-XX:MaxInlineLevel=9",
         "-XX:+UnlockDiagnosticVMOptions",
