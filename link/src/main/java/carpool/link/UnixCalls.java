@@ -1,5 +1,6 @@
 package carpool.link;
 
+import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollDomainSocketChannel;
 import io.netty.channel.unix.DomainSocketAddress;
 import java.io.Closeable;
@@ -14,6 +15,7 @@ public final class UnixCalls implements Calls, Closeable {
   private final Connections connections;
 
   public UnixCalls(Path socket) {
+    Epoll.ensureAvailability(); // Loads the native library, which making a channel does not.
     DomainSocketAddress remote = new DomainSocketAddress(socket.toString());
     connections =
         new Connections(
