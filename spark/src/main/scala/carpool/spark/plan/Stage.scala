@@ -92,7 +92,8 @@ final class Stage(
         val blocks = plan.session.sparkContext.broadcast(binder.fetch(stage))
         RowsBroadcastExec(output, new RowsBroadcast(blocks, stage.schema, mode))
     }
-    val faster = UtcArithmetic(CompiledWindows(bound))
+    // These change no row, which is why the id need not know of them.
+    val faster = UtcArithmetic(CompiledWindows(RedundantSteps(bound)))
     val withRows = ApplyColumnarRulesAndInsertTransitions(Nil, outputsColumnar = false)(faster)
     val rows = CollapseCodegenStages()(withRows).execute()
     val atLeastOneInput =
