@@ -61,6 +61,8 @@ and we did not find out whether that was noise.
 `RedundantSteps`, with sharing: job 27 went from 14.8 to 10.1. Six other jobs with aggregates went from 25.1 to 24.1 in all, which is
 within the noise.
 
+On a pool of three nodes, with all three rewrites, all 40 outputs equalled DuckDB's.
+
 ## Not done
 
 - Hash aggregation into many groups waits on memory: `BytesToBytesMap.safeLookup` had 12% of the samples of ten jobs that
