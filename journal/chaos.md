@@ -1,0 +1,64 @@
+# Faults on a real pool
+
+The simulation covers the exchange and the commit. It has no Spark, no ZooKeeper, no loader and no command line, and those had never
+met a fault together. [docs/guarantees.md](../docs/guarantees.md) says what `carpool chaos` does; this is why, and what it found.
+
+## Cutting a node off
+
+On loopback, Spark's and ZooKeeper's client sockets are unbound and leave from 127.0.0.1. A rule on a node's address misses them, so a
+"partitioned" leader keeps its seat. These options were argued, not measured.
+
+| Option | Why not |
+|---|---|
+| Find each node's sockets in /proc, and match their ports | A new connection gets through until the next look |
+| Match by cgroup or user | Needs root, and changes the host |
+| Bind every socket | Spark has no setting for it |
+| **A network namespace for each node, on a bridge** | Chosen. A rule on the port catches everything |
+
+Only the last can keep a multicast from one receiver. It also runs the pool as real machines do, each node a failure domain.
+
+## What it found
+
+| Fault | What happened | Cause and cure |
+|---|---|---|
+| The leader's disk is full | A sort failed: "the disk of large1 is full: it needs 2,625 bytes" | The driver read range samples and broadcasts only through its own node. It now tries the others in turn (`Fetch`) |
+| Any node's disk is full | Loads of under 1 MB failed: "the table does not fit" | The layout took in every live node. Those without room are now left out (`Placement`) |
+| Every process is killed | `RestartTest`'s two blackouts took 108 and 130 s | By the code, a waiting `run` sat out ZooKeeper's minute before it saw that the pool was down. It now looks every second |
+
+No run gave a wrong or lost output, or hung.
+
+Wrong guess: the first version lifted every fault within 9 s, so a pool that merely waited would have passed. The second bug
+struck once in 80 such faults, and twice in 11 that lasted. Hence `--lasting`.
+
+Slow, but correct: when a chunk's last copy is gone, the job tries 16 times before it fails and names it. That test took 129 s.
+
+## The runs
+
+Nodes 1,4,1, on a 32-core machine whose load average was 45 to 135. The loader and the reference ran without the C2 compiler, to save
+processor time; the nodes ran as they ship.
+
+| Build | Seed | Faults | Of them lasting | Violations | |
+|---|---|---|---|---|---|
+| Before the cures | 1 | 5 | 0 | 0 | Ended by a mistake in the harness's nftables rule |
+| Before the cures | 1 | 80 | 0 | 2 | Both full-disk bugs. Stopped by hand |
+| With the first | 2 | 21 | 11 | 2 | The load bug, twice. Stopped by hand |
+| With all | 5 | 19 | 11 | 0 | Stopped by hand |
+| With all | 3 | 10 | 2 | 0 | `ChaosTest`, on nodes 4,1,0: 307 s |
+| **52a90d3** | 11 | **99** | 6 | **0** | `--faults 110 --lasting 10 --rows 400000 --minutes 15` |
+| **52a90d3** | 12 | **108** | 0 | **0** | `--faults 110 --lasting 0 --rows 400000 --minutes 14` |
+
+The last two runs together: 207 faults and two blackouts, during 992 commands. 582 outputs were compared with the reference.
+
+| | |
+|---|---|
+| By kind | kill 27, pause 28, slow 31, partition 20, one-way 19, loss 20, full disk 15, wiped disk 15, old disk 16, flipped bits 16 |
+| By role | client 24, driver 10, executor 12, daemon 11, worker 38, leader 39, keeper 36, ZooKeeper's leader 37 |
+| By phase (several at once) | load 20, map 94, shuffle 155, reduce 45, commit 35 |
+
+## What this does not show
+
+- A phase is the pool's, not the victim's: some node was in it as the fault struck. Not every kind met every role in every phase.
+- Only 6 of the 207 were lasting. Such faults take 10 to 50 s each, and deserve a long run of their own.
+- A fault on a client excuses that client's command, so `load` and `get` are not required to ride out a partition of their own machine.
+- P5 is checked once in a run, by the blackout, and not after each change of driver. The simulation checks that.
+- The tables are a few MB, so no task spills and no transfer is long.
