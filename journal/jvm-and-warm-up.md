@@ -84,6 +84,11 @@ more than twice its processors, or with `CARPOOL_WARM_UP=0`. It runs uncoded, so
 **It saves nothing: it moves work from the night into `up`, and adds some.** That suits a pool that is
 started before it is needed. A benchmark that leaves out the start should say whether it was on.
 
+On the 2,10,3 pod, on a host with twice as many runnable threads as cores, it ran out of time and `up`
+took 26 s. Seven seconds later no stage file or blob was left, and plain daemons had 121 to 131 MB,
+which is over the 120 MB target; one that had not been warmed had 115. A job submitted in the middle of
+a warm-up on three nodes ended it, and was complete 3 s after its submission.
+
 ## All together
 
 Short, side by side, all with the class archive. CPU seconds are those of all processes.
