@@ -18,7 +18,12 @@ import java.util.Map;
  * The measurements behind ours are in journal/jvm-and-warm-up.md.
  */
 public final class Jvm {
-  private static final long DRIVER_HEAP_BYTES = 3L << 30;
+  private static final long LEAST_DRIVER_HEAP_BYTES = 1L << 30;
+  private static final long LEAST_EXECUTOR_HEAP_BYTES = 512L << 20;
+  private static final long DAEMON_BYTES = 200L << 20;
+
+  /** What a Spark process takes beside its heap: classes, compiled code, buffers and stacks. */
+  private static final long OFF_HEAP_BYTES = 400L << 20;
 
   private final Path home;
   private final Map<String, String> environment;
@@ -66,7 +71,7 @@ public final class Jvm {
   }
 
   public List<String> driver(Path poolDir, NodeSpec node) {
-    List<String> flags = sparkFlags(DRIVER_HEAP_BYTES);
+    List<String> flags = sparkFlags(driverHeapBytes(node));
     flags.add("-XX:+ExitOnOutOfMemoryError");
     flags.add("-XX:ParallelGCThreads=4");
     // Planning runs much code briefly, on many threads. Profiling it for C2 doubles its cost.
@@ -76,7 +81,7 @@ public final class Jvm {
   }
 
   public List<String> executor(Path poolDir, NodeSpec node, String driverUrl) {
-    List<String> flags = sparkFlags(node.memoryBytes() / 4 * 3);
+    List<String> flags = sparkFlags(executorHeapBytes(node, driverUrl));
     flags.add("-XX:ActiveProcessorCount=" + Math.max(2, node.cores()));
     Collections.addAll(
         flags,
@@ -98,6 +103,19 @@ public final class Jvm {
   /** A client that needs Spark, such as the loader. */
   public List<String> spark(String mainClass, long heapBytes, List<String> arguments) {
     return command(sparkFlags(heapBytes), "CLIENT", "spark", mainClass, arguments);
+  }
+
+  private static long driverHeapBytes(NodeSpec node) {
+    return Math.max(LEAST_DRIVER_HEAP_BYTES, node.memoryBytes() / 4);
+  }
+
+  /** What the node's other processes leave of its memory, the driver included if it runs here. */
+  private static long executorHeapBytes(NodeSpec node, String driverUrl) {
+    long left = node.memoryBytes() - DAEMON_BYTES - OFF_HEAP_BYTES;
+    if (driverUrl.contains("@" + node.address() + ":")) {
+      left -= driverHeapBytes(node) + OFF_HEAP_BYTES;
+    }
+    return Math.max(LEAST_EXECUTOR_HEAP_BYTES, Math.min(node.memoryBytes() / 4 * 3, left));
   }
 
   static Path driverTemp(NodeSpec node) {

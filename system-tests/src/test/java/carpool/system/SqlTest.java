@@ -173,6 +173,21 @@ class SqlTest {
   }
 
   @Test
+  void aBroadcastTooLargeForTheDriverFailsOnlyItsJob() {
+    Path sound = pool.folder().write("greedy/modest.sql", QUERIES.get("no_columns"));
+    pool.folder()
+        .write(
+            "greedy/greedy.sql",
+            "SELECT /*+ BROADCAST(b) */ max(length(pad) + shop) AS n FROM shops"
+                + " JOIN (SELECT id, repeat(first(note), 100) AS pad FROM orders GROUP BY id) b ON shop = id");
+
+    assertThat(pool.carpool("run", sound.getParent()).status()).isOne();
+
+    assertThat(pool.report().job("greedy").text("error")).contains("BROADCAST hint");
+    assertThat(pool.report().job("modest").text("state")).isEqualTo("complete");
+  }
+
+  @Test
   void aJobThatFailsInASharedShuffleFailsAlone() {
     String window = "SELECT id, lag(id) OVER (PARTITION BY buyer ORDER BY id) AS p FROM orders";
     Path sound = pool.folder().write("pair/sound.sql", window);

@@ -26,7 +26,7 @@ private final class JobPlanner(cluster: Cluster) {
   private def decide(night: Night, record: JobRecord, tables: Seq[Snapshot]): Decisions = {
     val segments = JobPlan.segmentsOf(tables)
     val earlier = Option(record.decisions).filter(_.tableSegments == segments)
-    val largest = tables.map(_.bytes).maxOption.getOrElse(0L)
+    val largest = tables.map(_.bulk).maxOption.getOrElse(0L)
     val rounds = largest / (JobPlanner.PartitionBytes * cluster.cores) + 1
     val salt = earlier.map(_.salt).filter(salt => !night.again || salt.startsWith(night.id))
     new Decisions(

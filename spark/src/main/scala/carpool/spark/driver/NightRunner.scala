@@ -35,7 +35,8 @@ final class NightRunner(cluster: Cluster) {
       .map(_.id)
       .toSet
       .intersect(cluster.pool.membership.live.asScala.map(_.toInt)) -- cluster.nodesWithExecutors
-    while (missing.nonEmpty && waitedMillis < MostExecutorWaitMillis) Thread.sleep(200)
+    def isWorthWaiting = missing.nonEmpty && waitedMillis < MostExecutorWaitMillis
+    while (cluster.nodesWithExecutors.isEmpty || isWorthWaiting) Thread.sleep(200)
     cluster.multicast.check()
     Thread.sleep(2 * Cluster.ExecutorPollMillis)
     if (WarmUp.isWanted(cluster)) new WarmUp(cluster, runs).run()

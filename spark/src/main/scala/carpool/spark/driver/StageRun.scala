@@ -12,7 +12,7 @@ import carpool.exchange.driver.StageFailure.Blame
 import carpool.link.{Digest, WireReader, WireWriter}
 import carpool.pool.{Figures, StageReport}
 import carpool.spark.plan.Stage
-import carpool.spark.task.PieceWriter
+import carpool.spark.task.{PieceWriter, RowsBroadcast}
 
 /** A stage that shuffles, run once for all the jobs that need it. */
 private final class StageRun(
@@ -62,7 +62,10 @@ private final class StageRun(
   }
 
   /** The blocks of a stage of one partition. */
-  lazy val blocks: Future[Array[Byte]] = ready.flatMap(new Fetch(cluster, _).blocks())
+  lazy val blocks: Future[Array[Byte]] = ready.flatMap { done =>
+    RowsBroadcast.requireSmall(done.bytes(0))
+    new Fetch(cluster, done).blocks()
+  }
 
   /** The name of its data on the nodes, once it has any. */
   def storedAs: Option[Digest] = shuffle.map(_.id)

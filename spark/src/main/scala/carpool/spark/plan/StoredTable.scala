@@ -15,6 +15,11 @@ import org.apache.spark.sql.types.{DataType, StructType}
 final class Snapshot(val table: Table) {
   val schema: StructType = DataType.fromJson(table.schemaJson).asInstanceOf[StructType]
   val bytes: Long = table.chunks.asScala.map(_.bytes).sum
+
+  /** Its bytes, or more if it compresses so well that they would hide how many rows it has. */
+  val bulk: Long =
+    math.max(bytes, table.chunks.asScala.map(_.rows).sum * (8 + schema.defaultSize) / 4)
+
   val segmentIds: Seq[String] = table.segments.asScala.map(_.id).toSeq
 
   /** Names these rows and no others. */
@@ -29,7 +34,7 @@ final case class StoredTable(snapshot: Snapshot, output: Seq[Attribute])
     with MultiInstanceRelation {
   override def newInstance(): StoredTable = copy(output = output.map(_.newInstance()))
 
-  override def computeStats(): Statistics = Statistics(math.max(1, snapshot.bytes))
+  override def computeStats(): Statistics = Statistics(math.max(1, snapshot.bulk))
 }
 
 object StoredTable {

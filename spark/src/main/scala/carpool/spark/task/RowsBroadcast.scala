@@ -5,6 +5,7 @@ import java.io.ByteArrayInputStream
 import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 
+import carpool.pool.UserError
 import carpool.spark.columnar.BlockDecoder
 import org.apache.spark.broadcast.Broadcast
 import org.apache.spark.rdd.RDD
@@ -45,20 +46,36 @@ final class RowsBroadcast(blocks: Broadcast[Array[Byte]], schema: StructType, mo
 }
 
 object RowsBroadcast {
+  private val MostBytes = Runtime.getRuntime.maxMemory / 4
+  private val RowOverheadBytes = 64
 
   /** Tables live as long as Spark keeps the blocks. Joins may build them on different keys. */
   private val built = java.util.Collections.synchronizedMap(
     new java.util.WeakHashMap[Array[Byte], mutable.Map[BroadcastMode, Any]]
   )
 
+  /** Rows that every process must hold may not take a process down, and other jobs with it. */
+  def requireSmall(bytes: Long): Unit = if (bytes > MostBytes) {
+    throw new UserError(
+      s"the job broadcasts over ${MostBytes >> 20} MB, too much for a node's memory: " +
+        "remove its BROADCAST hint, or give the join an equality and a MERGE hint"
+    )
+  }
+
   def decode(blocks: Array[Byte], schema: StructType): Array[InternalRow] = {
     val decoder = new BlockDecoder(schema, schema.indices.toArray)
     val toUnsafe = UnsafeProjection.create(schema)
+    var bytes = 0L
     try
       decoder
         .batches(new ByteArrayInputStream(blocks))
         .flatMap(_.rowIterator.asScala)
-        .map[InternalRow](toUnsafe(_).copy())
+        .map[InternalRow] { row =>
+          val copy = toUnsafe(row).copy()
+          bytes += copy.getSizeInBytes + RowOverheadBytes
+          requireSmall(bytes)
+          copy
+        }
         .toArray
     finally decoder.close()
   }
