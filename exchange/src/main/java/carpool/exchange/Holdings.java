@@ -4,10 +4,21 @@ import carpool.link.Digest;
 import carpool.link.WireReader;
 import carpool.link.WireWriter;
 import java.util.List;
+import java.util.Set;
 
-/** What a node has of a stage: the outputs that it mapped and the bundles that it verified. */
+/** What a node has of a stage: the outputs that it mapped and the bundles that it received. */
 public record Holdings(List<MapReport> outputs, List<Received> received) {
-  public record Received(int input, Digest root, List<Integer> partitions) {}
+  /** Its root is {@link #UNVERIFIED} if frames have brought most of it, but nobody collected it. */
+  public record Received(int input, Digest root, List<Integer> partitions) {
+    static final Digest UNVERIFIED = new Digest(0, 0);
+
+    /** Would collecting this bundle cost less than sending it again? */
+    public boolean covers(Digest acceptedRoot, List<Integer> wanted) {
+      return root.equals(UNVERIFIED)
+          ? partitions.equals(wanted)
+          : root.equals(acceptedRoot) && Set.copyOf(partitions).containsAll(wanted);
+    }
+  }
 
   byte[] encode() {
     return new WireWriter()

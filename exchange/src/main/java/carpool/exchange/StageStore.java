@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -35,7 +36,7 @@ final class StageStore implements Closeable {
   /** By input, newest first. There is more than one only if the map is not deterministic. */
   private final Map<Integer, List<MapOutput>> outputs = new TreeMap<>();
 
-  private final Map<Arrival, Region> arrivals = new HashMap<>();
+  private final Map<Arrival, Region> arrivals = new LinkedHashMap<>();
   private final Map<Long, SortedMap<Integer, Digest>> acceptedBySession = new HashMap<>();
   private final Set<Integer> damagedInputs = new HashSet<>();
   private long reservedBytes;
@@ -156,7 +157,16 @@ final class StageStore implements Closeable {
   }
 
   synchronized Holdings holdings() {
-    return new Holdings(allOutputs().stream().map(MapOutput::report).toList(), inbox.received());
+    List<Holdings.Received> received = new ArrayList<>(inbox.received());
+    arrivals.forEach(
+        (bundle, region) -> {
+          if (region.missingBytes() < region.length() / 2) {
+            received.add(
+                new Holdings.Received(
+                    bundle.input, Holdings.Received.UNVERIFIED, bundle.partitions));
+          }
+        });
+    return new Holdings(allOutputs().stream().map(MapOutput::report).toList(), received);
   }
 
   private synchronized List<MapOutput> allOutputs() {

@@ -2,7 +2,6 @@ package carpool.exchange.driver;
 
 import carpool.coding.Layout;
 import carpool.coding.Member;
-import carpool.exchange.Holdings;
 import carpool.exchange.MapReport;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -11,7 +10,6 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -30,7 +28,7 @@ final class Offers {
   private final Tally tally;
   private final Seating seating;
   private final Map<Integer, List<Integer>> shares;
-  private final Map<Integer, Set<Holdings.Received>> heldBefore;
+  private final Leftovers leftovers;
   private final Waves waves;
   private final double podCapacity;
   private final Map<Integer, Double> keyShares = new TreeMap<>();
@@ -47,7 +45,7 @@ final class Offers {
       Deliveries deliveries,
       Tally tally,
       Seating seating,
-      Map<Integer, Set<Holdings.Received>> heldBefore) {
+      Leftovers leftovers) {
     this.pod = pod;
     this.plan = plan;
     this.outputs = outputs;
@@ -55,7 +53,7 @@ final class Offers {
     this.tally = tally;
     this.seating = seating;
     this.shares = seating.shares();
-    this.heldBefore = heldBefore;
+    this.leftovers = leftovers;
     this.waves = new Waves(pod, plan.id(), plan.priority(), shares, tally);
     this.podCapacity = pod.members().stream().mapToDouble(Member::capacity).sum();
     shares.forEach(
@@ -81,10 +79,7 @@ final class Offers {
     shares.forEach(
         (owner, partitions) -> {
           long bytes = report.bundleBytes(partitions);
-          Holdings.Received bundle = new Holdings.Received(input, report.root(), partitions);
-          if (bytes == 0
-              || mappers.contains(owner)
-              || heldBefore.getOrDefault(owner, Set.of()).contains(bundle)) {
+          if (bytes == 0 || mappers.contains(owner) || leftovers.cover(owner, report, partitions)) {
             return;
           }
           if (layout != null) {

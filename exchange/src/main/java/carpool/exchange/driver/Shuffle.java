@@ -11,12 +11,9 @@ import carpool.exchange.driver.StageFailure.Blame;
 import carpool.link.Digest;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -58,7 +55,7 @@ public final class Shuffle {
   private final Outputs outputs;
   private final Deliveries deliveries;
   private final CompletableFuture<Void> ready = new CompletableFuture<>();
-  private final Map<Integer, Set<Holdings.Received>> heldBefore = new HashMap<>();
+  private final Leftovers leftovers = new Leftovers();
   private final Map<Integer, List<Integer>> mappersByInput = new TreeMap<>();
   private final List<Integer> accepted = new ArrayList<>();
   private final long[] partitionBytes;
@@ -101,7 +98,7 @@ public final class Shuffle {
   }
 
   private void reuse(int node, Holdings holdings) {
-    heldBefore.put(node, new HashSet<>(holdings.received()));
+    holdings.received().forEach(bundle -> leftovers.add(node, bundle));
     for (MapReport report : holdings.outputs()) {
       if (report.input() < inputs.size() && report.pieceBytes().length == plan.partitions()) {
         outputs.of(report.input()).add(node, report);
@@ -146,7 +143,7 @@ public final class Shuffle {
       offers.offer(input);
     } else if (accepted.size() * SAMPLE_ONE_IN >= inputs.size()) {
       Seating seating = Seating.choose(pod, plan.seatsBySize, partitionBytes);
-      offers = new Offers(pod, plan, outputs, deliveries, tally, seating, heldBefore);
+      offers = new Offers(pod, plan, outputs, deliveries, tally, seating, leftovers);
       for (int each : inputs) {
         offers.expect(each, mappersByInput.getOrDefault(each, outputs.of(each).nodes()));
       }
@@ -210,7 +207,7 @@ public final class Shuffle {
   public CompletableFuture<Long> offerTo(Seating twins) {
     Tally apart = new Tally();
     Deliveries theirs = new Deliveries(pod, plan.id(), deliveries.session(), outputs, apart);
-    Offers again = new Offers(pod, plan, outputs, theirs, apart, twins, heldBefore);
+    Offers again = new Offers(pod, plan, outputs, theirs, apart, twins, leftovers);
     inputs.forEach(input -> again.expect(input, outputs.of(input).nodes()));
     inputs.forEach(again::offer);
     return again.finish(inputs.size()).thenApply(ignored -> apart.measuredBytes());

@@ -24,11 +24,13 @@ final class NightRunner(cluster: Cluster) {
   private val inCare = mutable.Map.empty[String, Submission]
   private val waiting = mutable.Queue.empty[Submission]
   private val running = mutable.Set.empty[Submission]
+  private var isServing = false
   private var isReading = false
   private var mustReadAgain = false
 
   /** Blocks until the nodes that are up have executors, or have had their chance, and are warm. */
   def prepare(): Unit = {
+    cluster.loop.execute(() => read()) // What an earlier driver left is planned meanwhile.
     val start = System.nanoTime()
     def waitedMillis = (System.nanoTime() - start) / 1000000
     def missing = cluster.nodes
@@ -44,6 +46,10 @@ final class NightRunner(cluster: Cluster) {
 
   /** Never returns. */
   def serve(): Unit = {
+    cluster.loop.execute { () =>
+      isServing = true
+      startMore()
+    }
     journal.watch(() => cluster.loop.execute(() => read()))
     cluster.every(ProgressMillis)(cluster.loop.execute(() => running.foreach(_.showProgress())))
     cluster.every(SweepMillis) {
@@ -140,7 +146,9 @@ final class NightRunner(cluster: Cluster) {
       read()
   }
 
-  private def startMore(): Unit = while (running.size < JobsAtOnce && waiting.nonEmpty) {
+  private def startMore(): Unit = while (
+    isServing && running.size < JobsAtOnce && waiting.nonEmpty
+  ) {
     val next = waiting.dequeue()
     running += next
     next.start()
