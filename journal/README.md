@@ -1,0 +1,27 @@
+# The journal
+
+One file for each design decision: the problem, the options with their numbers, the wrong guesses, and the choice. Times here were
+mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the careful ones.
+
+- [Byte-identical output](byte-identical-output.md)
+- [Faults on a real pool](chaos.md)
+- [Choosing r, and the order of the night](choosing-r.md)
+- [The codes](codes.md)
+- [The block format of chunks and pieces](columnar-encoding.md)
+- [Congestion control for multicast frames](congestion-control.md)
+- [The exchange: who knows what](exchange.md)
+- [Fingerprints](fingerprints.md)
+- [The JVMs' flags, and the warm-up](jvm-and-warm-up.md)
+- [The launcher](launcher.md)
+- [Keeping the link to holders of the pool secret](link-security.md)
+- [Loading](load.md)
+- [Writing the output files](output-files.md)
+- [Real machines: what broke when the nodes stopped sharing a host](real-machines.md)
+- [How we sit on Spark](running-on-spark.md)
+- [Sharing a shuffle between jobs](sharing.md)
+- [Simulating the exchange](simulation.md)
+- [A stable sort](stable-sort.md)
+- [The store and the daemon](store.md)
+- [The output's second copy](twins.md)
+- [A window operator in generated code](window-operator.md)
+- [ZooKeeper: what it doesn't give, and what we added](zookeeper.md)
