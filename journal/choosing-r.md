@@ -22,7 +22,7 @@ The stage gets the r at which `bytes x load(r) / link + r x CPU / cores` is leas
 | Three distinct counts (09) | 166 | 171 | 79 | 1 |
 | Daily totals (37) | 1.2 | 1.4 | 7 | 1 |
 
-"Real" is the report's uncoded bytes over 0.91. Bytes are predicted well. CPU is not: the same work was put at 20 s and at 56 s,
+"Real" is the report's uncoded bytes over 0.91. Bytes are predicted well. CPU is not: two maps of the whole log were put at 19 s and at 56 s,
 depending on how warm the executor was and how busy the host. So each chunk is mapped three times and the fastest pass counts. That
 errs towards a lower r.
 

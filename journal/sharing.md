@@ -2,7 +2,7 @@
 
 ## The problem
 
-In the first version's night, 13 jobs shuffled `scan_events` by `shipment_id`, each with its own few columns, and each mapped it four
+In the first version's night, 15 jobs shuffled `scan_events` by `shipment_id`, each with its own few columns, and each mapped it four
 times. Their stages were most of the coded bytes and most of the duplicated CPU.
 
 ## What is shared
