@@ -39,7 +39,10 @@ final class Child {
   static List<String> carpool(List<String> arguments) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
+    for (String flag : ManagementFactory.getRuntimeMXBean().getInputArguments()) {
+      // This process ends last, and would overwrite the child's archive. ./carpool looks for both.
+      command.add(flag.startsWith("-XX:ArchiveClassesAtExit=") ? flag + ".child" : flag);
+    }
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName()));
     command.addAll(arguments);
     return command;

@@ -87,11 +87,6 @@ public final class Jvm {
         flags,
         // Sorts and hash maps reach all over the heap. Where Linux declines, the JVM carries on.
         "-XX:+UseTransparentHugePages",
-        // Every stage brings new classes, and C2 would compile the same helpers into each of them
-        // while the rows wait in slow code.
-        "-XX:InlineSmallCode=500",
-        "-XX:FreqInlineSize=150",
-        "-XX:MaxInlineLevel=9",
         "-XX:+UnlockDiagnosticVMOptions",
         "-XX:CompilerDirectivesFile=" + home.resolve("lib/spark/executor.directives"));
     flags.add("-Djava.io.tmpdir=" + executorTemp(node));
@@ -134,6 +129,10 @@ public final class Jvm {
     flags.add("-XX:ReservedCodeCacheSize=384m");
     // Or loading Spark's classes sets off several full collections.
     flags.add("-XX:MetaspaceSize=256m");
+    // Every stage brings new classes, and C2 would compile the same helpers into each of them while
+    // the rows wait in slow code.
+    Collections.addAll(
+        flags, "-XX:InlineSmallCode=500", "-XX:FreqInlineSize=150", "-XX:MaxInlineLevel=9");
     Path classArchive = home.resolve("spark.jsa");
     if (Files.exists(classArchive)) {
       // The JVM passes over an archive of other jars or of another JVM, and needn't say so.
