@@ -40,6 +40,7 @@ final class Node implements AutoCloseable {
   private final Resources resources = new Resources();
   private Upkeep upkeep;
   private Candidacy candidacy;
+  private volatile boolean caughtUp;
 
   private Node(Path poolDir, int id) {
     this.poolDir = poolDir;
@@ -74,6 +75,7 @@ final class Node implements AutoCloseable {
   Pool join() throws InterruptedException {
     Pool pool = resources.add(Pool.open(poolDir));
     upkeep.catchUp(pool);
+    caughtUp = true;
     candidacy = new PodCandidacy(pool.membership(), self);
     upkeep.begin(pool, () -> candidacy.term() != Candidacy.NONE, resources);
     resources.add(pool.membership().join(self));
@@ -143,7 +145,8 @@ final class Node implements AutoCloseable {
             uploads,
             copier,
             resources.threads("copy", COPY_THREADS),
-            mender::missingCopies));
+            mender::missingCopies,
+            () -> caughtUp));
     services.add(
         NodeExchange.SERVICE,
         resources.add(

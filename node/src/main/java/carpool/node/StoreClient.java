@@ -77,7 +77,7 @@ public final class StoreClient {
         node,
         StoreOp.STATS.request(),
         new Meter(),
-        in -> new StoreStats(in.varint(), in.varint(), in.varint32(), in.varint32()));
+        in -> new StoreStats(in.varint(), in.varint(), in.varint32(), in.varint32(), in.bool()));
   }
 
   /**

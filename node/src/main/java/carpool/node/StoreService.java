@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +36,7 @@ final class StoreService implements CallHandler, FrameHandler {
   private final Copier copier;
   private final Executor copyThreads;
   private final IntSupplier missingCopies;
+  private final BooleanSupplier caughtUp;
 
   /**
    * @param copyThreads must not be those that answer calls. A copy waits for another node's reads,
@@ -46,13 +48,15 @@ final class StoreService implements CallHandler, FrameHandler {
       Uploads uploads,
       Copier copier,
       Executor copyThreads,
-      IntSupplier missingCopies) {
+      IntSupplier missingCopies,
+      BooleanSupplier caughtUp) {
     this.store = store;
     this.disk = disk;
     this.uploads = uploads;
     this.copier = copier;
     this.copyThreads = copyThreads;
     this.missingCopies = missingCopies;
+    this.caughtUp = caughtUp;
   }
 
   @Override
@@ -157,6 +161,7 @@ final class StoreService implements CallHandler, FrameHandler {
         .varint(disk.freeBytes())
         .varint(store.list().size())
         .varint(missingCopies.getAsInt())
+        .bool(caughtUp.getAsBoolean())
         .toBytes();
   }
 }

@@ -140,6 +140,19 @@ class DurabilityTest {
   }
 
   @Test
+  void aWipedNodeAnswersAtOnceButIsCaughtUpOnlyWithItsCopies() throws Exception {
+    StoredFile chunk = load("t", 1, 2);
+    nodes.destroy(1);
+    Node wiped = nodes.serve(1);
+    Eventually.holds(() -> assertThat(await(client.stats(1)).caughtUp()).isFalse());
+
+    wiped.join();
+
+    assertThat(await(client.stats(1)).caughtUp()).isTrue();
+    assertIntact(chunk);
+  }
+
+  @Test
   void aNodeJoinsWithoutABlobWhoseOtherHolderIsDownAndFetchesItLater() throws Exception {
     StoredFile chunk = load("t", 1, 2);
     nodes.stop(2);

@@ -1,6 +1,8 @@
 package carpool.cli.host;
 
 import carpool.cli.text.Progress;
+import carpool.node.StoreClient;
+import carpool.node.StoreStats;
 import carpool.pool.DriverAddress;
 import carpool.pool.NodeSpec;
 import carpool.pool.Pool;
@@ -13,10 +15,14 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
 /** One attempt to start this host's nodes that are down, and to see the pool ready. */
@@ -27,6 +33,7 @@ public final class Startup {
   private static final Duration PATIENCE_WITH_OTHER_MACHINES = Duration.ofSeconds(30);
 
   private static final long POLL_MILLIS = 200;
+  private static final long ANSWER_SECONDS = 5;
   private static final String QUORUM = "ZooKeeper (after a full stop it needs all its keepers)";
   private static final String USER_ERROR_PREFIX = "carpool: ";
 
@@ -110,11 +117,13 @@ public final class Startup {
   }
 
   private void awaitReady() {
-    try (Pool pool = Pool.open(local.dir())) {
+    try (Pool pool = Pool.open(local.dir());
+        var calls = pool.newCalls(null)) {
+      var stores = new StoreClient(calls);
       while (awaited != null) {
         Thread.sleep(POLL_MILLIS);
         try {
-          awaited = missing(Roll.of(pool)).orElse(null);
+          awaited = missing(Roll.of(pool), stores).orElse(null);
         } catch (UnavailableException noQuorum) {
           awaited = QUORUM;
         }
@@ -124,14 +133,9 @@ public final class Startup {
     }
   }
 
-  /** ZooKeeper remembers the killed until their sessions expire, so each must also answer. */
-  private Optional<String> missing(Roll roll) {
-    absent =
-        spec.nodes().stream()
-            .filter(
-                node ->
-                    !roll.members().contains(node.id()) || !Network.listens(node.socketAddress()))
-            .toList();
+  private Optional<String> missing(Roll roll, StoreClient stores) {
+    Set<Integer> present = caughtUp(roll.members(), stores);
+    absent = spec.nodes().stream().filter(node -> !present.contains(node.id())).toList();
     List<NodeSpec> needed =
         absent.stream().filter(node -> local.isHere(node) || !otherMachines.hasPassed()).toList();
     if (!needed.isEmpty()) {
@@ -140,6 +144,24 @@ public final class Startup {
     boolean driverIsReady =
         roll.driver().filter(DriverAddress::ready).filter(Network::listens).isPresent();
     return driverIsReady ? Optional.empty() : Optional.of("the driver and its executors");
+  }
+
+  /**
+   * ZooKeeper remembers a killed node until its session expires, and by then its successor may
+   * listen with an empty disk. So each member must say itself that it has its copies back.
+   */
+  private static Set<Integer> caughtUp(Set<Integer> members, StoreClient stores) {
+    Map<Integer, CompletableFuture<Boolean>> answers = new HashMap<>();
+    for (int member : members) {
+      answers.put(
+          member,
+          stores
+              .stats(member)
+              .thenApply(StoreStats::caughtUp)
+              .orTimeout(ANSWER_SECONDS, TimeUnit.SECONDS)
+              .exceptionally(noAnswer -> false));
+    }
+    return members.stream().filter(id -> answers.get(id).join()).collect(Collectors.toSet());
   }
 
   private static String names(List<NodeSpec> nodes) {
