@@ -11,7 +11,7 @@ Each step of r costs one more map of the table and saves less than the step befo
 |---|---|
 | From the plan | It can't see selectivity: jobs 37 and 10 both aggregate the whole log, and one sends 1 MB. |
 | From earlier nights | No help on a first night, or for a changed job. Not built. |
-| **From a trial** | Two chunks are mapped for their bytes and CPU time. The link is filled for half a second. |
+| **From a trial** | Two chunks are mapped for their bytes and CPU time. The link is filled for half a second when the driver starts. |
 
 The stage gets the r at which `bytes x load(r) / link + r x CPU / cores` is least. Twins are decided on the same scale.
 
@@ -25,6 +25,9 @@ The stage gets the r at which `bytes x load(r) / link + r x CPU / cores` is leas
 "Real" is the report's uncoded bytes over 0.91. Bytes are predicted well. CPU is not: two maps of the whole log were put at 19 s and at 56 s,
 depending on how warm the executor was and how busy the host. So each chunk is mapped three times and the fastest pass counts. That
 errs towards a lower r.
+
+At first the link was measured before every night. On an unlimited link that was 300 MB, a quarter of a small night's bytes, and in no
+report. Now it is measured again only if the figure is ten minutes old and the night will read 30 s worth of the link or more.
 
 **The sum is the wrong thing to minimise**, since a night takes as long as the busier of the two. The right price needs the whole
 night's CPU, most of which is in reducers that no trial sees. The sum is safe at both extremes, and in between the optimum is flat.

@@ -1,7 +1,8 @@
 package carpool.spark.driver
 
 import scala.collection.mutable
-import scala.concurrent.Future
+import scala.concurrent.{Await, Future}
+import scala.concurrent.duration.Duration
 import scala.jdk.CollectionConverters._
 import scala.util.{Failure, Success}
 
@@ -41,6 +42,7 @@ final class NightRunner(cluster: Cluster) {
     while (cluster.nodesWithExecutors.isEmpty || isWorthWaiting) Thread.sleep(200)
     cluster.multicast.check()
     Thread.sleep(2 * Cluster.ExecutorPollMillis)
+    Await.ready(Future(link.bytesPerSecond(0)).flatten, Duration.Inf)
     if (WarmUp.isWanted(cluster)) new WarmUp(cluster, runs).run()
   }
 
@@ -105,9 +107,11 @@ final class NightRunner(cluster: Cluster) {
   private def begin(night: Night, all: Seq[JobRecord], fresh: Seq[Submission]): Unit = {
     fresh.foreach(job => inCare(job.name) = job)
     val started = for {
-      (tries, rate) <- planner.plan(night, all).zip(link.bytesPerSecond())
+      tries <- planner.plan(night, all)
       plans = all.map(_.job.name).zip(tries)
       sound = plans.collect { case (name, Success(plan)) => name -> plan }
+      scans = sound.flatMap(_._2.stages.lineage).flatMap(_.scans)
+      rate <- link.bytesPerSecond(scans.map(_.snapshot.bytes).sum)
       nightPlan <- cluster.background(new NightPlan(night, sound, Prices(rate, cluster.cores)))
       toRun <- Future.traverse(fresh)(job => triage(job, plans.toMap.apply(job.name)))
     } yield {

@@ -13,20 +13,29 @@ private final case class Prices(linkBytesPerSecond: Double, cores: Int) {
     linkBytes / linkBytesPerSecond + cpuSeconds / cores
 }
 
-/** The link's rate, measured again when the last measurement has grown old. */
+/** The link's rate. Measuring it fills the link, so that is done only where it is worth the bytes. */
 private final class LinkRate(cluster: Cluster) {
+  import cluster.onLoop
+
   private var latest = Option.empty[(Long, Future[Double])]
 
-  def bytesPerSecond(): Future[Double] = {
-    import cluster.onLoop
-    val now = cluster.loop.nowMillis
-    if (latest.forall { case (atMillis, _) => now - atMillis > LinkRate.FreshMillis }) {
-      latest = Some(now -> LinkGauge.measure(cluster.pod).asScala.map(_.doubleValue))
-    }
-    latest.get._2
+  /** The last measurement, unless that is old and a new one is small beside what will be read. */
+  def bytesPerSecond(bytesToRead: Long): Future[Double] = latest.fold(measure()) {
+    case (atMillis, last) =>
+      last.flatMap { rate =>
+        val isOld = cluster.loop.nowMillis - atMillis > LinkRate.FreshMillis
+        if (isOld && bytesToRead > rate * LinkRate.LargeNightSeconds) measure() else last
+      }
+  }
+
+  private def measure(): Future[Double] = {
+    val rate = LinkGauge.measure(cluster.pod).asScala.map(_.doubleValue)
+    latest = Some(cluster.loop.nowMillis -> rate)
+    rate
   }
 }
 
 private object LinkRate {
-  private val FreshMillis = 60000L
+  private val FreshMillis = 600000L
+  private val LargeNightSeconds = 30
 }
