@@ -55,10 +55,33 @@ The last two runs together: 207 faults and two blackouts, during 992 commands. 5
 | By role | client 24, driver 10, executor 12, daemon 11, worker 38, leader 39, keeper 36, ZooKeeper's leader 37 |
 | By phase (several at once) | load 20, map 94, shuffle 155, reduce 45, commit 35 |
 
+## Later runs, after the tuning
+
+Nodes 1,4,1 and 800,000 rows. Each ran once, with `--faults 300`, until its minutes were up.
+
+| Build | Seed | Faults | Of them lasting | Commands | Violations | |
+|---|---|---|---|---|---|---|
+| ad14cb8 | 90211 | 198 | 7 | 643 | **3** | `--lasting 10 --minutes 22` |
+| ad14cb8 | 90212 | 93 | 38 | 686 | 0 | `--lasting 100 --minutes 21` |
+| d4a57ec | 90213 | 53 | 4 | 204 | 0 | `--minutes 5` |
+
+Together: 344 faults and three blackouts, during 1,533 commands. No output was wrong or lost, and nothing hung. 866 outputs were
+compared with the reference. Because the history counts rows from the journal, a separate script also read all 953 fetched outputs
+with PyArrow, and found every value equal to what it computed from the ledger's seeds. No blackout was followed by a map. Without
+faults, shuffles measured 1.02 to 1.07 times their computed load.
+
+**The three violations are two commands that failed, and said so**; the `get` counts under both P2 and P4. It had no answer from
+ZooKeeper for 60 s, and a `load` lost its lease. ZooKeeper's leader was unheard at the time, but the likely cause is that the host ran
+short of memory and stalled every node at once. The harness itself took 62 s to lift that fault, which was planned for at most 9 s.
+The other two pools stalled in the same minute, one before its first fault: its load took 83 s instead of 6. That is evidence, not
+proof. In these runs ZooKeeper's leader was also cut off for 36 s and deaf for 17 s without harm, but otherwise unheard for only 7 s.
+
+A `get` whose own machine is cut off says that no intact copy can be had and that it may be lost. It should suspect its own network.
+
 ## What this does not show
 
 - A phase is the pool's, not the victim's: some node was in it as the fault struck. Not every kind met every role in every phase.
-- Only 6 of the 207 were lasting. Such faults take 10 to 50 s each, and deserve a long run of their own.
+- Only 6 of the 207 were lasting, and 49 of the later 344. Such faults mostly take 10 to 50 s each.
 - A fault on a client excuses that client's command, so `load` and `get` are not required to ride out a partition of their own machine.
 - P5 is checked once in a run, by the blackout, and not after each change of driver. The simulation checks that.
 - The tables are a few MB, so no task spills and no transfer is long.

@@ -93,11 +93,28 @@ break. Product code has no switch for this.
 | Frames are decoded wrongly | P6 (the rows stay right: they are pulled) | 78 |
 | A failed task is never tried again | P4 | 72 |
 
+## Again at ad14cb8
+
+| | |
+|---|---|
+| Seeds 0 to 99,999 | No invariant broken: 108.5 million events and 151,900 drivers, in 287 s on 6 threads |
+| Faults | Each of the 21 kinds struck in at least 8,571 runs |
+| Jobs | 99,979 completed. The other 21 said that lost output could not be made again |
+| Planted bugs | All 11 caught, by as many seeds as above, but 71 for the last |
+| Fuzzing, a million inputs a target | Nothing found by `ExchangeFuzzTest`, `FuzzTest`, `StoreFuzzTest`, `BlockFuzzTest` or `ParsersTest` (whose switch is `-Dfuzz.inputs`) |
+
+Three things are outside the tests, and were tried once with temporary edits:
+
+- The P6 invariant does not see what is sent to twins, which has a tally of its own. In 900 calm seeds, 601 such offers repaired
+  nothing and measured at most 1.04x their computed bytes.
+- Nothing asserts that `Twins` gets as far as supplying its twins. It did in 342 of the first 1,000 seeds.
+- The fuzz seed for `Request.Read` names an empty partition. A million mutations of a read of real rows gave no crash and no wrong byte.
+
 ## Known limits
 
 From reading; none is simulated.
 
-- A daemon that answers pings while its disk hangs for ever holds up a stage: a live peer may take
-  any time to answer a call. A merely slow owner also sets the pace of its stage's last collection.
+- A daemon that answers pings while its disk hangs holds up a stage for two minutes, until
+  `DiskWatchdog` ends it. A merely slow owner also sets the pace of its stage's last collection.
 - If only two hosts exist and one is down, there is nowhere for a second copy, and the job fails.
 - A survey's answer must fit a 16 MiB message. Beyond that the node's outputs are mapped again.
