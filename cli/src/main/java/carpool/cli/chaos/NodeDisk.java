@@ -26,6 +26,9 @@ import java.util.stream.Stream;
 final class NodeDisk {
   private static final int FLIPS_A_FOLDER = 6;
 
+  /** Or mount would repeat the owner's outer id, which a user's namespace does not know. */
+  private static final String REMOUNT = "mount --options-mode ignore -o remount";
+
   private final NodeSpec node;
   private final Path oldCopy;
 
@@ -67,16 +70,16 @@ final class NodeDisk {
     String said =
         Shell.run(
             """
-            until mount -o remount,size=$(($(df -k --output=used "$1" | tail -1) + 1024))k "$1"
+            until $2,size=$(($(df -k --output=used "$1" | tail -1) + 1024))k "$1"
             do sleep 0.01; done
             LC_ALL=C cat /dev/zero >"$1/ballast" || true""",
-            node.dir());
+            node.dir(),
+            REMOUNT);
     return said.contains("No space left");
   }
 
   void makeRoom() throws IOException, InterruptedException {
-    Shell.run(
-        "rm -f \"$1/ballast\"; mount -o remount,size=$2 \"$1\"", node.dir(), node.diskBytes());
+    Shell.run("rm -f \"$1/ballast\"; $2,size=$3 \"$1\"", node.dir(), REMOUNT, node.diskBytes());
   }
 
   /** Damages some blobs and some shuffle data, keeping lengths and times. Returns how many. */
