@@ -15,7 +15,8 @@ A night's outputs are fetched with 40 calls of `get`, and the start of `run` cou
 | Class archive (AppCDS) | 0.92 to 1.18 | 1.8 to 2.3 |
 | Both | 0.91 to 1.06 | 1.1 to 1.3 |
 
-Chosen: the archive alone. C1 adds little to it, and would cost `get` the intrinsics that only C2 has. Recording the
+Chosen at first: the archive alone, for fear that `get` would miss the intrinsics that only C2 has. It does not, and
+commands now [have both](small-hosts.md). Recording the
 archive takes about a second, once a build, and `up` does it. Entering a shaped link starts a second JVM, because a
 process with threads cannot change its user namespace. Doing that in the shell would need a second parser of `--dir`.
 
