@@ -101,7 +101,7 @@ break. Product code has no switch for this.
 | Faults | Each of the 21 kinds struck in at least 8,571 runs |
 | Jobs | 99,979 completed. The other 21 said that lost output could not be made again |
 | Planted bugs | All 11 caught, by as many seeds as above, but 71 for the last |
-| Fuzzing, a million inputs a target | Nothing found by `ExchangeFuzzTest`, `FuzzTest`, `StoreFuzzTest`, `BlockFuzzTest` or `ParsersTest` (whose switch is `-Dfuzz.inputs`) |
+| Fuzzing, a million inputs a target | Nothing found by `ExchangeFuzzTest`, `FuzzTest`, `StoreFuzzTest`, `BlockFuzzTest` or `ParsersTest` |
 
 Three things are outside the tests, and were tried once with temporary edits:
 

@@ -140,7 +140,6 @@ final class SimulatedPod {
       }
     }
     double seconds = (nowNanos - startNanos) / 1e9;
-    idle(1);
     for (Node node : nodes) {
       for (byte[] payload; (payload = node.inbox.poll()) != null; ) {
         node.heard.set(Numbered.numberOf(payload));

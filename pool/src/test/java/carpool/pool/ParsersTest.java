@@ -17,9 +17,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Give {@code -Dfuzz.inputs=1000000} for a long run. */
+/** Give {@code -Dcarpool.fuzz.inputs=1000000} for a long run. */
 class ParsersTest {
-  private static final int INPUTS = Integer.getInteger("fuzz.inputs", 20_000);
+  private static final int INPUTS = Integer.getInteger("carpool.fuzz.inputs", 20_000);
 
   @Test
   void mutatedBytesAreParsedOrMalformed() {

@@ -120,7 +120,7 @@ class BadInputTest {
   @Test
   void aTableThatDoesNotFit() {
     pool.carpool("load", "huge", Parcels.table(pool.oracle(), "huge", 8_000_000, 0))
-        .failsSaying("does not fit", "disk");
+        .failsSaying("huge", "does not fit", "disk");
 
     assertThat(pool.tables()).containsExactly("parcels");
   }

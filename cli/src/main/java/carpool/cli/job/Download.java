@@ -63,7 +63,7 @@ public record Download(PoolSpec spec, Set<Integer> live, StoreClient store, Prog
     } catch (RefusedException | UnreachableException e) {
       List<String> holders = file.holders().stream().map(id -> spec.node(id).name()).toList();
       throw new UserError(
-          "no intact copy of %s can be had from %s. If they are down, `carpool up` restarts them. Otherwise it is lost: make it anew with `carpool run --again`."
+          "no intact copy of %s can be had from %s. If they are down or cut off from here, mend that (`carpool up` restarts them). Otherwise it is lost: make it anew with `carpool run --again`."
               .formatted(file.name(), String.join(" or ", holders)),
           e);
     }

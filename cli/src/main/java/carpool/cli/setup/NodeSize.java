@@ -5,7 +5,7 @@ import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** What a node may use. Memory is its executor's; disk is a ceiling, not a reservation. */
+/** What a node's processes may use together. Disk is a ceiling, not a reservation. */
 record NodeSize(int cores, long memoryBytes, long diskBytes) {
   static final long MIB = 1L << 20;
   static final long GIB = 1L << 30;

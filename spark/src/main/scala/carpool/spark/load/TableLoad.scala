@@ -28,7 +28,11 @@ final class TableLoad(request: LoadRequest, pool: Pool, workers: Workers, progre
     val schemaJson = existing
       .filter(_ => request.append)
       .fold(source.schema.json)(TableLoad.schemaForAppend(_, source.schema))
-    val layout = Placement.choose(request.coding, survey.estimatedBytes, rooms())
+    val layout =
+      try Placement.choose(request.coding, survey.estimatedBytes, rooms())
+      catch {
+        case e: UserError => throw new UserError(s"can't load ${request.table}: ${e.getMessage}")
+      }
 
     Using.resource(new Uploader(pool)) { uploader =>
       val chunks = upload(source, survey, layout, uploader)
