@@ -27,7 +27,11 @@ that lies, but members are trusted. It costs 16 bytes a bundle, and they are cod
 | Measured | 634 | 1.04x computed |
 
 A stage has a fixed cost of about 80 KB uncoded and 100 to 300 KB coded, seen on stages with almost no rows. That is why P6 is judged
-above 1 MB.
+above 1 MB. It is close there: at 1M rows on the default pod, job 32 has four small stages, a computed load of 1.0 MB, and 1.46x.
+
+`NightTest` caught 1.72x for job 12. A broadcast's rows were pulled twice: to the partition's owner, and then to the driver's node.
+It had passed before, perhaps because those were the same node. A stage of one partition is now seated at the driver. Nodes also
+connect to each other when the driver starts, or the first small shuffle pays for 210 handshakes.
 
 ## Repair twice
 

@@ -7,6 +7,7 @@ import carpool.link.Digest;
 import carpool.link.Meter;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
@@ -49,6 +50,7 @@ public final class Pod {
   private final long epoch;
   private final Map<Integer, State> states = new TreeMap<>();
   private final Meter control = new Meter();
+  private Integer home;
 
   /** From any thread. */
   public Pod(List<Node> nodes, long epoch, Loop loop, Calls calls, RandomGenerator random) {
@@ -126,6 +128,24 @@ public final class Pod {
         Stream.concat(Stream.of(complainant), suspects.stream())
             .map(node -> states.get(node).reachability.examine())
             .toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Has every node connect to every other, so that no shuffle waits or pays for the handshakes. */
+  public CompletableFuture<Void> introduce() {
+    List<Integer> nodes = states.keySet().stream().filter(this::isReachable).toList();
+    return CompletableFuture.allOf(
+        nodes.stream()
+            .map(node -> call(node, new Request.Probe(nodes), control).exceptionally(e -> null))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Says where the driver runs. Rows that go to one node go there, for it may be their reader. */
+  public void setHome(int node) {
+    home = node;
+  }
+
+  Optional<Integer> home() {
+    return Optional.ofNullable(home).filter(this::isAvailable);
   }
 
   /** Could it run a task, if only slowly? */

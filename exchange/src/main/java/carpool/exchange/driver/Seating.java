@@ -25,6 +25,9 @@ public record Seating(List<Integer> owners) {
    *     deal partitions in the same way, so that matching ones meet.
    */
   static Seating choose(Pod pod, boolean bySize, long[] sampledBytes) {
+    if (sampledBytes.length == 1 && pod.home().isPresent()) {
+      return new Seating(List.of(pod.home().get()));
+    }
     List<Member> available = pod.availableMembers();
     List<Member> live = available.isEmpty() ? pod.members() : available;
     Set<Integer> liveNodes = live.stream().map(Member::node).collect(Collectors.toSet());

@@ -65,6 +65,8 @@ final class Cluster(
 
   every(MulticastCheck.CHECK_MILLIS)(multicast.check())
 
+  loop.execute(() => pod.setHome(self.id))
+
   every(Cluster.ExecutorPollMillis) {
     val present = nodesWithExecutors
     loop.execute(() => nodes.foreach(node => pod.setHasExecutor(node.id, present(node.id))))

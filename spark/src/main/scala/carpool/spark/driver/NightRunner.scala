@@ -4,6 +4,7 @@ import scala.collection.mutable
 import scala.concurrent.{Await, Future}
 import scala.concurrent.duration.Duration
 import scala.jdk.CollectionConverters._
+import scala.jdk.FutureConverters._
 import scala.util.{Failure, Success}
 
 import carpool.link.Digest
@@ -42,7 +43,9 @@ final class NightRunner(cluster: Cluster) {
     while (cluster.nodesWithExecutors.isEmpty || isWorthWaiting) Thread.sleep(200)
     cluster.multicast.check()
     Thread.sleep(2 * Cluster.ExecutorPollMillis)
-    Await.ready(Future(link.bytesPerSecond(0)).flatten, Duration.Inf)
+    val gauged =
+      Future(cluster.pod.introduce().asScala).flatten.flatMap(_ => link.bytesPerSecond(0))
+    Await.ready(gauged, Duration.Inf)
     if (WarmUp.isWanted(cluster)) new WarmUp(cluster, runs).run()
   }
 
