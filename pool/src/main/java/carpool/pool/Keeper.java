@@ -21,6 +21,7 @@ public final class Keeper implements Closeable {
   private static final Duration POLL = Duration.ofMillis(200);
   private static final Duration RESTART_PAUSE = Duration.ofSeconds(2);
   private static final Duration REMIND_EVERY = Duration.ofSeconds(10);
+  private static final Duration MOST_PORT_WAIT = Duration.ofSeconds(10);
   private static final Duration PURGE_EVERY = Duration.ofMinutes(5);
 
   private final PoolSpec spec;
@@ -92,8 +93,19 @@ public final class Keeper implements Closeable {
     status.close();
     try {
       supervisor.join();
+      awaitPortsClosed();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+    }
+  }
+
+  /** ZooKeeper only asks its I/O threads to close them. */
+  private void awaitPortsClosed() throws InterruptedException {
+    long deadline = System.nanoTime() + MOST_PORT_WAIT.toNanos();
+    for (KeeperPort port : KeeperPort.values()) {
+      while (whyNotFree(node, port).isPresent() && System.nanoTime() - deadline < 0) {
+        Thread.sleep(POLL.toMillis() / 10);
+      }
     }
   }
 
@@ -191,19 +203,22 @@ public final class Keeper implements Closeable {
   }
 
   private static void requireFree(NodeSpec node, KeeperPort port) {
+    Optional<IOException> refusal = whyNotFree(node, port);
+    if (refusal.isPresent()) {
+      throw new UserError(
+          "node %s cannot listen on %s (%s): stop what uses it, or give the pool other ports"
+              .formatted(node.name(), port.hostAndPort(node), refusal.get().getMessage()),
+          refusal.get());
+    }
+  }
+
+  private static Optional<IOException> whyNotFree(NodeSpec node, KeeperPort port) {
     try (ServerSocket socket = new ServerSocket()) {
       socket.setReuseAddress(true);
       socket.bind(port.address(node));
+      return Optional.empty();
     } catch (IOException e) {
-      throw new UserError(
-          "node "
-              + node.name()
-              + " cannot listen on "
-              + port.hostAndPort(node)
-              + " ("
-              + e.getMessage()
-              + "): stop what uses it, or give the pool other ports",
-          e);
+      return Optional.of(e);
     }
   }
 }
