@@ -20,6 +20,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [How we sit on Spark](running-on-spark.md)
 - [Sharing a shuffle between jobs](sharing.md)
 - [Simulating the exchange](simulation.md)
+- [Two cores](small-hosts.md)
 - [A stable sort](stable-sort.md)
 - [The store and the daemon](store.md)
 - [The output's second copy](twins.md)
