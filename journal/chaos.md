@@ -78,6 +78,39 @@ proof. In these runs ZooKeeper's leader was also cut off for 36 s and deaf for 1
 
 A `get` whose own machine is cut off says that no intact copy can be had and that it may be lost. It should suspect its own network.
 
+## Cutting off ZooKeeper's leader for long
+
+Does that fault alone explain the failures of seed 90211? Build 96af2db, nodes 1,4,1, 800,000 rows, load average 29 to 78, and no memory
+stall. Each ran once. The first and last seeds were chosen to strike that role first.
+
+| Seed | Faults | Of them lasting | Commands | Violations | |
+|---|---|---|---|---|---|
+| 91731 | 31 | 9 | 171 | 0 | `--only one_way,partition --lasting 100`. Stopped by hand to make room for 92004, so no blackout or last fetch |
+| 91802 | 111 | 5 | 396 | **1** | `--faults 300 --minutes 9` |
+| 92004 | 1 | 1 | 123 | 0 | `--only one_way --lasting 100 --faults 1` |
+
+Together: 143 faults and two blackouts, during 690 commands. No output was wrong or lost, and nothing hung. 369 outputs equalled the
+reference, and all 407 had the values computed from the ledger's seeds. Neither blackout was followed by a map. Without faults, shuffles
+measured 1.02 to 1.07 times their computed load.
+
+| ZooKeeper's leader was | Seed | For | Commands that began and succeeded meanwhile | Failed |
+|---|---|---|---|---|
+| Unheard | 92004 | 90 s | 83: 50 `get`, 22 `run`, 5 `load`, 6 `tables`. The longest took 12 s | None |
+| Unheard | 91731 | 19 s | 6 | 1 `get` |
+| Cut off | 91731 | 51 s | 9 | 2 `get` |
+| Deaf | 91731 | 70 s | 19, but no `load` | 2 `load` |
+
+A lasting fault is lifted once work has gone on, so the 90 s and the 70 s were reached with a second nftables rule, added by hand.
+**The fault alone did not stop the pool.** That fits the stall as the cause in seed 90211, and still does not prove it.
+
+Seed 91731 is the weaker evidence: 22 of its faults cut off the clients' own machine, which excuses a command. All seven of its failed
+commands overlapped one, and said why they failed. One `get` said, wrongly, that the pool was not running. By the code, a load that has
+lost its lease counts an unreachable holder as lost and seeks no other (`Uploader.reclaim`), so one absent node can then fail it.
+
+**The violation is a `load` that failed and printed nothing, and its cause is unknown.** It ended 0.6 s after it had been slowed for
+9 s, while a worker suffered flipped bits, a full disk and a partition. The table was unchanged, and the next load succeeded. A signal,
+or an exit in a library while logging is off, would look like this. The history keeps no exit status, and `load` does not report its child's.
+
 ## What this does not show
 
 - A phase is the pool's, not the victim's: some node was in it as the fault struck. Not every kind met every role in every phase.
