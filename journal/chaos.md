@@ -118,3 +118,6 @@ or an exit in a library while logging is off, would look like this. The history 
 - A fault on a client excuses that client's command, so `load` and `get` are not required to ride out a partition of their own machine.
 - P5 is checked once in a run, by the blackout, and not after each change of driver. The simulation checks that.
 - The tables are a few MB, so no task spills and no transfer is long.
+
+Since seed 91802, `load` and `reference` say so when Spark's process ends without a word, and give its status. Why that load's process
+ended is still not known.

@@ -6,6 +6,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import picocli.CommandLine.ExitCode;
 
 /** A process that does this command's work, on its terminal, and does not outlive it. */
 final class Child {
@@ -32,7 +33,15 @@ final class Child {
   /** Runs one of the spark module's programs, whose classes the command line does not load. */
   static int runSpark(String mainClass, List<String> arguments)
       throws IOException, InterruptedException {
-    return run(Jvm.installed().spark(mainClass, SPARK_HEAP_BYTES, arguments));
+    int status = run(Jvm.installed().spark(mainClass, SPARK_HEAP_BYTES, arguments));
+    if (status != ExitCode.OK && status != ExitCode.SOFTWARE) {
+      // Ended by a signal, or by Spark itself: either way it has said nothing.
+      System.err.printf(
+          "carpool: Spark's process ended with status %d. Try again; before repeating an --append,"
+              + " see with `carpool tables` whether it took effect.%n",
+          status);
+    }
+    return status;
   }
 
   /** The command line that runs this very build of carpool with the given arguments. */
