@@ -121,3 +121,5 @@ or an exit in a library while logging is off, would look like this. The history 
 
 Since seed 91802, `load` and `reference` say so when Spark's process ends without a word, and give its status. Why that load's process
 ended is still not known.
+
+At `b193c75`, seed 259720984: 37 faults of all ten kinds and a blackout, 247 commands, no violation.
