@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.Random;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -23,13 +24,15 @@ final class InitCommand extends PoolCommand {
       description = "The nodes, in TOML: see docs/deploying.md.")
   private Path poolFile;
 
+  @Mixin private PodsOption pods;
+
   @Override
   int run(LocalPool local) throws IOException {
     if (local.exists()) {
       throw new UserError(
           "there is already a pool in " + local.dir() + ". Name a new folder with --dir.");
     }
-    local.create(PoolFile.read(poolFile).toSpec(local.dir(), new Random()));
+    local.create(pods.applyTo(PoolFile.read(poolFile)).toSpec(local.dir(), new Random()));
     System.out.printf(
         "Copy %s to the same path on each machine, and there run `carpool node NAME`.%n",
         local.dir());

@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.Random;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -27,7 +28,11 @@ import picocli.CommandLine.Option;
       "On an existing pool, restart whatever is down."
     },
     footerHeading = "%nExamples:%n",
-    footer = {"  carpool up --nodes 2,10,3", "  carpool up --pool pool.toml --link 400mbit"})
+    footer = {
+      "  carpool up --nodes 2,10,3",
+      "  carpool up --nodes 2,4,2 --pods 2",
+      "  carpool up --pool pool.toml --link 400mbit"
+    })
 final class UpCommand extends PoolCommand {
   @Option(
       names = "--nodes",
@@ -40,6 +45,8 @@ final class UpCommand extends PoolCommand {
       paramLabel = "FILE",
       description = "Other sizes or machines, in TOML: see docs/pools.md.")
   private Path poolFile;
+
+  @Mixin private PodsOption pods;
 
   @Option(
       names = "--link",
@@ -107,9 +114,11 @@ final class UpCommand extends PoolCommand {
     if (nodes != null && poolFile != null) {
       throw new UserError("give --nodes or --pool, not both.");
     }
-    return nodes != null
-        ? Optional.of(nodes.on(StandardNodes.hostMemoryBytes()))
-        : Optional.ofNullable(poolFile).map(PoolFile::read);
+    Optional<PoolRequest> described =
+        nodes != null
+            ? Optional.of(nodes.on(StandardNodes.hostMemoryBytes()))
+            : Optional.ofNullable(poolFile).map(PoolFile::read);
+    return described.map(pods::applyTo);
   }
 
   private void checkRequest(LocalPool local) {
@@ -124,7 +133,7 @@ final class UpCommand extends PoolCommand {
       throw new UserError(
           "the pool in "
               + local.dir()
-              + " has other nodes. Restart it with `carpool up` alone, or name a new folder with --dir.");
+              + " has other nodes or pods. Restart it with `carpool up` alone, or name a new folder with --dir.");
     }
   }
 

@@ -107,6 +107,16 @@ public record PoolSpec(
     return nodes.get(id);
   }
 
+  /** In ascending order. */
+  public List<Integer> pods() {
+    return nodes.stream().map(NodeSpec::pod).distinct().sorted().toList();
+  }
+
+  /** In order of their ids. */
+  public List<NodeSpec> nodesOf(int pod) {
+    return nodes.stream().filter(node -> node.pod() == pod).toList();
+  }
+
   public InetSocketAddress multicastGroup() {
     return new InetSocketAddress(multicastAddress, multicastPort);
   }

@@ -12,6 +12,7 @@ import java.nio.file.Path;
  * @param host null to take its address for its failure domain
  * @param address null for a loopback address on this host
  * @param dir null for {@code nodes/NAME} in the pool's folder
+ * @param pod null to leave it to the pool's {@link Division}
  */
 record NodeRequest(
     String name,
@@ -20,7 +21,8 @@ record NodeRequest(
     String host,
     String address,
     int port,
-    String dir) {
+    String dir,
+    Integer pod) {
   static final int DEFAULT_PORT = 7400;
 
   NodeRequest {
@@ -35,20 +37,24 @@ record NodeRequest(
 
   /** One of the like nodes on this host, counted from 1. */
   static NodeRequest local(String nodeClass, int number, NodeSize size, int port) {
-    return new NodeRequest(nodeClass + number, nodeClass, size, null, null, port, null);
+    return new NodeRequest(nodeClass + number, nodeClass, size, null, null, port, null, null);
   }
 
   NodeRequest at(String otherAddress) {
-    return new NodeRequest(name, nodeClass, size, host, otherAddress, port, dir);
+    return new NodeRequest(name, nodeClass, size, host, otherAddress, port, dir, pod);
   }
 
-  NodeSpec toSpec(int id, String spareLoopbackAddress, Path poolDir) {
+  String failureDomain() {
+    return requireNonNullElse(host, requireNonNullElse(address, "localhost"));
+  }
+
+  NodeSpec toSpec(int id, int chosenPod, String spareLoopbackAddress, Path poolDir) {
     return new NodeSpec(
         id,
         name,
         nodeClass,
-        0,
-        requireNonNullElse(host, requireNonNullElse(address, "localhost")),
+        chosenPod,
+        failureDomain(),
         requireNonNullElse(address, spareLoopbackAddress),
         port,
         size.cores(),

@@ -43,7 +43,9 @@ public final class PoolFile {
       List<Node> nodes,
       Integer port,
       String zookeeper,
-      Boolean multicast) {
+      Boolean multicast,
+      Integer pods,
+      @JsonProperty("keep_hosts_together") boolean keepHostsTogether) {
     Contents {
       classes = requireNonNullElse(classes, Map.of());
       nodes = requireNonNullElse(nodes, List.of());
@@ -62,7 +64,11 @@ public final class PoolFile {
             }
           });
       nodes.forEach(node -> requests.add(toRequest(node)));
-      return new PoolRequest(requests, zookeeper, requireNonNullElse(multicast, true));
+      return new PoolRequest(
+          requests,
+          zookeeper,
+          requireNonNullElse(multicast, true),
+          new Division(pods, keepHostsTogether));
     }
 
     private NodeRequest toRequest(Node node) {
@@ -78,7 +84,8 @@ public final class PoolFile {
           node.host(),
           node.address(),
           requireNonNullElse(node.port(), port),
-          node.dir());
+          node.dir(),
+          node.pod());
     }
   }
 
@@ -98,5 +105,6 @@ public final class PoolFile {
       String host,
       String address,
       Integer port,
-      String dir) {}
+      String dir,
+      Integer pod) {}
 }

@@ -23,8 +23,11 @@ public final class PoolRequest {
   private final List<NodeRequest> nodes;
   private final String externalZooKeeper;
   private final boolean multicast;
+  private final Division division;
+  private final int[] podOf;
 
-  PoolRequest(List<NodeRequest> nodes, String externalZooKeeper, boolean multicast) {
+  PoolRequest(
+      List<NodeRequest> nodes, String externalZooKeeper, boolean multicast, Division division) {
     if (nodes.size() < 2 || nodes.size() > MOST_NODES) {
       throw new UserError(
           "a pool has from 2 nodes (everything is kept twice) to %d, not %d."
@@ -37,6 +40,8 @@ public final class PoolRequest {
     this.nodes = List.copyOf(nodes);
     this.externalZooKeeper = externalZooKeeper;
     this.multicast = multicast;
+    this.division = division;
+    this.podOf = division.of(nodes);
     requireOwn("name", NodeRequest::name);
     requireOwn(
         "address or port",
@@ -51,7 +56,13 @@ public final class PoolRequest {
             .mapToObj(id -> nodes.get(id).at(addresses.apply(id)))
             .toList(),
         externalZooKeeper,
-        multicast);
+        multicast,
+        division);
+  }
+
+  public PoolRequest inPods(int pods) {
+    return new PoolRequest(
+        nodes, externalZooKeeper, multicast, new Division(pods, division.keepHostsTogether()));
   }
 
   /**
@@ -59,6 +70,9 @@ public final class PoolRequest {
    * follow the host that the pool was made on.
    */
   public boolean isMetBy(PoolSpec spec) {
+    if (division.pods() != null && division.pods() != spec.pods().size()) {
+      return false;
+    }
     return nodes.stream()
         .map(node -> node.name() + "/" + node.size().cores())
         .toList()
@@ -76,7 +90,7 @@ public final class PoolRequest {
     for (int id = 0; id < nodes.size(); id++) {
       int subnet = firstSubnet + id / NODES_PER_SUBNET;
       String loopback = "127." + network + "." + subnet + "." + (1 + id % NODES_PER_SUBNET);
-      specs.add(nodes.get(id).toSpec(id, loopback, poolDir));
+      specs.add(nodes.get(id).toSpec(id, podOf[id], loopback, poolDir));
     }
     // The port lies below the kernel's ephemeral range, where no other socket lands by chance.
     return new PoolSpec(

@@ -36,7 +36,7 @@ public record StandardNodes(List<Integer> counts) {
     while (factor > 0.1 && !fit(nodes(factor), hostMemoryBytes)) {
       factor -= 0.01;
     }
-    return new PoolRequest(nodes(factor), null, true);
+    return new PoolRequest(nodes(factor), null, true, Division.OPEN);
   }
 
   /** Whether the host has room for them at their smallest. */

@@ -49,6 +49,40 @@ class PoolRequestTest {
   }
 
   @Test
+  void aLargePoolIsDividedIntoPodsOfTheSameMix() {
+    PoolSpec spec = standard("80,400,120", 64 * GIB);
+
+    assertThat(standard("4,20,5", 64 * GIB).pods()).containsExactly(0);
+    assertThat(spec.pods())
+        .hasSize(40)
+        .allSatisfy(
+            pod ->
+                assertThat(spec.nodesOf(pod))
+                    .extracting(NodeSpec::cores)
+                    .containsExactly(1, 1, 2, 2, 2, 2, 2, 2, 2, 2, 2, 2, 4, 4, 4));
+  }
+
+  @Test
+  void aFileMayGiveTheNumberOfPodsOrEachNodesPod() throws IOException {
+    PoolRequest counted = read("pods = 3\nclasses.a = { count = 6, cores = 1 }");
+    PoolRequest named =
+        read(
+            """
+            classes.c.cores = 1
+            nodes = [
+              { name = "a", class = "c", pod = 1 }, { name = "b", class = "c", pod = 1 },
+              { name = "c", class = "c", pod = 0 }, { name = "d", class = "c", pod = 0 },
+            ]
+            """);
+
+    assertThat(counted.toSpec(dir, new Random(1)).pods()).containsExactly(0, 1, 2);
+    assertThat(named.toSpec(dir, new Random(1)).nodes())
+        .extracting(NodeSpec::pod)
+        .containsExactly(1, 1, 0, 0);
+    assertThatThrownBy(() -> counted.inPods(4)).hasMessageContaining("from 1 to 3 pods");
+  }
+
+  @Test
   void aPoolMadeOnAnotherHostStillMeetsTheSameRequest() {
     PoolSpec spec = standard("2,3,1", 8 * GIB);
 
