@@ -46,7 +46,8 @@ public final class Attempt {
    * output whose files are synced on their holders.
    *
    * @param change may run several times; its last result counts
-   * @return false, with nothing changed, if the job under that name is no longer {@code expected}
+   * @return false, with nothing changed, if the job under that name is no longer {@code expected},
+   *     or is another pod's
    */
   public boolean update(String jobName, Job expected, UnaryOperator<JobRecord> change) {
     return documents.transact(
@@ -54,7 +55,7 @@ public final class Attempt {
         transaction -> {
           JobStore.Entry entry = store.read(jobName);
           JobRecord current = entry.record();
-          if (current == null || !current.job().equals(expected)) {
+          if (current == null || !current.job().equals(expected) || !mayWrite(current.posting())) {
             return false;
           }
           JobRecord next = change.apply(current);
@@ -109,6 +110,10 @@ public final class Attempt {
   public List<String> decidedKeys() {
     session.barrier();
     return session.children(Paths.DECIDED).stream().map(Paths::nameOf).toList();
+  }
+
+  private boolean mayWrite(Posting posting) {
+    return !posting.hasPod() || posting.pod() == fence.pod();
   }
 
   private Document<byte[]> readDecided(String key) {

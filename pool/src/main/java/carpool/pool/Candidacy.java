@@ -102,7 +102,12 @@ final class Candidacy implements Subscription {
     if (ledLast && reign != NOT_LEADING) {
       return Outcome.KEPT;
     }
-    transaction.remove(documents.read(Paths.of(Paths.DRIVERS, pod), DriverAddress.class));
+    Document<DriverAddress> driver =
+        documents.read(Paths.of(Paths.DRIVERS, pod), DriverAddress.class);
+    driver
+        .optional()
+        .filter(DriverAddress::belongsToNode)
+        .ifPresent(old -> transaction.remove(driver));
     return Outcome.WON;
   }
 

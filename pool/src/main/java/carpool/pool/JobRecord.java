@@ -2,6 +2,7 @@ package carpool.pool;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 
 /**
  * The latest submission under a job's name, and what became of it.
@@ -12,6 +13,7 @@ import java.util.Objects;
  * @param output null until first committed. A new submission keeps the earlier one, so it is this
  *     job's result only when the state is {@link State#COMPLETE}.
  * @param progress a few words for a waiting client, or empty
+ * @param startedAtMillis when a driver first began to run it, or 0
  */
 public record JobRecord(
     Job job,
@@ -24,7 +26,9 @@ public record JobRecord(
     List<StageReport> stages,
     List<String> notes,
     double seconds,
-    String progress) {
+    String progress,
+    Posting posting,
+    long startedAtMillis) {
 
   public enum State {
     QUEUED,
@@ -42,66 +46,115 @@ public record JobRecord(
     Objects.requireNonNull(state);
     stages = List.copyOf(stages);
     notes = List.copyOf(notes);
+    posting = Objects.requireNonNullElse(posting, Posting.NONE);
   }
 
   /** A job that has never run. */
   public static JobRecord queued(Job job, String night) {
     return new JobRecord(
-        job, night, State.QUEUED, null, null, null, Figures.NONE, List.of(), List.of(), 0, "");
+        job,
+        night,
+        State.QUEUED,
+        null,
+        null,
+        null,
+        Figures.NONE,
+        List.of(),
+        List.of(),
+        0,
+        "",
+        Posting.NONE,
+        0);
   }
 
   JobRecord withJob(Job job) {
-    return new JobRecord(
-        job, night, state, error, decisions, output, figures, stages, notes, seconds, progress);
+    return edited(draft -> draft.job = job);
   }
 
   public JobRecord withNight(String night) {
-    return new JobRecord(
-        job, night, state, error, decisions, output, figures, stages, notes, seconds, progress);
+    return edited(draft -> draft.night = night);
   }
 
   public JobRecord withState(State state) {
-    return new JobRecord(
-        job, night, state, error, decisions, output, figures, stages, notes, seconds, progress);
+    return edited(draft -> draft.state = state);
   }
 
   public JobRecord withError(String error) {
-    return new JobRecord(
-        job, night, state, error, decisions, output, figures, stages, notes, seconds, progress);
+    return edited(draft -> draft.error = error);
   }
 
   public JobRecord withDecisions(Decisions decisions) {
-    return new JobRecord(
-        job, night, state, error, decisions, output, figures, stages, notes, seconds, progress);
+    return edited(draft -> draft.decisions = decisions);
   }
 
   public JobRecord withOutput(Output output) {
-    return new JobRecord(
-        job, night, state, error, decisions, output, figures, stages, notes, seconds, progress);
+    return edited(draft -> draft.output = output);
   }
 
   public JobRecord withFigures(Figures figures) {
-    return new JobRecord(
-        job, night, state, error, decisions, output, figures, stages, notes, seconds, progress);
+    return edited(draft -> draft.figures = figures);
   }
 
   public JobRecord withStages(List<StageReport> stages) {
-    return new JobRecord(
-        job, night, state, error, decisions, output, figures, stages, notes, seconds, progress);
+    return edited(draft -> draft.stages = stages);
   }
 
   public JobRecord withNotes(List<String> notes) {
-    return new JobRecord(
-        job, night, state, error, decisions, output, figures, stages, notes, seconds, progress);
+    return edited(draft -> draft.notes = notes);
   }
 
   public JobRecord withSeconds(double seconds) {
-    return new JobRecord(
-        job, night, state, error, decisions, output, figures, stages, notes, seconds, progress);
+    return edited(draft -> draft.seconds = seconds);
   }
 
   public JobRecord withProgress(String progress) {
-    return new JobRecord(
-        job, night, state, error, decisions, output, figures, stages, notes, seconds, progress);
+    return edited(draft -> draft.progress = progress);
+  }
+
+  public JobRecord withPosting(Posting posting) {
+    return edited(draft -> draft.posting = posting);
+  }
+
+  public JobRecord withStartedAtMillis(long startedAtMillis) {
+    return edited(draft -> draft.startedAtMillis = startedAtMillis);
+  }
+
+  private JobRecord edited(Consumer<Draft> change) {
+    Draft draft = new Draft();
+    change.accept(draft);
+    return draft.toRecord();
+  }
+
+  private final class Draft {
+    Job job = job();
+    String night = night();
+    State state = state();
+    String error = error();
+    Decisions decisions = decisions();
+    Output output = output();
+    Figures figures = figures();
+    List<StageReport> stages = stages();
+    List<String> notes = notes();
+    double seconds = seconds();
+    String progress = progress();
+    Posting posting = posting();
+    long startedAtMillis = startedAtMillis();
+
+    JobRecord toRecord() {
+      return new JobRecord(
+          job,
+          night,
+          state,
+          error,
+          decisions,
+          output,
+          figures,
+          stages,
+          notes,
+          seconds,
+          progress,
+          posting,
+          startedAtMillis);
+    }
   }
 }

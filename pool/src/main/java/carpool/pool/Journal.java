@@ -2,6 +2,7 @@ package carpool.pool;
 
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -13,7 +14,7 @@ public final class Journal {
   private final Watches watches;
   private final JobStore store;
   private final Folder<JobStore.Head> heads;
-  private final Set<String> nightsSeenWhole = new HashSet<>();
+  private final Set<String> stepsSeenWhole = new HashSet<>();
 
   Journal(Session session, Documents documents, Watches watches, JobStore store) {
     this.session = session;
@@ -47,6 +48,32 @@ public final class Journal {
         });
   }
 
+  /**
+   * Hands jobs to pods, all in one step. A job that has finished, changed or been handed out since
+   * it was read is left alone, so two leaders at once do no harm.
+   */
+  public void post(Map<JobRecord, Posting> postings) {
+    List<JobRecord> seen = List.copyOf(postings.keySet());
+    List<String> names = seen.stream().map(record -> record.job().name()).toList();
+    documents.transact(
+        null,
+        transaction -> {
+          List<JobStore.Entry> entries = store.read(names);
+          for (int i = 0; i < seen.size(); i++) {
+            JobRecord before = seen.get(i);
+            JobRecord now = entries.get(i).record();
+            if (!now.state().finished()
+                && now.job().equals(before.job())
+                && now.posting().equals(before.posting())) {
+              JobRecord posted =
+                  now.withState(JobRecord.State.QUEUED).withPosting(postings.get(before));
+              store.put(transaction, entries.get(i), posted);
+            }
+          }
+          return null;
+        });
+  }
+
   /** Linearizable. */
   public Optional<JobRecord> job(String name) {
     Names.job(name);
@@ -55,17 +82,20 @@ public final class Journal {
   }
 
   /**
-   * The latest record under each name, by name. It never shows half of a submission. Cheap enough
-   * to call at every event of {@link #watch}: only what changed is fetched.
+   * The latest record under each name, by name. It never shows half of a submission or a posting.
+   * Cheap enough to call at every event of {@link #watch}: only what changed is fetched.
    */
   public synchronized List<JobRecord> jobs() {
     while (true) {
       session.sync();
       List<JobRecord> records =
           store.complete(heads.all()).stream().map(JobStore.Entry::record).toList();
-      // A pass that meets a night for the first time may have begun before it was submitted.
-      Set<String> nights = records.stream().map(JobRecord::night).collect(Collectors.toSet());
-      if (!nightsSeenWhole.addAll(nights)) {
+      // A pass that meets a step for the first time may have begun before that step was taken.
+      Set<String> steps =
+          records.stream()
+              .map(r -> r.night() + " " + r.posting().atMillis())
+              .collect(Collectors.toSet());
+      if (!stepsSeenWhole.addAll(steps)) {
         return records;
       }
     }
@@ -123,6 +153,14 @@ public final class Journal {
     }
     if (!earlier.state().finished() && earlier.job().equals(job)) {
       return earlier.withNight(night.id());
+    }
+    if (earlier.state() == JobRecord.State.FAILED && earlier.job().equals(job)) {
+      // Its pod has kept its map outputs.
+      Posting posting = earlier.posting();
+      queued =
+          queued.withPosting(
+              new Posting(
+                  posting.pod(), posting.atMillis(), posting.linkBytesPerSecond(), List.of()));
     }
     return queued.withDecisions(earlier.decisions()).withOutput(earlier.output());
   }

@@ -2,6 +2,7 @@ package carpool.pool;
 
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeSet;
 
 /**
@@ -22,7 +23,29 @@ public final class Membership {
 
   /** Keeps the node among the live ones, and brings it back after its session was lost. */
   public Subscription join(NodeSpec node) {
-    String path = Paths.of(Paths.LIVE, node.id());
+    return keepPresent(Paths.of(Paths.LIVE, node.id()));
+  }
+
+  /** Says that a pod's driver takes jobs, for as long as this process is heard from. */
+  public Subscription drive(int pod, long epoch) {
+    return keepPresent(Paths.of(Paths.DRIVING, pod + "-" + epoch));
+  }
+
+  /** The pods whose drivers take jobs. */
+  public SortedSet<Integer> drivenPods() {
+    session.sync();
+    SortedSet<Integer> pods = new TreeSet<>();
+    for (String path : session.children(Paths.DRIVING)) {
+      pods.add(Integer.valueOf(Paths.nameOf(path).split("-")[0]));
+    }
+    return pods;
+  }
+
+  public Subscription watchDrivenPods(Runnable listener) {
+    return watches.on(Paths.DRIVING).subscribe(listener);
+  }
+
+  private Subscription keepPresent(String path) {
     Presence presence = new Presence(session, documents, path);
     presence.start(watches.on(path));
     return presence;

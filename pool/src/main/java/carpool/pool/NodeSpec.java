@@ -26,7 +26,7 @@ public record NodeSpec(
     long memoryBytes,
     long diskBytes,
     String dir)
-    implements Serializable {
+    implements SparkSite, Serializable {
 
   /** A node uses this many ports, from {@link #port} up. */
   public static final int PORTS = 10;
@@ -35,21 +35,6 @@ public record NodeSpec(
 
   public InetSocketAddress socketAddress() {
     return new InetSocketAddress(address, port);
-  }
-
-  /** Where a driver on this node listens for its executors. */
-  public int driverPort() {
-    return port + 6;
-  }
-
-  /** Where a driver on this node serves the code of its stages. */
-  public int driverBlocksPort() {
-    return port + 7;
-  }
-
-  /** Where this node's executor passes that code on to others. */
-  public int executorBlocksPort() {
-    return port + 8;
   }
 
   public Member member() {
@@ -64,16 +49,8 @@ public record NodeSpec(
     return blobs().resolve(digest.hex());
   }
 
-  public Path scratch() {
-    return Path.of(dir, "scratch");
-  }
-
   public Path stages() {
     return Path.of(dir, "stages");
-  }
-
-  public Path logs() {
-    return Path.of(dir, "logs");
   }
 
   public Path zooKeeper() {

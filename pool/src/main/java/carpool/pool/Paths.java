@@ -35,6 +35,9 @@ final class Paths {
   /** By node: ephemeral. */
   static final String LIVE = "/live";
 
+  /** By pod and epoch: ephemeral, while that attempt's driver takes jobs. */
+  static final String DRIVING = "/driving";
+
   /** By id: ephemeral. See {@link Lease}. */
   static final String LEASES = "/leases";
 
@@ -54,7 +57,7 @@ final class Paths {
   static final List<String> FOLDERS =
       List.of(
           TABLES, JOBS, TEXTS, OUTPUTS, NIGHTS, DECIDED, EPOCHS, DRIVERS, TERMS, LEADERS, LIVE,
-          PARTS, STAGED, RECEIPTS, LEASES, LAST);
+          DRIVING, PARTS, STAGED, RECEIPTS, LEASES, LAST);
 
   private Paths() {}
 

@@ -263,18 +263,27 @@ final class Session implements Closeable {
   private ZooKeeper prepared() throws KeeperException, InterruptedException {
     ZooKeeper zooKeeper = handle();
     if (zooKeeper.getSessionId() != preparedSessionId) {
-      if (zooKeeper.exists(absolute(""), false) == null) {
-        List<Op> ops = new ArrayList<>(List.of(create("", EMPTY)));
-        Paths.FOLDERS.forEach(folder -> ops.add(create(folder, EMPTY)));
-        try {
-          zooKeeper.multi(ops);
-        } catch (KeeperException.NodeExistsException e) {
-          // Another client was first.
-        }
-      }
+      createMissingFolders(zooKeeper);
       preparedSessionId = zooKeeper.getSessionId();
     }
     return zooKeeper;
+  }
+
+  private void createMissingFolders(ZooKeeper zooKeeper)
+      throws KeeperException, InterruptedException {
+    List<String> missing = new ArrayList<>(Paths.FOLDERS);
+    try {
+      zooKeeper.getChildren(absolute(""), false).forEach(name -> missing.remove("/" + name));
+    } catch (KeeperException.NoNodeException newPool) {
+      missing.add(0, "");
+    }
+    try {
+      if (!missing.isEmpty()) {
+        zooKeeper.multi(missing.stream().map(folder -> create(folder, EMPTY)).toList());
+      }
+    } catch (KeeperException.NodeExistsException e) {
+      // Another client was first.
+    }
   }
 
   /** One round trip for all paths. After a loss, asks again only for what is still missing. */

@@ -1,0 +1,31 @@
+package carpool.pool;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The pod that a job was handed to. No other pod's driver may write the job's record.
+ *
+ * @param pod negative while the job waits for one
+ * @param atMillis the same for jobs that were handed out together
+ * @param linkBytesPerSecond the pod's share of the link, or 0 if it has the link to itself
+ * @param formerPods those that the job was taken from, in order
+ */
+public record Posting(int pod, long atMillis, double linkBytesPerSecond, List<Integer> formerPods) {
+  public static final Posting NONE = new Posting(-1, 0, 0, List.of());
+
+  public Posting {
+    formerPods = List.copyOf(formerPods);
+  }
+
+  public boolean hasPod() {
+    return pod >= 0;
+  }
+
+  /** Taken from its pod, if it has one, to wait for another. */
+  public Posting recalled() {
+    return hasPod()
+        ? new Posting(-1, 0, 0, Stream.concat(formerPods.stream(), Stream.of(pod)).toList())
+        : this;
+  }
+}
