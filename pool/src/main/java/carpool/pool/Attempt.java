@@ -47,7 +47,7 @@ public final class Attempt {
    *
    * @param change may run several times; its last result counts
    * @return false, with nothing changed, if the job under that name is no longer {@code expected},
-   *     or is another pod's
+   *     was cancelled, or is another pod's
    */
   public boolean update(String jobName, Job expected, UnaryOperator<JobRecord> change) {
     return documents.transact(
@@ -55,7 +55,10 @@ public final class Attempt {
         transaction -> {
           JobStore.Entry entry = store.read(jobName);
           JobRecord current = entry.record();
-          if (current == null || !current.job().equals(expected) || !mayWrite(current.posting())) {
+          if (current == null
+              || !current.job().equals(expected)
+              || Journal.wasCancelled(current)
+              || !mayWrite(current.posting())) {
             return false;
           }
           JobRecord next = change.apply(current);
@@ -98,10 +101,7 @@ public final class Attempt {
     documents.transact(
         fence,
         transaction -> {
-          if (session.stat(path) != null) {
-            transaction.add(session.delete(path, -1));
-            documents.parts(path).forEach(part -> transaction.add(session.delete(part, -1)));
-          }
+          documents.erase(transaction, path);
           return null;
         });
   }

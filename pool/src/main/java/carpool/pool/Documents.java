@@ -71,10 +71,18 @@ final class Documents {
     return documents;
   }
 
-  /** Where a document's parts are, without fetching them. */
-  List<String> parts(String path) {
+  /**
+   * Deletes a document's node and parts, without fetching them. Its versions would start afresh, so
+   * this is only for raw bytes, which are never cached, or for a path that is never used again.
+   */
+  void erase(Transaction transaction, String path) {
     Session.Node node = session.nodes(List.of(path)).get(path);
-    return node == null ? List.of() : Envelope.parse(node.data()).partPaths();
+    if (node != null) {
+      transaction.add(session.delete(path, -1));
+      Envelope.parse(node.data())
+          .partPaths()
+          .forEach(part -> transaction.add(session.delete(part, -1)));
+    }
   }
 
   /**

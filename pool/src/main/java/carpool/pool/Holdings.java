@@ -5,10 +5,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
- * Every file that a table or a job's output refers to, the output that a queued or failed job kept
- * included. A blob appears once for each reference, each with holders of its own.
+ * Every file that a table, a job or a job's output refers to, the output that a queued or failed
+ * job kept included. A blob appears once for each reference, each with holders of its own.
  */
 public final class Holdings {
   private final Session session;
@@ -17,6 +18,7 @@ public final class Holdings {
   private final Folder<Table> tables;
   private final Folder<KeptOutput> outputs;
   private final Folder<JobStore.Head> jobs;
+  private final Folder<Job> texts;
 
   Holdings(Session session, Documents documents, JobStore store, Folder<Table> tables) {
     this.session = session;
@@ -25,6 +27,7 @@ public final class Holdings {
     this.tables = tables;
     outputs = new Folder<>(session, documents, Paths.OUTPUTS, KeptOutput.class);
     jobs = new Folder<>(session, documents, Paths.JOBS, JobStore.Head.class);
+    texts = new Folder<>(session, documents, Paths.TEXTS, Job.class);
   }
 
   /** Reflects all that was confirmed before this call, and fetches only what changed. */
@@ -40,7 +43,10 @@ public final class Holdings {
         leases,
         unfinished,
         tables.all().stream().map(Document::value).toList(),
-        outputs.all().stream().map(kept -> kept.value().output()).toList());
+        Stream.concat(
+                outputs.all().stream().map(kept -> kept.value().output()),
+                jobsWithBlobs().stream().map(job -> new Output("", job.blobs())))
+            .toList());
   }
 
   /**
@@ -57,6 +63,9 @@ public final class Holdings {
     for (Document<KeptOutput> kept : outputs.all()) {
       String owner = "job " + Paths.nameOf(kept.path());
       kept.value().output().files().forEach(file -> all.add(new Holding(owner, file)));
+    }
+    for (Job job : jobsWithBlobs()) {
+      job.blobs().forEach(file -> all.add(new Holding("job " + job.name(), file)));
     }
     return all;
   }
@@ -95,7 +104,26 @@ public final class Holdings {
             documents.transact(null, t -> changeOutput(t, Paths.nameOf(kept.path()), change));
       }
     }
+    for (Job job : jobsWithBlobs()) {
+      if (countChanges(job.blobs(), change) > 0) {
+        changed += documents.transact(null, t -> changeShipped(t, job.name(), change));
+      }
+    }
     return changed;
+  }
+
+  private List<Job> jobsWithBlobs() {
+    return texts.all().stream().map(Document::value).filter(job -> !job.blobs().isEmpty()).toList();
+  }
+
+  private int changeShipped(
+      Transaction transaction, String name, Function<StoredFile, List<Integer>> change) {
+    JobStore.Entry entry = store.read(name);
+    Job job = entry.record().job();
+    List<StoredFile> files =
+        apply(job.files(), file -> file.bytes() > 0 ? change.apply(file) : file.holders());
+    store.put(transaction, entry, entry.record().withJob(job.withFiles(files)));
+    return countChanges(job.blobs(), change);
   }
 
   private int changeTable(
@@ -119,8 +147,7 @@ public final class Holdings {
     Output output = entry.record().output();
     int changes = output == null ? 0 : countChanges(output.files(), change);
     if (changes > 0) {
-      store.mend(
-          transaction, entry, new Output(output.fingerprint(), apply(output.files(), change)));
+      store.mend(transaction, entry, output.withFiles(apply(output.files(), change)));
     }
     return changes;
   }

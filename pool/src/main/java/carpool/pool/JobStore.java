@@ -81,11 +81,15 @@ final class JobStore {
   }
 
   private void put(Transaction transaction, Entry entry, JobRecord next, KeptOutput output) {
-    Job withoutText = new Job(next.job().name(), next.job().kind(), "");
+    // Equal jobs may differ in who holds their files.
+    boolean moved =
+        entry.text().optional().filter(job -> !job.files().equals(next.job().files())).isPresent();
     Head head =
         new Head(
-            next.withJob(withoutText).withOutput(null),
-            putIfChanged(transaction, entry.text(), next.job()),
+            next.withJob(next.job().abridged()).withOutput(null),
+            moved
+                ? transaction.put(entry.text(), next.job())
+                : putIfChanged(transaction, entry.text(), next.job()),
             putIfChanged(transaction, entry.output(), output));
     putIfChanged(transaction, entry.head(), head);
   }

@@ -1,18 +1,26 @@
 package carpool.pool;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /** The nights that were submitted and what became of their jobs. Thread-safe. */
 public final class Journal {
+  /** The error of a job that was cancelled. */
+  public static final String CANCELLED = "it was cancelled";
+
   private final Session session;
   private final Documents documents;
   private final Watches watches;
   private final JobStore store;
+  private final History history;
+  private final JobLogs logs;
   private final Folder<JobStore.Head> heads;
   private final Set<String> stepsSeenWhole = new HashSet<>();
 
@@ -21,6 +29,8 @@ public final class Journal {
     this.documents = documents;
     this.watches = watches;
     this.store = store;
+    history = new History(session, documents, store);
+    logs = new JobLogs(session, documents);
     heads = new Folder<>(session, documents, Paths.JOBS, JobStore.Head.class);
   }
 
@@ -30,13 +40,27 @@ public final class Journal {
    * see whether they still hold. One that is unfinished and unchanged just joins this night.
    */
   public void submit(Night night) {
+    submit(night, transaction -> {});
+  }
+
+  /** {@link #submit(Night)}, only while the lease under which its files were shipped is held. */
+  public void submit(Night night, Lease lease) {
+    submit(night, lease::guard);
+  }
+
+  private void submit(Night night, Consumer<Transaction> guard) {
     List<String> names = night.jobs().stream().map(Job::name).toList();
+    Set<String> nightsInUse = nightsInUse();
     documents.transact(
         null,
         transaction -> {
           Document<Night> document = readNight(night.id());
           if (document.value() == null) {
+            guard.accept(transaction);
             List<JobStore.Entry> entries = store.read(names);
+            List<JobRecord> replaced =
+                entries.stream().map(JobStore.Entry::record).filter(Objects::nonNull).toList();
+            history.add(transaction, night, replaced, nightsInUse);
             for (int i = 0; i < names.size(); i++) {
               JobStore.Entry entry = entries.get(i);
               store.put(transaction, entry, submitted(entry.record(), night.jobs().get(i), night));
@@ -72,6 +96,43 @@ public final class Journal {
           }
           return null;
         });
+  }
+
+  /**
+   * Fails those of the jobs that are unfinished, at once and whether or not a driver runs. Nothing
+   * that is still under way can commit them.
+   *
+   * @return their names
+   */
+  public List<String> cancel(List<String> names) {
+    return documents.transact(
+        null,
+        transaction -> {
+          List<String> cancelled = new ArrayList<>();
+          for (JobStore.Entry entry : store.read(names.stream().distinct().toList())) {
+            JobRecord record = entry.record();
+            if (record != null && !record.state().finished()) {
+              long sinceMillis = readNight(record.night()).value().submittedAtMillis();
+              double seconds = Math.max(0, System.currentTimeMillis() - sinceMillis) / 1000.0;
+              JobRecord failed = record.withState(JobRecord.State.FAILED).withError(CANCELLED);
+              store.put(transaction, entry, failed.withProgress("").withSeconds(seconds));
+              cancelled.add(record.job().name());
+            }
+          }
+          return cancelled;
+        });
+  }
+
+  public static boolean wasCancelled(JobRecord record) {
+    return record.state() == JobRecord.State.FAILED && CANCELLED.equals(record.error());
+  }
+
+  public History history() {
+    return history;
+  }
+
+  public JobLogs logs() {
+    return logs;
   }
 
   /** Linearizable. */
@@ -140,6 +201,13 @@ public final class Journal {
               return transaction.put(epoch, epoch.optional().orElse(0L) + 1);
             });
     return new Attempt(session, documents, store, new Fence(pod, version));
+  }
+
+  private synchronized Set<String> nightsInUse() {
+    session.sync();
+    return heads.all().stream()
+        .map(head -> head.value().record().night())
+        .collect(Collectors.toSet());
   }
 
   private Document<Night> readNight(String id) {

@@ -26,7 +26,7 @@ record KeptOutput(Output output, boolean mended) {
         next.files().stream()
             .map(file -> withAlso(file, holders.getOrDefault(identity(file), List.of())))
             .toList();
-    return new KeptOutput(new Output(next.fingerprint(), files), true);
+    return new KeptOutput(next.withFiles(files), true);
   }
 
   private static List<Object> identity(StoredFile file) {

@@ -35,7 +35,7 @@ public final class Lease implements AutoCloseable {
   /** Makes the transaction depend on this lease. */
   void guard(Transaction transaction) {
     if (session.stat(path) == null) {
-      throw new UserError("the load was out of touch with the pool for too long: run it again");
+      throw new UserError("this command was out of touch with the pool for too long: run it again");
     }
     transaction.add(session.check(path, -1));
   }

@@ -1,7 +1,10 @@
 package carpool.pool;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -11,16 +14,39 @@ import java.util.Set;
  * @param coding the r to force, or 0 to choose one for each stage
  * @param share whether jobs may share work
  * @param again reuse nothing from earlier runs
+ * @param name what its night file calls it, or empty
+ * @param deadlineMillis when it should have ended, since the epoch, or 0 for no deadline
+ * @param priorities by job, where not 0. Higher goes first.
  */
 public record Night(
-    String id, List<Job> jobs, int coding, boolean share, boolean again, long submittedAtMillis) {
+    String id,
+    List<Job> jobs,
+    int coding,
+    boolean share,
+    boolean again,
+    long submittedAtMillis,
+    String name,
+    long deadlineMillis,
+    Map<String, Integer> priorities) {
   public Night {
     jobs = List.copyOf(jobs);
+    name = requireNonNullElse(name, "");
+    priorities = Map.copyOf(requireNonNullElse(priorities, Map.of()));
     Set<String> names = new HashSet<>();
     for (Job job : jobs) {
       if (!names.add(job.name())) {
         throw new UserError("two jobs are named '" + job.name() + "': rename one of their files");
       }
     }
+  }
+
+  /** With no name, deadline or priorities. */
+  public Night(
+      String id, List<Job> jobs, int coding, boolean share, boolean again, long submittedAtMillis) {
+    this(id, jobs, coding, share, again, submittedAtMillis, "", 0, Map.of());
+  }
+
+  public int priority(String job) {
+    return priorities.getOrDefault(job, 0);
   }
 }

@@ -19,6 +19,12 @@ final class Paths {
   /** By id: a {@link Night}. */
   static final String NIGHTS = "/nights";
 
+  /** By night: what {@link History} keeps of its jobs. */
+  static final String REPLACED = "/replaced";
+
+  /** By job: see {@link JobLogs}. */
+  static final String LOGS = "/logs";
+
   /** By key: what {@link Attempt#decide} keeps. */
   static final String DECIDED = "/decided";
 
@@ -54,10 +60,13 @@ final class Paths {
   /** The id of the night that was submitted last. */
   static final String LAST_NIGHT = LAST + "/night";
 
+  /** The ids of the nights in the {@link History}. */
+  static final String KEPT_NIGHTS = LAST + "/nights";
+
   static final List<String> FOLDERS =
       List.of(
           TABLES, JOBS, TEXTS, OUTPUTS, NIGHTS, DECIDED, EPOCHS, DRIVERS, TERMS, LEADERS, LIVE,
-          DRIVING, PARTS, STAGED, RECEIPTS, LEASES, LAST);
+          DRIVING, PARTS, STAGED, RECEIPTS, LEASES, LAST, REPLACED, LOGS);
 
   private Paths() {}
 

@@ -1,0 +1,101 @@
+package carpool.cli.job;
+
+import carpool.link.Digest;
+import carpool.node.Uploader;
+import carpool.pool.Night;
+import carpool.pool.Pool;
+import carpool.pool.StoredFile;
+import carpool.pool.UserError;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.FileVisitOption;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** Stores the files that a night's jobs bring along, and then submits the night. */
+public final class Shipping implements Closeable {
+  private static final long MOST_FILE_BYTES = 512L << 20;
+
+  private final Pool pool;
+  private final Map<Digest, List<Integer>> holders = new HashMap<>();
+  private Uploader uploader;
+
+  public Shipping(Pool pool) {
+    this.pool = pool;
+  }
+
+  /**
+   * Stores each file on two nodes, under its own name. A folder goes with all that is in it, under
+   * names such as {@code lib/util.py}. They are safe until this is closed, and for good once {@link
+   * #submit} has returned.
+   *
+   * @return by name
+   */
+  public List<StoredFile> ship(List<Path> paths) throws IOException {
+    List<StoredFile> shipped = new ArrayList<>();
+    for (Map.Entry<String, Path> file : byName(paths).entrySet()) {
+      shipped.add(store(file.getKey(), file.getValue()));
+    }
+    return shipped;
+  }
+
+  public void submit(Night night) {
+    if (uploader == null) {
+      pool.journal().submit(night);
+    } else {
+      pool.journal().submit(night, uploader.lease());
+    }
+  }
+
+  @Override
+  public void close() {
+    if (uploader != null) {
+      uploader.close();
+    }
+  }
+
+  private StoredFile store(String name, Path file) throws IOException {
+    if (Files.size(file) > MOST_FILE_BYTES) {
+      throw new UserError(file + " is too large to ship with a job. Load it as a table.");
+    }
+    byte[] bytes = Files.readAllBytes(file);
+    Digest digest = Digest.of(bytes);
+    if (bytes.length > 0 && !holders.containsKey(digest)) {
+      if (uploader == null) {
+        uploader = new Uploader(pool);
+      }
+      holders.put(digest, uploader.upload(name, bytes, 0, List.of()).holders());
+    }
+    return new StoredFile(name, digest, bytes.length, 0, holders.getOrDefault(digest, List.of()));
+  }
+
+  private static Map<String, Path> byName(List<Path> paths) throws IOException {
+    Map<String, Path> files = new TreeMap<>();
+    for (Path path : paths) {
+      if (!Files.exists(path)) {
+        throw new UserError("cannot ship " + path + ": it does not exist.");
+      }
+      Path root = path.toAbsolutePath().normalize();
+      try (Stream<Path> all = Files.walk(root, FileVisitOption.FOLLOW_LINKS)) {
+        for (Path file : all.filter(Shipping::isWorthShipping).toList()) {
+          Path other = files.put(root.getParent().relativize(file).toString(), file);
+          if (other != null && !other.equals(file)) {
+            throw new UserError(other + " and " + file + " would have one name. Rename either.");
+          }
+        }
+      }
+    }
+    return files;
+  }
+
+  /** Python rewrites its caches as it pleases, and a job whose files changed is run anew. */
+  private static boolean isWorthShipping(Path file) {
+    return Files.isRegularFile(file) && !file.getParent().endsWith("__pycache__");
+  }
+}

@@ -1,0 +1,122 @@
+package carpool.pool;
+
+import carpool.link.Digest;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Past nights, and what became of their jobs. The journal has one record under each job's name, so
+ * the submission that replaces a record first files it here, under its night. Thread-safe.
+ */
+public final class History {
+  static final int NIGHTS_KEPT = 100;
+
+  /** The ids of the nights that are kept, oldest first. */
+  record Index(List<String> nights) {}
+
+  /** The records of one night that later nights replaced, by job. */
+  record Replaced(Map<String, JobRecord> jobs) {}
+
+  private final Session session;
+  private final Documents documents;
+  private final JobStore store;
+
+  History(Session session, Documents documents, JobStore store) {
+    this.session = session;
+    this.documents = documents;
+    this.store = store;
+  }
+
+  /** The latest nights, newest first. Linearizable. */
+  public List<Night> nights(int most) {
+    session.barrier();
+    List<String> ids = new ArrayList<>(readIndex().optional().map(Index::nights).orElse(List.of()));
+    Collections.reverse(ids);
+    List<String> paths = ids.stream().limit(most).map(id -> Paths.of(Paths.NIGHTS, id)).toList();
+    Map<String, Document<Night>> nights = documents.read(paths, Night.class);
+    return paths.stream().flatMap(path -> nights.get(path).optional().stream()).toList();
+  }
+
+  /**
+   * The night's jobs, in its order, as they are or as a later night found them. A record that was
+   * replaced has no text, and its output is one file of no holders that stands for all the parts.
+   * Linearizable.
+   */
+  public List<JobRecord> jobsOf(Night night) {
+    session.barrier();
+    List<JobStore.Entry> latest = store.read(night.jobs().stream().map(Job::name).toList());
+    // Read second: a record that is not among the latest any more has been filed by now.
+    Map<String, JobRecord> replaced = jobsIn(readReplaced(night.id()));
+    return latest.stream()
+        .map(JobStore.Entry::record)
+        .filter(Objects::nonNull)
+        .map(job -> job.night().equals(night.id()) ? job : replaced.get(job.job().name()))
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  /**
+   * Part of the transaction that submits a night. It also forgets the oldest nights.
+   *
+   * @param replaced the records that the submission overwrites
+   * @param inUse the nights that some job's latest record belongs to, which are never forgotten
+   */
+  void add(Transaction transaction, Night night, List<JobRecord> replaced, Set<String> inUse) {
+    Document<Index> index = readIndex();
+    List<String> ids = new ArrayList<>(index.optional().map(Index::nights).orElse(List.of()));
+    ids.add(night.id());
+    Map<String, List<JobRecord>> byNight =
+        replaced.stream().collect(Collectors.groupingBy(JobRecord::night));
+    byNight.forEach((id, records) -> file(transaction, id, records));
+    for (String id : List.copyOf(ids.subList(0, Math.max(0, ids.size() - NIGHTS_KEPT)))) {
+      if (!inUse.contains(id) && !byNight.containsKey(id)) {
+        ids.remove(id);
+        documents.erase(transaction, Paths.of(Paths.NIGHTS, id));
+        documents.erase(transaction, Paths.of(Paths.REPLACED, id));
+      }
+    }
+    transaction.put(index, new Index(ids));
+  }
+
+  private void file(Transaction transaction, String night, List<JobRecord> records) {
+    Document<Replaced> filed = readReplaced(night);
+    Map<String, JobRecord> jobs = new HashMap<>(jobsIn(filed));
+    records.forEach(record -> jobs.put(record.job().name(), summary(record)));
+    transaction.put(filed, new Replaced(jobs));
+  }
+
+  private static JobRecord summary(JobRecord record) {
+    JobRecord brief = record.withJob(record.job().abridged()).withDecisions(null).withOutput(null);
+    return switch (record.state()) {
+      case COMPLETE -> brief.withOutput(summary(record.output()));
+      case FAILED -> brief;
+      case QUEUED, RUNNING ->
+          brief.withProgress("").withNotes(List.of("a later night took it over, unfinished"));
+    };
+  }
+
+  private static Output summary(Output output) {
+    long bytes = output.files().stream().mapToLong(StoredFile::bytes).sum();
+    long rows = output.files().stream().mapToLong(StoredFile::rows).sum();
+    var all = new StoredFile("all parts", new Digest(0, 0), bytes, rows, List.of());
+    return new Output(output.fingerprint(), List.of(all), null, output.counters());
+  }
+
+  private static Map<String, JobRecord> jobsIn(Document<Replaced> filed) {
+    return filed.optional().map(Replaced::jobs).orElse(Map.of());
+  }
+
+  private Document<Index> readIndex() {
+    return documents.read(Paths.KEPT_NIGHTS, Index.class);
+  }
+
+  private Document<Replaced> readReplaced(String night) {
+    return documents.read(Paths.of(Paths.REPLACED, night), Replaced.class);
+  }
+}

@@ -1,0 +1,53 @@
+package carpool.pool;
+
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A Hadoop-streaming job. Its commands are run by {@code /bin/sh}, among the job's files.
+ *
+ * @param inputs tables, whose rows are the mapper's lines
+ * @param combiner null for none
+ * @param reducer null for none: the mapper's lines are then sorted and written, or, if {@code
+ *     reducers} is 0, written as they come
+ * @param reducers how many, or null for the pool to choose
+ * @param environment added to that of each command
+ */
+public record StreamSpec(
+    List<String> inputs,
+    String mapper,
+    String combiner,
+    String reducer,
+    Integer reducers,
+    Map<String, String> environment) {
+  private static final int MOST_REDUCERS = 100_000;
+
+  public StreamSpec {
+    if (inputs == null || inputs.isEmpty() || mapper == null || mapper.isBlank()) {
+      throw new UserError("a streaming job needs an input and a mapper.");
+    }
+    if (reducers != null && (reducers < 0 || reducers > MOST_REDUCERS)) {
+      throw new UserError("use 0 to " + MOST_REDUCERS + " reducers, not " + reducers + ".");
+    }
+    if (reducers != null && reducers == 0 && (reducer != null || combiner != null)) {
+      throw new UserError("a job of 0 reducers only maps: leave out its reducer and combiner.");
+    }
+    inputs = inputs.stream().map(Names::table).toList();
+    environment = environment == null ? Map.of() : Map.copyOf(environment);
+    environment.forEach(
+        (variable, value) -> {
+          if (!variable.matches("[^=\0]+") || value.contains("\0")) {
+            throw new UserError("'" + variable + "' cannot be set in a script's environment.");
+          }
+        });
+  }
+
+  public static StreamSpec of(Job job) {
+    return Json.fromBytes(job.text().getBytes(StandardCharsets.UTF_8), StreamSpec.class);
+  }
+
+  public Job toJob(String name) {
+    return new Job(name, Job.STREAM, new String(Json.toBytes(this), StandardCharsets.UTF_8));
+  }
+}
