@@ -1,8 +1,12 @@
 package carpool.pool;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
@@ -12,7 +16,9 @@ import java.util.TreeSet;
  * @param computedShuffleBytes the code's load for the real unit sizes
  * @param theoryShuffleBytes the code's closed-form load
  * @param uncodedShuffleBytes the intermediate bytes that would change node at r=1
+ * @param frameHeaderBytes all that was not coded rows in the datagrams of frames, from Ethernet up
  * @param repairPulls the pulls of what should have come by multicast
+ * @param mapMillis by class of node: the time that its cores spent mapping chunks, on average
  */
 public record Figures(
     long shuffleBytes,
@@ -21,18 +27,21 @@ public record Figures(
     long uncodedShuffleBytes,
     long outputCopyBytes,
     long frameBytes,
+    long frameHeaderBytes,
     long pullBytes,
     long pulls,
     long repairPulls,
     long mapsRun,
     long mapsReused,
+    Map<String, Long> mapMillis,
     Set<Integer> mappedOn,
     Set<Integer> reducedOn) {
 
   public static final Figures NONE =
-      new Figures(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, Set.of(), Set.of());
+      new Figures(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, Map.of(), Set.of(), Set.of());
 
   public Figures {
+    mapMillis = sum(requireNonNullElse(mapMillis, Map.of()), Map.of());
     mappedOn = union(mappedOn, Set.of());
     reducedOn = union(reducedOn, Set.of());
   }
@@ -45,11 +54,13 @@ public record Figures(
         uncodedShuffleBytes + other.uncodedShuffleBytes,
         outputCopyBytes + other.outputCopyBytes,
         frameBytes + other.frameBytes,
+        frameHeaderBytes + other.frameHeaderBytes,
         pullBytes + other.pullBytes,
         pulls + other.pulls,
         repairPulls + other.repairPulls,
         mapsRun + other.mapsRun,
         mapsReused + other.mapsReused,
+        sum(mapMillis, other.mapMillis),
         union(mappedOn, other.mappedOn),
         union(reducedOn, other.reducedOn));
   }
@@ -57,6 +68,12 @@ public record Figures(
   /** How many nodes both mapped and reduced. */
   public int nodesUsed() {
     return (int) mappedOn.stream().filter(reducedOn::contains).count();
+  }
+
+  private static Map<String, Long> sum(Map<String, Long> some, Map<String, Long> others) {
+    TreeMap<String, Long> all = new TreeMap<>(some);
+    others.forEach((key, value) -> all.merge(key, value, Long::sum));
+    return Collections.unmodifiableSortedMap(all);
   }
 
   private static Set<Integer> union(Collection<Integer> some, Collection<Integer> others) {

@@ -100,12 +100,15 @@ public record NightReport(List<JobRecord> jobs) {
   }
 
   private static ObjectNode put(ObjectNode json, Figures figures) {
+    ObjectNode mapSeconds = json.putObject("map_seconds");
+    figures.mapMillis().forEach((nodeClass, millis) -> mapSeconds.put(nodeClass, millis / 1000.0));
     return json.put("shuffle_bytes", figures.shuffleBytes())
         .put("computed_shuffle_bytes", figures.computedShuffleBytes())
         .put("theory_shuffle_bytes", figures.theoryShuffleBytes())
         .put("uncoded_shuffle_bytes", figures.uncodedShuffleBytes())
         .put("output_copy_bytes", figures.outputCopyBytes())
         .put("frame_bytes", figures.frameBytes())
+        .put("frame_header_bytes", figures.frameHeaderBytes())
         .put("pull_bytes", figures.pullBytes())
         .put("pulls", figures.pulls())
         .put("repair_pulls", figures.repairPulls())

@@ -31,6 +31,9 @@ final class Dispatch<R> {
   interface Listener<R> {
     void onResult(int input, int node, R result);
 
+    /** A task has finished on the node, this long after it left the queue. */
+    default void onTimed(int node, long millis) {}
+
     /** The input has a result and no other is awaited. Called again after each {@link #redo}. */
     void onSettled(int input);
 
@@ -213,7 +216,9 @@ final class Dispatch<R> {
     }
     if (failure == null && task.startedAtMillis() != Task.NOT_STARTED) {
       chargeLag(task, attempt, true);
-      pace.record(attempt.bytes, pod.loop().nowMillis() - task.startedAtMillis());
+      long millis = pod.loop().nowMillis() - task.startedAtMillis();
+      pace.record(attempt.bytes, millis);
+      listener.onTimed(task.node(), millis);
     }
     withdraw(task);
     if (failure == null) {

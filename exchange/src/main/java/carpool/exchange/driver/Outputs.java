@@ -85,6 +85,11 @@ final class Outputs implements Dispatch.Listener<MapReport> {
   }
 
   @Override
+  public void onTimed(int node, long millis) {
+    tally.taskMillis.merge(node, millis, Long::sum);
+  }
+
+  @Override
   public void onSettled(int input) {
     if (!of(input).accept()) {
       if (beingReplaced.containsKey(input)) {

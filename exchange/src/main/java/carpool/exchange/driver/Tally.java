@@ -1,7 +1,9 @@
 package carpool.exchange.driver;
 
 import carpool.link.Meter;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** What a stage has cost so far, in the figures of the design. Read it on the loop. */
@@ -10,7 +12,12 @@ public final class Tally {
   public final Meter control = new Meter();
 
   public final Set<Integer> ranOn = new TreeSet<>();
+
+  /** By node: how long its tasks that finished took, together. */
+  public final Map<Integer, Long> taskMillis = new TreeMap<>();
+
   public long frameBytes;
+  public long frameHeaderBytes;
   public long pullBytes;
   public long computedBytes;
   public double theoryBytes;

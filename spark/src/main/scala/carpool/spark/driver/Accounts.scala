@@ -1,12 +1,13 @@
 package carpool.spark.driver
 
 import carpool.exchange.driver.Tally
-import carpool.pool.Figures
+import carpool.pool.{Figures, NodeSpec}
+import scala.jdk.CollectionConverters._
 import carpool.spark.plan.Stage
 
 /** From the exchange's running counts to the figures of a report. */
 private object Accounts {
-  def of(tally: Tally, stage: Stage): Figures = {
+  def of(tally: Tally, stage: Stage, nodes: Seq[NodeSpec]): Figures = {
     val nobody = java.util.Set.of[Integer]()
     new Figures(
       tally.measuredBytes,
@@ -15,15 +16,26 @@ private object Accounts {
       tally.uncodedBytes.round,
       tally.copyBytes,
       tally.frameBytes,
+      tally.frameHeaderBytes,
       tally.pullBytes,
       tally.pulls,
       tally.repairPulls,
       tally.mapsRun,
       tally.mapsReused,
+      if (stage.scans.nonEmpty) millisByClass(tally, nodes) else java.util.Map.of(),
       if (stage.scans.nonEmpty) tally.ranOn else nobody,
       if (stage.inputs.nonEmpty) tally.ranOn else nobody
     )
   }
+
+  private def millisByClass(tally: Tally, nodes: Seq[NodeSpec]) =
+    nodes
+      .groupBy(_.nodeClass)
+      .map { case (nodeClass, same) =>
+        val millis = same.map(node => tally.taskMillis.getOrDefault(node.id, 0L).toLong).sum
+        nodeClass -> Long.box(millis / same.map(_.cores).sum)
+      }
+      .asJava
 
   /** One payer's part of what `total` has beyond `charged`. */
   def share(total: Figures, charged: Figures, payers: Int): Figures = {
@@ -35,11 +47,15 @@ private object Accounts {
       part(_.uncodedShuffleBytes),
       part(_.outputCopyBytes),
       part(_.frameBytes),
+      part(_.frameHeaderBytes),
       part(_.pullBytes),
       part(_.pulls),
       part(_.repairPulls),
       part(_.mapsRun),
       part(_.mapsReused),
+      total.mapMillis.asScala.map { case (nodeClass, _) =>
+        nodeClass -> Long.box(part(_.mapMillis.getOrDefault(nodeClass, 0L)))
+      }.asJava,
       total.mappedOn,
       total.reducedOn
     )
@@ -48,6 +64,22 @@ private object Accounts {
   /** For a job whose output still holds: it ran nothing, and reused all. */
   def allReused(maps: Long): Figures = {
     val tally = Figures.NONE
-    new Figures(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, maps, tally.mappedOn, tally.reducedOn)
+    new Figures(
+      0,
+      0,
+      0,
+      0,
+      0,
+      0,
+      0,
+      0,
+      0,
+      0,
+      0,
+      maps,
+      tally.mapMillis,
+      tally.mappedOn,
+      tally.reducedOn
+    )
   }
 }

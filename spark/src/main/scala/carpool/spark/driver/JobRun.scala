@@ -51,7 +51,7 @@ private final class JobRun(
     val (reports, released) = runs.release(earlier, keepData)
     unused = released
     reports ++ publication.map { written =>
-      val figures = Accounts.of(written.tally, last)
+      val figures = Accounts.of(written.tally, last, cluster.nodes)
       new StageReport(last.id.hex, s"$last", 1, "it writes the output", 1, figures, seconds)
     }
   }

@@ -77,7 +77,7 @@ private final class StageRun(
 
   /** One job's share of what no job has been charged yet, so that a night's jobs add up. */
   def charge(payers: Int, sharers: Int): Option[StageReport] = shuffle.map { started =>
-    val share = Accounts.share(Accounts.of(started.tally, stage), charged, payers)
+    val share = Accounts.share(Accounts.of(started.tally, stage, cluster.nodes), charged, payers)
     charged = charged.plus(share)
     val reason = coding.uncodedReason.orNull
     new StageReport(started.id.hex, s"$stage", coding.r, reason, sharers, share, seconds)
