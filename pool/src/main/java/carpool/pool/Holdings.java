@@ -133,9 +133,7 @@ public final class Holdings {
     int changes = table == null ? 0 : countChanges(table.chunks(), change);
     if (changes > 0) {
       List<Segment> segments =
-          table.segments().stream()
-              .map(s -> new Segment(s.id(), s.layout(), apply(s.chunks(), change)))
-              .toList();
+          table.segments().stream().map(s -> s.withChunks(apply(s.chunks(), change))).toList();
       transaction.put(current, new Table(table.name(), table.schemaJson(), segments));
     }
     return changes;

@@ -1,15 +1,70 @@
 package carpool.pool;
 
 import carpool.coding.Layout;
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.List;
+import java.util.Optional;
 
 /**
- * What one load or append added to a table.
+ * What one load or append added to a table. It is cut into chunks once, and each pod that stores it
+ * places those chunks by a layout of its own.
  *
  * @param id names these chunks and no others
+ * @param layouts one for each of those pods, over nodes of that pod alone
+ * @param chunks each with its holders in all pods, which are kept sorted
  */
-public record Segment(String id, Layout layout, List<StoredFile> chunks) {
+public record Segment(String id, List<Layout> layouts, List<StoredFile> chunks) {
   public Segment {
-    chunks = List.copyOf(chunks);
+    if (layouts.isEmpty()) {
+      throw new IllegalArgumentException("segment " + id + " has no layout");
+    }
+    layouts = List.copyOf(layouts);
+    chunks =
+        chunks.stream()
+            .map(chunk -> chunk.withHolders(chunk.holders().stream().sorted().toList()))
+            .toList();
+  }
+
+  /** For one pod. */
+  public Segment(String id, Layout layout, List<StoredFile> chunks) {
+    this(id, List.of(layout), chunks);
+  }
+
+  /** The layout that the chunks were cut for; in a pod's view of a table, that pod's. */
+  public Layout layout() {
+    return layouts.get(0);
+  }
+
+  /** The layout of a pod that stores these chunks, or is to catch up on them. */
+  public Optional<Layout> layoutIn(PoolSpec pool, int pod) {
+    return layouts.stream().filter(layout -> podOf(pool, layout) == pod).findFirst();
+  }
+
+  public static int podOf(PoolSpec pool, Layout layout) {
+    return pool.node(layout.lanes().get(0).get(0).node()).pod();
+  }
+
+  public Segment withChunks(List<StoredFile> newChunks) {
+    return new Segment(id, layouts, newChunks);
+  }
+
+  /** See {@link Table#inPod}. */
+  Optional<Segment> inPod(PoolSpec pool, int pod) {
+    return layoutIn(pool, pod)
+        .map(
+            layout ->
+                new Segment(id, layout, chunks.stream().map(c -> c.inPod(pool, pod)).toList()))
+        .filter(view -> view.chunks.stream().noneMatch(chunk -> chunk.holders().isEmpty()));
+  }
+
+  @JsonValue
+  PackedSegment pack() {
+    return PackedSegment.of(this);
+  }
+
+  @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+  static Segment unpack(PackedSegment packed) {
+    return packed.unpack();
   }
 }

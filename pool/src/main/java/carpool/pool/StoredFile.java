@@ -18,4 +18,9 @@ public record StoredFile(String name, Digest digest, long bytes, long rows, List
   public StoredFile withHolders(List<Integer> newHolders) {
     return new StoredFile(name, digest, bytes, rows, newHolders);
   }
+
+  /** With only the holders that it has in that pod, which may be none. */
+  public StoredFile inPod(PoolSpec pool, int pod) {
+    return withHolders(holders.stream().filter(node -> pool.node(node).pod() == pod).toList());
+  }
 }
