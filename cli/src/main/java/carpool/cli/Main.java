@@ -42,6 +42,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       DownCommand.class,
       ChaosCommand.class,
       InitCommand.class,
+      DoctorCommand.class,
       NodeCommand.class
     },
     footerHeading = "%nExample:%n",

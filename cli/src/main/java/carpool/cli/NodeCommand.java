@@ -19,14 +19,7 @@ final class NodeCommand extends PoolCommand {
 
   @Override
   int run(LocalPool local) throws IOException, InterruptedException {
-    NodeSpec node =
-        local.spec().nodes().stream()
-            .filter(candidate -> candidate.name().equals(name))
-            .findAny()
-            .orElseThrow(
-                () ->
-                    new UserError(
-                        "the pool has no node " + name + ". `carpool status` lists its nodes."));
+    NodeSpec node = local.spec().node(name);
     if (!local.isHere(node)) {
       throw new UserError(
           "this machine does not have the address "

@@ -33,22 +33,29 @@ public record MulticastProbe(
    */
   public Optional<Boolean> reaches(List<Integer> witnesses)
       throws IOException, InterruptedException {
-    return isAnswered(witnesses, false)
-        ? Optional.of(isAnswered(witnesses, true))
+    return isAnswered(witnesses, false, 0)
+        ? Optional.of(isAnswered(witnesses, true, 0))
         : Optional.empty();
   }
 
-  private boolean isAnswered(List<Integer> witnesses, boolean byMulticast)
+  /**
+   * Whether frames of this size get through to any of the witnesses.
+   *
+   * @param packetBytes as an MTU counts them; cut down to what this machine's interface allows
+   */
+  public boolean isAnswered(List<Integer> witnesses, boolean byMulticast, int packetBytes)
       throws IOException, InterruptedException {
     try (UdpFrames frames =
         UdpFrames.open(secret, -1, bindOrNull, group, byMulticast, nodes, payload -> {})) {
-      witnesses.forEach(node -> frames.send(new Empty(List.of(node)), new Meter()));
+      int spareBytes = Math.max(0, frames.mtu() - packetBytes);
+      int payloadBytes = Math.max(0, frames.maxPayloadBytes() - spareBytes);
+      witnesses.forEach(node -> frames.send(new Blank(List.of(node), payloadBytes), new Meter()));
       return frames.heardFromAnyone().await(PATIENCE_MILLIS, TimeUnit.MILLISECONDS);
     }
   }
 
   /** Frames that name no service, so they are acknowledged and dropped. */
-  private record Empty(List<Integer> receivers) implements Transmission {
+  private record Blank(List<Integer> receivers, int payloadBytes) implements Transmission {
     @Override
     public int priority() {
       return 0;
@@ -61,7 +68,7 @@ public record MulticastProbe(
 
     @Override
     public byte[] frame(int index) {
-      return new byte[0];
+      return new byte[payloadBytes];
     }
   }
 }

@@ -120,6 +120,11 @@ public final class UdpFrames implements Frames, Closeable {
     useMulticast = use && hasGroup;
   }
 
+  /** The largest packet that is sent. */
+  public int mtu() {
+    return sockets.mtu();
+  }
+
   /** Opens with the first authentic frame or acknowledgement. */
   CountDownLatch heardFromAnyone() {
     return heardFromAnyone;

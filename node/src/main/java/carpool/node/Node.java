@@ -5,6 +5,7 @@ import carpool.link.CallServer;
 import carpool.link.PoolSecret;
 import carpool.link.TcpCalls;
 import carpool.link.UdpFrames;
+import carpool.node.checkup.Checkup;
 import carpool.pool.Keeper;
 import carpool.pool.NodeSpec;
 import carpool.pool.Pool;
@@ -157,6 +158,10 @@ final class Node implements AutoCloseable {
                 frames,
                 disk,
                 resources.threads("disk", DISK_THREADS))));
+    services.addForCalls(
+        Checkup.SERVICE,
+        new Checkup(
+            () -> spec, self, secret, calls, frames.mtu(), resources.threads("checkup", 2)));
     disk.enforce();
     List<Path> unreserved =
         List.of(Jvm.executorTemp(self), self.stages().resolve(NodeExchange.INCOMING));

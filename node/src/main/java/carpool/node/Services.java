@@ -17,6 +17,10 @@ final class Services implements CallHandler, FrameHandler {
     frameHandlers.put(firstByte, service);
   }
 
+  void addForCalls(int firstByte, CallHandler service) {
+    callHandlers.put(firstByte, service);
+  }
+
   @Override
   public CompletableFuture<byte[]> handle(byte[] request) {
     CallHandler service = callHandlers.get(firstByte(request));

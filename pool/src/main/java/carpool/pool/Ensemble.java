@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.retry.RetryNTimes;
@@ -64,6 +65,15 @@ record Ensemble(String connectString, String root, ZKClientConfig config, String
     ZKClientConfig config = new ZKClientConfig();
     config.setProperty(ZKClientConfig.JUTE_MAXBUFFER, Integer.toString(MAX_REPLY_BYTES));
     return config;
+  }
+
+  /** The same pool, through each one of the servers. */
+  List<Ensemble> eachServerAlone() {
+    String[] serversAndChroot = connectString.split("/", 2);
+    String chroot = serversAndChroot.length > 1 ? "/" + serversAndChroot[1] : "";
+    return Stream.of(serversAndChroot[0].split(","))
+        .map(server -> new Ensemble(server.strip() + chroot, root, config, login))
+        .toList();
   }
 
   /** Not yet started. It never retries: only {@link Session}'s callers know what is safe to. */

@@ -2,6 +2,7 @@ package carpool.pool;
 
 import carpool.coding.Member;
 import carpool.link.Digest;
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.io.Serializable;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
@@ -35,6 +36,12 @@ public record NodeSpec(
 
   public InetSocketAddress socketAddress() {
     return new InetSocketAddress(address, port);
+  }
+
+  /** Whether it is one of the nodes that {@code carpool up} made on one machine. */
+  @JsonIgnore
+  public boolean isOnLoopback() {
+    return address.startsWith("127.");
   }
 
   public Member member() {

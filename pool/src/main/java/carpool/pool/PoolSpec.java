@@ -117,6 +117,19 @@ public record PoolSpec(
     return nodes.stream().filter(node -> node.pod() == pod).toList();
   }
 
+  /**
+   * @throws UserError if no node of the pool has that name
+   */
+  public NodeSpec node(String name) {
+    return nodes.stream()
+        .filter(node -> node.name().equals(name))
+        .findAny()
+        .orElseThrow(
+            () ->
+                new UserError(
+                    "the pool has no node " + name + ". `carpool status` lists its nodes."));
+  }
+
   public InetSocketAddress multicastGroup() {
     return new InetSocketAddress(multicastAddress, multicastPort);
   }

@@ -69,7 +69,7 @@ public final class LocalPool {
    * told whether multicast works there.
    */
   public PoolSpec create(PoolSpec wanted) throws IOException {
-    boolean onLoopback = wanted.node(0).address().startsWith("127.");
+    boolean onLoopback = wanted.node(0).isOnLoopback();
     PoolSpec spec =
         onLoopback && !Network.loopbackMulticasts(wanted.multicastGroup())
             ? wanted.withoutMulticast()

@@ -1,0 +1,107 @@
+package carpool.cli.doctor;
+
+import carpool.cli.text.Units;
+import carpool.node.StoreStats;
+import carpool.node.checkup.DiskSpeed;
+import carpool.node.checkup.Machine;
+import carpool.pool.NodeSpec;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/** Judges the nodes' disks. */
+record DiskFindings(Consumer<Finding> findings) {
+  private static final double LEAST_FREE_SHARE = 0.1;
+  private static final long LEAST_WRITE_BYTES_PER_SECOND = 30_000_000;
+  private static final double MOST_SYNC_MILLIS = 100;
+
+  void judgeSpace(Answers<NodeSpec, Machine> machines, Answers<NodeSpec, StoreStats> stores) {
+    if (stores.results().isEmpty()) {
+      return;
+    }
+    String free = "a node has " + stores.range(StoreStats::freeBytes, Units::bytes) + " free";
+    Map<NodeSpec, StoreStats> stats = stores.results();
+    List<NodeSpec> full =
+        stats.keySet().stream()
+            .filter(node -> stats.get(node).freeBytes() < LEAST_FREE_SHARE * node.diskBytes())
+            .toList();
+    List<NodeSpec> overbooked = overbooked(machines.results(), stats);
+    if (!full.isEmpty()) {
+      findings.accept(
+          Finding.problem(
+              "space",
+              free + ", and some under a tenth of their disk",
+              full,
+              "Shuffles need room. Free some with `carpool drop`, or `carpool add` nodes."));
+    } else if (!overbooked.isEmpty()) {
+      findings.accept(
+          Finding.warning(
+              "space",
+              free + ", but some file systems are smaller than their nodes were told",
+              overbooked,
+              "Plans count on the `disk` of the pool's file, and large loads or jobs may not fit."));
+    } else {
+      findings.accept(Finding.ok("space", free));
+    }
+    List<NodeSpec> lacking = stores.where(store -> store.missingCopies() > 0);
+    findings.accept(
+        lacking.isEmpty()
+            ? Finding.ok("copies", "each node that answers has all that it should hold")
+            : Finding.warning(
+                "copies",
+                "some nodes lack copies that they should hold",
+                lacking,
+                "They fetch them by themselves. If this lasts, their logs/daemon.log says why."));
+  }
+
+  void judgeSpeed(Answers<NodeSpec, DiskSpeed> speeds) {
+    if (!speeds.failures().isEmpty()) {
+      findings.accept(
+          Finding.problem(
+              "disks",
+              "a test file could not be written: " + speeds.firstFailure(),
+              speeds.failures().keySet(),
+              "Look for a full, read-only or failing disk. `carpool replace` moves a node's data."));
+    }
+    if (speeds.results().isEmpty()) {
+      return;
+    }
+    String found =
+        "they write %s a second, and sync in %s ms"
+            .formatted(
+                speeds.range(DiskSpeed::writeBytesPerSecond, Units::bytes),
+                speeds.range(speed -> (long) Math.ceil(speed.syncMillis()), Units::count));
+    List<NodeSpec> slow =
+        speeds.where(
+            speed ->
+                speed.writeBytesPerSecond() < LEAST_WRITE_BYTES_PER_SECOND
+                    || speed.syncMillis() > MOST_SYNC_MILLIS);
+    findings.accept(
+        slow.isEmpty()
+            ? Finding.ok("disks", found)
+            : Finding.warning(
+                "disks",
+                found,
+                slow,
+                "Loads, shuffles and commits wait for the slowest. Give them local disks that"
+                    + " nothing else uses."));
+  }
+
+  private static List<NodeSpec> overbooked(
+      Map<NodeSpec, Machine> machines, Map<NodeSpec, StoreStats> stats) {
+    return MachineFindings.byMachine(stats.keySet()).stream()
+        .flatMap(
+            nodes ->
+                nodes.stream()
+                    .collect(Collectors.groupingBy(node -> machines.get(node).fileSystem()))
+                    .values()
+                    .stream())
+        .filter(
+            sharing ->
+                sharing.stream().mapToLong(n -> n.diskBytes() - stats.get(n).usedBytes()).sum()
+                    > machines.get(sharing.get(0)).fileSystemFreeBytes())
+        .flatMap(List::stream)
+        .toList();
+  }
+}

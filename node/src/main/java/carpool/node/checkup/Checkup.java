@@ -1,0 +1,153 @@
+package carpool.node.checkup;
+
+import carpool.link.CallHandler;
+import carpool.link.Calls;
+import carpool.link.MalformedException;
+import carpool.link.Meter;
+import carpool.link.MulticastProbe;
+import carpool.link.PoolSecret;
+import carpool.link.RefusedException;
+import carpool.link.WireReader;
+import carpool.link.WireWriter;
+import carpool.node.StoreClient;
+import carpool.pool.Json;
+import carpool.pool.NodeSpec;
+import carpool.pool.PoolSpec;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+
+/** A daemon's side of {@code carpool doctor}. It needs no ZooKeeper, and changes nothing. */
+public final class Checkup implements CallHandler {
+  /** The first byte of its requests. */
+  public static final int SERVICE = 9;
+
+  private static final int BALLAST_BYTES = 256 << 10;
+  private static final int BALLAST_UNDER_WAY = 8;
+
+  /** For the handshake, TCP's slow start and the compiler. */
+  private static final Duration RUN_UP = Duration.ofMillis(500);
+
+  private static final Duration TIMED = Duration.ofMillis(1500);
+
+  /** A request is the service, an ordinal from this list and a node. Results are JSON. */
+  enum Op {
+    MACHINE,
+    DISK,
+    /** The {@link FramePath} to the node. */
+    FRAMES,
+    /** The bytes a second that calls bring from the node. */
+    RATE,
+    /** Bytes to time, instead of a result. */
+    BALLAST;
+
+    byte[] request(int node) {
+      return new WireWriter().u8(SERVICE).u8(ordinal()).varint(node).toBytes();
+    }
+  }
+
+  private final Supplier<PoolSpec> spec;
+  private final NodeSpec self;
+  private final PoolSecret secret;
+  private final Calls calls;
+  private final int mtu;
+  private final Executor threads;
+
+  /**
+   * @param threads must not be those that answer calls, since a test waits for other nodes
+   */
+  public Checkup(
+      Supplier<PoolSpec> spec,
+      NodeSpec self,
+      PoolSecret secret,
+      Calls calls,
+      int mtu,
+      Executor threads) {
+    this.spec = spec;
+    this.self = self;
+    this.secret = secret;
+    this.calls = calls;
+    this.mtu = mtu;
+    this.threads = threads;
+  }
+
+  @Override
+  public CompletableFuture<byte[]> handle(byte[] request) {
+    try {
+      WireReader in = new WireReader(request);
+      in.skip(1);
+      int ordinal = in.u8();
+      int peer = in.varint32();
+      in.end();
+      if (ordinal >= Op.values().length) {
+        throw new MalformedException("no such test");
+      }
+      return switch (Op.values()[ordinal]) {
+        case MACHINE -> answer(() -> Machine.of(self, mtu));
+        case DISK -> answer(() -> DiskSpeed.measure(Path.of(self.dir())));
+        case FRAMES -> answer(() -> probe(peer));
+        case RATE -> answer(() -> rateFrom(peer));
+        case BALLAST -> CompletableFuture.completedFuture(new byte[BALLAST_BYTES]);
+      };
+    } catch (MalformedException e) {
+      throw new RefusedException(StoreClient.BAD_REQUEST, e.getMessage());
+    }
+  }
+
+  private CompletableFuture<byte[]> answer(Callable<Object> test) {
+    CompletableFuture<byte[]> answer = new CompletableFuture<>();
+    threads.execute(
+        () -> {
+          try {
+            answer.complete(Json.toBytes(test.call()));
+          } catch (Exception e) {
+            Throwable cause = e instanceof ExecutionException ? e.getCause() : e;
+            answer.completeExceptionally(
+                new RefusedException(RefusedException.UNEXPECTED, cause.getMessage()));
+          }
+        });
+    return answer;
+  }
+
+  private FramePath probe(int peer) throws IOException, InterruptedException {
+    PoolSpec pool = spec.get();
+    var probe =
+        new MulticastProbe(
+            secret,
+            self.socketAddress().getAddress(),
+            pool.multicastGroup(),
+            node -> pool.node(node).socketAddress());
+    return FramePath.probe(probe, peer, mtu, pool.multicast());
+  }
+
+  private long rateFrom(int peer) throws ExecutionException, InterruptedException {
+    Deque<CompletableFuture<byte[]>> underWay = new ArrayDeque<>();
+    fetchBallast(peer, underWay, RUN_UP);
+    long startNanos = System.nanoTime();
+    long bytes = fetchBallast(peer, underWay, TIMED);
+    long rate = Math.round(1e9 * bytes / (System.nanoTime() - startNanos));
+    for (CompletableFuture<byte[]> rest : underWay) {
+      rest.get(); // Or it would slow the next test.
+    }
+    return rate;
+  }
+
+  private long fetchBallast(int peer, Deque<CompletableFuture<byte[]>> underWay, Duration time)
+      throws ExecutionException, InterruptedException {
+    long bytes = 0;
+    for (long start = System.nanoTime(); System.nanoTime() - start < time.toNanos(); ) {
+      while (underWay.size() < BALLAST_UNDER_WAY) {
+        underWay.add(calls.call(peer, Op.BALLAST.request(self.id()), new Meter()));
+      }
+      bytes += underWay.remove().get().length;
+    }
+    return bytes;
+  }
+}

@@ -1,0 +1,2 @@
+/** What a daemon measures for {@code carpool doctor}: its machine, its disk and its network. */
+package carpool.node.checkup;
