@@ -2,6 +2,7 @@ package carpool.cli;
 
 import carpool.cli.host.LocalPool;
 import carpool.cli.report.NightReport;
+import carpool.cli.report.NightSizes;
 import carpool.pool.Journal;
 import carpool.pool.Night;
 import carpool.pool.Pool;
@@ -18,6 +19,9 @@ final class ReportCommand extends PoolCommand {
   @Option(names = "--stages", description = "Show each stage too, and why any ran uncoded.")
   private boolean stages;
 
+  @Option(names = "--sizes", description = "The tables' and jobs' sizes, for `carpool plan`.")
+  private boolean sizes;
+
   @Override
   int run(LocalPool local) {
     try (Pool pool = connect(local)) {
@@ -31,7 +35,11 @@ final class ReportCommand extends PoolCommand {
       var report =
           new NightReport(
               night.jobs().stream().flatMap(job -> journal.job(job.name()).stream()).toList());
-      System.out.print(json ? report.toJson() : report.toText(stages));
+      if (sizes) {
+        System.out.print(new NightSizes(pool.catalog().tables(), report.jobs()).toToml());
+      } else {
+        System.out.print(json ? report.toJson() : report.toText(stages));
+      }
       return ExitCode.OK;
     }
   }

@@ -6,6 +6,7 @@ package carpool.pool;
  * @param coding the r that it ran at
  * @param uncodedReason why it was not coded, if it was not
  * @param sharedBy how many jobs used it
+ * @param size null if it did not finish
  */
 public record StageReport(
     String id,
@@ -14,4 +15,5 @@ public record StageReport(
     String uncodedReason,
     int sharedBy,
     Figures figures,
-    double seconds) {}
+    double seconds,
+    StageSize size) {}

@@ -10,7 +10,7 @@ import carpool.exchange.driver.{Part, Publication, Seating, StageFailure, Twinni
 import carpool.exchange.driver.StageFailure.Blame
 import carpool.link.{Digest, RefusedException}
 import carpool.node.StoreClient
-import carpool.pool.{Output, StageReport, StoredFile}
+import carpool.pool.{Output, StageReport, StageSize, StoredFile}
 import carpool.spark.plan.{JobPlan, Stage}
 import carpool.spark.task.PartWriter
 
@@ -28,6 +28,7 @@ private final class JobRun(
   private val result = Promise[Output]()
   private var publication = Option.empty[Publication]
   private var seconds = 0.0
+  private var size = Option.empty[StageSize]
   private var unused = Seq.empty[Digest]
 
   runs.claim(earlier, tactics)
@@ -52,7 +53,8 @@ private final class JobRun(
     unused = released
     reports ++ publication.map { written =>
       val figures = Accounts.of(written.tally, last, cluster.nodes)
-      new StageReport(last.id.hex, s"$last", 1, "it writes the output", 1, figures, seconds)
+      val why = "it writes the output"
+      new StageReport(last.id.hex, s"$last", 1, why, 1, figures, seconds, size.orNull)
     }
   }
 
@@ -66,6 +68,7 @@ private final class JobRun(
       publication = Some(new Publication(cluster.pod, work, twinning(inputs), copy))
       publication.get.start().asScala.map { parts =>
         seconds = (cluster.loop.nowMillis - startMillis) / 1000.0
+        size = Some(work.size(0))
         val files = parts.asScala.map(p => file(PartWriter.fileName(p.input), p.part, p.holders))
         new Output(plan.stages.id.hex, files.asJava)
       }

@@ -8,6 +8,7 @@ import scala.jdk.FutureConverters._
 
 import carpool.exchange.driver.{StageFailure, Task, Work}
 import carpool.exchange.driver.StageFailure.Blame
+import carpool.pool.StageSize
 import carpool.spark.{Failures, Settings}
 import carpool.spark.task.{InputWriter, Outcome, TaskRDD}
 import org.apache.spark.scheduler.carpool.{PinnedCluster, Pins}
@@ -27,6 +28,17 @@ private final class SparkWork[W, R](
     read: W => R
 ) extends Work[R] {
   import cluster.onLoop
+
+  private var cpuNanos = 0L
+  private var inputsTimed = 0
+
+  /** Judged by the tasks that have finished, on however many nodes each input ran. */
+  def size(outputBytes: Long): StageSize = new StageSize(
+    stage.tables.asJava,
+    stage.alignedShuffles.toSeq.flatten.map(_.id.hex).asJava,
+    outputBytes,
+    cpuNanos / 1e9 * stage.count / math.max(1, inputsTimed)
+  )
 
   override def inputs(): Int = stage.count
   override def bytes(input: Int): Long = stage.bytes(input)
@@ -97,7 +109,10 @@ private final class SparkWork[W, R](
   }
 
   private def report(task: Task[R], outcome: Outcome[W]): Unit = outcome.failure match {
-    case None => task.finished(outcome.results.map(read).asJava)
+    case None =>
+      cpuNanos += outcome.cpuNanos
+      inputsTimed += outcome.results.size
+      task.finished(outcome.results.map(read).asJava)
     case Some(failure) =>
       if (failure.blame == Blame.INPUT) partitionsOf(task).foreach(_._1.distrust(task.node))
       task.failed(failure)

@@ -39,6 +39,8 @@ private final class StageInputs(
 
   def count: Int = reads.size
 
+  def tables: Seq[String] = stage.scans.map(_.snapshot.table.name).distinct
+
   /** The layouts of the inputs that are one chunk and nothing else. Only they can be coded. */
   val layouts: Map[Int, Layout] = reads.zipWithIndex.collect {
     case (Seq(ChunkSource(file)), input) => input -> chunks(file).layout

@@ -10,7 +10,7 @@ import carpool.exchange.MapReport
 import carpool.exchange.driver._
 import carpool.exchange.driver.StageFailure.Blame
 import carpool.link.{Digest, WireReader, WireWriter}
-import carpool.pool.{Figures, StageReport}
+import carpool.pool.{Figures, StageReport, StageSize}
 import carpool.spark.plan.Stage
 import carpool.spark.task.{PieceWriter, RowsBroadcast}
 
@@ -28,6 +28,7 @@ private final class StageRun(
   private var coding = Coding(1, None)
   private var cancelled = false
   private var seconds = 0.0
+  private var size = Option.empty[StageSize]
   private var charged = Figures.NONE
 
   /** Completes when later stages can read it. */
@@ -57,6 +58,7 @@ private final class StageRun(
     shuffle = Some(started)
     started.start().asScala.map { _ =>
       seconds = (cluster.loop.nowMillis - startMillis) / 1000.0
+      size = Some(work.size((0 until stage.partitions).map(started.bytes).sum))
       started
     }
   }
@@ -80,7 +82,16 @@ private final class StageRun(
     val share = Accounts.share(Accounts.of(started.tally, stage, cluster.nodes), charged, payers)
     charged = charged.plus(share)
     val reason = coding.uncodedReason.orNull
-    new StageReport(started.id.hex, s"$stage", coding.r, reason, sharers, share, seconds)
+    new StageReport(
+      started.id.hex,
+      s"$stage",
+      coding.r,
+      reason,
+      sharers,
+      share,
+      seconds,
+      size.orNull
+    )
   }
 }
 

@@ -1,6 +1,7 @@
 package carpool.spark.task
 
 import java.io.IOException
+import java.lang.management.ManagementFactory
 
 import scala.util.Using
 
@@ -15,8 +16,8 @@ import org.apache.spark.memory.SparkOutOfMemoryError
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 
-/** Either why a task failed, or its result for each input. */
-final case class Outcome[R](failure: Option[StageFailure], results: Seq[R])
+/** Either why a task failed, or its result for each input and its thread's time for them. */
+final case class Outcome[R](failure: Option[StageFailure], results: Seq[R], cpuNanos: Long = 0)
 
 /**
  * One partition for each task: it runs some of a stage's inputs in turn. A failure comes back as a
@@ -38,6 +39,8 @@ final class TaskRDD[R](
   override def compute(split: Partition, task: TaskContext): Iterator[Outcome[R]] =
     try {
       val node = LocalNode.current
+      val clock = ManagementFactory.getThreadMXBean
+      val startNanos = clock.getCurrentThreadCpuTime
       val results = Using.resource(writer.open(node)) { out =>
         split.asInstanceOf[TaskRDD.Inputs].splits.toList.map { input =>
           def pass() = Tasks.asPartition(task, input.index, inputs, node.requireRoom _) { own =>
@@ -46,7 +49,7 @@ final class TaskRDD[R](
           Seq.fill(writer.passes)(pass()).last
         }
       }
-      Iterator(Outcome(None, results))
+      Iterator(Outcome(None, results, clock.getCurrentThreadCpuTime - startNanos))
     } catch {
       case killed: TaskKilledException => throw killed
       case e @ (_: Exception | _: SparkOutOfMemoryError | _: StackOverflowError) =>
