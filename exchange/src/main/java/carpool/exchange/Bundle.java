@@ -15,9 +15,9 @@ import java.util.Optional;
  * One input's pieces for one owner, as they travel: a tag, the pieces' sizes, the pieces. A unit is
  * bundles end to end, and a pull asks for a range of one.
  *
- * <p>The tag binds the pieces' digests, taken when they were mapped, to the root of the output they
- * came from. So an owner who knows only the accepted root can tell a damaged bundle, or one from a
- * replica that differs, from the right one.
+ * <p>The tag is the root of the output that the pieces came from, XORed with a hash of their
+ * digests as they were when mapped. So an owner works out from what arrived which root it implies.
+ * That is the accepted root only if the bundle is undamaged and not of a replica that differs.
  */
 final class Bundle {
   private static final int MOST_VARINT_BYTES = 10;
@@ -44,21 +44,34 @@ final class Bundle {
   /** Adds the bundle of these partitions to the end of a unit. */
   static void appendTo(Unit unit, Path folder, MapOutput output, List<Integer> partitions) {
     List<Piece> pieces = partitions.stream().map(output::piece).toList();
-    WireWriter header = new WireWriter().digest(tag(partitions, pieces));
+    WireWriter header = new WireWriter().digest(masked(output.root(), partitions, pieces));
     pieces.forEach(piece -> header.varint(piece.length()));
     unit.append(header.toBytes());
     Path file = folder.resolve(output.fileName());
     pieces.forEach(piece -> unit.append(file, piece.offset(), piece.length()));
   }
 
-  /** The pieces of the bundle at this place in a file, if it is the one that was wanted. */
+  /** The pieces of the bundle that has arrived there, if it is the one that was wanted. */
   static Optional<List<Piece>> verify(
-      Path file, long offset, Request.Wanted wanted, List<Integer> partitions) {
-    long end = offset + wanted.bytes();
+      OpenFiles files, Region region, Request.Wanted wanted, List<Integer> partitions) {
+    return read(files, region, wanted.input(), partitions)
+        .filter(pieces -> root(pieces).equals(wanted.root()));
+  }
+
+  static Digest root(List<Piece> bundle) {
+    return bundle.get(0).root();
+  }
+
+  /** The pieces of the bundle that has arrived there, with the root that it implies. Unverified. */
+  static Optional<List<Piece>> read(
+      OpenFiles files, Region region, int input, List<Integer> partitions) {
+    Path file = region.file();
+    long offset = region.offset();
+    long end = offset + region.length();
     long mostHeaderBytes = Digest.BYTES + (long) MOST_VARINT_BYTES * partitions.size();
-    byte[] header = new byte[(int) Math.min(wanted.bytes(), mostHeaderBytes)];
+    byte[] header = new byte[(int) Math.min(region.length(), mostHeaderBytes)];
     String name = file.getFileName().toString();
-    try (OpenFiles files = new OpenFiles()) {
+    try {
       files.read(file, offset, header, 0, header.length);
       WireReader in = new WireReader(header);
       Digest tag = in.digest();
@@ -70,22 +83,26 @@ final class Bundle {
           return Optional.empty();
         }
         Digest digest = size == 0 ? Piece.EMPTY : files.digest(file, position, size);
-        pieces.add(new Piece(wanted.input(), wanted.root(), name, position, size, digest));
+        pieces.add(new Piece(input, tag, name, position, size, digest));
         position += size;
       }
-      return Optional.of(pieces).filter(found -> tag(partitions, found).equals(tag));
+      Digest root = masked(tag, partitions, pieces);
+      return Optional.of(pieces.stream().map(piece -> piece.withRoot(root)).toList())
+          .filter(found -> !found.isEmpty());
     } catch (IOException | MalformedException e) {
       return Optional.empty();
     }
   }
 
-  private static Digest tag(List<Integer> partitions, List<Piece> pieces) {
+  /** Makes a tag of a root, and a root of a tag. */
+  private static Digest masked(Digest value, List<Integer> partitions, List<Piece> pieces) {
     Digest.Hasher hasher = Digest.hasher();
     for (int i = 0; i < pieces.size(); i++) {
       Piece piece = pieces.get(i);
-      hasher.putLong(piece.input()).putDigest(piece.root()).putLong(partitions.get(i));
+      hasher.putLong(piece.input()).putLong(partitions.get(i));
       hasher.putLong(piece.length()).putDigest(piece.digest());
     }
-    return hasher.finish();
+    Digest mask = hasher.finish();
+    return new Digest(value.high() ^ mask.high(), value.low() ^ mask.low());
   }
 }

@@ -3,8 +3,6 @@ package carpool.exchange;
 import carpool.coding.Split;
 import carpool.coding.Xor;
 import carpool.link.MalformedException;
-import carpool.link.Transmission;
-import carpool.link.WireWriter;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
@@ -14,15 +12,11 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
- * One member's part in a group. The fitted split lays every unit along one tape. A frame is a
- * stretch of the tape: the XOR of all units but its sender's. A receiver has all units but its own
- * on disk, so XORing those in again leaves its own.
+ * One member's part in a group. The fitted split lays every unit along one tape. A member sends a
+ * stretch of the tape: the XOR of all units but its own. A receiver has all units but its own on
+ * disk, so XORing those in again leaves its own.
  */
 final class CodedGroup {
-  /** The service, the group's id and the longest tape offset. */
-  private static final int MOST_HEADER_BYTES = 1 + Long.BYTES + 7;
-
-  private final long id;
   private final List<Integer> members;
   private final int self;
   private final List<Unit> units = new ArrayList<>();
@@ -33,10 +27,8 @@ final class CodedGroup {
   private final TreeMap<Long, Region> regions = new TreeMap<>();
 
   /** Throws if the node has lost an output that the group counts on. */
-  CodedGroup(
-      long id, int node, Request.Group group, Map<Integer, List<Integer>> shares, StageStore store)
+  CodedGroup(int node, Request.Group group, Map<Integer, List<Integer>> shares, StageStore store)
       throws IOException {
-    this.id = id;
     this.members = group.members();
     this.self = members.indexOf(node);
     if (self < 0
@@ -68,46 +60,29 @@ final class CodedGroup {
     return shares.getOrDefault(members.get(member), List.of());
   }
 
-  /** This member's stretch of the tape. */
-  Transmission transmission(int priority, int maxPayloadBytes, OpenFiles files) {
-    long start = split.start(self);
-    long end = split.end(self);
-    int frameBytes = maxPayloadBytes - MOST_HEADER_BYTES;
-    List<Integer> receivers =
-        IntStream.range(0, members.size())
-            .filter(member -> member != self && start < end)
-            .filter(member -> split.unitOffset(member, start) < unitBytes[member])
-            .mapToObj(members::get)
-            .toList();
-    return new Transmission() {
-      @Override
-      public List<Integer> receivers() {
-        return receivers;
-      }
+  /** Where this member's stretch of the tape begins. */
+  long start() {
+    return split.start(self);
+  }
 
-      @Override
-      public int priority() {
-        return priority;
-      }
+  long end() {
+    return split.end(self);
+  }
 
-      @Override
-      public int frameCount() {
-        return receivers.isEmpty() ? 0 : Math.toIntExact((end - start - 1) / frameBytes + 1);
-      }
+  /** The members whose units reach into this one's stretch. */
+  List<Integer> receivers() {
+    return IntStream.range(0, members.size())
+        .filter(member -> member != self && start() < end())
+        .filter(member -> split.unitOffset(member, start()) < unitBytes[member])
+        .mapToObj(members::get)
+        .toList();
+  }
 
-      @Override
-      public byte[] frame(int index) throws IOException {
-        long tapeOffset = start + (long) index * frameBytes;
-        byte[] coded = new byte[(int) Math.min(frameBytes, end - tapeOffset)];
-        xorKnownUnits(self, tapeOffset, coded, files);
-        return new WireWriter()
-            .u8(NodeExchange.SERVICE)
-            .int64(id)
-            .varint(tapeOffset)
-            .raw(coded, 0, coded.length)
-            .toBytes();
-      }
-    };
+  /** A part of this member's stretch. */
+  byte[] encode(long tapeOffset, int length, OpenFiles files) throws IOException {
+    byte[] coded = new byte[length];
+    xorKnownUnits(self, tapeOffset, coded, files);
+    return coded;
   }
 
   /** Cancels what this member knows, in place, and stores the rest unverified. */

@@ -68,7 +68,7 @@ final class Collector {
           .allMatch(p -> store.piece(wanted.input(), wanted.root(), p).isPresent())) {
         continue;
       }
-      Optional<Region> coded = store.claim(wanted, request.partitions());
+      Optional<Region> coded = store.claim(wanted.input(), request.partitions(), wanted.bytes());
       if (coded.isPresent()) {
         offered.add(coded.get());
         items.add(new Item(wanted, coded.get(), true));
@@ -82,7 +82,7 @@ final class Collector {
       Region region = store.inbox().allocate(wanted.bytes());
       items.add(new Item(wanted, region, store.wasDamaged(wanted.input())));
     }
-    return lastFrames(offered, Long.MAX_VALUE)
+    return Region.lastFrames(offered, shortlyAfter)
         .thenCompose(
             ignored -> {
               offered.forEach(Region::refuseFrames);
@@ -96,16 +96,6 @@ final class Collector {
                     items.stream().filter(item -> item.pulled && item.shouldHaveCome).count(),
                     lost,
                     silentSources.stream().sorted().toList()));
-  }
-
-  /** The senders are done, but frames may still be queued here. Waits while gaps are closing. */
-  private CompletableFuture<Void> lastFrames(List<Region> offered, long missingBefore) {
-    long missing = offered.stream().mapToLong(Region::missingBytes).sum();
-    if (missing == 0 || missing == missingBefore) {
-      return CompletableFuture.completedFuture(null);
-    }
-    return CompletableFuture.completedFuture(null)
-        .thenComposeAsync(ignored -> lastFrames(offered, missing), shortlyAfter);
   }
 
   private CompletableFuture<Void> round(List<Item> unverified) {
@@ -195,21 +185,20 @@ final class Collector {
   private List<Item> verify(List<Item> candidates) {
     List<List<Piece>> right = new ArrayList<>();
     List<Item> rest = new ArrayList<>();
-    for (Item item : candidates) {
-      if (item.region.missingBytes() == 0) {
-        Optional<List<Piece>> pieces =
-            Bundle.verify(
-                store.inbox().file(), item.region.offset(), item.wanted, request.partitions());
-        if (pieces.isPresent()) {
-          right.add(pieces.get());
-          continue;
+    try (OpenFiles files = new OpenFiles()) {
+      for (Item item : candidates) {
+        if (item.region.missingBytes() == 0) {
+          Optional<List<Piece>> pieces =
+              Bundle.verify(files, item.region, item.wanted, request.partitions());
+          if (pieces.isPresent()) {
+            right.add(pieces.get());
+            continue;
+          }
+          item.region.forgetAll();
         }
-        item.region.forgetAll();
+        item.shouldHaveCome = true;
+        rest.add(item);
       }
-      item.shouldHaveCome = true;
-      rest.add(item);
-    }
-    try {
       store.inbox().admit(request.partitions(), right);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -3,7 +3,6 @@ package carpool.exchange;
 import carpool.link.Digest;
 import carpool.link.WireReader;
 import carpool.link.WireWriter;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -22,16 +21,11 @@ public record MapReport(int input, Digest root, long[] pieceBytes) {
   }
 
   WireWriter write(WireWriter out) {
-    return out.varint(input)
-        .digest(root)
-        .list(Arrays.stream(pieceBytes).boxed().toList(), WireWriter::varint);
+    return PackedSizes.write(out.varint(input).digest(root), pieceBytes);
   }
 
   static MapReport read(WireReader in) {
-    return new MapReport(
-        in.varint32(),
-        in.digest(),
-        in.list(WireReader::varint).stream().mapToLong(Long::longValue).toArray());
+    return new MapReport(in.varint32(), in.digest(), PackedSizes.read(in));
   }
 
   /** The size of the bundle of these partitions' pieces, or 0 if they are all empty. */

@@ -10,7 +10,6 @@ import carpool.link.Frames;
 import carpool.link.MalformedException;
 import carpool.link.Meter;
 import carpool.link.RefusedException;
-import carpool.link.Transmission;
 import carpool.link.WireWriter;
 import java.io.Closeable;
 import java.io.IOException;
@@ -18,12 +17,12 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -69,7 +68,10 @@ public final class NodeExchange implements CallHandler, FrameHandler, Closeable 
         frames,
         budget,
         diskThreads,
-        CompletableFuture.delayedExecutor(LAST_FRAMES_MILLIS, MILLISECONDS, diskThreads));
+        CompletableFuture.delayedExecutor(
+            LAST_FRAMES_MILLIS,
+            MILLISECONDS,
+            task -> frames.afterArrivals(() -> diskThreads.execute(task))));
   }
 
   /** With a clock of the caller's: {@code shortlyAfter} waits {@link #LAST_FRAMES_MILLIS}. */
@@ -124,6 +126,10 @@ public final class NodeExchange implements CallHandler, FrameHandler, Closeable 
         return code(code);
       } else if (request instanceof Request.Probe probe) {
         return probe(probe.peers());
+      } else if (request instanceof Request.Confirm confirm) {
+        return new Confirmation(confirm, stage(confirm.stage()))
+            .run(shortlyAfter)
+            .thenApply(confirmed -> new WireWriter().bool(confirmed).toBytes());
       } else if (request instanceof Request.Collect collect) {
         return new Collector(collect, stage(collect.stage()), pulls, shortlyAfter)
             .run()
@@ -183,24 +189,24 @@ public final class NodeExchange implements CallHandler, FrameHandler, Closeable 
     StageStore store = stage(code.stage());
     Map<Integer, List<Integer>> shares = new HashMap<>();
     code.shares().forEach(share -> shares.put(share.node(), share.partitions()));
-    Meter meter = new Meter();
-    List<CompletableFuture<Void>> sends = new ArrayList<>();
+    SortedMap<Integer, CodedGroup> groups = new TreeMap<>();
     for (Request.Group order : code.groups()) {
-      long id = code.wave() + order.number();
       try {
-        CodedGroup group = new CodedGroup(id, self, order, shares, store);
-        router.open(code.stage(), id, group);
-        Transmission stretch =
-            group.transmission(code.priority(), frames.maxPayloadBytes(), filesBeingSent);
-        if (stretch.frameCount() > 0) {
-          sends.add(frames.send(stretch, meter));
-        }
+        groups.put(order.number(), new CodedGroup(self, order, shares, store));
       } catch (IOException | RefusedException e) {
         LOG.warn("Sitting out a group of stage {}: {}", code.stage(), e.toString());
       }
     }
-    return CompletableFuture.allOf(sends.toArray(CompletableFuture<?>[]::new))
-        .handle((ignored, failure) -> new WireWriter().varint(meter.bytes()).toBytes());
+    Wave wave = new Wave(code.wave(), groups);
+    router.open(code.stage(), code.wave(), wave);
+    Meter meter = new Meter();
+    return CompletableFuture.allOf(
+            wave.transmissions(code.priority(), frames, filesBeingSent, meter).stream()
+                .map(transmission -> frames.send(transmission, meter))
+                .toArray(CompletableFuture<?>[]::new))
+        .handle(
+            (ignored, failure) ->
+                new WireWriter().varint(meter.bytes()).varint(meter.frameHeaderBytes()).toBytes());
   }
 
   /** Reads as this node's own tasks do, so every byte is verified. */

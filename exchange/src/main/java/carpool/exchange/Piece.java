@@ -28,6 +28,10 @@ record Piece(int input, Digest root, String file, long offset, long length, Dige
     return piece;
   }
 
+  Piece withRoot(Digest other) {
+    return new Piece(input, other, file, offset, length, digest);
+  }
+
   boolean isIntact(Path folder, OpenFiles files) {
     try {
       return length == 0 || files.digest(folder.resolve(file), offset, length).equals(digest);

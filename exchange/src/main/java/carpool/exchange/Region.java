@@ -1,9 +1,13 @@
 package carpool.exchange;
 
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collection;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /** A place in the inbox for one bundle, and which of its bytes have yet to arrive. */
 final class Region {
@@ -18,6 +22,25 @@ final class Region {
     this.offset = offset;
     this.length = length;
     forgetAll();
+  }
+
+  /** The senders are done, but frames may still be queued here. Waits while gaps are closing. */
+  static CompletableFuture<Void> lastFrames(Collection<Region> offered, Executor shortlyAfter) {
+    return lastFrames(offered, shortlyAfter, Long.MAX_VALUE);
+  }
+
+  private static CompletableFuture<Void> lastFrames(
+      Collection<Region> offered, Executor shortlyAfter, long missingBefore) {
+    long missing = offered.stream().mapToLong(Region::missingBytes).sum();
+    if (missing == 0 || missing == missingBefore) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return CompletableFuture.completedFuture(null)
+        .thenComposeAsync(ignored -> lastFrames(offered, shortlyAfter, missing), shortlyAfter);
+  }
+
+  Path file() {
+    return inbox.file();
   }
 
   long offset() {

@@ -4,6 +4,8 @@ import carpool.link.Digest;
 import carpool.link.MalformedException;
 import carpool.link.WireReader;
 import carpool.link.WireWriter;
+import java.util.BitSet;
+import java.util.Collection;
 import java.util.List;
 
 /** Everything that a node's side of the exchange can be asked. Each may safely be asked twice. */
@@ -37,6 +39,9 @@ public sealed interface Request {
               new Read(
                   new SealedPartition(in.digest(), in.int64(), in.varint32(), in.digest()),
                   in.varint());
+          case 12 ->
+              new Confirm(
+                  in.digest(), in.int64(), in.ints(), BitSet.valueOf(in.bytes()), in.digest());
           default -> throw new MalformedException("unknown exchange request " + kind);
         };
     in.end();
@@ -75,9 +80,10 @@ public sealed interface Request {
   }
 
   /**
-   * Take part in these groups. Answered, once the node's frames have left, with their bytes.
+   * Take part in these groups. Answered, once the node's frames have left, with their bytes and how
+   * many of those were headers.
    *
-   * @param wave added to a group's number, it gives the id that the group's frames carry
+   * @param wave the id that the groups' frames carry
    */
   record Code(Digest stage, int priority, long wave, List<Share> shares, List<Group> groups)
       implements Request {
@@ -108,6 +114,33 @@ public sealed interface Request {
           .int64(session)
           .ints(partitions)
           .list(wanted, (out, bundle) -> bundle.write(out))
+          .toBytes();
+    }
+  }
+
+  /**
+   * The short form of a {@link Collect}, for bundles that the node should have already: from frames
+   * or because it mapped them. Answered with whether all are there and verified.
+   *
+   * @param inputs never modified
+   * @param roots the {@link #digest} of those inputs' accepted roots
+   */
+  record Confirm(Digest stage, long session, List<Integer> partitions, BitSet inputs, Digest roots)
+      implements Request {
+    public static Digest digest(Collection<Digest> rootsInInputOrder) {
+      Digest.Hasher hasher = Digest.hasher();
+      rootsInInputOrder.forEach(hasher::putDigest);
+      return hasher.finish();
+    }
+
+    @Override
+    public byte[] encode() {
+      return begin(12)
+          .digest(stage)
+          .int64(session)
+          .ints(partitions)
+          .bytes(inputs.toByteArray())
+          .digest(roots)
           .toBytes();
     }
   }

@@ -27,7 +27,7 @@ import java.util.regex.Pattern;
 final class StageStore implements Closeable {
   private static final Pattern OUTPUT_NAME = Pattern.compile(MapOutput.PREFIX + "(\\d{1,9})-.*");
 
-  private record Arrival(int input, List<Integer> partitions, long bytes) {}
+  private record Arrival(int input, List<Integer> partitions) {}
 
   private final Path folder;
   private final DiskBudget budget;
@@ -128,14 +128,19 @@ final class StageStore implements Closeable {
   synchronized Region expect(int input, List<Integer> partitions, long bytes) throws IOException {
     reserve(bytes);
     Region region = inbox.allocate(bytes);
-    arrivals.put(new Arrival(input, partitions, bytes), region);
+    arrivals.put(new Arrival(input, partitions), region);
     return region;
   }
 
-  /** Hands over, once, the place where frames have been bringing this bundle. */
-  synchronized Optional<Region> claim(Request.Wanted wanted, List<Integer> partitions) {
-    return Optional.ofNullable(
-        arrivals.remove(new Arrival(wanted.input(), partitions, wanted.bytes())));
+  /** The place where frames have been bringing this bundle, unless it has been claimed. */
+  synchronized Optional<Region> arriving(int input, List<Integer> partitions) {
+    return Optional.ofNullable(arrivals.get(new Arrival(input, partitions)));
+  }
+
+  /** Hands that place over, once, if it is for a bundle of this size. */
+  synchronized Optional<Region> claim(int input, List<Integer> partitions, long bytes) {
+    return Optional.ofNullable(arrivals.remove(new Arrival(input, partitions)))
+        .filter(region -> region.length() == bytes);
   }
 
   synchronized void accept(long session, int input, Digest root) {

@@ -23,6 +23,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -82,6 +84,11 @@ class ExchangeFuzzTest {
         STAGE, 0, 40, shares, List.of(new Request.Group(1, MEMBERS, units, own)));
   }
 
+  private Request.Confirm confirmation() {
+    Digest roots = Request.Confirm.digest(Collections.nCopies(3, wanted.root()));
+    return new Request.Confirm(STAGE, SESSION, List.of(0), BitSet.valueOf(new byte[] {7}), roots);
+  }
+
   private Request.Pull pull() {
     int bytes = (int) wanted.bundleBytes(List.of(0));
     return new Request.Pull(
@@ -115,6 +122,7 @@ class ExchangeFuzzTest {
             new Request.Survey(STAGE),
             code(0),
             collection(wanted, 0, 1, 2),
+            confirmation(),
             new Request.Pull(
                 STAGE, List.of(0, 3), List.of(new Request.Slice(1, wanted.root(), 4, 30))),
             new Request.Locate(STAGE, SESSION, 0),

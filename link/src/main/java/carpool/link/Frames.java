@@ -10,6 +10,19 @@ public interface Frames {
   /** The most that one frame can carry. */
   int maxPayloadBytes();
 
+  /** Up to this many receivers cost the link no more than one does. */
+  default int mostReceiversAtOnce() {
+    return 1;
+  }
+
+  /**
+   * Runs a short task once the handler has been given the frames that have reached this node. On a
+   * busy machine that can be long after their senders were done.
+   */
+  default void afterArrivals(Runnable task) {
+    task.run();
+  }
+
   /**
    * Queues a transmission, without blocking. The result always completes normally, once every frame
    * was acknowledged or given up. That is no promise of delivery: receivers must pull what they

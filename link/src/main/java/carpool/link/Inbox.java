@@ -24,7 +24,12 @@ final class Inbox {
     }
   }
 
+  private record Waiter(long afterEntries, Runnable task) {}
+
+  private final Queue<Waiter> waiters = new ArrayDeque<>();
   private final Queue<Entry> entries = new ArrayDeque<>();
+  private long offered;
+  private long handled;
   private int bytes;
   private boolean closed;
 
@@ -33,6 +38,7 @@ final class Inbox {
     Entry entry = new Entry(payload, nowNanos);
     if (bytes + entry.bytes() <= CAPACITY_BYTES) {
       entries.add(entry);
+      offered++;
       bytes += entry.bytes();
       notifyAll();
     }
@@ -46,6 +52,23 @@ final class Inbox {
     return bytes > BUSY_BYTES && nowNanos - entries.element().arrivalNanos < HOPELESS_LAG_NANOS;
   }
 
+  /** Runs a short task once all that is queued now has been handled. */
+  synchronized void afterQueued(Runnable task) {
+    waiters.add(new Waiter(offered, task));
+    runDueWaiters();
+  }
+
+  private synchronized void onHandled() {
+    handled++;
+    runDueWaiters();
+  }
+
+  private void runDueWaiters() {
+    while (!waiters.isEmpty() && waiters.element().afterEntries <= handled) {
+      waiters.remove().task.run();
+    }
+  }
+
   /** Delivers frames until closed. */
   void run(FrameHandler handler) {
     try {
@@ -55,6 +78,7 @@ final class Inbox {
         } catch (RuntimeException e) {
           LOG.warn("A frame's handler failed", e);
         }
+        onHandled();
       }
     } catch (InterruptedException e) {
       close();

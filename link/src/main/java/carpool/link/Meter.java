@@ -6,8 +6,19 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class Meter {
   private final AtomicLong bytes = new AtomicLong();
 
+  private final AtomicLong frameHeaderBytes = new AtomicLong();
+
   public void add(long wireBytes) {
     bytes.addAndGet(wireBytes);
+  }
+
+  /** Of the bytes that are added, these are headers of frames and not what the frames carry. */
+  public void countAsFrameHeader(long wireBytes) {
+    frameHeaderBytes.addAndGet(wireBytes);
+  }
+
+  public long frameHeaderBytes() {
+    return frameHeaderBytes.get();
   }
 
   public long bytes() {

@@ -59,6 +59,7 @@ final class Sender {
     long turn = acker.takeTurn(frame.payload().length, nowNanos);
     int wireBytes = wire.send(frame, acker.node, turn);
     frame.progress().meter.add(wireBytes);
+    frame.progress().meter.countAsFrameHeader(wireBytes - frame.payload().length);
     acker.flights.add(new Flight(frame.afterAttempt(), turn, wireBytes, nowNanos));
     window.onSent(wireBytes, nowNanos);
     return true;

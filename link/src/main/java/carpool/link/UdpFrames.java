@@ -99,6 +99,18 @@ public final class UdpFrames implements Frames, Closeable {
   }
 
   @Override
+  public int mostReceiversAtOnce() {
+    return useMulticast ? Header.USUAL_RECEIVERS : 1;
+  }
+
+  @Override
+  public void afterArrivals(Runnable task) {
+    // The loop reads its sockets between a task and one that the task schedules.
+    Runnable queue = () -> inbox.afterQueued(task);
+    sockets.loop().execute(() -> sockets.loop().schedule(queue, 1, TimeUnit.MILLISECONDS));
+  }
+
+  @Override
   public CompletableFuture<Void> send(Transmission transmission, Meter meter) {
     List<Integer> receivers = List.copyOf(transmission.receivers());
     if (receivers.size() > Header.MAX_RECEIVERS

@@ -7,7 +7,9 @@ import carpool.exchange.Request;
 import carpool.exchange.driver.StageFailure.Blame;
 import carpool.link.Digest;
 import carpool.link.RefusedException;
+import carpool.link.WireReader;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -66,6 +68,19 @@ final class Deliveries {
 
   void forget(int node) {
     delivered.keySet().removeIf(seat -> seat.node == node);
+  }
+
+  /**
+   * Completes with whether the node already had these inputs' bundles, and has now verified them.
+   * That takes a bit an input on the link, where collecting takes 25 bytes.
+   */
+  CompletableFuture<Boolean> confirm(int node, List<Integer> partitions, BitSet inputs) {
+    Digest roots =
+        Request.Confirm.digest(
+            inputs.stream().mapToObj(input -> outputs.of(input).accepted().root()).toList());
+    return pod.call(
+            node, new Request.Confirm(stage, session, partitions, inputs, roots), tally.control)
+        .handle((answer, failure) -> failure == null && new WireReader(answer).bool());
   }
 
   /** Completes when the node has verified these inputs' bundles, mapped again if need be. */

@@ -1,5 +1,6 @@
 package carpool.exchange.driver;
 
+import java.util.HashMap;
 import carpool.exchange.driver.StageFailure.Blame;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -272,6 +273,7 @@ final class Dispatch<R> {
     ticking = false;
     changed.addAll(unplaced);
     unplaced.clear();
+    recordLags();
     for (Task<R> task : List.copyOf(attempts.keySet())) {
       Attempt attempt = attempts.get(task);
       if (!pod.canWork(task.node())) {
@@ -286,6 +288,22 @@ final class Dispatch<R> {
       }
     }
     advance();
+  }
+
+  private void recordLags() {
+    long now = pod.loop().nowMillis();
+    Map<Integer, Long> lagsByNode = new HashMap<>();
+    attempts.forEach(
+        (task, attempt) -> {
+          if (task.startedAtMillis() != Task.NOT_STARTED && pod.canWork(task.node())) {
+            pace.expectedMillis(attempt.bytes)
+                .ifPresent(
+                    expected ->
+                        lagsByNode.merge(
+                            task.node(), now - task.startedAtMillis() - expected, Math::max));
+          }
+        });
+    pace.recordLags(lagsByNode.values(), pod.members().size());
   }
 
   private boolean isBetterElsewhere(Task<R> task) {

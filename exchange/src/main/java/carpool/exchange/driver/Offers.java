@@ -144,8 +144,25 @@ final class Offers {
   }
 
   private CompletableFuture<Void> deliverRest(int owner, int inputs) {
-    BitSet pulled = pulledByOwner.get(owner);
-    List<Integer> rest = IntStream.range(0, inputs).filter(i -> !pulled.get(i)).boxed().toList();
-    return deliveries.deliver(owner, shares.get(owner), rest).exceptionally(failure -> null);
+    BitSet done = pulledByOwner.get(owner);
+    BitSet had = (BitSet) waves.codedFor(owner).clone();
+    CompletableFuture<Boolean> confirmed = CompletableFuture.completedFuture(false);
+    if (!had.isEmpty()) {
+      IntStream.range(0, inputs)
+          .filter(i -> outputs.of(i).nodes().contains(owner))
+          .forEach(had::set);
+      confirmed = deliveries.confirm(owner, shares.get(owner), had);
+    }
+    return confirmed
+        .thenCompose(
+            isConfirmed -> {
+              if (isConfirmed) {
+                done.or(had);
+              }
+              List<Integer> rest =
+                  IntStream.range(0, inputs).filter(i -> !done.get(i)).boxed().toList();
+              return deliveries.deliver(owner, shares.get(owner), rest);
+            })
+        .exceptionally(failure -> null);
   }
 }

@@ -1,5 +1,7 @@
 package carpool.exchange.driver;
 
+import java.util.Comparator;
+import java.util.Collection;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -10,8 +12,13 @@ final class Pace {
   private static final int FEWEST_SAMPLES = 4;
   private static final double TOLERANCE = 3;
 
+  private static final int FEWEST_NODES_OF_A_CROWD = 3;
+  private static final long MOST_SHARED_LAG_MILLIS = 30_000;
+
   private final List<Double> millis = new ArrayList<>();
   private final List<Double> millisPerByte = new ArrayList<>();
+
+  private long sharedLagMillis;
 
   void record(long bytes, long elapsedMillis) {
     insert(millis, elapsedMillis);
@@ -22,13 +29,32 @@ final class Pace {
     return (long) millis.stream().mapToDouble(Double::doubleValue).sum();
   }
 
-  /** Several times the median task's time, and more for a task that is larger than most. */
+  /**
+   * Takes note of how far each node's most overdue task is past {@link #expectedMillis}. When over
+   * a quarter of the pod lags together, it is no node's fault: its host is short of processors, say.
+   * Going on without them would only shrink the groups.
+   */
+  void recordLags(Collection<Long> lagMillisByNode, int podNodes) {
+    lagMillisByNode.stream()
+        .sorted(Comparator.reverseOrder())
+        .skip(Math.max(FEWEST_NODES_OF_A_CROWD - 1, podNodes / 4))
+        .findFirst()
+        .map(lag -> Math.min(lag, MOST_SHARED_LAG_MILLIS))
+        .ifPresent(lag -> sharedLagMillis = Math.max(sharedLagMillis, lag));
+  }
+
+  /** The median task's time, and more for a task that is larger than most. */
+  OptionalLong expectedMillis(long bytes) {
+    return millis.size() < FEWEST_SAMPLES
+        ? OptionalLong.empty()
+        : OptionalLong.of((long) Math.max(median(millis), median(millisPerByte) * bytes));
+  }
+
+  /** Several times what is expected, and what many nodes have lagged by. */
   OptionalLong allowedMillis(long bytes) {
-    if (millis.size() < FEWEST_SAMPLES) {
-      return OptionalLong.empty();
-    }
-    double expected = Math.max(median(millis), median(millisPerByte) * bytes);
-    return OptionalLong.of((long) (TOLERANCE * expected));
+    return expectedMillis(bytes).stream()
+        .map(expected -> (long) (TOLERANCE * (expected + sharedLagMillis)))
+        .findFirst();
   }
 
   private static void insert(List<Double> sorted, double value) {

@@ -203,14 +203,14 @@ public final class Shuffle {
     return offers.seating().owners().get(partition);
   }
 
-  /** Sends every partition once more, to other nodes. Completes with the bytes that this took. */
-  public CompletableFuture<Long> offerTo(Seating twins) {
+  /** Sends every partition once more, to other nodes. Completes with what this cost. */
+  public CompletableFuture<Tally> offerTo(Seating twins) {
     Tally apart = new Tally();
     Deliveries theirs = new Deliveries(pod, plan.id(), deliveries.session(), outputs, apart);
     Offers again = new Offers(pod, plan, outputs, theirs, apart, twins, leftovers);
     inputs.forEach(input -> again.expect(input, outputs.of(input).nodes()));
     inputs.forEach(again::offer);
-    return again.finish(inputs.size()).thenApply(ignored -> apart.measuredBytes());
+    return again.finish(inputs.size()).thenApply(ignored -> apart);
   }
 
   public SealedPartition sealed(int partition) {

@@ -6,6 +6,7 @@ import carpool.exchange.Request;
 import carpool.link.Digest;
 import carpool.link.WireReader;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,7 +15,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 
 /**
  * Forms a stage's groups from what was really mapped, and sets them going in waves while other
@@ -23,6 +23,9 @@ import java.util.function.Consumer;
 final class Waves {
   /** Each wave costs a call to every member, so small groups wait for company. */
   private static final long WAVE_BYTES = 4 << 20;
+
+  /** One task's results make many groups ready, and the next task's are often close behind. */
+  private static final long GATHER_MILLIS = 50;
 
   private record Want(int input, long bytes) {}
 
@@ -53,7 +56,9 @@ final class Waves {
   private final Map<Integer, List<Group>> awaitingByInput = new HashMap<>();
   private final List<Group> ready = new ArrayList<>();
   private final List<CompletableFuture<?>> sending = new ArrayList<>();
+  private final Map<Integer, BitSet> codedByOwner = new HashMap<>();
   private long readyBytes;
+  private boolean gathering;
 
   Waves(Pod pod, Digest stage, int priority, Map<Integer, List<Integer>> shares, Tally tally) {
     this.pod = pod;
@@ -94,9 +99,15 @@ final class Waves {
       }
     }
     awaitingByInput.remove(input);
-    if (readyBytes >= WAVE_BYTES) {
-      send();
+    if (readyBytes >= WAVE_BYTES && !gathering) {
+      gathering = true;
+      pod.loop().schedule(GATHER_MILLIS, this::send);
     }
+  }
+
+  /** The inputs whose bundles have been sent to the owner in frames. */
+  BitSet codedFor(int owner) {
+    return codedByOwner.computeIfAbsent(owner, key -> new BitSet());
   }
 
   /** Sends all that is left. Completes when every member has sent its frames or fallen silent. */
@@ -114,14 +125,20 @@ final class Waves {
     }
     ready.clear();
     readyBytes = 0;
+    gathering = false;
     long wave = pod.newId();
     ordersByNode.forEach(
         (node, orders) -> {
           Request code = new Request.Code(stage, priority, wave, sharesFor(orders), orders);
-          Consumer<byte[]> count = answer -> tally.frameBytes += new WireReader(answer).varint();
           sending.add(
-              pod.call(node, code, tally.control).thenAccept(count).exceptionally(e -> null));
+              pod.call(node, code, tally.control).thenAccept(this::count).exceptionally(e -> null));
         });
+  }
+
+  private void count(byte[] answer) {
+    WireReader in = new WireReader(answer);
+    tally.frameBytes += in.varint();
+    tally.frameHeaderBytes += in.varint();
   }
 
   /** A group that lacks a member codes among the rest. A lone unit gains nothing, and is pulled. */
@@ -138,6 +155,7 @@ final class Waves {
             .map(member -> group.unit(member).stream().map(Want::input).toList())
             .toList();
     for (int member : members) {
+      group.unit(member).forEach(want -> codedFor(member).set(want.input));
       List<Long> own = group.unit(member).stream().map(Want::bytes).toList();
       ordersByNode
           .computeIfAbsent(member, key -> new ArrayList<>())

@@ -41,6 +41,9 @@ final class Driver {
   final long startedAtMillis;
   final List<Tally> shuffles = new ArrayList<>();
 
+  /** What the first stage's offers to twins cost. */
+  final List<Tally> twinOffers = new ArrayList<>();
+
   private final World world;
   private final Scenario scenario;
   private final Job job;
@@ -143,7 +146,10 @@ final class Driver {
     shuffles.add(shuffle.tally());
     CompletableFuture<?> ready = shuffle.start();
     if (scenario.codedTwins()) {
-      ready = ready.thenCompose(ignored -> shuffle.offerTo(twinsOf(shuffle, partitions)));
+      ready =
+          ready
+              .thenCompose(ignored -> shuffle.offerTo(twinsOf(shuffle, partitions)))
+              .thenApply(tally -> earlier.isEmpty() && twinOffers.add(tally));
     }
     return ready.thenApply(ignored -> shuffle);
   }
@@ -197,7 +203,7 @@ final class Driver {
 
           @Override
           public CompletableFuture<Long> supply(List<Integer> twins) {
-            return last.offerTo(new Seating(twins));
+            return last.offerTo(new Seating(twins)).thenApply(Tally::measuredBytes);
           }
         };
     return new Publication(pod, engine, twinning, new Copier(world, program))

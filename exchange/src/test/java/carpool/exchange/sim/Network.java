@@ -146,6 +146,11 @@ final class Network {
       }
 
       @Override
+      public int mostReceiversAtOnce() {
+        return 5;
+      }
+
+      @Override
       public CompletableFuture<Void> send(Transmission transmission, Meter meter) {
         CompletableFuture<Void> sent = new CompletableFuture<>();
         sender.schedule(latencyMillis(), () -> transmit(sender, transmission, 0, meter, sent));

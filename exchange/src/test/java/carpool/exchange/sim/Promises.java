@@ -74,13 +74,17 @@ final class Promises {
       require(survivesAnyLoss(kept, outcome.knownAtMillis()), "P2 a part is synced in two places");
     }
     if (world.scenario.strikes().isEmpty()) {
-      Tally coded = world.driver().shuffles.get(0);
-      require(coded.repairPulls == 0, "P6 nothing is sent twice");
-      require(
-          coded.measuredBytes() <= 1.5 * coded.computedBytes,
-          "P6 measured is near computed: %d, %d"
-              .formatted(coded.measuredBytes(), coded.computedBytes));
+      checkLoad(world.driver().shuffles.get(0));
+      world.driver().twinOffers.forEach(this::checkLoad);
     }
+  }
+
+  private void checkLoad(Tally coded) {
+    require(coded.repairPulls == 0, "P6 nothing is sent twice");
+    require(
+        coded.measuredBytes() <= 1.5 * coded.computedBytes,
+        "P6 measured is near computed: %d, %d"
+            .formatted(coded.measuredBytes(), coded.computedBytes));
   }
 
   private boolean areThePartsOf(List<List<byte[]>> outputs, Journal.Outcome outcome) {

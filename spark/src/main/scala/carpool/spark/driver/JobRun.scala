@@ -85,7 +85,7 @@ private final class JobRun(
 
     override def supply(twins: java.util.List[Integer]): CompletableFuture[java.lang.Long] = {
       val offers = shuffles.get.map(_.offerTo(new Seating(twins)))
-      CompletableFuture.allOf(offers: _*).thenApply(_ => offers.map(_.join.toLong).sum)
+      CompletableFuture.allOf(offers: _*).thenApply(_ => offers.map(_.join.measuredBytes).sum)
     }
   }
 

@@ -48,13 +48,20 @@ private object StageCutter {
   private val NarrowRangeBytes = 2L << 20
   private val MostRangesPerPartition = 16
 
+  /** The first few ranges gain the most, and so are worth smaller files. */
+  private val FewRangesPerPartition = 4
+  private val NarrowestRangeBytes = 256L << 10
+
   /**
    * Where the key follows the table's order, a chunk's rows fall in a few ranges and units are too
    * unequal to code well. Many narrow ranges, dealt to the owners in turn, even them out.
    */
   def narrowed(range: RangePartitioning, plan: SparkPlan): RangePartitioning = {
     val bytes = plan.collect { case scan: ChunkScan => scan.snapshot.bytes }.sum
-    val factor = (bytes / NarrowRangeBytes / range.numPartitions).max(1).min(MostRangesPerPartition)
+    def ranges(rangeBytes: Long, most: Int) = (bytes / rangeBytes / range.numPartitions).min(most)
+    val factor = ranges(NarrowRangeBytes, MostRangesPerPartition)
+      .max(ranges(NarrowestRangeBytes, FewRangesPerPartition))
+      .max(1)
     range.copy(numPartitions = range.numPartitions * factor.toInt)
   }
 

@@ -1,0 +1,56 @@
+package carpool.exchange;
+
+import carpool.link.MalformedException;
+import carpool.link.WireReader;
+import carpool.link.WireWriter;
+import java.util.Arrays;
+import java.util.BitSet;
+
+/**
+ * A map output's piece sizes, which every replica sends to the driver. Under a hash they are all
+ * alike, and are sent as the bits by which they exceed the smallest. Under ranges most are zero, so
+ * a bit for each says which are there at all.
+ */
+final class PackedSizes {
+  private static final int MOST_BITS = 48;
+
+  private PackedSizes() {}
+
+  static WireWriter write(WireWriter out, long[] sizes) {
+    long least = Arrays.stream(sizes).filter(size -> size > 0).min().orElse(0);
+    long most = Arrays.stream(sizes).max().orElse(0);
+    int width = Long.SIZE - Long.numberOfLeadingZeros(most - least);
+    BitSet bits = new BitSet();
+    int at = 0;
+    for (long size : sizes) {
+      bits.set(at++, size > 0);
+      for (int bit = 0; size > 0 && bit < width; bit++) {
+        bits.set(at++, (size - least >>> bit & 1) != 0);
+      }
+    }
+    byte[] packed = Arrays.copyOf(bits.toByteArray(), (at + Byte.SIZE - 1) / Byte.SIZE);
+    return out.varint(sizes.length).varint(least).u8(width).bytes(packed);
+  }
+
+  static long[] read(WireReader in) {
+    int count = in.varint32();
+    long least = in.varint();
+    int width = in.u8();
+    byte[] packed = in.bytes();
+    if (count > packed.length * (long) Byte.SIZE || width > MOST_BITS || least >>> MOST_BITS > 0) {
+      throw new MalformedException("a map output's sizes are impossible");
+    }
+    BitSet bits = BitSet.valueOf(packed);
+    long[] sizes = new long[count];
+    int at = 0;
+    for (int i = 0; i < count && at < bits.length(); i++) {
+      if (bits.get(at++)) {
+        sizes[i] = least;
+        for (int bit = 0; bit < width; bit++) {
+          sizes[i] += bits.get(at++) ? 1L << bit : 0;
+        }
+      }
+    }
+    return sizes;
+  }
+}
