@@ -6,14 +6,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import carpool.link.Calls;
+import carpool.link.Digest;
 import carpool.link.RefusedException;
+import carpool.link.WireReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -142,6 +146,53 @@ class NodeExchangeTest {
     assertThatThrownBy(() -> read(accepted, 0)).isInstanceOf(MissingPieceException.class);
     assertThat(collect(accepted, 0, 2, 1).lost()).isEmpty();
     assertThat(read(accepted, 0)).isEqualTo(ROWS);
+  }
+
+  /** Each node maps the inputs that are not its number, and the owner hears the others' frames. */
+  private MapReport offerInFrames(Consumer<List<byte[]>> mishap) throws IOException {
+    MapReport report = null;
+    for (int node = 0; node < 3; node++) {
+      nodes.get(node).map((node + 1) % 3, ROWS, ROWS, ROWS);
+      MapReport second = nodes.get(node).map((node + 2) % 3, ROWS, ROWS, ROWS);
+      report = second.input() == 0 ? second : report;
+    }
+    List<Integer> members = List.of(0, 1, 2);
+    List<List<Integer>> units = members.stream().map(List::of).toList();
+    Request.Group group =
+        new Request.Group(0, members, units, List.of(report.bundleBytes(List.of(0))));
+    List<Request.Share> shares =
+        members.stream().map(node -> new Request.Share(node, List.of(node))).toList();
+    nodes.forEach(node -> node.ask(new Request.Code(TestNode.STAGE, 0, 1, shares, List.of(group))));
+    mishap.accept(nodes.get(1).frames);
+    nodes.subList(1, 3).forEach(node -> node.frames.forEach(owner.exchange::onFrame));
+    return report;
+  }
+
+  private boolean confirms(Digest rootOfFirstInput) {
+    Digest roots = Request.Confirm.digest(List.of(rootOfFirstInput));
+    BitSet first = BitSet.valueOf(new long[] {1});
+    Request confirm =
+        new Request.Confirm(TestNode.STAGE, TestNode.SESSION, List.of(0), first, roots);
+    return new WireReader(owner.ask(confirm)).bool();
+  }
+
+  @Test
+  void whatFramesBroughtIsConfirmedOnlyByTheRightRoots() throws IOException {
+    MapReport report = offerInFrames(frames -> {});
+
+    assertThat(confirms(new Digest(1, 1))).isFalse();
+    assertThatThrownBy(() -> read(report, 0)).isInstanceOf(MissingPieceException.class);
+    assertThat(confirms(report.root())).isTrue();
+    assertThat(read(report, 0)).isEqualTo(ROWS);
+  }
+
+  @Test
+  void aFlippedFrameIsNotConfirmedButRepaired() throws IOException {
+    MapReport report = offerInFrames(frames -> frames.get(3)[50] ^= 1);
+
+    assertThat(confirms(report.root())).isFalse();
+    assertThat(collect(report, 0, 1).repairs()).isOne();
+    assertThat(read(report, 0)).isEqualTo(ROWS);
   }
 
   @Test

@@ -1,8 +1,8 @@
 package carpool.exchange.driver;
 
-import java.util.HashMap;
 import carpool.exchange.driver.StageFailure.Blame;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;

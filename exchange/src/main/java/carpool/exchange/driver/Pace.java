@@ -1,9 +1,9 @@
 package carpool.exchange.driver;
 
-import java.util.Comparator;
-import java.util.Collection;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
 
@@ -31,8 +31,8 @@ final class Pace {
 
   /**
    * Takes note of how far each node's most overdue task is past {@link #expectedMillis}. When over
-   * a quarter of the pod lags together, it is no node's fault: its host is short of processors, say.
-   * Going on without them would only shrink the groups.
+   * a quarter of the pod lags together, it is no node's fault: its host is short of processors,
+   * say. Going on without them would only shrink the groups.
    */
   void recordLags(Collection<Long> lagMillisByNode, int podNodes) {
     lagMillisByNode.stream()

@@ -29,10 +29,15 @@ import org.junit.jupiter.api.Test;
  */
 class LargeStageTest {
   private static final int INPUTS = Integer.getInteger("carpool.large.inputs", 100_000);
+  private static final int FEW_INPUTS = 56;
   private static final int PARTITIONS = 8;
+  private static final int LATE_MILLIS = 20_000;
 
   /** It reads as an empty list, or as no bytes sent, wherever one is expected. */
   private static final byte[] AGREED = new byte[8];
+
+  /** The tasks of this many nodes take far longer than the others'. */
+  private int lateNodes;
 
   private final Events events = new Events(0);
   private final Program loop = new Program(events, 0);
@@ -71,6 +76,29 @@ class LargeStageTest {
 
     assertThat(shuffle.bytes(0)).isEqualTo(1_000L * INPUTS);
     assertThat(shuffle.tally().mapsRun).isBetween((long) INPUTS, 2L * INPUTS - 1);
+  }
+
+  @Test
+  void whenMostNodesAreLateTogetherEveryReplicaIsAwaited() {
+    lateNodes = 5;
+
+    assertThat(mapsRunOfAFewChunks()).isEqualTo(2 * FEW_INPUTS);
+    assertThat(pod.availableMembers()).isEqualTo(members);
+  }
+
+  @Test
+  void aNodeThatIsLateAloneIsNotAwaited() {
+    lateNodes = 1;
+
+    assertThat(mapsRunOfAFewChunks()).isLessThan(2 * FEW_INPUTS);
+  }
+
+  private long mapsRunOfAFewChunks() {
+    long[] pieceBytes = new long[PARTITIONS];
+    Shuffle shuffle =
+        shuffle(FEW_INPUTS, input -> new MapReport(input, new Digest(0, input), pieceBytes));
+    await(shuffle.start()).join();
+    return shuffle.tally().mapsRun;
   }
 
   @Test
@@ -138,8 +166,11 @@ class LargeStageTest {
     @Override
     public void run(List<Task<MapReport>> tasks) {
       for (Task<MapReport> task : tasks) {
+        if (lateNodes > 0) {
+          task.started();
+        }
         loop.schedule(
-            events.random.nextInt(inputs / 10 + 1),
+            events.random.nextInt(inputs / 10 + 1) + (task.node() < lateNodes ? LATE_MILLIS : 0),
             () -> task.finished(task.inputs().stream().map(map::apply).toList()));
       }
     }
