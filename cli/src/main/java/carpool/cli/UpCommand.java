@@ -5,10 +5,12 @@ import carpool.cli.host.LocalPool;
 import carpool.cli.host.ShapedLink;
 import carpool.cli.host.Startup;
 import carpool.cli.report.PoolStatus;
+import carpool.cli.setup.Crews;
 import carpool.cli.setup.PoolFile;
 import carpool.cli.setup.PoolRequest;
 import carpool.cli.setup.StandardNodes;
 import carpool.cli.text.Progress;
+import carpool.pool.Crew;
 import carpool.pool.Keeper;
 import carpool.pool.PoolSpec;
 import carpool.pool.UserError;
@@ -60,6 +62,12 @@ final class UpCommand extends PoolCommand {
           "Start although a keeper's machine is lost for good. Give it on each other keeper's.")
   private boolean forceQuorum;
 
+  @Option(
+      names = "--share-executors",
+      description =
+          "Let the nodes of a new pool share executors, even if this host has room for one each.")
+  private boolean shareExecutors;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     LocalPool local = main.pool();
@@ -86,7 +94,7 @@ final class UpCommand extends PoolCommand {
           isNew
               ? local.create(request().orElseThrow().toSpec(local.dir(), new Random()))
               : local.spec();
-      warnOfMemory(progress);
+      shareExecutors(local, isNew, progress);
       if (forceQuorum) {
         spec.keepers().stream()
             .filter(id -> local.isHere(spec.node(id)))
@@ -153,8 +161,17 @@ final class UpCommand extends PoolCommand {
     return true;
   }
 
-  private void warnOfMemory(Progress progress) {
-    if (nodes != null && !nodes.fit(StandardNodes.hostMemoryBytes())) {
+  private void shareExecutors(LocalPool local, boolean isNew, Progress progress) {
+    Crews crews = Crews.onThisHost(local.spec());
+    if (isNew && crews.arePossible() && (shareExecutors || crews.areNeeded())) {
+      Crew.write(local.dir(), crews.plan(local.dir()));
+    }
+    if (!local.crews().isEmpty()) {
+      String why = crews.areNeeded() ? ", as this host is too small for an executor a node" : "";
+      progress.print(
+          "Nodes share executors and drivers, %d of each%s.".formatted(local.crews().size(), why));
+    }
+    if (crews.areNeeded() && !crews.fit()) {
       progress.print(
           "This host has too little memory for so many nodes: large jobs may exhaust it.");
     }

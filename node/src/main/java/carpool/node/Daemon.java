@@ -3,6 +3,7 @@ package carpool.node;
 import carpool.pool.NodeSpec;
 import carpool.pool.Pool;
 import carpool.pool.PoolSpec;
+import carpool.pool.SparkSite;
 import carpool.pool.UserError;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -54,12 +55,12 @@ public final class Daemon {
     Node node = resources.add(Node.serve(poolDir, id, Patience.DEFAULT));
     resources.add(DiskWatchdog.of(Path.of(self.dir())));
     Pool pool = node.join();
-    resources.add(new Supervision(pool, self, node.candidacy(), poolDir, jvm));
+    resources.add(Supervision.ofNode(pool, self, node.candidacy(), poolDir, jvm));
     LoggerFactory.getLogger(Daemon.class).info("up, on {}", self.socketAddress());
   }
 
   /** Must come before the first logger is made. */
-  private static void logToFile(NodeSpec self) {
+  static void logToFile(SparkSite self) {
     setLogOption("showDateTime", "true");
     setLogOption("dateTimeFormat", "yyyy-MM-dd HH:mm:ss.SSS '" + self.name() + "'");
     setLogOption("showShortLogName", "true");

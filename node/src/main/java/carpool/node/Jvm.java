@@ -1,6 +1,8 @@
 package carpool.node;
 
+import carpool.pool.Crew;
 import carpool.pool.NodeSpec;
+import carpool.pool.SparkSite;
 import carpool.pool.UserError;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
@@ -70,27 +72,38 @@ public final class Jvm {
     return command(flags, "DAEMON", "node", Daemon.class.getName(), arguments(poolDir, node));
   }
 
-  public List<String> driver(Path poolDir, NodeSpec node) {
-    List<String> flags = sparkFlags(driverHeapBytes(node));
+  public List<String> daemon(Path poolDir, Crew crew) {
+    List<String> flags = List.of("-XX:+UseSerialGC", "-Xmx64m", "-XX:TieredStopAtLevel=1");
+    return command(flags, "DAEMON", "node", CrewDaemon.class.getName(), arguments(poolDir, crew));
+  }
+
+  public List<String> driver(Path poolDir, SparkSite site) {
+    List<String> flags =
+        sparkFlags(
+            site instanceof Crew crew ? crew.driverHeapBytes() : driverHeapBytes((NodeSpec) site));
     flags.add("-XX:+ExitOnOutOfMemoryError");
     flags.add("-XX:ParallelGCThreads=4");
     // Planning runs much code briefly, on many threads. Profiling it for C2 doubles its cost.
     flags.add("-XX:TieredStopAtLevel=1");
-    flags.add("-Djava.io.tmpdir=" + driverTemp(node));
-    return command(flags, "DRIVER", "spark", "carpool.spark.DriverMain", arguments(poolDir, node));
+    flags.add("-Djava.io.tmpdir=" + driverTemp(site));
+    return command(flags, "DRIVER", "spark", "carpool.spark.DriverMain", arguments(poolDir, site));
   }
 
-  public List<String> executor(Path poolDir, NodeSpec node, String driverUrl) {
-    List<String> flags = sparkFlags(executorHeapBytes(node, driverUrl));
-    flags.add("-XX:ActiveProcessorCount=" + Math.max(2, node.cores()));
+  public List<String> executor(Path poolDir, SparkSite site, String driverUrl) {
+    List<String> flags =
+        sparkFlags(
+            site instanceof Crew crew
+                ? crew.executorHeapBytes()
+                : executorHeapBytes((NodeSpec) site, driverUrl));
+    flags.add("-XX:ActiveProcessorCount=" + Math.max(2, site.cores()));
     Collections.addAll(
         flags,
         // Sorts and hash maps reach all over the heap. Where Linux declines, the JVM carries on.
         "-XX:+UseTransparentHugePages",
         "-XX:+UnlockDiagnosticVMOptions",
         "-XX:CompilerDirectivesFile=" + home.resolve("lib/spark/executor.directives"));
-    flags.add("-Djava.io.tmpdir=" + executorTemp(node));
-    List<String> arguments = arguments(poolDir, node);
+    flags.add("-Djava.io.tmpdir=" + executorTemp(site));
+    List<String> arguments = arguments(poolDir, site);
     arguments.add(driverUrl);
     return command(flags, "EXECUTOR", "spark", "carpool.spark.ExecutorMain", arguments);
   }
@@ -113,12 +126,12 @@ public final class Jvm {
     return Math.max(LEAST_EXECUTOR_HEAP_BYTES, Math.min(node.memoryBytes() / 4 * 3, left));
   }
 
-  static Path driverTemp(NodeSpec node) {
-    return node.scratch().resolve("driver").toAbsolutePath();
+  static Path driverTemp(SparkSite site) {
+    return site.scratch().resolve("driver").toAbsolutePath();
   }
 
-  static Path executorTemp(NodeSpec node) {
-    return node.scratch().resolve("executor").toAbsolutePath();
+  static Path executorTemp(SparkSite site) {
+    return site.scratch().resolve("executor").toAbsolutePath();
   }
 
   private List<String> sparkFlags(long heapBytes) {
@@ -152,8 +165,9 @@ public final class Jvm {
     }
   }
 
-  private static List<String> arguments(Path poolDir, NodeSpec node) {
-    return new ArrayList<>(List.of(poolDir.toAbsolutePath().toString(), String.valueOf(node.id())));
+  private static List<String> arguments(Path poolDir, SparkSite site) {
+    String which = site instanceof NodeSpec node ? String.valueOf(node.id()) : site.name();
+    return new ArrayList<>(List.of(poolDir.toAbsolutePath().toString(), which));
   }
 
   private List<String> command(

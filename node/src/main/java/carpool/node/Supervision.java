@@ -1,17 +1,21 @@
 package carpool.node;
 
 import carpool.exchange.Folders;
+import carpool.pool.Crew;
 import carpool.pool.DriverAddress;
 import carpool.pool.Membership;
 import carpool.pool.NodeSpec;
 import carpool.pool.Pool;
+import carpool.pool.SparkSite;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 
-/** Gives a node's two supervisors a thread, a clock, and news of the pool. */
+/** Gives the two supervisors of a node or a crew a thread, a clock, and news of the pool. */
 final class Supervision implements AutoCloseable {
   private static final long TICK_MILLIS = 100;
 
@@ -27,27 +31,61 @@ final class Supervision implements AutoCloseable {
   private volatile Optional<DriverAddress> published = Optional.empty();
   private long lastTickNanos = System.nanoTime();
 
-  Supervision(Pool pool, NodeSpec self, Candidacy candidacy, Path poolDir, Jvm jvm) {
+  /** Where a crew serves its pod, the node only stands for election: a leader has other duties. */
+  static AutoCloseable ofNode(
+      Pool pool, NodeSpec self, Candidacy candidacy, Path poolDir, Jvm jvm) {
+    if (Crew.serves(poolDir, self.pod())) {
+      candidacy.stand();
+      return candidacy::resign;
+    }
+    long delayMillis = DriverSupervisor.delayMillis(pool.spec(), self);
+    return new Supervision(
+        pool,
+        self,
+        self.pod(),
+        candidacy,
+        delayMillis,
+        jvm.driver(poolDir, self),
+        url -> jvm.executor(poolDir, self, url));
+  }
+
+  static Supervision ofCrew(Pool pool, Crew crew, Path poolDir, Jvm jvm) {
+    return new Supervision(
+        pool,
+        crew,
+        crew.pods().get(0),
+        Candidacy.UNOPPOSED,
+        0,
+        jvm.driver(poolDir, crew),
+        url -> jvm.executor(poolDir, crew, url));
+  }
+
+  private Supervision(
+      Pool pool,
+      SparkSite self,
+      int pod,
+      Candidacy candidacy,
+      long delayMillis,
+      List<String> driverCommand,
+      Function<String, List<String>> executorCommand) {
     LogFile driverLog = resources.add(new LogFile(self.logs().resolve("driver.log")));
     LogFile executorLog = resources.add(new LogFile(self.logs().resolve("executor.log")));
     driver =
         new DriverSupervisor(
             candidacy,
-            DriverSupervisor.delayMillis(pool.spec(), self),
-            () -> new Child(jvm.driver(poolDir, self), Jvm.driverTemp(self), driverLog));
+            delayMillis,
+            () -> new Child(driverCommand, Jvm.driverTemp(self), driverLog));
     executor =
         new ExecutorSupervisor(
             url ->
                 () -> {
                   deleteOrphans(self.scratch());
-                  return new Child(
-                      jvm.executor(poolDir, self, url), Jvm.executorTemp(self), executorLog);
+                  return new Child(executorCommand.apply(url), Jvm.executorTemp(self), executorLog);
                 });
     resources.add(driver::stop);
     resources.add(executor::stop);
     Membership membership = pool.membership();
-    resources.add(
-        membership.watchDriver(self.pod(), () -> published = membership.driver(self.pod())));
+    resources.add(membership.watchDriver(pod, () -> published = membership.driver(pod)));
     resources.add(new Chore("supervision", TICK_MILLIS, this::tick));
   }
 

@@ -1,8 +1,10 @@
 package carpool.pool;
 
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
@@ -14,11 +16,13 @@ public final class Membership {
   private final Session session;
   private final Documents documents;
   private final Watches watches;
+  private final Folder<DriverAddress> drivers;
 
   Membership(Session session, Documents documents, Watches watches) {
     this.session = session;
     this.documents = documents;
     this.watches = watches;
+    drivers = new Folder<>(session, documents, Paths.DRIVERS, DriverAddress.class);
   }
 
   /** Keeps the node among the live ones, and brings it back after its session was lost. */
@@ -67,6 +71,16 @@ public final class Membership {
   public Optional<DriverAddress> driver(int pod) {
     session.sync();
     return documents.read(Paths.of(Paths.DRIVERS, pod), DriverAddress.class).optional();
+  }
+
+  /** By pod. */
+  public Map<Integer, DriverAddress> drivers() {
+    session.sync();
+    Map<Integer, DriverAddress> byPod = new TreeMap<>();
+    drivers
+        .all()
+        .forEach(each -> byPod.put(Integer.valueOf(Paths.nameOf(each.path())), each.value()));
+    return byPod;
   }
 
   public Subscription watchDriver(int pod, Runnable listener) {

@@ -80,9 +80,9 @@ public record PoolSpec(
   }
 
   /**
-   * The nodes that should embed ZooKeeper: three, on as many hosts as possible and of middling
-   * size, or one if there are fewer than three nodes. A small node has no memory to spare, and the
-   * loss of a large one costs enough without an election.
+   * The nodes that should embed ZooKeeper: three, on as many hosts and pods as possible and of
+   * middling size, or one if there are fewer than three nodes. A small node has no memory to spare,
+   * and the loss of a large one costs enough without an election.
    */
   public static List<Integer> chooseKeepers(List<NodeSpec> nodes) {
     List<NodeSpec> chosen = new ArrayList<>();
@@ -92,6 +92,7 @@ public record PoolSpec(
       left.sort(
           Comparator.comparingLong(
                   (NodeSpec n) -> chosen.stream().filter(c -> c.host().equals(n.host())).count())
+              .thenComparingLong(n -> chosen.stream().filter(c -> c.pod() == n.pod()).count())
               .thenComparingInt(n -> Math.abs(n.cores() - medianCores)));
       chosen.add(left.remove(0));
     }

@@ -3,7 +3,7 @@ package carpool.spark
 import java.util.{HexFormat, TimeZone}
 
 import carpool.link.PoolSecret
-import carpool.pool.NodeSpec
+import carpool.pool.SparkSite
 
 /** Spark's settings, in every process that runs jobs. */
 object Settings {
@@ -54,18 +54,18 @@ object Settings {
   )
 
   /** Left to itself Spark takes any free port, which a firewall between machines would block. */
-  def driverAddresses(node: NodeSpec): Map[String, String] = Map(
-    "spark.driver.host" -> node.address,
-    "spark.driver.bindAddress" -> node.address,
-    "spark.driver.port" -> node.driverPort.toString,
-    "spark.driver.blockManager.port" -> node.driverBlocksPort.toString,
+  def driverAddresses(site: SparkSite): Map[String, String] = Map(
+    "spark.driver.host" -> site.address,
+    "spark.driver.bindAddress" -> site.address,
+    "spark.driver.port" -> site.driverPort.toString,
+    "spark.driver.blockManager.port" -> site.driverBlocksPort.toString,
     // Executors inherit this. The next port up is not ours to take.
     "spark.port.maxRetries" -> "0"
   )
 
   /** The driver must not set this key: its value would replace every executor's own. */
-  def executorAddresses(node: NodeSpec): Map[String, String] =
-    Map("spark.blockManager.port" -> node.executorBlocksPort.toString)
+  def executorAddresses(site: SparkSite): Map[String, String] =
+    Map("spark.blockManager.port" -> site.executorBlocksPort.toString)
 
   /** Needed before an executor can ask the driver for anything. */
   def security(secret: PoolSecret): Map[String, String] = Map(

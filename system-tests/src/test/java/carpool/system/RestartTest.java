@@ -2,7 +2,6 @@ package carpool.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import carpool.system.harness.FileTree;
 import carpool.system.harness.Meanwhile;
 import carpool.system.harness.Parcels;
 import carpool.system.harness.Report;
@@ -87,16 +86,12 @@ class RestartTest {
     List<TestNode> nodes = pool.nodes();
 
     var client = CompletableFuture.supplyAsync(() -> pool.carpool("run", "--coding", 2, job));
-    Meanwhile.await("a reducer", () -> client.isDone() || nodes.stream().anyMatch(this::reduces));
+    Meanwhile.await(
+        "a reducer", () -> client.isDone() || nodes.stream().anyMatch(TestNode::isReducing));
     nodes.forEach(TestNode::pause);
     nodes.forEach(TestNode::kill);
 
     client.join().failsSaying("1 of 1 jobs unfinished");
     return job;
-  }
-
-  private boolean reduces(TestNode node) {
-    FileTree scratch = node.folder().resolve("scratch");
-    return scratch.files().stream().anyMatch(f -> f.getFileName().toString().startsWith("part-"));
   }
 }

@@ -2,7 +2,6 @@ package carpool.cli.chaos;
 
 import carpool.cli.host.Deadline;
 import carpool.cli.host.Network;
-import carpool.cli.host.Roll;
 import carpool.pool.DriverAddress;
 import carpool.pool.Holding;
 import carpool.pool.JobRecord;
@@ -24,6 +23,9 @@ import java.util.stream.Stream;
 
 /** Looks into the pool from where no fault reaches: at ZooKeeper, the nodes' disks and /proc. */
 final class Observer {
+  /** The testbed has one pod. */
+  private static final int POD = 0;
+
   private static final Duration HEALING_PATIENCE = Duration.ofMinutes(5);
   private static final long POLL_MILLIS = 250;
 
@@ -49,7 +51,7 @@ final class Observer {
   }
 
   Optional<NodeSpec> leader() {
-    return pool.membership().driver(Roll.POD).map(driver -> testbed.spec().node(driver.node()));
+    return pool.membership().driver(POD).map(driver -> testbed.spec().node(driver.node()));
   }
 
   boolean leadsZooKeeper(NodeSpec node) throws IOException, InterruptedException {
@@ -125,7 +127,7 @@ final class Observer {
       }
     }
     return pool.membership()
-            .driver(Roll.POD)
+            .driver(POD)
             .filter(DriverAddress::ready)
             .filter(Network::listens)
             .isPresent()

@@ -3,6 +3,7 @@ package carpool.cli.host;
 import carpool.link.PoolSecret;
 import carpool.node.Jvm;
 import carpool.node.MulticastCheck;
+import carpool.pool.Crew;
 import carpool.pool.NodeSpec;
 import carpool.pool.PoolSpec;
 import java.io.Closeable;
@@ -41,6 +42,14 @@ public final class LocalPool {
 
   public ProcessGroup group(NodeSpec node) {
     return new ProcessGroup(dir, "node-" + node.name());
+  }
+
+  public List<Crew> crews() {
+    return Crew.all(dir);
+  }
+
+  public ProcessGroup group(Crew crew) {
+    return new ProcessGroup(dir, crew.name());
   }
 
   public boolean isHere(NodeSpec node) {
@@ -88,6 +97,7 @@ public final class LocalPool {
       Folders.delete(node.zooKeeper());
     }
     Files.delete(PoolSpec.file(dir));
+    Files.deleteIfExists(Crew.file(dir));
     Folders.delete(PoolSpec.secretDir(dir));
   }
 
@@ -112,6 +122,19 @@ public final class LocalPool {
     var daemon = new ProcessBuilder(new ArrayList<>(wrapper));
     daemon.command().addAll(Jvm.installed().daemon(dir, node));
     return group(node).start(daemon.redirectErrorStream(true).redirectOutput(output));
+  }
+
+  /** Starts a crew's daemon, unless it runs. Returns whether it did. */
+  public boolean start(Crew crew) throws IOException, InterruptedException {
+    ProcessGroup group = group(crew);
+    if (group.id().isPresent() && !group.isPaused()) {
+      return false;
+    }
+    ProcessGroup.kill(List.of(group));
+    Path output = Files.createDirectories(crew.logs()).resolve("daemon.out");
+    var daemon = new ProcessBuilder(Jvm.installed().daemon(dir, crew));
+    group.start(daemon.redirectErrorStream(true).redirectOutput(output.toFile()));
+    return true;
   }
 
   public void stop(List<NodeSpec> nodes) throws IOException, InterruptedException {

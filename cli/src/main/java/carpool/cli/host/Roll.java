@@ -5,16 +5,14 @@ import carpool.pool.Pool;
 import carpool.pool.UserError;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /** Who is present, according to ZooKeeper. */
-public record Roll(Set<Integer> members, Optional<DriverAddress> driver) {
-  /** A pool has one pod. */
-  public static final int POD = 0;
-
+public record Roll(Set<Integer> members, Map<Integer, DriverAddress> driversByPod) {
   /** Empty if ZooKeeper does not answer in time, as when it has no quorum. */
   public static Optional<Roll> call(Path poolDir, Duration patience) {
     return CompletableFuture.supplyAsync(
@@ -32,6 +30,6 @@ public record Roll(Set<Integer> members, Optional<DriverAddress> driver) {
   }
 
   static Roll of(Pool pool) {
-    return new Roll(pool.membership().live(), pool.membership().driver(POD));
+    return new Roll(pool.membership().live(), pool.membership().drivers());
   }
 }

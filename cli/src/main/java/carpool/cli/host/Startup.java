@@ -3,6 +3,7 @@ package carpool.cli.host;
 import carpool.cli.text.Progress;
 import carpool.node.StoreClient;
 import carpool.node.StoreStats;
+import carpool.pool.Crew;
 import carpool.pool.DriverAddress;
 import carpool.pool.NodeSpec;
 import carpool.pool.Pool;
@@ -15,6 +16,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,6 +25,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** One attempt to start this host's nodes that are down, and to see the pool ready. */
@@ -41,6 +44,7 @@ public final class Startup {
   private final PoolSpec spec;
   private final Progress progress;
   private final Map<NodeSpec, Process> started = new LinkedHashMap<>();
+  private final List<ProcessGroup> startedCrews = new ArrayList<>();
   private final Deadline otherMachines = Deadline.after(PATIENCE_WITH_OTHER_MACHINES);
   private volatile String awaited = QUORUM;
   private volatile List<NodeSpec> absent = List.of();
@@ -67,6 +71,11 @@ public final class Startup {
           started.put(node, local.start(node, Redirect.to(output(node).toFile())));
         }
       }
+      for (Crew crew : local.crews()) {
+        if (local.start(crew)) {
+          startedCrews.add(local.group(crew));
+        }
+      }
       // On a thread of its own: ZooKeeper's client blocks, and a daemon's death is to be told at
       // once.
       watcher.start();
@@ -91,6 +100,7 @@ public final class Startup {
       watcher.interrupt();
       if (!ready) {
         local.stop(List.copyOf(started.keySet()));
+        ProcessGroup.kill(startedCrews);
       }
     }
   }
@@ -141,9 +151,21 @@ public final class Startup {
     if (!needed.isEmpty()) {
       return Optional.of(names(needed));
     }
-    boolean driverIsReady =
-        roll.driver().filter(DriverAddress::ready).filter(Network::listens).isPresent();
-    return driverIsReady ? Optional.empty() : Optional.of("the driver and its executors");
+    Predicate<Integer> isReady =
+        pod ->
+            Optional.ofNullable(roll.driversByPod().get(pod))
+                .filter(DriverAddress::ready)
+                .filter(Network::listens)
+                .isPresent();
+    List<Integer> pods =
+        spec.nodes().stream()
+            .filter(node -> present.contains(node.id()))
+            .map(NodeSpec::pod)
+            .distinct()
+            .toList();
+    return !pods.isEmpty() && pods.stream().allMatch(isReady)
+        ? Optional.empty()
+        : Optional.of("the drivers and their executors");
   }
 
   /**

@@ -2,7 +2,6 @@ package carpool.cli.job;
 
 import carpool.cli.host.Deadline;
 import carpool.cli.host.LocalPool;
-import carpool.cli.host.Roll;
 import carpool.cli.text.Progress;
 import carpool.cli.text.Units;
 import carpool.pool.DriverAddress;
@@ -113,7 +112,7 @@ public final class NightWatch {
         }
       }
     }
-    if (pool.membership().driver(Roll.POD).filter(DriverAddress::ready).isPresent()) {
+    if (pool.membership().drivers().values().stream().anyMatch(DriverAddress::ready)) {
       driverDue = Deadline.after(PATIENCE);
       progress.update(
           tally() + (running.isEmpty() ? "queued" : "running " + String.join(", ", running)));

@@ -83,6 +83,7 @@ public record NightReport(List<JobRecord> jobs) {
   private static void put(ObjectNode json, JobRecord job) {
     json.put("name", job.job().name()).put("state", state(job)).put("seconds", job.seconds());
     put(json, job.figures()).put("output_bytes", outputBytes(job)).put("error", job.error());
+    json.put("pod", job.posting().hasPod() ? job.posting().pod() : null);
     job.notes().forEach(json.putArray("notes")::add);
     ArrayNode stages = json.putArray("stages");
     for (StageReport stage : job.stages()) {

@@ -22,7 +22,8 @@ import java.util.Optional;
  * What {@code carpool status} shows.
  *
  * @param quorum whether ZooKeeper answered
- * @param driver the name of the node that runs it, or null
+ * @param driver the name of the node that runs the first pod's, or null
+ * @param driverReady whether any pod takes jobs
  * @param linkBytes by the kernel's meter, for a pool with a shaped link
  */
 @JsonNaming(SnakeCaseStrategy.class)
@@ -32,7 +33,8 @@ public record PoolStatus(
     boolean driverReady,
     boolean multicast,
     @JsonInclude(JsonInclude.Include.NON_NULL) Long linkBytes,
-    List<Node> nodes) {
+    List<Node> nodes,
+    List<SharedProcesses> crews) {
 
   public static final String NO_MULTICAST =
       "This network has no multicast, so coding would save nothing: `auto` will run jobs uncoded.";
@@ -61,12 +63,18 @@ public record PoolStatus(
       boolean keeper,
       boolean driver) {}
 
+  /** A crew. Its {@code pgid} is null while it is down. */
+  public record SharedProcesses(String name, List<Integer> pods, String dir, Long pgid) {}
+
   public static PoolStatus of(LocalPool local) throws IOException, InterruptedException {
     PoolSpec spec = local.spec();
     Optional<Roll> roll = local.isDown() ? Optional.empty() : Roll.call(local.dir(), PATIENCE);
-    Optional<DriverAddress> driver =
-        roll.flatMap(Roll::driver)
-            .filter(at -> state(spec.node(at.node()), local, roll).equals("up"));
+    List<DriverAddress> drivers =
+        roll.stream()
+            .flatMap(present -> present.driversByPod().values().stream())
+            .filter(
+                at -> !at.belongsToNode() || state(spec.node(at.node()), local, roll).equals("up"))
+            .toList();
     List<Node> nodes =
         spec.nodes().stream()
             .map(
@@ -85,15 +93,25 @@ public record PoolStatus(
                         node.memoryBytes(),
                         node.diskBytes(),
                         spec.keepers().contains(node.id()),
-                        driver.filter(at -> at.node() == node.id()).isPresent()))
+                        drivers.stream().anyMatch(at -> at.node() == node.id())))
             .toList();
     return new PoolStatus(
         roll.isPresent(),
-        driver.map(at -> spec.node(at.node()).name()).orElse(null),
-        driver.filter(DriverAddress::ready).isPresent(),
+        drivers.stream()
+            .filter(DriverAddress::belongsToNode)
+            .findFirst()
+            .map(at -> spec.node(at.node()).name())
+            .orElse(null),
+        drivers.stream().anyMatch(DriverAddress::ready),
         roll.isPresent() ? local.hasMulticast() : spec.multicast(),
         local.link().bytes().orElse(null),
-        nodes);
+        nodes,
+        local.crews().stream()
+            .map(
+                crew ->
+                    new SharedProcesses(
+                        crew.name(), crew.pods(), crew.dir(), local.group(crew).id().orElse(null)))
+            .toList());
   }
 
   /** The kernel knows of a death or a pause before ZooKeeper does. */
@@ -112,17 +130,31 @@ public record PoolStatus(
   public String toText() {
     var table =
         new TextTable(
-            "NODE", "CLASS", "STATE", "ADDRESS", ">CORES", ">MEMORY", ">PGID", "ALSO RUNS");
+            "NODE", "CLASS", ">POD", "STATE", "ADDRESS", ">CORES", ">MEMORY", ">PGID", "ALSO RUNS");
     for (Node node : nodes) {
       table.row(
           node.name(),
           node.nodeClass(),
+          node.pod(),
           node.state(),
           node.address(),
           node.cores(),
           Units.bytes(node.memoryBytes()),
           Objects.toString(node.pgid(), "-"),
           (node.keeper() ? "keeper " : "") + (node.driver() ? "driver" : ""));
+    }
+    for (SharedProcesses crew : crews) {
+      String pgid = Objects.toString(crew.pgid(), "-");
+      table.row(
+          crew.name(),
+          "crew",
+          "",
+          crew.pgid() == null ? "down" : "up",
+          "",
+          "",
+          "",
+          pgid,
+          "driver and executor of pods " + crew.pods());
     }
     String meter = linkBytes == null ? "" : Units.bytes(linkBytes) + " have crossed the link.\n";
     return table + "\n" + verdict() + "\n" + (multicast ? "" : NO_MULTICAST + "\n") + meter;

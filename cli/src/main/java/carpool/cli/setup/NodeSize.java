@@ -11,7 +11,7 @@ record NodeSize(int cores, long memoryBytes, long diskBytes) {
   static final long GIB = 1L << 30;
 
   /** Spark refuses a heap much smaller than this leaves it. */
-  private static final long LEAST_MEMORY_BYTES = 700 * MIB;
+  static final long LEAST_MEMORY_BYTES = 700 * MIB;
 
   private static final Pattern BYTES = Pattern.compile("(\\d{1,7}(?:\\.\\d+)?) ?([kmgt])i?b?");
 

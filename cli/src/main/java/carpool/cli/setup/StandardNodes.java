@@ -12,10 +12,10 @@ public record StandardNodes(List<Integer> counts) {
   private static final List<String> CLASSES = List.of("small", "mid", "large");
 
   /** The rest is left to the page cache, which every shuffle passes through. */
-  private static final double USABLE_SHARE = 0.85;
+  static final double USABLE_SHARE = 0.85;
 
-  private static final long DRIVER_BYTES = 3 * NodeSize.GIB;
-  private static final long DAEMON_BYTES = 256 * NodeSize.MIB;
+  static final long DRIVER_BYTES = 3 * NodeSize.GIB;
+  static final long DAEMON_BYTES = 256 * NodeSize.MIB;
 
   public static StandardNodes parse(String text) {
     if (!text.matches("\\d{1,4},\\d{1,4},\\d{1,4}")) {
@@ -37,11 +37,6 @@ public record StandardNodes(List<Integer> counts) {
       factor -= 0.01;
     }
     return new PoolRequest(nodes(factor), null, true, Division.OPEN);
-  }
-
-  /** Whether the host has room for them at their smallest. */
-  public boolean fit(long hostMemoryBytes) {
-    return fit(nodes(0), hostMemoryBytes);
   }
 
   private static boolean fit(List<NodeRequest> nodes, long hostMemoryBytes) {

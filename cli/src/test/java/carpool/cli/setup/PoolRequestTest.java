@@ -5,6 +5,7 @@ import static carpool.cli.setup.NodeSize.MIB;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import carpool.pool.Crew;
 import carpool.pool.NodeSpec;
 import carpool.pool.PoolSpec;
 import carpool.pool.UserError;
@@ -33,7 +34,21 @@ class PoolRequestTest {
         .isBetween(12 * GIB, 14 * GIB);
     assertThat(standard("2,10,3", 4 * GIB).nodes())
         .allMatch(node -> node.memoryBytes() == 700 * MIB);
-    assertThat(StandardNodes.parse("2,10,3").fit(4 * GIB)).isFalse();
+    assertThat(new Crews(standard("2,10,3", 4 * GIB), 4 * GIB, 2).fit()).isFalse();
+  }
+
+  @Test
+  void nodesShareExecutorsOnlyWhereTheHostIsTooSmall() {
+    assertThat(new Crews(standard("2,10,3", 24 * GIB), 24 * GIB, 2).areNeeded()).isFalse();
+
+    PoolSpec large = standard("80,400,120", 125 * GIB);
+    Crews crews = new Crews(large, 125 * GIB, 32);
+
+    assertThat(crews.areNeeded()).isTrue();
+    assertThat(crews.plan(Path.of("pool")))
+        .hasSizeGreaterThan(1)
+        .flatExtracting(Crew::pods)
+        .containsExactlyElementsOf(large.pods());
   }
 
   @Test

@@ -235,7 +235,7 @@ final class Dispatch<R> {
   }
 
   private void count(Task<R> task, StageFailure failure) {
-    if (failure.blame() == Blame.FINAL || failure.blame() == Blame.IRREPRODUCIBLE) {
+    if (Set.of(Blame.FINAL, Blame.POD, Blame.IRREPRODUCIBLE).contains(failure.blame())) {
       fail(failure);
     } else if (failure.blame() == Blame.DISK) {
       pod.bench(task.node(), failure.getMessage());
@@ -256,7 +256,7 @@ final class Dispatch<R> {
       changed.remove(index);
       unplaced.add(index);
       if (failure.blame() == Blame.JOB && input.jobFailures >= MOST_JOB_FAILURES) {
-        fail(failure.getMessage());
+        fail(new StageFailure(Blame.FINAL, failure.getMessage()));
       } else if (input.failures >= MOST_FAILURES) {
         fail(
             "%s failed %d times, last on %s: %s"
@@ -346,7 +346,7 @@ final class Dispatch<R> {
   }
 
   private void fail(String message) {
-    fail(new StageFailure(Blame.FINAL, message));
+    fail(new StageFailure(Blame.POD, message));
   }
 
   private void fail(StageFailure failure) {

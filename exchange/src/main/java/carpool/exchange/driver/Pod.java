@@ -35,6 +35,7 @@ public final class Pod {
 
   private static final class State {
     Node node;
+    boolean isMember;
     Reachability reachability;
     boolean hasExecutor;
     long lagMillis;
@@ -54,17 +55,36 @@ public final class Pod {
 
   /** From any thread. */
   public Pod(List<Node> nodes, long epoch, Loop loop, Calls calls, RandomGenerator random) {
+    this(nodes, List.of(), epoch, loop, calls, random);
+  }
+
+  /**
+   * @param neighbours nodes of other pods that may keep an output's second copy, and do nothing
+   *     else
+   */
+  public Pod(
+      List<Node> nodes,
+      List<Node> neighbours,
+      long epoch,
+      Loop loop,
+      Calls calls,
+      RandomGenerator random) {
     this.loop = loop;
     this.calls = calls;
     this.random = random;
     this.epoch = epoch;
-    for (Node node : nodes) {
-      State state = new State();
-      state.node = node;
-      state.reachability = new Reachability(this, node.member.node(), epoch, control);
-      states.put(node.member.node(), state);
-    }
+    nodes.forEach(node -> watch(node, true));
+    neighbours.forEach(node -> watch(node, false));
     loop.execute(() -> states.values().forEach(state -> state.reachability.beat()));
+  }
+
+  /** A neighbour is not told our epoch, which would fence its own pod's driver. */
+  private void watch(Node node, boolean isMember) {
+    State state = new State();
+    state.node = node;
+    state.isMember = isMember;
+    state.reachability = new Reachability(this, node.member.node(), isMember ? epoch : 0, control);
+    states.put(node.member.node(), state);
   }
 
   public Loop loop() {
@@ -86,7 +106,18 @@ public final class Pod {
 
   /** From any thread. */
   public List<Member> members() {
-    return states.values().stream().map(state -> state.node.member).toList();
+    return states.values().stream()
+        .filter(state -> state.isMember)
+        .map(state -> state.node.member)
+        .toList();
+  }
+
+  List<Integer> membersAndNeighbours() {
+    return List.copyOf(states.keySet());
+  }
+
+  private List<Integer> reachableMembers() {
+    return members().stream().map(Member::node).filter(this::isReachable).toList();
   }
 
   /** The nodes that can be given tasks. */
@@ -132,7 +163,7 @@ public final class Pod {
 
   /** Has every node connect to every other, so that no shuffle waits or pays for the handshakes. */
   public CompletableFuture<Void> introduce() {
-    List<Integer> nodes = states.keySet().stream().filter(this::isReachable).toList();
+    List<Integer> nodes = reachableMembers();
     return CompletableFuture.allOf(
         nodes.stream()
             .map(node -> call(node, new Request.Probe(nodes), control).exceptionally(e -> null))
@@ -202,9 +233,9 @@ public final class Pod {
     state.lagMillis = 0;
     double all = 0;
     double benched = 0;
-    for (int each : states.keySet()) {
-      all += capacity(each);
-      benched += isBenched(each) ? capacity(each) : 0;
+    for (Member each : members()) {
+      all += each.capacity();
+      benched += isBenched(each.node()) ? each.capacity() : 0;
     }
     if (!isBenched(node)
         && (benched == 0 || benched + capacity(node) <= MOST_CAPACITY_BENCHED * all)) {
@@ -230,8 +261,7 @@ public final class Pod {
 
   /** Has the nodes that answer delete these stages, or all but these. */
   public void drop(boolean allBut, List<Digest> stages) {
-    states.keySet().stream()
-        .filter(this::isReachable)
+    reachableMembers()
         .forEach(node -> call(node, new Request.Drop(epoch, allBut, stages), control));
   }
 }

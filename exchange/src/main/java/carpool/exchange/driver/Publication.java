@@ -1,6 +1,5 @@
 package carpool.exchange.driver;
 
-import carpool.coding.Member;
 import carpool.exchange.driver.StageFailure.Blame;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -157,8 +156,7 @@ public final class Publication implements Dispatch.Listener<Part> {
   private void copy(Kept held) {
     Progress progress = parts.get(held.input);
     Optional<Integer> choice =
-        pod.members().stream()
-            .map(Member::node)
+        pod.membersAndNeighbours().stream()
             .filter(node -> pod.isReachable(node) && !progress.refused.contains(node))
             .filter(node -> pod.areApart(held.holders.get(0), node))
             .min(
@@ -227,6 +225,6 @@ public final class Publication implements Dispatch.Listener<Part> {
   }
 
   private void fail(String message) {
-    onFailure(new StageFailure(Blame.FINAL, message));
+    onFailure(new StageFailure(Blame.POD, message));
   }
 }

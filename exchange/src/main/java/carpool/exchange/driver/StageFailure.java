@@ -15,6 +15,8 @@ public final class StageFailure extends RuntimeException {
     INPUT,
     /** Accepted output is lost and mapping again gave other rows. All that used it is void. */
     IRREPRODUCIBLE,
+    /** Every node of this pod that could do it has been tried. Another pod may do. */
+    POD,
     /** Everything has been tried. */
     FINAL
   }

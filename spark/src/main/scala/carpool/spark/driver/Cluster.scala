@@ -1,71 +1,61 @@
 package carpool.spark.driver
 
-import java.util.concurrent.{Executors, TimeUnit}
-
 import scala.concurrent.{ExecutionContext, Future}
 import scala.jdk.CollectionConverters._
 
 import carpool.exchange.driver.{Loop, Pod}
 import carpool.node.{MulticastCheck, StoreClient}
-import carpool.pool.{Attempt, FencedException, NodeSpec, Pool, UnavailableException}
+import carpool.pool.{Attempt, NodeSpec, Pool}
 import org.apache.spark.scheduler.carpool.PinnedCluster
 import org.apache.spark.internal.Logging
 import org.apache.spark.sql.SparkSession
 
 /**
- * What a driver has to work with. This package keeps its state on the exchange's loop: methods are
- * called there unless they say not, and whatever blocks goes to the [[background]].
+ * What a driver has to work with in one pod. This package keeps its state on the pod's loop: methods
+ * are called there unless they say not, and whatever blocks goes to the [[background]].
  */
-final class Cluster(
-    val pool: Pool,
-    val attempt: Attempt,
-    val self: NodeSpec,
-    val session: SparkSession
-) {
-  val nodes: Seq[NodeSpec] = pool.spec.nodes.asScala.filter(_.pod == self.pod).toSeq
+final class Cluster(val driver: Driver, val podId: Int, val attempt: Attempt) {
+  val pool: Pool = driver.pool
+  val session: SparkSession = driver.session
+  val store: StoreClient = driver.store
+  val multicast: MulticastCheck = driver.multicast
+
+  val nodes: Seq[NodeSpec] = pool.spec.nodesOf(podId).asScala.toSeq
   val cores: Int = nodes.map(_.cores).sum
 
-  private val calls = pool.newCalls(self.socketAddress.getAddress)
-  private val threads = ExecutionContext.fromExecutor(Executors.newCachedThreadPool())
-
-  val store = new StoreClient(calls)
-  val multicast = new MulticastCheck(pool.spec, pool.secret, self.socketAddress.getAddress)
-  val loop: Loop = Loop.onThread("exchange")
+  val loop: Loop = Loop.onThread(s"pod-$podId")
   val pod = new Pod(
-    nodes.map(node => new Pod.Node(node.member, node.name, node.host)).asJava,
+    nodes.map(Cluster.seen).asJava,
+    neighbours.map(Cluster.seen).asJava,
     attempt.epoch,
     loop,
-    calls,
+    driver.calls,
     new java.security.SecureRandom
   )
 
   implicit val onLoop: ExecutionContext = ExecutionContext.fromExecutor(loop, Cluster.abandon)
 
-  /** From any thread. A driver that is deposed, or cut off from the journal, ends here. */
-  def background[T](body: => T): Future[T] = Future {
-    try body
-    catch {
-      case e @ (_: FencedException | _: UnavailableException) => Cluster.abandon(e)
-      case e: StackOverflowError => throw new IllegalStateException("the query is too deep", e)
-    }
-  }(threads)
+  val link = new LinkRate(this)
 
-  /** From any thread. Runs `body` on a thread of its own, again and again. */
-  def every(millis: Long)(body: => Unit): Unit = {
-    val guarded: Runnable = () =>
-      try body
-      catch { case e: Throwable => Cluster.abandon(e) }
-    Executors
-      .newSingleThreadScheduledExecutor()
-      .scheduleWithFixedDelay(guarded, 0, millis, TimeUnit.MILLISECONDS)
-  }
+  def background[T](body: => T): Future[T] = driver.background(body)
+
+  def every(millis: Long)(body: => Unit): Unit = driver.every(millis)(body)
 
   /** From any thread. */
-  def nodesWithExecutors: Set[Int] = PinnedCluster.nodesWithExecutors(session.sparkContext)
+  def nodesWithExecutors: Set[Int] = {
+    val hasExecutor = PinnedCluster.hasExecutor(session.sparkContext)
+    nodes.map(_.id).filter(hasExecutor).toSet
+  }
 
-  every(MulticastCheck.CHECK_MILLIS)(multicast.check())
+  /** A pod on too few machines to keep an output twice after losing one asks others to. */
+  private def neighbours: Seq[NodeSpec] = {
+    val hosts = nodes.map(_.host).toSet
+    val elsewhere = pool.spec.nodes.asScala.toSeq.filterNot(node => hosts(node.host))
+    if (hosts.size >= Cluster.EnoughHosts) Nil
+    else new scala.util.Random(podId).shuffle(elsewhere).distinctBy(_.host).take(Cluster.Neighbours)
+  }
 
-  loop.execute(() => pod.setHome(self.id))
+  driver.home.foreach(node => loop.execute(() => pod.setHome(node.id)))
 
   every(Cluster.ExecutorPollMillis) {
     val present = nodesWithExecutors
@@ -75,6 +65,10 @@ final class Cluster(
 
 object Cluster extends Logging {
   val ExecutorPollMillis = 100L
+  private val EnoughHosts = 3
+  private val Neighbours = 6
+
+  private def seen(node: NodeSpec) = new Pod.Node(node.member, node.name, node.host)
 
   def abandon(failure: Throwable): Nothing = {
     logError("This driver is ending, and another will carry on", failure)

@@ -15,8 +15,8 @@ import carpool.spark.task.LocalNode
 private final class Fetch(cluster: Cluster, from: Shuffle) {
   import cluster.onLoop
 
-  private val self = cluster.self.id
-  private val nodes = (self +: cluster.nodes.map(_.id)).distinct
+  private val home = cluster.driver.home.map(_.id)
+  private val nodes = (home.toSeq ++ (from.owner(0) +: cluster.nodes.map(_.id))).distinct
 
   def blocks(tries: Int = 0): Future[Array[Byte]] = {
     val node = nodes(tries % nodes.size)
@@ -35,15 +35,15 @@ private final class Fetch(cluster: Cluster, from: Shuffle) {
   private def through(node: Int): Future[Array[Byte]] =
     from.deliver(node, java.util.List.of(0)).asScala.flatMap { _ =>
       val partition = from.`sealed`(0)
-      if (node != self) from.read(node, 0).asScala
+      if (!home.contains(node)) from.read(node, 0).asScala
       else
         cluster.background(
-          Using.resource(LocalNode.current.exchange.open(partition))(_.readAllBytes())
+          Using.resource(LocalNode.of(node).exchange.open(partition))(_.readAllBytes())
         )
     }
 
   private def isFinal(failure: Throwable): Boolean =
-    Set(Blame.FINAL, Blame.IRREPRODUCIBLE)(StageFailure.of(failure, Blame.NODE).blame)
+    Set(Blame.FINAL, Blame.POD, Blame.IRREPRODUCIBLE)(StageFailure.of(failure, Blame.NODE).blame)
 }
 
 private object Fetch {

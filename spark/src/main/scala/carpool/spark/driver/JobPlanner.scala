@@ -5,7 +5,7 @@ import scala.jdk.CollectionConverters._
 import scala.jdk.FutureConverters._
 import scala.util.{Success, Try}
 
-import carpool.pool.{Decisions, JobRecord, Night, Output}
+import carpool.pool.{Decisions, JobRecord, Night, Output, Table}
 import carpool.spark.plan.{JobPlan, Snapshot}
 
 /** Plans jobs on the tables as they are now, and tells which need not run at all. */
@@ -14,13 +14,17 @@ private final class JobPlanner(cluster: Cluster) {
 
   /** A job that can't be planned fails alone. */
   def plan(night: Night, records: Seq[JobRecord]): Future[Seq[Try[JobPlan]]] =
-    cluster.background(cluster.pool.catalog.tables.asScala.toSeq).flatMap { tables =>
-      Future.traverse(records) { record =>
-        cluster
-          .background(JobPlan(cluster.session, record.job, tables, decide(night, record, _)))
-          .transform(Success(_))
-      }
+    cluster.background(cluster.pool.catalog.tables.asScala.toSeq.map(asSeenHere)).flatMap {
+      tables =>
+        Future.traverse(records) { record =>
+          cluster
+            .background(JobPlan(cluster.session, record.job, tables, decide(night, record, _)))
+            .transform(Success(_))
+        }
     }
+
+  /** Of a table that the pod does not store, its nodes borrow the chunks that they need. */
+  private def asSeenHere(table: Table) = table.inPod(cluster.pool.spec, cluster.podId).orElse(table)
 
   /** Earlier decisions stand while the tables do, so that a second attempt has the same stages. */
   private def decide(night: Night, record: JobRecord, tables: Seq[Snapshot]): Decisions = {

@@ -42,15 +42,20 @@ private object NightPlan {
    * cores are done. The lightest go between them, use the cores meanwhile, and end early.
    */
   private def heavyAndLightInTurn(jobs: Seq[(String, JobPlan)]): Seq[(String, JobPlan)] = {
-    val sorted = jobs.sortBy { case (_, plan) => -linkWeight(plan.stages) }.toIndexedSeq
+    val sorted = jobs.sortBy { case (_, plan) =>
+      -plan.stages.lineage.map(shuffledBytes).sum
+    }.toIndexedSeq
     sorted.indices.map(i => sorted(if (i % 2 == 0) i / 2 else sorted.size - 1 - i / 2))
   }
 
   /** A guess from the plan alone: the columns scanned, far less if aggregated before they travel. */
-  private def linkWeight(last: Stage): Double = last.lineage.map { stage =>
+  def shuffledBytes(stage: Stage): Double = {
     val scanned = stage.scans.map { scan =>
       scan.snapshot.bytes.toDouble * scan.columns.size / math.max(1, scan.snapshot.schema.size)
     }
     if (stage.plan.exists(_.isInstanceOf[BaseAggregateExec])) scanned.sum / 10 else scanned.sum
-  }.sum
+  }
+
+  def scannedBytes(jobs: Seq[JobPlan]): Long =
+    jobs.flatMap(_.stages.lineage).flatMap(_.scans).map(_.snapshot.bytes).sum
 }

@@ -12,7 +12,7 @@ import carpool.pool.{JobRecord, Night}
 import carpool.spark.plan.JobPlan
 
 /**
- * Runs whatever the journal says is unfinished, whoever submitted it and whether or not a client
+ * Runs whatever the journal says is unfinished and posted to its pod, whoever submitted it and whether or not a client
  * is still waiting. A new night and one that an earlier driver left take the same path.
  */
 final class NightRunner(cluster: Cluster) {
@@ -21,18 +21,16 @@ final class NightRunner(cluster: Cluster) {
 
   private val journal = cluster.pool.journal
   private val planner = new JobPlanner(cluster)
-  private val link = new LinkRate(cluster)
   private val runs = new StageRuns(cluster)
   private val inCare = mutable.Map.empty[String, Submission]
   private val waiting = mutable.Queue.empty[Submission]
   private val running = mutable.Set.empty[Submission]
   private var isServing = false
-  private var isReading = false
-  private var mustReadAgain = false
+  private val reading = new Reading(cluster)(() => read())
 
-  /** Blocks until the nodes that are up have executors, or have had their chance, and are warm. */
+  /** Blocks until the nodes that are up have executors, or have had their chance. */
   def prepare(): Unit = {
-    cluster.loop.execute(() => read()) // What an earlier driver left is planned meanwhile.
+    reading.request() // What an earlier driver left is planned meanwhile.
     val start = System.nanoTime()
     def waitedMillis = (System.nanoTime() - start) / 1000000
     def missing = cluster.nodes
@@ -43,56 +41,58 @@ final class NightRunner(cluster: Cluster) {
     while (cluster.nodesWithExecutors.isEmpty || isWorthWaiting) Thread.sleep(200)
     cluster.multicast.check()
     Thread.sleep(2 * Cluster.ExecutorPollMillis)
-    val gauged =
-      Future(cluster.pod.introduce().asScala).flatten.flatMap(_ => link.bytesPerSecond(0))
-    Await.ready(gauged, Duration.Inf)
+    Await.ready(Future(cluster.pod.introduce().asScala).flatten, Duration.Inf)
+  }
+
+  /** Blocks. The pod that is likely to lead also gauges the link. */
+  def warmUp(): Unit = {
+    if (cluster.podId == cluster.pool.spec.pods.get(0)) {
+      Await.ready(Future(cluster.link.bytesPerSecond(0)).flatten, Duration.Inf)
+    }
     if (WarmUp.isWanted(cluster)) new WarmUp(cluster, runs).run()
   }
 
-  /** Never returns. */
   def serve(): Unit = {
     cluster.loop.execute { () =>
       isServing = true
       startMore()
     }
-    journal.watch(() => cluster.loop.execute(() => read()))
+    journal.watch(() => reading.request())
     cluster.every(ProgressMillis)(cluster.loop.execute(() => running.foreach(_.showProgress())))
     cluster.every(SweepMillis) {
       if (!cluster.attempt.isCurrent) sys.error("another driver has taken over")
-      cluster.loop.execute(() => read())
+      reading.request()
     }
-    Thread.currentThread().join()
   }
 
   /** A reading that overlaps the end of a job could still show it unfinished, and is discarded. */
-  private def read(): Unit =
-    if (isReading) mustReadAgain = true
-    else {
-      isReading = true
-      val before = inCare.values.toSet
-      cluster.background(readJournal()).onComplete { found =>
-        isReading = false
-        val (records, nights, last) = found.get
-        if (before.forall(job => inCare.get(job.name).contains(job))) admit(records, nights, last)
-        else mustReadAgain = true
-        if (mustReadAgain) {
-          mustReadAgain = false
-          read()
-        }
-      }
+  private def read(): Future[Unit] = {
+    val before = inCare.values.toSet
+    cluster.background(readJournal()).map { case (records, nights, last) =>
+      if (before.forall(job => inCare.get(job.name).contains(job))) admit(records, nights, last)
+      else reading.request()
     }
+  }
 
+  /** The pod's records, their open nights, and the last night if nothing more may come to the pod. */
   private def readJournal() = {
-    val records = journal.jobs.asScala.toSeq
+    val all = journal.jobs.asScala.toSeq
+    val records = all.filter(_.posting.pod == cluster.podId)
     val open = records.filterNot(_.state.finished).map(_.night).distinct
-    val last = if (open.isEmpty) journal.lastNight.map(_.id).orElse("") else ""
+    val last = Option.when(all.forall(_.state.finished))(journal.lastNight.map(_.id).orElse(""))
     (records, open.map(journal.night(_).get).sortBy(_.submittedAtMillis), last)
   }
 
-  private def admit(records: Seq[JobRecord], nights: Seq[Night], lastNight: String): Unit = {
+  private def admit(
+      records: Seq[JobRecord],
+      nights: Seq[Night],
+      lastNight: Option[String]
+  ): Unit = {
     val byName = records.map(record => record.job.name -> record).toMap
     inCare.values
-      .filterNot(job => byName.get(job.name).exists(_.job == job.record.job))
+      .filterNot(job =>
+        byName.get(job.name).exists(now => now.job == job.record.job && !now.state.finished)
+      )
       .foreach(_.cancel())
     nights.foreach { night =>
       val mine =
@@ -100,8 +100,8 @@ final class NightRunner(cluster: Cluster) {
       val fresh = mine.filter(record => !record.state.finished && !inCare.contains(record.job.name))
       if (fresh.nonEmpty) begin(night, mine, fresh.map(new Submission(cluster, planner, _, night)))
     }
-    if (nights.isEmpty && inCare.isEmpty) {
-      val failed = records.filter(r => r.night == lastNight && r.state == JobRecord.State.FAILED)
+    for (last <- lastNight if inCare.isEmpty) {
+      val failed = records.filter(r => r.night == last && r.state == JobRecord.State.FAILED)
       runs.sweep(failed.flatMap(_.stages.asScala).map(stage => Digest.parse(stage.id)).toSet)
     }
   }
@@ -113,8 +113,10 @@ final class NightRunner(cluster: Cluster) {
       tries <- planner.plan(night, all)
       plans = all.map(_.job.name).zip(tries)
       sound = plans.collect { case (name, Success(plan)) => name -> plan }
-      scans = sound.flatMap(_._2.stages.lineage).flatMap(_.scans)
-      rate <- link.bytesPerSecond(scans.map(_.snapshot.bytes).sum)
+      share = fresh.map(_.record.posting.linkBytesPerSecond).max
+      rate <-
+        if (share > 0) Future.successful(share)
+        else cluster.link.bytesPerSecond(NightPlan.scannedBytes(sound.map(_._2)))
       nightPlan <- cluster.background(new NightPlan(night, sound, Prices(rate, cluster.cores)))
       toRun <- Future.traverse(fresh)(job => triage(job, plans.toMap.apply(job.name)))
     } yield {
@@ -150,7 +152,7 @@ final class NightRunner(cluster: Cluster) {
       waiting -= job
       running -= job
       startMore()
-      read()
+      reading.request()
   }
 
   private def startMore(): Unit = while (

@@ -14,7 +14,7 @@ private final case class Prices(linkBytesPerSecond: Double, cores: Int) {
 }
 
 /** The link's rate. Measuring it fills the link, so that is done only where it is worth the bytes. */
-private final class LinkRate(cluster: Cluster) {
+final class LinkRate(cluster: Cluster) {
   import cluster.onLoop
 
   private var latest = Option.empty[(Long, Future[Double])]

@@ -77,7 +77,7 @@ private final class SparkWork[W, R](
       val unpin = PinnedCluster.pin(sc, java.util.UUID.randomUUID().toString, pins(tasks))
       sc.setLocalProperty(Settings.TimeZoneKey, Settings.Sql(Settings.TimeZoneKey))
       sc.setCallSite(title)
-      val inputs = tasks.map(_.inputs.asScala.map(_.toInt).toSeq)
+      val inputs = tasks.map(task => task.node -> task.inputs.asScala.map(_.toInt).toSeq)
       val job = sc.submitJob(
         new TaskRDD(sc, stage.bound.rows, writer, inputs),
         new TaskRDD.First[Outcome[W]],
@@ -100,6 +100,7 @@ private final class SparkWork[W, R](
     // A small stage holds up its job for longer than it would hold up anything else.
     override val priority: Int = if (isSmall) -1 else urgency
     override def node(task: Int): Int = tasks(task).node
+    override def cores(node: Int): Int = cluster.pool.spec.node(node).cores
     override def mayLaunch(task: Int): Boolean = {
       tasks(task).started()
       !tasks(task).outcome.isDone

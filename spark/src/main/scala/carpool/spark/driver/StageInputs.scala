@@ -41,9 +41,13 @@ private final class StageInputs(
 
   def tables: Seq[String] = stage.scans.map(_.snapshot.table.name).distinct
 
-  /** The layouts of the inputs that are one chunk and nothing else. Only they can be coded. */
+  private def holdersHere(file: StoredFile): Seq[Int] =
+    file.holders.asScala.toSeq.map(_.toInt).filter(cluster.pool.spec.node(_).pod == cluster.podId)
+
+  /** The layouts of the inputs that are one chunk of this pod's and nothing else. Only they can be coded. */
   val layouts: Map[Int, Layout] = reads.zipWithIndex.collect {
-    case (Seq(ChunkSource(file)), input) => input -> chunks(file).layout
+    case (Seq(ChunkSource(file)), input) if holdersHere(file).nonEmpty =>
+      input -> chunks(file).layout
   }.toMap
 
   def partitionsOf(input: Int): Seq[(Shuffle, Int)] = reads(input).collect {
@@ -70,7 +74,8 @@ private final class StageInputs(
   /** A chunk is read where it is stored. A partition is best read where it was sent. */
   def candidates(input: Int): Seq[Int] = chunksOf(input).maxByOption(_.file.bytes) match {
     case Some(chunk) =>
-      val holders = chunk.file.holders.asScala.map(_.toInt).toSeq
+      val holders =
+        Some(holdersHere(chunk.file)).filter(_.nonEmpty).getOrElse(cluster.nodes.map(_.id))
       val (before, after) = holders.splitAt(input % holders.size)
       after ++ before
     case None =>

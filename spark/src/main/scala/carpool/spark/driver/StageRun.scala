@@ -98,13 +98,19 @@ private final class StageRun(
 private object StageRun {
   private type Digests = java.util.List[Digest]
 
-  /** Keyed by the stage's name on the nodes. */
+  def keyPrefix(cluster: Cluster): String = s"${cluster.podId}-"
+
+  def keyOf(cluster: Cluster, id: Digest): String = keyPrefix(cluster) + id.hex
+
+  /** Keyed by the pod and the stage's name on its nodes. */
   private final class JournalledRoots(cluster: Cluster, id: Digest) extends Roots {
-    override def read() = inJournal(cluster.attempt.decided(id.hex).map(decode): Optional[Digests])
+    override def read() = inJournal(
+      cluster.attempt.decided(keyOf(cluster, id)).map(decode): Optional[Digests]
+    )
 
     override def propose(roots: Digests) = inJournal {
       val bytes = new WireWriter().list(roots, (out: WireWriter, root: Digest) => out.digest(root))
-      decode(cluster.attempt.decide(id.hex, bytes.toBytes))
+      decode(cluster.attempt.decide(keyOf(cluster, id), bytes.toBytes))
     }
 
     private def decode(bytes: Array[Byte]): Digests = new WireReader(bytes).list(_.digest)

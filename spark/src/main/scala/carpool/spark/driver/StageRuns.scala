@@ -49,14 +49,17 @@ private final class StageRuns(cluster: Cluster) {
   def delete(stored: Seq[Digest]): Unit = {
     val unused = stored.diff(entries.values.flatMap(_.run).flatMap(_.storedAs).toSeq)
     if (unused.nonEmpty) cluster.pod.drop(false, unused.asJava)
-    cluster.background(unused.foreach(name => cluster.attempt.forget(name.hex)))
+    cluster.background(
+      unused.foreach(name => cluster.attempt.forget(StageRun.keyOf(cluster, name)))
+    )
   }
 
   /** Deletes the data of all stages but these. Only for when no job is unfinished. */
   def sweep(keep: Set[Digest]): Unit = if (entries.isEmpty) {
     cluster.pod.drop(true, keep.toSeq.asJava)
-    cluster.background(cluster.attempt.decidedKeys.asScala.toSet -- keep.map(_.hex)).foreach {
-      stale => if (entries.isEmpty) cluster.background(stale.foreach(cluster.attempt.forget))
+    def ours = cluster.attempt.decidedKeys.asScala.filter(_.startsWith(StageRun.keyPrefix(cluster)))
+    cluster.background(ours.toSet -- keep.map(StageRun.keyOf(cluster, _))).foreach { stale =>
+      if (entries.isEmpty) cluster.background(stale.foreach(cluster.attempt.forget))
     }
   }
 

@@ -57,7 +57,10 @@ private final class Submission(
   }
 
   def start(): Unit = run.foreach { started =>
-    write(_.withState(State.RUNNING).withDecisions(started.plan.decisions))
+    write { now =>
+      val since = if (now.startedAtMillis > 0) now.startedAtMillis else System.currentTimeMillis()
+      now.withState(State.RUNNING).withDecisions(started.plan.decisions).withStartedAtMillis(since)
+    }
     started.start()
   }
 
@@ -86,11 +89,17 @@ private final class Submission(
         val afresh = new Decisions(decisions.partitions, salt, decisions.tableSegments)
         val notes = record.notes.asScala :+ s"started again: ${explain(outcome.failed.get)}"
         write(charged(_).withState(State.QUEUED).withDecisions(afresh).withNotes(notes.asJava))
+      case Failure(failure) if anotherPodMayDo(failure) =>
+        logWarning(s"Job $name needs another pod", failure)
+        write(now => charged(now).withState(State.QUEUED).withPosting(now.posting.recalled))
       case Failure(failure) =>
         logWarning(s"Job $name failed", failure)
         write(now => ended(charged(now), decisions, State.FAILED).withError(explain(failure)))
     }
   }
+
+  private def anotherPodMayDo(failure: Throwable) = known(failure).exists(_.blame == Blame.POD) &&
+    record.posting.formerPods.size < math.min(MostRedos, cluster.pool.spec.pods.size - 1)
 
   private def ended(now: JobRecord, decisions: Decisions, state: State) = now
     .withState(state)

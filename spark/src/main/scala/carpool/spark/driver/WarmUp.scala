@@ -81,7 +81,9 @@ private object WarmUp {
    * the processors that it has: it would run out of time with little done.
    */
   def isWanted(cluster: Cluster): Boolean = {
-    val claimed = cluster.nodes.filter(_.host == cluster.self.host).map(_.cores).sum
+    val claimed = cluster.driver.home.fold(cluster.driver.site.cores) { home =>
+      cluster.pool.spec.nodes.asScala.filter(_.host == home.host).map(_.cores).sum
+    }
     !sys.env.get(Switch).contains("0") && claimed <= 2 * Runtime.getRuntime.availableProcessors
   }
 }

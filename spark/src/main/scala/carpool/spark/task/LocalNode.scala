@@ -2,8 +2,16 @@ package carpool.spark.task
 
 import java.io.{ByteArrayInputStream, IOException, InputStream}
 import java.nio.file.{Files, Path}
-import java.util.concurrent.{CompletableFuture, CompletionException, ThreadLocalRandom}
+import java.util.concurrent.{
+  CompletableFuture,
+  CompletionException,
+  ConcurrentHashMap,
+  ThreadLocalRandom
+}
 import java.util.concurrent.TimeUnit.MILLISECONDS
+import java.util.concurrent.atomic.AtomicInteger
+
+import scala.util.DynamicVariable
 
 import carpool.exchange.{DiskBudget, LocalExchange}
 import carpool.exchange.driver.{Part, StageFailure}
@@ -12,7 +20,7 @@ import carpool.link.{Digest, Meter, RefusedException, UnixCalls}
 import carpool.node.StoreClient
 import carpool.pool.{NodeSpec, StoredFile}
 
-/** The node that this process belongs to: its files, and its daemon behind a Unix socket. */
+/** The node that a task works as: its files, and its daemon behind a Unix socket. */
 final class LocalNode private (spec: NodeSpec) {
   private val calls = new UnixCalls(spec.localSocket)
   private val store = new StoreClient(calls)
@@ -24,12 +32,27 @@ final class LocalNode private (spec: NodeSpec) {
   )
 
   @volatile private var isFull = false
+  private val tasks = new AtomicInteger
+
+  /** Runs a task as this node. Threads that it starts inherit that. */
+  def work[T](body: => T): T = {
+    if (isFull) await(measureDisk())
+    tasks.incrementAndGet()
+    try LocalNode.working.withValue(this)(body)
+    finally tasks.decrementAndGet()
+  }
 
   /** Spills ask nobody for room, so the daemon measures them and tasks stop when none is left. */
-  def watchDisk(): Unit = store
-    .stats(spec.id)
-    .thenAccept(disk => isFull = disk.freeBytes == 0)
-    .whenCompleteAsync((_, _) => watchDisk(), CompletableFuture.delayedExecutor(500, MILLISECONDS))
+  private def watchDisk(): Unit =
+    (if (tasks.get > 0) measureDisk() else CompletableFuture.completedFuture(null))
+      .whenCompleteAsync(
+        (_, _) => watchDisk(),
+        CompletableFuture.delayedExecutor(500, MILLISECONDS)
+      )
+
+  private def measureDisk() = store.stats(spec.id).thenAccept(disk => isFull = disk.freeBytes == 0)
+
+  watchDisk()
 
   def requireRoom(): Unit =
     if (isFull) throw new StageFailure(Blame.DISK, s"the disk of ${spec.name} is full")
@@ -77,9 +100,15 @@ final class LocalNode private (spec: NodeSpec) {
 }
 
 object LocalNode {
-  @volatile private var node: LocalNode = _
+  private val nodes = new ConcurrentHashMap[Int, LocalNode]
+  private val working = new DynamicVariable[LocalNode](null)
+  @volatile private var specs: Int => NodeSpec = _
 
-  def become(spec: NodeSpec): Unit = node = new LocalNode(spec)
+  /** Says, once for the process, where nodes are described. */
+  def serve(specOf: Int => NodeSpec): Unit = specs = specOf
 
-  def current: LocalNode = node
+  def of(node: Int): LocalNode = nodes.computeIfAbsent(node, id => new LocalNode(specs(id)))
+
+  /** Only inside [[LocalNode.work]]. */
+  def current: LocalNode = working.value
 }

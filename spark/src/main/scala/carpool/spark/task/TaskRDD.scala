@@ -27,28 +27,29 @@ final class TaskRDD[R](
     sc: SparkContext,
     rows: RDD[InternalRow],
     writer: InputWriter[R],
-    @transient private val inputsByTask: Seq[Seq[Int]]
+    @transient private val nodesAndInputs: Seq[(Int, Seq[Int])]
 ) extends RDD[Outcome[R]](sc, Nil) {
   private val inputs = rows.getNumPartitions
 
   override protected def getPartitions: Array[Partition] =
-    inputsByTask.zipWithIndex.map { case (mine, index) =>
-      TaskRDD.Inputs(index, mine.map(rows.partitions).toArray)
+    nodesAndInputs.zipWithIndex.map { case ((node, mine), index) =>
+      TaskRDD.Inputs(index, node, mine.map(rows.partitions).toArray)
     }.toArray
 
   override def compute(split: Partition, task: TaskContext): Iterator[Outcome[R]] =
     try {
-      val node = LocalNode.current
       val clock = ManagementFactory.getThreadMXBean
       val startNanos = clock.getCurrentThreadCpuTime
-      val results = Using.resource(writer.open(node)) { out =>
-        split.asInstanceOf[TaskRDD.Inputs].splits.toList.map { input =>
+      val mine = split.asInstanceOf[TaskRDD.Inputs]
+      val node = LocalNode.of(mine.node)
+      val results = node.work(Using.resource(writer.open(node)) { out =>
+        mine.splits.toList.map { input =>
           def pass() = Tasks.asPartition(task, input.index, inputs, node.requireRoom _) { own =>
             out.write(input.index, rows.iterator(input, own))
           }
           Seq.fill(writer.passes)(pass()).last
         }
-      }
+      })
       Iterator(Outcome(None, results, clock.getCurrentThreadCpuTime - startNanos))
     } catch {
       case killed: TaskKilledException => throw killed
@@ -58,7 +59,7 @@ final class TaskRDD[R](
 }
 
 object TaskRDD extends Logging {
-  private final case class Inputs(index: Int, splits: Array[Partition]) extends Partition
+  private final case class Inputs(index: Int, node: Int, splits: Array[Partition]) extends Partition
 
   /** A class and not a lambda, which Spark would take apart for every job. */
   final class First[T] extends (Iterator[T] => T) with Serializable {

@@ -21,6 +21,16 @@ public record TestNode(JsonNode json) {
     return json.required("pgid").asLong();
   }
 
+  public int pod() {
+    return json.required("pod").asInt();
+  }
+
+  /** Whether a task is writing an output file there. */
+  public boolean isReducing() {
+    FileTree scratch = folder().resolve("scratch");
+    return scratch.files().stream().anyMatch(f -> f.getFileName().toString().startsWith("part-"));
+  }
+
   public boolean isKeeper() {
     return json.required("keeper").asBoolean();
   }

@@ -17,6 +17,9 @@ trait Pins {
   def priority: Int
   def node(task: Int): Int
 
+  /** How many tasks the node may run at once on an executor that it shares. */
+  def cores(node: Int): Int
+
   /** Asked once, when the task's node has a free core. If not, the task never runs. */
   def mayLaunch(task: Int): Boolean
 
@@ -32,21 +35,27 @@ object PinnedCluster {
   val Master = "carpool"
 
   private val MostNodes = 10000
+  private val AllNodes = MostNodes - 1
   private val PinsProperty = "carpool.pins"
   private val pending = new ConcurrentHashMap[String, Pins]
 
   /** Spark wants an int, and a new one for each launch. Its last four digits are the node. */
-  def executorId(node: Int): String = {
+  def executorId(node: Option[Int]): String = {
     val launch = java.util.concurrent.ThreadLocalRandom.current().nextInt(Int.MaxValue / MostNodes)
-    (launch * MostNodes + node).toString
+    (launch * MostNodes + node.getOrElse(AllNodes)).toString
   }
 
-  private[carpool] def nodeOf(executorId: String): Int = executorId.toInt % MostNodes
+  /** None for a crew's executor, which serves all of its driver's nodes. */
+  private[carpool] def nodeOf(executorId: String): Option[Int] =
+    Some(executorId.toInt % MostNodes).filter(_ != AllNodes)
 
   def driverUrl(sc: SparkContext): String =
     RpcEndpointAddress(sc.env.rpcEnv.address, CoarseGrainedSchedulerBackend.ENDPOINT_NAME).toString
 
-  def nodesWithExecutors(sc: SparkContext): Set[Int] = sc.getExecutorIds().map(nodeOf).toSet
+  def hasExecutor(sc: SparkContext): Int => Boolean = {
+    val served = sc.getExecutorIds().map(nodeOf).toSet
+    node => served(None) || served(Some(node))
+  }
 
   /** Pins the next job that this thread submits, until the returned function is called. */
   def pin(sc: SparkContext, key: String, pins: Pins): () => Unit = {
@@ -65,10 +74,14 @@ class PinnedClusterManager extends ExternalClusterManager {
 
   override def createTaskScheduler(sc: SparkContext, master: String): TaskScheduler =
     new TaskSchedulerImpl(sc) {
+      private val running = mutable.Map.empty[Int, Int].withDefaultValue(0)
+
       override def createTaskSetManager(tasks: TaskSet, maxFailures: Int): TaskSetManager =
         PinnedCluster
           .pinsOf(tasks)
-          .fold(super.createTaskSetManager(tasks, maxFailures))(new PinnedTasks(this, tasks, _))
+          .fold(super.createTaskSetManager(tasks, maxFailures))(
+            new PinnedTasks(this, tasks, _, running)
+          )
     }
 
   override def createSchedulerBackend(
@@ -85,8 +98,13 @@ class PinnedClusterManager extends ExternalClusterManager {
     scheduler.asInstanceOf[TaskSchedulerImpl].initialize(backend)
 }
 
-private class PinnedTasks(scheduler: TaskSchedulerImpl, all: TaskSet, pins: Pins)
-    extends TaskSetManager(scheduler, all, Int.MaxValue) {
+/** `running` counts each node's tasks, of all jobs. */
+private class PinnedTasks(
+    scheduler: TaskSchedulerImpl,
+    all: TaskSet,
+    pins: Pins,
+    running: mutable.Map[Int, Int]
+) extends TaskSetManager(scheduler, all, Int.MaxValue) {
   priority = pins.priority
 
   private val queues = tasks.indices.groupBy(pins.node).map { case (node, indices) =>
@@ -100,16 +118,33 @@ private class PinnedTasks(scheduler: TaskSchedulerImpl, all: TaskSet, pins: Pins
       cpus: Int,
       resources: Map[String, Map[String, Long]]
   ): (Option[TaskDescription], Boolean, Int) = {
-    val queue = queues.get(PinnedCluster.nodeOf(executorId)).filter(_ => !isZombie)
-    val next = queue.flatMap { waiting =>
-      waiting.dropWhileInPlace(index => !pins.mayLaunch(index)).removeHeadOption()
-    }
+    val nodes = if (isZombie) Nil else PinnedCluster.nodeOf(executorId).fold(leastBusy)(Seq(_))
+    val next = nodes.iterator
+      .flatMap(queues.get)
+      .flatMap(_.dropWhileInPlace(index => !pins.mayLaunch(index)).removeHeadOption())
+      .nextOption()
     val now = System.currentTimeMillis()
     val launch = next.map { index =>
       val here = TaskLocality.PROCESS_LOCAL
       prepareLaunchingTask(executorId, host, index, here, false, cpus, resources, now)
     }
     (launch, false, next.getOrElse(-1))
+  }
+
+  /** So a node whose daemon is stuck holds no more of a shared executor than its own cores. */
+  private def leastBusy: Seq[Int] = queues.keys
+    .filter(node => queues(node).nonEmpty && running(node) < pins.cores(node))
+    .toSeq
+    .sortBy(node => running(node).toDouble / pins.cores(node))
+
+  override def addRunningTask(id: Long): Unit = counting(id)(super.addRunningTask(id))
+
+  override def removeRunningTask(id: Long): Unit = counting(id)(super.removeRunningTask(id))
+
+  private def counting(id: Long)(change: => Unit): Unit = {
+    val before = runningTasks
+    change
+    running(pins.node(taskInfos(id).index)) += runningTasks - before
   }
 
   override def handleFailedTask(id: Long, state: TaskState, reason: TaskFailedReason): Unit = {

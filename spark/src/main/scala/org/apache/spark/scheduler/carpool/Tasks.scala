@@ -6,8 +6,8 @@ import org.apache.spark.executor.CoarseGrainedExecutorBackend
 /** What an executor needs of Spark's internals. */
 object Tasks {
 
-  /** Registers with the driver and runs tasks until it goes away. */
-  def serve(driverUrl: String, node: Int, address: String, cores: Int): Unit =
+  /** Registers with the driver and runs tasks until it goes away. A crew's has no node. */
+  def serve(driverUrl: String, node: Option[Int], address: String, cores: Int): Unit =
     CoarseGrainedExecutorBackend.main(
       Array(
         "--driver-url" -> driverUrl,

@@ -1,0 +1,84 @@
+package carpool.cli.setup;
+
+import carpool.pool.Crew;
+import carpool.pool.NodeSpec;
+import carpool.pool.PoolSpec;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Whether a pool on one host needs {@link Crew}s, and how many and how large they are. */
+public record Crews(PoolSpec spec, long hostMemoryBytes, int hostCores) {
+  private static final long IDLE_DAEMON_BYTES = 130 * NodeSize.MIB;
+  private static final long OFF_HEAP_BYTES = 900 * NodeSize.MIB;
+  private static final long LEAST_CREW_BYTES = 6 * NodeSize.GIB;
+
+  /** A driver launches tasks from one thread, which keeps about this many cores busy. */
+  private static final int HOST_CORES_FOR_A_CREW = 8;
+
+  /** Tasks also wait, for their daemons and for the disk. */
+  private static final double TASKS_FOR_A_CORE = 1.5;
+
+  /** No node has this address in any subnet. */
+  private static final String LAST_BYTE = ".251";
+
+  public static Crews onThisHost(PoolSpec spec) {
+    return new Crews(
+        spec, StandardNodes.hostMemoryBytes(), Runtime.getRuntime().availableProcessors());
+  }
+
+  /** Whether all nodes are on this host's loopback device, as those of a crew must be. */
+  public boolean arePossible() {
+    return spec.node(0).address().startsWith("127.");
+  }
+
+  /** Whether the smallest executor for each node, and a driver for each pod, would not fit. */
+  public boolean areNeeded() {
+    long nodeBytes = NodeSize.LEAST_MEMORY_BYTES + StandardNodes.DAEMON_BYTES;
+    return arePossible()
+        && spec.nodes().size() * nodeBytes + spec.pods().size() * StandardNodes.DRIVER_BYTES
+            > usableBytes();
+  }
+
+  /** Whether the host has room for the daemons and one crew. */
+  public boolean fit() {
+    return spareBytes() >= OFF_HEAP_BYTES + 2 * NodeSize.GIB;
+  }
+
+  public List<Crew> plan(Path poolDir) {
+    long most = Math.min(hostCores / HOST_CORES_FOR_A_CREW, spareBytes() / LEAST_CREW_BYTES);
+    int count = (int) Math.max(1, Math.min(spec.pods().size(), most));
+    return IntStream.range(0, count).mapToObj(index -> crew(poolDir, index, count)).toList();
+  }
+
+  private Crew crew(Path poolDir, int index, int count) {
+    List<Integer> all = spec.pods();
+    List<Integer> pods = all.subList(index * all.size() / count, (index + 1) * all.size() / count);
+    int claimed =
+        pods.stream().flatMap(pod -> spec.nodesOf(pod).stream()).mapToInt(NodeSpec::cores).sum();
+    int cores = (int) Math.min(claimed, Math.ceil(TASKS_FOR_A_CORE * hostCores / count));
+    long heapBytes = spareBytes() / count - OFF_HEAP_BYTES;
+    long driverBytes = Math.max(NodeSize.GIB, Math.min(3 * NodeSize.GIB, heapBytes / 3));
+    long executorBytes =
+        Math.max(NodeSize.GIB, Math.min(cores * NodeSize.GIB, heapBytes - driverBytes));
+    NodeSpec first = spec.node(0);
+    String name = "crew" + (index + 1);
+    return new Crew(
+        name,
+        pods,
+        first.address().substring(0, first.address().lastIndexOf('.')) + LAST_BYTE,
+        first.port() + index * NodeSpec.PORTS,
+        cores,
+        driverBytes,
+        executorBytes,
+        poolDir.resolve("crews").resolve(name).toString());
+  }
+
+  private long usableBytes() {
+    return (long) (StandardNodes.USABLE_SHARE * hostMemoryBytes);
+  }
+
+  private long spareBytes() {
+    return usableBytes() - spec.nodes().size() * IDLE_DAEMON_BYTES;
+  }
+}

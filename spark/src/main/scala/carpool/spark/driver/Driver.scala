@@ -1,0 +1,64 @@
+package carpool.spark.driver
+
+import java.net.InetAddress
+import java.util.concurrent.{Executors, TimeUnit}
+
+import scala.concurrent.{Await, ExecutionContext, Future}
+import scala.concurrent.duration.Duration
+
+import carpool.node.{MulticastCheck, StoreClient}
+import carpool.pool._
+import org.apache.spark.scheduler.carpool.PinnedCluster
+import org.apache.spark.sql.SparkSession
+
+/** One Spark driver, and what its pods have in common. Only a crew's has more than one pod. */
+final class Driver(val pool: Pool, val site: SparkSite, val session: SparkSession) {
+  private val address = InetAddress.getByName(site.address)
+  private val threads = ExecutionContext.fromExecutor(Executors.newCachedThreadPool())
+
+  val calls = pool.newCalls(address)
+  val store = new StoreClient(calls)
+  val multicast = new MulticastCheck(pool.spec, pool.secret, address)
+
+  /** The node that it runs on, unless it is a crew's. */
+  val home: Option[NodeSpec] = Some(site).collect { case node: NodeSpec => node }
+
+  every(MulticastCheck.CHECK_MILLIS)(multicast.check())
+
+  /** Runs the jobs of the pods that it has taken over. Never returns. */
+  def serve(attempts: Seq[(Int, Attempt)]): Unit = {
+    val url = PinnedCluster.driverUrl(session.sparkContext)
+    def publish(attempt: Attempt, ready: Boolean) = attempt.publishDriver(
+      new DriverAddress(attempt.epoch, home.fold(DriverAddress.CREW)(_.id), url, ready)
+    )
+    attempts.foreach { case (_, attempt) => publish(attempt, ready = false) }
+    val clusters = attempts.map { case (pod, attempt) => new Cluster(this, pod, attempt) }
+    val runners = clusters.map(new NightRunner(_))
+    runners.map(runner => background(runner.prepare())).foreach(Await.result(_, Duration.Inf))
+    runners.head.warmUp()
+    runners.foreach(_.serve())
+    new Leader(clusters.head, clusters.map(_.podId).toSet).serve()
+    attempts.foreach { case (pod, attempt) => pool.membership.drive(pod, attempt.epoch) }
+    attempts.foreach { case (_, attempt) => publish(attempt, ready = true) }
+    Thread.currentThread().join()
+  }
+
+  /** From any thread. A driver that is deposed, or cut off from the journal, ends here. */
+  def background[T](body: => T): Future[T] = Future {
+    try body
+    catch {
+      case e @ (_: FencedException | _: UnavailableException) => Cluster.abandon(e)
+      case e: StackOverflowError => throw new IllegalStateException("the query is too deep", e)
+    }
+  }(threads)
+
+  /** From any thread. Runs `body` on a thread of its own, again and again. */
+  def every(millis: Long)(body: => Unit): Unit = {
+    val guarded: Runnable = () =>
+      try body
+      catch { case e: Throwable => Cluster.abandon(e) }
+    Executors
+      .newSingleThreadScheduledExecutor()
+      .scheduleWithFixedDelay(guarded, 0, millis, TimeUnit.MILLISECONDS)
+  }
+}

@@ -1,0 +1,139 @@
+package carpool.spark.driver
+
+import scala.concurrent.Future
+import scala.jdk.CollectionConverters._
+import scala.util.Success
+
+import carpool.coding.Spread
+import carpool.pool.{JobRecord, Night, Posting}
+import carpool.spark.plan.Stage
+import org.slf4j.LoggerFactory
+
+/**
+ * Hands jobs to pods, and moves those whose pod has failed. Every driver has a leader, and the one
+ * with the lowest pod acts. It knows of jobs and pods only, and keeps nothing that its successor
+ * would miss. See journal/pods.md.
+ */
+private final class Leader(cluster: Cluster, ownPods: Set[Int]) {
+  import Leader._
+  import cluster.{onLoop, pool}
+
+  private val planner = new JobPlanner(cluster)
+  private val reading = new Reading(cluster)(() => look())
+  private var health = PodHealth.Unknown
+
+  /** The work of the jobs that it has posted, while they are unfinished. */
+  private var coreSeconds = Map.empty[String, Double]
+
+  @volatile private var driven = Set.empty[Int]
+
+  def serve(): Unit = {
+    pool.membership.watchDrivenPods { () =>
+      driven = pool.membership.drivenPods.asScala.map(_.toInt).toSet
+      reading.request()
+    }
+    pool.journal.watch(() => reading.request())
+    cluster.every(LookMillis)(reading.request())
+  }
+
+  private def look(): Future[Unit] =
+    if (!driven.minOption.exists(ownPods)) rest()
+    else
+      cluster.background(pool.journal.jobs.asScala.toSeq.filterNot(_.state.finished)).flatMap {
+        open => if (open.isEmpty) rest() else examine(open)
+      }
+
+  private def rest(): Future[Unit] = {
+    health = PodHealth.Unknown
+    coreSeconds = Map.empty
+    Future.unit
+  }
+
+  private def examine(open: Seq[JobRecord]): Future[Unit] =
+    if (pool.spec.pods.size == 1) postAll(open.filterNot(_.posting.hasPod), cluster.podId)
+    else
+      cluster.background(pool.membership.live.asScala.map(_.toInt).toSet).flatMap { live =>
+        health = health.after(pool.spec, live, driven, cluster.loop.nowMillis)
+        def isStranded(job: JobRecord) = health.failed(job.posting.pod) && health.fit.nonEmpty
+        val (toPost, posted) = open.partition(job => !job.posting.hasPod || isStranded(job))
+        // One night at a time. Posting changes the journal, which brings the next look.
+        toPost.headOption.filter(_ => health.liveCores.nonEmpty).fold(Future.unit) { first =>
+          cluster
+            .background(pool.journal.night(first.night).get)
+            .flatMap(spread(_, toPost.filter(_.night == first.night), posted))
+        }
+      }
+
+  private def postAll(jobs: Seq[JobRecord], pod: Int): Future[Unit] =
+    if (jobs.isEmpty) Future.unit else post(jobs.map(_ -> pod), linkShare = 0)
+
+  /** A job that can't be planned goes anywhere, and its pod says what is wrong with it. */
+  private def spread(night: Night, jobs: Seq[JobRecord], posted: Seq[JobRecord]): Future[Unit] =
+    for {
+      tries <- planner.plan(night, jobs)
+      plans = jobs.map(_.job.name).zip(tries).collect { case (name, Success(plan)) => name -> plan }
+      rate <- cluster.link.bytesPerSecond(NightPlan.scannedBytes(plans.map(_._2)))
+      nightPlan <- cluster.background(new NightPlan(night, plans, Prices(rate, cluster.cores)))
+      tables <- cluster.background(pool.catalog.tables.asScala.toSeq)
+      lastStages = nightPlan.lastStages.toMap
+      storing = tables.map { table =>
+        table.name -> health.liveCores.keySet.filter(table.inPod(pool.spec, _).isPresent)
+      }.toMap
+      demands = jobs.map(job => demandOf(job, lastStages.get(job.job.name), storing, rate))
+      podOf = Spread.of(demands.asJava, loads(posted).asJava).asScala
+      _ = coreSeconds ++= demands.map(demand => demand.name -> demand.coreSeconds)
+      busy = podOf.values.map(_.toInt).toSet ++ posted.map(_.posting.pod)
+      _ <- post(jobs.map(job => job -> podOf(job.job.name).toInt), rate / busy.size)
+    } yield ()
+
+  private def demandOf(
+      job: JobRecord,
+      last: Option[Stage],
+      storing: Map[String, Set[Int]],
+      linkBytesPerSecond: Double
+  ): Spread.Job = {
+    val stages = last.toSeq.flatMap(_.lineage)
+    val tried = job.posting.recalled.formerPods.asScala.map(_.toInt).toSet
+    val tables = stages.flatMap(_.scans).map(_.snapshot.table.name).distinct
+    // Each wish is granted unless it would leave no pod.
+    val wishes = Seq(health.fit, health.liveCores.keySet -- tried) ++ tables.flatMap(storing.get)
+    val pods = wishes.foldLeft(health.liveCores.keySet) { (left, wish) =>
+      Some(left & wish).filter(_.nonEmpty).getOrElse(left)
+    }
+    val bytes = stages.map(stage => stage.id.hex -> NightPlan.shuffledBytes(stage)).toMap
+    new Spread.Job(
+      job.job.name,
+      LeastCoreSeconds + bytes.values.sum / ShuffledBytesPerCoreSecond,
+      bytes.view.mapValues(each => Double.box(each / CodingGain / linkBytesPerSecond)).toMap.asJava,
+      pods.toSeq.sorted.map(Int.box).asJava
+    )
+  }
+
+  private def loads(posted: Seq[JobRecord]): Map[Integer, Spread.Pod] =
+    health.liveCores.map { case (pod, cores) =>
+      val mine = posted.filter(_.posting.pod == pod).map(_.job.name)
+      Int
+        .box(pod) -> new Spread.Pod(cores, mine.map(coreSeconds.getOrElse(_, LeastCoreSeconds)).sum)
+    }
+
+  private def post(pods: Seq[(JobRecord, Int)], linkShare: Double): Future[Unit] = {
+    val now = System.currentTimeMillis()
+    val postings = pods.map { case (job, pod) =>
+      if (job.posting.hasPod) {
+        log.warn(s"Pod ${job.posting.pod} has failed, so job ${job.job.name} moves to pod $pod")
+      }
+      job -> new Posting(pod, now, linkShare, job.posting.recalled.formerPods)
+    }
+    cluster.background(pool.journal.post(postings.toMap.asJava))
+  }
+}
+
+private object Leader {
+  private val log = LoggerFactory.getLogger(classOf[Leader])
+  private val LookMillis = 2000L
+
+  /** Rough figures from BENCHMARKS.md. They only decide when sharing gives way to spreading. */
+  private val ShuffledBytesPerCoreSecond = 2e6
+  private val CodingGain = 3
+  private val LeastCoreSeconds = 1.0
+}

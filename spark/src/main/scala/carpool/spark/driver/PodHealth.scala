@@ -1,0 +1,42 @@
+package carpool.spark.driver
+
+import scala.jdk.CollectionConverters._
+
+import carpool.pool.PoolSpec
+
+/**
+ * The leader's view of the pods. It may be wrong: a job that is moved for nothing loses its map
+ * outputs, and no more.
+ *
+ * @param liveCores of each pod that takes jobs
+ * @param unfitSince when each pod was first seen without a driver or most of its cores
+ */
+private final case class PodHealth(
+    liveCores: Map[Int, Int],
+    unfitSince: Map[Int, Long],
+    failed: Set[Int]
+) {
+  def fit: Set[Int] = liveCores.keySet -- unfitSince.keySet
+
+  def after(spec: PoolSpec, live: Set[Int], driven: Set[Int], nowMillis: Long): PodHealth = {
+    val nodes = spec.nodes.asScala.groupBy(_.pod)
+    val cores = nodes.view.mapValues(_.filter(node => live(node.id)).map(_.cores).sum).toMap
+    val broken = nodes.keySet.filter(pod => 2 * cores(pod) < nodes(pod).map(_.cores).sum)
+    val since = (broken ++ (nodes.keySet -- driven)).map { pod =>
+      pod -> unfitSince.getOrElse(pod, nowMillis)
+    }.toMap
+    def patience(pod: Int) = if (broken(pod)) PodHealth.BrokenMillis else PodHealth.DriverlessMillis
+    val givenUp = since.keySet.filter(pod => nowMillis - since(pod) >= patience(pod))
+    PodHealth(driven.map(pod => pod -> cores.getOrElse(pod, 0).max(1)).toMap, since, givenUp)
+  }
+}
+
+private object PodHealth {
+  val Unknown: PodHealth = PodHealth(Map.empty, Map.empty, Set.empty)
+
+  /** On top of ZooKeeper's own timeout for the nodes. */
+  private val BrokenMillis = 10000L
+
+  /** Long enough for a new driver to start, which keeps the pod's map outputs. */
+  private val DriverlessMillis = 90000L
+}

@@ -1,0 +1,79 @@
+package carpool.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import carpool.system.harness.Meanwhile;
+import carpool.system.harness.Parcels;
+import carpool.system.harness.Report;
+import carpool.system.harness.TestNode;
+import carpool.system.harness.TestPool;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Three pods of three nodes, which share an executor and a driver. */
+class PodsTest {
+  private static final String SLOW =
+      """
+      SELECT id, md5(repeat(CAST(seal + row_number() OVER (PARTITION BY parcel ORDER BY id) AS STRING), 2000)) AS stamp
+      FROM parcels""";
+
+  private final TestPool pool = new TestPool("pods");
+
+  @BeforeAll
+  void start() {
+    pool.up("--nodes", "6,3,0", "--pods", 3, "--share-executors");
+    pool.load(Parcels.table(pool.oracle(), "parcels", 100_000, 10), 2);
+  }
+
+  @BeforeEach
+  void restartWhateverIsDown() {
+    pool.carpool("up").succeeds();
+  }
+
+  @AfterAll
+  void stop() {
+    pool.close();
+  }
+
+  @Test
+  void jobsThatShareNothingRunInAPodEachAndGiveTheReferencesBytes() {
+    String query = Parcels.job("parcels");
+    Path[] jobs =
+        IntStream.range(0, 3).mapToObj(i -> pool.job("j" + i, query)).toArray(Path[]::new);
+
+    pool.carpool("run", "--no-share", "--coding", 2, jobs[0], jobs[1], jobs[2]).succeeds();
+
+    Report night = pool.report();
+    assertThat(night.jobs())
+        .extracting(job -> job.figure("pod"))
+        .containsExactlyInAnyOrder(0L, 1L, 2L);
+    assertThat(night.figure("nodes_used")).isEqualTo(9);
+    pool.oracle().assertAnswers(pool.get("j0"), query);
+    var reference = pool.reference("j0");
+    List.of("j0", "j1", "j2").forEach(job -> pool.get(job).assertIdenticalTo(reference));
+  }
+
+  @Test
+  void aJobMovesWhenItsWholePodIsKilled() {
+    List<TestNode> nodes = pool.nodes();
+    Path job = pool.job("moved", SLOW);
+
+    var client = CompletableFuture.supplyAsync(() -> pool.carpool("run", "--coding", 2, job));
+    Meanwhile.await(
+        "a reducer", () -> client.isDone() || nodes.stream().anyMatch(TestNode::isReducing));
+    int pod = nodes.stream().filter(TestNode::isReducing).findAny().orElseThrow().pod();
+    List<TestNode> victims = nodes.stream().filter(node -> node.pod() == pod).toList();
+    victims.forEach(TestNode::pause);
+    victims.forEach(TestNode::kill);
+
+    client.join().succeeds();
+    assertThat(pool.report().job("moved").figure("pod")).isNotEqualTo(pod);
+    pool.oracle().assertAnswers(pool.get("moved"), SLOW);
+  }
+}
