@@ -33,6 +33,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       UpCommand.class,
       LoadCommand.class,
       RunCommand.class,
+      StreamCommand.class,
       GetCommand.class,
       ReferenceCommand.class,
       ReportCommand.class,

@@ -9,9 +9,9 @@ import java.util.Map;
  *
  * @param inputs tables, whose rows are the mapper's lines
  * @param combiner null for none
- * @param reducer null for none: the mapper's lines are then sorted and written, or, if {@code
- *     reducers} is 0, written as they come
- * @param reducers how many, or null for the pool to choose
+ * @param reducer null or NONE for none: the mapper's lines are then sorted and written, or, if
+ *     {@code reducers} is 0, written as they come
+ * @param reducers how many, or null for the pool to choose; 0 if there is nothing but a mapper
  * @param environment added to that of each command
  */
 public record StreamSpec(
@@ -26,6 +26,10 @@ public record StreamSpec(
   public StreamSpec {
     if (inputs == null || inputs.isEmpty() || mapper == null || mapper.isBlank()) {
       throw new UserError("a streaming job needs an input and a mapper.");
+    }
+    reducer = "NONE".equals(reducer) ? null : reducer;
+    if (reducers == null && reducer == null && combiner == null) {
+      reducers = 0;
     }
     if (reducers != null && (reducers < 0 || reducers > MOST_REDUCERS)) {
       throw new UserError("use 0 to " + MOST_REDUCERS + " reducers, not " + reducers + ".");

@@ -36,7 +36,7 @@ object ClassTour {
         val reference = new Reference((_, _) => sys.error("an exercise reads no table"), scratch)
         (0 until Exercises.Count).foreach { index =>
           val plan = Exercises.plan(session, index, partitions = 2, rowsPerPartition = 500, "")
-          reference.write(plan.stages, Files.createDirectory(scratch.resolve(s"output-$index")))
+          reference.write(plan, Files.createDirectory(scratch.resolve(s"output-$index")))
         }
       }
     finally Folders.delete(scratch)

@@ -13,9 +13,9 @@ import carpool.exchange.Folders
 import carpool.node.StoreClient
 import carpool.pool.{Decisions, Pool, StoredFile, Table, UserError}
 import carpool.spark.columnar.BlockSink
-import carpool.spark.output.ParquetPart
 import carpool.spark.plan.{Binder, JobPlan, Stage}
-import carpool.spark.task.{BlockSource, PartWriter, RoutedEncoder}
+import carpool.spark.stream.Counters
+import carpool.spark.task.{BlockSource, RoutedEncoder}
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.InternalRow
 
@@ -40,7 +40,7 @@ object ReferenceMain {
         val plan = JobPlan(session, record.job, tables, _ => decisions)
         val store = new StoreClient(pool.newCalls(null))
         new Reference(store.download, scratch)
-          .write(plan.stages, Files.createDirectories(Path.of(args(2))))
+          .write(plan, Files.createDirectories(Path.of(args(2))))
       } finally Folders.delete(scratch)
     }
   }
@@ -60,12 +60,12 @@ object ReferenceMain {
 private class Reference(download: (StoredFile, Path) => Unit, scratch: Path) extends Binder {
   private val finished = mutable.Set.empty[String]
 
-  def write(last: Stage, folder: Path): Unit = {
-    val rows = last.bind(this).rows
-    val (schema, target) = (last.schema, folder.toString)
+  def write(plan: JobPlan, folder: Path): Unit = {
+    val rows = plan.stages.bind(this).rows
+    val (format, target) = (plan.format, folder.toString)
     Reference.inOrder(rows) { (input, all) =>
-      if (PartWriter.isWritten(input, all)) {
-        ParquetPart.write(all, schema, Path.of(target, PartWriter.fileName(input)))
+      if (format.isWritten(input, all)) {
+        format.write(all, Path.of(target, format.fileName(input)), new Counters)
       }
     }
   }

@@ -1,6 +1,7 @@
 package carpool.cli.job;
 
 import carpool.cli.host.Folders;
+import carpool.cli.night.JobOrder;
 import carpool.pool.Job;
 import carpool.pool.UserError;
 import java.io.IOException;
@@ -17,11 +18,11 @@ public final class JobFiles {
   private JobFiles() {}
 
   /** In the order given, and by name within a folder. A file that is named twice counts once. */
-  public static List<Job> read(List<Path> paths) throws IOException {
-    List<Job> jobs = new ArrayList<>();
+  public static List<JobOrder> read(List<Path> paths) throws IOException {
+    List<JobOrder> jobs = new ArrayList<>();
     for (Path path : paths) {
       for (Path file : filesAt(path)) {
-        jobs.add(read(file));
+        jobs.add(new JobOrder(read(file), List.of()));
       }
     }
     return jobs.stream().distinct().toList();

@@ -4,10 +4,14 @@ import carpool.cli.host.Folders;
 import carpool.pool.UserError;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.zip.GZIPInputStream;
 
 /**
  * A folder that gets all of a job's part files or none. They are written to a hidden draft, and
@@ -15,6 +19,7 @@ import java.util.UUID;
  */
 public final class OutputFolder implements Closeable {
   private static final String PART_PREFIX = "part-";
+  private static final Pattern PACKED_TEXT = Pattern.compile("(part-[0-9]+)[.]gz");
 
   private final Path target;
   private final Path draft;
@@ -40,6 +45,9 @@ public final class OutputFolder implements Closeable {
   }
 
   public void publish() throws IOException {
+    for (Path part : Folders.list(draft)) {
+      unpackIfText(part);
+    }
     if (!Files.exists(target)) {
       Files.createDirectories(target.getParent());
       Files.move(draft, target, StandardCopyOption.ATOMIC_MOVE);
@@ -58,6 +66,17 @@ public final class OutputFolder implements Closeable {
   @Override
   public void close() throws IOException {
     Folders.delete(draft);
+  }
+
+  /** A streaming job's parts are kept and sent gzipped, and the user gets plain text. */
+  private static void unpackIfText(Path part) throws IOException {
+    Matcher packed = PACKED_TEXT.matcher(part.getFileName().toString());
+    if (packed.matches()) {
+      try (InputStream text = new GZIPInputStream(Files.newInputStream(part), 1 << 16)) {
+        Files.copy(text, part.resolveSibling(packed.group(1)));
+      }
+      Files.delete(part);
+    }
   }
 
   private void discardQuietly() {

@@ -11,6 +11,8 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** What a night's jobs cost. The night's figures are the sum of its jobs'. */
 public record NightReport(List<JobRecord> jobs) {
@@ -38,6 +40,10 @@ public record NightReport(List<JobRecord> jobs) {
         remarks.append(name).append(" failed: ").append(job.error()).append('\n');
       }
       job.notes().forEach(note -> remarks.append(name).append(": ").append(note).append('\n'));
+      counters(job)
+          .forEach(
+              (counter, total) ->
+                  remarks.append("%s counted %s: %d%n".formatted(name, counter, total)));
     }
     Figures total = total();
     addRow(table, "all", "", "", total, "");
@@ -85,6 +91,7 @@ public record NightReport(List<JobRecord> jobs) {
     put(json, job.figures()).put("output_bytes", outputBytes(job)).put("error", job.error());
     json.put("pod", job.posting().hasPod() ? job.posting().pod() : null);
     job.notes().forEach(json.putArray("notes")::add);
+    counters(job).forEach(json.putObject("counters")::put);
     ArrayNode stages = json.putArray("stages");
     for (StageReport stage : job.stages()) {
       put(
@@ -122,6 +129,12 @@ public record NightReport(List<JobRecord> jobs) {
     return job.state() == JobRecord.State.COMPLETE
         ? job.output().files().stream().mapToLong(StoredFile::bytes).sum()
         : 0;
+  }
+
+  private static Map<String, Long> counters(JobRecord job) {
+    return job.state() == JobRecord.State.COMPLETE
+        ? new TreeMap<>(job.output().counters())
+        : Map.of();
   }
 
   private static String state(JobRecord job) {

@@ -44,6 +44,10 @@ final class Replicas {
     return !nodes().isEmpty();
   }
 
+  boolean differ() {
+    return reports.size() > 1;
+  }
+
   MapReport accepted() {
     return reports.get(acceptedRoot);
   }

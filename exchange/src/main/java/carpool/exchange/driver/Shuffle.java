@@ -188,6 +188,11 @@ public final class Shuffle {
     return tally;
   }
 
+  /** Whether two nodes have made different outputs of some input. */
+  public boolean replicasDiffered() {
+    return inputs.stream().anyMatch(input -> outputs.of(input).differ());
+  }
+
   // What follows is for after start() has completed.
 
   public List<Digest> acceptedRoots() {

@@ -12,7 +12,7 @@ import carpool.link.{Digest, RefusedException}
 import carpool.node.StoreClient
 import carpool.pool.{Output, StageReport, StageSize, StoredFile}
 import carpool.spark.plan.{JobPlan, Stage}
-import carpool.spark.task.PartWriter
+import carpool.spark.task.{PartWriter, Written}
 
 /** One try at a job: from claiming its stages to an output that is fit to commit. */
 private final class JobRun(
@@ -27,6 +27,8 @@ private final class JobRun(
   private val earlier = last.lineage.init
   private val result = Promise[Output]()
   private var publication = Option.empty[Publication]
+  private var printout = Option.empty[Printout]
+  private var counted = Map.empty[(Int, Part), Map[String, Long]]
   private var seconds = 0.0
   private var size = Option.empty[StageSize]
   private var unused = Seq.empty[Digest]
@@ -40,6 +42,13 @@ private final class JobRun(
   }
 
   def progress: String = s"${earlier.count(runs.isReady)} of ${earlier.size + 1} stages"
+
+  /** What its tasks have printed since the last call. Not after [[close]]. */
+  def takePrinted(): Seq[String] =
+    (earlier.flatMap(runs.started).flatMap(_.printout) ++ printout).flatMap(_.take())
+
+  /** Did the nodes that mapped some input disagree? Not after [[close]]. */
+  def replicasDiffered: Boolean = earlier.flatMap(runs.started).exists(_.replicasDiffered)
 
   def cancel(): Unit = result.tryFailure(new StageFailure(Blame.FINAL, "the job was replaced"))
 
@@ -61,18 +70,30 @@ private final class JobRun(
   private def publish(inputs: StageInputs): Future[Output] =
     if (result.isCompleted) result.future
     else {
-      val writer = PartWriter(last.schema)
+      val writer = PartWriter(plan.format)
       val priority = tactics(last).priority
-      val work = new SparkWork[Part, Part](cluster, s"$last", priority, inputs, writer, identity)
+      val work = new SparkWork[Written, Part](cluster, s"$last", priority, inputs, writer, note)
+      printout = Some(inputs.printout)
       val startMillis = cluster.loop.nowMillis
       publication = Some(new Publication(cluster.pod, work, twinning(inputs), copy))
       publication.get.start().asScala.map { parts =>
         seconds = (cluster.loop.nowMillis - startMillis) / 1000.0
         size = Some(work.size(0))
-        val files = parts.asScala.map(p => file(PartWriter.fileName(p.input), p.part, p.holders))
-        new Output(plan.stages.id.hex, files.asJava)
+        manifest(parts.asScala.toSeq)
       }
     }
+
+  private def manifest(parts: Seq[Publication.Kept]): Output = {
+    val files = parts.map(p => file(plan.format.fileName(p.input), p.part, p.holders))
+    val counts = parts.flatMap(p => counted.getOrElse(p.input -> p.part, Nil))
+    val totals = counts.groupMapReduce(_._1)(_._2)(_ + _).view.mapValues(Long.box).toMap
+    new Output(plan.stages.id.hex, files.asJava, plan.format.columns.json, totals.asJava)
+  }
+
+  private def note(written: Written): Part = {
+    if (written.counters.nonEmpty) counted += (written.input -> written.part) -> written.counters
+    written.part
+  }
 
   private def twinning(inputs: StageInputs): Twinning = new Twinning {
     private val shuffles = inputs.alignedShuffles.filter(_ => plan.isRepeatable)

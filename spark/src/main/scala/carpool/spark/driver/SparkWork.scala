@@ -113,6 +113,7 @@ private final class SparkWork[W, R](
     case None =>
       cpuNanos += outcome.cpuNanos
       inputsTimed += outcome.results.size
+      task.inputs.asScala.lazyZip(outcome.printed).foreach(stage.printout.add(_, _))
       task.finished(outcome.results.map(read).asJava)
     case Some(failure) =>
       if (failure.blame == Blame.INPUT) partitionsOf(task).foreach(_._1.distrust(task.node))

@@ -37,6 +37,8 @@ private final class StageInputs(
   private val reads: IndexedSeq[Seq[BlockSource]] =
     bound.rows.partitions.indices.map(sourcesOf(bound.rows, _))
 
+  val printout = new Printout(describe)
+
   def count: Int = reads.size
 
   def tables: Seq[String] = stage.scans.map(_.snapshot.table.name).distinct

@@ -72,6 +72,10 @@ private final class StageRun(
   /** The name of its data on the nodes, once it has any. */
   def storedAs: Option[Digest] = shuffle.map(_.id)
 
+  def printout: Option[Printout] = prepared.value.flatMap(_.toOption).map(_._2.printout)
+
+  def replicasDiffered: Boolean = shuffle.exists(_.replicasDiffered)
+
   def cancel(): Unit = {
     cancelled = true
     shuffle.foreach(_.cancel())

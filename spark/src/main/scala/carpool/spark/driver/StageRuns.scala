@@ -63,8 +63,9 @@ private final class StageRuns(cluster: Cluster) {
     }
   }
 
-  def isReady(stage: Stage): Boolean =
-    entries.get(stage.id).flatMap(_.run).exists(_.ready.isCompleted)
+  def started(stage: Stage): Option[StageRun] = entries.get(stage.id).flatMap(_.run)
+
+  def isReady(stage: Stage): Boolean = started(stage).exists(_.ready.isCompleted)
 
   /**
    * Runs all that the stage needs, and binds it. Also gives the name for its data, which covers the

@@ -26,6 +26,7 @@ private final class Submission(
   private var lastWrite: Future[Any] = Future.unit
   private var lastProgress = ""
   private var cancelled = false
+  private var isRepeatable = true
 
   def name: String = record.job.name
 
@@ -51,6 +52,8 @@ private final class Submission(
     if (cancelled) started.cancel()
     started.output.transformWith { outcome =>
       val isWorthKeeping = outcome.isFailure && !cancelled && !isIrreproducible(outcome)
+      log(started.takePrinted())
+      isRepeatable = started.plan.isRepeatable && !started.replicasDiffered
       val reports = started.close(isWorthKeeping)
       finish(outcome, reports, started.plan.decisions).andThen(_ => started.deleteData())
     }
@@ -64,11 +67,12 @@ private final class Submission(
     started.start()
   }
 
-  def showProgress(): Unit =
-    run.filterNot(_.output.isCompleted).map(_.progress).filter(_ != lastProgress).foreach { text =>
-      lastProgress = text
-      write(_.withProgress(text))
-    }
+  def showProgress(): Unit = run.filterNot(_.output.isCompleted).foreach { started =>
+    log(started.takePrinted())
+    val text = started.progress
+    if (text != lastProgress) write(_.withProgress(text))
+    lastProgress = text
+  }
 
   private def finish(outcome: Try[Output], reports: Seq[StageReport], decisions: Decisions) = {
     def charged(now: JobRecord) = now
@@ -77,7 +81,7 @@ private final class Submission(
     outcome match {
       case _ if cancelled => Future.unit
       case Success(output) =>
-        val notes = Seq(NotRepeatable).filter(_ => run.exists(!_.plan.isRepeatable)).asJava
+        val notes = Seq(NotRepeatable).filter(_ => !isRepeatable).asJava
         write { now =>
           // A later night took this job over, and expects the tables as they were by then.
           if (now.night != night.id && !planner.tablesAreUnchanged(decisions)) {
@@ -107,11 +111,15 @@ private final class Submission(
     .withProgress("")
     .withSeconds(math.max(0, System.currentTimeMillis() - night.submittedAtMillis) / 1000.0)
 
-  /** Writes go in order. One that comes after the job's text was replaced changes nothing. */
-  private def write(change: JobRecord => JobRecord): Future[Unit] = {
-    val done = lastWrite.transformWith { _ =>
-      cluster.background[Unit](cluster.attempt.update(name, record.job, change(_)))
-    }
+  /** One that comes after the job's text was replaced changes nothing. */
+  private def write(change: JobRecord => JobRecord): Future[Unit] =
+    inOrder(cluster.attempt.update(name, record.job, change(_)))
+
+  private def log(lines: Seq[String]): Unit =
+    if (lines.nonEmpty) inOrder(cluster.pool.journal.logs.append(name, lines.mkString("\n")))
+
+  private def inOrder(body: => Unit): Future[Unit] = {
+    val done = lastWrite.transformWith(_ => cluster.background(body))
     lastWrite = done
     done
   }

@@ -61,7 +61,8 @@ object Source {
     "parquet" -> Map("parquet.page.verify-checksum.enabled" -> "true"),
     "csv" -> Map("header" -> "true", "inferSchema" -> "true"),
     "json" -> Map("mode" -> "DROPMALFORMED"),
-    "text" -> Map.empty[String, String]
+    // Or a carriage return would end a line too, and be lost.
+    "text" -> Map("lineSep" -> "\n")
   )
 
   /** Lists a file or folder and, unless `ddl` gives the columns, infers them. */

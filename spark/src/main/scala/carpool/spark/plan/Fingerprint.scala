@@ -57,6 +57,7 @@ private final class PlanWalk(numbers: mutable.Map[Any, Int]) {
     case null => text("null")
     case plan: SparkPlan => addPlan(plan)
     case expression: Expression => addExpression(expression)
+    case named: Identified => node("identified", named.identity)
     case dataType: DataType => addType(dataType)
     case id: ExprId => node("id", numbers.getOrElseUpdate(id, numbers.size))
     case _: QueryContext => text("a place in the query's text, for error messages")

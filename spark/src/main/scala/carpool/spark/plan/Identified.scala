@@ -1,6 +1,6 @@
 package carpool.spark.plan
 
-/** A leaf of a plan that names its own data, for [[Fingerprint]]. */
+/** A leaf of a plan, or a value in one, that names its own data, for [[Fingerprint]]. */
 trait Identified {
 
   /**

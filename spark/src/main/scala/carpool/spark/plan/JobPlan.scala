@@ -4,6 +4,8 @@ import scala.jdk.CollectionConverters._
 
 import carpool.pool.{Decisions, Job, Table, UserError}
 import carpool.spark.output.ParquetPart
+import carpool.spark.stream.StreamPlan
+import carpool.spark.task.PartFormat
 import org.apache.spark.sql.{classic, AnalysisException, Encoders, SparkSession}
 import org.apache.spark.sql.catalyst.plans.logical.{
   Command,
@@ -24,7 +26,8 @@ import org.apache.spark.sql.internal.SQLConf
 final class JobPlan private (
     val physical: SparkPlan,
     val decisions: Decisions,
-    val isRepeatable: Boolean
+    val isRepeatable: Boolean,
+    val format: PartFormat
 ) {
 
   /** The last of the stages that the job has by itself. Its id names the job's output. */
@@ -45,19 +48,50 @@ object JobPlan {
   ): JobPlan = {
     val session = root.newSession().asInstanceOf[classic.SparkSession]
     session.withActive {
-      session.experimental.extraStrategies = Seq(StoredTable.Strategy)
-      session.experimental.extraOptimizations = Seq(DistinctsInQueryOrder)
-      val query = analyse(session, job, tables)
-      if (query.analyzed.collectWithSubqueries { case loop: UnionLoop => loop }.nonEmpty) {
-        throw new UserError("WITH RECURSIVE is not supported: unroll it, or use several jobs")
+      job.kind match {
+        case Job.SQL => ofSql(session, job, tables, decide)
+        case Job.STREAM => ofStream(new StreamPlan(job), tables, decide)
+        case other => throw new UserError(s"this pool can't run a job of the kind '$other'")
       }
-      ParquetPart.check(query.analyzed.schema)
-      val read = query.analyzed.collectWithSubqueries { case table: StoredTable => table.snapshot }
-      val decisions = decide(read.distinct)
-      session.conf.set(SQLConf.SHUFFLE_PARTITIONS.key, decisions.partitions.toLong)
-      new JobPlan(prepare(query.executedPlan), decisions, isRepeatable(query.analyzed))
     }
   }
+
+  private def ofStream(job: StreamPlan, tables: Seq[Table], decide: Seq[Snapshot] => Decisions) = {
+    val inputs = job.inputs.map { name =>
+      new Snapshot(tables.find(_.name == name).getOrElse(throw noSuchTable(name)))
+    }
+    val decisions = decide(inputs)
+    val physical = prepare(job.physical(inputs, decisions.partitions))
+    new JobPlan(physical, decisions, isRepeatable = true, PartFormat.Text)
+  }
+
+  private def ofSql(
+      session: classic.SparkSession,
+      job: Job,
+      tables: Seq[Table],
+      decide: Seq[Snapshot] => Decisions
+  ) = {
+    session.experimental.extraStrategies = Seq(StoredTable.Strategy)
+    session.experimental.extraOptimizations = Seq(DistinctsInQueryOrder)
+    val query = analyse(session, job, tables)
+    if (query.analyzed.collectWithSubqueries { case loop: UnionLoop => loop }.nonEmpty) {
+      throw new UserError("WITH RECURSIVE is not supported: unroll it, or use several jobs")
+    }
+    ParquetPart.check(query.analyzed.schema)
+    val read = query.analyzed.collectWithSubqueries { case table: StoredTable => table.snapshot }
+    val decisions = decide(read.distinct)
+    session.conf.set(SQLConf.SHUFFLE_PARTITIONS.key, decisions.partitions.toLong)
+    val physical = prepare(query.executedPlan)
+    new JobPlan(
+      physical,
+      decisions,
+      isRepeatable(query.analyzed),
+      PartFormat.Parquet(physical.schema)
+    )
+  }
+
+  private def noSuchTable(name: String) =
+    new UserError(s"there is no table $name: see `carpool tables`, or `carpool load` it")
 
   def segmentsOf(tables: Seq[Snapshot]): java.util.Map[String, java.util.List[String]] =
     tables.map(snapshot => snapshot.table.name -> snapshot.segmentIds.asJava).toMap.asJava
@@ -77,8 +111,7 @@ object JobPlan {
     try query.assertAnalyzed()
     catch {
       case e: AnalysisException if e.getCondition == "TABLE_OR_VIEW_NOT_FOUND" =>
-        val name = e.getMessageParameters.get("relationName")
-        throw new UserError(s"there is no table $name: see `carpool tables`, or `carpool load` it")
+        throw noSuchTable(e.getMessageParameters.get("relationName"))
     }
     query
   }

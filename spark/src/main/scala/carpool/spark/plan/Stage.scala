@@ -5,6 +5,7 @@ import scala.jdk.CollectionConverters._
 import carpool.link.Digest
 import carpool.pool.{StoredFile, UserError}
 import carpool.spark.Settings
+import carpool.spark.stream.PipeExec
 import carpool.spark.task._
 import carpool.spark.window.CompiledWindows
 import org.apache.spark.rdd.RDD
@@ -91,6 +92,8 @@ final class Stage(
       case StageBroadcast(stage, mode, output) =>
         val blocks = plan.session.sparkContext.broadcast(binder.fetch(stage))
         RowsBroadcastExec(output, new RowsBroadcast(blocks, stage.schema, mode))
+      case pipe @ PipeExec(script, _, _) =>
+        pipe.copy(script = script.copy(files = script.files.from(binder.chunk)))
     }
     // These change no row, which is why the id need not know of them.
     val faster = UtcArithmetic(CompiledWindows(RedundantSteps(bound)))

@@ -1,7 +1,6 @@
 package carpool.spark.task
 
 import java.io.IOException
-import java.lang.management.ManagementFactory
 
 import scala.util.Using
 
@@ -16,8 +15,13 @@ import org.apache.spark.memory.SparkOutOfMemoryError
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 
-/** Either why a task failed, or its result for each input and its thread's time for them. */
-final case class Outcome[R](failure: Option[StageFailure], results: Seq[R], cpuNanos: Long = 0)
+/** Either why a task failed, or each input's result and printed lines, and the time for them. */
+final case class Outcome[R](
+    failure: Option[StageFailure],
+    results: Seq[R],
+    printed: Seq[Seq[String]] = Nil,
+    cpuNanos: Long = 0
+)
 
 /**
  * One partition for each task: it runs some of a stage's inputs in turn. A failure comes back as a
@@ -38,8 +42,7 @@ final class TaskRDD[R](
 
   override def compute(split: Partition, task: TaskContext): Iterator[Outcome[R]] =
     try {
-      val clock = ManagementFactory.getThreadMXBean
-      val startNanos = clock.getCurrentThreadCpuTime
+      val startNanos = TaskNotes.cpuNanos
       val mine = split.asInstanceOf[TaskRDD.Inputs]
       val node = LocalNode.of(mine.node)
       val results = node.work(Using.resource(writer.open(node)) { out =>
@@ -47,15 +50,15 @@ final class TaskRDD[R](
           def pass() = Tasks.asPartition(task, input.index, inputs, node.requireRoom _) { own =>
             out.write(input.index, rows.iterator(input, own))
           }
-          Seq.fill(writer.passes)(pass()).last
+          Seq.fill(writer.passes)(pass() -> TaskNotes.takePrinted()).last
         }
       })
-      Iterator(Outcome(None, results, clock.getCurrentThreadCpuTime - startNanos))
+      Iterator(Outcome(None, results.map(_._1), results.map(_._2), TaskNotes.cpuNanos - startNanos))
     } catch {
       case killed: TaskKilledException => throw killed
       case e @ (_: Exception | _: SparkOutOfMemoryError | _: StackOverflowError) =>
         Iterator(Outcome(Some(TaskRDD.blame(e)), Nil))
-    }
+    } finally TaskNotes.takePrinted()
 }
 
 object TaskRDD extends Logging {

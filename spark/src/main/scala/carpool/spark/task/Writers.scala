@@ -7,6 +7,7 @@ import carpool.exchange.driver.Part
 import carpool.link.Digest
 import carpool.spark.columnar.{BlockSink, PartitionedEncoder}
 import carpool.spark.output.ParquetPart
+import carpool.spark.stream.Counters
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.types.StructType
 
@@ -76,16 +77,15 @@ final case class SampleWriter(schema: StructType, router: Router) extends InputW
   override def passes: Int = 3
 
   override def open(node: LocalNode): InputWriter.Open[Sample] = new InputWriter.Open[Sample] {
-    private val clock = java.lang.management.ManagementFactory.getThreadMXBean
     private var bytes = 0L
     private var fastest = Map.empty[Int, Long].withDefaultValue(Long.MaxValue)
     private val encoder = new RoutedEncoder(schema, router, (_, _, _, length) => bytes += length)
 
     override def write(input: Int, rows: Iterator[InternalRow]): Sample = {
-      val start = clock.getCurrentThreadCpuTime
+      val start = TaskNotes.cpuNanos
       bytes = 0
       encoder.encode(input, rows)
-      fastest += input -> math.min(fastest(input), clock.getCurrentThreadCpuTime - start)
+      fastest += input -> math.min(fastest(input), TaskNotes.cpuNanos - start)
       Sample(fastest(input), bytes)
     }
 
@@ -93,19 +93,17 @@ final case class SampleWriter(schema: StructType, router: Router) extends InputW
   }
 }
 
+/** An input's output file, and the counters that came with its rows. */
+final case class Written(input: Int, part: Part, counters: Map[String, Long])
+
 /** Makes an output file of each input. */
-final case class PartWriter(schema: StructType) extends InputWriter[Part] {
-  override def open(node: LocalNode): InputWriter.Open[Part] = (input, rows) =>
-    if (PartWriter.isWritten(input, rows)) node.keep(ParquetPart.write(rows, schema, _))
-    else Part.NONE
-}
-
-object PartWriter {
-
-  /** The first part is written even if it is empty, so that an empty result has its schema. */
-  def isWritten(input: Int, rows: Iterator[InternalRow]): Boolean = input == 0 || rows.hasNext
-
-  def fileName(input: Int): String = f"part-$input%05d.parquet"
+final case class PartWriter(format: PartFormat) extends InputWriter[Written] {
+  override def open(node: LocalNode): InputWriter.Open[Written] = { (input, rows) =>
+    val counters = new Counters
+    val part =
+      if (format.isWritten(input, rows)) node.keep(format.write(rows, _, counters)) else Part.NONE
+    Written(input, part, counters.toMap)
+  }
 }
 
 /** Writes each input as an output file would be written, deletes it, and gives its row count. */

@@ -18,6 +18,9 @@ object Tasks {
       ).flatMap { case (option, value) => Seq(option, value) }
     )
 
+  /** Throws if the task was killed, or its `check` fails. From any thread. */
+  def throwIfStopped(task: TaskContext): Unit = task.killTaskIfInterrupted()
+
   /**
    * Runs `body` as if it were a task of its own for that partition. So an input sees the same
    * partition id on every holder, however inputs are packed into tasks, and its operators give back

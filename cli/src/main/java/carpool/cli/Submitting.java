@@ -1,0 +1,83 @@
+package carpool.cli;
+
+import carpool.cli.host.LocalPool;
+import carpool.cli.job.NightWatch;
+import carpool.cli.job.Shipping;
+import carpool.cli.night.JobOrder;
+import carpool.cli.night.NightOrder;
+import carpool.cli.text.Progress;
+import carpool.pool.Job;
+import carpool.pool.Night;
+import carpool.pool.Pool;
+import carpool.pool.UserError;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+
+/** The options and the work that all commands which submit a night have in common. */
+final class Submitting {
+  @Option(
+      names = "--coding",
+      paramLabel = "auto|1..4",
+      defaultValue = "auto",
+      description =
+          "How many nodes map each chunk, in every stage that can be coded. Default: auto.")
+  private Coding coding;
+
+  @Option(names = "--no-share", description = "Keep jobs from sharing work.")
+  private boolean noShare;
+
+  @Option(names = "--again", description = "Reuse nothing from earlier runs.")
+  private boolean again;
+
+  @Option(names = "--detach", description = "Return once it is submitted, and print its id.")
+  private boolean detach;
+
+  /** Returns the exit status. */
+  int run(LocalPool local, NightOrder order) throws IOException, InterruptedException {
+    int nodes = local.spec().nodes().size();
+    if (coding.r() >= nodes) {
+      throw new UserError(
+          "--coding %d needs at least %d nodes, and this pool has %d. Use a lower --coding."
+              .formatted(coding.r(), coding.r() + 1, nodes));
+    }
+    try (Pool pool = PoolCommand.connect(local);
+        var progress = new Progress()) {
+      Night night = submit(pool, order);
+      if (detach) {
+        System.out.println(night.id());
+        return ExitCode.OK;
+      }
+      int failures = new NightWatch(local, pool, night, progress).await();
+      if (failures > 0) {
+        throw new UserError("%d of %d jobs failed.".formatted(failures, night.jobs().size()));
+      }
+      return ExitCode.OK;
+    }
+  }
+
+  private Night submit(Pool pool, NightOrder order) throws IOException {
+    try (var shipping = new Shipping(pool)) {
+      List<Job> jobs = new ArrayList<>();
+      for (JobOrder job : order.jobs()) {
+        jobs.add(job.job().withFiles(shipping.ship(job.files())));
+      }
+      var night =
+          new Night(
+              UUID.randomUUID().toString(),
+              jobs,
+              coding.r(),
+              !noShare,
+              again,
+              System.currentTimeMillis(),
+              order.name(),
+              order.deadlineMillis(),
+              order.priorities());
+      shipping.submit(night);
+      return night;
+    }
+  }
+}

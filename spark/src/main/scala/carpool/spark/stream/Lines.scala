@@ -1,0 +1,91 @@
+package carpool.spark.stream
+
+import java.io.{InputStream, OutputStream}
+import java.util.Arrays
+
+import carpool.pool.UserError
+import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.catalyst.expressions.{AttributeReference, GenericInternalRow}
+import org.apache.spark.sql.types.StringType
+import org.apache.spark.unsafe.types.UTF8String
+
+/**
+ * A script's lines as rows. The key ends at the first tab, and the value is null if there is none,
+ * so a line comes back byte for byte. Neither need be UTF-8.
+ */
+object Lines {
+  def columns(): Seq[AttributeReference] =
+    Seq("key", "value").map(AttributeReference(_, StringType)())
+
+  def toRow(line: Array[Byte]): InternalRow = {
+    var tab = 0
+    while (tab < line.length && line(tab) != '\t') tab += 1
+    val value =
+      if (tab == line.length) null else UTF8String.fromBytes(line, tab + 1, line.length - tab - 1)
+    new GenericInternalRow(Array[Any](UTF8String.fromBytes(line, 0, tab), value))
+  }
+
+  /** Writes the lines and adds up the counters that travel among them. Returns how many lines. */
+  def write(rows: Iterator[InternalRow], out: OutputStream, counters: Counters): Long = {
+    var count = 0L
+    rows.foreach { row =>
+      if (Counters.isCounter(row)) counters.add(row)
+      else {
+        out.write(row.getUTF8String(0).getBytes)
+        if (!row.isNullAt(1)) {
+          out.write('\t')
+          out.write(row.getUTF8String(1).getBytes)
+        }
+        out.write('\n')
+        count += 1
+      }
+    }
+    count
+  }
+
+  /** Of a job's data, which can't be cut short. */
+  def read(in: InputStream): Iterator[Array[Byte]] = new Reader(in, MostLineBytes + 1).tapEach {
+    line =>
+      if (line.length > MostLineBytes) {
+        throw new UserError(
+          s"a line is longer than ${MostLineBytes >> 20} MiB: is a newline missing?"
+        )
+      }
+  }
+
+  private val MostLineBytes = 128 << 20
+
+  /** Lines without their newlines, each cut to `mostBytes`. The last one needs no newline. */
+  final class Reader(in: InputStream, mostBytes: Int) extends Iterator[Array[Byte]] {
+    private val buffer = new Array[Byte](1 << 16)
+    private var position = 0
+    private var limit = 0
+    private var line = new Array[Byte](256)
+
+    override def hasNext: Boolean = {
+      if (position == limit) {
+        position = 0
+        limit = in.read(buffer)
+      }
+      limit > 0
+    }
+
+    override def next(): Array[Byte] = {
+      var length = 0
+      var ended = false
+      while (!ended && hasNext) {
+        var end = position
+        while (end < limit && buffer(end) != '\n') end += 1
+        val taken = math.min(end - position, mostBytes - length)
+        if (length + taken > line.length) {
+          line = Arrays.copyOf(line, math.min(2 * (length + taken), mostBytes))
+        }
+        System.arraycopy(buffer, position, line, length, taken)
+        length += taken
+        ended = end < limit
+        position = if (ended) end + 1 else end
+      }
+      Arrays.copyOf(line, length)
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package carpool.spark.stream
+
+import java.lang.ProcessBuilder.Redirect
+import java.nio.file.Path
+
+import scala.jdk.CollectionConverters._
+
+/**
+ * A shell command and all that it starts. They end when the command does, when this is closed, or
+ * when this process ends, however that happens: a guard kills their group once its stdin closes.
+ *
+ * @param environment all that the command gets
+ */
+private final class ProcessTree(command: String, folder: Path, environment: Map[String, String])
+    extends AutoCloseable {
+  val root: Process = ProcessTree.whileNoneStarts {
+    val builder = new ProcessBuilder("setsid", "/bin/sh", "-c", command).directory(folder.toFile)
+    builder.environment.clear()
+    builder.environment.putAll(environment.asJava)
+    builder.start()
+  }
+
+  // In a group of its own too, so that it outlives a kill of the node's.
+  private val guard =
+    try
+      ProcessTree.whileNoneStarts {
+        new ProcessBuilder("setsid", "/bin/sh", "-c", s"read _; kill -s KILL -- -${root.pid}")
+          .redirectOutput(Redirect.DISCARD)
+          .redirectError(Redirect.DISCARD)
+          .start()
+      }
+    catch {
+      case failure: Throwable =>
+        root.destroyForcibly()
+        throw failure
+    }
+
+  // What it left in the background would keep its pipes open.
+  root.onExit.thenRun(() => close())
+
+  /** From any thread, any number of times. */
+  override def close(): Unit = {
+    root.toHandle.destroyForcibly()
+    guard.getOutputStream.close()
+    guard.waitFor()
+  }
+}
+
+private object ProcessTree {
+
+  /**
+   * A process that is starting holds every file that we have open, and Linux won't run a file that
+   * is open for writing. So a script must be written while none starts.
+   */
+  def whileNoneStarts[T](body: => T): T = synchronized(body)
+}

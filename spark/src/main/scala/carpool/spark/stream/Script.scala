@@ -1,0 +1,57 @@
+package carpool.spark.stream
+
+import java.nio.file.Files
+
+import scala.util.Using
+
+import carpool.exchange.Folders
+import org.apache.spark.TaskContext
+import org.apache.spark.sql.catalyst.InternalRow
+
+/**
+ * A streaming job's mapper, combiner or reducer.
+ *
+ * @param environment the job's own variables, which prevail
+ */
+final case class Script(
+    role: String,
+    command: String,
+    environment: Map[String, String],
+    files: ShippedFiles
+) {
+
+  /** Runs it to its end in a folder of its own, and gives its lines and then the counters. */
+  def run(rows: Iterator[InternalRow], task: TaskContext): Iterator[InternalRow] = {
+    rows.hasNext // A sort does its work now, before the script's silence is timed.
+    val scratch = Files.createTempDirectory("script")
+    task.addTaskCompletionListener[Unit](_ => Folders.delete(scratch))
+    val (folder, spool) = (Files.createDirectory(scratch.resolve("work")), scratch.resolve("lines"))
+    files.unpackInto(folder)
+    val counters = new Counters
+    val all = Script.standardEnvironment(folder.toString, task.partitionId()) ++ environment
+    Using.resource(new ProcessTree(command, folder, all)) { tree =>
+      new ScriptRun(this, tree, task).complete(rows, spool, counters)
+    }
+    val in = Files.newInputStream(spool)
+    task.addTaskCompletionListener[Unit](_ => in.close())
+    Lines.read(in).map(Lines.toRow) ++ counters.toRows
+  }
+
+  override def toString: String = s"the $role `$command`"
+}
+
+private object Script {
+
+  /** Of the node's own variables only PATH is passed on. Replicas must all see the same world. */
+  private def standardEnvironment(folder: String, partition: Int) = Map(
+    "PATH" -> s"${sys.env.getOrElse("PATH", "/usr/bin:/bin")}:$folder",
+    "HOME" -> folder,
+    "TMPDIR" -> folder,
+    "TZ" -> "UTC",
+    // Tools then take any bytes, and Python reads UTF-8 without choking on what isn't.
+    "LC_ALL" -> "C",
+    // Or the order of a Python set would differ from replica to replica.
+    "PYTHONHASHSEED" -> "0",
+    "mapreduce_task_partition" -> partition.toString
+  )
+}

@@ -1,0 +1,111 @@
+package carpool.spark.stream
+
+import java.io.{FilterInputStream, IOException, InputStream, OutputStream}
+import java.nio.file.{Files, Path}
+import java.util.concurrent.{CompletableFuture, TimeUnit}
+import java.util.concurrent.atomic.{AtomicInteger, AtomicReference}
+
+import scala.util.Using
+
+import carpool.pool.UserError
+import carpool.spark.task.TaskNotes
+import org.apache.spark.TaskContext
+import org.apache.spark.scheduler.carpool.Tasks
+import org.apache.spark.sql.catalyst.InternalRow
+
+/**
+ * One run of a script. The task's thread feeds it while two others drain its stdout, to a file, and
+ * its stderr. So no order of reading and writing can hang it, and Spark's rows stay on one thread.
+ */
+private final class ScriptRun(script: Script, tree: ProcessTree, task: TaskContext) {
+  import ScriptRun._
+
+  private val process = tree.root
+  private val failure = new AtomicReference[Throwable]
+  private val silentTicks = new AtomicInteger
+
+  /** Returns once all its lines are in `spool`. Throws [[UserError]] if the script failed. */
+  def complete(rows: Iterator[InternalRow], spool: Path, counters: Counters): Unit = {
+    val stderr = new Stderr(counters)
+    val startNanos = System.nanoTime()
+    val helpers = Seq(
+      inBackground(Using.resource(heard(process.getInputStream))(Files.copy(_, spool))),
+      inBackground(Using.resource(heard(process.getErrorStream))(stderr.read)),
+      inBackground(watch())
+    )
+    val stdin = new java.io.BufferedOutputStream(new Stdin, 1 << 16)
+    Using.resource(stdin)(Lines.write(rows, _, counters))
+    helpers.foreach(_.join())
+    TaskNotes.spentOutside(System.nanoTime() - startNanos)
+    Option(failure.get).foreach(throw _)
+    val said = if (stderr.tail.isEmpty) "" else s" Its stderr ended:\n${stderr.tail}"
+    if (silentTicks.get > MostSilentTicks) {
+      throw new UserError(s"$script read and wrote nothing for $MostSilentMinutes minutes.$said")
+    }
+    if (process.exitValue != 0) {
+      val hint = if (process.exitValue == NotFound) " Is it shipped, with --files?" else ""
+      throw new UserError(s"$script ended with status ${process.exitValue}.$hint$said")
+    }
+    stderr.tail.linesIterator.foreach(line => TaskNotes.print(s"${script.role}: $line"))
+  }
+
+  /** Counts ticks and not time, so that a pause of the node is not held against the script. */
+  private def watch(): Unit = while (!process.waitFor(TickMillis, TimeUnit.MILLISECONDS)) {
+    Tasks.throwIfStopped(task)
+    if (silentTicks.incrementAndGet() > MostSilentTicks) tree.close()
+  }
+
+  private def inBackground(body: => Unit): CompletableFuture[Void] = {
+    val guarded: Runnable = () =>
+      try body
+      catch {
+        case e: Throwable =>
+          failure.compareAndSet(null, e)
+          tree.close()
+      }
+    CompletableFuture.runAsync(guarded, Threads)
+  }
+
+  private def heard(in: InputStream): InputStream = new FilterInputStream(in) {
+    override def read(bytes: Array[Byte], offset: Int, length: Int): Int = {
+      val count = super.read(bytes, offset, length)
+      if (count > 0) silentTicks.set(0)
+      count
+    }
+  }
+
+  /** A script may stop reading, as `head` does. Its exit status says whether that is a failure. */
+  private final class Stdin extends OutputStream {
+    private var isOpen = true
+
+    override def write(byte: Int): Unit = write(Array(byte.toByte), 0, 1)
+
+    override def write(bytes: Array[Byte], offset: Int, length: Int): Unit = whileOpen {
+      process.getOutputStream.write(bytes, offset, length)
+      silentTicks.set(0)
+    }
+
+    override def close(): Unit = whileOpen(process.getOutputStream.close())
+
+    private def whileOpen(step: => Unit): Unit =
+      try if (isOpen) step
+      catch { case _: IOException => isOpen = false }
+  }
+}
+
+private object ScriptRun {
+  private val TickMillis = 200L
+
+  /** As Hadoop's `mapreduce.task.timeout`. */
+  private val MostSilentMinutes = 10
+  private val MostSilentTicks = TimeUnit.MINUTES.toMillis(MostSilentMinutes) / TickMillis
+
+  /** The shell's status for a command that it can't find. */
+  private val NotFound = 127
+
+  private val Threads = java.util.concurrent.Executors.newCachedThreadPool { work =>
+    val thread = new Thread(work, "script")
+    thread.setDaemon(true)
+    thread
+  }
+}

@@ -1,0 +1,69 @@
+package carpool.spark.stream
+
+import scala.jdk.CollectionConverters._
+
+import carpool.pool.{Job, StreamSpec}
+import carpool.spark.plan.{ChunkScan, Snapshot}
+import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.plans.physical.HashPartitioning
+import org.apache.spark.sql.catalyst.types.DataTypeUtils
+import org.apache.spark.sql.execution._
+import org.apache.spark.sql.execution.exchange.ShuffleExchangeExec
+import org.apache.spark.sql.types.StringType
+
+/** A streaming job as a physical plan, so that it is cut, coded and resumed as any other is. */
+final class StreamPlan(job: Job) {
+  private val spec = StreamSpec.of(job)
+  private val files = ShippedFiles(job.files.asScala.toSeq)
+
+  def inputs: Seq[String] = spec.inputs.asScala.toSeq
+
+  /** @param partitions how many reducers, unless the job says */
+  def physical(tables: Seq[Snapshot], partitions: Int): SparkPlan = {
+    val reducers = Option(spec.reducers).fold(partitions)(_.toInt)
+    val mapped = tables.map(map) match {
+      case Seq(only) => only
+      case several => UnionExec(several)
+    }
+    if (reducers == 0) mapped
+    else {
+      // Sorted before they travel too: replicas then agree whatever order the mapper wrote in.
+      val combined = Option(spec.combiner).foldLeft(sorted(mapped)) { (lines, command) =>
+        sorted(pipe("combiner", command, lines))
+      }
+      val byKey = HashPartitioning(combined.output.take(1), reducers)
+      Option(spec.reducer).foldLeft(sorted(ShuffleExchangeExec(byKey, combined))) {
+        (lines, command) => pipe("reducer", command, lines)
+      }
+    }
+  }
+
+  private def map(table: Snapshot): SparkPlan = {
+    val columns = DataTypeUtils.toAttributes(table.schema)
+    val fields = columns.map { column =>
+      Coalesce(Seq(Cast(column, StringType, Some("UTC")), Literal(StreamPlan.Null)))
+    }
+    val line = Alias(ConcatWs(Literal("\t") +: fields), "key")()
+    val rows = ProjectExec(
+      Seq(line, Alias(Literal(null, StringType), "value")()),
+      ChunkScan(table, columns.indices, columns)
+    )
+    val names = Seq("mapreduce_map_input_file", "map_input_file").map(_ -> table.toString)
+    pipe("mapper", spec.mapper, rows, names: _*)
+  }
+
+  private def pipe(role: String, command: String, in: SparkPlan, more: (String, String)*) = {
+    val isMap = "mapreduce_task_ismap" -> (role != "reducer").toString
+    val environment = Map(isMap) ++ more ++ spec.environment.asScala
+    PipeExec(Script(role, command, environment, files), Lines.columns(), in): SparkPlan
+  }
+
+  private def sorted(lines: SparkPlan): SparkPlan =
+    SortExec(lines.output.map(SortOrder(_, Ascending)), global = false, lines)
+}
+
+private object StreamPlan {
+
+  /** As Hive writes it. */
+  private val Null = "\\N"
+}
