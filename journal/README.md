@@ -16,6 +16,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [Keeping the link to holders of the pool secret](link-security.md)
 - [Loading](load.md)
 - [Writing the output files](output-files.md)
+- [Pods at work: the leader, and executors that nodes share](pods.md)
 - [Real machines: what broke when the nodes stopped sharing a host](real-machines.md)
 - [How we sit on Spark](running-on-spark.md)
 - [Sharing a shuffle between jobs](sharing.md)

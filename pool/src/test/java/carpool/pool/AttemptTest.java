@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -43,6 +44,22 @@ class AttemptTest extends OneKeeper {
     assertThat(current.decidedKeys()).containsExactly("kept");
     assertThat(pool.membership().driver(0)).isEmpty();
     assertThat(pool.journal().job("j")).contains(JobRecord.queued(job, "one"));
+  }
+
+  @Test
+  void aPodCannotWriteAJobThatWasMovedAndAStaleLeaderCannotMoveItBack() {
+    pool.journal().submit(night("one", job));
+    Attempt first = pool.journal().takeOver(0);
+    Attempt second = pool.journal().takeOver(1);
+    JobRecord unposted = pool.journal().job("j").orElseThrow();
+    pool.journal().post(Map.of(unposted, new Posting(0, 1, 0, List.of())));
+    JobRecord posted = pool.journal().job("j").orElseThrow();
+
+    pool.journal().post(Map.of(posted, new Posting(1, 2, 0, List.of(0))));
+    pool.journal().post(Map.of(unposted, new Posting(0, 3, 0, List.of())));
+
+    assertThat(first.update("j", job, r -> completed(r, output))).isFalse();
+    assertThat(second.update("j", job, r -> completed(r, output))).isTrue();
   }
 
   @Test
