@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -20,6 +21,7 @@ import picocli.CommandLine.Parameters;
     footer = {
       "  carpool load scans data/scans",
       "  carpool load --format csv --schema 'id BIGINT, city STRING' depots depots.csv",
+      "  carpool load --pods 0,1 audits data/audits",
       "  carpool load --append scans data/today"
     })
 final class LoadCommand extends PoolCommand {
@@ -52,6 +54,16 @@ final class LoadCommand extends PoolCommand {
   @Option(names = "--append", description = "Add these rows to the table.")
   private boolean append;
 
+  @Option(
+      names = "--pods",
+      paramLabel = "POD",
+      split = ",",
+      description = {
+        "Store it only in these pods, and in one more if they are all on one host.",
+        "Default: every pod that has room; with --append, those that have the table."
+      })
+  private List<Integer> pods = List.of();
+
   @Parameters(index = "0", paramLabel = "TABLE", description = "The name that jobs know it by.")
   private String table;
 
@@ -70,6 +82,10 @@ final class LoadCommand extends PoolCommand {
     }
     if (append) {
       arguments.add("--append");
+    }
+    if (!pods.isEmpty()) {
+      arguments.add("--pods");
+      arguments.add(pods.stream().map(String::valueOf).collect(Collectors.joining(",")));
     }
     return Child.runSpark("carpool.spark.load.LoadMain", arguments);
   }

@@ -5,6 +5,7 @@ import carpool.cli.text.TextTable;
 import carpool.cli.text.Units;
 import carpool.pool.Json;
 import carpool.pool.Pool;
+import carpool.pool.PoolSpec;
 import carpool.pool.StoredFile;
 import carpool.pool.Table;
 import java.util.List;
@@ -20,38 +21,42 @@ final class TablesCommand extends PoolCommand {
 
   /**
    * @param bytes of one copy
-   * @param copies of the chunk that has the fewest
+   * @param copies of the chunk that has the fewest, in all pods together
+   * @param pods those that store all of it
    */
-  record Summary(String name, long rows, long bytes, int chunks, int copies) {
-    static Summary of(Table table) {
+  record Summary(String name, long rows, long bytes, int chunks, int copies, List<Integer> pods) {
+    static Summary of(Table table, PoolSpec pool) {
       List<StoredFile> chunks = table.chunks();
       return new Summary(
           table.name(),
           chunks.stream().mapToLong(StoredFile::rows).sum(),
           chunks.stream().mapToLong(StoredFile::bytes).sum(),
           chunks.size(),
-          chunks.stream().mapToInt(chunk -> chunk.holders().size()).min().orElse(0));
+          chunks.stream().mapToInt(chunk -> chunk.holders().size()).min().orElse(0),
+          pool.pods().stream().filter(pod -> table.inPod(pool, pod).isPresent()).toList());
     }
   }
 
   @Override
   int run(LocalPool local) {
     try (Pool pool = connect(local)) {
-      List<Summary> tables = pool.catalog().tables().stream().map(Summary::of).toList();
+      List<Summary> tables =
+          pool.catalog().tables().stream().map(table -> Summary.of(table, pool.spec())).toList();
       System.out.print(json ? Json.pretty(Map.of("tables", tables)) + "\n" : toText(tables));
       return ExitCode.OK;
     }
   }
 
   private static String toText(List<Summary> tables) {
-    var text = new TextTable("TABLE", ">ROWS", ">SIZE", ">CHUNKS", ">COPIES");
+    var text = new TextTable("TABLE", ">ROWS", ">SIZE", ">CHUNKS", ">COPIES", ">PODS");
     for (Summary table : tables) {
       text.row(
           table.name(),
           Units.count(table.rows()),
           Units.bytes(table.bytes()),
           table.chunks(),
-          table.copies());
+          table.copies(),
+          table.pods().size());
     }
     return text.toString();
   }

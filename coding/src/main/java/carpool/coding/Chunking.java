@@ -2,8 +2,13 @@ package carpool.coding;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 
 /** Cuts a table into chunks, without regard to any key, so that each batch gets its share. */
 public final class Chunking {
@@ -48,6 +53,47 @@ public final class Chunking {
             : sample(batches, fewChunks(rows, bytes, nodes), random);
     Collections.shuffle(chunks, random);
     return toRows(chunks, rows);
+  }
+
+  /**
+   * The holders, in another pod's layout, of chunks that were cut for {@code cutFor}. Chunks and
+   * batches are each laid end to end, those of large batches first, and a chunk goes to the batch
+   * that lies under its middle. So a layout of the same shape gets exactly its shares, and any
+   * other gets them to within a chunk.
+   */
+  public static List<List<Integer>> holdersIn(
+      Layout layout, Layout cutFor, List<Cut> cuts, long seed) {
+    Map<List<Integer>, Integer> ranks = new HashMap<>();
+    largestFirst(cutFor, seed).forEach(batch -> ranks.put(batch.holders(), ranks.size()));
+    List<Integer> inOrder =
+        IntStream.range(0, cuts.size())
+            .boxed()
+            .sorted(Comparator.comparing(i -> ranks.get(cuts.get(i).holders())))
+            .toList();
+    double rows = cuts.stream().mapToLong(Cut::rows).sum();
+    List<List<Integer>> holders = new ArrayList<>(Collections.nCopies(cuts.size(), null));
+    Iterator<Batch> batches = largestFirst(layout, seed).iterator();
+    Batch batch = batches.next();
+    double batchEnd = batch.share();
+    long startRow = 0;
+    for (int chunk : inOrder) {
+      double middle = (startRow + cuts.get(chunk).rows() / 2.0) / rows;
+      while (batchEnd < middle && batches.hasNext()) {
+        batch = batches.next();
+        batchEnd += batch.share();
+      }
+      holders.set(chunk, batch.holders());
+      startRow += cuts.get(chunk).rows();
+    }
+    return holders;
+  }
+
+  /** Equal batches are scattered, or taking every nth of them could miss a node. */
+  private static List<Batch> largestFirst(Layout layout, long seed) {
+    List<Batch> batches = new ArrayList<>(layout.batches());
+    Collections.shuffle(batches, new Random(seed));
+    batches.sort(Comparator.comparingDouble(Batch::share).reversed());
+    return batches;
   }
 
   /** What one chunk costs on the link in every shuffle, however little it holds. */

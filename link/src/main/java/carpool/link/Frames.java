@@ -1,5 +1,6 @@
 package carpool.link;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -21,6 +22,11 @@ public interface Frames {
    */
   default void afterArrivals(Runnable task) {
     task.run();
+  }
+
+  /** The most that fits one packet to these receivers, or to some of them: a crowd takes room. */
+  default int maxPayloadBytes(List<Integer> receivers) {
+    return maxPayloadBytes() - Header.excessBytes(receivers);
   }
 
   /**

@@ -46,7 +46,8 @@ public record MulticastProbe(
   public boolean isAnswered(List<Integer> witnesses, boolean byMulticast, int packetBytes)
       throws IOException, InterruptedException {
     try (UdpFrames frames =
-        UdpFrames.open(secret, -1, bindOrNull, group, byMulticast, nodes, payload -> {})) {
+        UdpFrames.open(
+            secret, -1, bindOrNull, Groups.single(group), byMulticast, nodes, payload -> {})) {
       int spareBytes = Math.max(0, frames.mtu() - packetBytes);
       int payloadBytes = Math.max(0, frames.maxPayloadBytes() - spareBytes);
       witnesses.forEach(node -> frames.send(new Blank(List.of(node), payloadBytes), new Meter()));

@@ -22,10 +22,12 @@ final class SocketFilter {
   private static final int LOAD_U16 = 0x28;
   private static final int JUMP_IF_GREATER = 0x25;
   private static final int JUMP_IF_EQUAL = 0x15;
+  private static final int JUMP_IF_ANY_BIT = 0x45;
   private static final int KEEP_BYTES = 0x06;
 
   private static final int UDP_HEADER_BYTES = 8;
-  private static final int INSTRUCTIONS = 2 + 2 * Header.USUAL_RECEIVERS + 2;
+  private static final int LIST_INSTRUCTIONS = 2 * Header.USUAL_RECEIVERS + 1;
+  private static final int INSTRUCTIONS = 2 + LIST_INSTRUCTIONS + 5 + 2;
 
   private SocketFilter() {}
 
@@ -45,11 +47,19 @@ final class SocketFilter {
     ByteBuffer program =
         ByteBuffer.allocateDirect(INSTRUCTIONS * INSTRUCTION_BYTES).order(ByteOrder.nativeOrder());
     emit(program, LOAD_U8, 0, UDP_HEADER_BYTES);
-    emit(program, JUMP_IF_GREATER, distanceToAccept(program), Header.USUAL_RECEIVERS);
+    emit(program, JUMP_IF_EQUAL, LIST_INSTRUCTIONS, Header.CROWD);
     for (int i = 0; i < Header.USUAL_RECEIVERS; i++) {
       emit(program, LOAD_U16, 0, UDP_HEADER_BYTES + 1 + 2 * i);
       emit(program, JUMP_IF_EQUAL, distanceToAccept(program), node);
     }
+    emit(program, KEEP_BYTES, 0, 0);
+
+    // A crowd: the bitmap must reach the node's bit, and have it set.
+    emit(program, LOAD_U16, 0, UDP_HEADER_BYTES + 1);
+    emit(program, JUMP_IF_GREATER, 1, node / 8);
+    emit(program, KEEP_BYTES, 0, 0);
+    emit(program, LOAD_U8, 0, UDP_HEADER_BYTES + 3 + node / 8);
+    emit(program, JUMP_IF_ANY_BIT, distanceToAccept(program), 1 << node % 8);
     emit(program, KEEP_BYTES, 0, 0);
     emit(program, KEEP_BYTES, 0, Integer.MAX_VALUE);
     return program.flip();

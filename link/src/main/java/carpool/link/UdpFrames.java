@@ -38,17 +38,17 @@ public final class UdpFrames implements Frames, Closeable {
       PoolSecret secret,
       int self,
       UdpSockets sockets,
-      InetSocketAddress multicastOrNull,
+      Groups groupsOrNull,
       IntFunction<InetSocketAddress> nodes) {
     this.sockets = sockets;
-    hasGroup = multicastOrNull != null;
+    hasGroup = groupsOrNull != null;
     useMulticast = hasGroup;
     Endpoint.Network network =
         new Endpoint.Network(
             sockets.mtu(),
             receivers ->
                 useMulticast || receivers.size() > 1
-                    ? multicastOrNull
+                    ? groupsOrNull.reaching(receivers)
                     : nodes.apply(receivers.get(0)),
             sockets::send);
     maxPayloadBytes = network.maxPayloadBytes();
@@ -68,21 +68,22 @@ public final class UdpFrames implements Frames, Closeable {
       PoolSecret secret,
       int self,
       InetAddress bindOrNull,
-      InetSocketAddress multicastGroup,
+      Groups groups,
       boolean useMulticast,
       IntFunction<InetSocketAddress> nodes,
       FrameHandler handler)
       throws IOException {
     InetAddress bind = bindOrNull == null ? addressThatLeadsTo(nodes.apply(0)) : bindOrNull;
     UdpSockets sockets = new UdpSockets(bind);
-    UdpFrames frames =
-        new UdpFrames(secret, self, sockets, useMulticast ? multicastGroup : null, nodes);
+    UdpFrames frames = new UdpFrames(secret, self, sockets, useMulticast ? groups : null, nodes);
     try {
       UdpSockets.Listener listener = frames.new Arrivals();
       sockets.bind(
           new InetSocketAddress(bind, self < 0 ? 0 : nodes.apply(self).getPort()), listener);
       if (useMulticast && self >= 0) {
-        sockets.join(multicastGroup, self, listener);
+        for (InetSocketAddress group : groups.joinedBy(self)) {
+          sockets.join(group, self, listener);
+        }
       }
     } catch (IOException | RuntimeException e) {
       frames.close();
@@ -113,8 +114,7 @@ public final class UdpFrames implements Frames, Closeable {
   @Override
   public CompletableFuture<Void> send(Transmission transmission, Meter meter) {
     List<Integer> receivers = List.copyOf(transmission.receivers());
-    if (receivers.size() > Header.MAX_RECEIVERS
-        || receivers.stream().anyMatch(node -> node < 0 || node > Header.MAX_NODE)) {
+    if (receivers.stream().anyMatch(node -> node < 0 || node > Header.MAX_NODE)) {
       throw new IllegalArgumentException("a frame cannot name the receivers " + receivers);
     }
     List<List<Integer>> audiences =

@@ -24,13 +24,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A node's two UDP sockets and their I/O thread. One has the node's own address and does all the
- * sending. The other listens to the pod's multicast address.
+ * A node's UDP sockets and their I/O thread. One has the node's own address and does all the
+ * sending. Each of the others listens to a multicast address.
  */
 final class UdpSockets {
   private static final Logger LOG = LoggerFactory.getLogger(UdpSockets.class);
   private static final int MAX_MTU = 9000;
-  private static final int MAX_DATAGRAM_BYTES = MAX_MTU + 2 * Header.MAX_RECEIVERS;
+  private static final int MAX_DATAGRAM_BYTES = MAX_MTU + Header.MAX_BITMAP_BYTES;
   private static final int ROUTER_HOPS = 8;
 
   /** The kernel grants no more than net.core.rmem_max and wmem_max. */

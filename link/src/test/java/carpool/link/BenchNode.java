@@ -37,7 +37,7 @@ final class BenchNode {
             secret,
             self,
             address(self).getAddress(),
-            multicast,
+            Groups.single(multicast),
             true,
             BenchNode::address,
             payload -> heard.set(Numbered.numberOf(payload)));

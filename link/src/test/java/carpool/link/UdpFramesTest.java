@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -106,12 +107,14 @@ class UdpFramesTest {
     try {
       sockets.bind(address(0), listener);
       sockets.join(multicastAddress(), 777, listener);
-      for (List<Integer> receivers : List.of(List.of(1, 2, 3), List.of(1, 2, 777))) {
+      List<List<Integer>> forOthers = List.of(List.of(1, 2, 3), crowd(9), crowd(776), crowd(785));
+      List<List<Integer>> forUs = List.of(List.of(1, 2, 777), crowd(777));
+      for (List<Integer> receivers : Stream.concat(forOthers.stream(), forUs.stream()).toList()) {
         sockets.send(new Header(receivers, 0, 0, 1, 0).toBytes(), multicastAddress());
       }
       sockets.flush();
 
-      assertThat(passed.take()).containsExactly(1, 2, 777);
+      assertThat(List.of(passed.take(), passed.take())).isEqualTo(forUs);
     } finally {
       sockets.close();
     }
@@ -186,6 +189,12 @@ class UdpFramesTest {
     awaitFrames(1, 8);
   }
 
+  private static List<Integer> crowd(int last) {
+    return IntStream.concat(IntStream.range(0, Header.USUAL_RECEIVERS), IntStream.of(last))
+        .boxed()
+        .toList();
+  }
+
   private UdpFrames open(PoolSecret key, int node, boolean multicast) throws IOException {
     Set<Integer> numbers = heard.computeIfAbsent(node, n -> ConcurrentHashMap.newKeySet());
     UdpFrames frames =
@@ -193,7 +202,7 @@ class UdpFramesTest {
             key,
             node,
             node < 0 ? null : address(node).getAddress(),
-            multicastAddress(),
+            new Groups(multicastAddress(), n -> new InetSocketAddress("239.77.1." + n / 100, port)),
             multicast,
             this::address,
             payload -> numbers.add(Numbered.numberOf(payload)));

@@ -5,6 +5,7 @@ import carpool.exchange.Folders;
 import carpool.link.Digest;
 import carpool.link.MalformedException;
 import carpool.link.RefusedException;
+import carpool.pool.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -63,7 +64,7 @@ final class BlobStore {
     this.folder = folder;
     this.scratch = scratch;
     this.budget = budget;
-    Durably.createFolder(folder);
+    DurableFiles.createFolder(folder);
     Folders.empty(scratch);
     for (Path file : Folders.list(folder)) {
       try {
@@ -157,9 +158,13 @@ final class BlobStore {
       return false;
     }
     // Whoever installed it may have died, or may still be busy, before the folder's sync.
-    Durably.sync(file(digest));
-    Durably.sync(folder);
+    DurableFiles.sync(file(digest));
+    syncNames();
     return true;
+  }
+
+  void syncNames() throws IOException {
+    DurableFiles.sync(folder);
   }
 
   /** See {@link StoreClient#keep}. */
@@ -240,14 +245,19 @@ final class BlobStore {
 
     /** Makes it a durable blob. The caller has checked it against the digest. */
     void install(Claimant claimant) throws IOException {
-      Durably.sync(path);
-      Durably.createFolder(folder);
+      name(claimant);
+      syncNames();
+    }
+
+    /** As {@link #install}, but nobody may be told of the blob before {@link #syncNames}. */
+    void name(Claimant claimant) throws IOException {
+      DurableFiles.sync(path);
+      DurableFiles.createFolder(folder);
       synchronized (BlobStore.this) {
         Files.move(path, file(digest), StandardCopyOption.ATOMIC_MOVE);
         Blob replaced = claim(digest, reservedBytes, claimant, false);
         reservedBytes = replaced == null ? 0 : replaced.bytes();
       }
-      Durably.sync(folder);
     }
 
     @Override

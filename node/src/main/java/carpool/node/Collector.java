@@ -7,6 +7,7 @@ import carpool.pool.Inventory;
 import carpool.pool.StoredFile;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,6 +18,7 @@ import java.util.function.BiPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,6 +36,9 @@ final class Collector {
 
   /** An operator who pointed the pool at the wrong ZooKeeper gets this long to notice. */
   static final Duration EMPTY_POOL_GRACE = Duration.ofMinutes(30);
+
+  /** A chunk that is stored in many pods has too many holders to ask them all. */
+  private static final int ENOUGH_OTHER_COPIES = 8;
 
   private record Mark(long version, Set<String> leases, Set<String> jobs, long sinceNanos) {}
 
@@ -55,38 +60,66 @@ final class Collector {
   /**
    * Reads one inventory, collects by it, and returns it.
    *
+   * @param freshInventory may leave out files that do not name this node
+   * @param wholeInventory is read only when something is about to be deleted
    * @param holdsIntact asks another node; false if it does not answer
    */
-  Inventory collect(Supplier<Inventory> freshInventory, BiPredicate<Integer, Digest> holdsIntact)
+  Inventory collect(
+      Supplier<Inventory> freshInventory,
+      Supplier<Inventory> wholeInventory,
+      BiPredicate<Integer, Digest> holdsIntact)
       throws IOException {
     List<Blob> blobs = store.list(); // First: the argument above depends on this order.
     Inventory inventory = freshInventory.get();
-    Map<Digest, List<StoredFile>> references =
-        inventory.files().stream().collect(Collectors.groupingBy(StoredFile::digest));
+    Map<Digest, List<StoredFile>> references = byDigest(inventory);
     Map<Digest, Mark> standing = new HashMap<>();
+    List<Blob> ripe = new ArrayList<>();
     inGrace = false;
     for (Blob blob : blobs) {
-      Set<Integer> holders = new HashSet<>();
-      for (StoredFile file : references.getOrDefault(blob.digest(), List.of())) {
-        holders.addAll(file.holders());
+      if (references.containsKey(blob.digest())) {
         onceReferenced.add(blob.digest());
       }
-      if (holders.contains(self)) {
-        continue;
-      }
-      Mark mark = mark(blob, inventory);
-      // A copy that was borrowed, or whose holder was replaced, may yet turn out to be the last.
-      if (isRipe(blob, mark, inventory)
-          && holders.stream().allMatch(holder -> holdsIntact.test(holder, blob.digest()))
-          && store.delete(blob)) {
-        LOG.debug("collected blob {}", blob.digest());
-        onceReferenced.remove(blob.digest());
-      } else {
+      if (!holders(blob, references).contains(self)) {
+        Mark mark = mark(blob, inventory);
         standing.put(blob.digest(), mark);
+        if (isRipe(blob, mark, inventory)) {
+          ripe.add(blob);
+        }
       }
     }
     marks = standing;
+    if (!ripe.isEmpty()) {
+      sweep(ripe, byDigest(wholeInventory.get()), holdsIntact);
+    }
     return inventory;
+  }
+
+  /** A copy that was borrowed, or whose holder was replaced, may yet turn out to be the last. */
+  private void sweep(
+      List<Blob> ripe,
+      Map<Digest, List<StoredFile>> references,
+      BiPredicate<Integer, Digest> holdsIntact)
+      throws IOException {
+    for (Blob blob : ripe) {
+      Set<Integer> holders = holders(blob, references);
+      int needed = Math.min(holders.size(), ENOUGH_OTHER_COPIES);
+      Stream<Integer> intact = holders.stream().filter(n -> holdsIntact.test(n, blob.digest()));
+      if (!holders.contains(self) && intact.limit(needed).count() == needed && store.delete(blob)) {
+        LOG.debug("collected blob {}", blob.digest());
+        onceReferenced.remove(blob.digest());
+        marks.remove(blob.digest());
+      }
+    }
+  }
+
+  private static Map<Digest, List<StoredFile>> byDigest(Inventory inventory) {
+    return inventory.files().stream().collect(Collectors.groupingBy(StoredFile::digest));
+  }
+
+  private static Set<Integer> holders(Blob blob, Map<Digest, List<StoredFile>> references) {
+    Set<Integer> holders = new HashSet<>();
+    references.getOrDefault(blob.digest(), List.of()).forEach(f -> holders.addAll(f.holders()));
+    return holders;
   }
 
   /** Whether some blob was spared only because it had not been garbage for long enough. */

@@ -1,5 +1,6 @@
 package carpool.node;
 
+import carpool.pool.DurableFiles;
 import carpool.pool.NodeSpec;
 import carpool.pool.Pool;
 import carpool.pool.PoolSpec;
@@ -49,7 +50,7 @@ public final class Daemon {
     }
     NodeSpec self = spec.node(id);
     Jvm jvm = Jvm.installed();
-    Durably.createFolder(Path.of(self.dir()));
+    DurableFiles.createFolder(Path.of(self.dir()));
     logToFile(self);
 
     Node node = resources.add(Node.serve(poolDir, id, Patience.DEFAULT));

@@ -2,7 +2,6 @@ package carpool.node;
 
 import carpool.link.Digest;
 import carpool.link.MalformedException;
-import carpool.link.RefusedException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -14,6 +13,7 @@ import java.util.List;
 final class IncomingUpload implements Closeable {
   private static final int MAX_GAPS_AN_ANSWER = 4096;
 
+  private final BlobStore store;
   private final BlobStore.Draft draft;
   private final Digest digest;
   private final long bytes;
@@ -26,11 +26,12 @@ final class IncomingUpload implements Closeable {
   /** Set while the bytes are hashed and synced, so that a late frame need not wait for that. */
   private volatile boolean sealed;
 
-  IncomingUpload(BlobStore store, Digest digest, long bytes, int frameBytes) throws IOException {
-    this.digest = digest;
-    this.bytes = bytes;
-    this.frameBytes = frameBytes;
-    this.frameCount = (int) ((bytes + frameBytes - 1) / frameBytes);
+  IncomingUpload(BlobStore store, Offer offer) throws IOException {
+    this.store = store;
+    this.digest = offer.digest();
+    this.bytes = offer.bytes();
+    this.frameBytes = offer.frameBytes();
+    this.frameCount = offer.frameCount();
     this.draft = store.draft(digest, bytes);
     try {
       this.file = new RandomAccessFile(draft.path().toFile(), "rw");
@@ -59,10 +60,13 @@ final class IncomingUpload implements Closeable {
     }
   }
 
-  /** Returns what is still wanted; or nothing, having installed the blob and closed this. */
+  /** Returns what is still wanted; or nothing, having named the blob and closed this. */
   synchronized List<Gap> finish() throws IOException {
     if (closed) {
-      throw new RefusedException(StoreClient.ABSENT, "the upload has ended");
+      // It expired, or another client finished it.
+      return store.confirm(digest, BlobStore.Claimant.LOAD)
+          ? List.of()
+          : List.of(new Gap(0, frameCount));
     }
     if (received.cardinality() < frameCount) {
       return gaps();
@@ -73,7 +77,7 @@ final class IncomingUpload implements Closeable {
         received.clear();
         return gaps();
       }
-      draft.install(BlobStore.Claimant.LOAD);
+      draft.name(BlobStore.Claimant.LOAD);
       close();
       return List.of();
     } finally {
@@ -89,6 +93,9 @@ final class IncomingUpload implements Closeable {
       int end = next < 0 ? frameCount : next;
       gaps.add(new Gap(first, end - first));
       first = received.nextClearBit(end);
+    }
+    if (first < frameCount) {
+      gaps.add(new Gap(first, frameCount - first));
     }
     return gaps;
   }

@@ -65,11 +65,14 @@ final class Mender {
     if (wanted.isEmpty()) {
       return new Outcome(0, 0, false);
     }
-    Set<Integer> sources = new HashSet<>(pod);
-    wanted.forEach(file -> sources.addAll(file.holders()));
-    Set<Integer> answering = new Peers(client).answering(sources);
-    threads.invokeAll(wanted.stream().map(file -> fetching(file, answering)).toList());
-
+    // Other pods are asked only for what this one lacks: they may have hundreds of holders.
+    Set<Integer> answering = new HashSet<>(new Peers(client).answering(pod));
+    threads.invokeAll(wanted.stream().map(file -> fetching(file, answering, false)).toList());
+    Set<Integer> elsewhere = new HashSet<>();
+    missing().forEach(file -> elsewhere.addAll(file.holders()));
+    pod.forEach(elsewhere::remove);
+    answering.addAll(new Peers(client).answering(elsewhere));
+    threads.invokeAll(missing().stream().map(file -> fetching(file, answering, true)).toList());
     List<StoredFile> left = missing();
     int mended = Math.max(0, wanted.size() - left.size());
     LOG.info("fetched {} missing blobs, and {} are still missing", mended, left.size());
@@ -83,17 +86,23 @@ final class Mender {
     return duties.stream().filter(file -> !store.has(file.digest())).toList();
   }
 
-  /** Holders come first, in turns. Failing them, another node may have a copy that it borrowed. */
-  private Callable<Void> fetching(StoredFile file, Set<Integer> answering) {
+  /**
+   * Holders come first, in turns. As a last resort, a neighbour may have a copy that it borrowed.
+   */
+  private Callable<Void> fetching(StoredFile file, Set<Integer> answering, boolean lastResort) {
     List<Integer> holders = new ArrayList<>(file.holders());
     Collections.shuffle(holders);
     List<Integer> sources =
-        Stream.concat(holders.stream(), pod.stream()).filter(answering::contains).toList();
+        Stream.concat(holders.stream(), pod.stream().filter(node -> lastResort))
+            .filter(answering::contains)
+            .toList();
     return () -> {
       try {
         copier.copy(file.withHolders(sources));
       } catch (RefusedException | IOException e) {
-        LOG.warn("cannot mend blob {}: {}", file.digest(), e.getMessage());
+        if (lastResort) {
+          LOG.warn("cannot mend blob {}: {}", file.digest(), e.getMessage());
+        }
       }
       return null;
     };

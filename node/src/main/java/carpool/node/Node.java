@@ -6,6 +6,7 @@ import carpool.link.PoolSecret;
 import carpool.link.TcpCalls;
 import carpool.link.UdpFrames;
 import carpool.node.checkup.Checkup;
+import carpool.pool.DurableFiles;
 import carpool.pool.Keeper;
 import carpool.pool.NodeSpec;
 import carpool.pool.Pool;
@@ -95,7 +96,7 @@ final class Node implements AutoCloseable {
 
   private void lock() throws IOException {
     Path folder = Path.of(self.dir());
-    Durably.createFolder(folder);
+    DurableFiles.createFolder(folder);
     FileChannel file =
         resources.add(
             FileChannel.open(
@@ -119,7 +120,7 @@ final class Node implements AutoCloseable {
                 secret,
                 self.id(),
                 address,
-                spec.multicastGroup(),
+                spec.multicastGroups(),
                 spec.multicast(),
                 nodes,
                 services));
@@ -136,7 +137,7 @@ final class Node implements AutoCloseable {
     Copier copier = new Copier(self.id(), store, calls);
     StoreClient client = new StoreClient(calls);
     Mender mender = new Mender(spec, self, store, copier, client, resources.threads("mend", 4));
-    upkeep = new Upkeep(self.id(), store, mender, client, patience);
+    upkeep = new Upkeep(self, store, mender, client, patience);
     resources.add(new Chore("upload-expiry", 5_000, uploads::expire));
     services.add(
         StoreOp.SERVICE,

@@ -2,11 +2,13 @@ package carpool.node;
 
 import carpool.pool.StoredFile;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -22,19 +24,32 @@ record Repair(
     Set<Integer> live,
     Set<Integer> gone,
     Set<Integer> longGone) {
-
   /**
+   * A blob wants so many copies within its scope, and to be safe among all its holders.
+   *
    * @param lanes of a chunk's layout; none for an output file
+   * @param scope a chunk's pod. Holders outside it are sources, and are never struck off.
    */
-  record Need(StoredFile file, int copies, List<List<Integer>> lanes) {}
+  record Need(StoredFile file, int copies, List<List<Integer>> lanes, Predicate<Integer> scope) {
+    /** Anywhere in the pool. */
+    Need(StoredFile file, int copies, List<List<Integer>> lanes) {
+      this(file, copies, lanes, node -> true);
+    }
+
+    private boolean isShort(List<Integer> holders) {
+      return holders.stream().filter(scope).count() < copies;
+    }
+  }
 
   boolean isDue(Need need) {
     List<Integer> holders = need.file().holders();
     List<Integer> present = present(holders);
     boolean wanted =
-        !placement.isSafe(present)
-            || holders.size() < need.copies()
-            || holders.stream().anyMatch(longGone::contains);
+        present.size() < 2
+            || present.stream().noneMatch(need.scope())
+            || !placement.isSafe(present) && live.stream().anyMatch(n -> makesSafe(n, present))
+            || need.isShort(holders)
+            || holders.stream().filter(need.scope()).anyMatch(longGone::contains);
     return wanted
         && present.stream().anyMatch(live::contains)
         && nextHolder(need, present, live).isPresent();
@@ -47,9 +62,7 @@ record Repair(
   List<Integer> newHolders(Need need) {
     StoredFile file = need.file();
     List<Integer> holders = present(file.holders());
-    StoredFile source = file.withHolders(holders);
-    List<Integer> verified = new ArrayList<>(holders);
-    verified.removeIf(holder -> !copy.test(holder, source));
+    List<Integer> verified = verify(need, holders);
     Set<Integer> untried = new HashSet<>(live);
     while (!verified.isEmpty()) {
       Optional<Integer> next = nextHolder(need, holders, untried);
@@ -62,26 +75,48 @@ record Repair(
         verified.add(next.get());
       }
     }
-    if (holders.size() < need.copies() || !placement.isSafe(verified)) {
-      file.holders().stream().filter(gone::contains).forEach(holders::add);
-    }
+    boolean replaced = !need.isShort(holders) && placement.isSafe(verified);
+    file.holders().stream()
+        .filter(node -> gone.contains(node) && !(replaced && need.scope().test(node)))
+        .forEach(holders::add);
     holders.sort(null);
     return holders;
   }
 
+  /** Those in scope with an intact copy, and as few of the others as make that safe. */
+  private List<Integer> verify(Need need, List<Integer> holders) {
+    StoredFile source = need.file().withHolders(holders);
+    List<Integer> verified = new ArrayList<>(holders);
+    verified.removeIf(holder -> !need.scope().test(holder) || !copy.test(holder, source));
+    List<Integer> others = new ArrayList<>(holders);
+    others.removeIf(need.scope());
+    Collections.shuffle(others);
+    for (int other : others) {
+      if ((verified.isEmpty() || makesSafe(other, verified)) && copy.test(other, source)) {
+        verified.add(other);
+      }
+    }
+    return verified;
+  }
+
   /** Empty if the blob has enough holders, or no candidate would help. */
   private Optional<Integer> nextHolder(Need need, List<Integer> holders, Set<Integer> candidates) {
-    boolean tooFew = holders.size() < need.copies();
+    boolean tooFew = need.isShort(holders);
     if (!tooFew && placement.isSafe(holders)) {
       return Optional.empty();
     }
-    return placement
-        .rank(need.file().digest(), holders, candidates, vacancies(need, holders))
-        .stream()
-        .findFirst()
-        .filter(
-            n ->
-                tooFew || placement.isSafe(Stream.concat(holders.stream(), Stream.of(n)).toList()));
+    List<Integer> helpful =
+        candidates.stream()
+            .filter(node -> tooFew && need.scope().test(node) || makesSafe(node, holders))
+            .toList();
+    return placement.rank(need.file().digest(), holders, helpful, vacancies(need, holders)).stream()
+        .findFirst();
+  }
+
+  private boolean makesSafe(int node, List<Integer> holders) {
+    return !holders.contains(node)
+        && !placement.isSafe(holders)
+        && placement.isSafe(Stream.concat(holders.stream(), Stream.of(node)).toList());
   }
 
   /** The nodes of the lanes that have no holder: a chunk with one in each can still be coded. */

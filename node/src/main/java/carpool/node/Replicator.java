@@ -1,32 +1,30 @@
 package carpool.node;
 
-import carpool.coding.Member;
 import carpool.link.Digest;
-import carpool.pool.Inventory;
-import carpool.pool.NodeSpec;
 import carpool.pool.Pool;
-import carpool.pool.Segment;
+import carpool.pool.PoolSpec;
 import carpool.pool.StoredFile;
-import carpool.pool.Table;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides when blobs need new holders, and records what a {@link Repair} achieved. A pod's leader
- * does this. Two at once waste a copy and no more, because a list of holders changes only if it is
- * still the one that was repaired.
+ * Decides when the blobs in a pod's {@link Charge} need new holders, and records what a {@link
+ * Repair} achieved. The pod's leader does this. Two at once waste a copy and no more, because a
+ * list of holders changes only if the part of it that was repaired is still the same.
  */
-final class Replicator {
+final class Replicator implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Replicator.class);
 
   /** Repairs are recorded this many at a time, so that a long pass keeps its progress. */
@@ -38,105 +36,123 @@ final class Replicator {
     }
   }
 
-  private final Pool pool;
-  private final StoreClient client;
-  private final Patience patience;
-  private final ExecutorService threads;
-  private final Placement placement;
-  private final Map<Integer, Long> absentSinceNanos = new HashMap<>();
-  private Set<Integer> live = Set.of();
-  private Set<Integer> absentAtLastPass = Set.of();
-  private long lastPassNanos = System.nanoTime();
+  /** What a repair did. Other pods may have changed their own holders of the blob meanwhile. */
+  private record Change(Repair.Need need, List<Integer> after) {
+    boolean appliesTo(StoredFile file) {
+      return inScope(file).equals(inScope(need.file()));
+    }
 
-  Replicator(Pool pool, StoreClient client, Patience patience, ExecutorService threads) {
-    this.pool = pool;
-    this.client = client;
-    this.patience = patience;
-    this.threads = threads;
-    this.placement = new Placement(pool.spec().nodes());
-  }
+    List<Integer> applyTo(StoredFile file) {
+      Set<Integer> holders = new TreeSet<>(after);
+      file.holders().stream().filter(need.scope().negate()).forEach(holders::add);
+      holders.removeIf(n -> need.file().holders().contains(n) && !file.holders().contains(n));
+      return List.copyOf(holders);
+    }
 
-  /** Every node keeps count of who is away, since any may come to lead. */
-  synchronized void noteMembers(Set<Integer> members) {
-    live = members;
-    absentSinceNanos.keySet().removeAll(members);
-    for (NodeSpec node : pool.spec().nodes()) {
-      if (!members.contains(node.id())) {
-        absentSinceNanos.putIfAbsent(node.id(), System.nanoTime());
-      }
+    private List<Integer> inScope(StoredFile file) {
+      return file.holders().stream().filter(need.scope()).toList();
     }
   }
 
-  /** Called often, from one thread, while this node leads. */
-  void repairIfDue() throws InterruptedException {
-    Set<Integer> absent = absentFor(patience.lastCopy());
+  private final Pool pool;
+  private final int pod;
+  private final StoreClient client;
+  private final Patience patience;
+  private final ExecutorService threads;
+  private final Roster roster;
+  private Set<Integer> absentAtLastPass = Set.of();
+
+  /** A new leader looks soon: its pod may have been down while tables grew. */
+  private boolean hasPassed;
+
+  private long lastPassNanos = System.nanoTime();
+
+  Replicator(Pool pool, int pod, StoreClient client, Patience patience, ExecutorService threads) {
+    this.pool = pool;
+    this.pod = pod;
+    this.client = client;
+    this.patience = patience;
+    this.threads = threads;
+    this.roster = new Roster(pool);
+  }
+
+  /** Called often, from one thread. */
+  void repairIfDue(boolean leading) throws InterruptedException {
+    if (!leading) {
+      roster.forget();
+      hasPassed = false;
+      lastPassNanos = System.nanoTime();
+      return;
+    }
+    roster.refresh();
+    Set<Integer> absent = roster.absentFor(patience.lastCopy());
     // While a node is away, jobs that wrote to it before it went may still commit.
-    Duration period = absent.isEmpty() ? patience.spareCopy() : patience.lastCopy();
+    Duration period = hasPassed && absent.isEmpty() ? patience.spareCopy() : patience.lastCopy();
     if (!absentAtLastPass.containsAll(absent)
         || System.nanoTime() - lastPassNanos > period.toNanos()) {
       absentAtLastPass = absent;
       try {
         repairAll(absent);
+        hasPassed = true;
       } finally {
         lastPassNanos = System.nanoTime();
       }
     }
   }
 
+  @Override
+  public void close() {
+    roster.forget();
+  }
+
   private void repairAll(Set<Integer> absent) throws InterruptedException {
-    Inventory inventory = pool.holdings().inventory();
+    PoolSpec spec = pool.spec();
+    List<Repair.Need> needs =
+        new Charge(spec, pod, roster.live()).needs(pool.holdings().inventory());
     Peers peers = new Peers(client);
-    // One that answers is not gone: it is catching up, or has lost only ZooKeeper.
-    Set<Integer> gone = new HashSet<>(absent);
-    gone.removeAll(peers.answering(absent));
-    Set<Integer> longGone = absentFor(patience.spareCopy());
-    longGone.retainAll(gone);
-    Repair repair = new Repair(placement, peers::copy, live(), gone, longGone);
-
+    Repair feared = repair(spec, peers, absent);
     Set<Copies> seen = new HashSet<>();
-    List<Repair.Need> due =
-        needs(inventory).stream()
-            .filter(n -> repair.isDue(n) && seen.add(new Copies(n.file())))
-            .toList();
+    needs = needs.stream().filter(n -> feared.isDue(n) && seen.add(new Copies(n.file()))).toList();
+
+    // One that answers is not gone: it is catching up, or has lost only ZooKeeper.
+    Set<Integer> gone = new HashSet<>();
+    needs.forEach(need -> gone.addAll(need.file().holders()));
+    gone.retainAll(absent);
+    gone.removeAll(peers.answering(gone));
+    Repair repair = repair(spec, peers, gone);
+    List<Repair.Need> due = needs.stream().filter(repair::isDue).toList();
     for (int from = 0; from < due.size(); from += REPAIRS_A_RECORD) {
-      Map<Copies, List<Integer>> results = new ConcurrentHashMap<>();
-      List<Callable<Object>> work = new ArrayList<>();
-      for (Repair.Need need : due.subList(from, Math.min(due.size(), from + REPAIRS_A_RECORD))) {
-        work.add(() -> results.put(new Copies(need.file()), repair.newHolders(need)));
-      }
-      threads.invokeAll(work);
-      int changed =
-          pool.holdings().replaceHolders(f -> results.getOrDefault(new Copies(f), f.holders()));
-      LOG.info("gave new holders to {} of {} files; nodes {} are gone", changed, work.size(), gone);
+      List<Repair.Need> some = due.subList(from, Math.min(due.size(), from + REPAIRS_A_RECORD));
+      int changed = record(carryOut(repair, some));
+      LOG.info("gave new holders to {} of {} files; nodes {} are gone", changed, some.size(), gone);
     }
   }
 
-  /** Outputs come first: they have the fewest copies. */
-  private static List<Repair.Need> needs(Inventory inventory) {
-    List<Repair.Need> needs = new ArrayList<>();
-    inventory.outputs().stream()
-        .flatMap(output -> output.files().stream())
-        .forEach(file -> needs.add(new Repair.Need(file, 2, List.of())));
-    for (Table table : inventory.tables()) {
-      for (Segment segment : table.segments()) {
-        int copies = Math.max(2, segment.layout().r());
-        List<List<Integer>> lanes =
-            segment.layout().lanes().stream()
-                .map(lane -> lane.stream().map(Member::node).toList())
-                .toList();
-        segment.chunks().forEach(chunk -> needs.add(new Repair.Need(chunk, copies, lanes)));
-      }
-    }
-    return needs;
+  private Repair repair(PoolSpec spec, Peers peers, Set<Integer> gone) {
+    Set<Integer> longGone = roster.absentFor(patience.spareCopy());
+    longGone.retainAll(gone);
+    return new Repair(new Placement(spec.nodes()), peers::copy, roster.live(), gone, longGone);
   }
 
-  private synchronized Set<Integer> live() {
-    return live;
+  private Collection<Change> carryOut(Repair repair, List<Repair.Need> needs)
+      throws InterruptedException {
+    Collection<Change> changes = new ConcurrentLinkedQueue<>();
+    List<Callable<Object>> work = new ArrayList<>();
+    needs.forEach(need -> work.add(() -> changes.add(new Change(need, repair.newHolders(need)))));
+    threads.invokeAll(work);
+    return changes;
   }
 
-  private synchronized Set<Integer> absentFor(Duration time) {
-    Set<Integer> nodes = new HashSet<>(absentSinceNanos.keySet());
-    nodes.removeIf(node -> System.nanoTime() - absentSinceNanos.get(node) < time.toNanos());
-    return nodes;
+  private int record(Collection<Change> changes) {
+    Map<Digest, List<Change>> byDigest =
+        changes.stream().collect(Collectors.groupingBy(change -> change.need().file().digest()));
+    return pool.holdings()
+        .replaceHolders(
+            file ->
+                byDigest.getOrDefault(file.digest(), List.of()).stream()
+                    .filter(change -> change.appliesTo(file))
+                    .findFirst()
+                    .map(change -> change.applyTo(file))
+                    .orElse(file.holders()));
   }
 }

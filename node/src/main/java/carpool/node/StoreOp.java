@@ -17,12 +17,13 @@ enum StoreOp {
   KEEP,
   /** digest, bytes, holders → the wire bytes that fetching took. */
   COPY,
-  /** upload, digest, bytes, bytes a frame → whether the node has the blob already. */
-  EXPECT,
+  /**
+   * {@link Offer}s → a {@link Reply} to each. The node makes room for the blobs that are new to it,
+   * and verifies and syncs those whose frames have all arrived.
+   */
+  OFFER,
   /** upload, first frame, the bytes of consecutive frames → nothing. */
   FILL,
-  /** upload → gaps as (first frame, count); none once the blob is verified and synced. */
-  FINISH,
   /** nothing → the fields of {@link StoreStats}. */
   STATS;
 

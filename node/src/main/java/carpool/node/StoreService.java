@@ -106,9 +106,8 @@ final class StoreService implements CallHandler, FrameHandler {
       case VERIFY -> verify(in.digest());
       case KEEP -> keep(in.string(), in.digest(), in.varint());
       case COPY -> copy(in.digest(), in.varint(), in.ints());
-      case EXPECT -> expect(in.int64(), in.digest(), in.varint(), in.varint32());
+      case OFFER -> offer(in.list(Offer::read));
       case FILL -> fill(in, request);
-      case FINISH -> finish(in.int64());
       case STATS -> this::stats;
     };
   }
@@ -136,8 +135,27 @@ final class StoreService implements CallHandler, FrameHandler {
     return () -> new WireWriter().varint(copier.copy(file)).toBytes();
   }
 
-  private Work expect(long upload, Digest digest, long bytes, int frameBytes) {
-    return () -> new WireWriter().bool(uploads.expect(upload, digest, bytes, frameBytes)).toBytes();
+  private Work offer(List<Offer> offers) {
+    if (offers.size() > Uploads.MAX_UPLOADS) {
+      throw new MalformedException("more offers than can be under way");
+    }
+    return () -> {
+      List<Reply> replies = offers.stream().map(this::reply).toList();
+      if (replies.contains(Reply.wanting(List.of()))) {
+        store.syncNames();
+      }
+      return new WireWriter().list(replies, Reply::write).toBytes();
+    };
+  }
+
+  private Reply reply(Offer offer) {
+    try {
+      return Reply.wanting(uploads.offer(offer));
+    } catch (IOException e) {
+      return Reply.refusing(disk.refusal(e));
+    } catch (RefusedException e) {
+      return Reply.refusing(e);
+    }
   }
 
   private Work fill(WireReader in, byte[] message) {
@@ -149,10 +167,6 @@ final class StoreService implements CallHandler, FrameHandler {
       uploads.write(upload, firstFrame, message, offset, message.length - offset);
       return DONE;
     };
-  }
-
-  private Work finish(long upload) {
-    return () -> new WireWriter().list(uploads.finish(upload), Gap::write).toBytes();
   }
 
   private byte[] stats() {

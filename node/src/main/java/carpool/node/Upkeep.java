@@ -1,9 +1,13 @@
 package carpool.node;
 
 import carpool.pool.Inventory;
+import carpool.pool.NodeSpec;
 import carpool.pool.Pool;
+import carpool.pool.Subscription;
 import carpool.pool.UnavailableException;
 import java.io.IOException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
@@ -16,13 +20,17 @@ import org.slf4j.LoggerFactory;
 final class Upkeep {
   private static final Logger LOG = LoggerFactory.getLogger(Upkeep.class);
 
-  private static final long TICK_MILLIS = 250;
+  private static final long TICK_MILLIS = 500;
   private static final long GLANCE_MILLIS = 5_000;
   private static final long FIRST_RETRY_NANOS = 1_000_000_000;
 
   /** During a night most job records have changed by the next review, and the link is precious. */
   private static final int NIGHT_SLOWDOWN = 5;
 
+  /** However many nodes there are, together they review about so often at most. */
+  private static final int POOL_REVIEWS_A_SECOND = 20;
+
+  private final NodeSpec self;
   private final BlobStore store;
   private final Mender mender;
   private final StoreClient client;
@@ -30,15 +38,20 @@ final class Upkeep {
   private final Collector collector;
   private final AtomicBoolean prompted = new AtomicBoolean(true);
   private long dueNanos;
+  private long restUntilNanos = System.nanoTime();
   private long retryNanos = FIRST_RETRY_NANOS;
   private long damagesSeen;
 
-  Upkeep(int self, BlobStore store, Mender mender, StoreClient client, Patience patience) {
+  /** Only a node that has lacked a copy hears of every other that comes or goes. */
+  private Subscription returningHolders;
+
+  Upkeep(NodeSpec self, BlobStore store, Mender mender, StoreClient client, Patience patience) {
+    this.self = self;
     this.store = store;
     this.mender = mender;
     this.client = client;
     this.patience = patience;
-    this.collector = new Collector(self, store, patience.garbage(), System::nanoTime);
+    this.collector = new Collector(self.id(), store, patience.garbage(), System::nanoTime);
   }
 
   /**
@@ -57,7 +70,7 @@ final class Upkeep {
           || System.nanoTime() - progressNanos > patience.catchUp().toNanos()) {
         return;
       }
-      Thread.sleep(2 * TICK_MILLIS);
+      Thread.sleep(TICK_MILLIS);
     }
   }
 
@@ -65,34 +78,26 @@ final class Upkeep {
   void begin(Pool pool, BooleanSupplier leads, Resources resources) {
     Scrubber scrubber = new Scrubber(store);
     resources.add(pool.catalog().watch(() -> prompted.set(true)));
-    Replicator replicator = new Replicator(pool, client, patience, resources.threads("repair", 4));
+    Replicator replicator =
+        resources.add(
+            new Replicator(pool, self.pod(), client, patience, resources.threads("repair", 4)));
     resources.add(
-        pool.membership()
-            .watchLive(
-                () -> {
-                  replicator.noteMembers(pool.membership().live());
-                  if (mender.missingCopies() > 0) {
-                    prompted.set(true);
-                  }
-                }));
-    resources.add(
-        new Chore(
-            "replicate",
-            TICK_MILLIS,
-            () -> {
-              if (leads.getAsBoolean()) {
-                replicator.repairIfDue();
-              }
-            }));
+        new Chore("replicate", TICK_MILLIS, () -> replicator.repairIfDue(leads.getAsBoolean())));
     resources.add(new Chore("review", TICK_MILLIS, () -> reviewIfDue(pool)));
     resources.add(new Chore("scrub", patience.scrub().toMillis(), scrubber::scrub));
     resources.add(new Chore("glance", GLANCE_MILLIS, scrubber::glance));
   }
 
-  private static Inventory awaitInventory(Pool pool) throws InterruptedException {
+  private void promptIfCopiesAreMissing() {
+    if (mender.missingCopies() > 0) {
+      prompted.set(true);
+    }
+  }
+
+  private Inventory awaitInventory(Pool pool) throws InterruptedException {
     while (true) {
       try {
-        return pool.holdings().inventory();
+        return pool.holdings().inventoryOf(self.id());
       } catch (UnavailableException e) {
         LOG.info("waiting for ZooKeeper");
         Thread.sleep(TICK_MILLIS);
@@ -102,6 +107,9 @@ final class Upkeep {
 
   private void reviewIfDue(Pool pool) throws IOException, InterruptedException {
     long damages = store.damagesFound();
+    if (damages == damagesSeen && System.nanoTime() - restUntilNanos < 0) {
+      return;
+    }
     if (prompted.getAndSet(false) || damages != damagesSeen) {
       retryNanos = FIRST_RETRY_NANOS;
     } else if (System.nanoTime() - dueNanos < 0) {
@@ -113,6 +121,8 @@ final class Upkeep {
       waitNanos = review(pool);
     } finally {
       dueNanos = System.nanoTime() + waitNanos;
+      long restNanos = TimeUnit.SECONDS.toNanos(pool.spec().nodes().size()) / POOL_REVIEWS_A_SECOND;
+      restUntilNanos = System.nanoTime() + ThreadLocalRandom.current().nextLong(2 * restNanos);
       retryNanos = Math.min(2 * retryNanos, patience.review().toNanos());
     }
   }
@@ -120,8 +130,14 @@ final class Upkeep {
   /** Returns how long the next review can wait. */
   private long review(Pool pool) throws IOException, InterruptedException {
     Inventory inventory =
-        collector.collect(pool.holdings()::inventory, new Peers(client)::holdsIntact);
+        collector.collect(
+            () -> pool.holdings().inventoryOf(self.id()),
+            pool.holdings()::inventory,
+            new Peers(client)::holdsIntact);
     if (mender.mend(inventory.files()).missing() > 0) {
+      if (returningHolders == null) {
+        returningHolders = pool.membership().watchLive(this::promptIfCopiesAreMissing);
+      }
       return retryNanos;
     }
     if (collector.hasGarbageInGrace()) {

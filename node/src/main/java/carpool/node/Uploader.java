@@ -16,20 +16,24 @@ import carpool.pool.UserError;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /**
- * Stores a client's bytes on nodes, with one multicast for all of a blob's holders. Thread-safe.
+ * Stores a client's bytes on nodes, with one multicast for all of a blob's holders in all pods.
+ * Thread-safe.
  *
  * <p>What it uploaded is safe from collection until it is closed. Commit with {@link #lease} before
  * that; whatever is not committed is then collected.
@@ -38,13 +42,40 @@ public final class Uploader implements Closeable {
   /** How long a node that did not answer is passed over, so that not every upload waits for it. */
   private static final long SUSPICION_NANOS = TimeUnit.SECONDS.toNanos(20);
 
+  /** Without multicast, the client sends so many copies and the holders pass the blob on. */
+  private static final int MOST_UNICASTS = 4;
+
+  /**
+   * @param bytes not empty
+   */
+  public record Upload(String name, byte[] bytes, long rows, List<Integer> holders) {}
+
+  /**
+   * @param waiting the holders that it has not yet been sent to
+   */
+  private record Errand(Upload upload, OutgoingBlob blob, Queue<Integer> waiting) {
+    StoredFile file() {
+      List<Integer> holders = blob.stored().stream().sorted().toList();
+      Offer offer = blob.offer();
+      return new StoredFile(upload.name(), offer.digest(), offer.bytes(), upload.rows(), holders);
+    }
+
+    List<Integer> next(int count) {
+      return Stream.generate(waiting::remove).limit(Math.min(count, waiting.size())).toList();
+    }
+  }
+
   private final Pool pool;
   private final Placement placement;
   private final TcpCalls calls;
+  private final boolean multicast;
   private final UdpFrames frames;
   private final Meter meter = new Meter();
   private final Map<Integer, Long> silentSinceNanos = new ConcurrentHashMap<>();
-  private final Queue<StoredFile> uploaded = new ConcurrentLinkedQueue<>();
+
+  /** Each file as it was returned, and as it is now. */
+  private final Map<StoredFile, StoredFile> uploaded = new ConcurrentHashMap<>();
+
   private Lease lease;
 
   public Uploader(Pool pool) {
@@ -54,13 +85,14 @@ public final class Uploader implements Closeable {
     this.lease = pool.catalog().lease();
     this.calls = pool.newCalls(null);
     try {
+      this.multicast = new MulticastCheck(spec, pool.secret(), null).check();
       this.frames =
           UdpFrames.open(
               pool.secret(),
               -1,
               null,
-              spec.multicastGroup(),
-              new MulticastCheck(spec, pool.secret(), null).check(),
+              spec.multicastGroups(),
+              multicast,
               node -> spec.node(node).socketAddress(),
               payload -> {});
     } catch (IOException e) {
@@ -71,37 +103,43 @@ public final class Uploader implements Closeable {
     }
   }
 
-  /**
-   * Blocks until the bytes are synced on the holders that the result names. One that fails is left
-   * out, or replaced if that would leave the blob at the mercy of one node or host.
-   *
-   * @param bytes not empty
-   * @throws UserError if too few nodes can take it
-   */
+  /** For other questions to the nodes: a second connection to each would cost a handshake. */
+  public StoreClient stores() {
+    return new StoreClient(calls);
+  }
+
+  /** {@link #uploadAll}, for one blob. */
   public StoredFile upload(String name, byte[] bytes, long rows, List<Integer> holders) {
-    Digest digest = Digest.of(bytes);
-    List<Integer> stored = new ArrayList<>();
-    Map<Integer, RuntimeException> failures = new TreeMap<>();
-    send(
-        bytes,
-        digest,
-        holders.stream().filter(node -> !suspected(node)).toList(),
-        stored,
-        failures);
-    while (!placement.isSafe(stored)) {
-      int next =
-          substitute(digest, stored, failures.keySet()).orElseThrow(() -> noRoom(name, failures));
-      send(bytes, digest, List.of(next), stored, failures);
+    return uploadAll(List.of(new Upload(name, bytes, rows, holders))).get(0);
+  }
+
+  /**
+   * Blocks until the bytes are synced on the holders that the results name. One that fails is left
+   * out, or replaced if that would leave a blob at the mercy of one node or host. Each node is
+   * called about twice, however many of the blobs are for it.
+   *
+   * @throws UserError if too few nodes can take one of them
+   */
+  public List<StoredFile> uploadAll(List<Upload> uploads) {
+    List<Errand> errands = uploads.stream().map(this::errand).toList();
+    while (true) {
+      errands.forEach(this::addSubstituteIfNeeded);
+      List<Errand> open = errands.stream().filter(e -> !e.waiting().isEmpty()).toList();
+      if (open.isEmpty()) {
+        break;
+      }
+      send(open.stream().filter(e -> multicast || e.blob().stored().isEmpty()).toList());
+      relay(open.stream().filter(e -> !e.blob().stored().isEmpty()).toList());
     }
-    stored.sort(null);
-    StoredFile file = new StoredFile(name, digest, bytes.length, rows, stored);
-    uploaded.add(file);
-    return file;
+    List<StoredFile> files = errands.stream().map(Errand::file).toList();
+    files.forEach(file -> uploaded.put(file, file));
+    return files;
   }
 
   /**
    * The lease to commit with, once every upload has returned. If the first was lost, in a long
-   * pause or a partition, this takes another and checks that the blobs outlived the interval.
+   * pause or a partition, this takes another and checks that the blobs outlived the interval. That
+   * can give them further holders: see {@link #latest}.
    *
    * @throws UserError if they did not
    */
@@ -109,7 +147,7 @@ public final class Uploader implements Closeable {
     if (!lease.isHeld()) {
       Lease fresh = pool.catalog().lease();
       try {
-        uploaded.forEach(this::reclaim);
+        uploaded.replaceAll((returned, file) -> reclaim(file));
       } catch (RuntimeException e) {
         fresh.close();
         throw e;
@@ -117,6 +155,11 @@ public final class Uploader implements Closeable {
       lease = fresh;
     }
     return lease;
+  }
+
+  /** A file that this returned, with the holders that it has after {@link #lease}. */
+  public StoredFile latest(StoredFile returned) {
+    return uploaded.get(returned);
   }
 
   /** What the uploads so far have put on the link. */
@@ -131,20 +174,103 @@ public final class Uploader implements Closeable {
     lease.close();
   }
 
-  private void send(
-      byte[] bytes,
-      Digest digest,
-      List<Integer> nodes,
-      List<Integer> stored,
-      Map<Integer, RuntimeException> failures) {
-    failures.putAll(new OutgoingUpload(calls, frames, meter, bytes, digest).sendTo(nodes));
-    for (int node : nodes) {
-      if (!failures.containsKey(node)) {
-        stored.add(node);
-        silentSinceNanos.remove(node);
-      } else if (failures.get(node) instanceof UnreachableException) {
-        silentSinceNanos.put(node, System.nanoTime());
+  private Errand errand(Upload upload) {
+    List<Integer> holders = new ArrayList<>(upload.holders());
+    holders.removeIf(this::suspected);
+    // So that the same nodes do not do all the relaying.
+    Collections.shuffle(holders);
+    return new Errand(
+        upload, new OutgoingBlob(upload.bytes(), frames, holders), new ArrayDeque<>(holders));
+  }
+
+  private void addSubstituteIfNeeded(Errand errand) {
+    OutgoingBlob blob = errand.blob();
+    if (errand.waiting().isEmpty() && !placement.isSafe(blob.stored())) {
+      errand
+          .waiting()
+          .add(
+              substitute(blob.offer().digest(), blob.stored(), blob.failures().keySet())
+                  .orElseThrow(() -> noRoom(errand.upload().name(), blob.failures())));
+    }
+  }
+
+  private void send(List<Errand> errands) {
+    Map<OutgoingBlob, List<Integer>> sent = new HashMap<>();
+    for (Errand errand : errands) {
+      sent.put(errand.blob(), errand.next(multicast ? Integer.MAX_VALUE : MOST_UNICASTS));
+      sent.get(errand.blob()).forEach(errand.blob()::sendTo);
+    }
+    new Shipment(calls, frames, meter, errands.stream().map(Errand::blob).toList()).send();
+    sent.forEach(
+        (blob, nodes) -> nodes.forEach(node -> noteAnswer(node, blob.failures().get(node))));
+  }
+
+  /** Has each node with a copy serve one more, so that the copies double. */
+  private void relay(List<Errand> errands) {
+    Map<OutgoingBlob, Map<Integer, CompletableFuture<Long>>> copies = new HashMap<>();
+    for (Errand errand : errands) {
+      StoredFile file = errand.file();
+      List<Integer> sources = new ArrayList<>(file.holders());
+      Map<Integer, CompletableFuture<Long>> its = new HashMap<>();
+      for (int node : errand.next(sources.size())) {
+        Collections.rotate(sources, 1);
+        its.put(node, stores().copy(node, file.withHolders(sources)));
       }
+      copies.put(errand.blob(), its);
+    }
+    copies.forEach(
+        (blob, its) ->
+            its.forEach(
+                (node, copy) ->
+                    failureOf(node, copy)
+                        .ifPresentOrElse(
+                            e -> blob.noteFailure(node, e), () -> blob.noteStored(node))));
+  }
+
+  /** Has the holders claim the blob anew. Those that cannot stay listed, and mend it later. */
+  private StoredFile reclaim(StoredFile file) {
+    List<Integer> confirmed = new ArrayList<>();
+    Map<Integer, RuntimeException> failures = new HashMap<>();
+    List<Integer> asked = file.holders().stream().filter(node -> !suspected(node)).toList();
+    do {
+      StoredFile source = confirmed.isEmpty() ? file : file.withHolders(confirmed);
+      Map<Integer, CompletableFuture<Long>> copies = new HashMap<>();
+      asked.forEach(node -> copies.put(node, stores().copy(node, source)));
+      copies.forEach(
+          (node, copy) ->
+              failureOf(node, copy)
+                  .ifPresentOrElse(e -> failures.put(node, e), () -> confirmed.add(node)));
+      if (placement.isSafe(confirmed)) {
+        return file.withHolders(
+            Stream.concat(file.holders().stream(), confirmed.stream())
+                .distinct()
+                .sorted()
+                .toList());
+      }
+      asked = substitute(file.digest(), confirmed, failures.keySet()).stream().toList();
+    } while (!asked.isEmpty());
+    throw new UserError(
+        "the load was out of touch with the pool for too long, and its chunks were given up:"
+            + " run it again",
+        failures.values().stream().findAny().orElse(null));
+  }
+
+  private Optional<RuntimeException> failureOf(int node, CompletableFuture<Long> copy) {
+    RuntimeException failure = null;
+    try {
+      meter.add(Answers.await(copy));
+    } catch (RefusedException | UnreachableException e) {
+      failure = e;
+    }
+    noteAnswer(node, failure);
+    return Optional.ofNullable(failure);
+  }
+
+  private void noteAnswer(int node, RuntimeException failureOrNull) {
+    if (failureOrNull instanceof UnreachableException) {
+      silentSinceNanos.put(node, System.nanoTime());
+    } else {
+      silentSinceNanos.remove(node);
     }
   }
 
@@ -162,25 +288,6 @@ public final class Uploader implements Closeable {
         .filter(node -> !suspected(node))
         .findFirst()
         .or(ranked.stream()::findFirst);
-  }
-
-  private void reclaim(StoredFile file) {
-    List<Integer> confirmed = new ArrayList<>();
-    RuntimeException failure = null;
-    for (int holder : file.holders()) {
-      try {
-        Answers.await(new StoreClient(calls).copy(holder, file));
-        confirmed.add(holder);
-      } catch (RefusedException | UnreachableException e) {
-        failure = e;
-      }
-    }
-    if (!placement.isSafe(confirmed)) {
-      throw new UserError(
-          "the load was out of touch with the pool for too long, and its chunks were given up:"
-              + " run it again",
-          failure);
-    }
   }
 
   private static UserError noRoom(String name, Map<Integer, RuntimeException> failures) {

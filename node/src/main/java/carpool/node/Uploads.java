@@ -1,7 +1,5 @@
 package carpool.node;
 
-import carpool.link.Digest;
-import carpool.link.MalformedException;
 import carpool.link.RefusedException;
 import java.io.Closeable;
 import java.io.IOException;
@@ -11,21 +9,22 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
-/** The uploads that a node is receiving, by the ids that their senders chose. Thread-safe. */
+/** The uploads that a node is receiving, by {@link Offer#upload}. Thread-safe. */
 final class Uploads implements Closeable {
   static final long IDLE_LIMIT_NANOS = TimeUnit.SECONDS.toNanos(60);
 
-  // Together these bound the memory: 256 bitmaps of at most 256 KiB.
-  private static final int MAX_UPLOADS = 256;
-  private static final long MAX_FRAMES = 1 << 21;
+  /** Bounds the memory, and the open files. */
+  static final int MAX_UPLOADS = 1024;
 
   private static final int BUSY = 503;
 
   private static final class Entry {
+    final Offer offer;
     final IncomingUpload upload;
     volatile long heardNanos;
 
-    Entry(IncomingUpload upload, long heardNanos) {
+    Entry(Offer offer, IncomingUpload upload, long heardNanos) {
+      this.offer = offer;
       this.upload = upload;
       this.heardNanos = heardNanos;
     }
@@ -40,24 +39,30 @@ final class Uploads implements Closeable {
     this.clockNanos = clockNanos;
   }
 
-  /** True if the blob is here already, so that there is nothing to send. */
-  boolean expect(long id, Digest digest, long bytes, int frameBytes) throws IOException {
-    if (bytes == 0 || frameBytes == 0 || bytes / frameBytes >= MAX_FRAMES) {
-      throw new MalformedException("an upload has from 1 to " + MAX_FRAMES + " frames");
+  /**
+   * Returns the frames that are still wanted. With none, the blob is here, and durable after {@link
+   * BlobStore#syncNames}.
+   *
+   * @throws RefusedException if there is no room for it
+   */
+  List<Gap> offer(Offer offer) throws IOException {
+    Entry entry = heardOf(offer.upload());
+    if (entry == null && store.confirm(offer.digest(), BlobStore.Claimant.LOAD)) {
+      return List.of();
     }
-    if (store.confirm(digest, BlobStore.Claimant.LOAD)) {
-      return true;
+    entry = entry == null ? begin(offer) : entry;
+    if (!entry.offer.equals(offer)) {
+      throw new RefusedException(BUSY, "another upload under way has the same id");
     }
-    synchronized (this) {
-      if (!entries.containsKey(id)) {
-        if (entries.size() >= MAX_UPLOADS) {
-          throw new RefusedException(BUSY, "too many uploads are under way");
-        }
-        IncomingUpload upload = new IncomingUpload(store, digest, bytes, frameBytes);
-        entries.put(id, new Entry(upload, clockNanos.getAsLong()));
+    List<Gap> gaps = List.of();
+    try {
+      gaps = entry.upload.finish();
+      return gaps;
+    } finally {
+      if (gaps.isEmpty()) {
+        end(entry);
       }
     }
-    return false;
   }
 
   /** Stores whole frames. Those of an upload that has ended are ignored. */
@@ -68,37 +73,32 @@ final class Uploads implements Closeable {
     }
   }
 
-  /** See {@link StoreOp#FINISH}. */
-  List<Gap> finish(long id) throws IOException {
-    Entry entry = heardOf(id);
-    if (entry == null) {
-      throw new RefusedException(StoreClient.ABSENT, "no such upload");
-    }
-    List<Gap> gaps = List.of();
-    try {
-      gaps = entry.upload.finish();
-      return gaps;
-    } finally {
-      if (gaps.isEmpty()) {
-        end(id);
-      }
-    }
-  }
-
   /** Frees what senders that have gone quiet were given. */
   void expire() throws IOException {
-    for (Map.Entry<Long, Entry> entry : entries.entrySet()) {
-      if (clockNanos.getAsLong() - entry.getValue().heardNanos > IDLE_LIMIT_NANOS) {
-        end(entry.getKey());
+    for (Entry entry : entries.values()) {
+      if (clockNanos.getAsLong() - entry.heardNanos > IDLE_LIMIT_NANOS) {
+        end(entry);
       }
     }
   }
 
   @Override
   public void close() throws IOException {
-    for (long id : entries.keySet()) {
-      end(id);
+    for (Entry entry : entries.values()) {
+      end(entry);
     }
+  }
+
+  private synchronized Entry begin(Offer offer) throws IOException {
+    Entry entry = entries.get(offer.upload());
+    if (entry == null) {
+      if (entries.size() >= MAX_UPLOADS) {
+        throw new RefusedException(BUSY, "too many uploads are under way");
+      }
+      entry = new Entry(offer, new IncomingUpload(store, offer), clockNanos.getAsLong());
+      entries.put(offer.upload(), entry);
+    }
+    return entry;
   }
 
   private Entry heardOf(long id) {
@@ -109,10 +109,8 @@ final class Uploads implements Closeable {
     return entry;
   }
 
-  private void end(long id) throws IOException {
-    Entry entry = entries.remove(id);
-    if (entry != null) {
-      entry.upload.close();
-    }
+  private void end(Entry entry) throws IOException {
+    entries.remove(entry.offer.upload(), entry);
+    entry.upload.close();
   }
 }

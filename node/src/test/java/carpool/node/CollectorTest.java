@@ -100,6 +100,7 @@ class CollectorTest {
           Eventually.holds(() -> assertThat(node.store.confirm(DIGEST, Claimant.LOAD)).isTrue());
           return stale;
         },
+        this::inventory,
         (peer, digest) -> true);
     assertThat(node.file(DIGEST)).exists();
   }
@@ -148,7 +149,8 @@ class CollectorTest {
   }
 
   private void collect() throws IOException {
-    collector.collect(this::inventory, (peer, digest) -> intactPeers.contains(peer));
+    collector.collect(
+        this::inventory, this::inventory, (peer, digest) -> intactPeers.contains(peer));
   }
 
   private void commit(Integer... holders) {

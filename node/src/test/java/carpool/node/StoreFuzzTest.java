@@ -73,19 +73,19 @@ class StoreFuzzTest {
   private static List<byte[]> seeds(Digest stored) {
     byte[] upload = TestStore.randomBytes(24, 2);
     Digest other = Digest.of(upload);
+    Offer right = new Offer(other, 24, 8);
+    Offer wrong = new Offer(new Digest(3, 4), 24, 8);
     return List.of(
             StoreOp.READ.request().digest(stored).varint(10).varint(300),
             StoreOp.VERIFY.request().digest(other),
             StoreOp.KEEP.request().string("../../outside").digest(other).varint(9),
             StoreOp.KEEP.request().string("part-1").digest(other).varint(9),
             StoreOp.COPY.request().digest(new Digest(1, 2)).varint(700).ints(List.of(1, 2)),
-            StoreOp.EXPECT.request().int64(7).digest(new Digest(3, 4)).varint(24).varint(8),
-            StoreOp.EXPECT.request().int64(9).digest(other).varint(24).varint(8),
-            StoreOp.FILL.request().int64(7).varint(1).raw(upload, 8, 16),
-            StoreOp.FILL.request().int64(9).varint(0).raw(upload, 0, 24),
-            new WireWriter().u8(StoreOp.SERVICE).int64(7).varint(0).raw(upload, 0, 8),
-            StoreOp.FINISH.request().int64(7),
-            StoreOp.FINISH.request().int64(9),
+            StoreOp.OFFER.request().list(List.of(wrong), Offer::write),
+            StoreOp.OFFER.request().list(List.of(right, wrong), Offer::write),
+            StoreOp.FILL.request().int64(wrong.upload()).varint(1).raw(upload, 8, 16),
+            StoreOp.FILL.request().int64(right.upload()).varint(0).raw(upload, 0, 24),
+            new WireWriter().u8(StoreOp.SERVICE).int64(wrong.upload()).varint(0).raw(upload, 0, 8),
             StoreOp.STATS.request())
         .stream()
         .map(WireWriter::toBytes)

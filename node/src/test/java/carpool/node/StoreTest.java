@@ -15,6 +15,7 @@ import carpool.link.PoolSecret;
 import carpool.link.RefusedException;
 import carpool.link.TcpCalls;
 import carpool.link.Transmission;
+import carpool.link.WireReader;
 import carpool.node.BlobStore.Claimant;
 import carpool.pool.StoredFile;
 import java.io.IOException;
@@ -23,8 +24,10 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
@@ -218,6 +221,17 @@ class StoreTest {
   }
 
   @Test
+  void framesThatSeveralNodesMissedAreMulticastAgain() {
+    Meter byCall = new Meter();
+    Set<Integer> lost = new HashSet<>();
+    assertThat(upload(byCall, (index, frame) -> index % 10 == 3 && lost.add(index) ? null : frame))
+        .isEmpty();
+
+    nodes.forEach(node -> assertThat(node.file(DIGEST)).hasBinaryContent(BYTES));
+    assertThat(byCall.bytes()).isLessThan(BYTES.length / 50);
+  }
+
+  @Test
   void anUploadWithAFlippedBitIsSentAgain() {
     BiFunction<Integer, byte[], byte[]> flipOne =
         (index, frame) -> {
@@ -271,7 +285,8 @@ class StoreTest {
           public CompletableFuture<Void> send(Transmission transmission, Meter unused) {
             try {
               for (int index = 0; index < transmission.frameCount(); index++) {
-                byte[] frame = network.apply(index, transmission.frame(index));
+                byte[] sent = transmission.frame(index);
+                byte[] frame = network.apply(new WireReader(sent, 1 + 8, 5).varint32(), sent);
                 if (frame != null) {
                   transmission.receivers().forEach(node -> services.get(node).onFrame(frame));
                 }
@@ -282,7 +297,10 @@ class StoreTest {
             return CompletableFuture.completedFuture(null);
           }
         };
-    return new OutgoingUpload(calls, frames, meter, BYTES, DIGEST).sendTo(List.of(0, 1, 2));
+    OutgoingBlob blob = new OutgoingBlob(BYTES, frames, List.of(0, 1, 2));
+    List.of(0, 1, 2).forEach(blob::sendTo);
+    new Shipment(calls, frames, meter, List.of(blob)).send();
+    return blob.failures();
   }
 
   private static StoredFile heldBy(Integer... holders) {

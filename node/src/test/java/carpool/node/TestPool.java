@@ -35,6 +35,11 @@ final class TestPool implements AutoCloseable {
 
   /** Only describes the pool. Its addresses are random, so that tests can run side by side. */
   TestPool(Path dir, int size, long diskBytes) throws IOException {
+    this(dir, size, diskBytes, size, true);
+  }
+
+  /** With pods of consecutive nodes, each on a host of its own. */
+  TestPool(Path dir, int size, long diskBytes, int podSize, boolean multicast) throws IOException {
     ThreadLocalRandom random = ThreadLocalRandom.current();
     String network = random.nextInt(100, 250) + "." + random.nextInt(250) + ".";
     List<NodeSpec> nodes =
@@ -45,8 +50,8 @@ final class TestPool implements AutoCloseable {
                         id,
                         "n" + id,
                         "small",
-                        0,
-                        "host",
+                        id / podSize,
+                        "host" + id / podSize,
                         "127." + network + (id + 1),
                         21_300,
                         1,
@@ -55,7 +60,8 @@ final class TestPool implements AutoCloseable {
                         dir.resolve("nodes/n" + id).toString()))
             .toList();
     this.dir = dir;
-    this.spec = new PoolSpec("test", nodes, List.of(0), null, "239." + network + 1, 21_299, true);
+    this.spec =
+        new PoolSpec("test", nodes, List.of(0), null, "239." + network + 1, 21_299, multicast);
     spec.write(dir);
     PoolSecret.create(PoolSpec.secretDir(dir));
   }

@@ -8,12 +8,12 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** Small files that survive a power loss. */
-final class DurableFiles {
+/** What it takes to survive a power loss. */
+public final class DurableFiles {
   private DurableFiles() {}
 
   /** A reader sees the old content or the new, never a mixture. */
-  static void replace(Path file, byte[] content) throws IOException {
+  public static void replace(Path file, byte[] content) throws IOException {
     Path temporary = file.resolveSibling(file.getFileName() + ".new");
     Files.write(temporary, content);
     sync(temporary);
@@ -21,9 +21,19 @@ final class DurableFiles {
     sync(file.toAbsolutePath().getParent());
   }
 
-  static void sync(Path fileOrFolder) throws IOException {
+  public static void sync(Path fileOrFolder) throws IOException {
     try (FileChannel channel = FileChannel.open(fileOrFolder, READ)) {
       channel.force(true);
+    }
+  }
+
+  /** With its parents. It may exist already. */
+  public static void createFolder(Path folder) throws IOException {
+    if (!Files.isDirectory(folder)) {
+      Path parent = folder.toAbsolutePath().getParent();
+      createFolder(parent);
+      Files.createDirectories(folder);
+      sync(parent);
     }
   }
 }

@@ -19,6 +19,8 @@ public final class Holdings {
   private final Folder<KeptOutput> outputs;
   private final Folder<JobStore.Head> jobs;
   private final Folder<Job> texts;
+  private List<JobTag> tags;
+  private long tagsZxid = -1;
 
   Holdings(Session session, Documents documents, JobStore store, Folder<Table> tables) {
     this.session = session;
@@ -47,6 +49,36 @@ public final class Holdings {
                 outputs.all().stream().map(kept -> kept.value().output()),
                 jobsWithBlobs().stream().map(job -> new Output("", job.blobs())))
             .toList());
+  }
+
+  /**
+   * As {@link #inventory}, but with the outputs and files of only those jobs that have a blob on
+   * the node. Hundreds of nodes read this during a night, and each is concerned with a job or two.
+   */
+  public Inventory inventoryOf(int node) {
+    session.barrier();
+    Set<String> leases = Set.copyOf(session.children(Paths.LEASES));
+    List<JobTag> all = tags();
+    List<String> names = all.stream().filter(t -> t.holders().get(node)).map(JobTag::job).toList();
+    List<Output> held = new ArrayList<>();
+    for (JobStore.Entry entry : store.read(names)) {
+      entry.output().optional().ifPresent(kept -> held.add(kept.output()));
+      entry.text().optional().ifPresent(job -> held.add(new Output("", job.blobs())));
+    }
+    return new Inventory(
+        leases,
+        all.stream().filter(tag -> !tag.finished()).map(JobTag::job).collect(Collectors.toSet()),
+        tables.all().stream().map(Document::value).toList(),
+        held);
+  }
+
+  private synchronized List<JobTag> tags() {
+    long zxid = session.stat(Paths.TAGS).getPzxid();
+    if (zxid != tagsZxid) {
+      tags = session.children(Paths.TAGS).stream().map(JobTag::parse).toList();
+      tagsZxid = zxid;
+    }
+    return tags;
   }
 
   /**

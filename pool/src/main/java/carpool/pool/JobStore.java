@@ -11,7 +11,7 @@ import java.util.function.ToIntFunction;
 /**
  * Keeps a {@link JobRecord} as three documents, so that a word of progress doesn't send the job's
  * text and manifest across the link again. The head names the versions of the other two, and every
- * change to them also changes the head.
+ * change to them also changes the head. A {@link JobTag} changes with them.
  */
 final class JobStore {
   /**
@@ -92,6 +92,10 @@ final class JobStore {
                 : putIfChanged(transaction, entry.text(), next.job()),
             putIfChanged(transaction, entry.output(), output));
     putIfChanged(transaction, entry.head(), head);
+    JobRecord old = entry.record();
+    transaction.rename(
+        old == null ? null : JobTag.of(old, old.output()).path(),
+        JobTag.of(next, output == null ? null : output.output()).path());
   }
 
   private static <T> int putIfChanged(Transaction transaction, Document<T> current, T value) {

@@ -16,6 +16,9 @@ final class Paths {
   static final String TEXTS = "/texts";
   static final String OUTPUTS = "/outputs";
 
+  /** A {@link JobTag} for each job. */
+  static final String TAGS = "/tags";
+
   /** By id: a {@link Night}. */
   static final String NIGHTS = "/nights";
 
@@ -65,8 +68,8 @@ final class Paths {
 
   static final List<String> FOLDERS =
       List.of(
-          TABLES, JOBS, TEXTS, OUTPUTS, NIGHTS, DECIDED, EPOCHS, DRIVERS, TERMS, LEADERS, LIVE,
-          DRIVING, PARTS, STAGED, RECEIPTS, LEASES, LAST, REPLACED, LOGS);
+          TABLES, JOBS, TEXTS, OUTPUTS, TAGS, NIGHTS, DECIDED, EPOCHS, DRIVERS, TERMS, LEADERS,
+          LIVE, DRIVING, PARTS, STAGED, RECEIPTS, LEASES, LAST, REPLACED, LOGS);
 
   private Paths() {}
 

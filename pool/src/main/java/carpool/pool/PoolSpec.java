@@ -1,10 +1,14 @@
 package carpool.pool;
 
+import carpool.link.Groups;
 import carpool.link.MalformedException;
 import java.io.IOException;
 import java.io.Serializable;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -12,6 +16,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * The pool as its operator described it: {@code pool.json} in the pool's folder.
@@ -131,7 +137,26 @@ public record PoolSpec(
                     "the pool has no node " + name + ". `carpool status` lists its nodes."));
   }
 
+  /** The address that every node listens to, for what goes to several pods at once. */
   public InetSocketAddress multicastGroup() {
     return new InetSocketAddress(multicastAddress, multicastPort);
+  }
+
+  /** A pod's own address, for its exchange. They follow the pool's, within its /16. */
+  public InetSocketAddress multicastGroup(int pod) {
+    ByteBuffer address = ByteBuffer.wrap(multicastGroup().getAddress().getAddress());
+    address.putShort(2, (short) (address.getShort(2) + 1 + pod));
+    try {
+      return new InetSocketAddress(InetAddress.getByAddress(address.array()), multicastPort);
+    } catch (UnknownHostException e) {
+      throw new IllegalStateException("the address has kept its length", e);
+    }
+  }
+
+  public Groups multicastGroups() {
+    // Asked for every receiver of every frame.
+    Map<Integer, InetSocketAddress> byPod = new ConcurrentHashMap<>();
+    return new Groups(
+        multicastGroup(), id -> byPod.computeIfAbsent(node(id).pod(), this::multicastGroup));
   }
 }

@@ -42,6 +42,16 @@ final class Transaction {
     ops.add(op);
   }
 
+  /** Replaces a node that says all by its name. Some document's version must guard the change. */
+  void rename(String pathOrNull, String newPath) {
+    if (!newPath.equals(pathOrNull)) {
+      if (pathOrNull != null && session.stat(pathOrNull) != null) {
+        ops.add(session.delete(pathOrNull, -1));
+      }
+      ops.add(session.create(newPath, Session.EMPTY));
+    }
+  }
+
   boolean isEmpty() {
     return ops.isEmpty();
   }

@@ -9,6 +9,7 @@ import carpool.pool.UserError
  *
  * @param coding the r to store the table for, or `None` to choose one
  * @param schema columns as DDL, or `None` to take them from the files
+ * @param pods those to store it in, or `None` for all that have room
  */
 final case class LoadRequest(
     poolDir: Path,
@@ -17,12 +18,13 @@ final case class LoadRequest(
     coding: Option[Int] = None,
     format: String = "parquet",
     schema: Option[String] = None,
-    append: Boolean = false
+    append: Boolean = false,
+    pods: Option[Seq[Int]] = None
 )
 
 object LoadRequest {
   private val Usage =
-    "usage: POOLDIR TABLE PATH [--coding N] [--format F] [--schema DDL] [--append]"
+    "usage: POOLDIR TABLE PATH [--coding N] [--format F] [--schema DDL] [--append] [--pods K,L]"
 
   /** `--coding 0` means auto. */
   def parse(args: List[String]): LoadRequest = args match {
@@ -38,6 +40,8 @@ object LoadRequest {
         withOptions(request.copy(coding = r.toIntOption.filter(_ > 0)), rest)
       case "--format" :: format :: rest => withOptions(request.copy(format = format), rest)
       case "--schema" :: ddl :: rest => withOptions(request.copy(schema = Some(ddl)), rest)
+      case "--pods" :: pods :: rest if pods.split(",").forall(_.toIntOption.isDefined) =>
+        withOptions(request.copy(pods = Some(pods.split(",").toSeq.map(_.toInt))), rest)
       case "--append" :: rest => withOptions(request.copy(append = true), rest)
       case _ => throw new UserError(Usage)
     }

@@ -9,8 +9,9 @@ import scala.util.{Try, Using}
 
 import org.apache.spark.sql.types.{DataType, StructType}
 
-import carpool.coding.{Chunking, Layout}
+import carpool.coding.{Chunking, Cut, Layout}
 import carpool.node.{StoreClient, Uploader}
+import carpool.node.Uploader.Upload
 import carpool.pool.{Pool, Segment, StoredFile, Table, UserError}
 
 /**
@@ -28,27 +29,32 @@ final class TableLoad(request: LoadRequest, pool: Pool, workers: Workers, progre
     val schemaJson = existing
       .filter(_ => request.append)
       .fold(source.schema.json)(TableLoad.schemaForAppend(_, source.schema))
-    val layout =
-      try Placement.choose(request.coding, survey.estimatedBytes, rooms())
-      catch {
-        case e: UserError => throw new UserError(s"can't load ${request.table}: ${e.getMessage}")
-      }
-
     Using.resource(new Uploader(pool)) { uploader =>
-      val chunks = upload(source, survey, layout, uploader)
-      val segment = new Segment(UUID.randomUUID.toString, layout, chunks.asJava)
-      if (request.append) pool.catalog.append(request.table, schemaJson, segment, uploader.lease)
-      else {
-        val table = new Table(request.table, schemaJson, List(segment).asJava)
-        pool.catalog.commit(table, uploader.lease)
-      }
-      summary(segment, uploader.wireBytes)
+      val (layouts, later) = place(rooms(uploader.stores), survey.estimatedBytes)
+      val uploaded = upload(source, survey, layouts, uploader)
+      val lease = uploader.lease
+      val chunks = uploaded.map(uploader.latest)
+      val segment = new Segment(UUID.randomUUID.toString, (layouts ++ later).asJava, chunks.asJava)
+      if (request.append) pool.catalog.append(request.table, schemaJson, segment, lease)
+      else pool.catalog.commit(new Table(request.table, schemaJson, List(segment).asJava), lease)
+      summary(layouts, later.size, chunks, uploader.wireBytes)
+    }
+  }
+
+  /** The layouts to store by now, and those of the pods that are to catch up. */
+  private def place(rooms: Seq[Room], bytes: Long): (Seq[Layout], Seq[Layout]) = {
+    val choice = new PodChoice(pool.spec, rooms, request.coding, bytes)
+    try
+      existing
+        .filter(_ => request.append && request.pods.isEmpty)
+        .fold((choice.forTable(request.pods), Seq.empty[Layout]))(choice.forAppend)
+    catch {
+      case e: UserError => throw new UserError(s"can't load ${request.table}: ${e.getMessage}")
     }
   }
 
   /** A node that is a member but does not answer would only make a poor holder. */
-  private def rooms(): Seq[Room] = Using.resource(pool.newCalls(null)) { calls =>
-    val store = new StoreClient(calls)
+  private def rooms(store: StoreClient): Seq[Room] = {
     val asked = pool.membership.live.asScala.toSeq.sorted.map(id => id -> store.stats(id))
     for {
       (id, answer) <- asked
@@ -59,38 +65,54 @@ final class TableLoad(request: LoadRequest, pool: Pool, workers: Workers, progre
   private def upload(
       source: Source,
       survey: Survey,
-      layout: Layout,
+      layouts: Seq[Layout],
       uploader: Uploader
   ): Seq[StoredFile] = {
-    // Tables that are joined should not all have their first rows on the same nodes.
-    val seed = request.table.hashCode.toLong
-    val cuts = Chunking.cut(layout, survey.rows, survey.estimatedBytes, seed).asScala.toSeq
     val storedRows = new AtomicLong()
-
-    def store(chunk: Chunk): StoredFile = {
-      val file = uploader.upload(s"row-${chunk.firstRow}", chunk.bytes, chunk.rows, chunk.holders)
-      val percent = 100 * storedRows.addAndGet(chunk.rows) / survey.rows
+    def store(chunks: Seq[Chunk]): Seq[StoredFile] = {
+      val uploads = chunks.map(c => new Upload(s"row-${c.firstRow}", c.bytes, c.rows, c.holders))
+      val files = uploader.uploadAll(uploads.asJava).asScala.toSeq
+      val percent = 100 * storedRows.addAndGet(chunks.map(_.rows).sum) / survey.rows.max(1)
       progress.show(s"${request.table}: stored $percent% of ${Units.counted(survey.rows, "row")}")
-      file
+      files
     }
-
     Using.resource(new Uploads(store)) { uploads =>
-      new Cutter(source, survey).cut(cuts, workers)(uploads.start).map(uploads.await(_))
+      val started = new Cutter(source, survey).cut(cuts(layouts, survey), workers)(uploads.start)
+      uploads.flush()
+      started.map(uploads.await(_))
     }
   }
 
-  private def summary(segment: Segment, wireBytes: Long): String = {
-    val chunks = segment.chunks.asScala
-    val r = segment.layout.r
+  /** Cut for the first layout, each with its holders in all of them. */
+  private def cuts(layouts: Seq[Layout], survey: Survey): Seq[Cut] = {
+    // Tables that are joined should not all have their first rows on the same nodes.
+    val seed = request.table.hashCode.toLong
+    val cuts = Chunking.cut(layouts.head, survey.rows, survey.estimatedBytes, seed)
+    val elsewhere = layouts.tail.map(Chunking.holdersIn(_, layouts.head, cuts, seed))
+    cuts.asScala.toSeq.zipWithIndex.map { case (cut, i) =>
+      new Cut(cut.rows, (cut.holders +: elsewhere.map(_.get(i))).flatMap(_.asScala).asJava)
+    }
+  }
+
+  private def summary(
+      layouts: Seq[Layout],
+      podsBehind: Int,
+      chunks: Seq[StoredFile],
+      wireBytes: Long
+  ): String = {
+    val r = layouts.head.r
     val done =
       if (existing.isEmpty) "loaded" else if (request.append) "appended to" else "replaced"
-    val fewer = request.coding.filter(_ > r).fold("")(asked => s"; too many nodes for r=$asked")
-    val short = chunks.count(_.holders.size < r)
-    val failed = if (short > 0) s"; ${Units.counted(short, "chunk")} missed a holder" else ""
+    val pods = pool.spec.pods.size
+    val where = if (pods == 1) "" else s" in ${layouts.size} of $pods pods"
+    val short = chunks.count(_.holders.size < layouts.map(_.r).sum)
+    val remarks = Seq(s"${layouts.head.family.toString.toLowerCase} code") ++
+      request.coding.filter(_ > r).map(asked => s"too many nodes for r=$asked") ++
+      Option.when(short > 0)(s"${Units.counted(short, "chunk")} missed a holder") ++
+      Option.when(podsBehind > 0)(s"${Units.counted(podsBehind, "pod")} will catch up")
     s"$done ${request.table}: ${Units.counted(chunks.map(_.rows).sum, "row")}, " +
       s"${Units.bytes(chunks.map(_.bytes).sum)} in ${Units.counted(chunks.size, "chunk")}, " +
-      s"$r copies (${segment.layout.family.toString.toLowerCase} code$fewer$failed), " +
-      s"${Units.bytes(wireBytes)} on the link"
+      s"$r copies$where (${remarks.mkString("; ")}), ${Units.bytes(wireBytes)} on the link"
   }
 }
 

@@ -5,28 +5,42 @@ import java.util.concurrent.{CompletableFuture, CompletionException, Executors, 
 import carpool.pool.StoredFile
 
 /**
- * Lets encoding go on while earlier chunks cross the link and are synced. Thread-safe.
+ * Lets encoding go on while earlier chunks cross the link and are synced. It passes them on several
+ * at a time, because each time every holder is called. Thread-safe.
  *
- * @param upload blocks until the chunk is stored
+ * @param upload blocks until the chunks are stored
  */
-private[load] final class Uploads(upload: Chunk => StoredFile) extends AutoCloseable {
+private[load] final class Uploads(upload: Seq[Chunk] => Seq[StoredFile]) extends AutoCloseable {
   import Uploads._
 
-  private val executor = Executors.newFixedThreadPool(Threads)
-  private val room = new Semaphore(MaxBytesInFlight, true)
+  private val executor = Executors.newFixedThreadPool(ShipmentsInFlight)
+  private val room = new Semaphore(ShipmentsInFlight)
   private val failure = new CompletableFuture[Unit]()
+  private var waiting = Vector.empty[Chunk]
+  private var results = new CompletableFuture[Seq[StoredFile]]()
 
-  /** Blocks while too many bytes are in flight. Throws what an earlier upload failed with. */
-  def start(chunk: Chunk): CompletableFuture[StoredFile] = {
+  /**
+   * Blocks while too many bytes are in flight. Throws what an earlier upload failed with. The result
+   * may not complete before [[flush]].
+   */
+  def start(chunk: Chunk): CompletableFuture[StoredFile] = synchronized {
     throwIfFailed()
-    val permits = chunk.bytes.length.min(MaxBytesInFlight)
-    room.acquire(permits)
-    CompletableFuture
-      .supplyAsync(() => uploadUnlessFailed(chunk), executor)
-      .whenComplete { (_, e) =>
-        if (e != null) failure.completeExceptionally(e)
-        room.release(permits)
-      }
+    val place = waiting.size
+    val result = results.thenApply[StoredFile](_(place))
+    waiting :+= chunk
+    if (waiting.size == MostChunks || waiting.map(_.bytes.length.toLong).sum >= EnoughBytes) flush()
+    result
+  }
+
+  def flush(): Unit = synchronized {
+    val chunks = waiting
+    room.acquire()
+    results.completeAsync(() => uploadUnlessFailed(chunks), executor).whenComplete { (_, e) =>
+      if (e != null) failure.completeExceptionally(e)
+      room.release()
+    }
+    waiting = Vector.empty
+    results = new CompletableFuture()
   }
 
   def await[T](result: CompletableFuture[T]): T =
@@ -35,15 +49,16 @@ private[load] final class Uploads(upload: Chunk => StoredFile) extends AutoClose
 
   def close(): Unit = executor.shutdownNow()
 
-  private def uploadUnlessFailed(chunk: Chunk): StoredFile = {
+  private def uploadUnlessFailed(chunks: Seq[Chunk]): Seq[StoredFile] = {
     throwIfFailed()
-    upload(chunk)
+    upload(chunks)
   }
 
   private def throwIfFailed(): Unit = if (failure.isDone) await(failure)
 }
 
 private object Uploads {
-  private val Threads = 8
-  private val MaxBytesInFlight = 128 << 20
+  private val ShipmentsInFlight = 3
+  private val MostChunks = 64
+  private val EnoughBytes = 24 << 20
 }

@@ -1,0 +1,62 @@
+package carpool.node;
+
+import carpool.coding.Layout;
+import carpool.coding.Member;
+import carpool.pool.Inventory;
+import carpool.pool.PoolSpec;
+import carpool.pool.Segment;
+import carpool.pool.StoredFile;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * The repairs that fall to one pod's leader: its pod's copies of each chunk, and the safety of any
+ * other blob whose first live holder is in its pod. So a pod that is wholly down has nobody to copy
+ * its tables elsewhere, and needs nobody: other pods have them, or see to their safety.
+ */
+record Charge(PoolSpec pool, int pod, Set<Integer> live) {
+  /** Outputs come first: they have the fewest copies. */
+  List<Repair.Need> needs(Inventory inventory) {
+    List<Repair.Need> needs = new ArrayList<>();
+    inventory.outputs().stream()
+        .flatMap(output -> output.files().stream())
+        .filter(this::fallsToUs)
+        .forEach(file -> needs.add(new Repair.Need(file, 2, List.of())));
+    inventory.tables().stream()
+        .flatMap(table -> table.segments().stream())
+        .forEach(segment -> needs.addAll(needs(segment)));
+    return needs;
+  }
+
+  private List<Repair.Need> needs(Segment segment) {
+    Optional<Layout> ours =
+        segment.layoutIn(pool, pod).filter(its -> segment.layouts().size() == 1 || isViable(its));
+    if (ours.isEmpty()) {
+      return segment.chunks().stream()
+          .filter(this::fallsToUs)
+          .map(chunk -> new Repair.Need(chunk, 0, List.of(), node -> false))
+          .toList();
+    }
+    int copies = Math.max(2, ours.get().r());
+    List<List<Integer>> lanes =
+        ours.get().lanes().stream().map(lane -> lane.stream().map(Member::node).toList()).toList();
+    return segment.chunks().stream()
+        .map(chunk -> new Repair.Need(chunk, copies, lanes, this::isOurs))
+        .toList();
+  }
+
+  /** The last few nodes of a pod are not made to take in the whole table. */
+  private boolean isViable(Layout layout) {
+    return 2 * live.stream().filter(this::isOurs).count() >= layout.members().size();
+  }
+
+  private boolean fallsToUs(StoredFile file) {
+    return file.holders().stream().filter(live::contains).limit(1).anyMatch(this::isOurs);
+  }
+
+  private boolean isOurs(int node) {
+    return pool.node(node).pod() == pod;
+  }
+}

@@ -1,0 +1,83 @@
+package carpool.spark.load
+
+import scala.jdk.CollectionConverters._
+import scala.jdk.OptionConverters._
+
+import carpool.coding.Layout
+import carpool.pool.{PoolSpec, Table, UserError}
+
+/**
+ * Decides which pods store a load, and by which layouts.
+ *
+ * @param rooms of the nodes that are up
+ */
+final class PodChoice(pool: PoolSpec, rooms: Seq[Room], coding: Option[Int], tableBytes: Long) {
+  private val pods = pool.pods.asScala.toSeq.map(_.toInt)
+
+  /**
+   * For a new table: every pod that is up and has room, or those of them that were asked for.
+   *
+   * @throws UserError
+   *   if there is none, or one that was asked for cannot take it
+   */
+  def forTable(asked: Option[Seq[Int]]): Seq[Layout] = asked match {
+    case None => commonestFirst(someOf(pods).values.toSeq)
+    case Some(named) =>
+      named.find(!pods.contains(_)).foreach { pod =>
+        throw new UserError(s"there is no pod $pod; `carpool status` lists them")
+      }
+      val layouts = named.distinct.map { pod =>
+        place(pod).fold(e => throw new UserError(s"in pod $pod, ${e.getMessage}"), identity)
+      }
+      commonestFirst(layouts ++ onAnotherHost(layouts, pods.diff(named)))
+  }
+
+  /**
+   * For more rows of a table: the pods that have the rest of it. Those that cannot take them now
+   * keep their last layout, by which their leaders fetch the rows later.
+   */
+  def forAppend(table: Table): (Seq[Layout], Seq[Layout]) = {
+    val segments = table.segments.asScala
+    val its = pods.filter(pod => segments.forall(_.layoutIn(pool, pod).isPresent))
+    val placed = someOf(if (its.isEmpty) pods else its)
+    val absent = its.filterNot(pod => placed.contains(pod) || isMostlyUp(pod))
+    val later = absent.flatMap(pod => segments.lastOption.flatMap(_.layoutIn(pool, pod).toScala))
+    (commonestFirst(placed.values.toSeq), later)
+  }
+
+  /** A pod's last few nodes are given a table only if there are no others. */
+  private def someOf(candidates: Seq[Int]): Map[Int, Layout] = {
+    val tried = candidates.sortBy(pod => -roomsOf(pod).size).map(pod => pod -> place(pod))
+    val possible = tried.collect { case (pod, Right(layout)) => pod -> layout }
+    if (possible.isEmpty) tried.head._2.left.foreach(throw _)
+    val sound = possible.filter { case (pod, _) => isMostlyUp(pod) }
+    (if (sound.isEmpty) possible.take(1) else sound).toMap
+  }
+
+  /** A table must outlive its host, and jobs can use a pod's copies better than scattered ones. */
+  private def onAnotherHost(layouts: Seq[Layout], others: Seq[Int]): Option[Layout] = {
+    val hosts = layouts.flatMap(hostsOf).toSet
+    if (hosts.size > 1) None
+    else others.iterator.flatMap(place(_).toOption).find(hostsOf(_).exists(!hosts(_)))
+  }
+
+  /** The chunks are cut for the first, and fit exactly those of the same shape. */
+  private def commonestFirst(layouts: Seq[Layout]): Seq[Layout] = {
+    def shape(layout: Layout) = (layout.r, layout.lanes.asScala.map(_.asScala.map(_.capacity)))
+    val alike = layouts.groupMapReduce(shape)(_ => 1)(_ + _)
+    layouts.sortBy(layout =>
+      (-alike(shape(layout)), -layout.batchCount, layout.members.get(0).node)
+    )
+  }
+
+  private def place(pod: Int): Either[UserError, Layout] =
+    try Right(Placement.choose(coding, tableBytes, roomsOf(pod)))
+    catch { case e: UserError => Left(e) }
+
+  private def roomsOf(pod: Int): Seq[Room] = rooms.filter(_.node.pod == pod)
+
+  private def isMostlyUp(pod: Int): Boolean = 2 * roomsOf(pod).size >= pool.nodesOf(pod).size
+
+  private def hostsOf(layout: Layout): Seq[String] =
+    layout.members.asScala.toSeq.map(member => pool.node(member.node).host)
+}

@@ -1,0 +1,68 @@
+package carpool.spark.load
+
+import scala.jdk.CollectionConverters._
+
+import org.assertj.core.api.Assertions.{assertThat, assertThatThrownBy}
+import org.junit.jupiter.api.Test
+
+import carpool.coding.{Chunking, Layout}
+import carpool.pool.{NodeSpec, PoolSpec, Segment, Table, UserError}
+
+/** Pods 0 to 2 have 2, 10 and 3 nodes, and pod 3 has one mid node fewer. Two pods to a host. */
+class PodChoiceTest {
+  private val TableBytes = 1L << 30
+  private val nodes = (0 until 59).map { id =>
+    val cores = if (id % 15 < 2) 1 else if (id % 15 < 5) 4 else 2
+    new NodeSpec(id, s"n$id", "", id / 15, s"host${id / 30}", "", 0, cores, 1, 1, "")
+  }
+  private val pool = new PoolSpec("p", nodes.asJava, java.util.List.of(0), null, "", 0, true)
+
+  @Test def aTableGoesToEveryPodThatIsUpAndHasRoom(): Unit = {
+    assertPods(choice().forTable(None), 0, 1, 2, 3)
+    assertPods(choice(up = n => n.pod != 0 && n.id < 50).forTable(None), 1, 2)
+    assertPods(choice(full = _.pod == 2).forTable(None), 0, 1, 3)
+  }
+
+  @Test def podsThatWereAskedForAreJoinedByOneOnAnotherHost(): Unit = {
+    assertPods(choice().forTable(Some(Seq(1, 2))), 1, 2)
+    assertPods(choice().forTable(Some(Seq(1))), 1, 2)
+    assertThatThrownBy(() => choice(up = _.pod != 1).forTable(Some(Seq(1))))
+      .isInstanceOf(classOf[UserError])
+      .hasMessageContaining("pod 1")
+  }
+
+  @Test def aPodThatIsDownForAnAppendIsToCatchUp(): Unit = {
+    val layouts = choice().forTable(Some(Seq(0, 2)))
+    val segment = new Segment("s", layouts.asJava, java.util.List.of())
+
+    val (now, later) = choice(up = _.pod != 0).forAppend(new Table("t", "", List(segment).asJava))
+
+    assertPods(now, 2)
+    assertPods(later, 0)
+  }
+
+  @Test def everyPodsNodesGetTheirSharesOfTheSameChunks(): Unit = {
+    val layouts = choice().forTable(None)
+    val rows = 10_000_000L
+    val cuts = Chunking.cut(layouts.head, rows, TableBytes, 1)
+    for (layout <- layouts.tail) {
+      val placed = cuts.asScala.zip(Chunking.holdersIn(layout, layouts.head, cuts, 1).asScala)
+      val error = if (layout.members.size == layouts.head.members.size) 0.001 else 0.1
+      layout.heldShares.forEach { (node, share) =>
+        val held = placed.collect { case (cut, holders) if holders.contains(node) => cut.rows }.sum
+        assertThat(held / (share * rows)).isBetween(1 - error, 1 + error)
+      }
+    }
+  }
+
+  private def choice(
+      up: NodeSpec => Boolean = _ => true,
+      full: NodeSpec => Boolean = _ => false
+  ) = {
+    val rooms = nodes.filter(up).map(node => Room(node, if (full(node)) 0 else 10 * TableBytes))
+    new PodChoice(pool, rooms, Some(4), TableBytes)
+  }
+
+  private def assertPods(layouts: Seq[Layout], pods: Int*): Unit =
+    assertThat(layouts.map(Segment.podOf(pool, _)).mkString(",")).isEqualTo(pods.mkString(","))
+}
