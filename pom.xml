@@ -13,6 +13,7 @@
     <module>link</module>
     <module>exchange</module>
     <module>pool</module>
+    <module>dashboard</module>
     <module>node</module>
     <module>spark</module>
     <module>cli</module>

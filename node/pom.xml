@@ -20,6 +20,11 @@
       <artifactId>carpool-pool</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>dev.carpool</groupId>
+      <artifactId>carpool-dashboard</artifactId>
+      <version>${project.version}</version>
+    </dependency>
     <!-- Optional, so that it does not reach Spark's classpath, which has a backend of its own. -->
     <dependency>
       <groupId>org.slf4j</groupId>

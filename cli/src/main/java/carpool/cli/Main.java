@@ -38,6 +38,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       ReferenceCommand.class,
       ReportCommand.class,
       StatusCommand.class,
+      DashboardCommand.class,
       TablesCommand.class,
       DropCommand.class,
       DownCommand.class,

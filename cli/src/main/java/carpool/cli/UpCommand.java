@@ -74,6 +74,7 @@ final class UpCommand extends PoolCommand {
     checkRequest(local);
     boolean opened = openLink(local);
     try {
+      local.door().open();
       return super.call();
     } finally {
       if (opened && !local.hasRunningNodes()) {
@@ -108,6 +109,10 @@ final class UpCommand extends PoolCommand {
         progress.print(
             "The pool in %s is ready: %d nodes, %d of them started now."
                 .formatted(local.dir(), spec.nodes().size(), started));
+        local.dashboards().stream()
+            .findFirst()
+            .map(PoolStatus::whereToLook)
+            .ifPresent(progress::print);
         return ExitCode.OK;
       } catch (UserError failure) {
         if (isNew) {

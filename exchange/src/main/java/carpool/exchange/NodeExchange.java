@@ -47,6 +47,10 @@ public final class NodeExchange implements CallHandler, FrameHandler, Closeable 
   private static final Logger LOG = LoggerFactory.getLogger(NodeExchange.class);
   private static final byte[] NOTHING = {};
 
+  /** What this node has put on the link since it started. */
+  public record Traffic(Meter frames, Meter twinFrames, Meter pulls) {}
+
+  private final Traffic traffic = new Traffic(new Meter(), new Meter(), new Meter());
   private final int self;
   private final Path folder;
   private final Calls calls;
@@ -89,7 +93,10 @@ public final class NodeExchange implements CallHandler, FrameHandler, Closeable 
     this.frames = frames;
     this.budget = budget;
     this.shortlyAfter = shortlyAfter;
-    this.pulls = new PullQueue(calls, diskThreads);
+    this.pulls =
+        new PullQueue(
+            (node, pull, meter) -> calls.call(node, pull, new Meter(meter, traffic.pulls)),
+            diskThreads);
     try {
       for (Path entry : Folders.list(Files.createDirectories(folder))) {
         recover(entry);
@@ -98,6 +105,10 @@ public final class NodeExchange implements CallHandler, FrameHandler, Closeable 
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  public Traffic traffic() {
+    return traffic;
   }
 
   private void recover(Path entry) throws IOException {
@@ -199,7 +210,7 @@ public final class NodeExchange implements CallHandler, FrameHandler, Closeable 
     }
     Wave wave = new Wave(code.wave(), groups);
     router.open(code.stage(), code.wave(), wave);
-    Meter meter = new Meter();
+    Meter meter = new Meter(code.forTwins() ? traffic.twinFrames : traffic.frames);
     return CompletableFuture.allOf(
             wave.transmissions(code.priority(), frames, filesBeingSent, meter).stream()
                 .map(transmission -> frames.send(transmission, meter))

@@ -27,7 +27,8 @@ public sealed interface Request {
                   in.varint32(),
                   in.int64(),
                   in.list(Share::read),
-                  in.list(Group::read));
+                  in.list(Group::read),
+                  in.bool());
           case 4 -> new Collect(in.digest(), in.int64(), in.ints(), in.list(Wanted::read));
           case 5 -> new Pull(in.digest(), in.ints(), in.list(Slice::read));
           case 6 -> new Locate(in.digest(), in.int64(), in.varint32());
@@ -84,8 +85,15 @@ public sealed interface Request {
    * many of those were headers.
    *
    * @param wave the id that the groups' frames carry
+   * @param forTwins whether the frames make an output's second copy, and so are counted as that
    */
-  record Code(Digest stage, int priority, long wave, List<Share> shares, List<Group> groups)
+  record Code(
+      Digest stage,
+      int priority,
+      long wave,
+      List<Share> shares,
+      List<Group> groups,
+      boolean forTwins)
       implements Request {
     @Override
     public byte[] encode() {
@@ -95,6 +103,7 @@ public sealed interface Request {
           .int64(wave)
           .list(shares, (out, share) -> share.write(out))
           .list(groups, (out, group) -> group.write(out))
+          .bool(forTwins)
           .toBytes();
     }
   }

@@ -81,7 +81,7 @@ class ExchangeFuzzTest {
     List<List<Integer>> units = MEMBERS.stream().map(List::of).toList();
     List<Long> own = List.of(wanted.bundleBytes(List.of(member)));
     return new Request.Code(
-        STAGE, 0, 40, shares, List.of(new Request.Group(1, MEMBERS, units, own)));
+        STAGE, 0, 40, shares, List.of(new Request.Group(1, MEMBERS, units, own)), false);
   }
 
   private Request.Confirm confirmation() {

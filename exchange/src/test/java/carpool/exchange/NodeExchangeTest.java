@@ -162,7 +162,8 @@ class NodeExchangeTest {
         new Request.Group(0, members, units, List.of(report.bundleBytes(List.of(0))));
     List<Request.Share> shares =
         members.stream().map(node -> new Request.Share(node, List.of(node))).toList();
-    nodes.forEach(node -> node.ask(new Request.Code(TestNode.STAGE, 0, 1, shares, List.of(group))));
+    nodes.forEach(
+        node -> node.ask(new Request.Code(TestNode.STAGE, 0, 1, shares, List.of(group), false)));
     mishap.accept(nodes.get(1).frames);
     nodes.subList(1, 3).forEach(node -> node.frames.forEach(owner.exchange::onFrame));
     return report;

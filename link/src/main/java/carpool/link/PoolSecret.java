@@ -1,5 +1,7 @@
 package carpool.link;
 
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
@@ -11,6 +13,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.SecureRandom;
+import java.security.cert.X509Certificate;
 import java.util.Base64;
 import java.util.HexFormat;
 import javax.crypto.Mac;
@@ -84,6 +87,14 @@ public final class PoolSecret {
     return HexFormat.of().formatHex(derive("key store"));
   }
 
+  /** TLS that shows the pool's certificate and asks for none, so the server must check callers. */
+  public SslContext forBrowsers() throws IOException {
+    KeyStore.PrivateKeyEntry identity = identity();
+    return SslContextBuilder.forServer(
+            identity.getPrivateKey(), (X509Certificate) identity.getCertificate())
+        .build();
+  }
+
   KeyStore.PrivateKeyEntry identity() throws IOException {
     char[] password = keyStorePassword().toCharArray();
     try (InputStream in = Files.newInputStream(keyStore())) {
@@ -116,6 +127,9 @@ public final class PoolSecret {
             "secp256r1",
             "-dname",
             "CN=carpool",
+            // For Prometheus, which does not read the name above.
+            "-ext",
+            "san=dns:carpool",
             // Valid whatever a node's clock says.
             "-startdate",
             "1970/01/02",

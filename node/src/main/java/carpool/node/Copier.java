@@ -15,6 +15,7 @@ final class Copier {
   private final int self;
   private final BlobStore store;
   private final Fetcher fetcher;
+  private final Meter fetched = new Meter();
   private final Map<Digest, CompletableFuture<Void>> underWay = new ConcurrentHashMap<>();
 
   Copier(int self, BlobStore store, Calls calls) {
@@ -44,8 +45,13 @@ final class Copier {
     }
   }
 
+  /** All that copying has put on the link so far. */
+  long fetchedBytes() {
+    return fetched.bytes();
+  }
+
   private long fetch(StoredFile file) throws IOException {
-    Meter meter = new Meter();
+    Meter meter = new Meter(fetched);
     StoredFile elsewhere =
         file.withHolders(file.holders().stream().filter(node -> node != self).distinct().toList());
     try (BlobStore.Draft draft = store.draft(file.digest(), file.bytes())) {

@@ -1,5 +1,7 @@
 package carpool.node;
 
+import carpool.dashboard.Dashboard;
+import carpool.dashboard.Sites;
 import carpool.pool.DurableFiles;
 import carpool.pool.NodeSpec;
 import carpool.pool.Pool;
@@ -58,6 +60,17 @@ public final class Daemon {
     Pool pool = node.join();
     resources.add(Supervision.ofNode(pool, self, node.candidacy(), poolDir, jvm));
     LoggerFactory.getLogger(Daemon.class).info("up, on {}", self.socketAddress());
+    if (Sites.of(pool.spec()).contains(self)) {
+      serveDashboard(pool, self, resources);
+    }
+  }
+
+  private static void serveDashboard(Pool pool, NodeSpec self, Resources resources) {
+    try {
+      resources.add(new Dashboard(pool, self));
+    } catch (IOException e) {
+      LoggerFactory.getLogger(Daemon.class).warn("carrying on without the dashboard", e);
+    }
   }
 
   /** Must come before the first logger is made. */

@@ -108,6 +108,12 @@ public final class Jvm {
     return command(flags, "EXECUTOR", "spark", "carpool.spark.ExecutorMain", arguments);
   }
 
+  /** A small process of the command line's that runs as long as the pool does. */
+  public List<String> small(String mainClass, List<String> arguments) {
+    List<String> flags = List.of("-XX:+UseSerialGC", "-Xmx64m", "-XX:TieredStopAtLevel=1");
+    return command(flags, "CLIENT", "node", mainClass, arguments);
+  }
+
   /** A client that needs Spark, such as the loader. */
   public List<String> spark(String mainClass, long heapBytes, List<String> arguments) {
     return command(sparkFlags(heapBytes), "CLIENT", "spark", mainClass, arguments);

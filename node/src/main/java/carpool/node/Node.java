@@ -1,5 +1,6 @@
 package carpool.node;
 
+import carpool.dashboard.Vitals;
 import carpool.exchange.NodeExchange;
 import carpool.link.CallServer;
 import carpool.link.PoolSecret;
@@ -149,8 +150,7 @@ final class Node implements AutoCloseable {
             resources.threads("copy", COPY_THREADS),
             mender::missingCopies,
             () -> caughtUp));
-    services.add(
-        NodeExchange.SERVICE,
+    NodeExchange exchange =
         resources.add(
             new NodeExchange(
                 self.id(),
@@ -158,7 +158,11 @@ final class Node implements AutoCloseable {
                 calls,
                 frames,
                 disk,
-                resources.threads("disk", DISK_THREADS))));
+                resources.threads("disk", DISK_THREADS)));
+    services.add(NodeExchange.SERVICE, exchange);
+    Monitor monitor = new Monitor(self, exchange, copier);
+    resources.add(new Chore("monitor", Monitor.SAMPLE_MILLIS, monitor::sample));
+    services.addForCalls(Vitals.SERVICE, monitor.service(disk, mender::missingCopies));
     services.addForCalls(
         Checkup.SERVICE,
         new Checkup(

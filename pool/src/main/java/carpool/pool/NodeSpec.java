@@ -13,7 +13,7 @@ import java.nio.file.Path;
  *
  * @param host the failure domain: nodes with the same host can be lost together
  * @param port for TCP calls and UDP unicast. The next five ports are ZooKeeper's, and the four
- *     after those are Spark's.
+ *     after those are Spark's. The last two are the dashboard's.
  */
 public record NodeSpec(
     int id,
@@ -30,7 +30,7 @@ public record NodeSpec(
     implements SparkSite, Serializable {
 
   /** A node uses this many ports, from {@link #port} up. */
-  public static final int PORTS = 10;
+  public static final int PORTS = 12;
 
   private static final int MAX_SOCKET_PATH_BYTES = 100;
 
@@ -42,6 +42,11 @@ public record NodeSpec(
   @JsonIgnore
   public boolean isOnLoopback() {
     return address.startsWith("127.");
+  }
+
+  /** Where the node serves the dashboard, if it is one of those that do. */
+  public int dashboardPort() {
+    return port + 10;
   }
 
   public Member member() {

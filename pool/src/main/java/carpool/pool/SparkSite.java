@@ -31,6 +31,11 @@ public interface SparkSite {
     return port() + 8;
   }
 
+  /** Where the driver that has that {@link #driverPort} answers the dashboard. */
+  static int lookoutPort(int driverPort) {
+    return driverPort + 5;
+  }
+
   default Path scratch() {
     return Path.of(dir(), "scratch");
   }

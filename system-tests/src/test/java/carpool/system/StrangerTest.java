@@ -40,6 +40,7 @@ class StrangerTest {
   private enum Refusal {
     NO_CERTIFICATE,
     NO_SPARK_CHALLENGE,
+    NO_TOKEN,
     NONE
   }
 
@@ -97,16 +98,27 @@ class StrangerTest {
     if (answerToSparkRequest(port).contains("Unknown challenge message")) {
       return Refusal.NO_SPARK_CHALLENGE;
     }
-    return speaksTlsAndHangsUp(port) ? Refusal.NO_CERTIFICATE : Refusal.NONE;
+    if (speaksTlsAndHangsUp(port)) {
+      return Refusal.NO_CERTIFICATE;
+    }
+    return answerToBrowser(port).startsWith("HTTP/1.1 401") ? Refusal.NO_TOKEN : Refusal.NONE;
+  }
+
+  private static String answerToBrowser(InetSocketAddress port) throws IOException {
+    return answer(port, "GET / HTTP/1.0\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
   }
 
   private static String answerToSparkRequest(InetSocketAddress port) throws IOException {
+    byte[] body = new byte[16];
+    ByteBuffer frame = ByteBuffer.allocate(8 + 1 + 8 + 4 + body.length);
+    frame.putLong(frame.capacity()).put((byte) SPARK_RPC_REQUEST).putLong(1);
+    return answer(port, frame.putInt(body.length).put(body).array());
+  }
+
+  private static String answer(InetSocketAddress port, byte[] request) throws IOException {
     try (var socket = new Socket(port.getAddress(), port.getPort())) {
       socket.setSoTimeout(PATIENCE_MILLIS);
-      byte[] body = new byte[16];
-      ByteBuffer frame = ByteBuffer.allocate(8 + 1 + 8 + 4 + body.length);
-      frame.putLong(frame.capacity()).put((byte) SPARK_RPC_REQUEST).putLong(1);
-      socket.getOutputStream().write(frame.putInt(body.length).put(body).array());
+      socket.getOutputStream().write(request);
       return new String(socket.getInputStream().readAllBytes(), StandardCharsets.ISO_8859_1);
     } catch (SocketException reset) {
       return "";

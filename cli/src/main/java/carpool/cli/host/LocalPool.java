@@ -1,5 +1,6 @@
 package carpool.cli.host;
 
+import carpool.dashboard.Sites;
 import carpool.link.PoolSecret;
 import carpool.node.Jvm;
 import carpool.node.MulticastCheck;
@@ -8,12 +9,16 @@ import carpool.pool.NodeSpec;
 import carpool.pool.PoolSpec;
 import java.io.Closeable;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The part of a pool that is on this host: its folder, its processes and its link. */
 public final class LocalPool {
@@ -38,6 +43,22 @@ public final class LocalPool {
 
   public ShapedLink link() {
     return new ShapedLink(dir);
+  }
+
+  public Door door() {
+    return new Door(dir, link());
+  }
+
+  /** Where a browser on this host finds the dashboard. Those that listen come first. */
+  public List<URI> dashboards() throws IOException {
+    if (link().isOpen()) {
+      return door().address().stream().toList();
+    }
+    Map<Boolean, List<URI>> listening =
+        Sites.of(spec()).stream()
+            .map(Sites::address)
+            .collect(Collectors.partitioningBy(Network::listens));
+    return Stream.concat(listening.get(true).stream(), listening.get(false).stream()).toList();
   }
 
   public ProcessGroup group(NodeSpec node) {

@@ -28,7 +28,10 @@ public final class Network {
   }
 
   public static boolean listens(DriverAddress driver) {
-    URI url = URI.create(driver.url());
+    return listens(URI.create(driver.url()));
+  }
+
+  static boolean listens(URI url) {
     return listens(new InetSocketAddress(url.getHost(), url.getPort()));
   }
 

@@ -13,6 +13,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies.SnakeCaseStrategy;
 import com.fasterxml.jackson.databind.annotation.JsonNaming;
 import java.io.IOException;
+import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -25,6 +26,7 @@ import java.util.Optional;
  * @param driver the name of the node that runs the first pod's, or null
  * @param driverReady whether any pod takes jobs
  * @param linkBytes by the kernel's meter, for a pool with a shaped link
+ * @param dashboard its address, or null if the pool is down
  */
 @JsonNaming(SnakeCaseStrategy.class)
 public record PoolStatus(
@@ -33,6 +35,7 @@ public record PoolStatus(
     boolean driverReady,
     boolean multicast,
     @JsonInclude(JsonInclude.Include.NON_NULL) Long linkBytes,
+    URI dashboard,
     List<Node> nodes,
     List<SharedProcesses> crews) {
 
@@ -105,6 +108,7 @@ public record PoolStatus(
         drivers.stream().anyMatch(DriverAddress::ready),
         roll.isPresent() ? local.hasMulticast() : spec.multicast(),
         local.link().bytes().orElse(null),
+        local.isDown() ? null : local.dashboards().stream().findFirst().orElse(null),
         nodes,
         local.crews().stream()
             .map(
@@ -157,7 +161,18 @@ public record PoolStatus(
           "driver and executor of pods " + crew.pods());
     }
     String meter = linkBytes == null ? "" : Units.bytes(linkBytes) + " have crossed the link.\n";
-    return table + "\n" + verdict() + "\n" + (multicast ? "" : NO_MULTICAST + "\n") + meter;
+    return table
+        + "\n"
+        + verdict()
+        + "\n"
+        + (multicast ? "" : NO_MULTICAST + "\n")
+        + meter
+        + (dashboard == null ? "" : whereToLook(dashboard) + "\n");
+  }
+
+  /** Without the token, which does not belong in cron's mail. */
+  public static String whereToLook(URI dashboard) {
+    return "The dashboard is at " + dashboard + " (`carpool dashboard` signs you in).";
   }
 
   private String verdict() {

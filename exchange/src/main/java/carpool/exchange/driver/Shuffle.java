@@ -211,6 +211,7 @@ public final class Shuffle {
   /** Sends every partition once more, to other nodes. Completes with what this cost. */
   public CompletableFuture<Tally> offerTo(Seating twins) {
     Tally apart = new Tally();
+    apart.isForTwins = true;
     Deliveries theirs = new Deliveries(pod, plan.id(), deliveries.session(), outputs, apart);
     Offers again = new Offers(pod, plan, outputs, theirs, apart, twins, leftovers);
     inputs.forEach(input -> again.expect(input, outputs.of(input).nodes()));

@@ -16,6 +16,9 @@ public final class Tally {
   /** By node: how long its tasks that finished took, together. */
   public final Map<Integer, Long> taskMillis = new TreeMap<>();
 
+  /** Whether the rows go to twins, a second time. */
+  boolean isForTwins;
+
   public long frameBytes;
   public long frameHeaderBytes;
   public long pullBytes;

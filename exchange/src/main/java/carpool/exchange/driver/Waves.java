@@ -129,7 +129,8 @@ final class Waves {
     long wave = pod.newId();
     ordersByNode.forEach(
         (node, orders) -> {
-          Request code = new Request.Code(stage, priority, wave, sharesFor(orders), orders);
+          Request code =
+              new Request.Code(stage, priority, wave, sharesFor(orders), orders, tally.isForTwins);
           sending.add(
               pod.call(node, code, tally.control).thenAccept(this::count).exceptionally(e -> null));
         });

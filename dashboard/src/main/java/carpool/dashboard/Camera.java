@@ -1,0 +1,173 @@
+package carpool.dashboard;
+
+import carpool.dashboard.Snapshot.Health;
+import carpool.link.TcpCalls;
+import carpool.pool.DriverAddress;
+import carpool.pool.JobRecord;
+import carpool.pool.Night;
+import carpool.pool.NodeSpec;
+import carpool.pool.Pool;
+import carpool.pool.PoolSpec;
+import java.io.Closeable;
+import java.net.InetAddress;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Takes snapshots. Whoever does not answer in a few seconds is shown as such: a pool in trouble is
+ * when its operator most needs to see it. Thread-safe.
+ */
+public final class Camera implements Closeable {
+  private static final long PATIENCE_MILLIS = 5_000;
+
+  /** So that a finished night's chart ends with an idle link. */
+  private static final long AFTERMATH_MILLIS = 2_000;
+
+  private final Pool pool;
+  private final TcpCalls calls;
+  private final Drivers drivers;
+  private final Map<Integer, LinkLog> logs = new HashMap<>();
+  private long logsBeginMillis;
+  private volatile Records records = Records.NONE;
+  private CompletableFuture<Void> reading = CompletableFuture.completedFuture(null);
+
+  public Camera(Pool pool, InetAddress bindOrNull) {
+    this.pool = pool;
+    calls = pool.newCalls(bindOrNull);
+    drivers = new Drivers(pool.secret(), bindOrNull);
+  }
+
+  /** Of the last night. */
+  synchronized Snapshot take() {
+    if (reading.isDone()) {
+      reading =
+          CompletableFuture.runAsync(
+              () -> records = Records.ofLastNight(pool),
+              task -> new Thread(task, "dashboard-records").start());
+    }
+    return take(patiently(reading.thenApply(read -> true), false).join());
+  }
+
+  /** Of any night, whose records the caller has read. */
+  public synchronized Snapshot take(Night night, List<JobRecord> jobs) {
+    records = Records.of(pool, night, jobs);
+    return take(true);
+  }
+
+  /** A page of the Spark UI of the pod's driver. */
+  Reply sparkPage(int pod, String path) {
+    return pool.membership()
+        .driver(pod)
+        .map(driver -> drivers.sparkPage(pod, driver, path).exceptionally(failure -> null).join())
+        .orElse(Reply.text(503, "Pod " + pod + " has no driver that answers just now."));
+  }
+
+  @Override
+  public void close() {
+    calls.close();
+    drivers.close();
+  }
+
+  private Snapshot take(boolean quorum) {
+    Records known = records;
+    PoolSpec spec = pool.spec();
+    long nowMillis = System.currentTimeMillis();
+    Ticks ticks = ticks(known.outlook(known.jobs(Map.of()), nowMillis), nowMillis);
+    Map<Integer, CompletableFuture<Vitals>> vitals = askNodes(spec, ticks);
+    DriverView view = askDrivers(known.drivers());
+    List<Snapshot.Node> nodes = new ArrayList<>();
+    for (NodeSpec node : spec.nodes()) {
+      boolean isMember = quorum && known.members().contains(node.id());
+      nodes.add(node(node, isMember, vitals.get(node.id()).join(), view.troubles().get(node.id())));
+    }
+    List<Snapshot.Pod> pods = new ArrayList<>();
+    for (int pod : spec.pods()) {
+      Optional<DriverAddress> driver = Optional.ofNullable(known.drivers().get(pod));
+      pods.add(new Snapshot.Pod(pod, driver.map(at -> whereIs(at, spec)).orElse(null)));
+    }
+    List<Snapshot.Job> jobs = known.jobs(view.progress());
+    return new Snapshot(
+        spec.id(),
+        nowMillis,
+        quorum,
+        known.outlook(jobs, nowMillis),
+        jobs,
+        link(ticks),
+        pods,
+        nodes);
+  }
+
+  private static String whereIs(DriverAddress driver, PoolSpec spec) {
+    return driver.belongsToNode() ? spec.node(driver.node()).name() : "a crew";
+  }
+
+  private static Ticks ticks(Outlook night, long nowMillis) {
+    if (night == null) {
+      return Ticks.NONE;
+    }
+    long endMillis = night.finished() ? night.finishMillis() + AFTERMATH_MILLIS : nowMillis;
+    return Ticks.between(night.submittedMillis(), Math.min(endMillis, nowMillis));
+  }
+
+  private Map<Integer, CompletableFuture<Vitals>> askNodes(PoolSpec spec, Ticks ticks) {
+    if (ticks.firstMillis() != logsBeginMillis) {
+      logs.clear();
+      logsBeginMillis = ticks.firstMillis();
+    }
+    Map<Integer, CompletableFuture<Vitals>> answers = new HashMap<>();
+    for (NodeSpec node : spec.nodes()) {
+      LinkLog copy = logs.computeIfAbsent(node.id(), id -> new LinkLog());
+      answers.put(node.id(), patiently(Vitals.ask(calls, node.id(), ticks, copy), null));
+    }
+    return answers;
+  }
+
+  private DriverView askDrivers(Map<Integer, DriverAddress> published) {
+    List<CompletableFuture<DriverView>> answers = new ArrayList<>();
+    published.forEach(
+        (pod, driver) -> answers.add(patiently(drivers.view(pod, driver), DriverView.UNKNOWN)));
+    DriverView all = new DriverView(new HashMap<>(), new HashMap<>());
+    for (CompletableFuture<DriverView> answer : answers) {
+      all.troubles().putAll(answer.join().troubles());
+      all.progress().putAll(answer.join().progress());
+    }
+    return all;
+  }
+
+  private static Snapshot.Node node(NodeSpec node, boolean isMember, Vitals vitals, String said) {
+    boolean isDown = vitals == null && !isMember;
+    String trouble = isDown ? null : vitals == null ? "it does not answer" : said;
+    return new Snapshot.Node(
+        node.name(),
+        node.nodeClass(),
+        node.pod(),
+        isDown ? Health.DOWN : trouble == null ? Health.UP : Health.LAGGING,
+        trouble,
+        node.diskBytes(),
+        node.memoryBytes(),
+        vitals);
+  }
+
+  private Snapshot.Link link(Ticks ticks) {
+    List<LinkUse> steps = new ArrayList<>();
+    for (int tick = 1; tick < ticks.count(); tick++) {
+      LinkUse sum = LinkUse.NONE;
+      for (LinkLog log : logs.values()) {
+        sum = sum.plus(log.at(ticks.millis(tick)).since(log.at(ticks.millis(tick - 1))));
+      }
+      steps.add(sum);
+    }
+    return new Snapshot.Link(ticks.firstMillis(), ticks.stepMillis(), steps);
+  }
+
+  private static <T> CompletableFuture<T> patiently(CompletableFuture<T> answer, T otherwise) {
+    return answer
+        .exceptionally(failure -> otherwise)
+        .completeOnTimeout(otherwise, PATIENCE_MILLIS, TimeUnit.MILLISECONDS);
+  }
+}

@@ -1,0 +1,61 @@
+package carpool.dashboard;
+
+import carpool.pool.NodeSpec;
+import carpool.pool.Pool;
+import carpool.pool.PoolSpec;
+import io.netty.channel.unix.DomainSocketAddress;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** One of the pool's {@link Sites}. Only the daemons that serve one load this class. */
+public final class Dashboard implements Closeable {
+  private static final long LEAST_REST_MILLIS = 1_000;
+
+  /** However many people watch, they cost the link at most about 40 kB a second. */
+  private static final long REST_MILLIS_PER_NODE = 10;
+
+  private final Camera camera;
+  private final WebServer server;
+  private Snapshot latest;
+  private long staleAtNanos;
+
+  public Dashboard(Pool pool, NodeSpec self) throws IOException {
+    PoolSpec spec = pool.spec();
+    List<URI> sites = Sites.of(spec).stream().map(Sites::address).toList();
+    camera = new Camera(pool, self.socketAddress().getAddress());
+    server =
+        new WebServer(
+            new Routes(
+                Token.of(pool.secret()), spec.id(), sites, this::snapshot, camera::sparkPage));
+    try {
+      server.listen(
+          new InetSocketAddress(self.address(), self.dashboardPort()),
+          Sites.needsTls(self) ? pool.secret().forBrowsers() : null);
+      Files.deleteIfExists(Sites.socket(self));
+      server.listen(new DomainSocketAddress(Sites.socket(self).toString()), null);
+    } catch (IOException e) {
+      close();
+      throw e;
+    }
+  }
+
+  @Override
+  public void close() {
+    server.close();
+    camera.close();
+  }
+
+  private synchronized Snapshot snapshot() {
+    if (latest == null || System.nanoTime() - staleAtNanos > 0) {
+      latest = camera.take();
+      long restMillis = Math.max(LEAST_REST_MILLIS, REST_MILLIS_PER_NODE * latest.nodes().size());
+      staleAtNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(restMillis);
+    }
+    return latest;
+  }
+}

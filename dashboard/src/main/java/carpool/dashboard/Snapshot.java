@@ -1,0 +1,80 @@
+package carpool.dashboard;
+
+import carpool.pool.Json;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import java.util.List;
+
+/**
+ * The pool and one night, at one moment. Times are milliseconds since 1970.
+ *
+ * @param quorum whether ZooKeeper answered. If not, the night and its jobs are as last seen.
+ * @param night null if none was ever submitted
+ */
+public record Snapshot(
+    String pool,
+    long takenMillis,
+    boolean quorum,
+    Outlook night,
+    List<Job> jobs,
+    Link link,
+    List<Pod> pods,
+    List<Node> nodes) {
+  private static final ObjectMapper MAPPER =
+      Json.MAPPER.copy().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+
+  /**
+   * @param pod null until it is given to one
+   * @param startedMillis null until it runs
+   * @param endedMillis null until it is finished
+   * @param progress from 0 to 1
+   * @param remark why it failed, or how far it is
+   */
+  public record Job(
+      String name,
+      String state,
+      Integer pod,
+      Long startedMillis,
+      Long endedMillis,
+      double progress,
+      String remark,
+      long measuredBytes,
+      long computedBytes,
+      long uncodedBytes,
+      long copyBytes) {}
+
+  /** The bytes of all nodes in each of some consecutive steps of time. */
+  public record Link(long firstMillis, long stepMillis, List<LinkUse> steps) {}
+
+  /**
+   * @param driver who runs it, or null while the pod has none
+   */
+  public record Pod(int id, String driver) {}
+
+  /**
+   * @param trouble null unless it is lagging
+   * @param vitals null unless it answered
+   */
+  public record Node(
+      String name,
+      @JsonProperty("class") String nodeClass,
+      int pod,
+      Health health,
+      String trouble,
+      long diskBytes,
+      long memoryBytes,
+      Vitals vitals) {}
+
+  public enum Health {
+    UP,
+    /** A member of the pool that does not answer, or that its driver finds slow or failing. */
+    LAGGING,
+    DOWN
+  }
+
+  /** Safe to put inside an HTML script element. */
+  String toJson() {
+    return MAPPER.valueToTree(this).toString().replace("<", "\\u003c");
+  }
+}

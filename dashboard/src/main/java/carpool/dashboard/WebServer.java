@@ -1,0 +1,163 @@
+package carpool.dashboard;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerDomainSocketChannel;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.channel.unix.DomainSocketAddress;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpContentCompressor;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.timeout.ReadTimeoutHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.SocketAddress;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Speaks HTTP for {@link Routes}, on threads of its own, so that it can't hold up its daemon. */
+final class WebServer implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(WebServer.class);
+  private static final int THREADS = 6;
+  private static final int MOST_CONNECTIONS = 200;
+  private static final int IDLE_SECONDS = 20;
+
+  private final EventLoopGroup loop =
+      new MultiThreadIoEventLoopGroup(
+          1, new DefaultThreadFactory("dashboard-io", true), EpollIoHandler.newFactory());
+  private final ExecutorService threads =
+      Executors.newFixedThreadPool(THREADS, new DefaultThreadFactory("dashboard", true));
+  private final ChannelGroup connections = new DefaultChannelGroup(loop.next());
+  private final Routes routes;
+
+  WebServer(Routes routes) {
+    this.routes = routes;
+  }
+
+  /**
+   * Listens on a TCP address or a {@link DomainSocketAddress}, and returns where.
+   *
+   * @param tls null for plain HTTP
+   */
+  SocketAddress listen(SocketAddress address, SslContext tls) throws IOException {
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(loop)
+            .channel(
+                address instanceof DomainSocketAddress
+                    ? EpollServerDomainSocketChannel.class
+                    : EpollServerSocketChannel.class)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    serve(channel, tls);
+                  }
+                })
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw new IOException("cannot listen on " + address, bound.cause());
+    }
+    return bound.channel().localAddress();
+  }
+
+  @Override
+  public void close() {
+    threads.shutdownNow();
+    loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  private void serve(Channel channel, SslContext tls) {
+    connections.add(channel);
+    if (connections.size() > MOST_CONNECTIONS) {
+      channel.close();
+      return;
+    }
+    if (tls != null) {
+      channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+    }
+    channel
+        .pipeline()
+        .addLast(
+            new ReadTimeoutHandler(IDLE_SECONDS),
+            new HttpServerCodec(),
+            new HttpServerKeepAliveHandler(),
+            new HttpContentCompressor(),
+            new Conversation());
+  }
+
+  private FullHttpResponse respond(HttpRequest request) {
+    Reply reply = answer(request);
+    FullHttpResponse response =
+        new DefaultFullHttpResponse(
+            HttpVersion.HTTP_1_1,
+            HttpResponseStatus.valueOf(reply.status()),
+            Unpooled.wrappedBuffer(reply.body()));
+    response
+        .headers()
+        .set(HttpHeaderNames.CONTENT_LENGTH, reply.body().length)
+        .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
+        .set(HttpHeaderNames.X_FRAME_OPTIONS, "DENY");
+    reply.headers().forEach(response.headers()::set);
+    return response;
+  }
+
+  private Reply answer(HttpRequest request) {
+    try {
+      return routes.answer(request);
+    } catch (IllegalArgumentException e) {
+      return Reply.text(400, "That is not a valid address.");
+    } catch (RuntimeException e) {
+      LOG.warn("The dashboard failed to answer", e);
+      return Reply.text(503, "The pool cannot be seen from here just now.");
+    }
+  }
+
+  /** One request at a time, which bounds what a stranger can queue. Bodies are dropped unread. */
+  private final class Conversation extends SimpleChannelInboundHandler<HttpObject> {
+    private boolean isAnswering;
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
+      if (message.decoderResult().isFailure() || message instanceof HttpRequest && isAnswering) {
+        context.close();
+      } else if (message instanceof HttpRequest request) {
+        isAnswering = true;
+        CompletableFuture.supplyAsync(() -> respond(request), threads)
+            .thenAcceptAsync(
+                response ->
+                    context.writeAndFlush(response).addListener(sent -> isAnswering = false),
+                context.executor());
+      }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      context.close();
+    }
+  }
+}
