@@ -148,6 +148,7 @@ final class Node implements AutoCloseable {
             uploads,
             copier,
             resources.threads("copy", COPY_THREADS),
+            frames::afterArrivals,
             mender::missingCopies,
             () -> caughtUp));
     NodeExchange exchange =

@@ -10,7 +10,6 @@ import carpool.link.UnreachableException;
 import carpool.link.WireReader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +18,6 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 
 /**
@@ -34,8 +32,6 @@ record Shipment(Calls calls, Frames frames, Meter meter, List<OutgoingBlob> blob
   private static final int MOST_FILLS = 3;
 
   private static final int FILLS_IN_FLIGHT = 8;
-  private static final long SETTLE_NANOS = 20_000_000;
-  private static final long LONGEST_SETTLE_NANOS = 640_000_000;
 
   private record Filling(OutgoingBlob blob, int node, CompletableFuture<byte[]> answer) {}
 
@@ -58,32 +54,15 @@ record Shipment(Calls calls, Frames frames, Meter meter, List<OutgoingBlob> blob
   private boolean multicast(Function<OutgoingBlob, Optional<Transmission>> choice) {
     List<Transmission> transmissions =
         blobs.stream().flatMap(b -> choice.apply(b).stream()).toList();
-    long before = framesLacking(lacking());
+    long before = framesLacking();
     transmissions.stream()
         .map(t -> frames.send(t, meter))
         .toList()
         .forEach(CompletableFuture::join);
     Set<Integer> receivers = new TreeSet<>();
     transmissions.forEach(transmission -> receivers.addAll(transmission.receivers()));
-    settle(receivers);
-    return framesLacking(lacking()) < before;
-  }
-
-  /** Frames are acknowledged before they are stored, so a node is asked until it gains no more. */
-  private void settle(Set<Integer> receivers) {
     offer(receivers);
-    Set<Integer> gaining = lacking();
-    gaining.retainAll(receivers);
-    long pauseNanos = SETTLE_NANOS;
-    while (!gaining.isEmpty()) {
-      Map<Integer, Long> before = new HashMap<>();
-      gaining.forEach(node -> before.put(node, framesLacking(List.of(node))));
-      LockSupport.parkNanos(pauseNanos);
-      pauseNanos = Math.min(2 * pauseNanos, LONGEST_SETTLE_NANOS);
-      offer(gaining);
-      gaining.retainAll(lacking());
-      gaining.removeIf(node -> framesLacking(List.of(node)) >= before.get(node));
-    }
+    return framesLacking() < before;
   }
 
   private void offer(Set<Integer> nodes) {
@@ -156,7 +135,9 @@ record Shipment(Calls calls, Frames frames, Meter meter, List<OutgoingBlob> blob
     return nodes;
   }
 
-  private long framesLacking(Collection<Integer> nodes) {
-    return blobs.stream().mapToLong(b -> nodes.stream().mapToLong(b::framesLacking).sum()).sum();
+  private long framesLacking() {
+    return blobs.stream()
+        .mapToLong(b -> b.lacking().stream().mapToLong(b::framesLacking).sum())
+        .sum();
   }
 }

@@ -35,12 +35,14 @@ final class StoreService implements CallHandler, FrameHandler {
   private final Uploads uploads;
   private final Copier copier;
   private final Executor copyThreads;
+  private final Executor afterArrivals;
   private final IntSupplier missingCopies;
   private final BooleanSupplier caughtUp;
 
   /**
    * @param copyThreads must not be those that answer calls. A copy waits for another node's reads,
    *     so two nodes that copied from each other on those threads could deadlock.
+   * @param afterArrivals as {@link carpool.link.Frames#afterArrivals}
    */
   StoreService(
       BlobStore store,
@@ -48,6 +50,7 @@ final class StoreService implements CallHandler, FrameHandler {
       Uploads uploads,
       Copier copier,
       Executor copyThreads,
+      Executor afterArrivals,
       IntSupplier missingCopies,
       BooleanSupplier caughtUp) {
     this.store = store;
@@ -55,6 +58,7 @@ final class StoreService implements CallHandler, FrameHandler {
     this.uploads = uploads;
     this.copier = copier;
     this.copyThreads = copyThreads;
+    this.afterArrivals = afterArrivals;
     this.missingCopies = missingCopies;
     this.caughtUp = caughtUp;
   }
@@ -140,6 +144,8 @@ final class StoreService implements CallHandler, FrameHandler {
       throw new MalformedException("more offers than can be under way");
     }
     return () -> {
+      // Frames are acknowledged before they are stored, and would pass for lost.
+      Answers.await(CompletableFuture.runAsync(() -> {}, afterArrivals));
       List<Reply> replies = offers.stream().map(this::reply).toList();
       if (replies.contains(Reply.wanting(List.of()))) {
         store.syncNames();

@@ -30,7 +30,14 @@ final class TestStore {
 
   StoreService service(int self, Calls calls, Executor copyThreads) {
     return new StoreService(
-        store, disk, uploads, new Copier(self, store, calls), copyThreads, () -> 0, () -> true);
+        store,
+        disk,
+        uploads,
+        new Copier(self, store, calls),
+        copyThreads,
+        Runnable::run,
+        () -> 0,
+        () -> true);
   }
 
   Digest put(byte[] bytes, BlobStore.Claimant claimant) throws IOException {

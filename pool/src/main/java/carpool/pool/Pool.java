@@ -4,6 +4,7 @@ import carpool.link.PoolSecret;
 import carpool.link.TcpCalls;
 import java.io.Closeable;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
@@ -126,17 +127,20 @@ public final class Pool implements Closeable {
     }
   }
 
+  /** Silence proves nothing: this machine may be the one that is cut off. */
   private boolean allKeepersAreDown() {
     return !spec.keepers().isEmpty()
-        && spec.keepers().stream().map(spec::node).noneMatch(Pool::listens);
+        && spec.keepers().stream().map(spec::node).allMatch(Pool::refuses);
   }
 
-  private static boolean listens(NodeSpec keeper) {
+  private static boolean refuses(NodeSpec keeper) {
     try (Socket socket = new Socket()) {
       socket.connect(KeeperPort.STATUS.address(keeper), PROBE_TIMEOUT_MILLIS);
-      return true;
-    } catch (IOException e) {
       return false;
+    } catch (IOException e) {
+      // Java reports a missing route as a refusal too, and only the text tells them apart.
+      return e instanceof ConnectException
+          && !String.valueOf(e.getMessage()).contains("unreachable");
     }
   }
 }

@@ -94,6 +94,9 @@ public final class ProcessGroup {
   }
 
   private static List<Long> members(Collection<ProcessGroup> groups) {
+    if (groups.stream().allMatch(group -> group.started().isEmpty())) {
+      return List.of(); // Listing the host's processes once for each of 600 nodes takes a minute.
+    }
     List<ProcessStat> all = ProcessStat.all().stream().filter(ProcessStat::isAlive).toList();
     return groups.stream()
         .flatMap(g -> g.membersAmong(all).stream())

@@ -16,14 +16,19 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -35,6 +40,17 @@ public final class Startup {
   /** Another machine may be gone for good, and this one's nodes must start all the same. */
   private static final Duration PATIENCE_WITH_OTHER_MACHINES = Duration.ofSeconds(30);
 
+  /** A small pool starts all at once, whatever its host. */
+  private static final int STARTS_AT_ONCE =
+      Math.max(16, 3 * Runtime.getRuntime().availableProcessors() / 2);
+
+  /** One that takes longer is waiting for others, and must not keep them from starting. */
+  private static final Duration LONGEST_START = Duration.ofSeconds(15);
+
+  /** A driver and its executor take about as long to start as this many nodes. */
+  private static final int NODES_LEFT_AT_CREWS_START = 4 * STARTS_AT_ONCE;
+
+  private static final int MOST_NAMES = 12;
   private static final long POLL_MILLIS = 200;
   private static final long ANSWER_SECONDS = 5;
   private static final String QUORUM = "ZooKeeper (after a full stop it needs all its keepers)";
@@ -43,9 +59,13 @@ public final class Startup {
   private final LocalPool local;
   private final PoolSpec spec;
   private final Progress progress;
+  private final Queue<NodeSpec> waiting = new ArrayDeque<>();
+  private final Map<Integer, Deadline> starting = new HashMap<>();
+  private final Set<Integer> present = ConcurrentHashMap.newKeySet();
   private final Map<NodeSpec, Process> started = new LinkedHashMap<>();
   private final List<ProcessGroup> startedCrews = new ArrayList<>();
   private final Deadline otherMachines = Deadline.after(PATIENCE_WITH_OTHER_MACHINES);
+  private boolean crewsAreStarted;
   private volatile String awaited = QUORUM;
   private volatile List<NodeSpec> absent = List.of();
 
@@ -64,24 +84,20 @@ public final class Startup {
     var watcher = new Thread(this::awaitReady, "readiness");
     boolean ready = false;
     try {
-      for (NodeSpec node : spec.nodes()) {
-        ProcessGroup group = local.group(node);
-        if (local.isHere(node) && (group.id().isEmpty() || group.isPaused())) {
-          Files.createDirectories(node.logs());
-          started.put(node, local.start(node, Redirect.to(output(node).toFile())));
-        }
-      }
-      for (Crew crew : local.crews()) {
-        if (local.start(crew)) {
-          startedCrews.add(local.group(crew));
-        }
-      }
+      spec.nodes().stream()
+          .filter(this::isDownHere)
+          .sorted(
+              Comparator.comparing((NodeSpec node) -> !spec.keepers().contains(node.id()))
+                  .thenComparingInt(NodeSpec::pod))
+          .forEach(waiting::add);
+      startMore();
       // On a thread of its own: ZooKeeper's client blocks, and a daemon's death is to be told at
       // once.
       watcher.start();
       var deadline = Deadline.after(PATIENCE);
       while (awaited != null) {
         checkDaemons();
+        startMore();
         if (deadline.hasPassed()) {
           throw new UserError(
               "gave up waiting for %s after %d minutes. Look in each node's logs, such as %s."
@@ -102,6 +118,35 @@ public final class Startup {
         local.stop(List.copyOf(started.keySet()));
         ProcessGroup.kill(startedCrews);
       }
+    }
+  }
+
+  private boolean isDownHere(NodeSpec node) {
+    ProcessGroup group = local.group(node);
+    return local.isHere(node) && (group.id().isEmpty() || group.isPaused());
+  }
+
+  /**
+   * Keeps the processors just busy. Hundreds of JVMs that start at once starve ZooKeeper, and lose
+   * their sessions as fast as they open them. Keepers go first, and then pod after pod, so that a
+   * node soon finds the others that hold its chunks.
+   */
+  private void startMore() throws IOException, InterruptedException {
+    starting.keySet().removeAll(present);
+    starting.values().removeIf(Deadline::hasPassed);
+    while (!waiting.isEmpty() && starting.size() < STARTS_AT_ONCE) {
+      NodeSpec node = waiting.remove();
+      Files.createDirectories(node.logs());
+      started.put(node, local.start(node, Redirect.to(output(node).toFile())));
+      starting.put(node.id(), Deadline.after(LONGEST_START));
+    }
+    if (!crewsAreStarted && waiting.size() <= NODES_LEFT_AT_CREWS_START) {
+      for (Crew crew : local.crews()) {
+        if (local.start(crew)) {
+          startedCrews.add(local.group(crew));
+        }
+      }
+      crewsAreStarted = true;
     }
   }
 
@@ -144,7 +189,10 @@ public final class Startup {
   }
 
   private Optional<String> missing(Roll roll, StoreClient stores) {
-    Set<Integer> present = caughtUp(roll.members(), stores);
+    present.retainAll(roll.members());
+    Set<Integer> unconfirmed = new HashSet<>(roll.members());
+    unconfirmed.removeAll(present);
+    present.addAll(caughtUp(unconfirmed, stores));
     absent = spec.nodes().stream().filter(node -> !present.contains(node.id())).toList();
     List<NodeSpec> needed =
         absent.stream().filter(node -> local.isHere(node) || !otherMachines.hasPassed()).toList();
@@ -187,7 +235,10 @@ public final class Startup {
   }
 
   private static String names(List<NodeSpec> nodes) {
-    return nodes.stream().map(NodeSpec::name).collect(Collectors.joining(", "));
+    String first =
+        nodes.stream().limit(MOST_NAMES).map(NodeSpec::name).collect(Collectors.joining(", "));
+    return first
+        + (nodes.size() > MOST_NAMES ? " and " + (nodes.size() - MOST_NAMES) + " more" : "");
   }
 
   private static Path output(NodeSpec node) {
