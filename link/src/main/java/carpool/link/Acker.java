@@ -23,6 +23,11 @@ final class Acker {
    */
   final Deque<Flight> overdue = new ArrayDeque<>();
 
+  /** Those that timed out and are not yet repaired, in case their ack is only late. */
+  final Deque<Flight> inDoubt = new ArrayDeque<>();
+
+  long lastProbeNanos;
+
   private long nextTurn;
   private long lastChosenNanos;
   private long lastHeardNanos;
@@ -32,7 +37,7 @@ final class Acker {
 
   Acker(int node, long nowNanos) {
     this.node = node;
-    lastChosenNanos = lastHeardNanos = lastStrikeNanos = nowNanos - 1;
+    lastChosenNanos = lastHeardNanos = lastStrikeNanos = lastProbeNanos = nowNanos - 1;
   }
 
   long takeTurn(int payloadBytes, long nowNanos) {
@@ -61,6 +66,11 @@ final class Acker {
       lastStrikeNanos = nowNanos;
     }
     return wasAnswering;
+  }
+
+  /** One silence is more often a wait for a processor than a loss. */
+  boolean mayBeLate() {
+    return strikes <= 1;
   }
 
   boolean isAnswering() {

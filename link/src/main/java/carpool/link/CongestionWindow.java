@@ -95,7 +95,10 @@ final class CongestionWindow {
 
   void onLost(int wireBytes, long sentNanos, long nowNanos) {
     release(wireBytes, nowNanos);
-    lossRate += (1 - lossRate) * LOSS_RATE_GAIN;
+    // What a long queue lost must not hold the window down once that queue has drained.
+    if (!queueIsLong) {
+      lossRate += (1 - lossRate) * LOSS_RATE_GAIN;
+    }
     if (isCongested()) {
       cut(sentNanos, nowNanos);
     }

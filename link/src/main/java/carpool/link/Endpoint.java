@@ -97,7 +97,9 @@ final class Endpoint {
       return;
     }
     // Acknowledged even if the inbox is full: a repair would cost the link as much as a pull.
-    inbox.offer(body, nowNanos);
+    if (body.length > 0) {
+      inbox.offer(body, nowNanos);
+    }
     if (header.acker() == self) {
       if (!peer.log.hasNews()) {
         owedAnAck.add(peer);

@@ -13,8 +13,9 @@ public interface Transmission {
   int frameCount();
 
   /**
-   * Makes a payload of at most {@link Frames#maxPayloadBytes}, which must not change afterwards.
-   * Called from one thread, at most once for each index, in order. A failure ends the transmission.
+   * Makes a payload, not empty and of at most {@link Frames#maxPayloadBytes}, which must not change
+   * afterwards. Called from one thread, at most once for each index, in order. A failure ends the
+   * transmission.
    */
   byte[] frame(int index) throws IOException;
 }

@@ -67,6 +67,17 @@ class FrameProtocolTest {
   }
 
   @Test
+  void framesAreNotRepeatedForAckersThatStallForLongerThanTheTimeout() {
+    SimulatedPod pod = new SimulatedPod(secret, 100, 9000);
+    pod.meanStallMillis = 200;
+    pod.offerLoad(15, 2);
+
+    pod.run();
+
+    assertThat(pod.costPerPayloadByte()).isLessThan(1.04);
+  }
+
+  @Test
   void aDeadReceiverHoldsNobodyBack() {
     SimulatedPod pod = new SimulatedPod(secret, 100, 9000);
     pod.nodes.get(14).alive = false;

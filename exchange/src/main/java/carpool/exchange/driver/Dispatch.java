@@ -60,7 +60,7 @@ final class Dispatch<R> {
   private final Set<Integer> unplaced = new HashSet<>();
 
   private final Map<Task<R>, Attempt> attempts = new LinkedHashMap<>();
-  private final Pace pace = new Pace();
+  private final Pace pace;
   private boolean advancing;
   private boolean ticking;
   private boolean stopped;
@@ -68,6 +68,7 @@ final class Dispatch<R> {
   Dispatch(Pod pod, Work<R> work, Listener<R> listener) {
     this.pod = pod;
     this.work = work;
+    this.pace = new Pace(pod.sharesAnExecutor());
     this.listener = listener;
     for (int input = 0; input < work.inputs(); input++) {
       inputs.add(new InputState<>());

@@ -20,6 +20,11 @@ final class Pace {
 
   private long sharedLagMillis;
 
+  /** One executor for all nodes is as slow as it is for any, so only a task that hangs is late. */
+  Pace(boolean nodesShareAnExecutor) {
+    sharedLagMillis = nodesShareAnExecutor ? MOST_SHARED_LAG_MILLIS : 0;
+  }
+
   void record(long bytes, long elapsedMillis) {
     insert(millis, elapsedMillis);
     insert(millisPerByte, elapsedMillis / (bytes + 1.0));

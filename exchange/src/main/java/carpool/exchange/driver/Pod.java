@@ -52,6 +52,7 @@ public final class Pod {
   private final Map<Integer, State> states = new TreeMap<>();
   private final Meter control = new Meter();
   private Integer home;
+  private boolean sharesAnExecutor;
 
   /** From any thread. */
   public Pod(List<Node> nodes, long epoch, Loop loop, Calls calls, RandomGenerator random) {
@@ -173,6 +174,15 @@ public final class Pod {
   /** Says where the driver runs. Rows that go to one node go there, for it may be their reader. */
   public void setHome(int node) {
     home = node;
+  }
+
+  /** Says that one process runs the tasks of all nodes. */
+  public void shareAnExecutor() {
+    sharesAnExecutor = true;
+  }
+
+  boolean sharesAnExecutor() {
+    return sharesAnExecutor;
   }
 
   Optional<Integer> home() {

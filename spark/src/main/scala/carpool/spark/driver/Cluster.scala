@@ -55,7 +55,7 @@ final class Cluster(val driver: Driver, val podId: Int, val attempt: Attempt) {
     else new scala.util.Random(podId).shuffle(elsewhere).distinctBy(_.host).take(Cluster.Neighbours)
   }
 
-  driver.home.foreach(node => loop.execute(() => pod.setHome(node.id)))
+  loop.execute(() => driver.home.fold(pod.shareAnExecutor())(node => pod.setHome(node.id)))
 
   every(Cluster.ExecutorPollMillis) {
     val present = nodesWithExecutors
