@@ -10,6 +10,7 @@
   <!-- A module depends only on those above it. -->
   <modules>
     <module>coding</module>
+    <module>planner</module>
     <module>link</module>
     <module>exchange</module>
     <module>pool</module>

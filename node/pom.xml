@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>dev.carpool</groupId>
+      <artifactId>carpool-planner</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.carpool</groupId>
       <artifactId>carpool-exchange</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -96,14 +96,26 @@ public final class Chunking {
     return batches;
   }
 
+  /** About how many chunks {@link #cut} makes of a table with many rows, without making them. */
+  public static double estimateCount(Layout layout, long bytes) {
+    double batches = layout.batchCount();
+    int nodes = layout.members().size();
+    if (bytes / batches < 2 * controlBytes(nodes)) {
+      return fewChunks(Long.MAX_VALUE, bytes, nodes);
+    }
+    // Each batch rounds its parts up for the largest size, and down for the wanted one.
+    double needed = (double) bytes / MAX_CHUNK_BYTES + batches / 2;
+    double wanted = (double) bytes / wantedChunkBytes((int) batches, bytes, nodes) - batches / 2;
+    return Math.max(batches, Math.max(needed, wanted));
+  }
+
   /** What one chunk costs on the link in every shuffle, however little it holds. */
-  static long controlBytes(int nodes) {
+  public static long controlBytes(int nodes) {
     return (long) CONTROL_BYTES_PER_CHUNK_AND_NODE * nodes;
   }
 
   private static List<Batch> divide(List<Batch> batches, long bytes, int nodes) {
-    int wanted = Math.max(CHUNKS_PER_BATCH * batches.size(), CHUNKS_PER_NODE * nodes);
-    long wantedBytes = Math.max(SMALL_CHUNK_BYTES, bytes / wanted);
+    long wantedBytes = wantedChunkBytes(batches.size(), bytes, nodes);
     List<Batch> chunks = new ArrayList<>();
     for (Batch batch : batches) {
       double batchBytes = batch.share() * bytes;
@@ -112,6 +124,11 @@ public final class Chunking {
       chunks.addAll(Collections.nCopies(parts, new Batch(batch.holders(), batch.share() / parts)));
     }
     return chunks;
+  }
+
+  private static long wantedChunkBytes(int batches, long bytes, int nodes) {
+    int wanted = Math.max(CHUNKS_PER_BATCH * batches, CHUNKS_PER_NODE * nodes);
+    return Math.max(SMALL_CHUNK_BYTES, bytes / wanted);
   }
 
   private static int fewChunks(long rows, long bytes, int nodes) {

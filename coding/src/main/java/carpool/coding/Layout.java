@@ -14,6 +14,9 @@ public record Layout(Family family, int r, List<List<Member>> lanes) {
   /** No layout with more batches is ever enumerated. It admits r=2 on 600 nodes. */
   public static final int MAX_BATCHES = 200_000;
 
+  /** Even the grid at r=2 has too many batches for more. */
+  public static final int MOST_MEMBERS = 2 * (int) Math.sqrt(MAX_BATCHES);
+
   public Layout {
     lanes = lanes.stream().map(List::copyOf).toList();
     int nodes = lanes.stream().mapToInt(List::size).sum();
@@ -67,6 +70,13 @@ public record Layout(Family family, int r, List<List<Member>> lanes) {
     return family == Family.COMPLETE
         ? Subsets.count(lanes.get(0).size(), r)
         : lanes.stream().mapToDouble(List::size).reduce(1, (a, b) -> a * b);
+  }
+
+  /** About the share of a shuffle's bytes that is in one unit, at the full r. */
+  public double meanUnitShare() {
+    int nodes = members().size();
+    double units = mergesLanes(r) ? batchCount() * r : batchCount() * (nodes - r);
+    return units == 0 ? 0 : (1 - (double) r / nodes) / units;
   }
 
   /**

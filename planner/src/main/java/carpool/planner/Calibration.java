@@ -1,0 +1,60 @@
+package carpool.planner;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Properties;
+
+/**
+ * The model's constants that come from measured nights. {@code tools/plan-check} fits and tests
+ * them.
+ *
+ * @param wireFactor bytes on the link for each byte of the code's load: headers and padding
+ * @param stageBytesPerNode what any stage sends, mostly its code and Spark's messages
+ * @param cpuFactor all processes' time for each second of a task's own thread
+ * @param stageCpuSecondsPerNode what any stage takes, mostly to plan and compile it
+ * @param busyShare how much of its cores a pod uses when nothing else holds it back
+ * @param overlap the exponent of the norm that joins link time and core time when many jobs run: 1
+ *     would be their sum, and infinity the longer of the two
+ */
+public record Calibration(
+    double wireFactor,
+    double stageBytesPerNode,
+    double cpuFactor,
+    double stageCpuSecondsPerNode,
+    double busyShare,
+    double overlap) {
+
+  /** The constants' names in the resource, in order. */
+  public static final List<String> KEYS =
+      List.of(
+          "wire_factor",
+          "stage_bytes_per_node",
+          "cpu_factor",
+          "stage_cpu_seconds_per_node",
+          "busy_share",
+          "overlap");
+
+  /** From the values of {@link #KEYS}. */
+  public static Calibration of(double... values) {
+    return new Calibration(values[0], values[1], values[2], values[3], values[4], values[5]);
+  }
+
+  public static Calibration fitted() {
+    try (InputStream in = Calibration.class.getResourceAsStream("calibration.properties")) {
+      Properties fitted = new Properties();
+      fitted.load(in);
+      return of(KEYS.stream().map(fitted::getProperty).mapToDouble(Double::parseDouble).toArray());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** One job waits for the link and for the cores in turn. Many fill each other's gaps. */
+  double makespanSeconds(double linkSeconds, double coreSeconds, int jobsAtOnce) {
+    double exponent = 1 + (overlap - 1) * (1 - 1.0 / Math.max(1, jobsAtOnce));
+    double sum = Math.pow(linkSeconds, exponent) + Math.pow(coreSeconds / busyShare, exponent);
+    return Math.pow(sum, 1 / exponent);
+  }
+}

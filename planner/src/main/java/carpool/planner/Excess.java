@@ -1,0 +1,34 @@
+package carpool.planner;
+
+/**
+ * A limit that a plan would exceed.
+ *
+ * @param subject the class of node, table or job that exceeds it most
+ */
+public record Excess(Limit limit, String subject, long needed, long allowed) {
+  public enum Limit {
+    /** In bytes, of a class of node. */
+    DISK,
+    /** In bytes, of a class of node. */
+    MEMORY,
+    /** A pod has more nodes than any code can have. */
+    POD_NODES,
+    /** The disks hold the shuffles of fewer jobs than a driver starts at once. */
+    JOBS_AT_ONCE,
+    /** In bytes, on the class of node that runs the driver. */
+    DRIVER_HEAP,
+    /** Of a job. */
+    PARTITIONS,
+    /** Of a table, whose list of them is one document in ZooKeeper. */
+    CHUNKS;
+
+    /** Whether it is the machines' or the codes' own. The others are this implementation's. */
+    public boolean isFundamental() {
+      return this == DISK || this == MEMORY || this == POD_NODES;
+    }
+  }
+
+  double ratio() {
+    return (double) needed / allowed;
+  }
+}

@@ -1,0 +1,109 @@
+package carpool.planner;
+
+import static java.util.Comparator.comparingLong;
+
+import carpool.coding.Member;
+import carpool.planner.Excess.Limit;
+import carpool.planner.Plan.ClassUse;
+import carpool.planner.Workload.Job;
+import carpool.planner.Workload.Stage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** The most that a pod's night takes of its nodes' disks and memory, with so many jobs at once. */
+final class Footprint {
+  /** A partition's rows in a sort, for each stored byte. With less memory a task spills. */
+  private static final int ROW_BYTES_PER_STORED_BYTE = 6;
+
+  /** The driver keeps each piece's size, and a few small objects for each bundle. */
+  private static final int DRIVER_BYTES_PER_PIECE = 8;
+
+  private static final int DRIVER_BYTES_PER_BUNDLE = 64;
+  private static final long IDLE_DRIVER_HEAP_BYTES = 512L << 20;
+
+  private final PodNight night;
+  private final PodModel pod;
+  private final Hardware hardware;
+  private final Map<Stage, Job> peak;
+  private final List<Spread> mapOutputs = new ArrayList<>();
+  private double ownedShuffleBytes;
+
+  /** Map outputs lie where the table does: {@code bytes} for each share of it that a node holds. */
+  private record Spread(Stored table, double bytes) {}
+
+  Footprint(PodNight night, Hardware hardware, int jobsAtOnce) {
+    this.night = night;
+    this.pod = night.pod;
+    this.hardware = hardware;
+    this.peak = night.stagesAtPeak(jobsAtOnce);
+    for (Stage stage : peak.keySet()) {
+      ownedShuffleBytes += pod.uncodedBytes(stage);
+      pod.scanned(stage)
+          .ifPresentOrElse(
+              table -> mapOutputs.add(new Spread(table, stage.bytes() * pod.coding(stage) / table.layout.r())),
+              () -> ownedShuffleBytes += stage.bytes());
+    }
+  }
+
+  /** One for each node. */
+  List<ClassUse> uses() {
+    double outputBytes = 2 * night.jobs.stream().mapToDouble(Job::outputBytes).sum();
+    return pod.members.stream().map(member -> use(member.node(), outputBytes)).toList();
+  }
+
+  private ClassUse use(int node, double outputBytes) {
+    Machine machine = hardware.nodes().get(node);
+    double tables =
+        night.tables.stream().map(pod::stored).mapToDouble(t -> t.bytes * t.heldShare(node)).sum();
+    double shuffles =
+        ownedShuffleBytes * pod.keyShare(node)
+            + mapOutputs.stream().mapToDouble(s -> s.bytes() * s.table().heldShare(node)).sum();
+    return new ClassUse(
+        machine.nodeClass(),
+        Math.round(tables),
+        Math.round(shuffles),
+        Math.round(outputBytes * pod.keyShare(node)),
+        machine.diskBytes() - Limits.diskReserveBytes(machine.diskBytes()),
+        memoryBytes(machine),
+        machine.memoryBytes());
+  }
+
+  /** What it would use without spilling, held to what it has, but never below the heaps' floors. */
+  private static long memoryBytes(Machine machine) {
+    long least = Limits.DAEMON_BYTES + Limits.OFF_HEAP_BYTES + Limits.LEAST_EXECUTOR_HEAP_BYTES;
+    long tasks = machine.cores() * Limits.PARTITION_BYTES * ROW_BYTES_PER_STORED_BYTE;
+    return Math.max(least, Math.min(machine.memoryBytes(), least + tasks));
+  }
+
+  /** What the driver and the catalog need beside what they allow, whether it is more or not. */
+  List<Excess> demands() {
+    List<Excess> demands = new ArrayList<>(List.of(driverHeap()));
+    for (Job job : night.jobs) {
+      demands.add(new Excess(Limit.PARTITIONS, job.name(), pod.partitions(job), Limits.MOST_PARTITIONS));
+    }
+    for (String table : night.tables) {
+      long chunks = Math.round(pod.stored(table).chunks);
+      demands.add(new Excess(Limit.CHUNKS, table, chunks, Limits.MOST_CHUNKS));
+    }
+    return demands;
+  }
+
+  private Excess driverHeap() {
+    double bytes = IDLE_DRIVER_HEAP_BYTES;
+    for (Map.Entry<Stage, Job> running : peak.entrySet()) {
+      Job job = running.getValue();
+      long perInput =
+          DRIVER_BYTES_PER_PIECE * pod.partitions(job) + (long) DRIVER_BYTES_PER_BUNDLE * pod.members.size();
+      bytes += pod.inputs(job, running.getKey()) * perInput;
+    }
+    Machine largest =
+        pod.members.stream()
+            .map(Member::node)
+            .map(hardware.nodes()::get)
+            .max(comparingLong(Machine::memoryBytes))
+            .orElseThrow();
+    return new Excess(
+        Limit.DRIVER_HEAP, largest.nodeClass(), Math.round(bytes), Limits.driverHeapBytes(largest.memoryBytes()));
+  }
+}

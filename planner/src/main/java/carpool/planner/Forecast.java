@@ -1,0 +1,179 @@
+package carpool.planner;
+
+import static java.util.Comparator.comparingDouble;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toMap;
+
+import carpool.coding.Layout;
+import carpool.planner.Excess.Limit;
+import carpool.planner.Plan.ClassUse;
+import carpool.planner.Plan.PodUse;
+import carpool.planner.Plan.TableUse;
+import carpool.planner.Workload.Job;
+import carpool.planner.Workload.Stage;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Predicts a night for one division into pods and one setting. */
+public final class Forecast {
+  /** One client, as journal/load.md measured it. */
+  private static final double LOADER_BYTES_PER_SECOND = 65e6;
+
+  private static final double LOADER_START_SECONDS = 5;
+
+  private final Hardware hardware;
+  private final Workload workload;
+  private final Setting setting;
+  private final Calibration calibration;
+  private final List<PodNight> pods = new ArrayList<>();
+
+  private Forecast(
+      Hardware hardware, Workload workload, int[] podOf, Setting setting, Calibration calibration) {
+    this.hardware = hardware;
+    this.workload = workload;
+    this.setting = setting;
+    this.calibration = calibration;
+    Map<Integer, List<Integer>> nodesByPod =
+        new TreeMap<>(IntStream.range(0, podOf.length).boxed().collect(groupingBy(id -> podOf[id])));
+    int busyPods = Math.max(1, Math.min(nodesByPod.size(), workload.jobs().size()));
+    var shared = new PodModel.Shared(hardware, workload, setting, calibration, busyPods);
+    nodesByPod.forEach((pod, nodes) -> pods.add(new PodNight(new PodModel(pod, nodes, shared))));
+  }
+
+  /**
+   * @param podOf the pod of each node, counted from 0
+   */
+  public static Plan of(
+      Hardware hardware, Workload workload, int[] podOf, Setting setting, Calibration calibration) {
+    return new Forecast(hardware, workload, podOf, setting, calibration).plan();
+  }
+
+  private Plan plan() {
+    int nodes = pods.stream().mapToInt(night -> night.pod.members.size()).max().orElseThrow();
+    if (nodes > Layout.MOST_MEMBERS) {
+      var excess = new Excess(Limit.POD_NODES, "pod", nodes, Layout.MOST_MEMBERS);
+      return new Plan(podUses(), setting, List.of(), List.of(), null, null, List.of(excess));
+    }
+    Posting.post(workload, pods, hardware.linkBytesPerSecond());
+    int mostJobs = pods.stream().mapToInt(night -> night.jobs.size()).max().orElseThrow();
+    int wanted = Math.min(Limits.JOBS_AT_ONCE, mostJobs);
+    int atOnce = wanted;
+    List<ClassUse> classes = classUses(atOnce);
+    while (atOnce > 1 && classes.stream().anyMatch(use -> use.diskShare() > 1)) {
+      classes = classUses(--atOnce);
+    }
+    List<TableUse> tables = workload.tableBytes().keySet().stream().map(this::tableUse).toList();
+    return new Plan(
+        podUses(), setting, tables, classes, night(atOnce), load(), excesses(classes, wanted, atOnce));
+  }
+
+  private List<PodUse> podUses() {
+    List<PodUse> uses = new ArrayList<>();
+    for (PodNight night : pods) {
+      Map<String, Long> nodes =
+          night.pod.members.stream()
+              .map(member -> hardware.nodes().get(member.node()))
+              .collect(groupingBy(Machine::nodeClass, LinkedHashMap::new, counting()));
+      uses.add(new PodUse(night.pod.id, nodes, night.jobs.stream().map(Job::name).sorted().toList()));
+    }
+    return uses;
+  }
+
+  private List<ClassUse> classUses(int jobsAtOnce) {
+    BinaryOperator<ClassUse> fuller = BinaryOperator.maxBy(comparingDouble(ClassUse::diskShare));
+    return List.copyOf(
+        pods.stream()
+            .flatMap(night -> new Footprint(night, hardware, jobsAtOnce).uses().stream())
+            .collect(toMap(ClassUse::name, use -> use, fuller, LinkedHashMap::new))
+            .values());
+  }
+
+  private TableUse tableUse(String name) {
+    List<PodNight> storing = pods.stream().filter(night -> night.tables.contains(name)).toList();
+    Stored table = storing.get(0).pod.stored(name);
+    Layout layout = table.layout;
+    double[] unitBytes =
+        storing.stream()
+            .flatMap(night -> night.stages().stream())
+            .filter(stage -> stage.tables().contains(name))
+            .mapToDouble(stage -> layout.meanUnitShare() * stage.bytes())
+            .sorted()
+            .toArray();
+    return new TableUse(
+        name,
+        table.bytes,
+        storing.stream().map(night -> night.pod.id).toList(),
+        layout.family(),
+        layout.r(),
+        Math.round(layout.batchCount()),
+        Math.round(table.chunks),
+        table.load(1) / table.load(layout.r()),
+        unitBytes.length == 0 ? 0 : Math.round(unitBytes[unitBytes.length / 2]),
+        unitBytes.length == 0 ? 0 : Math.round(unitBytes[unitBytes.length - 1]));
+  }
+
+  private Plan.Night night(int jobsAtOnce) {
+    Cost total = pods.stream().map(PodNight::cost).reduce(Cost.NONE, Cost::plus);
+    double coreSeconds = total.cpuSeconds() / hardware.realCores();
+    double computedBytes = 0;
+    int running = 0;
+    Map<Integer, Long> uncodedByR = new TreeMap<>();
+    for (PodNight night : pods) {
+      coreSeconds = Math.max(coreSeconds, night.cost().cpuSeconds() / night.pod.cores);
+      running += Math.min(jobsAtOnce, night.jobs.size());
+      for (Stage stage : night.stages()) {
+        computedBytes += night.pod.computedBytes(stage);
+        uncodedByR.merge(night.pod.coding(stage), Math.round(night.pod.uncodedBytes(stage)), Long::sum);
+      }
+    }
+    double linkSeconds = total.linkBytes() / hardware.linkBytesPerSecond();
+    return new Plan.Night(
+        Math.round(total.linkBytes()),
+        Math.round(computedBytes),
+        uncodedByR,
+        total.cpuSeconds(),
+        linkSeconds,
+        coreSeconds,
+        calibration.makespanSeconds(linkSeconds, coreSeconds, running));
+  }
+
+  /** One multicast reaches a batch's holders in every pod. Without it, each is sent its copy. */
+  private Plan.Load load() {
+    double tableBytes = workload.tableBytes().values().stream().mapToDouble(bytes -> bytes).sum();
+    double allCopies =
+        pods.stream()
+            .flatMap(night -> night.tables.stream().map(night.pod::stored))
+            .mapToDouble(table -> (double) table.bytes * table.layout.r())
+            .sum();
+    double linkBytes = (hardware.multicast() ? tableBytes : allCopies) * calibration.wireFactor();
+    double seconds =
+        Math.max(
+            linkBytes / hardware.linkBytesPerSecond(),
+            tableBytes / LOADER_BYTES_PER_SECOND / hardware.loaders());
+    return new Plan.Load(
+        Math.round(linkBytes), seconds + LOADER_START_SECONDS * workload.tableBytes().size());
+  }
+
+  private List<Excess> excesses(List<ClassUse> classes, int wantedAtOnce, int jobsAtOnce) {
+    List<Excess> demands = new ArrayList<>();
+    for (ClassUse use : classes) {
+      demands.add(new Excess(Limit.DISK, use.name(), use.usedDiskBytes(), use.diskBytes()));
+      demands.add(new Excess(Limit.MEMORY, use.name(), use.usedMemoryBytes(), use.memoryBytes()));
+    }
+    demands.add(new Excess(Limit.JOBS_AT_ONCE, "pod", wantedAtOnce, jobsAtOnce));
+    pods.forEach(night -> demands.addAll(new Footprint(night, hardware, jobsAtOnce).demands()));
+    return Stream.of(Limit.values())
+        .map(limit -> demands.stream().filter(demand -> demand.limit() == limit && demand.ratio() > 1).toList())
+        .filter(exceeded -> !exceeded.isEmpty())
+        .map(exceeded -> Collections.max(exceeded, comparingDouble(Excess::ratio)))
+        .toList();
+  }
+}

@@ -1,0 +1,30 @@
+package carpool.planner;
+
+import carpool.coding.Member;
+import carpool.coding.Pods;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * The machines and their link.
+ *
+ * @param nodes by id
+ * @param realCores how many cores the hosts have together, which may be fewer than their nodes claim
+ * @param loaders how many clients load at once
+ */
+public record Hardware(
+    List<Machine> nodes, double linkBytesPerSecond, boolean multicast, int realCores, int loaders) {
+  public Hardware {
+    nodes = List.copyOf(nodes);
+  }
+
+  /** The pod of each node, as {@link Pods#divide} gives it. */
+  public int[] divide(int pods, boolean keepHostsTogether) {
+    List<Member> members = IntStream.range(0, nodes.size()).mapToObj(this::member).toList();
+    return Pods.divide(members, id -> nodes.get(id).host(), pods, keepHostsTogether);
+  }
+
+  Member member(int id) {
+    return new Member(id, nodes.get(id).cores());
+  }
+}

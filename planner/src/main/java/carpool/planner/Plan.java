@@ -1,0 +1,97 @@
+package carpool.planner;
+
+import carpool.coding.Family;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * One way to run a night, and what it is predicted to cost.
+ *
+ * @param night null if no code exists for so large a pod, which {@code excesses} then says
+ * @param load of all the tables, which are not loaded during the night; null as {@code night} is
+ * @param excesses the worst case of each limit that it exceeds
+ */
+public record Plan(
+    List<PodUse> pods,
+    Setting setting,
+    List<TableUse> tables,
+    List<ClassUse> classes,
+    Night night,
+    Load load,
+    List<Excess> excesses) {
+
+  /**
+   * @param nodes how many of each class
+   */
+  public record PodUse(int pod, Map<String, Long> nodes, List<String> jobs) {}
+
+  /**
+   * A table's code in the first pod that stores it.
+   *
+   * @param r below the setting's copies where a pod is too large for them
+   * @param gain over an uncoded shuffle, at that r
+   * @param medianUnitBytes the mean unit at that r, in the median of the stages that scan it
+   * @param largestUnitBytes and in the largest; both are 0 if no stage does
+   */
+  public record TableUse(
+      String name,
+      long bytes,
+      List<Integer> pods,
+      Family code,
+      int r,
+      long batches,
+      long chunks,
+      double gain,
+      long medianUnitBytes,
+      long largestUnitBytes) {}
+
+  /**
+   * The fullest node of a class, at the night's peak.
+   *
+   * @param diskBytes what it has, less its reserve
+   */
+  public record ClassUse(
+      String name,
+      long tableBytes,
+      long shuffleBytes,
+      long outputBytes,
+      long diskBytes,
+      long usedMemoryBytes,
+      long memoryBytes) {
+    public long usedDiskBytes() {
+      return tableBytes + shuffleBytes + outputBytes;
+    }
+
+    double diskShare() {
+      return (double) usedDiskBytes() / diskBytes;
+    }
+  }
+
+  /**
+   * @param linkBytes all that crosses the link: shuffles, second copies and control traffic
+   * @param uncodedBytesByR the bytes that would change node at r=1, by the r that they run at
+   * @param linkSeconds if the link alone were the limit
+   * @param coreSeconds if the busiest pod's cores, or the hosts', alone were
+   * @param seconds the makespan
+   */
+  public record Night(
+      long linkBytes,
+      long computedShuffleBytes,
+      Map<Integer, Long> uncodedBytesByR,
+      double cpuSeconds,
+      double linkSeconds,
+      double coreSeconds,
+      double seconds) {}
+
+  public record Load(long linkBytes, double seconds) {}
+
+  /** Whether the machines can hold it. */
+  public boolean fitsMachines() {
+    return excesses.stream().noneMatch(excess -> excess.limit().isFundamental());
+  }
+
+  /** Whether this implementation can run it as it stands. */
+  public boolean runsAsItStands() {
+    return excesses.isEmpty();
+  }
+}

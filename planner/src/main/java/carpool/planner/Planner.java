@@ -1,0 +1,87 @@
+package carpool.planner;
+
+import static java.util.Comparator.comparingDouble;
+
+import carpool.coding.Pods;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** Chooses the pods, the copies and the coding for a night. */
+public final class Planner {
+  /** Makespans this close are equal as far as the model can tell. Fewer bytes then win. */
+  private static final double TIE = 1.02;
+
+  /** Running uncoded needs the least disk. Otherwise each stage chooses its own r. */
+  private static final List<Setting> SETTINGS =
+      List.of(
+          new Setting(Setting.LEAST_COPIES, Setting.AUTO),
+          new Setting(3, Setting.AUTO),
+          new Setting(Setting.MOST_COPIES, Setting.AUTO),
+          new Setting(Setting.LEAST_COPIES, 1));
+
+  private Planner() {}
+
+  /** The divisions worth trying: from one pod to as many as there can be of the usual size. */
+  public static List<int[]> divisions(Hardware hardware, boolean keepHostsTogether) {
+    return IntStream.rangeClosed(1, Pods.usualCount(hardware.nodes().size()))
+        .mapToObj(pods -> hardware.divide(pods, keepHostsTogether))
+        .toList();
+  }
+
+  /**
+   * Every distinct plan, the best first: those that run as they stand, then those that only this
+   * implementation's limits rule out, each by makespan; last those that the machines cannot hold,
+   * the nearest first. So if the first does not {@link Plan#fitsMachines fit}, nothing does.
+   *
+   * @param divisions each gives the pod of each node
+   */
+  public static List<Plan> rank(Hardware hardware, Workload workload, List<int[]> divisions) {
+    Calibration calibration = Calibration.fitted();
+    List<Plan> plans = new ArrayList<>();
+    for (int[] podOf : divisions) {
+      // Where a pod is too large or too small for more copies, asking for them changes nothing.
+      Set<List<Object>> seen = new HashSet<>();
+      for (Setting setting : SETTINGS) {
+        Plan plan = Forecast.of(hardware, workload, podOf, setting, calibration);
+        if (seen.add(List.of(plan.tables(), plan.classes()))) {
+          plans.add(plan);
+        }
+      }
+    }
+    plans.sort(Comparator.comparingInt(Planner::standing).thenComparingDouble(Planner::score));
+    if (plans.get(0).fitsMachines()) {
+      Plan best = leanestOfTheFastest(plans);
+      plans.remove(best);
+      plans.add(0, best);
+    }
+    return plans;
+  }
+
+  private static Plan leanestOfTheFastest(List<Plan> sorted) {
+    Plan fastest = sorted.get(0);
+    List<Plan> tied =
+        sorted.stream()
+            .filter(plan -> standing(plan) == standing(fastest) && score(plan) <= TIE * score(fastest))
+            .toList();
+    return Collections.min(tied, comparingDouble(plan -> plan.night().linkBytes()));
+  }
+
+  private static int standing(Plan plan) {
+    return plan.runsAsItStands() ? 0 : plan.fitsMachines() ? 1 : plan.night() != null ? 2 : 3;
+  }
+
+  private static double score(Plan plan) {
+    return plan.fitsMachines()
+        ? plan.night().seconds()
+        : plan.excesses().stream()
+            .filter(excess -> excess.limit().isFundamental())
+            .mapToDouble(Excess::ratio)
+            .max()
+            .orElseThrow();
+  }
+}

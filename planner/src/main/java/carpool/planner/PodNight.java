@@ -1,0 +1,58 @@
+package carpool.planner;
+
+import carpool.planner.Workload.Job;
+import carpool.planner.Workload.Stage;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** The jobs and tables that one pod has been given so far. */
+final class PodNight {
+  final PodModel pod;
+  final List<Job> jobs = new ArrayList<>();
+  final Set<String> tables = new TreeSet<>();
+  private final Map<String, Stage> stagesById = new LinkedHashMap<>();
+  private Cost cost = Cost.NONE;
+
+  PodNight(PodModel pod) {
+    this.pod = pod;
+  }
+
+  /** What the job would add: the stages that are here already cost nothing. */
+  Cost costOf(Job job) {
+    return job.stages().stream()
+        .filter(stage -> !stagesById.containsKey(stage.id()))
+        .map(stage -> pod.shuffle(job, stage))
+        .reduce(pod.output(job), Cost::plus);
+  }
+
+  void add(Job job) {
+    cost = cost.plus(costOf(job));
+    jobs.add(job);
+    job.allTables().forEach(tables::add);
+    job.stages().forEach(stage -> stagesById.putIfAbsent(stage.id(), stage));
+  }
+
+  Cost cost() {
+    return cost;
+  }
+
+  Collection<Stage> stages() {
+    return stagesById.values();
+  }
+
+  /** The worst case of what exists at one time: each stage of the heaviest jobs, with its job. */
+  Map<Stage, Job> stagesAtPeak(int jobsAtOnce) {
+    Map<Stage, Job> stages = new LinkedHashMap<>();
+    jobs.stream()
+        .sorted(Comparator.comparingDouble(job -> -job.stages().stream().mapToDouble(Stage::bytes).sum()))
+        .limit(jobsAtOnce)
+        .forEach(job -> job.stages().forEach(stage -> stages.putIfAbsent(stagesById.get(stage.id()), job)));
+    return stages;
+  }
+}

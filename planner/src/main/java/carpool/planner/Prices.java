@@ -1,0 +1,44 @@
+package carpool.planner;
+
+import java.util.Comparator;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
+
+/**
+ * Puts the link and the cores on one scale, so that one can be spent to save the other. A driver
+ * decides by these rules, and the planner foresees its decisions by them.
+ */
+public record Prices(double linkBytesPerSecond, double cores) {
+  /** A trial of a stage takes about this long. */
+  private static final double TRIAL_SECONDS = 0.25;
+
+  /** Below this, a second round of calls and tasks costs more than it saves. */
+  private static final long LEAST_TWIN_SAVING_BYTES = 2L << 20;
+
+  /** For how long this much would occupy the pod. Either may be negative, for a saving. */
+  public double seconds(double linkBytes, double cpuSeconds) {
+    return linkBytes / linkBytesPerSecond + cpuSeconds / cores;
+  }
+
+  /** Whether the link would carry a stage's whole input before its r could be chosen. */
+  public boolean isTooSmallToCode(double tableBytes) {
+    return seconds(tableBytes, 0) < TRIAL_SECONDS;
+  }
+
+  /**
+   * The r at which a stage occupies the link and the cores least.
+   *
+   * @param load the share of its bytes that crosses the link, by r
+   */
+  public int cheapestR(int copies, IntToDoubleFunction load, double bytes, double cpuSeconds) {
+    return IntStream.rangeClosed(1, copies)
+        .boxed()
+        .min(Comparator.comparing(r -> seconds(bytes * load.applyAsDouble(r), cpuSeconds * r)))
+        .orElseThrow();
+  }
+
+  /** Whether writing an output twice beats copying it, if that keeps so much off the link. */
+  public boolean twinsPay(double savedBytes, double cpuSeconds) {
+    return savedBytes > LEAST_TWIN_SAVING_BYTES && seconds(-savedBytes, cpuSeconds) < 0;
+  }
+}
