@@ -17,6 +17,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.stream.IntStream;
@@ -33,7 +34,8 @@ public final class Forecast {
   private final Workload workload;
   private final Setting setting;
   private final Calibration calibration;
-  private final List<PodNight> pods = new ArrayList<>();
+  private final Map<Integer, List<Integer>> nodesByPod;
+  private List<PodNight> pods;
 
   private Forecast(
       Hardware hardware, Workload workload, int[] podOf, Setting setting, Calibration calibration) {
@@ -41,11 +43,9 @@ public final class Forecast {
     this.workload = workload;
     this.setting = setting;
     this.calibration = calibration;
-    Map<Integer, List<Integer>> nodesByPod =
+    this.nodesByPod =
         new TreeMap<>(IntStream.range(0, podOf.length).boxed().collect(groupingBy(id -> podOf[id])));
-    int busyPods = Math.max(1, Math.min(nodesByPod.size(), workload.jobs().size()));
-    var shared = new PodModel.Shared(hardware, workload, setting, calibration, busyPods);
-    nodesByPod.forEach((pod, nodes) -> pods.add(new PodNight(new PodModel(pod, nodes, shared))));
+    this.pods = emptyPods(Math.min(nodesByPod.size(), workload.jobs().size()));
   }
 
   /**
@@ -62,7 +62,10 @@ public final class Forecast {
       var excess = new Excess(Limit.POD_NODES, "pod", nodes, Layout.MOST_MEMBERS);
       return new Plan(podUses(), setting, List.of(), List.of(), null, null, List.of(excess));
     }
-    Posting.post(workload, pods, hardware.linkBytesPerSecond());
+    Map<String, Integer> podOfJob = Postings.spread(workload, pods, hardware.linkBytesPerSecond());
+    pods = emptyPods(Set.copyOf(podOfJob.values()).size());
+    workload.jobs().forEach(job -> pods.get(podOfJob.get(job.name())).add(job));
+    Postings.storeUnread(workload, pods);
     int mostJobs = pods.stream().mapToInt(night -> night.jobs.size()).max().orElseThrow();
     int wanted = Math.min(Limits.JOBS_AT_ONCE, mostJobs);
     int atOnce = wanted;
@@ -73,6 +76,14 @@ public final class Forecast {
     List<TableUse> tables = workload.tableBytes().keySet().stream().map(this::tableUse).toList();
     return new Plan(
         podUses(), setting, tables, classes, night(atOnce), load(), excesses(classes, wanted, atOnce));
+  }
+
+  /** The pods that have jobs share the link, which makes its bytes dearer to each. */
+  private List<PodNight> emptyPods(int busyPods) {
+    var shared = new PodModel.Shared(hardware, workload, setting, calibration, Math.max(1, busyPods));
+    return nodesByPod.entrySet().stream()
+        .map(pod -> new PodNight(new PodModel(pod.getKey(), pod.getValue(), shared)))
+        .toList();
   }
 
   private List<PodUse> podUses() {

@@ -1,0 +1,41 @@
+package carpool.cli;
+
+import carpool.cli.plan.Advice;
+import carpool.cli.plan.AdviceText;
+import carpool.cli.setup.PoolFile;
+import carpool.pool.UserError;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "plan",
+    description = {
+      "Choose pods, codes and copies for a night, and predict its bytes and time. Needs no pool.",
+      "Exits with 0 only if the night can run, and inside its window."
+    },
+    footerHeading = "%nExamples:%n",
+    footer = {"  carpool plan docs/larkspur.toml", "  carpool plan pool.toml --pods 4 --json"})
+final class PlanCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "POOL.toml", description = "The machines and the night: see docs/planning.md.")
+  private Path poolFile;
+
+  @Option(names = "--json", description = "For programs, with each pod's jobs.")
+  private boolean json;
+
+  @Mixin private PodsOption pods;
+
+  @Override
+  public Integer call() {
+    Advice advice =
+        pods.applyTo(PoolFile.read(poolFile))
+            .advice()
+            .orElseThrow(() -> new UserError(poolFile + " has no [night] to plan: see docs/planning.md."));
+    System.out.print(json ? advice.toJson() : new AdviceText(advice).toString());
+    return advice.meetsWindow() && advice.best().runsAsItStands() ? ExitCode.OK : ExitCode.SOFTWARE;
+  }
+}

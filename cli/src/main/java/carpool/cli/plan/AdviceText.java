@@ -1,0 +1,138 @@
+package carpool.cli.plan;
+
+import static java.util.stream.Collectors.joining;
+
+import carpool.cli.text.TextTable;
+import carpool.cli.text.Units;
+import carpool.planner.Plan;
+import carpool.planner.Setting;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
+/** {@link Advice} for people: the verdict first. */
+public record AdviceText(Advice advice) {
+  @Override
+  public String toString() {
+    Plan best = advice.best();
+    List<Object> parts = new ArrayList<>(List.of(verdict(best)));
+    if (best.night() != null) {
+      parts.addAll(List.of(costs(best), pods(best), tables(best), classes(best)));
+    }
+    if (!advice.runnersUp().isEmpty()) {
+      parts.add(runnersUp());
+    }
+    return parts.stream().map(String::valueOf).collect(joining("\n"));
+  }
+
+  private String verdict(Plan best) {
+    String choice =
+        "%d %s of %s nodes, `load --coding %d`, `run --coding %s`"
+            .formatted(best.pods().size(), best.pods().size() == 1 ? "pod" : "pods", podSize(best), best.setting().copies(), coding(best));
+    if (!best.fitsMachines()) {
+      return "Nothing fits these machines. The nearest is %s, where:\n%s".formatted(choice, Advice.explainAll(best));
+    }
+    String verdict =
+        "Use %s.\nThe night should take %s, which %s the window of %s.\n"
+            .formatted(
+                choice,
+                Units.duration(best.night().seconds()),
+                advice.meetsWindow() ? "fits" : "MISSES",
+                Units.duration(advice.windowSeconds()));
+    return best.runsAsItStands()
+        ? verdict
+        : verdict + "\nBut this version of Carpool cannot run it as it stands:\n" + Advice.explainAll(best);
+  }
+
+  private static String costs(Plan plan) {
+    Plan.Night night = plan.night();
+    String byR =
+        night.uncodedBytesByR().entrySet().stream()
+            .map(atR -> Units.bytes(atR.getValue()) + " at r=" + atR.getKey())
+            .collect(joining(", "));
+    return """
+        Link:      %s, which alone takes %s
+        Shuffles:  %s sent, for an uncoded %s
+        Cores:     %s of processor time; the busiest alone take %s
+        Loading:   %s and %s more, if all the tables are loaded first
+        """
+        .formatted(
+            Units.bytes(night.linkBytes()),
+            Units.duration(night.linkSeconds()),
+            Units.bytes(night.computedShuffleBytes()),
+            byR.isEmpty() ? Units.bytes(0) : byR,
+            Units.duration(night.cpuSeconds()),
+            Units.duration(night.coreSeconds()),
+            Units.bytes(plan.load().linkBytes()),
+            Units.duration(plan.load().seconds()));
+  }
+
+  private static TextTable pods(Plan plan) {
+    var table = new TextTable(">POD", "NODES", ">JOBS");
+    for (Plan.PodUse pod : plan.pods()) {
+      String nodes = pod.nodes().entrySet().stream().map(n -> n.getValue() + " " + n.getKey()).collect(joining(", "));
+      table.row(pod.pod(), nodes, pod.jobs().size());
+    }
+    return table;
+  }
+
+  private static TextTable tables(Plan plan) {
+    var table =
+        new TextTable("TABLE", ">SIZE", "CODE", ">R", ">GAIN", ">BATCHES", ">CHUNKS", ">UNIT: MEDIAN STAGE", ">LARGEST", "IN PODS");
+    for (Plan.TableUse use : plan.tables()) {
+      table.row(
+          use.name(),
+          Units.bytes(use.bytes()),
+          use.code().name().toLowerCase(Locale.ROOT),
+          use.r(),
+          Units.gain(1, use.loadBesideUncoded()),
+          Units.count(use.batches()),
+          Units.count(use.chunks()),
+          Units.bytes(use.medianUnitBytes()),
+          Units.bytes(use.largestUnitBytes()),
+          use.pods().size() == plan.pods().size() ? "all" : use.pods().stream().map(String::valueOf).collect(joining(",")));
+    }
+    return table;
+  }
+
+  private static TextTable classes(Plan plan) {
+    var table = new TextTable("FULLEST NODE", ">TABLES", ">SHUFFLES", ">OUTPUTS", ">DISK", ">OF", ">MEMORY", ">OF");
+    for (Plan.ClassUse use : plan.classes()) {
+      table.row(
+          use.name(),
+          Units.bytes(use.tableBytes()),
+          Units.bytes(use.shuffleBytes()),
+          Units.bytes(use.outputBytes()),
+          Units.bytes(use.usedDiskBytes()),
+          Units.bytes(use.diskBytes()),
+          Units.bytes(use.usedMemoryBytes()),
+          Units.bytes(use.memoryBytes()));
+    }
+    return table;
+  }
+
+  private TextTable runnersUp() {
+    var table = new TextTable(">PODS", ">OF", ">COPIES", "CODING", ">LINK", ">TIME", "WHY IT LOST");
+    for (Plan plan : advice.runnersUp()) {
+      table.row(
+          plan.pods().size(),
+          podSize(plan),
+          plan.setting().copies(),
+          coding(plan),
+          plan.night() == null ? "-" : Units.bytes(plan.night().linkBytes()),
+          plan.night() == null ? "-" : Units.duration(plan.night().seconds()),
+          advice.whyLost(plan));
+    }
+    return table;
+  }
+
+  private static String podSize(Plan plan) {
+    var sizes =
+        plan.pods().stream().mapToLong(pod -> pod.nodes().values().stream().mapToLong(n -> n).sum()).summaryStatistics();
+    return sizes.getMin() == sizes.getMax() ? "" + sizes.getMin() : sizes.getMin() + "-" + sizes.getMax();
+  }
+
+  private static String coding(Plan plan) {
+    return plan.setting().coding() == Setting.AUTO ? "auto" : "" + plan.setting().coding();
+  }
+}

@@ -1,0 +1,42 @@
+package carpool.cli.plan;
+
+import carpool.link.MalformedException;
+import carpool.planner.Plan;
+import carpool.pool.Json;
+import carpool.pool.UserError;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** What the plan that a pool was made from says of each table, kept so that {@code load} follows it. */
+public record PlannedTables(Map<String, Storage> tables) {
+  public record Storage(int copies, List<Integer> pods) {}
+
+  public static void write(Path poolDir, Plan plan) throws IOException {
+    Map<String, Storage> tables = new TreeMap<>();
+    plan.tables().forEach(table -> tables.put(table.name(), new Storage(table.r(), table.pods())));
+    Files.writeString(file(poolDir), Json.pretty(new PlannedTables(tables)) + "\n");
+  }
+
+  public static Optional<Storage> of(Path poolDir, String table) throws IOException {
+    Path file = file(poolDir);
+    if (!Files.exists(file)) {
+      return Optional.empty();
+    }
+    try {
+      return Optional.ofNullable(Json.fromBytes(Files.readAllBytes(file), PlannedTables.class).tables())
+          .map(tables -> tables.get(table.toLowerCase(Locale.ROOT)));
+    } catch (MalformedException e) {
+      throw new UserError("cannot read " + file + ": mend or delete it.", e);
+    }
+  }
+
+  private static Path file(Path poolDir) {
+    return poolDir.resolve("plan.json");
+  }
+}

@@ -1,0 +1,76 @@
+package carpool.cli.setup;
+
+import static java.util.Objects.requireNonNullElse;
+
+import carpool.cli.host.LinkRate;
+import carpool.planner.Hardware;
+import carpool.planner.Machine;
+import carpool.planner.Workload;
+import carpool.pool.UserError;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * What the planner is told beside the machines: see docs/planning.md.
+ *
+ * @param realCores null if every node has the cores that it claims
+ */
+record NightRequest(Workload workload, LinkRate link, double windowSeconds, Integer realCores, int loaders) {
+  private static final Pattern DURATION = Pattern.compile("(\\d{1,6}(?:\\.\\d+)?) ?([smh])");
+  private static final double MOST_TABLE_BYTES = 1e17;
+
+  /** A pool file's {@code [night]}. */
+  record Section(
+      String link,
+      String window,
+      String sizes,
+      Double scale,
+      @JsonProperty("real_cores") Integer realCores,
+      Integer loaders) {
+
+    /**
+     * @param inline the pool file's own tables and jobs
+     */
+    NightRequest toRequest(Path poolFile, Sizes inline) {
+      if (link == null) {
+        throw new UserError("give [night] the link's rate, such as link = \"10gbit\".");
+      }
+      if (inline.isEmpty() == (sizes == null)) {
+        throw new UserError(
+            "give either [tables] and [jobs], or in [night] sizes = \"FILE\" from `carpool report --sizes`.");
+      }
+      double factor = requireNonNullElse(scale, 1.0);
+      int clients = requireNonNullElse(loaders, 1);
+      if (!(factor > 0) || clients < 1 || requireNonNullElse(realCores, 1) < 1) {
+        throw new UserError("scale, loaders and real_cores must be above 0.");
+      }
+      Workload workload = sizes == null ? inline.toWorkload() : Sizes.read(poolFile.resolveSibling(sizes));
+      if (workload.tableBytes().values().stream().anyMatch(bytes -> bytes * factor > MOST_TABLE_BYTES)) {
+        throw new UserError("that makes a table of over 100 PB: check its size and the scale.");
+      }
+      return new NightRequest(
+          workload.scaled(factor), LinkRate.parse(link), seconds(requireNonNullElse(window, "4h")), realCores, clients);
+    }
+  }
+
+  Hardware hardware(List<NodeRequest> nodes, boolean multicast) {
+    List<Machine> machines = nodes.stream().map(NodeRequest::machine).toList();
+    return new Hardware(
+        machines,
+        link.bytesPerSecond(),
+        multicast,
+        requireNonNullElse(realCores, machines.stream().mapToInt(Machine::cores).sum()),
+        loaders);
+  }
+
+  private static double seconds(String text) {
+    Matcher duration = DURATION.matcher(text);
+    if (!duration.matches()) {
+      throw new UserError("'" + text + "' is not a window. Write it as \"4h\", \"90m\" or \"45s\".");
+    }
+    return Double.parseDouble(duration.group(1)) * Math.pow(60, "smh".indexOf(duration.group(2)));
+  }
+}

@@ -1,0 +1,122 @@
+package carpool.cli.setup;
+
+import static java.util.Objects.requireNonNullElse;
+
+import carpool.planner.Workload;
+import carpool.pool.UserError;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
+/** The {@code [tables]} and {@code [jobs]} of a pool file, or of {@code report --sizes}. */
+public record Sizes(Map<String, String> tables, Map<String, Job> jobs) {
+  /** Where a time is left out: the means of the benchmark's night, in journal/planner.md. */
+  private static final double MAPPED_BYTES_PER_CPU_SECOND = 10e6;
+
+  private static final double REDUCED_BYTES_PER_CPU_SECOND = 7e6;
+  private static final int MOST_JOBS = 1_000;
+
+  public Sizes {
+    tables = requireNonNullElse(tables, Map.of());
+    jobs = requireNonNullElse(jobs, Map.of());
+  }
+
+  /**
+   * @throws UserError that names the file, whatever is wrong with it
+   */
+  public static Workload read(Path file) {
+    return PoolFile.parse(file, Sizes.class, Sizes::toWorkload);
+  }
+
+  boolean isEmpty() {
+    return tables.isEmpty() && jobs.isEmpty();
+  }
+
+  Workload toWorkload() {
+    Map<String, Long> tableBytes = new HashMap<>();
+    tables.forEach((name, size) -> tableBytes.put(name.toLowerCase(Locale.ROOT), NodeSize.parseBytes(size)));
+    long count = jobs.values().stream().mapToLong(Job::count).sum();
+    if (count < 1 || count > MOST_JOBS) {
+      throw new UserError("describe from 1 to " + MOST_JOBS + " jobs, not " + count + ".");
+    }
+    List<Workload.Job> all = new ArrayList<>();
+    jobs.forEach(
+        (name, job) -> {
+          for (int number = 1; number <= job.count(); number++) {
+            all.add(job.named(job.count() == 1 ? name : name + number));
+          }
+        });
+    for (Workload.Job job : all) {
+      job.allTables()
+          .filter(table -> !tableBytes.containsKey(table))
+          .findFirst()
+          .ifPresent(
+              table -> {
+                throw new UserError("job %s reads table %s: give its size in [tables].".formatted(job.name(), table));
+              });
+    }
+    if (all.stream().map(Workload.Job::name).distinct().count() < all.size()) {
+      throw new UserError("a job's count numbers it to the name of another job: rename one.");
+    }
+    return new Workload(tableBytes, all);
+  }
+
+  private static List<String> names(List<String> tables) {
+    return tables == null ? List.of() : tables.stream().map(name -> name.toLowerCase(Locale.ROOT)).toList();
+  }
+
+  private static double seconds(Double given, double otherwise) {
+    if (given != null && !(given >= 0 && Double.isFinite(given))) {
+      throw new UserError("cpu_seconds must be 0 or more, not " + given + ".");
+    }
+    return requireNonNullElse(given, otherwise);
+  }
+
+  record Job(
+      Integer count,
+      List<Stage> stages,
+      List<String> tables,
+      String output,
+      @JsonProperty("cpu_seconds") Double cpuSeconds) {
+    Job {
+      count = Math.max(0, requireNonNullElse(count, 1));
+      stages = requireNonNullElse(stages, List.of());
+    }
+
+    Workload.Job named(String name) {
+      List<Workload.Stage> named = new ArrayList<>();
+      stages.forEach(stage -> named.add(stage.named(name + "/" + named.size())));
+      double reducedBytes = named.stream().mapToDouble(Workload.Stage::bytes).sum();
+      return new Workload.Job(
+          name,
+          named,
+          names(tables),
+          output == null ? 0 : NodeSize.parseBytes(output),
+          seconds(cpuSeconds, reducedBytes / REDUCED_BYTES_PER_CPU_SECOND));
+    }
+  }
+
+  record Stage(
+      String id,
+      List<String> tables,
+      String bytes,
+      @JsonProperty("cpu_seconds") Double cpuSeconds,
+      @JsonProperty("feeds_output") boolean feedsOutput) {
+    Workload.Stage named(String ownId) {
+      if (bytes == null) {
+        throw new UserError("give stage " + ownId + " the bytes that it shuffles.");
+      }
+      long shuffled = NodeSize.parseBytes(bytes);
+      return new Workload.Stage(
+          requireNonNullElse(id, ownId),
+          names(tables),
+          shuffled,
+          seconds(cpuSeconds, shuffled / MAPPED_BYTES_PER_CPU_SECOND),
+          feedsOutput);
+    }
+  }
+}
