@@ -5,7 +5,6 @@ import carpool.cli.setup.PoolFile;
 import carpool.pool.UserError;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Random;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -32,7 +31,7 @@ final class InitCommand extends PoolCommand {
       throw new UserError(
           "there is already a pool in " + local.dir() + ". Name a new folder with --dir.");
     }
-    local.create(pods.applyTo(PoolFile.read(poolFile)).toSpec(local.dir(), new Random()));
+    create(local, pods.applyTo(PoolFile.read(poolFile)));
     System.out.printf(
         "Copy %s to the same path on each machine, and there run `carpool node NAME`.%n",
         local.dir());

@@ -43,6 +43,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       DropCommand.class,
       DownCommand.class,
       ChaosCommand.class,
+      PlanCommand.class,
       InitCommand.class,
       DoctorCommand.class,
       NodeCommand.class

@@ -16,12 +16,14 @@ import picocli.CommandLine.Parameters;
     name = "plan",
     description = {
       "Choose pods, codes and copies for a night, and predict its bytes and time. Needs no pool.",
-      "Exits with 0 only if the night can run, and inside its window."
+      "Exits with 1 if nothing fits the machines."
     },
     footerHeading = "%nExamples:%n",
     footer = {"  carpool plan docs/larkspur.toml", "  carpool plan pool.toml --pods 4 --json"})
 final class PlanCommand implements Callable<Integer> {
-  @Parameters(paramLabel = "POOL.toml", description = "The machines and the night: see docs/planning.md.")
+  @Parameters(
+      paramLabel = "POOL.toml",
+      description = "The machines and the night: see docs/planning.md.")
   private Path poolFile;
 
   @Option(names = "--json", description = "For programs, with each pod's jobs.")
@@ -34,8 +36,9 @@ final class PlanCommand implements Callable<Integer> {
     Advice advice =
         pods.applyTo(PoolFile.read(poolFile))
             .advice()
-            .orElseThrow(() -> new UserError(poolFile + " has no [night] to plan: see docs/planning.md."));
+            .orElseThrow(
+                () -> new UserError(poolFile + " has no [night] to plan: see docs/planning.md."));
     System.out.print(json ? advice.toJson() : new AdviceText(advice).toString());
-    return advice.meetsWindow() && advice.best().runsAsItStands() ? ExitCode.OK : ExitCode.SOFTWARE;
+    return advice.best().fitsMachines() ? ExitCode.OK : ExitCode.SOFTWARE;
   }
 }

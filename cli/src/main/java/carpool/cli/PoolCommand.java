@@ -1,10 +1,14 @@
 package carpool.cli;
 
 import carpool.cli.host.LocalPool;
+import carpool.cli.plan.PlannedTables;
+import carpool.cli.setup.PoolRequest;
 import carpool.pool.Pool;
+import carpool.pool.PoolSpec;
 import carpool.pool.UserError;
 import java.io.IOException;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.ParentCommand;
@@ -27,6 +31,17 @@ abstract class PoolCommand implements Callable<Integer> {
     // A process with threads cannot enter a user namespace, so the command starts afresh in there.
     List<String> arguments = command.root().commandLine().getParseResult().originalArgs();
     return Child.run(local.link().entering(Child.carpool(arguments)));
+  }
+
+  /** Writes a new pool's files, with its plan if the request describes a night that fits. */
+  static PoolSpec create(LocalPool local, PoolRequest request) throws IOException {
+    PoolSpec spec = local.create(request.toSpec(local.dir(), new Random()));
+    PlannedTables.keep(local.dir(), request.plan());
+    if (request.advice().isPresent() && request.plan().isEmpty()) {
+      System.err.println(
+          "The night in the pool file does not fit these machines: see `carpool plan`.");
+    }
+    return spec;
   }
 
   /** Spares the user a wait for ZooKeeper where it is plain that nothing runs. */

@@ -17,7 +17,6 @@ import carpool.pool.UserError;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
-import java.util.Random;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -91,10 +90,7 @@ final class UpCommand extends PoolCommand {
     try (var lock = local.lock();
         var progress = new Progress()) {
       boolean isNew = !local.exists();
-      PoolSpec spec =
-          isNew
-              ? local.create(request().orElseThrow().toSpec(local.dir(), new Random()))
-              : local.spec();
+      PoolSpec spec = isNew ? create(local, request().orElseThrow()) : local.spec();
       shareExecutors(local, isNew, progress);
       if (forceQuorum) {
         spec.keepers().stream()

@@ -8,8 +8,11 @@ import carpool.planner.Plan.ClassUse;
 import carpool.planner.Workload.Job;
 import carpool.planner.Workload.Stage;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** The most that a pod's night takes of its nodes' disks and memory, with so many jobs at once. */
 final class Footprint {
@@ -25,25 +28,42 @@ final class Footprint {
   private final PodNight night;
   private final PodModel pod;
   private final Hardware hardware;
-  private final Map<Stage, Job> peak;
-  private final List<Spread> mapOutputs = new ArrayList<>();
+
+  /**
+   * Map outputs lie where their table does: so many bytes for each share of it that a node holds.
+   */
+  private final Map<Stored, Double> mappedBytes = new LinkedHashMap<>();
+
+  /** Inboxes and later stages' outputs lie with the owners, by their shares of the keys. */
   private double ownedShuffleBytes;
 
-  /** Map outputs lie where the table does: {@code bytes} for each share of it that a node holds. */
-  private record Spread(Stored table, double bytes) {}
+  private double driverBytes = IDLE_DRIVER_HEAP_BYTES;
 
   Footprint(PodNight night, Hardware hardware, int jobsAtOnce) {
     this.night = night;
     this.pod = night.pod;
     this.hardware = hardware;
-    this.peak = night.stagesAtPeak(jobsAtOnce);
-    for (Stage stage : peak.keySet()) {
-      ownedShuffleBytes += pod.uncodedBytes(stage);
-      pod.scanned(stage)
-          .ifPresentOrElse(
-              table -> mapOutputs.add(new Spread(table, stage.bytes() * pod.coding(stage) / table.layout.r())),
-              () -> ownedShuffleBytes += stage.bytes());
+    Set<String> counted = new HashSet<>();
+    for (Job job : night.heaviest(jobsAtOnce)) {
+      job.stages().stream()
+          .filter(stage -> counted.add(stage.id()))
+          .forEach(stage -> add(job, stage));
+      ownedShuffleBytes += pod.sentToTwins(job).stream().mapToDouble(pod::uncodedBytes).sum();
     }
+  }
+
+  private void add(Job job, Stage stage) {
+    ownedShuffleBytes += pod.uncodedBytes(stage);
+    pod.scanned(stage)
+        .ifPresentOrElse(
+            table ->
+                mappedBytes.merge(
+                    table, stage.bytes() * pod.coding(stage) / table.layout.r(), Double::sum),
+            () -> ownedShuffleBytes += stage.bytes());
+    driverBytes +=
+        pod.inputs(job, stage)
+            * (DRIVER_BYTES_PER_PIECE * pod.partitions(job)
+                + DRIVER_BYTES_PER_BUNDLE * pod.members.size());
   }
 
   /** One for each node. */
@@ -58,7 +78,9 @@ final class Footprint {
         night.tables.stream().map(pod::stored).mapToDouble(t -> t.bytes * t.heldShare(node)).sum();
     double shuffles =
         ownedShuffleBytes * pod.keyShare(node)
-            + mapOutputs.stream().mapToDouble(s -> s.bytes() * s.table().heldShare(node)).sum();
+            + mappedBytes.entrySet().stream()
+                .mapToDouble(m -> m.getValue() * m.getKey().heldShare(node))
+                .sum();
     return new ClassUse(
         machine.nodeClass(),
         Math.round(tables),
@@ -80,7 +102,8 @@ final class Footprint {
   List<Excess> demands() {
     List<Excess> demands = new ArrayList<>(List.of(driverHeap()));
     for (Job job : night.jobs) {
-      demands.add(new Excess(Limit.PARTITIONS, job.name(), pod.partitions(job), Limits.MOST_PARTITIONS));
+      demands.add(
+          new Excess(Limit.PARTITIONS, job.name(), pod.partitions(job), Limits.MOST_PARTITIONS));
     }
     for (String table : night.tables) {
       long chunks = Math.round(pod.stored(table).chunks);
@@ -90,13 +113,6 @@ final class Footprint {
   }
 
   private Excess driverHeap() {
-    double bytes = IDLE_DRIVER_HEAP_BYTES;
-    for (Map.Entry<Stage, Job> running : peak.entrySet()) {
-      Job job = running.getValue();
-      long perInput =
-          DRIVER_BYTES_PER_PIECE * pod.partitions(job) + (long) DRIVER_BYTES_PER_BUNDLE * pod.members.size();
-      bytes += pod.inputs(job, running.getKey()) * perInput;
-    }
     Machine largest =
         pod.members.stream()
             .map(Member::node)
@@ -104,6 +120,9 @@ final class Footprint {
             .max(comparingLong(Machine::memoryBytes))
             .orElseThrow();
     return new Excess(
-        Limit.DRIVER_HEAP, largest.nodeClass(), Math.round(bytes), Limits.driverHeapBytes(largest.memoryBytes()));
+        Limit.DRIVER_HEAP,
+        largest.nodeClass(),
+        Math.round(driverBytes),
+        Limits.driverHeapBytes(largest.memoryBytes()));
   }
 }

@@ -44,7 +44,8 @@ public final class Forecast {
     this.setting = setting;
     this.calibration = calibration;
     this.nodesByPod =
-        new TreeMap<>(IntStream.range(0, podOf.length).boxed().collect(groupingBy(id -> podOf[id])));
+        new TreeMap<>(
+            IntStream.range(0, podOf.length).boxed().collect(groupingBy(id -> podOf[id])));
     this.pods = emptyPods(Math.min(nodesByPod.size(), workload.jobs().size()));
   }
 
@@ -75,12 +76,19 @@ public final class Forecast {
     }
     List<TableUse> tables = workload.tableBytes().keySet().stream().map(this::tableUse).toList();
     return new Plan(
-        podUses(), setting, tables, classes, night(atOnce), load(), excesses(classes, wanted, atOnce));
+        podUses(),
+        setting,
+        tables,
+        classes,
+        night(atOnce),
+        load(),
+        excesses(classes, wanted, atOnce));
   }
 
   /** The pods that have jobs share the link, which makes its bytes dearer to each. */
   private List<PodNight> emptyPods(int busyPods) {
-    var shared = new PodModel.Shared(hardware, workload, setting, calibration, Math.max(1, busyPods));
+    var shared =
+        new PodModel.Shared(hardware, workload, setting, calibration, Math.max(1, busyPods));
     return nodesByPod.entrySet().stream()
         .map(pod -> new PodNight(new PodModel(pod.getKey(), pod.getValue(), shared)))
         .toList();
@@ -93,7 +101,8 @@ public final class Forecast {
           night.pod.members.stream()
               .map(member -> hardware.nodes().get(member.node()))
               .collect(groupingBy(Machine::nodeClass, LinkedHashMap::new, counting()));
-      uses.add(new PodUse(night.pod.id, nodes, night.jobs.stream().map(Job::name).sorted().toList()));
+      uses.add(
+          new PodUse(night.pod.id, nodes, night.jobs.stream().map(Job::name).sorted().toList()));
     }
     return uses;
   }
@@ -126,7 +135,7 @@ public final class Forecast {
         layout.r(),
         Math.round(layout.batchCount()),
         Math.round(table.chunks),
-        table.load(1) / table.load(layout.r()),
+        table.load(layout.r()) / table.load(1),
         unitBytes.length == 0 ? 0 : Math.round(unitBytes[unitBytes.length / 2]),
         unitBytes.length == 0 ? 0 : Math.round(unitBytes[unitBytes.length - 1]));
   }
@@ -142,7 +151,8 @@ public final class Forecast {
       running += Math.min(jobsAtOnce, night.jobs.size());
       for (Stage stage : night.stages()) {
         computedBytes += night.pod.computedBytes(stage);
-        uncodedByR.merge(night.pod.coding(stage), Math.round(night.pod.uncodedBytes(stage)), Long::sum);
+        uncodedByR.merge(
+            night.pod.coding(stage), Math.round(night.pod.uncodedBytes(stage)), Long::sum);
       }
     }
     double linkSeconds = total.linkBytes() / hardware.linkBytesPerSecond();
@@ -182,7 +192,11 @@ public final class Forecast {
     demands.add(new Excess(Limit.JOBS_AT_ONCE, "pod", wantedAtOnce, jobsAtOnce));
     pods.forEach(night -> demands.addAll(new Footprint(night, hardware, jobsAtOnce).demands()));
     return Stream.of(Limit.values())
-        .map(limit -> demands.stream().filter(demand -> demand.limit() == limit && demand.ratio() > 1).toList())
+        .map(
+            limit ->
+                demands.stream()
+                    .filter(demand -> demand.limit() == limit && demand.ratio() > 1)
+                    .toList())
         .filter(exceeded -> !exceeded.isEmpty())
         .map(exceeded -> Collections.max(exceeded, comparingDouble(Excess::ratio)))
         .toList();

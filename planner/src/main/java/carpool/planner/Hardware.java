@@ -9,7 +9,8 @@ import java.util.stream.IntStream;
  * The machines and their link.
  *
  * @param nodes by id
- * @param realCores how many cores the hosts have together, which may be fewer than their nodes claim
+ * @param realCores how many cores the hosts have together, which may be fewer than their nodes
+ *     claim
  * @param loaders how many clients load at once
  */
 public record Hardware(
@@ -18,10 +19,10 @@ public record Hardware(
     nodes = List.copyOf(nodes);
   }
 
-  /** The pod of each node, as {@link Pods#divide} gives it. */
-  public int[] divide(int pods, boolean keepHostsTogether) {
+  /** The pod of each node, if pods span hosts. */
+  public int[] divide(int pods) {
     List<Member> members = IntStream.range(0, nodes.size()).mapToObj(this::member).toList();
-    return Pods.divide(members, id -> nodes.get(id).host(), pods, keepHostsTogether);
+    return Pods.divide(members, id -> nodes.get(id).host(), pods, false);
   }
 
   Member member(int id) {

@@ -26,11 +26,11 @@ public final class Planner {
 
   private Planner() {}
 
-  /** The divisions worth trying: from one pod to as many as there can be of the usual size. */
-  public static List<int[]> divisions(Hardware hardware, boolean keepHostsTogether) {
-    return IntStream.rangeClosed(1, Pods.usualCount(hardware.nodes().size()))
-        .mapToObj(pods -> hardware.divide(pods, keepHostsTogether))
-        .toList();
+  /** From one pod to pods of the usual size, in steps of about an eighth. */
+  public static List<Integer> podCounts(int nodes) {
+    int most = Pods.usualCount(nodes);
+    IntStream fewer = IntStream.iterate(1, pods -> pods < most, pods -> pods + 1 + pods / 8);
+    return IntStream.concat(fewer, IntStream.of(most)).boxed().toList();
   }
 
   /**
@@ -66,7 +66,8 @@ public final class Planner {
     Plan fastest = sorted.get(0);
     List<Plan> tied =
         sorted.stream()
-            .filter(plan -> standing(plan) == standing(fastest) && score(plan) <= TIE * score(fastest))
+            .filter(
+                plan -> standing(plan) == standing(fastest) && score(plan) <= TIE * score(fastest))
             .toList();
     return Collections.min(tied, comparingDouble(plan -> plan.night().linkBytes()));
   }

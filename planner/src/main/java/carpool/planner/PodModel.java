@@ -29,7 +29,11 @@ final class PodModel {
 
   /** What all pods of a forecast have in common. */
   record Shared(
-      Hardware hardware, Workload workload, Setting setting, Calibration calibration, int busyPods) {}
+      Hardware hardware,
+      Workload workload,
+      Setting setting,
+      Calibration calibration,
+      int busyPods) {}
 
   PodModel(int id, List<Integer> nodes, Shared shared) {
     Hardware hardware = shared.hardware();
@@ -118,11 +122,22 @@ final class PodModel {
 
   /** The job's last stage, and the second copy of its output: by twins, or else by copying. */
   Cost output(Job job) {
+    List<Stage> twinned = sentToTwins(job);
+    return twinned.isEmpty()
+        ? stageCost(job.outputBytes(), job.cpuSeconds())
+        : stageCost(computedBytes(twinned), 2 * job.cpuSeconds());
+  }
+
+  /** None if the job's output is copied instead. */
+  List<Stage> sentToTwins(Job job) {
     List<Stage> feeds = job.stages().stream().filter(Stage::feedsOutput).toList();
-    double twinBytes = feeds.stream().mapToDouble(this::computedBytes).sum();
-    return !feeds.isEmpty() && prices.twinsPay(job.outputBytes() - twinBytes, job.cpuSeconds())
-        ? stageCost(twinBytes, 2 * job.cpuSeconds())
-        : stageCost(job.outputBytes(), job.cpuSeconds());
+    return prices.twinsPay(job.outputBytes() - computedBytes(feeds), job.cpuSeconds())
+        ? feeds
+        : List.of();
+  }
+
+  private double computedBytes(List<Stage> stages) {
+    return stages.stream().mapToDouble(this::computedBytes).sum();
   }
 
   private Cost stageCost(double payloadBytes, double taskSeconds) {

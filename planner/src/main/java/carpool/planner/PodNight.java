@@ -4,7 +4,9 @@ import carpool.planner.Workload.Job;
 import carpool.planner.Workload.Stage;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,13 +48,25 @@ final class PodNight {
     return stagesById.values();
   }
 
-  /** The worst case of what exists at one time: each stage of the heaviest jobs, with its job. */
-  Map<Stage, Job> stagesAtPeak(int jobsAtOnce) {
-    Map<Stage, Job> stages = new LinkedHashMap<>();
-    jobs.stream()
-        .sorted(Comparator.comparingDouble(job -> -job.stages().stream().mapToDouble(Stage::bytes).sum()))
-        .limit(jobsAtOnce)
-        .forEach(job -> job.stages().forEach(stage -> stages.putIfAbsent(stagesById.get(stage.id()), job)));
-    return stages;
+  /** The worst jobs to run together: each adds the most bytes that those before it don't share. */
+  List<Job> heaviest(int jobsAtOnce) {
+    List<Job> left = new ArrayList<>(jobs);
+    List<Job> heaviest = new ArrayList<>();
+    Set<String> running = new HashSet<>();
+    while (heaviest.size() < jobsAtOnce && !left.isEmpty()) {
+      Job next =
+          Collections.max(left, Comparator.comparingDouble(job -> bytesBeyond(job, running)));
+      left.remove(next);
+      heaviest.add(next);
+      next.stages().forEach(stage -> running.add(stage.id()));
+    }
+    return heaviest;
+  }
+
+  private static double bytesBeyond(Job job, Set<String> running) {
+    return job.stages().stream()
+        .filter(stage -> !running.contains(stage.id()))
+        .mapToDouble(Stage::bytes)
+        .sum();
   }
 }

@@ -16,14 +16,21 @@ final class Postings {
   private Postings() {}
 
   /** The pod of each job, by the leader's own rule. The pods are still empty, and all alike. */
-  static Map<String, Integer> spread(Workload workload, List<PodNight> pods, double linkBytesPerSecond) {
+  static Map<String, Integer> spread(
+      Workload workload, List<PodNight> pods, double linkBytesPerSecond) {
     Map<Integer, Spread.Pod> idle = new TreeMap<>();
     pods.forEach(night -> idle.put(night.pod.id, new Spread.Pod(night.pod.cores, 0)));
     List<Integer> anyPod = List.copyOf(idle.keySet());
     PodNight sample = pods.get(0);
     return Spread.of(
         workload.jobs().stream()
-            .map(job -> new Spread.Job(job.name(), sample.costOf(job).cpuSeconds(), linkSeconds(sample.pod, job, linkBytesPerSecond), anyPod))
+            .map(
+                job ->
+                    new Spread.Job(
+                        job.name(),
+                        sample.costOf(job).cpuSeconds(),
+                        linkSeconds(sample.pod, job, linkBytesPerSecond),
+                        anyPod))
             .toList(),
         idle);
   }
@@ -41,11 +48,16 @@ final class Postings {
     workload.tableBytes().keySet().stream()
         .filter(table -> pods.stream().noneMatch(night -> night.tables.contains(table)))
         .sorted(comparingDouble(table -> -workload.tableBytes().get(table)))
-        .forEach(unread -> Collections.min(pods, comparingDouble(Postings::storedPerCore)).tables.add(unread));
+        .forEach(
+            unread ->
+                Collections.min(pods, comparingDouble(Postings::storedPerCore)).tables.add(unread));
   }
 
   private static double storedPerCore(PodNight night) {
-    return night.tables.stream().map(night.pod::stored).mapToDouble(t -> (double) t.bytes * t.layout.r()).sum()
+    return night.tables.stream()
+            .map(night.pod::stored)
+            .mapToDouble(t -> (double) t.bytes * t.layout.r())
+            .sum()
         / night.pod.cores;
   }
 }

@@ -18,6 +18,10 @@ public record LinkRate(int mbit) {
         Integer.parseInt(rate.group(1)) * ("gbit".equals(rate.group(2)) ? 1000 : 1));
   }
 
+  public double bytesPerSecond() {
+    return mbit == 0 ? Double.POSITIVE_INFINITY : mbit * 1e6 / 8;
+  }
+
   @Override
   public String toString() {
     return mbit + "mbit";

@@ -39,7 +39,11 @@ public record Advice(List<Plan> ranked, double windowSeconds) {
     extremes.remove(best().pods().size());
     List<Plan> others = ranked.subList(1, ranked.size());
     return others.stream()
-        .filter(plan -> settings.add(plan.setting()) | extremes.remove(plan.pods().size()) | others.indexOf(plan) < NEXT_BEST)
+        .filter(
+            plan ->
+                settings.add(plan.setting())
+                    | extremes.remove(plan.pods().size())
+                    | others.indexOf(plan) < NEXT_BEST)
         .toList();
   }
 
@@ -55,7 +59,8 @@ public record Advice(List<Plan> ranked, double windowSeconds) {
           ? "as fast, but sends %s more".formatted(Units.bytes(lost.linkBytes() - won.linkBytes()))
           : "no better";
     }
-    boolean byLink = lost.linkSeconds() - won.linkSeconds() > lost.coreSeconds() - won.coreSeconds();
+    boolean byLink =
+        lost.linkSeconds() - won.linkSeconds() > lost.coreSeconds() - won.coreSeconds();
     return "%s slower: %s"
         .formatted(
             Units.percent(slower),
@@ -72,25 +77,34 @@ public record Advice(List<Plan> ranked, double windowSeconds) {
     String most = Units.count(excess.allowed());
     return switch (excess.limit()) {
       case DISK -> "a %s node would need %s of disk, and has %s".formatted(subject, bytes, room);
-      case MEMORY -> "a %s node would need %s of memory, and has %s".formatted(subject, bytes, room);
-      case POD_NODES -> "no code has few enough batches for a pod of %s nodes (%s at most)".formatted(count, most);
+      case MEMORY ->
+          "a %s node would need %s of memory, and has %s".formatted(subject, bytes, room);
+      case POD_NODES ->
+          "no code has few enough batches for a pod of %s nodes (%s at most)"
+              .formatted(count, most);
       case JOBS_AT_ONCE ->
           "a pod starts %s jobs at once, but its disks hold the shuffles of %s: run that many at a time"
               .formatted(count, most);
       case DRIVER_HEAP ->
           "the driver, which tracks each chunk's rows for each partition, would need a heap of %s; on a %s node it has %s"
               .formatted(bytes, subject, room);
-      case PARTITIONS -> "job %s would have %s partitions, and a map output holds %s".formatted(subject, count, most);
-      case CHUNKS -> "table %s would have %s chunks, and the catalog holds %s".formatted(subject, count, most);
+      case PARTITIONS ->
+          "job %s would have %s partitions, and a map output holds %s"
+              .formatted(subject, count, most);
+      case CHUNKS ->
+          "table %s would have %s chunks, and the catalog holds %s".formatted(subject, count, most);
     };
   }
 
   static String explainAll(Plan plan) {
-    return plan.excesses().stream().map(excess -> "  - " + explain(excess) + "\n").collect(Collectors.joining());
+    return plan.excesses().stream()
+        .map(excess -> "  - " + explain(excess) + "\n")
+        .collect(Collectors.joining());
   }
 
   public String toJson() {
-    ObjectMapper mapper = Json.MAPPER.copy().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+    ObjectMapper mapper =
+        Json.MAPPER.copy().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
     ObjectNode json = mapper.createObjectNode();
     json.put("fits_machines", best().fitsMachines())
         .put("runs_as_it_stands", best().runsAsItStands())
@@ -99,7 +113,8 @@ public record Advice(List<Plan> ranked, double windowSeconds) {
         .set("plan", mapper.valueToTree(best()));
     ArrayNode others = json.putArray("runners_up");
     for (Plan plan : runnersUp()) {
-      ObjectNode other = others.addObject().put("pods", plan.pods().size()).put("why_it_lost", whyLost(plan));
+      ObjectNode other =
+          others.addObject().put("pods", plan.pods().size()).put("why_it_lost", whyLost(plan));
       other.set("setting", mapper.valueToTree(plan.setting()));
       other.set("night", mapper.valueToTree(plan.night()));
     }

@@ -28,9 +28,15 @@ public record AdviceText(Advice advice) {
   private String verdict(Plan best) {
     String choice =
         "%d %s of %s nodes, `load --coding %d`, `run --coding %s`"
-            .formatted(best.pods().size(), best.pods().size() == 1 ? "pod" : "pods", podSize(best), best.setting().copies(), coding(best));
+            .formatted(
+                best.pods().size(),
+                best.pods().size() == 1 ? "pod" : "pods",
+                podSize(best),
+                best.setting().copies(),
+                coding(best));
     if (!best.fitsMachines()) {
-      return "Nothing fits these machines. The nearest is %s, where:\n%s".formatted(choice, Advice.explainAll(best));
+      return "Nothing fits these machines. The nearest is %s, where:\n%s"
+          .formatted(choice, Advice.explainAll(best));
     }
     String verdict =
         "Use %s.\nThe night should take %s, which %s the window of %s.\n"
@@ -41,7 +47,9 @@ public record AdviceText(Advice advice) {
                 Units.duration(advice.windowSeconds()));
     return best.runsAsItStands()
         ? verdict
-        : verdict + "\nBut this version of Carpool cannot run it as it stands:\n" + Advice.explainAll(best);
+        : verdict
+            + "\nBut this version of Carpool cannot run it as it stands:\n"
+            + Advice.explainAll(best);
   }
 
   private static String costs(Plan plan) {
@@ -70,7 +78,10 @@ public record AdviceText(Advice advice) {
   private static TextTable pods(Plan plan) {
     var table = new TextTable(">POD", "NODES", ">JOBS");
     for (Plan.PodUse pod : plan.pods()) {
-      String nodes = pod.nodes().entrySet().stream().map(n -> n.getValue() + " " + n.getKey()).collect(joining(", "));
+      String nodes =
+          pod.nodes().entrySet().stream()
+              .map(n -> n.getValue() + " " + n.getKey())
+              .collect(joining(", "));
       table.row(pod.pod(), nodes, pod.jobs().size());
     }
     return table;
@@ -78,7 +89,17 @@ public record AdviceText(Advice advice) {
 
   private static TextTable tables(Plan plan) {
     var table =
-        new TextTable("TABLE", ">SIZE", "CODE", ">R", ">GAIN", ">BATCHES", ">CHUNKS", ">UNIT: MEDIAN STAGE", ">LARGEST", "IN PODS");
+        new TextTable(
+            "TABLE",
+            ">SIZE",
+            "CODE",
+            ">R",
+            ">GAIN",
+            ">BATCHES",
+            ">CHUNKS",
+            ">UNIT: MEDIAN STAGE",
+            ">LARGEST",
+            "IN PODS");
     for (Plan.TableUse use : plan.tables()) {
       table.row(
           use.name(),
@@ -90,13 +111,17 @@ public record AdviceText(Advice advice) {
           Units.count(use.chunks()),
           Units.bytes(use.medianUnitBytes()),
           Units.bytes(use.largestUnitBytes()),
-          use.pods().size() == plan.pods().size() ? "all" : use.pods().stream().map(String::valueOf).collect(joining(",")));
+          use.pods().size() == plan.pods().size()
+              ? "all"
+              : use.pods().stream().map(String::valueOf).collect(joining(",")));
     }
     return table;
   }
 
   private static TextTable classes(Plan plan) {
-    var table = new TextTable("FULLEST NODE", ">TABLES", ">SHUFFLES", ">OUTPUTS", ">DISK", ">OF", ">MEMORY", ">OF");
+    var table =
+        new TextTable(
+            "FULLEST NODE", ">TABLES", ">SHUFFLES", ">OUTPUTS", ">DISK", ">OF", ">MEMORY", ">OF");
     for (Plan.ClassUse use : plan.classes()) {
       table.row(
           use.name(),
@@ -128,8 +153,12 @@ public record AdviceText(Advice advice) {
 
   private static String podSize(Plan plan) {
     var sizes =
-        plan.pods().stream().mapToLong(pod -> pod.nodes().values().stream().mapToLong(n -> n).sum()).summaryStatistics();
-    return sizes.getMin() == sizes.getMax() ? "" + sizes.getMin() : sizes.getMin() + "-" + sizes.getMax();
+        plan.pods().stream()
+            .mapToLong(pod -> pod.nodes().values().stream().mapToLong(n -> n).sum())
+            .summaryStatistics();
+    return sizes.getMin() == sizes.getMax()
+        ? "" + sizes.getMin()
+        : sizes.getMin() + "-" + sizes.getMax();
   }
 
   private static String coding(Plan plan) {

@@ -13,13 +13,22 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 
-/** What the plan that a pool was made from says of each table, kept so that {@code load} follows it. */
+/**
+ * What the plan that a pool was made from says of each table, kept so that {@code load} follows it.
+ */
 public record PlannedTables(Map<String, Storage> tables) {
   public record Storage(int copies, List<Integer> pods) {}
 
-  public static void write(Path poolDir, Plan plan) throws IOException {
+  /** Replaces whatever a pool that failed to start has left in the folder. */
+  public static void keep(Path poolDir, Optional<Plan> plan) throws IOException {
+    if (plan.isEmpty()) {
+      Files.deleteIfExists(file(poolDir));
+      return;
+    }
     Map<String, Storage> tables = new TreeMap<>();
-    plan.tables().forEach(table -> tables.put(table.name(), new Storage(table.r(), table.pods())));
+    plan.get()
+        .tables()
+        .forEach(table -> tables.put(table.name(), new Storage(table.r(), table.pods())));
     Files.writeString(file(poolDir), Json.pretty(new PlannedTables(tables)) + "\n");
   }
 
@@ -29,7 +38,8 @@ public record PlannedTables(Map<String, Storage> tables) {
       return Optional.empty();
     }
     try {
-      return Optional.ofNullable(Json.fromBytes(Files.readAllBytes(file), PlannedTables.class).tables())
+      return Optional.ofNullable(
+              Json.fromBytes(Files.readAllBytes(file), PlannedTables.class).tables())
           .map(tables -> tables.get(table.toLowerCase(Locale.ROOT)));
     } catch (MalformedException e) {
       throw new UserError("cannot read " + file + ": mend or delete it.", e);

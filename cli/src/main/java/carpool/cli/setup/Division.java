@@ -2,9 +2,11 @@ package carpool.cli.setup;
 
 import carpool.coding.Member;
 import carpool.coding.Pods;
+import carpool.planner.Planner;
 import carpool.pool.UserError;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
@@ -15,12 +17,25 @@ import java.util.stream.IntStream;
 record Division(Integer pods, boolean keepHostsTogether) {
   static final Division OPEN = new Division(null, false);
 
-  /** The pod of each node, in order. */
-  int[] of(List<NodeRequest> nodes) {
-    if (nodes.stream().anyMatch(node -> node.pod() != null)) {
+  /** The divisions among which the planner may choose. */
+  List<int[]> toTry(List<NodeRequest> nodes) {
+    return pods != null || areNamed(nodes)
+        ? List.of(of(nodes, Optional.empty()))
+        : Planner.podCounts(nodes.size()).stream()
+            .map(count -> of(nodes, Optional.of(count)))
+            .toList();
+  }
+
+  /**
+   * The pod of each node, in order.
+   *
+   * @param planned the number of pods, unless the operator has said otherwise
+   */
+  int[] of(List<NodeRequest> nodes, Optional<Integer> planned) {
+    if (areNamed(nodes)) {
       return named(nodes);
     }
-    int count = pods == null ? Pods.usualCount(nodes.size()) : pods;
+    int count = pods == null ? planned.orElse(Pods.usualCount(nodes.size())) : pods;
     int most = nodes.size() / Pods.LEAST_NODES;
     if (count < 1 || count > most) {
       throw new UserError(
@@ -32,6 +47,10 @@ record Division(Integer pods, boolean keepHostsTogether) {
             .mapToObj(id -> new Member(id, nodes.get(id).size().cores()))
             .toList();
     return Pods.divide(members, id -> nodes.get(id).failureDomain(), count, keepHostsTogether);
+  }
+
+  private static boolean areNamed(List<NodeRequest> nodes) {
+    return nodes.stream().anyMatch(node -> node.pod() != null);
   }
 
   private int[] named(List<NodeRequest> nodes) {

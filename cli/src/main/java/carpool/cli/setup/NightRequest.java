@@ -3,8 +3,10 @@ package carpool.cli.setup;
 import static java.util.Objects.requireNonNullElse;
 
 import carpool.cli.host.LinkRate;
+import carpool.cli.plan.Advice;
 import carpool.planner.Hardware;
 import carpool.planner.Machine;
+import carpool.planner.Planner;
 import carpool.planner.Workload;
 import carpool.pool.UserError;
 import com.fasterxml.jackson.annotation.JsonProperty;
@@ -18,7 +20,8 @@ import java.util.regex.Pattern;
  *
  * @param realCores null if every node has the cores that it claims
  */
-record NightRequest(Workload workload, LinkRate link, double windowSeconds, Integer realCores, int loaders) {
+record NightRequest(
+    Workload workload, LinkRate link, double windowSeconds, Integer realCores, int loaders) {
   private static final Pattern DURATION = Pattern.compile("(\\d{1,6}(?:\\.\\d+)?) ?([smh])");
   private static final double MOST_TABLE_BYTES = 1e17;
 
@@ -47,29 +50,38 @@ record NightRequest(Workload workload, LinkRate link, double windowSeconds, Inte
       if (!(factor > 0) || clients < 1 || requireNonNullElse(realCores, 1) < 1) {
         throw new UserError("scale, loaders and real_cores must be above 0.");
       }
-      Workload workload = sizes == null ? inline.toWorkload() : Sizes.read(poolFile.resolveSibling(sizes));
-      if (workload.tableBytes().values().stream().anyMatch(bytes -> bytes * factor > MOST_TABLE_BYTES)) {
+      Workload workload =
+          sizes == null ? inline.toWorkload() : Sizes.read(poolFile.resolveSibling(sizes));
+      if (workload.tableBytes().values().stream()
+          .anyMatch(bytes -> bytes * factor > MOST_TABLE_BYTES)) {
         throw new UserError("that makes a table of over 100 PB: check its size and the scale.");
       }
       return new NightRequest(
-          workload.scaled(factor), LinkRate.parse(link), seconds(requireNonNullElse(window, "4h")), realCores, clients);
+          workload.scaled(factor),
+          LinkRate.parse(link),
+          seconds(requireNonNullElse(window, "4h")),
+          realCores,
+          clients);
     }
   }
 
-  Hardware hardware(List<NodeRequest> nodes, boolean multicast) {
+  Advice advise(List<NodeRequest> nodes, boolean multicast, List<int[]> divisions) {
     List<Machine> machines = nodes.stream().map(NodeRequest::machine).toList();
-    return new Hardware(
-        machines,
-        link.bytesPerSecond(),
-        multicast,
-        requireNonNullElse(realCores, machines.stream().mapToInt(Machine::cores).sum()),
-        loaders);
+    Hardware hardware =
+        new Hardware(
+            machines,
+            link.bytesPerSecond(),
+            multicast,
+            requireNonNullElse(realCores, machines.stream().mapToInt(Machine::cores).sum()),
+            loaders);
+    return new Advice(Planner.rank(hardware, workload, divisions), windowSeconds);
   }
 
   private static double seconds(String text) {
     Matcher duration = DURATION.matcher(text);
     if (!duration.matches()) {
-      throw new UserError("'" + text + "' is not a window. Write it as \"4h\", \"90m\" or \"45s\".");
+      throw new UserError(
+          "'" + text + "' is not a window. Write it as \"4h\", \"90m\" or \"45s\".");
     }
     return Double.parseDouble(duration.group(1)) * Math.pow(60, "smh".indexOf(duration.group(2)));
   }

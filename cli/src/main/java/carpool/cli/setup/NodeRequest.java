@@ -2,6 +2,7 @@ package carpool.cli.setup;
 
 import static java.util.Objects.requireNonNullElse;
 
+import carpool.planner.Machine;
 import carpool.pool.NodeSpec;
 import carpool.pool.UserError;
 import java.nio.file.Path;
@@ -42,6 +43,11 @@ record NodeRequest(
 
   NodeRequest at(String otherAddress) {
     return new NodeRequest(name, nodeClass, size, host, otherAddress, port, dir, pod);
+  }
+
+  Machine machine() {
+    return new Machine(
+        nodeClass, failureDomain(), size.cores(), size.memoryBytes(), size.diskBytes());
   }
 
   String failureDomain() {

@@ -30,8 +30,14 @@ record NodeSize(int cores, long memoryBytes, long diskBytes) {
     return new NodeSize(cores, Math.max(LEAST_MEMORY_BYTES, scaledBytes), diskBytes);
   }
 
-  /** Reads {@code 700m} or {@code 1.5g}, in powers of 1024 as the JVM and Spark do. */
+  /**
+   * Reads a number of bytes, or {@code 700m} or {@code 1.5g}, in powers of 1024 as the JVM and
+   * Spark do.
+   */
   static long parseBytes(String text) {
+    if (text.matches("\\d{1,18}")) {
+      return Long.parseLong(text);
+    }
     Matcher size = BYTES.matcher(text.toLowerCase(Locale.ROOT));
     if (!size.matches()) {
       throw new UserError(

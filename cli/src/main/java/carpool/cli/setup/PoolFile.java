@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 
 /** {@code --pool FILE}: a pool described in TOML, as docs/pools.md explains. */
 public final class PoolFile {
@@ -22,8 +23,12 @@ public final class PoolFile {
    * @throws UserError that names the file, whatever is wrong with it
    */
   public static PoolRequest read(Path file) {
+    return parse(file, Contents.class, contents -> contents.toRequest(file));
+  }
+
+  static <T, R> R parse(Path file, Class<T> type, Function<T, R> check) {
     try {
-      return new TomlMapper().readValue(Files.readString(file), Contents.class).toRequest();
+      return check.apply(new TomlMapper().readValue(Files.readString(file), type));
     } catch (UnrecognizedPropertyException e) {
       throw new UserError(
           "%s: there is no setting '%s'. Use one of %s."
@@ -45,14 +50,17 @@ public final class PoolFile {
       String zookeeper,
       Boolean multicast,
       Integer pods,
-      @JsonProperty("keep_hosts_together") boolean keepHostsTogether) {
+      @JsonProperty("keep_hosts_together") boolean keepHostsTogether,
+      NightRequest.Section night,
+      Map<String, String> tables,
+      Map<String, Sizes.Job> jobs) {
     Contents {
       classes = requireNonNullElse(classes, Map.of());
       nodes = requireNonNullElse(nodes, List.of());
       port = requireNonNullElse(port, NodeRequest.DEFAULT_PORT);
     }
 
-    PoolRequest toRequest() {
+    PoolRequest toRequest(Path file) {
       List<NodeRequest> requests = new ArrayList<>();
       classes.forEach(
           (name, nodeClass) -> {
@@ -64,11 +72,17 @@ public final class PoolFile {
             }
           });
       nodes.forEach(node -> requests.add(toRequest(node)));
+      Sizes sizes = new Sizes(tables, jobs);
+      if (night == null && !sizes.isEmpty()) {
+        throw new UserError(
+            "tables and jobs need a [night] with the link's rate: see docs/planning.md.");
+      }
       return new PoolRequest(
           requests,
           zookeeper,
           requireNonNullElse(multicast, true),
-          new Division(pods, keepHostsTogether));
+          new Division(pods, keepHostsTogether),
+          night == null ? null : night.toRequest(file, sizes));
     }
 
     private NodeRequest toRequest(Node node) {

@@ -1,5 +1,7 @@
 package carpool.cli.setup;
 
+import carpool.cli.plan.Advice;
+import carpool.planner.Plan;
 import carpool.pool.NodeSpec;
 import carpool.pool.PoolSpec;
 import carpool.pool.UserError;
@@ -7,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
@@ -24,10 +27,19 @@ public final class PoolRequest {
   private final String externalZooKeeper;
   private final boolean multicast;
   private final Division division;
+  private final NightRequest night;
   private final int[] podOf;
+  private final Advice advice;
 
+  /**
+   * @param night null if the operator described none
+   */
   PoolRequest(
-      List<NodeRequest> nodes, String externalZooKeeper, boolean multicast, Division division) {
+      List<NodeRequest> nodes,
+      String externalZooKeeper,
+      boolean multicast,
+      Division division,
+      NightRequest night) {
     if (nodes.size() < 2 || nodes.size() > MOST_NODES) {
       throw new UserError(
           "a pool has from 2 nodes (everything is kept twice) to %d, not %d."
@@ -41,12 +53,24 @@ public final class PoolRequest {
     this.externalZooKeeper = externalZooKeeper;
     this.multicast = multicast;
     this.division = division;
-    this.podOf = division.of(nodes);
+    this.night = night;
     requireOwn("name", NodeRequest::name);
     requireOwn(
         "address or port",
         node -> node.address() == null ? null : node.address() + ":" + node.port());
     requireOwn("dir", node -> node.dir() == null ? null : node.address() + ":" + node.dir());
+    this.advice = night == null ? null : night.advise(nodes, multicast, division.toTry(nodes));
+    this.podOf = division.of(nodes, plan().map(plan -> plan.pods().size()));
+  }
+
+  /** What the planner makes of the night, if one was described. */
+  public Optional<Advice> advice() {
+    return Optional.ofNullable(advice);
+  }
+
+  /** The plan that the pool follows: none unless one fits the machines. */
+  public Optional<Plan> plan() {
+    return advice().map(Advice::best).filter(Plan::fitsMachines);
   }
 
   /** The same nodes, each on a machine of its own with the address given for its id. */
@@ -57,12 +81,17 @@ public final class PoolRequest {
             .toList(),
         externalZooKeeper,
         multicast,
-        division);
+        division,
+        night);
   }
 
   public PoolRequest inPods(int pods) {
     return new PoolRequest(
-        nodes, externalZooKeeper, multicast, new Division(pods, division.keepHostsTogether()));
+        nodes,
+        externalZooKeeper,
+        multicast,
+        new Division(pods, division.keepHostsTogether()),
+        night);
   }
 
   /**

@@ -38,7 +38,8 @@ public record Sizes(Map<String, String> tables, Map<String, Job> jobs) {
 
   Workload toWorkload() {
     Map<String, Long> tableBytes = new HashMap<>();
-    tables.forEach((name, size) -> tableBytes.put(name.toLowerCase(Locale.ROOT), NodeSize.parseBytes(size)));
+    tables.forEach(
+        (name, size) -> tableBytes.put(name.toLowerCase(Locale.ROOT), NodeSize.parseBytes(size)));
     long count = jobs.values().stream().mapToLong(Job::count).sum();
     if (count < 1 || count > MOST_JOBS) {
       throw new UserError("describe from 1 to " + MOST_JOBS + " jobs, not " + count + ".");
@@ -56,7 +57,9 @@ public record Sizes(Map<String, String> tables, Map<String, Job> jobs) {
           .findFirst()
           .ifPresent(
               table -> {
-                throw new UserError("job %s reads table %s: give its size in [tables].".formatted(job.name(), table));
+                throw new UserError(
+                    "job %s reads table %s: give its size in [tables]."
+                        .formatted(job.name(), table));
               });
     }
     if (all.stream().map(Workload.Job::name).distinct().count() < all.size()) {
@@ -66,7 +69,9 @@ public record Sizes(Map<String, String> tables, Map<String, Job> jobs) {
   }
 
   private static List<String> names(List<String> tables) {
-    return tables == null ? List.of() : tables.stream().map(name -> name.toLowerCase(Locale.ROOT)).toList();
+    return tables == null
+        ? List.of()
+        : tables.stream().map(name -> name.toLowerCase(Locale.ROOT)).toList();
   }
 
   private static double seconds(Double given, double otherwise) {

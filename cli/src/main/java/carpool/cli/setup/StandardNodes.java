@@ -36,7 +36,7 @@ public record StandardNodes(List<Integer> counts) {
     while (factor > 0.1 && !fit(nodes(factor), hostMemoryBytes)) {
       factor -= 0.01;
     }
-    return new PoolRequest(nodes(factor), null, true, Division.OPEN);
+    return new PoolRequest(nodes(factor), null, true, Division.OPEN, null);
   }
 
   private static boolean fit(List<NodeRequest> nodes, long hostMemoryBytes) {

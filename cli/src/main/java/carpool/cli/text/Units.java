@@ -29,6 +29,20 @@ public final class Units {
     return String.format(Locale.ROOT, "%.1f s", seconds);
   }
 
+  /** In seconds, minutes or hours, whichever suits. */
+  public static String duration(double seconds) {
+    if (seconds < 200) {
+      return seconds(seconds);
+    }
+    return seconds < 3600
+        ? String.format(Locale.ROOT, "%.1f min", seconds / 60)
+        : String.format(Locale.ROOT, "%,.1f h", seconds / 3600);
+  }
+
+  public static String percent(double share) {
+    return String.format(Locale.ROOT, "%.0f%%", 100 * share);
+  }
+
   /** How many times {@code after} goes into {@code before}, or a dash where that means nothing. */
   public static String gain(double before, double after) {
     return before > 0 && after > 0 ? String.format(Locale.ROOT, "%.2fx", before / after) : "-";
