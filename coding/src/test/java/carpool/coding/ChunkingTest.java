@@ -6,13 +6,28 @@ import static org.assertj.core.api.Assertions.within;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.LongRange;
+import org.junit.jupiter.api.Test;
 
 class ChunkingTest {
+  @Test
+  void theCountOfChunksIsEstimatedWithoutCutting() {
+    List<Member> members = IntStream.range(0, 15).mapToObj(n -> new Member(n, 1 << n % 3)).toList();
+    for (long bytes = 100_000; bytes < 1e13; bytes *= 10) {
+      Layout layout = Layout.choose(members, 4, bytes);
+
+      assertThat(
+              Chunking.estimateCount(layout, bytes)
+                  / Chunking.cut(layout, 1L << 40, bytes, 1).size())
+          .isBetween(0.7, 1.3);
+    }
+  }
+
   private final Layout grid = Layout.grid(Pod.DEFAULT.members(), 4);
 
   @Property(tries = 300)

@@ -2,6 +2,7 @@ package carpool.node;
 
 import carpool.exchange.DiskBudget;
 import carpool.link.RefusedException;
+import carpool.planner.Limits;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -25,7 +26,7 @@ final class Disk implements DiskBudget {
   private boolean enforced;
 
   Disk(String nodeName, long declaredBytes, LongSupplier fileSystemFreeBytes) {
-    long reserveBytes = declaredBytes / 20;
+    long reserveBytes = Limits.diskReserveBytes(declaredBytes);
     this.nodeName = nodeName;
     this.capacityBytes = declaredBytes - reserveBytes;
     this.fileSystemReserveBytes = Math.min(reserveBytes, MAX_FILE_SYSTEM_RESERVE_BYTES);

@@ -1,5 +1,6 @@
 package carpool.node;
 
+import carpool.planner.Limits;
 import carpool.pool.Crew;
 import carpool.pool.NodeSpec;
 import carpool.pool.SparkSite;
@@ -20,13 +21,6 @@ import java.util.Map;
  * The measurements behind ours are in journal/jvm-and-warm-up.md.
  */
 public final class Jvm {
-  private static final long LEAST_DRIVER_HEAP_BYTES = 1L << 30;
-  private static final long LEAST_EXECUTOR_HEAP_BYTES = 512L << 20;
-  private static final long DAEMON_BYTES = 200L << 20;
-
-  /** What a Spark process takes beside its heap: classes, compiled code, buffers and stacks. */
-  private static final long OFF_HEAP_BYTES = 400L << 20;
-
   private final Path home;
   private final Map<String, String> environment;
 
@@ -80,7 +74,9 @@ public final class Jvm {
   public List<String> driver(Path poolDir, SparkSite site) {
     List<String> flags =
         sparkFlags(
-            site instanceof Crew crew ? crew.driverHeapBytes() : driverHeapBytes((NodeSpec) site));
+            site instanceof Crew crew
+                ? crew.driverHeapBytes()
+                : Limits.driverHeapBytes(((NodeSpec) site).memoryBytes()));
     flags.add("-XX:+ExitOnOutOfMemoryError");
     flags.add("-XX:ParallelGCThreads=4");
     // Planning runs much code briefly, on many threads. Profiling it for C2 doubles its cost.
@@ -119,17 +115,13 @@ public final class Jvm {
     return command(sparkFlags(heapBytes), "CLIENT", "spark", mainClass, arguments);
   }
 
-  private static long driverHeapBytes(NodeSpec node) {
-    return Math.max(LEAST_DRIVER_HEAP_BYTES, node.memoryBytes() / 4);
-  }
-
   /** What the node's other processes leave of its memory, the driver included if it runs here. */
   private static long executorHeapBytes(NodeSpec node, String driverUrl) {
-    long left = node.memoryBytes() - DAEMON_BYTES - OFF_HEAP_BYTES;
+    long left = node.memoryBytes() - Limits.DAEMON_BYTES - Limits.OFF_HEAP_BYTES;
     if (driverUrl.contains("@" + node.address() + ":")) {
-      left -= driverHeapBytes(node) + OFF_HEAP_BYTES;
+      left -= Limits.driverHeapBytes(node.memoryBytes()) + Limits.OFF_HEAP_BYTES;
     }
-    return Math.max(LEAST_EXECUTOR_HEAP_BYTES, Math.min(node.memoryBytes() / 4 * 3, left));
+    return Math.max(Limits.LEAST_EXECUTOR_HEAP_BYTES, Math.min(node.memoryBytes() / 4 * 3, left));
   }
 
   static Path driverTemp(SparkSite site) {

@@ -3,7 +3,6 @@ package carpool.planner;
 import static java.util.Comparator.comparingLong;
 
 import carpool.coding.Chunking;
-import carpool.coding.Layout;
 import carpool.coding.Member;
 import carpool.planner.Workload.Job;
 import carpool.planner.Workload.Stage;
@@ -62,9 +61,10 @@ final class PodModel {
         table,
         name -> {
           boolean isRead = workload.jobs().stream().flatMap(Job::allTables).anyMatch(name::equals);
-          int copies = Math.min(members.size(), isRead ? setting.copies() : Setting.LEAST_COPIES);
+          int copies = isRead ? setting.copies() : Setting.LEAST_COPIES;
           long bytes = workload.tableBytes().get(name);
-          return new Stored(bytes, Layout.choose(members, copies, bytes, hosts), keyShares);
+          return new Stored(
+              bytes, new Storage(members, hosts, bytes).withCopies(copies), keyShares);
         });
   }
 

@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
  * Puts the link and the cores on one scale, so that one can be spent to save the other. A driver
  * decides by these rules, and the planner foresees its decisions by them.
  */
-public record Prices(double linkBytesPerSecond, double cores) {
+public record Prices(double linkBytesPerSecond, int cores) {
   /** A trial of a stage takes about this long. */
   private static final double TRIAL_SECONDS = 0.25;
 

@@ -5,6 +5,7 @@ import scala.jdk.CollectionConverters._
 import scala.jdk.FutureConverters._
 
 import carpool.exchange.driver.Trial
+import carpool.planner.Prices
 import carpool.spark.plan.Stage
 import carpool.spark.task.{Sample, SampleWriter}
 import org.slf4j.LoggerFactory
@@ -32,7 +33,7 @@ private final class CodingPolicy(cluster: Cluster) {
     else if (tactics.coding > 1) Future.successful(Coding(math.min(tactics.coding, copies), None))
     else if (!cluster.multicast.works) uncoded("this network has no multicast")
     else if (!stage.isDeterministic) uncoded("its replicas might differ")
-    else if (tactics.prices.seconds(tableBytes.toDouble, 0) < SmallSeconds) uncoded(Small)
+    else if (tactics.prices.isTooSmallToCode(tableBytes.toDouble)) uncoded(Small)
     else byTrial(stage, inputs, tableBytes, tactics.prices)
   }
 
@@ -49,9 +50,7 @@ private final class CodingPolicy(cluster: Cluster) {
       }
       val (bytes, cpuSeconds) = (scaled.map(_._1).sum / scaled.size, scaled.map(_._2).min)
       val layout = inputs.layouts.values.maxBy(_.r)
-      val r = (1 to layout.r).minBy { r =>
-        prices.seconds(bytes * layout.theoryLoad(r, keyShares), cpuSeconds * r)
-      }
+      val r = prices.cheapestR(layout.r, layout.theoryLoad(_, keyShares), bytes, cpuSeconds)
       val figures = f"${bytes / 1e6}%.1f MB for $cpuSeconds%.1f CPU seconds, on a link of " +
         f"${prices.linkBytesPerSecond * 8e-6}%.0f Mbit/s"
       log.info(s"r=$r for $stage: $figures")
@@ -63,8 +62,5 @@ private final class CodingPolicy(cluster: Cluster) {
 private object CodingPolicy {
   private val log = LoggerFactory.getLogger(classOf[CodingPolicy])
   private val Trials = 2
-
-  /** A trial takes about this long. */
-  private val SmallSeconds = 0.25
   private val Small = "the link would carry its whole table in a moment"
 }

@@ -5,6 +5,7 @@ import scala.jdk.CollectionConverters._
 import scala.jdk.FutureConverters._
 import scala.util.{Success, Try}
 
+import carpool.planner.Limits
 import carpool.pool.{Decisions, JobRecord, Night, Output, Table}
 import carpool.spark.plan.{JobPlan, Snapshot}
 
@@ -31,10 +32,9 @@ private final class JobPlanner(cluster: Cluster) {
     val segments = JobPlan.segmentsOf(tables)
     val earlier = Option(record.decisions).filter(_.tableSegments == segments)
     val largest = tables.map(_.bulk).maxOption.getOrElse(0L)
-    val rounds = largest / (JobPlanner.PartitionBytes * cluster.cores) + 1
     val salt = earlier.map(_.salt).filter(salt => !night.again || salt.startsWith(night.id))
     new Decisions(
-      earlier.fold(cluster.cores * rounds.toInt)(_.partitions),
+      earlier.fold(Limits.partitions(largest, cluster.cores).toInt)(_.partitions),
       salt.getOrElse(if (night.again) night.id else ""),
       segments
     )
@@ -58,10 +58,4 @@ private final class JobPlanner(cluster: Cluster) {
       val now = cluster.pool.catalog.table(name)
       now.isPresent && now.get.segments.asScala.map(_.id) == ids.asScala
     }
-}
-
-private object JobPlanner {
-
-  /** Of the largest table, as stored. Its rows take several times that in a reducer's memory. */
-  private val PartitionBytes = 48L << 20
 }

@@ -100,8 +100,7 @@ private final class JobRun(
 
     override def pays(outputBytes: Long, taskMillis: Long): Boolean = shuffles.exists { all =>
       val saved = outputBytes - all.map(_.tally.computedBytes).sum
-      saved > JobRun.LeastTwinSavingBytes &&
-      tactics(last).prices.seconds(-saved.toDouble, taskMillis / 1000.0) < 0
+      tactics(last).prices.twinsPay(saved.toDouble, taskMillis / 1000.0)
     }
 
     override def supply(twins: java.util.List[Integer]): CompletableFuture[java.lang.Long] = {
@@ -125,10 +124,4 @@ private final class JobRun(
       }
       throw new CompletionException(StageFailure.of(failure, blame))
     }
-}
-
-private object JobRun {
-
-  /** Below this, a second round of calls and tasks costs more than it saves. */
-  private val LeastTwinSavingBytes = 2L << 20
 }

@@ -5,6 +5,7 @@ import scala.jdk.CollectionConverters._
 import scala.util.Success
 
 import carpool.coding.Spread
+import carpool.planner.Prices
 import carpool.pool.{JobRecord, Night, Posting}
 import carpool.spark.plan.Stage
 import org.slf4j.LoggerFactory
@@ -73,7 +74,7 @@ private final class Leader(cluster: Cluster, ownPods: Set[Int]) {
       tries <- planner.plan(night, jobs)
       plans = jobs.map(_.job.name).zip(tries).collect { case (name, Success(plan)) => name -> plan }
       rate <- cluster.link.bytesPerSecond(NightPlan.scannedBytes(plans.map(_._2)))
-      nightPlan <- cluster.background(new NightPlan(night, plans, Prices(rate, cluster.cores)))
+      nightPlan <- cluster.background(new NightPlan(night, plans, new Prices(rate, cluster.cores)))
       tables <- cluster.background(pool.catalog.tables.asScala.toSeq)
       lastStages = nightPlan.lastStages.toMap
       storing = tables.map { table =>

@@ -2,6 +2,7 @@ package carpool.spark.driver
 
 import scala.util.control.NonFatal
 
+import carpool.planner.Prices
 import carpool.pool.Night
 import carpool.spark.plan.{JobPlan, SharedScans, Stage}
 import org.apache.spark.sql.execution.aggregate.BaseAggregateExec

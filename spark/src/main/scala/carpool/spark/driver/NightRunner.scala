@@ -8,6 +8,7 @@ import scala.jdk.FutureConverters._
 import scala.util.{Failure, Success}
 
 import carpool.link.Digest
+import carpool.planner.{Limits, Prices}
 import carpool.pool.{JobRecord, Night}
 import carpool.spark.plan.JobPlan
 
@@ -117,7 +118,7 @@ final class NightRunner(cluster: Cluster) {
       rate <-
         if (share > 0) Future.successful(share)
         else cluster.link.bytesPerSecond(NightPlan.scannedBytes(sound.map(_._2)))
-      nightPlan <- cluster.background(new NightPlan(night, sound, Prices(rate, cluster.cores)))
+      nightPlan <- cluster.background(new NightPlan(night, sound, new Prices(rate, cluster.cores)))
       toRun <- Future.traverse(fresh)(job => triage(job, plans.toMap.apply(job.name)))
     } yield {
       val byName = toRun.flatten.map { case (job, plan) => job.name -> (job, plan) }.toMap
@@ -156,7 +157,7 @@ final class NightRunner(cluster: Cluster) {
   }
 
   private def startMore(): Unit = while (
-    isServing && running.size < JobsAtOnce && waiting.nonEmpty
+    isServing && running.size < Limits.JOBS_AT_ONCE && waiting.nonEmpty
   ) {
     val next = waiting.dequeue()
     running += next
@@ -167,7 +168,6 @@ final class NightRunner(cluster: Cluster) {
 private object NightRunner {
 
   /** Enough to keep the link and the cores busy together. More only fills the disks. */
-  private val JobsAtOnce = 12
   private val MostExecutorWaitMillis = 45000L
   private val ProgressMillis = 5000L
   private val SweepMillis = 10000L

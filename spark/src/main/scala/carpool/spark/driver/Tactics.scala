@@ -1,5 +1,7 @@
 package carpool.spark.driver
 
+import carpool.planner.Prices
+
 /**
  * How a stage is run. None of it can change the stage's bytes.
  *

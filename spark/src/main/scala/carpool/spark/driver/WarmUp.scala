@@ -9,6 +9,7 @@ import scala.jdk.FutureConverters._
 import scala.util.Using
 
 import carpool.exchange.driver.Trial
+import carpool.planner.Prices
 import carpool.spark.plan.{Exercises, Stage}
 import carpool.spark.task.ScrapWriter
 import org.slf4j.LoggerFactory
@@ -23,7 +24,7 @@ private final class WarmUp(cluster: Cluster, runs: StageRuns) {
 
   private val journal = cluster.pool.journal
   private val salt = s"warm-up ${cluster.attempt.epoch}"
-  private val tactics = Tactics(Int.MaxValue, seatsBySize = false, 1, Prices(1, cluster.cores))
+  private val tactics = Tactics(Int.MaxValue, seatsBySize = false, 1, new Prices(1, cluster.cores))
   private val ended = Promise[String]()
   private var claims = List.empty[Seq[Stage]]
 

@@ -3,6 +3,7 @@ package carpool.spark.load
 import scala.jdk.CollectionConverters._
 
 import carpool.coding.Layout
+import carpool.planner.{Setting, Storage}
 import carpool.pool.{NodeSpec, UserError}
 
 /** A live node, and what its disk budget has left. */
@@ -10,13 +11,7 @@ final case class Room(node: NodeSpec, freeBytes: Long)
 
 /** Decides how many copies of a table to store, and where. */
 object Placement {
-
-  /** A table survives the loss of a node even when its jobs run uncoded. */
-  private val LeastCopies = 2
-  private val MostAutoCopies = 4
-
-  /** Copies beyond the least must leave room for the shuffles that they are to speed up. */
-  private val AutoShareOfFreeDisk = 0.5
+  private val LeastCopies = Setting.LEAST_COPIES
 
   /** Lets a load fail before it has read anything. */
   def requireEnoughNodes(coding: Option[Int], liveNodes: Int): Unit = {
@@ -38,22 +33,13 @@ object Placement {
     val members = rooms.map(_.node.member).asJava
     val hosts = rooms.map(room => Int.box(room.node.id) -> room.node.host).toMap.asJava
 
-    def layoutFor(r: Int) = Layout.choose(members, r, tableBytes, hosts)
-    def neededBytes(layout: Layout): Seq[(Room, Long)] = {
-      val held = layout.heldShares
-      rooms.map(room => room -> (held.get(room.node.id) * tableBytes).round)
-    }
-    def leavesRoom(layout: Layout) =
-      neededBytes(layout).forall { case (room, bytes) =>
-        bytes <= room.freeBytes * AutoShareOfFreeDisk
-      }
-
-    val generous = if (coding.isEmpty) MostAutoCopies.min(rooms.size) else LeastCopies
-    val layout = (generous until LeastCopies by -1).iterator
-      .map(layoutFor)
-      .find(leavesRoom)
-      .getOrElse(layoutFor(leastCopies(coding)))
-    val overfull = neededBytes(layout).filter { case (room, bytes) => bytes > room.freeBytes }
+    val storage = new Storage(members, hosts, tableBytes)
+    val free = rooms.map(room => Int.box(room.node.id) -> Long.box(room.freeBytes)).toMap.asJava
+    val layout = coding.fold(storage.unplanned(free))(storage.withCopies)
+    val held = layout.heldShares
+    val overfull = rooms
+      .map(room => room -> (held.get(room.node.id) * tableBytes).round)
+      .filter { case (room, bytes) => bytes > room.freeBytes }
     overfull.headOption.fold(layout) { case (room, bytes) =>
       try choose(coding, tableBytes, rooms.diff(overfull.map(_._1)))
       catch { case _: UserError => throw doesNotFit(layout.r, room, bytes) }

@@ -5,14 +5,6 @@ import scala.jdk.FutureConverters._
 
 import carpool.exchange.driver.LinkGauge
 
-/** Puts the link and the cores on one scale, so that one can be spent to save the other. */
-private final case class Prices(linkBytesPerSecond: Double, cores: Int) {
-
-  /** For how long this much would occupy the pod. Either may be negative, for a saving. */
-  def seconds(linkBytes: Double, cpuSeconds: Double): Double =
-    linkBytes / linkBytesPerSecond + cpuSeconds / cores
-}
-
 /** The link's rate. Measuring it fills the link, so that is done only where it is worth the bytes. */
 final class LinkRate(cluster: Cluster) {
   import cluster.onLoop

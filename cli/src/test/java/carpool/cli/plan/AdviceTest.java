@@ -1,0 +1,98 @@
+package carpool.cli.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import carpool.cli.setup.PoolFile;
+import carpool.cli.setup.PoolRequest;
+import carpool.pool.Json;
+import carpool.pool.UserError;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class AdviceTest {
+  private static final Path REPOSITORY = Path.of("..");
+  private static final String POOL =
+      """
+      classes.a = { count = 60, cores = 4, memory = "16g", disk = "%s" }
+      night = { link = "1gbit", window = "2h" }
+      tables = { Logs = "100g", old = "10g" }
+      jobs.daily = { count = 8, output = "1g", stages = [{ tables = ["logs"], bytes = "20g" }] }
+      """;
+
+  @TempDir Path dir;
+
+  @Test
+  void aPoolIsMadeAndLoadedAsPlanned() throws IOException {
+    PoolRequest roomy = read(POOL.formatted("1t"));
+    PoolRequest tight = read(POOL.formatted("12g"));
+    PlannedTables.keep(dir, roomy.plan());
+
+    assertThat(roomy.toSpec(dir, new Random(1)).pods()).hasSize(4);
+    assertThat(tight.toSpec(dir, new Random(1)).pods()).hasSize(1);
+    assertThat(roomy.inPods(2).plan().orElseThrow().pods()).hasSize(2);
+    assertThat(PlannedTables.of(dir, "LOGS").orElseThrow().copies()).isEqualTo(4);
+    assertThat(PlannedTables.of(dir, "old").orElseThrow().pods()).hasSize(1);
+    assertThat(PlannedTables.of(dir, "other")).isEmpty();
+  }
+
+  @Test
+  void theAdviceSaysWhatWonAndWhyOthersLost() throws IOException {
+    Advice advice = read(POOL.formatted("1t")).advice().orElseThrow();
+    JsonNode json = Json.MAPPER.readTree(advice.toJson());
+
+    assertThat(new AdviceText(advice).toString())
+        .startsWith("Use 4 pods of 15 nodes, `load --coding 4`")
+        .contains("fits the window of 2.0 h", "slower: the link needs");
+    assertThat(json.get("meets_window").asBoolean()).isTrue();
+    assertThat(json.at("/plan/night/link_bytes").asLong())
+        .isEqualTo(advice.best().night().linkBytes());
+  }
+
+  @Test
+  void itSaysWhenNothingFits() throws IOException {
+    PoolRequest request = read(POOL.formatted("3g"));
+
+    assertThat(request.plan()).isEmpty();
+    assertThat(new AdviceText(request.advice().orElseThrow()).toString())
+        .startsWith("Nothing fits")
+        .contains("of disk");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          link = "1gbit", | ''            | the link's rate
+          "2h"            | "soon"        | not a window
+          ["logs"]        | ["lugs"]      | reads table lugs
+          bytes = "20g"   | id = "x"      | the bytes that it shuffles
+          count = 8       | count = 8000  | from 1 to 1000 jobs
+          window = "2h"   | scale = -1    | above 0
+          window = "2h"   | sizes = "x"   | give either
+          """)
+  void aMistakeInTheNightIsExplained(String right, String wrong, String explanation) {
+    assertThatThrownBy(() -> read(POOL.formatted("1t").replace(right, wrong)))
+        .isInstanceOf(UserError.class)
+        .hasMessageContainingAll("pool.toml", explanation);
+  }
+
+  @Test
+  void runsThatThePlannerWasNotFittedToArePredicted() throws IOException {
+    PlanCheck check = new PlanCheck(REPOSITORY);
+
+    assertThat(check.tests()).filteredOn(check::isPredicted).hasSizeGreaterThanOrEqualTo(3);
+  }
+
+  private PoolRequest read(String toml) throws IOException {
+    return PoolFile.read(Files.writeString(dir.resolve("pool.toml"), toml));
+  }
+}

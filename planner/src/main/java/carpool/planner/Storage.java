@@ -1,0 +1,42 @@
+package carpool.planner;
+
+import carpool.coding.Layout;
+import carpool.coding.Member;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * How one pod stores one table.
+ *
+ * @param hosts of each member, by node
+ */
+public record Storage(List<Member> members, Map<Integer, String> hosts, long tableBytes) {
+  /** Copies beyond the least must leave room for the shuffles that they are to speed up. */
+  private static final double UNPLANNED_SHARE_OF_FREE_DISK = 0.5;
+
+  /** The best code for so many copies, or for as many as the pod's size allows. */
+  public Layout withCopies(int copies) {
+    int possible = Math.min(members.size(), Math.max(Setting.LEAST_COPIES, copies));
+    return Layout.choose(members, possible, tableBytes, hosts);
+  }
+
+  /**
+   * For a table whose jobs are not known: the most copies that leave room for them, or else the
+   * least, even if those do not fit.
+   *
+   * @param freeBytes of each member, by node
+   */
+  public Layout unplanned(Map<Integer, Long> freeBytes) {
+    for (int copies = Setting.MOST_COPIES; copies > Setting.LEAST_COPIES; copies--) {
+      Layout layout = withCopies(copies);
+      if (layout.heldShares().entrySet().stream()
+          .allMatch(
+              held ->
+                  held.getValue() * tableBytes
+                      <= UNPLANNED_SHARE_OF_FREE_DISK * freeBytes.get(held.getKey()))) {
+        return layout;
+      }
+    }
+    return withCopies(Setting.LEAST_COPIES);
+  }
+}
