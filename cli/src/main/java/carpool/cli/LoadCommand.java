@@ -1,11 +1,14 @@
 package carpool.cli;
 
 import carpool.cli.host.LocalPool;
+import carpool.cli.plan.PlannedTables;
+import carpool.cli.plan.PlannedTables.Storage;
 import carpool.pool.Names;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -15,7 +18,8 @@ import picocli.CommandLine.Parameters;
     name = "load",
     description = {
       "Store a table.",
-      "It replaces any table of that name once all of it is stored."
+      "It replaces any table of that name once all of it is stored.",
+      "A table that the pool file's night names gets the copies and pods of its plan."
     },
     footerHeading = "%nExamples:%n",
     footer = {
@@ -76,16 +80,21 @@ final class LoadCommand extends PoolCommand {
     requireRunning(local);
     String source = path.contains("://") ? path : Path.of(path).toAbsolutePath().toString();
     var arguments = new ArrayList<>(List.of(local.dir().toString(), name, source));
-    arguments.addAll(List.of("--coding", Integer.toString(coding.r()), "--format", format.name()));
+    Optional<Storage> planned = PlannedTables.of(local.dir(), name);
+    int copies = coding.r() > 0 ? coding.r() : planned.map(Storage::copies).orElse(0);
+    // More rows go where the rest of the table is.
+    List<Integer> where =
+        append || !pods.isEmpty() ? pods : planned.map(Storage::pods).orElse(pods);
+    arguments.addAll(List.of("--coding", Integer.toString(copies), "--format", format.name()));
     if (schema != null) {
       arguments.addAll(List.of("--schema", schema));
     }
     if (append) {
       arguments.add("--append");
     }
-    if (!pods.isEmpty()) {
+    if (!where.isEmpty()) {
       arguments.add("--pods");
-      arguments.add(pods.stream().map(String::valueOf).collect(Collectors.joining(",")));
+      arguments.add(where.stream().map(String::valueOf).collect(Collectors.joining(",")));
     }
     return Child.runSpark("carpool.spark.load.LoadMain", arguments);
   }

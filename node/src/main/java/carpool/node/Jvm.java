@@ -49,7 +49,7 @@ public final class Jvm {
         "-XX:+UseSerialGC",
         "-Xms24m",
         "-Xmn16m",
-        "-Xmx" + Math.max(256, (node.memoryBytes() >> 20) / 4) + "m",
+        "-Xmx" + (Limits.daemonHeapBytes(node.memoryBytes()) >> 20) + "m",
         "-Xss512k",
         "-XX:ActiveProcessorCount=2",
         "-XX:ReservedCodeCacheSize=64m",

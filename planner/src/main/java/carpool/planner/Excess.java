@@ -17,6 +17,8 @@ public record Excess(Limit limit, String subject, long needed, long allowed) {
     JOBS_AT_ONCE,
     /** In bytes, on the class of node that runs the driver. */
     DRIVER_HEAP,
+    /** In bytes, on a class of node. A daemon knows every chunk of the pool. */
+    DAEMON_HEAP,
     /** Of a job. */
     PARTITIONS,
     /** Of a table, whose list of them is one document in ZooKeeper. */

@@ -23,6 +23,8 @@ final class Footprint {
   private static final int DRIVER_BYTES_PER_PIECE = 8;
 
   private static final int DRIVER_BYTES_PER_BUNDLE = 64;
+  private static final int HEAP_BYTES_PER_CHUNK = 200;
+  private static final int HEAP_BYTES_PER_HOLDER = 20;
   private static final long IDLE_DRIVER_HEAP_BYTES = 512L << 20;
 
   private final PodNight night;
@@ -64,6 +66,16 @@ final class Footprint {
         pod.inputs(job, stage)
             * (DRIVER_BYTES_PER_PIECE * pod.partitions(job)
                 + DRIVER_BYTES_PER_BUNDLE * pod.members.size());
+  }
+
+  /** The catalog as objects in one process's heap. */
+  static long catalogBytes(List<Plan.TableUse> tables) {
+    return tables.stream()
+        .mapToLong(
+            t ->
+                t.chunks()
+                    * (HEAP_BYTES_PER_CHUNK + HEAP_BYTES_PER_HOLDER * t.r() * t.pods().size()))
+        .sum();
   }
 
   /** One for each node. */

@@ -82,7 +82,7 @@ public final class Forecast {
         classes,
         night(atOnce),
         load(),
-        excesses(classes, wanted, atOnce));
+        excesses(tables, classes, wanted, atOnce));
   }
 
   /** The pods that have jobs share the link, which makes its bytes dearer to each. */
@@ -183,11 +183,19 @@ public final class Forecast {
         Math.round(linkBytes), seconds + LOADER_START_SECONDS * workload.tableBytes().size());
   }
 
-  private List<Excess> excesses(List<ClassUse> classes, int wantedAtOnce, int jobsAtOnce) {
+  private List<Excess> excesses(
+      List<TableUse> tables, List<ClassUse> classes, int wantedAtOnce, int jobsAtOnce) {
     List<Excess> demands = new ArrayList<>();
+    long catalogBytes = Footprint.catalogBytes(tables);
     for (ClassUse use : classes) {
       demands.add(new Excess(Limit.DISK, use.name(), use.usedDiskBytes(), use.diskBytes()));
       demands.add(new Excess(Limit.MEMORY, use.name(), use.usedMemoryBytes(), use.memoryBytes()));
+      demands.add(
+          new Excess(
+              Limit.DAEMON_HEAP,
+              use.name(),
+              catalogBytes,
+              Limits.daemonHeapBytes(use.memoryBytes())));
     }
     demands.add(new Excess(Limit.JOBS_AT_ONCE, "pod", wantedAtOnce, jobsAtOnce));
     pods.forEach(night -> demands.addAll(new Footprint(night, hardware, jobsAtOnce).demands()));

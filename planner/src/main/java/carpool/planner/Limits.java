@@ -23,6 +23,8 @@ public final class Limits {
 
   private static final long LEAST_DRIVER_HEAP_BYTES = 1L << 30;
 
+  private static final long LEAST_DAEMON_HEAP_BYTES = 256L << 20;
+
   private Limits() {}
 
   /** Of each shuffle of a job: whole rounds of the pod's cores. */
@@ -32,6 +34,10 @@ public final class Limits {
 
   public static long driverHeapBytes(long nodeMemoryBytes) {
     return Math.max(LEAST_DRIVER_HEAP_BYTES, nodeMemoryBytes / 4);
+  }
+
+  public static long daemonHeapBytes(long nodeMemoryBytes) {
+    return Math.max(LEAST_DAEMON_HEAP_BYTES, nodeMemoryBytes / 4);
   }
 
   /** The part of a disk that a node leaves to its logs and ZooKeeper. */

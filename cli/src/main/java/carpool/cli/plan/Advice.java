@@ -88,6 +88,9 @@ public record Advice(List<Plan> ranked, double windowSeconds) {
       case DRIVER_HEAP ->
           "the driver, which tracks each chunk's rows for each partition, would need a heap of %s; on a %s node it has %s"
               .formatted(bytes, subject, room);
+      case DAEMON_HEAP ->
+          "the list of all chunks would take %s of a daemon's heap; on a %s node it has %s"
+              .formatted(bytes, subject, room);
       case PARTITIONS ->
           "job %s would have %s partitions, and a map output holds %s"
               .formatted(subject, count, most);
