@@ -17,6 +17,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [Loading](load.md)
 - [Writing the output files](output-files.md)
 - [Pods at work: the leader, and executors that nodes share](pods.md)
+- [The planner](planner.md)
 - [Real machines: what broke when the nodes stopped sharing a host](real-machines.md)
 - [How we sit on Spark](running-on-spark.md)
 - [Sharing a shuffle between jobs](sharing.md)
