@@ -2,6 +2,7 @@ package carpool.cli;
 
 import carpool.cli.host.LocalPool;
 import carpool.cli.job.Download;
+import carpool.cli.job.Lookup;
 import carpool.cli.job.OutputFolder;
 import carpool.cli.text.Progress;
 import carpool.node.StoreClient;
@@ -46,13 +47,7 @@ final class GetCommand extends PoolCommand {
   }
 
   private Output output(Pool pool) {
-    JobRecord record =
-        pool.journal()
-            .job(job)
-            .orElseThrow(
-                () ->
-                    new UserError(
-                        "no job is named " + job + ". `carpool report` lists the last run's."));
+    JobRecord record = new Lookup(pool.journal()).job(job);
     return switch (record.state()) {
       case COMPLETE -> record.output();
       case FAILED ->

@@ -3,6 +3,7 @@ package carpool.cli;
 import carpool.cli.host.LinkRate;
 import carpool.cli.host.LocalPool;
 import carpool.cli.setup.StandardNodes;
+import carpool.pool.UnavailableException;
 import carpool.pool.UserError;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -37,6 +38,9 @@ import picocli.CommandLine.UnmatchedArgumentException;
       GetCommand.class,
       ReferenceCommand.class,
       ReportCommand.class,
+      HistoryCommand.class,
+      LogsCommand.class,
+      CancelCommand.class,
       StatusCommand.class,
       DashboardCommand.class,
       TablesCommand.class,
@@ -138,7 +142,7 @@ public final class Main {
     } else {
       throw failure;
     }
-    return ExitCode.SOFTWARE;
+    return cause instanceof UnavailableException ? Exit.UNAVAILABLE : ExitCode.SOFTWARE;
   }
 
   static final class Version implements IVersionProvider {

@@ -5,7 +5,7 @@ import carpool.cli.plan.PlannedTables;
 import carpool.cli.setup.PoolRequest;
 import carpool.pool.Pool;
 import carpool.pool.PoolSpec;
-import carpool.pool.UserError;
+import carpool.pool.UnavailableException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Random;
@@ -47,7 +47,8 @@ abstract class PoolCommand implements Callable<Integer> {
   /** Spares the user a wait for ZooKeeper where it is plain that nothing runs. */
   static void requireRunning(LocalPool local) {
     if (local.isDown()) {
-      throw new UserError("the pool in " + local.dir() + " is down. Start it with `carpool up`.");
+      throw new UnavailableException(
+          "the pool in " + local.dir() + " is down. Start it with `carpool up`.", null);
     }
   }
 

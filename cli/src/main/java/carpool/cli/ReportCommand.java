@@ -1,6 +1,7 @@
 package carpool.cli;
 
 import carpool.cli.host.LocalPool;
+import carpool.cli.job.Lookup;
 import carpool.cli.report.NightReport;
 import carpool.cli.report.NightSizes;
 import carpool.dashboard.Camera;
@@ -8,11 +9,11 @@ import carpool.dashboard.Page;
 import carpool.pool.Journal;
 import carpool.pool.Night;
 import carpool.pool.Pool;
-import carpool.pool.UserError;
 import java.nio.charset.StandardCharsets;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 @Command(name = "report", description = "Show what the last run cost, job by job.")
 final class ReportCommand extends PoolCommand {
@@ -30,19 +31,18 @@ final class ReportCommand extends PoolCommand {
       description = "The dashboard's view of it, as one file: carpool report --html > night.html")
   private boolean html;
 
+  @Parameters(
+      arity = "0..1",
+      paramLabel = "NIGHT",
+      description = "An id or a name from `carpool history`. Default: the last night.")
+  private String wanted;
+
   @Override
   int run(LocalPool local) {
     try (Pool pool = connect(local)) {
       Journal journal = pool.journal();
-      Night night =
-          journal
-              .lastNight()
-              .orElseThrow(
-                  () ->
-                      new UserError("nothing has run on this pool yet. Start with `carpool run`."));
-      var report =
-          new NightReport(
-              night.jobs().stream().flatMap(job -> journal.job(job.name()).stream()).toList());
+      Night night = new Lookup(journal).night(wanted);
+      var report = new NightReport(journal.history().jobsOf(night));
       if (sizes) {
         System.out.print(new NightSizes(pool.catalog().tables(), report.jobs()).toToml());
       } else if (html) {

@@ -5,7 +5,9 @@ import carpool.cli.job.NightWatch;
 import carpool.cli.job.Shipping;
 import carpool.cli.night.JobOrder;
 import carpool.cli.night.NightOrder;
+import carpool.cli.report.PastNights;
 import carpool.cli.text.Progress;
+import carpool.cli.text.Units;
 import carpool.pool.Job;
 import carpool.pool.Night;
 import carpool.pool.Pool;
@@ -55,8 +57,17 @@ final class Submitting {
       if (failures > 0) {
         throw new UserError("%d of %d jobs failed.".formatted(failures, night.jobs().size()));
       }
-      return ExitCode.OK;
+      return night.deadlineMillis() == 0 ? ExitCode.OK : byDeadline(pool, night);
     }
+  }
+
+  private static int byDeadline(Pool pool, Night night) {
+    double late = new PastNights.Entry(night, pool.journal().history().jobsOf(night)).secondsLate();
+    if (late > 0) {
+      System.err.println(
+          "carpool: all jobs are complete, " + Units.seconds(late) + " after the deadline.");
+    }
+    return late > 0 ? Exit.LATE : ExitCode.OK;
   }
 
   private Night submit(Pool pool, NightOrder order) throws IOException {

@@ -90,6 +90,10 @@ public final class Attempt {
         });
   }
 
+  public PlanningMarks planningMarks() {
+    return new PlanningMarks(session, documents, fence);
+  }
+
   /** Linearizable. */
   public Optional<byte[]> decided(String key) {
     session.barrier();

@@ -17,6 +17,8 @@ import java.util.stream.Collectors;
 public final class History {
   static final int NIGHTS_KEPT = 100;
 
+  private static final String TAKEN_OVER = "a later night took it over, unfinished";
+
   /** The ids of the nights that are kept, oldest first. */
   record Index(List<String> nights) {}
 
@@ -61,6 +63,11 @@ public final class History {
         .toList();
   }
 
+  /** Whether this record from {@link #jobsOf} is unfinished only because the job moved on. */
+  public static boolean wasTakenOver(JobRecord record) {
+    return record.notes().contains(TAKEN_OVER);
+  }
+
   /**
    * Part of the transaction that submits a night. It also forgets the oldest nights.
    *
@@ -96,8 +103,7 @@ public final class History {
     return switch (record.state()) {
       case COMPLETE -> brief.withOutput(summary(record.output()));
       case FAILED -> brief;
-      case QUEUED, RUNNING ->
-          brief.withProgress("").withNotes(List.of("a later night took it over, unfinished"));
+      case QUEUED, RUNNING -> brief.withProgress("").withNotes(List.of(TAKEN_OVER));
     };
   }
 

@@ -7,7 +7,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** The nights that were submitted and what became of their jobs. Thread-safe. */
@@ -105,22 +107,60 @@ public final class Journal {
    * @return their names
    */
   public List<String> cancel(List<String> names) {
-    return documents.transact(
-        null,
-        transaction -> {
-          List<String> cancelled = new ArrayList<>();
-          for (JobStore.Entry entry : store.read(names.stream().distinct().toList())) {
-            JobRecord record = entry.record();
-            if (record != null && !record.state().finished()) {
-              long sinceMillis = readNight(record.night()).value().submittedAtMillis();
-              double seconds = Math.max(0, System.currentTimeMillis() - sinceMillis) / 1000.0;
-              JobRecord failed = record.withState(JobRecord.State.FAILED).withError(CANCELLED);
-              store.put(transaction, entry, failed.withProgress("").withSeconds(seconds));
-              cancelled.add(record.job().name());
-            }
-          }
-          return cancelled;
-        });
+    return fail(names, record -> true, CANCELLED);
+  }
+
+  /** Fails a job that no pod has, unless it has ended or been submitted again since it was read. */
+  public void fail(JobRecord seen, String reason) {
+    fail(
+        List.of(seen.job().name()),
+        now -> now.night().equals(seen.night()) && !now.posting().hasPod(),
+        reason);
+  }
+
+  private List<String> fail(List<String> names, Predicate<JobRecord> isMeant, String reason) {
+    List<String> failed =
+        documents.transact(
+            null,
+            transaction -> {
+              List<String> meant = new ArrayList<>();
+              for (JobStore.Entry entry : store.read(names.stream().distinct().toList())) {
+                JobRecord record = entry.record();
+                if (record != null && !record.state().finished() && isMeant.test(record)) {
+                  store.put(transaction, entry, failed(record, reason));
+                  meant.add(record.job().name());
+                }
+              }
+              return meant;
+            });
+    failed.forEach(job -> logs.append(job, "failed: " + reason));
+    return failed;
+  }
+
+  private JobRecord failed(JobRecord record, String reason) {
+    long sinceMillis = night(record.night()).orElseThrow().submittedAtMillis();
+    return record
+        .withState(JobRecord.State.FAILED)
+        .withError(reason)
+        .withProgress("")
+        .withSeconds(Math.max(0, System.currentTimeMillis() - sinceMillis) / 1000.0);
+  }
+
+  /**
+   * The tables as the job sees them: the latest outputs of the jobs that it needs, and those of the
+   * given tables that they don't hide. Linearizable.
+   */
+  public List<Table> tablesOf(Job job, List<Table> loaded) {
+    Map<String, Table> tables = new TreeMap<>();
+    loaded.forEach(table -> tables.put(table.name(), table));
+    job.needs()
+        .forEach(
+            (name, needed) ->
+                job(needed)
+                    .map(JobRecord::output)
+                    .flatMap(output -> output.asTable(name))
+                    .ifPresent(table -> tables.put(name, table)));
+    return List.copyOf(tables.values());
   }
 
   public static boolean wasCancelled(JobRecord record) {
@@ -222,8 +262,10 @@ public final class Journal {
     if (!earlier.state().finished() && earlier.job().equals(job)) {
       return earlier.withNight(night.id());
     }
-    if (earlier.state() == JobRecord.State.FAILED && earlier.job().equals(job)) {
-      // Its pod has kept its map outputs.
+    if (earlier.state() == JobRecord.State.FAILED
+        && earlier.job().equals(job)
+        && job.needs().isEmpty()) {
+      // Its pod has kept its map outputs. One that needs others must wait for them again.
       Posting posting = earlier.posting();
       queued =
           queued.withPosting(

@@ -42,7 +42,7 @@ public final class Names {
     return name;
   }
 
-  static boolean isTable(String name) {
+  public static boolean isTable(String name) {
     return TABLE.matcher(name).matches();
   }
 }

@@ -16,7 +16,7 @@ import java.util.Set;
  * @param again reuse nothing from earlier runs
  * @param name what its night file calls it, or empty
  * @param deadlineMillis when it should have ended, since the epoch, or 0 for no deadline
- * @param priorities by job, where not 0. Higher goes first.
+ * @param priorities by job, where not 0. Higher goes first. See {@link #HIGHEST_PRIORITY}.
  */
 public record Night(
     String id,
@@ -28,6 +28,9 @@ public record Night(
     String name,
     long deadlineMillis,
     Map<String, Integer> priorities) {
+  /** The lowest is its negative. */
+  public static final int HIGHEST_PRIORITY = 9;
+
   public Night {
     jobs = List.copyOf(jobs);
     name = requireNonNullElse(name, "");

@@ -1,7 +1,9 @@
 package carpool.pool;
 
+import carpool.link.Digest;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * The manifest of a job's files. Equal fingerprints mean equal bytes.
@@ -18,6 +20,14 @@ public record Output(
 
   public Output(String fingerprint, List<StoredFile> files) {
     this(fingerprint, files, null, Map.of());
+  }
+
+  /** A table whose chunks are these files. It is the same table for as long as they are. */
+  Optional<Table> asTable(String name) {
+    Digest.Hasher id = Digest.hasher();
+    files.forEach(file -> id.putDigest(file.digest()));
+    var segment = new Segment(id.finish().hex(), List.of(), files);
+    return Optional.ofNullable(schemaJson).map(schema -> new Table(name, schema, List.of(segment)));
   }
 
   public Output withFiles(List<StoredFile> files) {

@@ -28,6 +28,9 @@ final class Paths {
   /** By job: see {@link JobLogs}. */
   static final String LOGS = "/logs";
 
+  /** By pod: see {@link PlanningMarks}. */
+  static final String PLANNING = "/planning";
+
   /** By key: what {@link Attempt#decide} keeps. */
   static final String DECIDED = "/decided";
 
@@ -69,7 +72,7 @@ final class Paths {
   static final List<String> FOLDERS =
       List.of(
           TABLES, JOBS, TEXTS, OUTPUTS, TAGS, NIGHTS, DECIDED, EPOCHS, DRIVERS, TERMS, LEADERS,
-          LIVE, DRIVING, PARTS, STAGED, RECEIPTS, LEASES, LAST, REPLACED, LOGS);
+          LIVE, DRIVING, PARTS, STAGED, RECEIPTS, LEASES, LAST, REPLACED, LOGS, PLANNING);
 
   private Paths() {}
 

@@ -65,8 +65,8 @@ public final class Pool implements Closeable {
     Pool pool = open(poolDir);
     try {
       if (!pool.session.awaitConnection(FIRST_PROBE_AFTER) && pool.allKeepersAreDown()) {
-        throw new UserError(
-            "the pool in " + poolDir + " is not running: start it with `carpool up`");
+        throw new UnavailableException(
+            "the pool in " + poolDir + " is not running: start it with `carpool up`", null);
       }
       pool.session.id();
       return pool;

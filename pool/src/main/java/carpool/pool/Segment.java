@@ -11,14 +11,12 @@ import java.util.Optional;
  * places those chunks by a layout of its own.
  *
  * @param id names these chunks and no others
- * @param layouts one for each of those pods, over nodes of that pod alone
+ * @param layouts one for each of those pods, over nodes of that pod alone. None only where a job's
+ *     output is read as a table: its chunks are then its part files.
  * @param chunks each with its holders in all pods, which are kept sorted
  */
 public record Segment(String id, List<Layout> layouts, List<StoredFile> chunks) {
   public Segment {
-    if (layouts.isEmpty()) {
-      throw new IllegalArgumentException("segment " + id + " has no layout");
-    }
     layouts = List.copyOf(layouts);
     chunks =
         chunks.stream()

@@ -1,11 +1,11 @@
 package carpool.pool;
 
 /**
- * ZooKeeper gave no answer for as long as we were willing to wait. A write that ends this way may
- * or may not have been applied, but never in part.
+ * The pool is down, or ZooKeeper gave no answer for as long as we were willing to wait. A write
+ * that ends this way may or may not have been applied, but never in part.
  */
 public final class UnavailableException extends UserError {
-  UnavailableException(String message, Throwable cause) {
+  public UnavailableException(String message, Throwable cause) {
     super(message, cause);
   }
 }

@@ -11,7 +11,7 @@ import scala.util.Using
 
 import carpool.exchange.Folders
 import carpool.node.StoreClient
-import carpool.pool.{Decisions, Pool, StoredFile, Table, UserError}
+import carpool.pool.{Decisions, Job, Pool, StoredFile, Table, UserError}
 import carpool.spark.columnar.BlockSink
 import carpool.spark.plan.{Binder, JobPlan, Stage}
 import carpool.spark.stream.Counters
@@ -36,7 +36,7 @@ object ReferenceMain {
         .getOrCreate()
       val scratch = Files.createTempDirectory("carpool-reference")
       try {
-        val tables = tablesAsDecided(pool, decisions)
+        val tables = tablesAsDecided(pool, record.job, decisions)
         val plan = JobPlan(session, record.job, tables, _ => decisions)
         val store = new StoreClient(pool.newCalls(null))
         new Reference(store.download, scratch)
@@ -45,15 +45,17 @@ object ReferenceMain {
     }
   }
 
-  private def tablesAsDecided(pool: Pool, decisions: Decisions): Seq[Table] =
+  private def tablesAsDecided(pool: Pool, job: Job, decisions: Decisions): Seq[Table] = {
+    val tables = pool.journal.tablesOf(job, pool.catalog.tables).asScala
     decisions.tableSegments.asScala.toSeq.map { case (name, ids) =>
-      val now = pool.catalog.table(name).toScala
+      val now = tables.find(_.name == name)
       val segments = now.toSeq.flatMap(_.segments.asScala).filter(s => ids.contains(s.id))
       if (now.isEmpty || segments.size != ids.size) {
         throw new UserError(s"table '$name' was replaced after the job ran: run the job again")
       }
       new Table(name, now.get.schemaJson, segments.asJava)
     }
+  }
 }
 
 /** Runs stages with none of the exchange: a partition is a file that inputs append to in turn. */

@@ -131,8 +131,9 @@ public final class NightWatch {
   }
 
   private UserError abandoned(String why) {
-    return new UserError(
+    return new UnavailableException(
         "%s, with %d of %d jobs unfinished. After `carpool up`, run this again to resume them."
-            .formatted(why, unfinished.size(), total));
+            .formatted(why, unfinished.size(), total),
+        null);
   }
 }

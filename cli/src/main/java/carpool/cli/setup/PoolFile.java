@@ -4,11 +4,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import carpool.pool.UserError;
 import com.fasterxml.jackson.annotation.JsonProperty;
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
-import com.fasterxml.jackson.dataformat.toml.TomlMapper;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,20 +22,7 @@ public final class PoolFile {
   }
 
   static <T, R> R parse(Path file, Class<T> type, Function<T, R> check) {
-    try {
-      return check.apply(new TomlMapper().readValue(Files.readString(file), type));
-    } catch (UnrecognizedPropertyException e) {
-      throw new UserError(
-          "%s: there is no setting '%s'. Use one of %s."
-              .formatted(file, e.getPropertyName(), e.getKnownPropertyIds()));
-    } catch (JsonProcessingException e) {
-      throw new UserError(
-          file + " is not a pool file (see docs/pools.md): " + e.getOriginalMessage());
-    } catch (IOException e) {
-      throw new UserError("cannot read " + file + ". Check the path.", e);
-    } catch (UserError e) {
-      throw new UserError(file + ": " + e.getMessage());
-    }
+    return TomlFile.read(file, "a pool file (see docs/pools.md)", type, check::apply);
   }
 
   record Contents(

@@ -3,24 +3,26 @@ package carpool.spark.driver
 import scala.concurrent.Future
 import scala.jdk.CollectionConverters._
 import scala.jdk.FutureConverters._
-import scala.util.{Success, Try}
+import scala.util.Try
 
 import carpool.planner.Limits
-import carpool.pool.{Decisions, JobRecord, Night, Output, Table}
+import carpool.pool.{Decisions, Job, JobRecord, Night, Output, Table}
 import carpool.spark.plan.{JobPlan, Snapshot}
 
 /** Plans jobs on the tables as they are now, and tells which need not run at all. */
 private final class JobPlanner(cluster: Cluster) {
   import cluster.onLoop
 
+  private val journal = cluster.pool.journal
+  private val quarantine = new Quarantine(cluster)
+
   /** A job that can't be planned fails alone. */
   def plan(night: Night, records: Seq[JobRecord]): Future[Seq[Try[JobPlan]]] =
     cluster.background(cluster.pool.catalog.tables.asScala.toSeq.map(asSeenHere)).flatMap {
-      tables =>
-        Future.traverse(records) { record =>
-          cluster
-            .background(JobPlan(cluster.session, record.job, tables, decide(night, record, _)))
-            .transform(Success(_))
+      loaded =>
+        quarantine.each(records) { record =>
+          val tables = journal.tablesOf(record.job, loaded.asJava).asScala.toSeq
+          JobPlan(cluster.session, record.job, tables, decide(night, record, _))
         }
     }
 
@@ -52,10 +54,12 @@ private final class JobPlanner(cluster: Cluster) {
       Future.sequence(checks).map(_.forall(identity))
     }
 
-  /** Blocks. */
-  def tablesAreUnchanged(decisions: Decisions): Boolean =
-    decisions.tableSegments.asScala.forall { case (name, ids) =>
-      val now = cluster.pool.catalog.table(name)
-      now.isPresent && now.get.segments.asScala.map(_.id) == ids.asScala
+  /** Blocks. Are the jobs that it needs complete, and all its tables as they were? */
+  def inputsAreUnchanged(job: Job, decisions: Decisions): Boolean =
+    job.needs.values.asScala.forall(journal.job(_).get.state == JobRecord.State.COMPLETE) && {
+      val now = journal.tablesOf(job, cluster.pool.catalog.tables).asScala
+      decisions.tableSegments.asScala.forall { case (name, ids) =>
+        now.exists(table => table.name == name && table.segments.asScala.map(_.id) == ids.asScala)
+      }
     }
 }

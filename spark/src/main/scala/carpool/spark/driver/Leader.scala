@@ -20,6 +20,7 @@ private final class Leader(cluster: Cluster, ownPods: Set[Int]) {
   import cluster.{onLoop, pool}
 
   private val planner = new JobPlanner(cluster)
+  private val gate = new Gate(pool.journal)
   private val reading = new Reading(cluster)(() => look())
   private var health = PodHealth.Unknown
 
@@ -40,8 +41,8 @@ private final class Leader(cluster: Cluster, ownPods: Set[Int]) {
   private def look(): Future[Unit] =
     if (!driven.minOption.exists(ownPods)) rest()
     else
-      cluster.background(pool.journal.jobs.asScala.toSeq.filterNot(_.state.finished)).flatMap {
-        open => if (open.isEmpty) rest() else examine(open)
+      cluster.background(gate.openJobs()).flatMap { open =>
+        if (open.isEmpty) rest() else examine(open)
       }
 
   private def rest(): Future[Unit] = {

@@ -20,12 +20,20 @@ private final class NightPlan(night: Night, jobs: Seq[(String, JobPlan)], prices
 
   /** Each job's last stage, in the order that jobs start. */
   val lastStages: Seq[(String, Stage)] =
-    NightPlan.heavyAndLightInTurn(jobs).map { case (name, plan) =>
-      name -> shared.fold(plan.cut(s"${plan.decisions.salt} $name", _ => None))(_.stagesOf(plan))
+    NightPlan.heavyAndLightInTurn(jobs).sortBy(job => -night.priority(job._1)).map {
+      case (name, plan) =>
+        name -> shared.fold(plan.cut(s"${plan.decisions.salt} $name", _ => None))(_.stagesOf(plan))
     }
 
-  private val stages = lastStages.map(_._2).flatMap(_.lineage).distinctBy(_.id)
-  private val priorities = stages.map(_.id).zipWithIndex.toMap
+  /** Bands keep the users' priorities in force between jobs that were planned apart. */
+  private val priorities = lastStages
+    .flatMap { case (name, last) => last.lineage.map(_.id -> night.priority(name)) }
+    .distinctBy(_._1)
+    .zipWithIndex
+    .map { case ((id, priority), index) =>
+      id -> ((Night.HIGHEST_PRIORITY - priority) * NightPlan.StagesInBand + index)
+    }
+    .toMap
   private val joined = lastStages
     .flatMap(_._2.lineage)
     .filter(_.inputs.size > 1)
@@ -37,6 +45,7 @@ private final class NightPlan(night: Night, jobs: Seq[(String, JobPlan)], prices
 }
 
 private object NightPlan {
+  private val StagesInBand = 1000
 
   /**
    * The jobs that load the link most start first, so that it is never left with a backlog when the

@@ -24,7 +24,7 @@ final class NightRunner(cluster: Cluster) {
   private val planner = new JobPlanner(cluster)
   private val runs = new StageRuns(cluster)
   private val inCare = mutable.Map.empty[String, Submission]
-  private val waiting = mutable.Queue.empty[Submission]
+  private val waiting = mutable.Buffer.empty[Submission]
   private val running = mutable.Set.empty[Submission]
   private var isServing = false
   private val reading = new Reading(cluster)(() => read())
@@ -98,8 +98,16 @@ final class NightRunner(cluster: Cluster) {
     nights.foreach { night =>
       val mine =
         night.jobs.asScala.toSeq.flatMap(job => byName.get(job.name)).filter(_.night == night.id)
-      val fresh = mine.filter(record => !record.state.finished && !inCare.contains(record.job.name))
-      if (fresh.nonEmpty) begin(night, mine, fresh.map(new Submission(cluster, planner, _, night)))
+      // Jobs that waited for others can share work only with those that were let in with them.
+      mine
+        .groupBy(job => Option.unless(job.job.needs.isEmpty)(job.posting.atMillis))
+        .values
+        .foreach { all =>
+          val fresh =
+            all.filter(record => !record.state.finished && !inCare.contains(record.job.name))
+          if (fresh.nonEmpty)
+            begin(night, all, fresh.map(new Submission(cluster, planner, _, night)))
+        }
     }
     for (last <- lastNight if inCare.isEmpty) {
       val failed = records.filter(r => r.night == last && r.state == JobRecord.State.FAILED)
@@ -159,7 +167,8 @@ final class NightRunner(cluster: Cluster) {
   private def startMore(): Unit = while (
     isServing && running.size < Limits.JOBS_AT_ONCE && waiting.nonEmpty
   ) {
-    val next = waiting.dequeue()
+    val next = waiting.maxBy(_.priority)
+    waiting -= next
     running += next
     next.start()
   }

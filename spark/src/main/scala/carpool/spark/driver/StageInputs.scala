@@ -30,7 +30,7 @@ private final class StageInputs(
     scan <- stage.scans
     segment <- scan.snapshot.table.segments.asScala
     file <- segment.chunks.asScala
-  } yield file -> Chunk(scan.snapshot.toString, file, segment.layout)).toMap
+  } yield file -> Chunk(scan.snapshot.toString, file, segment.layouts.asScala.headOption)).toMap
 
   private val shuffles = earlier.values.map(shuffle => shuffle.id -> shuffle).toMap
 
@@ -47,9 +47,10 @@ private final class StageInputs(
     file.holders.asScala.toSeq.map(_.toInt).filter(cluster.pool.spec.node(_).pod == cluster.podId)
 
   /** The layouts of the inputs that are one chunk of this pod's and nothing else. Only they can be coded. */
-  val layouts: Map[Int, Layout] = reads.zipWithIndex.collect {
+  val layouts: Map[Int, Layout] = reads.zipWithIndex.flatMap {
     case (Seq(ChunkSource(file)), input) if holdersHere(file).nonEmpty =>
-      input -> chunks(file).layout
+      chunks(file).layout.map(input -> _)
+    case _ => None
   }.toMap
 
   def partitionsOf(input: Int): Seq[(Shuffle, Int)] = reads(input).collect {
@@ -97,7 +98,7 @@ private final class StageInputs(
 }
 
 private object StageInputs {
-  private final case class Chunk(table: String, file: StoredFile, layout: Layout)
+  private final case class Chunk(table: String, file: StoredFile, layout: Option[Layout])
 
   private def sourcesOf(rdd: RDD[_], index: Int): Seq[BlockSource] = rdd.partitions(index) match {
     case BlockPartition(_, source) if rdd.dependencies.isEmpty => Seq(source)

@@ -3,6 +3,7 @@ package carpool.spark.driver
 import scala.concurrent.Future
 import scala.jdk.CollectionConverters._
 import scala.util.{Failure, Success, Try}
+import scala.util.chaining._
 
 import carpool.exchange.driver.StageFailure
 import carpool.exchange.driver.StageFailure.Blame
@@ -30,6 +31,8 @@ private final class Submission(
 
   def name: String = record.job.name
 
+  def priority: Int = night.priority(name)
+
   def cancel(): Unit = {
     cancelled = true
     run.foreach(_.cancel())
@@ -38,10 +41,10 @@ private final class Submission(
   def fail(failure: Throwable): Future[Unit] = finish(Failure(failure), Nil, record.decisions)
 
   /** The earlier output is committed again, as it is in the journal by now. */
-  def keepOutput(plan: JobPlan): Future[Unit] = write { now =>
+  def keepOutput(plan: JobPlan): Future[Unit] = commit(plan.decisions, identity) { now =>
     val maps = plan.stages.lineage.flatMap(_.scans).map(_.snapshot.table.chunks.size.toLong).sum
     val note = "nothing has changed since its last run, so its output stands (see --again)"
-    ended(now, plan.decisions, State.COMPLETE)
+    now
       .withFigures(Accounts.allReused(maps))
       .withNotes(java.util.List.of(note))
   }
@@ -82,12 +85,7 @@ private final class Submission(
       case _ if cancelled => Future.unit
       case Success(output) =>
         val notes = Seq(NotRepeatable).filter(_ => !isRepeatable).asJava
-        write { now =>
-          // A later night took this job over, and expects the tables as they were by then.
-          if (now.night != night.id && !planner.tablesAreUnchanged(decisions)) {
-            charged(now).withState(State.QUEUED)
-          } else ended(charged(now), decisions, State.COMPLETE).withOutput(output).withNotes(notes)
-        }
+        commit(decisions, charged)(_.withOutput(output).withNotes(notes))
       case _ if isIrreproducible(outcome) && record.notes.size < MostRedos =>
         val salt = s"${night.id} ${java.util.UUID.randomUUID()}"
         val afresh = new Decisions(decisions.partitions, salt, decisions.tableSegments)
@@ -102,6 +100,20 @@ private final class Submission(
     }
   }
 
+  /**
+   * Completes the job, unless a later night has taken it or its needs over: that night expects the
+   * tables as they were by then, so the job is queued again.
+   */
+  private def commit(decisions: Decisions, charged: JobRecord => JobRecord)(
+      withResult: JobRecord => JobRecord
+  ): Future[Unit] = write { now =>
+    val mayBeStale = now.night != night.id || !now.job.needs.isEmpty
+    if (!mayBeStale || planner.inputsAreUnchanged(now.job, decisions)) {
+      withResult(ended(charged(now), decisions, State.COMPLETE))
+    } else if (now.job.needs.isEmpty) charged(now).withState(State.QUEUED)
+    else charged(now).withState(State.QUEUED).withPosting(Posting.NONE)
+  }
+
   private def anotherPodMayDo(failure: Throwable) = known(failure).exists(_.blame == Blame.POD) &&
     record.posting.formerPods.size < math.min(MostRedos, cluster.pool.spec.pods.size - 1)
 
@@ -112,11 +124,17 @@ private final class Submission(
     .withSeconds(math.max(0, System.currentTimeMillis() - night.submittedAtMillis) / 1000.0)
 
   /** One that comes after the job's text was replaced changes nothing. */
-  private def write(change: JobRecord => JobRecord): Future[Unit] =
-    inOrder(cluster.attempt.update(name, record.job, change(_)))
+  private def write(change: JobRecord => JobRecord): Future[Unit] = inOrder {
+    var events = Seq.empty[String]
+    def told(now: JobRecord) = change(now).tap(next => events = Events.between(now, next))
+    if (cluster.attempt.update(name, record.job, told(_)) && events.nonEmpty) append(events)
+  }
 
   private def log(lines: Seq[String]): Unit =
-    if (lines.nonEmpty) inOrder(cluster.pool.journal.logs.append(name, lines.mkString("\n")))
+    if (lines.nonEmpty) inOrder(append(lines))
+
+  private def append(lines: Seq[String]) =
+    cluster.pool.journal.logs.append(name, lines.mkString("\n"))
 
   private def inOrder(body: => Unit): Future[Unit] = {
     val done = lastWrite.transformWith(_ => cluster.background(body))

@@ -85,7 +85,10 @@ final class Stage(
     val bound = withValues.transformUp {
       case ChunkScan(snapshot, columns, output) =>
         val chunks = snapshot.table.chunks.asScala.toIndexedSeq.map(binder.chunk)
-        BlockScanExec(output, snapshot.schema, columns, chunks)
+        snapshot.partFormat match {
+          case Some(format) => PartScanExec(output, format, columns, chunks)
+          case None => BlockScanExec(output, snapshot.schema, columns, chunks)
+        }
       case StageScan(stage, columns, output) =>
         val partitions = (0 until stage.partitions).map(binder.partition(stage, _))
         BlockScanExec(output, stage.schema, columns, partitions)

@@ -3,6 +3,7 @@ package carpool.spark.plan
 import scala.jdk.CollectionConverters._
 
 import carpool.pool.Table
+import carpool.spark.task.PartFormat
 import org.apache.spark.sql.catalyst.analysis.MultiInstanceRelation
 import org.apache.spark.sql.catalyst.expressions.{And, Attribute, AttributeSet}
 import org.apache.spark.sql.catalyst.planning.PhysicalOperation
@@ -24,6 +25,13 @@ final class Snapshot(val table: Table) {
 
   /** Names these rows and no others. */
   val identity: String = s"${table.name} ${segmentIds.mkString(" ")}"
+
+  /** The format of its chunks, if it is a job's output and not a table that was loaded. */
+  val partFormat: Option[PartFormat] =
+    Option.when(table.segments.asScala.exists(_.layouts.isEmpty)) {
+      val isText = table.chunks.asScala.exists(_.name == PartFormat.Text.fileName(0))
+      if (isText) PartFormat.Text else PartFormat.Parquet(schema)
+    }
 
   override def toString: String = table.name
 }

@@ -38,10 +38,9 @@ object PartFormat {
 
   /** [[Lines]]. They are kept gzipped, since every copy crosses the link; `get` unpacks them. */
   case object Text extends PartFormat {
-    val Suffix = ".gz"
     private val BufferBytes = 1 << 16
 
-    override def fileName(input: Int): String = f"part-$input%05d$Suffix"
+    override def fileName(input: Int): String = f"part-$input%05d.gz"
 
     override def columns: StructType = new StructType().add("value", StringType)
 

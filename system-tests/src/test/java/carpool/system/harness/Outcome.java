@@ -37,6 +37,10 @@ public record Outcome(List<String> command, int status, String out, String err) 
         });
   }
 
+  public static Outcome ofShell(String script) {
+    return of(List.of("sh", "-c", script), Map.of());
+  }
+
   public Outcome succeeds() {
     assertThat(status).as("exit status of %s, which said:%n%s", command, err).isZero();
     return this;

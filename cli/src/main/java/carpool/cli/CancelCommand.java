@@ -1,0 +1,57 @@
+package carpool.cli;
+
+import carpool.cli.host.LocalPool;
+import carpool.cli.job.Lookup;
+import carpool.pool.JobRecord;
+import carpool.pool.Journal;
+import carpool.pool.Pool;
+import carpool.pool.UserError;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "cancel",
+    description = {
+      "Stop unfinished jobs. They fail, and so do the jobs that need them.",
+      "A job that has already ended is left as it is."
+    },
+    footerHeading = "%nExamples:%n",
+    footer = {"  carpool cancel 24_tracking_archive", "  carpool cancel --night 3fa85f64"})
+final class CancelCommand extends PoolCommand {
+  @Parameters(paramLabel = "JOB", description = "The jobs' names.")
+  private List<String> names = List.of();
+
+  @Option(names = "--night", paramLabel = "ID", description = "All jobs of a night: see `history`.")
+  private String night;
+
+  @Option(names = "--all", description = "Every unfinished job in the pool.")
+  private boolean all;
+
+  @Override
+  int run(LocalPool local) {
+    if (names.isEmpty() && night == null && !all) {
+      throw new UserError("say what to cancel: some jobs, --night or --all.");
+    }
+    try (Pool pool = connect(local)) {
+      Journal journal = pool.journal();
+      var lookup = new Lookup(journal);
+      List<JobRecord> jobs = new ArrayList<>(names.stream().map(lookup::job).toList());
+      if (all || night != null) {
+        String id = all ? null : lookup.night(night).id();
+        Stream<JobRecord> known = journal.jobs().stream();
+        known.filter(job -> all || job.night().equals(id)).forEach(jobs::add);
+      }
+      List<String> cancelled = journal.cancel(jobs.stream().map(job -> job.job().name()).toList());
+      System.out.println(
+          cancelled.isEmpty()
+              ? "nothing was unfinished"
+              : "cancelled " + String.join(", ", cancelled));
+      return ExitCode.OK;
+    }
+  }
+}

@@ -1,0 +1,34 @@
+package carpool.cli;
+
+import carpool.cli.job.JobFiles;
+import carpool.cli.night.NightFile;
+import carpool.cli.night.NightOrder;
+import carpool.pool.UserError;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.ZonedDateTime;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Option;
+
+/** How {@code run} and {@code explain} read the paths that they are given. */
+final class NightChoice {
+  @Option(
+      names = "--set",
+      paramLabel = "NAME=VALUE",
+      description = "A value for one of the night file's parameters.")
+  private Map<String, String> parameters = Map.of();
+
+  NightOrder read(List<Path> paths) throws IOException {
+    if (paths.stream().noneMatch(NightFile::isOne)) {
+      if (!parameters.isEmpty()) {
+        throw new UserError("--set is for a night file. See docs/nights.md.");
+      }
+      return NightOrder.of(JobFiles.read(paths));
+    }
+    if (paths.size() > 1) {
+      throw new UserError("a night file runs alone. Name the other jobs in it, under `include`.");
+    }
+    return NightFile.read(paths.get(0), parameters, ZonedDateTime.now());
+  }
+}

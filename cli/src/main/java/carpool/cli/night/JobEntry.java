@@ -1,0 +1,109 @@
+package carpool.cli.night;
+
+import static java.util.Objects.requireNonNullElse;
+
+import carpool.cli.job.JobFiles;
+import carpool.pool.Job;
+import carpool.pool.Names;
+import carpool.pool.Night;
+import carpool.pool.StreamSpec;
+import carpool.pool.UserError;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/**
+ * A night file's {@code [jobs.NAME]}, with its parameters filled in.
+ *
+ * @param needs a list of jobs, or a table of them under the names that this job reads them by
+ */
+record JobEntry(
+    String file,
+    String sql,
+    List<String> input,
+    String mapper,
+    String combiner,
+    String reducer,
+    Integer reducers,
+    Map<String, String> env,
+    List<String> files,
+    JsonNode needs,
+    int priority) {
+  JobEntry {
+    files = requireNonNullElse(files, List.of());
+    if (Math.abs(priority) > Night.HIGHEST_PRIORITY) {
+      throw new UserError("a priority is between -%d and %1$d.".formatted(Night.HIGHEST_PRIORITY));
+    }
+    if (Stream.of(file, sql, mapper).filter(Objects::nonNull).count() > 1) {
+      throw new UserError("give only one of file, sql and mapper.");
+    }
+    if (mapper == null
+        && Stream.of(input, combiner, reducer, reducers, env).anyMatch(Objects::nonNull)) {
+      throw new UserError("a streaming job needs a mapper.");
+    }
+  }
+
+  /**
+   * @param included the job of this name that the night includes, or null
+   */
+  JobOrder toOrder(String name, Path folder, JobOrder included, Parameters parameters)
+      throws IOException {
+    JobOrder order;
+    if (mapper != null) {
+      Job job = new StreamSpec(input, mapper, combiner, reducer, reducers, env).toJob(name);
+      order = new JobOrder(job, files.stream().map(folder::resolve).toList());
+    } else if (sql != null) {
+      order = new JobOrder(new Job(name, Job.SQL, sql), List.of());
+    } else if (file != null) {
+      order = filled(onlyJobAt(folder.resolve(file)), name, parameters);
+    } else if (included != null) {
+      order = included;
+    } else {
+      throw new UserError("give it a file, sql or mapper, or include a file of its name.");
+    }
+    return new JobOrder(order.job().withNeeds(neededTables()), order.files());
+  }
+
+  /** A job from a file, under the given name, with the parameters of its SQL filled in. */
+  static JobOrder filled(JobOrder order, String name, Parameters parameters) {
+    Job job = order.job();
+    String text = job.kind().equals(Job.SQL) ? parameters.fill(job.text()) : job.text();
+    return new JobOrder(
+        new Job(name, job.kind(), text, job.settings(), job.files()), order.files());
+  }
+
+  private static JobOrder onlyJobAt(Path path) throws IOException {
+    List<JobOrder> jobs = JobFiles.read(List.of(path));
+    if (jobs.size() > 1) {
+      throw new UserError(path + " holds several jobs. Name it under `include`.");
+    }
+    return jobs.get(0);
+  }
+
+  private Map<String, String> neededTables() {
+    Map<String, String> tables = new HashMap<>();
+    if (needs == null || needs.isNull()) {
+      return tables;
+    }
+    if (needs.isObject()) {
+      needs
+          .properties()
+          .forEach(need -> tables.put(Names.table(need.getKey()), need.getValue().asText()));
+      return tables;
+    }
+    for (JsonNode job : needs.isArray() ? needs : List.of(needs)) {
+      if (!Names.isTable(job.asText())) {
+        throw new UserError(
+            "'%s' cannot name a table. Write: needs = { some_name = \"%1$s\" }"
+                .formatted(job.asText()));
+      }
+      tables.put(Names.table(job.asText()), job.asText());
+    }
+    return tables;
+  }
+}

@@ -1,0 +1,116 @@
+package carpool.cli.night;
+
+import static java.util.Objects.requireNonNullElse;
+
+import carpool.cli.job.JobFiles;
+import carpool.cli.setup.TomlFile;
+import carpool.pool.UserError;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.ZonedDateTime;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A night described in TOML, as docs/nights.md explains. Its paths start at its own folder. */
+public final class NightFile {
+  private static final String SUFFIX = ".toml";
+
+  record Contents(
+      String name,
+      String deadline,
+      Map<String, String> parameters,
+      List<String> include,
+      Map<String, JsonNode> jobs) {
+    Contents {
+      parameters = requireNonNullElse(parameters, Map.of());
+      include = requireNonNullElse(include, List.of());
+      jobs = requireNonNullElse(jobs, Map.of());
+    }
+  }
+
+  private final Path file;
+  private final Path folder;
+  private final Contents contents;
+  private final Parameters parameters;
+  private final Map<String, JobOrder> jobs = new LinkedHashMap<>();
+  private final Map<String, Integer> priorities = new HashMap<>();
+
+  private NightFile(Path file, Contents contents, Parameters parameters) {
+    this.file = file;
+    this.folder = file.toAbsolutePath().getParent();
+    this.contents = contents;
+    this.parameters = parameters;
+  }
+
+  public static boolean isOne(Path path) {
+    return path.toString().endsWith(SUFFIX);
+  }
+
+  /**
+   * @param given values for its parameters
+   * @throws UserError that names the file, whatever is wrong with it
+   */
+  public static NightOrder read(Path file, Map<String, String> given, ZonedDateTime now) {
+    return TomlFile.read(
+        file,
+        "a night file (see docs/nights.md)",
+        Contents.class,
+        contents -> {
+          var parameters = new Parameters(contents.parameters(), given, now.toLocalDate());
+          return new NightFile(file, contents, parameters).toOrder(now);
+        });
+  }
+
+  private NightOrder toOrder(ZonedDateTime now) throws IOException {
+    for (JobOrder job :
+        JobFiles.read(
+            contents.include().stream().map(parameters::fill).map(folder::resolve).toList())) {
+      String name = job.job().name();
+      if (jobs.put(name, JobEntry.filled(job, name, parameters)) != null) {
+        throw new UserError(
+            "it includes two jobs named '" + name + "'. Rename one of their files.");
+      }
+    }
+    for (Map.Entry<String, JsonNode> entry : contents.jobs().entrySet()) {
+      add(entry.getKey(), entry.getValue());
+    }
+    if (jobs.isEmpty()) {
+      throw new UserError("it has no jobs. Add `include` or a [jobs.NAME].");
+    }
+    var dependencies = new Dependencies(jobs);
+    String fileName = file.getFileName().toString();
+    String deadline = parameters.fill(contents.deadline());
+    return new NightOrder(
+        requireNonNullElse(parameters.fill(contents.name()), fileName.replace(SUFFIX, "")),
+        dependencies.inOrder(),
+        deadline == null ? 0 : Deadlines.parse(deadline, now).toEpochMilli(),
+        dependencies.priorities(priorities));
+  }
+
+  private void add(String name, JsonNode settings) throws IOException {
+    try {
+      JobEntry entry = TomlFile.convert(filled(settings), JobEntry.class);
+      jobs.put(name, entry.toOrder(name, folder, jobs.get(name), parameters));
+      priorities.put(name, entry.priority());
+    } catch (UserError e) {
+      throw new UserError("job " + name + ": " + e.getMessage());
+    }
+  }
+
+  private JsonNode filled(JsonNode node) {
+    if (node instanceof ObjectNode table) {
+      table.properties().forEach(setting -> setting.setValue(filled(setting.getValue())));
+    } else if (node instanceof ArrayNode list) {
+      for (int i = 0; i < list.size(); i++) {
+        list.set(i, filled(list.get(i)));
+      }
+    }
+    return node.isTextual() ? new TextNode(parameters.fill(node.asText())) : node;
+  }
+}

@@ -1,0 +1,91 @@
+package carpool.cli.night;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import carpool.pool.UserError;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.ZonedDateTime;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class NightFileTest {
+  private static final ZonedDateTime NOW = ZonedDateTime.parse("2027-01-04T22:00+01:00");
+
+  @TempDir Path dir;
+
+  @Test
+  void parametersReachIncludedFilesAndTheCommandLinePrevails() throws IOException {
+    Files.writeString(dir.resolve("a.sql"), "SELECT '${date}', '${depot}', '$${depot}'");
+    NightOrder night =
+        read(
+            "include = '.'\nname = 'for ${date}'\nparameters = { date = '${yesterday}', depot = 1 }",
+            Map.of("depot", "$7"));
+
+    assertThat(night.name()).isEqualTo("for 2027-01-03");
+    assertThat(night.jobs().get(0).job().text()).isEqualTo("SELECT '2027-01-03', '$7', '${depot}'");
+  }
+
+  @Test
+  void aJobComesAfterThoseItNeedsAndLendsThemItsPriority() throws IOException {
+    NightOrder night =
+        read(
+            """
+            jobs.bill = { sql = "", needs = { Rates = "1_rates" }, priority = 5 }
+            jobs.1_rates = { sql = "", priority = -2 }
+            jobs.other = { sql = "" }
+            """,
+            Map.of());
+
+    assertThat(night.jobs())
+        .map(job -> job.job().name())
+        .containsExactly("1_rates", "bill", "other");
+    assertThat(night.jobs().get(1).job().needs()).isEqualTo(Map.of("rates", "1_rates"));
+    assertThat(night.priorities()).isEqualTo(Map.of("bill", 5, "1_rates", 5));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "06:00, 2027-01-05T05:00:00Z",
+    "23:30, 2027-01-04T22:30:00Z",
+    "3h30m, 2027-01-05T00:30:00Z",
+    "2027-01-05T06:00, 2027-01-05T05:00:00Z",
+    "2027-01-05T06:00Z, 2027-01-05T06:00:00Z"
+  })
+  void aDeadlineIsATimeOfDayASpanOrAMoment(String text, Instant expected) {
+    assertThat(Deadlines.parse(text, NOW)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          jobs = { a = { sql = '', needs = 'b' }, b = { sql = '', needs = 'a' } } | a needs b needs a
+          jobs.a = { sql = '', needs = 'b' }                                      | not a job of this night
+          jobs.a = { sql = '${day}' }                                             | job a: there is no parameter 'day'
+          jobs.a = { sql = '', prio = 1 }                                         | no setting 'prio'
+          jobs.a = { sql = '', priority = 10 }                                    | between -9 and 9
+          jobs.a = { mapper = 'cat' }                                             | needs an input
+          jobs.a = { priority = 1 }                                               | give it a file
+          jobs.a = 7                                                              | wrong type
+          name = 'empty'                                                          | has no jobs
+          [jobs                                                                   | line 1
+          """)
+  void aMistakeIsNamed(String text, String words) {
+    assertThatThrownBy(() -> read(text, Map.of()))
+        .isInstanceOf(UserError.class)
+        .hasMessageContainingAll("night.toml", words);
+  }
+
+  private NightOrder read(String text, Map<String, String> given) throws IOException {
+    return NightFile.read(Files.writeString(dir.resolve("night.toml"), text), given, NOW);
+  }
+}

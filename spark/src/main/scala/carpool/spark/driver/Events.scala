@@ -1,0 +1,27 @@
+package carpool.spark.driver
+
+import scala.jdk.CollectionConverters._
+
+import carpool.pool.{JobRecord, StageReport}
+import carpool.pool.JobRecord.State
+
+/** What a change to a job's record means, in lines for the job's log. */
+private object Events {
+  def between(before: JobRecord, after: JobRecord): Seq[String] = {
+    val stages = if (after.stages == before.stages) Nil else after.stages.asScala.map(describe)
+    val notes = after.notes.asScala.diff(before.notes.asScala)
+    val state = Option.when(after.state != before.state)(after.state).map {
+      case State.RUNNING => s"started in pod ${after.posting.pod}, for night ${after.night}"
+      case State.QUEUED => "queued again"
+      case State.FAILED => s"failed: ${after.error}"
+      case State.COMPLETE =>
+        val files = after.output.files.asScala
+        s"complete: ${files.map(_.rows).sum} rows in ${files.size} files"
+    }
+    (stages ++ notes ++ state).toSeq
+  }
+
+  private def describe(stage: StageReport) =
+    f"stage ${stage.description}: r=${stage.coding}, ${stage.seconds}%.1f s, " +
+      s"${stage.figures.shuffleBytes} bytes shuffled"
+}

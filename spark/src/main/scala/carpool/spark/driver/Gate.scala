@@ -1,0 +1,33 @@
+package carpool.spark.driver
+
+import scala.jdk.CollectionConverters._
+
+import carpool.pool.{Journal, JobRecord}
+import carpool.pool.JobRecord.State
+
+/** Holds back the jobs that need other jobs' outputs, and fails those that will never get them. */
+private final class Gate(journal: Journal) {
+
+  /** Blocks. The unfinished jobs, but for those that must still wait. */
+  def openJobs(): Seq[JobRecord] = {
+    val all = journal.jobs.asScala.toSeq
+    val byName = all.map(record => record.job.name -> record).toMap
+    all.filterNot(_.state.finished).filter { record =>
+      val needed = record.job.needs.asScala.values.toSeq.sorted.map(byName)
+      record.posting.hasPod || needed.isEmpty || mayPass(record, needed)
+    }
+  }
+
+  private def mayPass(record: JobRecord, needed: Seq[JobRecord]): Boolean = {
+    val asSubmitted = journal.night(record.night).get.jobs
+    val obstacles = needed.collect {
+      case other if !asSubmitted.contains(other.job) => other -> "another run has replaced"
+      case other if Journal.wasCancelled(other) => other -> "was cancelled"
+      case other if other.state == State.FAILED => other -> "failed"
+    }
+    obstacles.headOption.foreach { case (other, fate) =>
+      journal.fail(record, s"it needs the output of ${other.job.name}, which $fate")
+    }
+    obstacles.isEmpty && needed.forall(_.state == State.COMPLETE)
+  }
+}

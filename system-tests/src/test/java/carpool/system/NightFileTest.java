@@ -1,0 +1,103 @@
+package carpool.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import carpool.system.harness.Meanwhile;
+import carpool.system.harness.Outcome;
+import carpool.system.harness.Parcels;
+import carpool.system.harness.Report;
+import carpool.system.harness.TestPool;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Nights whose jobs read each other's outputs, as a scheduler would run them. */
+class NightFileTest {
+  private static final String CHAIN =
+      """
+      deadline = "2h"
+      parameters.below = 100
+      jobs.sizes.sql = "SELECT parcel, count(*) AS scans FROM parcels GROUP BY parcel"
+
+      [jobs.small]
+      needs = ["sizes"]
+      input = "sizes"
+      mapper = "awk '$1 < ${below} { print $2 }'"
+      reducer = "uniq -c"
+
+      [jobs.total]
+      needs = { lines = "small" }
+      sql = "SELECT sum(int(split(trim(value), ' ')[0]) * int(split(trim(value), ' ')[1])) AS scans FROM lines"
+      """;
+
+  private final TestPool pool = new TestPool("night-file");
+
+  @BeforeAll
+  void start() {
+    pool.up("--nodes", "3,0,0");
+    pool.load(Parcels.table(pool.oracle(), "parcels", 200_000, 0), 2);
+  }
+
+  @AfterAll
+  void stop() {
+    pool.close();
+  }
+
+  @Test
+  void thePoolRunsAChainByItselfAndARerunRedoesOnlyWhatChanged() {
+    Path chain = pool.folder().write("chain.toml", CHAIN);
+    String first = pool.carpool("run", "--detach", chain).succeeds().out().strip();
+    Meanwhile.await("the night to end", () -> !lastNight().get("state").asText().equals("running"));
+    assertThat(lastNight().get("state").asText()).isEqualTo("complete");
+    pool.oracle()
+        .assertAnswers(pool.get("total"), "SELECT count(*) FROM parcels WHERE parcel < 100");
+    pool.get("small").assertIdenticalTo(pool.reference("small"));
+
+    pool.carpool("run", chain, "--set", "below=500").succeeds();
+    pool.oracle()
+        .assertAnswers(pool.get("total"), "SELECT count(*) FROM parcels WHERE parcel < 500");
+    assertThat(pool.report().job("sizes").figure("maps_run")).isZero();
+    Report earlier = new Report(pool.carpool("report", "--json", first).json());
+    assertThat(earlier.job("sizes").figure("maps_run")).isPositive();
+  }
+
+  @Test
+  void aFailureReachesTheJobsThatNeedItAndNoOthers() {
+    Outcome night =
+        run(
+            """
+            jobs.typo.sql = "SELECT parcle FROM parcels"
+            jobs.child = { needs = "typo", sql = "FROM typo" }
+            jobs.grandchild = { needs = "child", sql = "FROM child" }
+            jobs.apart.sql = "SELECT 1 AS one"
+            """);
+    night.failsSaying("3 of 4 jobs failed", "it needs the output of child, which failed");
+    assertThat(night.status()).isEqualTo(1);
+    assertThat(pool.carpool("logs", "typo").out()).contains("parcle");
+  }
+
+  @Test
+  void aLateNightHasItsOwnStatus() {
+    assertThat(run("deadline = '2001-01-01T06:00'\njobs.late.sql = 'SELECT 1 AS one'").status())
+        .isEqualTo(4);
+  }
+
+  @Test
+  void aJobThatKillsDriversWhileItIsPlannedFailsAlone() {
+    run("""
+        jobs.deadly.sql = "SELECT size(array_repeat(1, 2000000000)) AS huge"
+        jobs.innocent.sql = "SELECT count(*) AS scans FROM parcels"
+        """)
+        .failsSaying("1 of 2 jobs failed", "deadly failed: 3 drivers ended while they planned it");
+  }
+
+  private Outcome run(String night) {
+    return pool.carpool("run", pool.folder().write("night.toml", night));
+  }
+
+  private JsonNode lastNight() {
+    return pool.carpool("history", "--json", "--last", 1).json().required("nights").required(0);
+  }
+}

@@ -1,0 +1,153 @@
+package carpool.system;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import carpool.system.harness.FileTree;
+import carpool.system.harness.Host;
+import carpool.system.harness.Meanwhile;
+import carpool.system.harness.Outcome;
+import carpool.system.harness.Report;
+import carpool.system.harness.TestPool;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Hadoop-streaming jobs at r=4. The shell, which shares no code with us, knows the answers. */
+class StreamTest {
+  private final TestPool pool = new TestPool("stream");
+  private Path scans;
+
+  @BeforeAll
+  void start() {
+    pool.up("--nodes", "5,0,0");
+    scans = pool.oracle().makeNight(1_000_000).get(0).resolveSibling("raw_scans");
+    loadText(scans);
+  }
+
+  @AfterAll
+  void stop() {
+    pool.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"note_terms", "shipment_routes"})
+  void theNightsJobsGiveThePipelinesLinesForAThirdOfTheBytes(String job) throws IOException {
+    Path scripts = Host.ROOT.resolve("night/streaming/" + job);
+    String files = scripts.resolve("mapper.py") + "," + scripts.resolve("reducer.py");
+    stream(job, "python3 mapper.py", "--reducer", "./reducer.py", "--files", files).succeeds();
+
+    assertThat(pool.report().ratio("uncoded_shuffle_bytes", "shuffle_bytes")).isGreaterThan(3);
+    assertThat(lines(pool.get(job)))
+        .isEqualTo(shell("python3 %1$s/mapper.py | sort | python3 %1$s/reducer.py", scripts));
+    pool.get(job).assertIdenticalTo(pool.reference(job));
+  }
+
+  @Test
+  void aMapperOfRandomKeysLosesAndDuplicatesNothing() throws IOException {
+    String mapper =
+        "python3 -c 'import sys, random\n"
+            + "for line in sys.stdin: print(random.getrandbits(20), line, sep=\"\\t\", end=\"\")'";
+    stream("random", mapper, "--reducer", "cut -f2-").succeeds();
+
+    assertThat(pool.report().job("random").json().required("notes").toString()).contains("P1");
+    assertThat(lines(pool.get("random"))).isEqualTo(shell("cat"));
+  }
+
+  @Test
+  void countersCountOnceAndTheMappersOrderSpoilsNothing() throws IOException {
+    String mapper =
+        """
+        shuf | awk -F'\\t' '{ print $4 "\\t" 1; print "reporter:counter:scans,"ENVIRON["UNIT"]",1" > "/dev/stderr" }
+          END { print "mapped them all" > "/dev/stderr" }'""";
+    String sum = "awk -F'\\t' '{ n[$1] += $2 } END { for (key in n) print key \"\\t\" n[key] }'";
+    String reducer = "echo reporter:counter:reducers,run,1 >&2; " + sum;
+    Object[] options = {
+      "--combiner", sum, "--reducer", reducer, "--reducers", 3, "--env", "UNIT=lines"
+    };
+    stream("counts", mapper, options).succeeds();
+
+    Report job = pool.report().job("counts");
+    Report counters = new Report(job.json().required("counters"));
+    assertThat(counters.figure("scans.lines")).isEqualTo(shell("cat").size());
+    assertThat(counters.figure("reducers.run")).isEqualTo(3);
+    assertThat(job.json().required("notes")).isEmpty();
+    assertThat(pool.get("counts").files()).hasSize(3);
+    assertThat(lines(pool.get("counts"))).isEqualTo(shell("cut -f4 | sed 's/$/\\t1/' | %s", sum));
+    assertThat(pool.carpool("logs", "counts").succeeds().out()).contains("mapper: mapped them all");
+  }
+
+  @Test
+  void anyBytesAndLongLinesOfSeveralTablesComeThrough() throws IOException {
+    Path odd = Files.createDirectories(pool.folder().root().resolve("odd"));
+    String text =
+        "\377\376\tnot \300UTF-8\n\n\t\nnul\0\ta\tb\rc\r\n" + "long".repeat(2 << 20) + "\nend";
+    Files.writeString(odd.resolve("lines"), text, ISO_8859_1);
+    loadText(odd);
+    String mapper = "if [ $mapreduce_map_input_file = odd ]; then cat; else head -n 0; fi";
+    stream("odd", mapper, "--input", "odd", "--reducer", "cat").succeeds();
+
+    assertThat(lines(pool.get("odd"))).containsExactlyInAnyOrder(text.split("\n"));
+  }
+
+  @Test
+  void aFailingScriptFailsItsJobWithTheEndOfItsStderr() {
+    stream("broken", "seq 200000 >&2; env >&2; echo 'no such column' >&2; exit 3")
+        .failsSaying("ended with status 3", "no such column");
+    assertThat(pool.carpool("logs", "broken").out())
+        .contains("no such column")
+        .doesNotContain("CARPOOL");
+  }
+
+  @Test
+  void cancellingAJobEndsItsScriptsAndTheirChildren() {
+    String sleep = "sleep 900." + ProcessHandle.current().pid();
+    stream("stuck", sleep + " & " + sleep, "--detach").succeeds();
+    Meanwhile.await("the scripts to start", () -> isRunning(sleep));
+
+    pool.carpool("cancel", "stuck").succeeds();
+    Meanwhile.await("the scripts to end", () -> !isRunning(sleep));
+    pool.carpool("get", "stuck", pool.folder().root()).failsSaying("cancelled");
+  }
+
+  private static boolean isRunning(String command) {
+    return ProcessHandle.allProcesses()
+        .anyMatch(process -> process.info().commandLine().orElse("").endsWith("/" + command));
+  }
+
+  private void loadText(Path folder) {
+    pool.carpool("load", "--coding", 4, "--format", "text", folder.getFileName(), folder)
+        .succeeds();
+  }
+
+  private Outcome stream(String job, String mapper, Object... options) {
+    return pool.carpool(
+        "stream", job, "--coding", 4, "--input", "raw_scans", "--mapper", mapper, options);
+  }
+
+  /** What the pipeline makes of the scans, sorted. */
+  private List<String> shell(String pipeline, Object... arguments) throws IOException {
+    Path out = Files.createTempDirectory(pool.folder().root(), "shell");
+    String script = "export LC_ALL=C; cat %s/* | %s > %s/lines";
+    Outcome.ofShell(script.formatted(scans, pipeline.formatted(arguments), out)).succeeds();
+    return lines(new FileTree(out));
+  }
+
+  /** Sorted, with one char for each byte. */
+  private static List<String> lines(FileTree folder) throws IOException {
+    List<String> lines = new ArrayList<>();
+    for (Path part : folder.files()) {
+      List<String> pieces = List.of(Files.readString(part, ISO_8859_1).split("\n", -1));
+      lines.addAll(pieces.subList(0, pieces.size() - 1));
+    }
+    lines.sort(null);
+    return lines;
+  }
+}
