@@ -44,6 +44,11 @@ final class Admission {
     this.overridden = overridden;
   }
 
+  /** For a member whose log is known to have reached its floor: it accepts any leader. */
+  Admission settled() {
+    return new Admission(self, List.of(self), false, ask, () -> false);
+  }
+
   /** The members that have not answered since we started. */
   synchronized List<Integer> unheard() {
     return others.stream().filter(member -> !answers.containsKey(member)).toList();

@@ -6,6 +6,7 @@ import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.curator.framework.CuratorFramework;
@@ -24,38 +25,40 @@ import org.apache.zookeeper.server.auth.DigestAuthenticationProvider;
 /**
  * How a client reaches the pool's ZooKeeper.
  *
+ * @param servers gives a connect string, which changes when a keeper is replaced
  * @param root the pool's subtree
  * @param login for ZooKeeper's digest scheme, or null where TLS already keeps strangers out
  */
-record Ensemble(String connectString, String root, ZKClientConfig config, String login) {
+record Ensemble(Supplier<String> servers, String root, ZKClientConfig config, String login) {
   static final int SESSION_TIMEOUT_MILLIS = 6_000;
 
   /** Only long lists of children come near this. */
   private static final int MAX_REPLY_BYTES = 16 << 20;
 
-  static Ensemble of(PoolSpec spec, PoolSecret secret) {
-    if (spec.externalZooKeeper() != null) {
-      return external(spec, secret);
-    }
-    return embedded(
-        spec.keepers().stream()
-            .map(id -> KeeperPort.CLIENT.hostAndPort(spec.node(id)))
-            .collect(Collectors.joining(",")),
-        secret);
+  static Ensemble of(Supplier<PoolSpec> spec, PoolSecret secret) {
+    return spec.get().externalZooKeeper() != null
+        ? external(spec.get(), secret)
+        : embedded(() -> keepersOf(spec.get()), secret);
   }
 
-  static Ensemble embedded(String connectString, PoolSecret secret) {
+  private static String keepersOf(PoolSpec spec) {
+    return spec.keepers().stream()
+        .map(id -> KeeperPort.CLIENT.hostAndPort(spec.node(id)))
+        .collect(Collectors.joining(","));
+  }
+
+  static Ensemble embedded(Supplier<String> servers, PoolSecret secret) {
     ZKClientConfig config = baseConfig();
     config.setProperty(ZKClientConfig.ENABLE_CLIENT_SASL_KEY, "false");
     Tls.configureClient(config, secret);
-    return new Ensemble(connectString, "/carpool", config, null);
+    return new Ensemble(servers, "/carpool", config, null);
   }
 
   /** TLS and SASL are the operator's to set, by ZooKeeper's own system properties. */
   private static Ensemble external(PoolSpec spec, PoolSecret secret) {
     String password = Base64.getEncoder().encodeToString(secret.derive("zookeeper login"));
     return new Ensemble(
-        spec.externalZooKeeper(),
+        spec::externalZooKeeper,
         Paths.of("", "carpool-" + spec.id()),
         baseConfig(),
         "carpool:" + password);
@@ -67,12 +70,16 @@ record Ensemble(String connectString, String root, ZKClientConfig config, String
     return config;
   }
 
+  String connectString() {
+    return servers.get();
+  }
+
   /** The same pool, through each one of the servers. */
   List<Ensemble> eachServerAlone() {
-    String[] serversAndChroot = connectString.split("/", 2);
+    String[] serversAndChroot = connectString().split("/", 2);
     String chroot = serversAndChroot.length > 1 ? "/" + serversAndChroot[1] : "";
     return Stream.of(serversAndChroot[0].split(","))
-        .map(server -> new Ensemble(server.strip() + chroot, root, config, login))
+        .map(server -> new Ensemble(() -> server.strip() + chroot, root, config, login))
         .toList();
   }
 
@@ -80,7 +87,7 @@ record Ensemble(String connectString, String root, ZKClientConfig config, String
   CuratorFramework newClient() {
     CuratorFrameworkFactory.Builder builder =
         CuratorFrameworkFactory.builder()
-            .connectString(connectString)
+            .connectString(connectString())
             .zookeeperFactory(
                 (hosts, timeoutMillis, watcher, readOnly) ->
                     new ZooKeeper(hosts, timeoutMillis, watcher, readOnly, hostProvider(), config))
@@ -96,8 +103,8 @@ record Ensemble(String connectString, String root, ZKClientConfig config, String
 
   private HostProvider hostProvider() {
     return login == null
-        ? new KeeperHosts(connectString)
-        : new StaticHostProvider(new ConnectStringParser(connectString).getServerAddresses());
+        ? new KeeperHosts(servers)
+        : new StaticHostProvider(new ConnectStringParser(connectString()).getServerAddresses());
   }
 
   /** Who may read and write what we create. */

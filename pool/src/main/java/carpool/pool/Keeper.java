@@ -24,17 +24,20 @@ public final class Keeper implements Closeable {
   private static final Duration MOST_PORT_WAIT = Duration.ofSeconds(10);
   private static final Duration PURGE_EVERY = Duration.ofMinutes(5);
 
-  private final PoolSpec spec;
   private final NodeSpec node;
   private final KeeperFolder folder;
   private final StatusPort status;
   private final CountDownLatch closed = new CountDownLatch(1);
   private final Thread supervisor = new Thread(this::supervise, "keeper");
+  private PoolSpec spec;
+  private volatile PoolSpec latest;
   private Admission admission;
+  private boolean hasServed;
   private volatile Peer peer;
 
   private Keeper(PoolSpec spec, NodeSpec node, PoolSecret secret) throws IOException {
     this.spec = spec;
+    this.latest = spec;
     this.node = node;
     folder = new KeeperFolder(node);
     status =
@@ -80,6 +83,11 @@ public final class Keeper implements Closeable {
     }
   }
 
+  /** Restarts the server, in the background, if the other keepers have changed. */
+  public void follow(PoolSpec news) {
+    latest = news;
+  }
+
   /** Whether this member has caught up and is in a quorum. */
   public boolean isServing() {
     Peer current = peer;
@@ -122,13 +130,19 @@ public final class Keeper implements Closeable {
         } catch (IOException | RuntimeException e) {
           LOG.error("keeper {} failed, and will start again", node.id(), e);
         }
-      } while (pause(RESTART_PAUSE));
+      } while (pause(isOutdated() ? Duration.ZERO : RESTART_PAUSE));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
   }
 
   private void runOnePeer() throws IOException, InterruptedException {
+    if (isOutdated()) {
+      spec = latest;
+      status.follow(spec);
+      // One that has served since it started knows that its disk is current, and need ask nobody.
+      admission = hasServed ? admission.settled() : newAdmission();
+    }
     Peer current = load();
     peer = current;
     try {
@@ -153,12 +167,13 @@ public final class Keeper implements Closeable {
       }
       LOG.warn("keeper {} cannot read its data, and will copy the others'", node.id(), e);
       folder.setAside();
+      hasServed = false;
       admission = newAdmission();
       return Peer.load(spec, node, folder, admission);
     }
   }
 
-  /** Returns false if we were closed first. */
+  /** Returns false if we were closed first, or the keepers changed. */
   private boolean awaitFloor() throws InterruptedException {
     long remindAt = System.nanoTime() + REMIND_EVERY.toNanos();
     while (admission.floor().isEmpty()) {
@@ -169,7 +184,7 @@ public final class Keeper implements Closeable {
             admission.unheard());
         remindAt += REMIND_EVERY.toNanos();
       }
-      if (!pause(POLL)) {
+      if (!pause(POLL) || isOutdated()) {
         return false;
       }
     }
@@ -178,11 +193,12 @@ public final class Keeper implements Closeable {
 
   private void tend(Peer current) throws IOException, InterruptedException {
     long purgeAt = System.nanoTime();
-    while (pause(POLL)) {
+    while (pause(POLL) && !isOutdated()) {
       if (!current.isHealthy()) {
         throw new IOException("ZooKeeper's server stopped; is its disk full?");
       }
       if (current.isServing()) {
+        hasServed = true;
         folder.caughtUp();
         if (System.nanoTime() - purgeAt > 0) {
           folder.purge();
@@ -190,6 +206,10 @@ public final class Keeper implements Closeable {
         }
       }
     }
+  }
+
+  private boolean isOutdated() {
+    return latest.changes().ofKeepers() > spec.changes().ofKeepers();
   }
 
   /** Returns false if we are closed. */

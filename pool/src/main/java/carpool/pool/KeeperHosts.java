@@ -3,10 +3,10 @@ package carpool.pool;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.List;
+import java.util.Random;
+import java.util.function.Supplier;
 import org.apache.zookeeper.client.ConnectStringParser;
 import org.apache.zookeeper.client.HostProvider;
 
@@ -17,24 +17,23 @@ import org.apache.zookeeper.client.HostProvider;
 final class KeeperHosts implements HostProvider {
   private static final String CERTIFIED_NAME = "carpool";
 
-  private final List<InetSocketAddress> keepers;
-  private int next;
+  private final Supplier<String> connectString;
+  private int turn = new Random().nextInt(Short.MAX_VALUE);
 
-  KeeperHosts(String connectString) {
-    keepers = new ArrayList<>(new ConnectStringParser(connectString).getServerAddresses());
-    Collections.shuffle(keepers);
+  KeeperHosts(Supplier<String> connectString) {
+    this.connectString = connectString;
   }
 
   @Override
   public int size() {
-    return keepers.size();
+    return keepers().size();
   }
 
   /** Does not pause after a round: the client already waits up to a second between any two. */
   @Override
   public synchronized InetSocketAddress next(long spinDelayMillis) {
-    InetSocketAddress keeper = keepers.get(next);
-    next = (next + 1) % keepers.size();
+    List<InetSocketAddress> keepers = keepers();
+    InetSocketAddress keeper = keepers.get(Math.floorMod(turn++, keepers.size()));
     try {
       byte[] address = InetAddress.getByName(keeper.getHostString()).getAddress();
       return new InetSocketAddress(
@@ -47,10 +46,14 @@ final class KeeperHosts implements HostProvider {
   @Override
   public void onConnected() {}
 
-  /** The keepers never change. */
+  /** Each turn looks the keepers up afresh. */
   @Override
   public boolean updateServerList(
       Collection<InetSocketAddress> servers, InetSocketAddress current) {
     return false;
+  }
+
+  private List<InetSocketAddress> keepers() {
+    return new ConnectStringParser(connectString.get()).getServerAddresses();
   }
 }

@@ -69,10 +69,16 @@ final class Paths {
   /** The ids of the nights in the {@link History}. */
   static final String KEPT_NIGHTS = LAST + "/nights";
 
+  /** The {@link PoolSpec}, once it has changed. */
+  static final String LINEUP = LAST + "/lineup";
+
+  /** By node: see {@link StandIns}. */
+  static final String STAND_INS = "/stand-ins";
+
   static final List<String> FOLDERS =
       List.of(
           TABLES, JOBS, TEXTS, OUTPUTS, TAGS, NIGHTS, DECIDED, EPOCHS, DRIVERS, TERMS, LEADERS,
-          LIVE, DRIVING, PARTS, STAGED, RECEIPTS, LEASES, LAST, REPLACED, LOGS, PLANNING);
+          LIVE, DRIVING, PARTS, STAGED, RECEIPTS, LEASES, LAST, REPLACED, LOGS, PLANNING, STAND_INS);
 
   private Paths() {}
 

@@ -20,7 +20,7 @@ public final class Pool implements Closeable {
   private static final Duration FIRST_PROBE_AFTER = Duration.ofSeconds(2);
   private static final int PROBE_TIMEOUT_MILLIS = 4_000;
 
-  private final PoolSpec spec;
+  private final KnownSpec spec;
   private final PoolSecret secret;
   private final Session session;
   private final Writer writer;
@@ -29,8 +29,10 @@ public final class Pool implements Closeable {
   private final Journal journal;
   private final Membership membership;
   private final Holdings holdings;
+  private final Lineup lineup;
+  private final StandIns standIns;
 
-  Pool(PoolSpec spec, PoolSecret secret, Session session) {
+  Pool(KnownSpec spec, PoolSecret secret, Session session) {
     this.spec = spec;
     this.secret = secret;
     this.session = session;
@@ -42,6 +44,8 @@ public final class Pool implements Closeable {
     catalog = new Catalog(session, documents, watches, tables);
     journal = new Journal(session, documents, watches, store);
     membership = new Membership(session, documents, watches);
+    lineup = new Lineup(session, documents, watches, spec);
+    standIns = new StandIns(documents);
     holdings = new Holdings(session, documents, store, tables);
   }
 
@@ -51,9 +55,11 @@ public final class Pool implements Closeable {
    * @throws UserError if the folder holds no pool
    */
   public static Pool open(Path poolDir) {
-    PoolSpec spec = PoolSpec.read(poolDir);
+    KnownSpec spec = new KnownSpec(poolDir);
     PoolSecret secret = loadSecret(PoolSpec.secretDir(poolDir));
-    return new Pool(spec, secret, new Session(Ensemble.of(spec, secret), PATIENCE));
+    Pool pool = new Pool(spec, secret, new Session(Ensemble.of(spec, secret), PATIENCE));
+    pool.lineup.follow(latest -> {});
+    return pool;
   }
 
   /**
@@ -68,7 +74,7 @@ public final class Pool implements Closeable {
         throw new UnavailableException(
             "the pool in " + poolDir + " is not running: start it with `carpool up`", null);
       }
-      pool.session.id();
+      pool.lineup.fresh();
       return pool;
     } catch (RuntimeException e) {
       pool.close();
@@ -76,8 +82,17 @@ public final class Pool implements Closeable {
     }
   }
 
+  /** The latest that this process knows, which follows changes within moments. Never blocks. */
   public PoolSpec spec() {
-    return spec;
+    return spec.get();
+  }
+
+  public Lineup lineup() {
+    return lineup;
+  }
+
+  public StandIns standIns() {
+    return standIns;
   }
 
   public PoolSecret secret() {
@@ -86,7 +101,7 @@ public final class Pool implements Closeable {
 
   /** Calls to the pool's nodes, from the given address or any. The caller closes them. */
   public TcpCalls newCalls(InetAddress bindOrNull) {
-    return new TcpCalls(secret, bindOrNull, node -> spec.node(node).socketAddress());
+    return new TcpCalls(secret, bindOrNull, node -> spec().addressOf(node));
   }
 
   public Catalog catalog() {
@@ -129,8 +144,8 @@ public final class Pool implements Closeable {
 
   /** Silence proves nothing: this machine may be the one that is cut off. */
   private boolean allKeepersAreDown() {
-    return !spec.keepers().isEmpty()
-        && spec.keepers().stream().map(spec::node).allMatch(Pool::refuses);
+    return !spec().keepers().isEmpty()
+        && spec().keepers().stream().map(spec()::node).allMatch(Pool::refuses);
   }
 
   private static boolean refuses(NodeSpec keeper) {

@@ -18,11 +18,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.Objects;
+import java.util.Optional;
 
 /**
- * The pool as its operator described it: {@code pool.json} in the pool's folder.
+ * The pool as its operator described it and has since changed it: {@code pool.json} in the pool's
+ * folder. {@link Pool#spec} has the latest.
  *
- * @param nodes in order of their ids, from 0
+ * @param nodes in order of their ids, which have gaps where nodes have retired
  * @param keepers the nodes whose daemons embed ZooKeeper; empty with an external ensemble
  * @param externalZooKeeper a connect string, or null
  * @param multicast false where the network has none
@@ -34,7 +37,8 @@ public record PoolSpec(
     String externalZooKeeper,
     String multicastAddress,
     int multicastPort,
-    boolean multicast)
+    boolean multicast,
+    Changes changes)
     implements Serializable {
 
   private static final int KEEPERS = 3;
@@ -42,11 +46,32 @@ public record PoolSpec(
   public PoolSpec {
     nodes = List.copyOf(nodes);
     keepers = List.copyOf(keepers);
-    for (int i = 0; i < nodes.size(); i++) {
-      if (nodes.get(i).id() != i) {
-        throw new IllegalArgumentException("node ids must count from 0, in order");
+    changes = Objects.requireNonNullElse(changes, Changes.NONE);
+    for (int i = 1; i < nodes.size(); i++) {
+      if (nodes.get(i).id() <= nodes.get(i - 1).id()) {
+        throw new IllegalArgumentException("node ids must ascend");
       }
     }
+  }
+
+  /** A pool that has not changed yet. */
+  public PoolSpec(
+      String id,
+      List<NodeSpec> nodes,
+      List<Integer> keepers,
+      String externalZooKeeper,
+      String multicastAddress,
+      int multicastPort,
+      boolean multicast) {
+    this(
+        id,
+        nodes,
+        keepers,
+        externalZooKeeper,
+        multicastAddress,
+        multicastPort,
+        multicast,
+        Changes.NONE);
   }
 
   public static Path file(Path poolDir) {
@@ -93,25 +118,83 @@ public record PoolSpec(
   public static List<Integer> chooseKeepers(List<NodeSpec> nodes) {
     List<NodeSpec> chosen = new ArrayList<>();
     List<NodeSpec> left = new ArrayList<>(nodes);
-    int medianCores = nodes.stream().map(NodeSpec::cores).sorted().toList().get(nodes.size() / 2);
     while (chosen.size() < (nodes.size() < KEEPERS ? 1 : KEEPERS)) {
-      left.sort(
-          Comparator.comparingLong(
-                  (NodeSpec n) -> chosen.stream().filter(c -> c.host().equals(n.host())).count())
-              .thenComparingLong(n -> chosen.stream().filter(c -> c.pod() == n.pod()).count())
-              .thenComparingInt(n -> Math.abs(n.cores() - medianCores)));
+      left.sort(fitnessAsKeeper(nodes, chosen));
       chosen.add(left.remove(0));
     }
     return chosen.stream().map(NodeSpec::id).sorted().toList();
   }
 
-  public PoolSpec withoutMulticast() {
-    return new PoolSpec(
-        id, nodes, keepers, externalZooKeeper, multicastAddress, multicastPort, false);
+  /** The nodes that could take the place of a keeper that drains, best first. */
+  public List<NodeSpec> spareKeepers() {
+    List<NodeSpec> staying = keepers.stream().filter(this::takesWork).map(this::node).toList();
+    return nodes.stream()
+        .filter(node -> takesWork(node.id()) && !keepers.contains(node.id()))
+        .sorted(fitnessAsKeeper(nodes, staying))
+        .toList();
   }
 
+  private static Comparator<NodeSpec> fitnessAsKeeper(List<NodeSpec> all, List<NodeSpec> chosen) {
+    int medianCores = all.stream().map(NodeSpec::cores).sorted().toList().get(all.size() / 2);
+    return Comparator.comparingLong(
+            (NodeSpec n) -> chosen.stream().filter(c -> c.host().equals(n.host())).count())
+        .thenComparingLong(n -> chosen.stream().filter(c -> c.pod() == n.pod()).count())
+        .thenComparingInt(n -> Math.abs(n.cores() - medianCores));
+  }
+
+  PoolSpec with(List<NodeSpec> newNodes, List<Integer> newKeepers, Changes newChanges) {
+    return new PoolSpec(
+        id,
+        newNodes,
+        newKeepers,
+        externalZooKeeper,
+        multicastAddress,
+        multicastPort,
+        multicast,
+        newChanges);
+  }
+
+  public PoolSpec withoutMulticast() {
+    return new PoolSpec(
+        id, nodes, keepers, externalZooKeeper, multicastAddress, multicastPort, false, changes);
+  }
+
+  /** Also one that has retired, since old records may name it. */
   public NodeSpec node(int id) {
-    return nodes.get(id);
+    return present(id)
+        .or(() -> changes.retired().stream().filter(node -> node.id() == id).findAny())
+        .orElseThrow(() -> new IllegalArgumentException("the pool has no node " + id));
+  }
+
+  /** Whether the node is in the pool, draining or not. */
+  public boolean has(int id) {
+    return present(id).isPresent();
+  }
+
+  /** Whether the node may be given new work and new copies. */
+  public boolean takesWork(int id) {
+    return has(id) && !changes.draining().contains(id);
+  }
+
+  /** Unresolved for a node that is not in the pool: another may have its address by now. */
+  public InetSocketAddress addressOf(int id) {
+    return present(id)
+        .map(NodeSpec::socketAddress)
+        .orElseGet(() -> InetSocketAddress.createUnresolved("absent.invalid", 0));
+  }
+
+  public int nextId() {
+    return nodes.size() + changes.retired().size();
+  }
+
+  /** A node is at its id in the list, less one for each before it that has retired. */
+  private Optional<NodeSpec> present(int id) {
+    for (int i = Math.min(id, nodes.size() - 1); i >= 0 && nodes.get(i).id() >= id; i--) {
+      if (nodes.get(i).id() == id) {
+        return Optional.of(nodes.get(i));
+      }
+    }
+    return Optional.empty();
   }
 
   /** In ascending order. */

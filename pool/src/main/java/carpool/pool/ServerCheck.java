@@ -22,7 +22,7 @@ public record ServerCheck(String server, String problem, double writeMillis, int
   /** Of every server, side by side. Embedded ones are in the order of {@link PoolSpec#keepers}. */
   public static List<ServerCheck> ofAll(PoolSpec spec, PoolSecret secret) {
     List<CompletableFuture<ServerCheck>> checks =
-        Ensemble.of(spec, secret).eachServerAlone().stream()
+        Ensemble.of(() -> spec, secret).eachServerAlone().stream()
             .map(
                 one ->
                     CompletableFuture.supplyAsync(() -> of(one), work -> new Thread(work).start()))

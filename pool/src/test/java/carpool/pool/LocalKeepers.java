@@ -78,6 +78,10 @@ final class LocalKeepers implements AutoCloseable {
     running.put(id, Keeper.start(spec, id, secret));
   }
 
+  void start(int id, PoolSpec changed) {
+    running.put(id, Keeper.start(changed, id, secret));
+  }
+
   void stop(int id) {
     running.remove(id).close();
   }
@@ -120,7 +124,10 @@ final class LocalKeepers implements AutoCloseable {
   /** A client of one keeper, or of a wire that leads to it. */
   Pool connect(String hostAndPort, Duration patience) {
     return track(
-        new Pool(spec, secret, new Session(Ensemble.embedded(hostAndPort, secret), patience)));
+        new Pool(
+            new KnownSpec(dir),
+            secret,
+            new Session(Ensemble.embedded(() -> hostAndPort, secret), patience)));
   }
 
   Pool connect(Wire wire) {

@@ -28,7 +28,7 @@ abstract class OneKeeper {
   }
 
   Session newSession() {
-    return new Session(Ensemble.of(keepers.spec, keepers.secret), Duration.ofSeconds(60));
+    return new Session(Ensemble.of(() -> keepers.spec, keepers.secret), Duration.ofSeconds(60));
   }
 
   long bytesOnWire(Runnable action) {

@@ -1,0 +1,30 @@
+package carpool.pool;
+
+import java.io.Serializable;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What has become of a pool's nodes since it was made.
+ *
+ * @param count of all changes, so that the newer of two descriptions is known
+ * @param ofKeepers how many of them changed the keepers
+ * @param draining nodes that still serve what they have, and are given nothing new
+ * @param heirs for each node that is or was being replaced, the one that takes its place
+ * @param retired nodes that have left. Their ids are never used again.
+ */
+public record Changes(
+    int count,
+    int ofKeepers,
+    List<Integer> draining,
+    Map<Integer, Integer> heirs,
+    List<NodeSpec> retired)
+    implements Serializable {
+  static final Changes NONE = new Changes(0, 0, List.of(), Map.of(), List.of());
+
+  public Changes {
+    draining = List.copyOf(draining);
+    heirs = Map.copyOf(heirs);
+    retired = List.copyOf(retired);
+  }
+}

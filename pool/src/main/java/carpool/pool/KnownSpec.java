@@ -1,0 +1,70 @@
+package carpool.pool;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The newest description of the pool that this process has seen, and its copy on this machine. */
+final class KnownSpec implements Supplier<PoolSpec> {
+  private static final Logger LOG = LoggerFactory.getLogger(KnownSpec.class);
+  private static final int LOCK_TRIES = 100;
+  private static final long LOCK_PAUSE_NANOS = 20_000_000;
+
+  private final Path poolDir;
+  private volatile PoolSpec spec;
+
+  KnownSpec(Path poolDir) {
+    this.poolDir = poolDir;
+    spec = PoolSpec.read(poolDir);
+  }
+
+  @Override
+  public PoolSpec get() {
+    return spec;
+  }
+
+  /** Takes the nodes and keepers of a newer description, and returns the newest. */
+  synchronized PoolSpec learn(PoolSpec newsOrNull) {
+    if (newsOrNull != null && newsOrNull.changes().count() > spec.changes().count()) {
+      save(poolDir, newsOrNull);
+      spec = withNodesOf(newsOrNull, spec);
+    }
+    return spec;
+  }
+
+  /** The other settings stay this machine's, so that its operator can change them. */
+  private static PoolSpec withNodesOf(PoolSpec news, PoolSpec own) {
+    return own.with(news.nodes(), news.keepers(), news.changes());
+  }
+
+  /** Synchronized, because a file's lock does not keep threads apart. */
+  private static synchronized void save(Path poolDir, PoolSpec news) {
+    try (FileChannel lock =
+        FileChannel.open(
+            poolDir.resolve("pool.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      awaitLock(lock);
+      PoolSpec saved = PoolSpec.read(poolDir);
+      if (saved.changes().count() < news.changes().count()) {
+        withNodesOf(news, saved).write(poolDir);
+      }
+    } catch (IOException | UncheckedIOException | UserError e) {
+      LOG.warn("cannot bring {} up to date: {}", PoolSpec.file(poolDir), e.toString());
+    }
+  }
+
+  /** Not for long: its holder may be paused. */
+  private static void awaitLock(FileChannel lock) throws IOException {
+    for (int tries = 0; lock.tryLock() == null; tries++) {
+      if (tries == LOCK_TRIES) {
+        throw new IOException("another process has locked it");
+      }
+      LockSupport.parkNanos(LOCK_PAUSE_NANOS);
+    }
+  }
+}

@@ -1,0 +1,170 @@
+package carpool.pool;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * The pool's nodes and keepers as they are now. ZooKeeper has the truth from the first change on.
+ * Each machine's {@code pool.json} is a copy that finds the way there, and is kept up to date by
+ * whichever of its processes learns of a change first. Thread-safe.
+ */
+public final class Lineup {
+  private final Session session;
+  private final Documents documents;
+  private final Watches watches;
+  private final KnownSpec known;
+
+  Lineup(Session session, Documents documents, Watches watches, KnownSpec known) {
+    this.session = session;
+    this.documents = documents;
+    this.watches = watches;
+    this.known = known;
+  }
+
+  /** At least as new as this call. */
+  public PoolSpec fresh() {
+    session.barrier();
+    return known.learn(read().value());
+  }
+
+  /** The listener runs once ZooKeeper has answered, and then after changes. Never blocks. */
+  public Subscription follow(Consumer<PoolSpec> listener) {
+    return watches.on(Paths.LINEUP).subscribe(() -> listener.accept(known.learn(read().value())));
+  }
+
+  /**
+   * Adds a node, unless one has its name already.
+   *
+   * @param node makes it, with {@link PoolSpec#nextId}, or refuses by throwing; may run repeatedly
+   */
+  public PoolSpec add(String name, Function<PoolSpec, NodeSpec> node) {
+    return change(
+        (pool, draft) -> {
+          if (pool.nodes().stream().noneMatch(other -> other.name().equals(name))) {
+            draft.nodes.add(node.apply(pool));
+          }
+        });
+  }
+
+  /**
+   * Marks a node as draining.
+   *
+   * @throws UserError if the pool cannot do without it
+   */
+  public PoolSpec drain(int node, Optional<Integer> heir) {
+    return change(
+        (pool, draft) -> {
+          if (pool.takesWork(node)) {
+            requireSpare(pool, pool.node(node));
+            draft.draining.add(node);
+          }
+          heir.ifPresent(id -> draft.heirs.put(node, id));
+        });
+  }
+
+  /** Gives a draining node work again. What has moved stays where it is. */
+  public PoolSpec keep(int node) {
+    return change(
+        (pool, draft) -> {
+          draft.draining.remove(Integer.valueOf(node));
+          draft.heirs.remove(node);
+        });
+  }
+
+  /**
+   * Puts one keeper in another's place. The two that stay must have been seen to serve under {@code
+   * seen}: two changes that overlapped could leave two quorums with no member in common.
+   */
+  public PoolSpec moveKeeper(PoolSpec seen, int from, int to) {
+    return change(
+        (pool, draft) -> {
+          if (!pool.keepers().equals(seen.keepers()) || !pool.takesWork(to)) {
+            throw new UserError("another command is changing the pool's keepers: try again.");
+          }
+          draft.keepers.set(draft.keepers.indexOf(from), to);
+        });
+  }
+
+  /** Takes a draining node out for good. It must be no keeper, and should hold nothing. */
+  public PoolSpec retire(int node) {
+    return change(
+        (pool, draft) -> {
+          if (pool.takesWork(node) || pool.keepers().contains(node)) {
+            throw new UserError("the drain of " + pool.node(node).name() + " was called off.");
+          }
+          if (draft.draining.remove(Integer.valueOf(node))) {
+            draft.nodes.remove(pool.node(node));
+            draft.retired.add(pool.node(node));
+          }
+        });
+  }
+
+  private static void requireSpare(PoolSpec pool, NodeSpec node) {
+    String remedy = ". First `carpool add` a node, or use `carpool replace`.";
+    if (pool.nodesOf(node.pod()).stream().filter(other -> pool.takesWork(other.id())).count() < 3) {
+      throw new UserError(
+          "without " + node.name() + " its pod could not keep two copies of anything" + remedy);
+    }
+    if (pool.keepers().equals(List.of(node.id()))) {
+      throw new UserError(
+          node.name()
+              + " is the pool's only keeper, which cannot move. Copy its folder to a machine with"
+              + " the same address instead.");
+    }
+    if (pool.keepers().contains(node.id()) && pool.spareKeepers().isEmpty()) {
+      throw new UserError("no other node could keep ZooKeeper for " + node.name() + remedy);
+    }
+  }
+
+  private PoolSpec change(BiConsumer<PoolSpec, Draft> edit) {
+    session.barrier();
+    return known.learn(
+        documents.transact(
+            null,
+            transaction -> {
+              Document<PoolSpec> current = read();
+              PoolSpec before = known.learn(current.value());
+              Draft draft = new Draft(before);
+              edit.accept(before, draft);
+              PoolSpec after = draft.toSpec(before.changes().count());
+              if (!after.equals(before)) {
+                after = draft.toSpec(before.changes().count() + 1);
+                transaction.put(current, after);
+              }
+              return after;
+            }));
+  }
+
+  private Document<PoolSpec> read() {
+    return documents.read(Paths.LINEUP, PoolSpec.class);
+  }
+
+  private static final class Draft {
+    private final PoolSpec before;
+    final List<NodeSpec> nodes;
+    final List<Integer> keepers;
+    final List<Integer> draining;
+    final Map<Integer, Integer> heirs;
+    final List<NodeSpec> retired;
+
+    Draft(PoolSpec before) {
+      this.before = before;
+      nodes = new ArrayList<>(before.nodes());
+      keepers = new ArrayList<>(before.keepers());
+      draining = new ArrayList<>(before.changes().draining());
+      heirs = new HashMap<>(before.changes().heirs());
+      retired = new ArrayList<>(before.changes().retired());
+    }
+
+    PoolSpec toSpec(int count) {
+      int ofKeepers = before.changes().ofKeepers() + (keepers.equals(before.keepers()) ? 0 : 1);
+      return before.with(nodes, keepers, new Changes(count, ofKeepers, draining, heirs, retired));
+    }
+  }
+}

@@ -1,0 +1,100 @@
+package carpool.pool;
+
+import static carpool.pool.LocalKeepers.await;
+import static carpool.pool.LocalKeepers.sleep;
+import static carpool.pool.Samples.table;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Nodes 0 to 2 are the keepers at first, and 3 and 4 are spare. */
+class LineupTest {
+  private LocalKeepers keepers;
+  private Pool pool;
+
+  @BeforeEach
+  void start(@TempDir Path dir) throws IOException {
+    keepers = new LocalKeepers(dir, 5).startAll();
+    pool = keepers.connect();
+  }
+
+  @AfterEach
+  void stop() {
+    keepers.close();
+  }
+
+  @Test
+  void aChangeReachesOtherProcessesAndAnOldPoolFile() {
+    Pool other = keepers.connect();
+    pool.lineup().drain(3, Optional.empty());
+    pool.lineup().retire(3);
+    pool.lineup().add("new", LineupTest::newNode);
+    PoolSpec changed = pool.lineup().add("new", LineupTest::newNode);
+
+    assertThat(changed.nodes()).extracting(NodeSpec::id).containsExactly(0, 1, 2, 4, 5);
+    assertThat(changed.node(3).name()).isEqualTo("n3");
+    assertThat(changed.addressOf(3).isUnresolved()).isTrue();
+    await("the other process knows", () -> other.spec().equals(changed));
+    keepers.spec.write(keepers.dir);
+    keepers.connect();
+    assertThat(PoolSpec.read(keepers.dir)).isEqualTo(changed);
+  }
+
+  @Test
+  void aKeeperThatNoNodeCanReplaceIsNotDrained() {
+    pool.lineup().drain(3, Optional.empty());
+    pool.lineup().drain(4, Optional.empty());
+
+    assertThatThrownBy(() -> pool.lineup().drain(0, Optional.empty()))
+        .isInstanceOf(UserError.class)
+        .hasMessageContaining("keep ZooKeeper");
+    pool.lineup().keep(4);
+    assertThat(pool.lineup().drain(0, Optional.empty()).takesWork(0)).isFalse();
+  }
+
+  @Test
+  void aNewKeeperWaitsUntilBothOthersHaveGivenUpTheOld() {
+    pool.catalog().commit(table("before", 2));
+    PoolSpec changed = pool.lineup().moveKeeper(pool.spec(), 0, 3);
+    keepers.start(3, changed);
+    keepers.keeper(1).follow(changed);
+    sleep(Duration.ofSeconds(4));
+    assertThat(keepers.keeper(3).isServing()).isFalse();
+
+    keepers.keeper(2).follow(changed);
+    await("the new keeper serves", keepers.keeper(3)::isServing);
+    keepers.stop(0);
+    keepers.stop(1);
+    pool.catalog().commit(table("after", 2));
+    assertThat(pool.catalog().tables()).extracting(Table::name).containsExactly("after", "before");
+  }
+
+  @Test
+  void aDeadKeeperIsReplacedAndCannotReturn() {
+    keepers.stop(0);
+    pool.catalog().commit(table("t", 2));
+    PoolSpec changed = pool.lineup().moveKeeper(pool.spec(), 0, 3);
+    keepers.keeper(1).follow(changed);
+    keepers.keeper(2).follow(changed);
+    keepers.start(3, changed);
+    keepers.awaitServing();
+
+    keepers.start(0);
+    sleep(Duration.ofSeconds(4));
+    assertThat(keepers.keeper(0).isServing()).isFalse();
+    assertThat(ServerCheck.ofAll(changed, keepers.secret)).hasSize(3).allMatch(ServerCheck::serves);
+    assertThat(keepers.connectTo(3).catalog().table("t")).contains(table("t", 2));
+  }
+
+  private static NodeSpec newNode(PoolSpec pool) {
+    return new NodeSpec(pool.nextId(), "new", "mid", 0, "host", "127.0.0.1", 9300, 2, 1, 1, "/");
+  }
+}
