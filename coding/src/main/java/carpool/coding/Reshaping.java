@@ -150,7 +150,8 @@ public record Reshaping(Layout layout, List<Chunk> chunks) {
     return chunks.stream().mapToLong(Chunk::bytes).sum();
   }
 
-  private Optional<Offer> offer(int index, int taker, Evenness evenness, IntFunction<String> hosts) {
+  private Optional<Offer> offer(
+      int index, int taker, Evenness evenness, IntFunction<String> hosts) {
     Chunk chunk = chunks.get(index);
     double relief = evenness.costOfAdding(chunk.holders, -chunk.bytes);
     return chunk.holders.stream()

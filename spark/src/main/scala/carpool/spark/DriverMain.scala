@@ -27,7 +27,7 @@ object DriverMain {
       if (crew.isPresent) (crew.get, crew.get.pods.asScala.toSeq.map(_.toInt))
       else (node, Seq(node.pod))
     val attempts = pods.map(pod => pod -> pool.journal.takeOver(pod))
-    LocalNode.serve(pool.spec.node)
+    LocalNode.serve(id => pool.spec.node(id))
     val session = SparkSession
       .builder()
       .appName("carpool")

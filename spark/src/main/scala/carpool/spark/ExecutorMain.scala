@@ -12,12 +12,13 @@ object ExecutorMain {
   def main(args: Array[String]): Unit = {
     Supervised.begin()
     val poolDir = Path.of(args(0))
-    val spec = PoolSpec.read(poolDir)
+    // Read afresh, because a crew's executor also serves nodes that are added later.
+    def specOf(node: Int) = PoolSpec.read(poolDir).node(node)
     val node = args(1).toIntOption
-    val site = node.fold[SparkSite](Crew.named(poolDir, args(1)).get)(spec.node)
+    val site = node.fold[SparkSite](Crew.named(poolDir, args(1)).get)(specOf)
     sys.props ++= Settings.security(PoolSecret.load(PoolSpec.secretDir(poolDir)))
     sys.props ++= Settings.executorAddresses(site)
-    LocalNode.serve(spec.node)
+    LocalNode.serve(specOf)
     Tasks.serve(args(2), node, site.address, site.cores)
   }
 }

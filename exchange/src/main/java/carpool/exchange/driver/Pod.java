@@ -8,8 +8,8 @@ import carpool.link.Meter;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -35,7 +35,9 @@ public final class Pod {
 
   private static final class State {
     Node node;
-    boolean isMember;
+    volatile boolean isMember;
+    volatile boolean hasRetired;
+    boolean isDraining;
     Reachability reachability;
     boolean hasExecutor;
     long lagMillis;
@@ -49,7 +51,7 @@ public final class Pod {
   private final Calls calls;
   private final RandomGenerator random;
   private final long epoch;
-  private final Map<Integer, State> states = new TreeMap<>();
+  private final Map<Integer, State> states = new ConcurrentSkipListMap<>();
   private final Meter control = new Meter();
   private Integer home;
   private boolean sharesAnExecutor;
@@ -88,6 +90,30 @@ public final class Pod {
     states.put(node.member.node(), state);
   }
 
+  /** Makes a node a member, unless it is known. Stages that start later give it its share. */
+  public void admit(Node node) {
+    if (!states.containsKey(node.member.node())) {
+      watch(node, true);
+      states.get(node.member.node()).reachability.beat();
+    }
+  }
+
+  /** A node that drains is given only the work that no other can do, and no copies. */
+  public void setDraining(int node, boolean isDraining) {
+    states.get(node).isDraining = isDraining;
+  }
+
+  boolean isDraining(int node) {
+    return states.get(node).isDraining;
+  }
+
+  /** From now on it is no member, and never reachable. Stages under way may still name it. */
+  public void retire(int node) {
+    states.get(node).isMember = false;
+    states.get(node).hasRetired = true;
+    states.get(node).reachability.end();
+  }
+
   public Loop loop() {
     return loop;
   }
@@ -113,7 +139,7 @@ public final class Pod {
         .toList();
   }
 
-  List<Integer> membersAndNeighbours() {
+  public List<Integer> membersAndNeighbours() {
     return List.copyOf(states.keySet());
   }
 
@@ -139,7 +165,8 @@ public final class Pod {
     String host = states.get(one).node.host;
     return one != other
         && (!host.equals(states.get(other).node.host)
-            || states.values().stream().allMatch(state -> state.node.host.equals(host)));
+            || states.values().stream()
+                .allMatch(state -> state.hasRetired || state.node.host.equals(host)));
   }
 
   /** Does its daemon answer, and is it not known to be cut off from the others? */
@@ -195,7 +222,7 @@ public final class Pod {
   }
 
   public boolean isAvailable(int node) {
-    return canWork(node) && !isBenched(node);
+    return canWork(node) && !isBenched(node) && !isDraining(node);
   }
 
   private boolean isBenched(int node) {

@@ -160,7 +160,8 @@ public final class Publication implements Dispatch.Listener<Part> {
             .filter(node -> pod.isReachable(node) && !progress.refused.contains(node))
             .filter(node -> pod.areApart(held.holders.get(0), node))
             .min(
-                Comparator.comparing((Integer node) -> !pod.isAvailable(node))
+                Comparator.comparing(pod::isDraining)
+                    .thenComparing(node -> !pod.isAvailable(node))
                     .thenComparing(n -> copiedBytesByNode.getOrDefault(n, 0L) / pod.capacity(n)));
     if (choice.isEmpty()) {
       waitForRoom(held.input);

@@ -25,6 +25,7 @@ final class Reachability {
   private boolean answering = true;
   private boolean pinging;
   private boolean cutOff;
+  private boolean ended;
   private int outages;
   private CompletableFuture<Void> examination = CompletableFuture.completedFuture(null);
 
@@ -38,8 +39,11 @@ final class Reachability {
     this.meter = meter;
   }
 
-  /** Call once: it goes on for ever. */
+  /** Call once: it goes on until {@link #end}. */
   void beat() {
+    if (ended) {
+      return;
+    }
     pod.loop().schedule(BEAT_MILLIS, this::beat);
     if (pinging) {
       silentBeats++;
@@ -49,6 +53,10 @@ final class Reachability {
     pod.call(node, new Request.Ping(epoch), meter)
         .thenApply(answer -> new WireReader(answer).bool())
         .whenComplete((knewUs, failure) -> pinged(failure == null, failure == null && knewUs));
+  }
+
+  void end() {
+    ended = true;
   }
 
   private void pinged(boolean answered, boolean knewUs) {
@@ -62,7 +70,7 @@ final class Reachability {
   }
 
   boolean isReachable() {
-    return answering && silentBeats < SUSPECT_AFTER_BEATS && !cutOff;
+    return answering && silentBeats < SUSPECT_AFTER_BEATS && !cutOff && !ended;
   }
 
   int outages() {
@@ -100,7 +108,7 @@ final class Reachability {
       LOG.warn("{} {} its peers", pod.name(node), isCutOff ? "is cut off from" : "again reaches");
     }
     cutOff = isCutOff;
-    if (cutOff) {
+    if (cutOff && !ended) {
       pod.loop().schedule(EXAMINE_AGAIN_MILLIS, this::examine);
     }
   }

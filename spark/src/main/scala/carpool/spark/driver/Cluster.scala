@@ -5,7 +5,7 @@ import scala.jdk.CollectionConverters._
 
 import carpool.exchange.driver.{Loop, Pod}
 import carpool.node.{MulticastCheck, StoreClient}
-import carpool.pool.{Attempt, NodeSpec, Pool}
+import carpool.pool.{Attempt, NodeSpec, Pool, PoolSpec}
 import org.apache.spark.scheduler.carpool.PinnedCluster
 import org.apache.spark.internal.Logging
 import org.apache.spark.sql.SparkSession
@@ -20,8 +20,11 @@ final class Cluster(val driver: Driver, val podId: Int, val attempt: Attempt) {
   val store: StoreClient = driver.store
   val multicast: MulticastCheck = driver.multicast
 
-  val nodes: Seq[NodeSpec] = pool.spec.nodesOf(podId).asScala.toSeq
-  val cores: Int = nodes.map(_.cores).sum
+  @volatile private var members = pool.spec.nodesOf(podId).asScala.toSeq
+
+  /** From any thread. They change as nodes are added and retired. */
+  def nodes: Seq[NodeSpec] = members
+  def cores: Int = nodes.map(_.cores).sum
 
   val loop: Loop = Loop.onThread(s"pod-$podId")
   val pod = new Pod(
@@ -55,6 +58,16 @@ final class Cluster(val driver: Driver, val podId: Int, val attempt: Attempt) {
     else new scala.util.Random(podId).shuffle(elsewhere).distinctBy(_.host).take(Cluster.Neighbours)
   }
 
+  private def follow(spec: PoolSpec): Unit = {
+    val now = spec.nodesOf(podId).asScala.toSeq
+    now.foreach(node => pod.admit(Cluster.seen(node)))
+    pod.membersAndNeighbours.forEach { node =>
+      if (spec.has(node)) pod.setDraining(node, !spec.takesWork(node)) else pod.retire(node)
+    }
+    members = now
+  }
+
+  pool.lineup.follow(spec => loop.execute(() => follow(spec)))
   loop.execute(() => driver.home.fold(pod.shareAnExecutor())(node => pod.setHome(node.id)))
 
   every(Cluster.ExecutorPollMillis) {

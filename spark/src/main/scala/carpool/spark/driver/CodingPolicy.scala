@@ -18,7 +18,7 @@ private final class CodingPolicy(cluster: Cluster) {
   import CodingPolicy._
   import cluster.onLoop
 
-  private val keyShares = cluster.nodes
+  private def keyShares = cluster.nodes
     .map(node => Int.box(node.id) -> Double.box(node.cores.toDouble / cluster.cores))
     .toMap
     .asJava

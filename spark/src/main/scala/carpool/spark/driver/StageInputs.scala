@@ -1,10 +1,11 @@
 package carpool.spark.driver
 
 import scala.jdk.CollectionConverters._
+import scala.jdk.OptionConverters._
 
 import carpool.coding.{Layout, Ownership}
 import carpool.exchange.driver.Shuffle
-import carpool.pool.StoredFile
+import carpool.pool.{Segment, StoredFile, Table}
 import carpool.spark.plan.{Binder, Stage}
 import carpool.spark.task._
 import org.apache.spark.NarrowDependency
@@ -19,18 +20,32 @@ private final class StageInputs(
 ) {
   import StageInputs._
 
+  /** By the file that the plan has. */
+  private val planned = (for {
+    scan <- stage.scans
+    (before, now) <- segmentsThenAndNow(scan.snapshot.table)
+    (file, moved) <- before.chunks.asScala.zip(now.chunks.asScala)
+  } yield file -> Chunk(scan.snapshot.toString, moved, now.layouts.asScala.headOption)).toMap
+  private val chunks = planned.values.map(chunk => chunk.file -> chunk).toMap
+
+  /** A job may have been planned hours ago, and all the holders that it knows of have left since. */
+  private def segmentsThenAndNow(table: Table): Seq[(Segment, Segment)] = {
+    val spec = cluster.pool.spec
+    val stored =
+      if (spec.changes.count == 0) None else cluster.pool.catalog.table(table.name).toScala
+    val now =
+      stored.toSeq.flatMap(all => all.inPod(spec, cluster.podId).orElse(all).segments.asScala)
+    table.segments.asScala.toSeq.map(before =>
+      before -> now.find(_.id == before.id).getOrElse(before)
+    )
+  }
+
   val bound: Stage.Bound = stage.bind(new Binder {
-    override def chunk(file: StoredFile) = ChunkSource(file)
+    override def chunk(file: StoredFile) = ChunkSource(planned(file).file)
     override def partition(from: Stage, partition: Int) =
       PartitionSource(earlier(from).`sealed`(partition))
     override def fetch(from: Stage) = fetched(from)
   })
-
-  private val chunks = (for {
-    scan <- stage.scans
-    segment <- scan.snapshot.table.segments.asScala
-    file <- segment.chunks.asScala
-  } yield file -> Chunk(scan.snapshot.toString, file, segment.layouts.asScala.headOption)).toMap
 
   private val shuffles = earlier.values.map(shuffle => shuffle.id -> shuffle).toMap
 
