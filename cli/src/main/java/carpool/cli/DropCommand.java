@@ -1,24 +1,124 @@
 package carpool.cli;
 
 import carpool.cli.host.LocalPool;
+import carpool.cli.text.Units;
 import carpool.pool.Pool;
+import carpool.pool.Segment;
+import carpool.pool.StoredFile;
+import carpool.pool.Table;
 import carpool.pool.UserError;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.time.ZonedDateTime;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeParseException;
+import java.time.temporal.TemporalAccessor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "drop", description = "Delete a table. The outputs of jobs that read it stay.")
+@Command(
+    name = "drop",
+    description = {
+      "Delete a table, or some of its loads. The outputs of jobs that read it stay.",
+      "The disks are freed once the jobs that are unfinished now have ended."
+    },
+    footerHeading = "%nExamples:%n",
+    footer = {
+      "  carpool drop scans",
+      "  carpool drop scans --before 2026-03-01",
+      "  carpool drop scans --segment 3f2a91c0"
+    })
 final class DropCommand extends PoolCommand {
   @Parameters(paramLabel = "TABLE", description = "The table's name.")
   private String table;
 
+  @Option(
+      names = "--before",
+      paramLabel = "TIME",
+      description =
+          "Only what was loaded before this: 2026-03-01, 2026-03-01T04:00 or 2026-03-01T04:00Z.")
+  private String before;
+
+  @Option(
+      names = "--segment",
+      paramLabel = "ID",
+      split = ",",
+      description = "Only these loads, as `carpool tables TABLE` names them.")
+  private List<String> segments;
+
   @Override
   int run(LocalPool local) {
+    if (before != null && segments != null) {
+      throw new UserError("give --before or --segment, not both.");
+    }
     try (Pool pool = connect(local)) {
-      if (!pool.catalog().drop(table)) {
-        throw new UserError("there is no table " + table + ". `carpool tables` lists them.");
+      Table stored = TablesCommand.find(pool, table);
+      if (before == null && segments == null) {
+        pool.catalog().drop(table);
+      } else {
+        drop(pool, stored, before == null ? named(stored) : older(stored, parseTime(before)));
       }
       return ExitCode.OK;
+    }
+  }
+
+  private static void drop(Pool pool, Table stored, List<Segment> dropped) {
+    Set<String> ids = dropped.stream().map(Segment::id).collect(Collectors.toSet());
+    pool.catalog()
+        .changeSegments(
+            stored.name(), all -> all.stream().filter(s -> !ids.contains(s.id())).toList());
+    List<StoredFile> chunks =
+        dropped.stream().flatMap(segment -> segment.chunks().stream()).toList();
+    System.out.printf(
+        "dropped %d of %d segments of %s: %s rows, %s in all copies%n",
+        ids.size(),
+        stored.segments().size(),
+        stored.name(),
+        Units.count(chunks.stream().mapToLong(StoredFile::rows).sum()),
+        Units.bytes(chunks.stream().mapToLong(c -> c.bytes() * c.holders().size()).sum()));
+  }
+
+  private static List<Segment> older(Table stored, Instant time) {
+    return stored.segments().stream()
+        .filter(s -> s.loadedAtMillis() < time.toEpochMilli())
+        .toList();
+  }
+
+  private List<Segment> named(Table stored) {
+    List<Segment> named = new ArrayList<>();
+    for (String id : Set.copyOf(segments)) {
+      List<Segment> matches =
+          stored.segments().stream().filter(s -> s.id().startsWith(id)).toList();
+      if (id.isEmpty() || matches.size() != 1) {
+        throw new UserError(
+            "'%s' names %d segments, not one. `carpool tables %s` lists them."
+                .formatted(id, matches.size(), table));
+      }
+      named.addAll(matches);
+    }
+    return named;
+  }
+
+  /** Without an offset it is this machine's local time. */
+  private static Instant parseTime(String text) {
+    try {
+      TemporalAccessor time =
+          DateTimeFormatter.ISO_DATE_TIME.parseBest(
+              text.contains("T") ? text : text + "T00:00",
+              ZonedDateTime::from,
+              LocalDateTime::from);
+      return Instant.from(
+          time instanceof LocalDateTime local ? local.atZone(ZoneId.systemDefault()) : time);
+    } catch (DateTimeParseException e) {
+      throw new UserError(
+          "'" + text + "' is not a time. Write it as 2026-03-01 or 2026-03-01T04:00.");
     }
   }
 }

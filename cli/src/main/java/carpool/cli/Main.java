@@ -48,6 +48,9 @@ import picocli.CommandLine.UnmatchedArgumentException;
       DownCommand.class,
       ChaosCommand.class,
       PlanCommand.class,
+      AddCommand.class,
+      DrainCommand.class,
+      ReplaceCommand.class,
       InitCommand.class,
       DoctorCommand.class,
       NodeCommand.class

@@ -6,6 +6,7 @@ import carpool.pool.UserError;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -19,6 +20,14 @@ final class NodeCommand extends PoolCommand {
 
   @Override
   int run(LocalPool local) throws IOException, InterruptedException {
+    if (local.spec().nodes().stream().noneMatch(known -> known.name().equals(name))) {
+      if (local.spec().retired(name).isPresent()) {
+        System.out.println(
+            name + " has left the pool. `carpool add` it anew, and copy pool.json here.");
+        return ExitCode.OK;
+      }
+      learnOfNewNodes(local);
+    }
     NodeSpec node = local.spec().node(name);
     if (!local.isHere(node)) {
       throw new UserError(
@@ -36,5 +45,14 @@ final class NodeCommand extends PoolCommand {
       daemon = local.start(node, Redirect.INHERIT);
     }
     return Child.await(daemon);
+  }
+
+  /** Connecting brings this machine's pool.json up to date. */
+  private static void learnOfNewNodes(LocalPool local) {
+    try {
+      connect(local).close();
+    } catch (UserError notRunning) {
+      // Then the file is all there is to go by.
+    }
   }
 }

@@ -1,6 +1,7 @@
 package carpool.cli;
 
 import carpool.cli.host.LocalPool;
+import carpool.cli.report.SegmentList;
 import carpool.cli.text.TextTable;
 import carpool.cli.text.Units;
 import carpool.pool.Json;
@@ -8,14 +9,26 @@ import carpool.pool.Pool;
 import carpool.pool.PoolSpec;
 import carpool.pool.StoredFile;
 import carpool.pool.Table;
+import carpool.pool.UserError;
 import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
-@Command(name = "tables", description = "List the tables that are stored.")
+@Command(
+    name = "tables",
+    description = "List the tables that are stored, or the loads of one.",
+    footerHeading = "%nExample:%n",
+    footer = "  carpool tables scans")
 final class TablesCommand extends PoolCommand {
+  @Parameters(
+      arity = "0..1",
+      paramLabel = "TABLE",
+      description = "List its segments: one for each load or append.")
+  private String name;
+
   @Option(names = "--json", description = "For programs.")
   private boolean json;
 
@@ -40,11 +53,23 @@ final class TablesCommand extends PoolCommand {
   @Override
   int run(LocalPool local) {
     try (Pool pool = connect(local)) {
+      if (name != null) {
+        SegmentList segments = SegmentList.of(find(pool, name), pool.spec());
+        System.out.print(json ? Json.pretty(segments) + "\n" : segments.toText());
+        return ExitCode.OK;
+      }
       List<Summary> tables =
           pool.catalog().tables().stream().map(table -> Summary.of(table, pool.spec())).toList();
       System.out.print(json ? Json.pretty(Map.of("tables", tables)) + "\n" : toText(tables));
       return ExitCode.OK;
     }
+  }
+
+  static Table find(Pool pool, String name) {
+    return pool.catalog()
+        .table(name)
+        .orElseThrow(
+            () -> new UserError("there is no table " + name + ". `carpool tables` lists them."));
   }
 
   private static String toText(List<Summary> tables) {

@@ -47,7 +47,7 @@ public final class Daemon {
     Path poolDir = Path.of(args[0]);
     PoolSpec spec = PoolSpec.read(poolDir);
     int id = Integer.parseInt(args[1]);
-    if (id >= spec.nodes().size()) {
+    if (!spec.has(id)) {
       throw new UserError(PoolSpec.file(poolDir) + " has no node " + id);
     }
     NodeSpec self = spec.node(id);
@@ -56,6 +56,7 @@ public final class Daemon {
     logToFile(self);
 
     Node node = resources.add(Node.serve(poolDir, id, Patience.DEFAULT));
+    node.retirement().thenRun(() -> Threads.start("retirement", Daemon::retire));
     resources.add(DiskWatchdog.of(Path.of(self.dir())));
     Pool pool = node.join();
     resources.add(Supervision.ofNode(pool, self, node.candidacy(), poolDir, jvm));
@@ -71,6 +72,12 @@ public final class Daemon {
     } catch (IOException e) {
       LoggerFactory.getLogger(Daemon.class).warn("carrying on without the dashboard", e);
     }
+  }
+
+  /** With 0, so that no service manager starts it again. */
+  private static void retire() {
+    LoggerFactory.getLogger(Daemon.class).info("this node has left the pool");
+    System.exit(0);
   }
 
   /** Must come before the first logger is made. */

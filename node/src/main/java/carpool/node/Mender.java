@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,7 +28,7 @@ final class Mender {
   record Outcome(int mended, int missing, boolean worthWaiting) {}
 
   private final NodeSpec self;
-  private final List<Integer> pod;
+  private final Supplier<PoolSpec> pool;
   private final BlobStore store;
   private final Copier copier;
   private final StoreClient client;
@@ -35,14 +36,14 @@ final class Mender {
   private volatile List<StoredFile> duties = List.of();
 
   Mender(
-      PoolSpec pool,
+      Supplier<PoolSpec> pool,
       NodeSpec self,
       BlobStore store,
       Copier copier,
       StoreClient client,
       ExecutorService threads) {
     this.self = self;
-    this.pod = pool.nodes().stream().filter(n -> n.pod() == self.pod()).map(NodeSpec::id).toList();
+    this.pool = pool;
     this.store = store;
     this.copier = copier;
     this.client = client;
@@ -66,11 +67,11 @@ final class Mender {
       return new Outcome(0, 0, false);
     }
     // Other pods are asked only for what this one lacks: they may have hundreds of holders.
-    Set<Integer> answering = new HashSet<>(new Peers(client).answering(pod));
+    Set<Integer> answering = new HashSet<>(new Peers(client).answering(pod()));
     threads.invokeAll(wanted.stream().map(file -> fetching(file, answering, false)).toList());
     Set<Integer> elsewhere = new HashSet<>();
     missing().forEach(file -> elsewhere.addAll(file.holders()));
-    pod.forEach(elsewhere::remove);
+    pod().forEach(elsewhere::remove);
     answering.addAll(new Peers(client).answering(elsewhere));
     threads.invokeAll(missing().stream().map(file -> fetching(file, answering, true)).toList());
     List<StoredFile> left = missing();
@@ -80,6 +81,10 @@ final class Mender {
         mended,
         left.size(),
         left.stream().anyMatch(file -> !answering.containsAll(file.holders())));
+  }
+
+  private List<Integer> pod() {
+    return pool.get().nodesOf(self.pod()).stream().map(NodeSpec::id).toList();
   }
 
   private List<StoredFile> missing() {
@@ -93,7 +98,7 @@ final class Mender {
     List<Integer> holders = new ArrayList<>(file.holders());
     Collections.shuffle(holders);
     List<Integer> sources =
-        Stream.concat(holders.stream(), pod.stream().filter(node -> lastResort))
+        Stream.concat(holders.stream(), pod().stream().filter(node -> lastResort))
             .filter(answering::contains)
             .toList();
     return () -> {

@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,17 +30,20 @@ public final class MulticastCheck {
   private static final long FRESH_NANOS = TimeUnit.MINUTES.toNanos(1);
   private static final int WITNESSES = 3;
 
-  private final PoolSpec spec;
+  private final Supplier<PoolSpec> spec;
   private final MulticastProbe probe;
   private long freshUntilNanos = System.nanoTime();
   private volatile boolean works;
 
-  public MulticastCheck(PoolSpec spec, PoolSecret secret, InetAddress bindOrNull) {
+  public MulticastCheck(Supplier<PoolSpec> spec, PoolSecret secret, InetAddress bindOrNull) {
     this.spec = spec;
     probe =
         new MulticastProbe(
-            secret, bindOrNull, spec.multicastGroup(), node -> spec.node(node).socketAddress());
-    works = spec.multicast();
+            secret,
+            bindOrNull,
+            spec.get().multicastGroup(),
+            node -> spec.get().node(node).socketAddress());
+    works = spec.get().multicast();
   }
 
   /** The latest finding, or the pool's setting while there is none. Never blocks. */
@@ -49,7 +53,7 @@ public final class MulticastCheck {
 
   /** As {@link #works}, but first probes, for up to three seconds, unless its finding is fresh. */
   public synchronized boolean check() throws InterruptedException {
-    if (spec.multicast() && System.nanoTime() - freshUntilNanos >= 0) {
+    if (spec.get().multicast() && System.nanoTime() - freshUntilNanos >= 0) {
       try {
         List<Integer> witnesses = witnesses();
         (witnesses.isEmpty() ? Optional.of(true) : probe.reaches(witnesses)).ifPresent(this::note);
@@ -73,7 +77,7 @@ public final class MulticastCheck {
 
   /** Drawn afresh each time, since some may be down. */
   private List<Integer> witnesses() throws IOException {
-    List<NodeSpec> candidates = new ArrayList<>(spec.nodes());
+    List<NodeSpec> candidates = new ArrayList<>(spec.get().nodes());
     Collections.shuffle(candidates);
     List<Integer> witnesses = new ArrayList<>();
     for (NodeSpec node : candidates) {

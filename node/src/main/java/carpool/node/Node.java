@@ -8,7 +8,6 @@ import carpool.link.TcpCalls;
 import carpool.link.UdpFrames;
 import carpool.node.checkup.Checkup;
 import carpool.pool.DurableFiles;
-import carpool.pool.Keeper;
 import carpool.pool.NodeSpec;
 import carpool.pool.Pool;
 import carpool.pool.PoolSpec;
@@ -26,6 +25,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 
 /**
@@ -38,10 +38,12 @@ final class Node implements AutoCloseable {
   private static final long DISK_USE_MILLIS = 500;
 
   private final Path poolDir;
-  private final PoolSpec spec;
+  private volatile PoolSpec spec;
   private final NodeSpec self;
   private final Resources resources = new Resources();
+  private final CompletableFuture<Void> retirement = new CompletableFuture<>();
   private Upkeep upkeep;
+  private KeeperSeat seat;
   private Candidacy candidacy;
   private volatile boolean caughtUp;
 
@@ -77,6 +79,7 @@ final class Node implements AutoCloseable {
   /** Waits for ZooKeeper however long it takes, fetches what the disk lacks, and joins the pool. */
   Pool join() throws InterruptedException {
     Pool pool = resources.add(Pool.open(poolDir));
+    resources.add(pool.lineup().follow(this::follow));
     upkeep.catchUp(pool);
     caughtUp = true;
     candidacy = new PodCandidacy(pool.membership(), self);
@@ -93,6 +96,19 @@ final class Node implements AutoCloseable {
   @Override
   public void close() {
     resources.close();
+  }
+
+  /** Completes when the node learns that it has left the pool. */
+  CompletableFuture<Void> retirement() {
+    return retirement;
+  }
+
+  private void follow(PoolSpec latest) {
+    spec = latest;
+    seat.follow(latest);
+    if (!latest.has(self.id())) {
+      retirement.complete(null);
+    }
   }
 
   private void lock() throws IOException {
@@ -112,7 +128,7 @@ final class Node implements AutoCloseable {
   private void listen(Patience patience) throws IOException {
     PoolSecret secret = PoolSecret.load(PoolSpec.secretDir(poolDir));
     InetAddress address = self.socketAddress().getAddress();
-    IntFunction<InetSocketAddress> nodes = node -> spec.node(node).socketAddress();
+    IntFunction<InetSocketAddress> nodes = node -> spec.addressOf(node);
     Services services = new Services();
     TcpCalls calls = resources.add(new TcpCalls(secret, address, nodes));
     UdpFrames frames =
@@ -121,11 +137,11 @@ final class Node implements AutoCloseable {
                 secret,
                 self.id(),
                 address,
-                spec.multicastGroups(),
+                PoolSpec.multicastGroups(() -> spec),
                 spec.multicast(),
                 nodes,
                 services));
-    MulticastCheck multicast = new MulticastCheck(spec, secret, address);
+    MulticastCheck multicast = new MulticastCheck(() -> spec, secret, address);
     resources.add(
         new Chore(
             "multicast",
@@ -137,7 +153,8 @@ final class Node implements AutoCloseable {
     Uploads uploads = resources.add(new Uploads(store, System::nanoTime));
     Copier copier = new Copier(self.id(), store, calls);
     StoreClient client = new StoreClient(calls);
-    Mender mender = new Mender(spec, self, store, copier, client, resources.threads("mend", 4));
+    Mender mender =
+        new Mender(() -> spec, self, store, copier, client, resources.threads("mend", 4));
     upkeep = new Upkeep(self, store, mender, client, patience);
     resources.add(new Chore("upload-expiry", 5_000, uploads::expire));
     services.add(
@@ -179,9 +196,8 @@ final class Node implements AutoCloseable {
 
     resources.add(CallServer.tcp(secret, self.socketAddress(), services));
     resources.add(CallServer.unix(self.localSocket(), services));
-    if (spec.keepers().contains(self.id())) {
-      resources.add(Keeper.start(spec, self.id(), secret));
-    }
+    seat = resources.add(new KeeperSeat(self.id(), secret));
+    seat.follow(spec);
   }
 
   /** The socket's folder may be under /tmp, where another user could have made it first. */

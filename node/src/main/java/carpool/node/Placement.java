@@ -2,23 +2,29 @@ package carpool.node;
 
 import carpool.link.Digest;
 import carpool.pool.NodeSpec;
+import carpool.pool.PoolSpec;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 
 /** Where a further copy of a blob should go, when its planned holder cannot have it. */
 final class Placement {
-  private final List<NodeSpec> nodes;
+  private final PoolSpec pool;
   private final long hosts;
 
-  Placement(List<NodeSpec> nodes) {
-    this.nodes = nodes;
-    this.hosts = nodes.stream().map(NodeSpec::host).distinct().count();
+  Placement(PoolSpec pool) {
+    this.pool = pool;
+    this.hosts =
+        pool.nodes().stream()
+            .filter(node -> pool.takesWork(node.id()))
+            .map(NodeSpec::host)
+            .distinct()
+            .count();
   }
 
   /** Whether copies on these nodes outlive any one node or host, as far as the pool allows. */
   boolean isSafe(Collection<Integer> holders) {
-    return holders.size() >= Math.min(2, nodes.size())
+    return holders.size() >= Math.min(2, pool.nodes().size())
         && holders.stream().map(this::host).distinct().count() >= Math.min(2, hosts);
   }
 
@@ -34,7 +40,7 @@ final class Placement {
       List<Integer> preferred) {
     boolean needsHost = hosts > 1 && !holders.isEmpty() && !isSafe(holders);
     return candidates.stream()
-        .filter(node -> !holders.contains(node))
+        .filter(node -> !holders.contains(node) && pool.takesWork(node))
         .sorted(
             Comparator.<Integer, Boolean>comparing(node -> needsHost && sharesHost(node, holders))
                 .thenComparing(node -> !preferred.contains(node))
@@ -46,7 +52,7 @@ final class Placement {
   /** Weighted rendezvous hashing: the least of these is a node's with the odds of its weight. */
   private double draw(Digest digest, int node) {
     long hash = Digest.hasher().putDigest(digest).putLong(node).finish().low();
-    return -Math.log(((hash >>> 11) + 1) * 0x1p-53) / nodes.get(node).diskBytes();
+    return -Math.log(((hash >>> 11) + 1) * 0x1p-53) / pool.node(node).diskBytes();
   }
 
   private boolean sharesHost(int node, List<Integer> holders) {
@@ -54,10 +60,10 @@ final class Placement {
   }
 
   private String host(int node) {
-    return nodes.get(node).host();
+    return pool.node(node).host();
   }
 
   private int pod(int node) {
-    return nodes.get(node).pod();
+    return pool.node(node).pod();
   }
 }

@@ -1,12 +1,15 @@
 package carpool.node;
 
 import carpool.link.Digest;
+import carpool.pool.Inventory;
 import carpool.pool.Pool;
 import carpool.pool.PoolSpec;
+import carpool.pool.StandIns.StandIn;
 import carpool.pool.StoredFile;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -65,6 +68,8 @@ final class Replicator implements AutoCloseable {
   /** A new leader looks soon: its pod may have been down while tables grew. */
   private boolean hasPassed;
 
+  private int retiredAtLastRest;
+
   private long lastPassNanos = System.nanoTime();
 
   Replicator(Pool pool, int pod, StoreClient client, Patience patience, ExecutorService threads) {
@@ -87,12 +92,15 @@ final class Replicator implements AutoCloseable {
     roster.refresh();
     Set<Integer> absent = roster.absentFor(patience.lastCopy());
     // While a node is away, jobs that wrote to it before it went may still commit.
-    Duration period = hasPassed && absent.isEmpty() ? patience.spareCopy() : patience.lastCopy();
+    Duration period =
+        hasPassed && absent.isEmpty() && !hasRetirees()
+            ? patience.spareCopy()
+            : patience.lastCopy();
     if (!absentAtLastPass.containsAll(absent)
         || System.nanoTime() - lastPassNanos > period.toNanos()) {
       absentAtLastPass = absent;
       try {
-        repairAll(absent);
+        repairAll(withRetired(absent));
         hasPassed = true;
       } finally {
         lastPassNanos = System.nanoTime();
@@ -105,10 +113,25 @@ final class Replicator implements AutoCloseable {
     roster.forget();
   }
 
+  /** Whether a node has retired since the jobs that are unfinished may have begun. */
+  private boolean hasRetirees() {
+    return pool.spec().changes().retired().size() > retiredAtLastRest;
+  }
+
+  /** A job that outlived a node may have committed a file on it. */
+  private Set<Integer> withRetired(Set<Integer> absent) {
+    Set<Integer> all = new HashSet<>(absent);
+    pool.spec().changes().retired().forEach(node -> all.add(node.id()));
+    return all;
+  }
+
   private void repairAll(Set<Integer> absent) throws InterruptedException {
     PoolSpec spec = pool.spec();
-    List<Repair.Need> needs =
-        new Charge(spec, pod, roster.live()).needs(pool.holdings().inventory());
+    Inventory inventory = pool.holdings().inventory();
+    if (inventory.unfinishedJobs().isEmpty() && inventory.leases().isEmpty()) {
+      retiredAtLastRest = spec.changes().retired().size();
+    }
+    List<Repair.Need> needs = new Charge(spec, pod, roster.live()).needs(inventory);
     Peers peers = new Peers(client);
     Repair feared = repair(spec, peers, absent);
     Set<Copies> seen = new HashSet<>();
@@ -129,9 +152,9 @@ final class Replicator implements AutoCloseable {
   }
 
   private Repair repair(PoolSpec spec, Peers peers, Set<Integer> gone) {
-    Set<Integer> longGone = roster.absentFor(patience.spareCopy());
+    Set<Integer> longGone = withRetired(roster.absentFor(patience.spareCopy()));
     longGone.retainAll(gone);
-    return new Repair(new Placement(spec.nodes()), peers::copy, roster.live(), gone, longGone);
+    return new Repair(new Placement(spec), peers::copy, roster.live(), gone, longGone);
   }
 
   private Collection<Change> carryOut(Repair repair, List<Repair.Need> needs)
@@ -143,7 +166,28 @@ final class Replicator implements AutoCloseable {
     return changes;
   }
 
+  /** So that a node which returns can take its chunks back. Outputs follow no code, and stay. */
+  private void noteStandIns(Collection<Change> changes) {
+    Map<Integer, List<StandIn>> byAbsent = new HashMap<>();
+    for (Change change : changes) {
+      StoredFile file = change.need().file();
+      List<Integer> struck = new ArrayList<>(file.holders());
+      struck.removeAll(change.after());
+      List<Integer> added = new ArrayList<>(change.after());
+      added.removeAll(file.holders());
+      for (int i = 0;
+          !change.need().lanes().isEmpty() && i < Math.min(struck.size(), added.size());
+          i++) {
+        byAbsent
+            .computeIfAbsent(struck.get(i), node -> new ArrayList<>())
+            .add(new StandIn(file.digest(), added.get(i)));
+      }
+    }
+    byAbsent.forEach(pool.standIns()::add);
+  }
+
   private int record(Collection<Change> changes) {
+    noteStandIns(changes);
     Map<Digest, List<Change>> byDigest =
         changes.stream().collect(Collectors.groupingBy(change -> change.need().file().digest()));
     return pool.holdings()

@@ -129,6 +129,13 @@ final class Upkeep {
 
   /** Returns how long the next review can wait. */
   private long review(Pool pool) throws IOException, InterruptedException {
+    // First, while the copies that it had before its absence are still here.
+    try (Mover mover = new Mover(pool, client, tally -> {})) {
+      new Resettlement(pool, mover).takeBack(self.id(), self.id());
+      if (mover.tally().files() > 0) {
+        LOG.info("took its chunks back from those that stood in: {}", mover.tally());
+      }
+    }
     Inventory inventory =
         collector.collect(
             () -> pool.holdings().inventoryOf(self.id()),

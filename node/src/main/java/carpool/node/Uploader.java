@@ -81,11 +81,11 @@ public final class Uploader implements Closeable {
   public Uploader(Pool pool) {
     PoolSpec spec = pool.spec();
     this.pool = pool;
-    this.placement = new Placement(spec.nodes());
+    this.placement = new Placement(spec);
     this.lease = pool.catalog().lease();
     this.calls = pool.newCalls(null);
     try {
-      this.multicast = new MulticastCheck(spec, pool.secret(), null).check();
+      this.multicast = new MulticastCheck(pool::spec, pool.secret(), null).check();
       this.frames =
           UdpFrames.open(
               pool.secret(),

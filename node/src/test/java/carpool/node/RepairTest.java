@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import carpool.link.Digest;
 import carpool.pool.NodeSpec;
+import carpool.pool.PoolSpec;
 import carpool.pool.StoredFile;
 import java.util.HashSet;
 import java.util.List;
@@ -21,9 +22,17 @@ class RepairTest {
       List.of(List.of(0, 3, 6), List.of(1, 4, 7), List.of(2, 5, 8));
   private static final Placement PLACEMENT =
       new Placement(
-          IntStream.range(0, 9)
-              .mapToObj(id -> new NodeSpec(id, "n", "mid", 0, "host" + id / 3, "", 0, 2, 1, 1, ""))
-              .toList());
+          new PoolSpec(
+              "test",
+              IntStream.range(0, 9)
+                  .mapToObj(
+                      id -> new NodeSpec(id, "n", "mid", 0, "host" + id / 3, "", 0, 2, 1, 1, ""))
+                  .toList(),
+              List.of(),
+              null,
+              "",
+              0,
+              false));
 
   @Test
   void aSpareCopyIsReplacedLateAndInItsLane() {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /** The tables. Names ignore case. Every method is atomic and linearizable. */
 public final class Catalog {
@@ -42,6 +43,12 @@ public final class Catalog {
       ofTables.close();
       ofLeases.close();
     };
+  }
+
+  /** Names those that are held now. */
+  public List<String> leases() {
+    session.barrier();
+    return session.children(Paths.LEASES);
   }
 
   /** Take one before storing any chunk, and commit with it. */
@@ -101,6 +108,24 @@ public final class Catalog {
           List<Segment> segments = new ArrayList<>(table.segments());
           segments.add(segment);
           return transaction.put(current, new Table(name, schemaJson, segments));
+        });
+  }
+
+  /**
+   * Drops some of a table's segments, or gives them other layouts. Does nothing if it is gone.
+   *
+   * @param change may run several times
+   */
+  public void changeSegments(String name, UnaryOperator<List<Segment>> change) {
+    documents.transact(
+        null,
+        transaction -> {
+          Document<Table> current = read(name);
+          return current
+              .optional()
+              .map(table -> new Table(name, table.schemaJson(), change.apply(table.segments())))
+              .filter(changed -> !changed.equals(current.value()))
+              .map(changed -> transaction.put(current, changed));
         });
   }
 

@@ -20,7 +20,11 @@ import java.util.stream.IntStream;
  * @param places by layout, then by chunk
  */
 record PackedSegment(
-    String id, List<Layout> layouts, List<StoredFile> chunks, List<int[][]> places) {
+    String id,
+    List<Layout> layouts,
+    List<StoredFile> chunks,
+    List<int[][]> places,
+    long loadedAtMillis) {
   static PackedSegment of(Segment segment) {
     Set<Integer> placed = new HashSet<>();
     List<int[][]> places = new ArrayList<>();
@@ -36,7 +40,8 @@ record PackedSegment(
         segment.chunks().stream()
             .map(c -> c.withHolders(c.holders().stream().filter(n -> !placed.contains(n)).toList()))
             .toList();
-    return new PackedSegment(segment.id(), segment.layouts(), chunks, places);
+    return new PackedSegment(
+        segment.id(), segment.layouts(), chunks, places, segment.loadedAtMillis());
   }
 
   /** Jackson reports whatever this throws as malformed input. */
@@ -52,7 +57,7 @@ record PackedSegment(
       }
       whole.add(chunks.get(chunk).withHolders(holders));
     }
-    return new Segment(id, layouts, whole);
+    return new Segment(id, layouts, whole, loadedAtMillis);
   }
 
   private static int[] places(StoredFile chunk, Map<Integer, Integer> placeOf) {

@@ -17,9 +17,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 
 /**
  * The pool as its operator described it and has since changed it: {@code pool.json} in the pool's
@@ -166,6 +167,14 @@ public record PoolSpec(
         .orElseThrow(() -> new IllegalArgumentException("the pool has no node " + id));
   }
 
+  /** The last node to retire under a name, unless a present one has it. */
+  public Optional<NodeSpec> retired(String name) {
+    return changes.retired().stream()
+        .filter(node -> node.name().equals(name))
+        .reduce((earlier, later) -> later)
+        .filter(last -> nodes.stream().noneMatch(node -> node.name().equals(name)));
+  }
+
   /** Whether the node is in the pool, draining or not. */
   public boolean has(int id) {
     return present(id).isPresent();
@@ -237,9 +246,22 @@ public record PoolSpec(
   }
 
   public Groups multicastGroups() {
+    return multicastGroups(() -> this);
+  }
+
+  /** For a pool that may gain nodes. One that is not known yet hears the whole pool's address. */
+  public static Groups multicastGroups(Supplier<PoolSpec> latest) {
     // Asked for every receiver of every frame.
     Map<Integer, InetSocketAddress> byPod = new ConcurrentHashMap<>();
+    PoolSpec first = latest.get();
+    InetSocketAddress everyone = first.multicastGroup();
     return new Groups(
-        multicastGroup(), id -> byPod.computeIfAbsent(node(id).pod(), this::multicastGroup));
+        everyone,
+        id ->
+            latest
+                .get()
+                .present(id)
+                .map(node -> byPod.computeIfAbsent(node.pod(), first::multicastGroup))
+                .orElse(everyone));
   }
 }

@@ -14,14 +14,20 @@ import java.util.Optional;
  * @param layouts one for each of those pods, over nodes of that pod alone. None only where a job's
  *     output is read as a table: its chunks are then its part files.
  * @param chunks each with its holders in all pods, which are kept sorted
+ * @param loadedAtMillis by the loader's clock; 0 if that is not known
  */
-public record Segment(String id, List<Layout> layouts, List<StoredFile> chunks) {
+public record Segment(
+    String id, List<Layout> layouts, List<StoredFile> chunks, long loadedAtMillis) {
   public Segment {
     layouts = List.copyOf(layouts);
     chunks =
         chunks.stream()
             .map(chunk -> chunk.withHolders(chunk.holders().stream().sorted().toList()))
             .toList();
+  }
+
+  public Segment(String id, List<Layout> layouts, List<StoredFile> chunks) {
+    this(id, layouts, chunks, 0);
   }
 
   /** For one pod. */
@@ -44,7 +50,11 @@ public record Segment(String id, List<Layout> layouts, List<StoredFile> chunks) 
   }
 
   public Segment withChunks(List<StoredFile> newChunks) {
-    return new Segment(id, layouts, newChunks);
+    return new Segment(id, layouts, newChunks, loadedAtMillis);
+  }
+
+  public Segment withLayouts(List<Layout> newLayouts) {
+    return new Segment(id, newLayouts, chunks, loadedAtMillis);
   }
 
   /** See {@link Table#inPod}. */
@@ -52,7 +62,11 @@ public record Segment(String id, List<Layout> layouts, List<StoredFile> chunks) 
     return layoutIn(pool, pod)
         .map(
             layout ->
-                new Segment(id, layout, chunks.stream().map(c -> c.inPod(pool, pod)).toList()))
+                new Segment(
+                    id,
+                    List.of(layout),
+                    chunks.stream().map(c -> c.inPod(pool, pod)).toList(),
+                    loadedAtMillis))
         .filter(view -> view.chunks.stream().noneMatch(chunk -> chunk.holders().isEmpty()));
   }
 

@@ -30,6 +30,10 @@ public record ServerCheck(String server, String problem, double writeMillis, int
     return checks.stream().map(CompletableFuture::join).toList();
   }
 
+  public static ServerCheck ofKeeper(NodeSpec keeper, PoolSecret secret) {
+    return of(Ensemble.embedded(() -> KeeperPort.CLIENT.hostAndPort(keeper), secret));
+  }
+
   public boolean serves() {
     return problem == null;
   }

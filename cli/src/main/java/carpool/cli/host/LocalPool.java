@@ -79,7 +79,7 @@ public final class LocalPool {
 
   /** Whether this machine's multicasts reach the nodes that are up. It may take a few seconds. */
   public boolean hasMulticast() throws IOException, InterruptedException {
-    return new MulticastCheck(spec(), PoolSecret.load(PoolSpec.secretDir(dir)), null).check();
+    return new MulticastCheck(this::spec, PoolSecret.load(PoolSpec.secretDir(dir)), null).check();
   }
 
   /** Whether any node runs on this host. */

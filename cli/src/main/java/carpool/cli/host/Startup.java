@@ -58,6 +58,7 @@ public final class Startup {
 
   private final LocalPool local;
   private final PoolSpec spec;
+  private final List<NodeSpec> wanted;
   private final Progress progress;
   private final Queue<NodeSpec> waiting = new ArrayDeque<>();
   private final Map<Integer, Deadline> starting = new HashMap<>();
@@ -70,6 +71,12 @@ public final class Startup {
   private volatile List<NodeSpec> absent = List.of();
 
   public Startup(LocalPool local, Progress progress) {
+    this(local, local.spec().nodes(), progress);
+  }
+
+  /** For these nodes alone: any others that are down stay so. */
+  public Startup(LocalPool local, List<NodeSpec> wanted, Progress progress) {
+    this.wanted = wanted;
     this.local = local;
     this.spec = local.spec();
     this.progress = progress;
@@ -84,7 +91,7 @@ public final class Startup {
     var watcher = new Thread(this::awaitReady, "readiness");
     boolean ready = false;
     try {
-      spec.nodes().stream()
+      wanted.stream()
           .filter(this::isDownHere)
           .sorted(
               Comparator.comparing((NodeSpec node) -> !spec.keepers().contains(node.id()))
@@ -101,7 +108,7 @@ public final class Startup {
         if (deadline.hasPassed()) {
           throw new UserError(
               "gave up waiting for %s after %d minutes. Look in each node's logs, such as %s."
-                  .formatted(awaited, PATIENCE.toMinutes(), spec.node(0).logs()));
+                  .formatted(awaited, PATIENCE.toMinutes(), wanted.get(0).logs()));
         }
         Optional.ofNullable(awaited).ifPresent(what -> progress.update("waiting for " + what));
         watcher.join(POLL_MILLIS);
@@ -193,7 +200,7 @@ public final class Startup {
     Set<Integer> unconfirmed = new HashSet<>(roll.members());
     unconfirmed.removeAll(present);
     present.addAll(caughtUp(unconfirmed, stores));
-    absent = spec.nodes().stream().filter(node -> !present.contains(node.id())).toList();
+    absent = wanted.stream().filter(node -> !present.contains(node.id())).toList();
     List<NodeSpec> needed =
         absent.stream().filter(node -> local.isHere(node) || !otherMachines.hasPassed()).toList();
     if (!needed.isEmpty()) {
@@ -206,7 +213,7 @@ public final class Startup {
                 .filter(Network::listens)
                 .isPresent();
     List<Integer> pods =
-        spec.nodes().stream()
+        wanted.stream()
             .filter(node -> present.contains(node.id()))
             .map(NodeSpec::pod)
             .distinct()

@@ -63,6 +63,7 @@ public record PoolStatus(
       int cores,
       long memoryBytes,
       long diskBytes,
+      boolean draining,
       boolean keeper,
       boolean driver) {}
 
@@ -95,6 +96,7 @@ public record PoolStatus(
                         node.cores(),
                         node.memoryBytes(),
                         node.diskBytes(),
+                        !spec.takesWork(node.id()),
                         spec.keepers().contains(node.id()),
                         drivers.stream().anyMatch(at -> at.node() == node.id())))
             .toList();
@@ -140,7 +142,7 @@ public record PoolStatus(
           node.name(),
           node.nodeClass(),
           node.pod(),
-          node.state(),
+          node.state() + (node.draining() ? ", draining" : ""),
           node.address(),
           node.cores(),
           Units.bytes(node.memoryBytes()),

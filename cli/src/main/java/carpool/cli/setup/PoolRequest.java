@@ -117,8 +117,7 @@ public final class PoolRequest {
     int firstSubnet = SUBNETS * random.nextInt(256 / SUBNETS);
     List<NodeSpec> specs = new ArrayList<>();
     for (int id = 0; id < nodes.size(); id++) {
-      int subnet = firstSubnet + id / NODES_PER_SUBNET;
-      String loopback = "127." + network + "." + subnet + "." + (1 + id % NODES_PER_SUBNET);
+      String loopback = loopbackAddress(network, firstSubnet, id);
       specs.add(nodes.get(id).toSpec(id, podOf[id], loopback, poolDir));
     }
     // The port lies below the kernel's ephemeral range, where no other socket lands by chance.
@@ -130,6 +129,20 @@ public final class PoolRequest {
         "239.255." + random.nextInt(250) + "." + random.nextInt(1, 255),
         random.nextInt(20_000, 30_000),
         multicast);
+  }
+
+  /** For a node that joins the local pool of {@code peer}. */
+  static String loopbackAddress(NodeSpec peer, int id) {
+    if (id >= MOST_NODES) {
+      throw new UserError("a pool on one host can have had at most " + MOST_NODES + " nodes.");
+    }
+    byte[] address = peer.socketAddress().getAddress().getAddress();
+    return loopbackAddress(address[1] & 0xFF, (address[2] & 0xFF) / SUBNETS * SUBNETS, id);
+  }
+
+  private static String loopbackAddress(int network, int firstSubnet, int id) {
+    return "127.%d.%d.%d"
+        .formatted(network, firstSubnet + id / NODES_PER_SUBNET, 1 + id % NODES_PER_SUBNET);
   }
 
   /** A null setting is one that was left open. */

@@ -6,6 +6,7 @@ import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 
 /** {@code --nodes S,M,L}: so many small, mid and large nodes on this host. */
 public record StandardNodes(List<Integer> counts) {
@@ -23,6 +24,12 @@ public record StandardNodes(List<Integer> counts) {
           "give the numbers of small, mid and large nodes, such as 2,10,3, not '" + text + "'.");
     }
     return new StandardNodes(Arrays.stream(text.split(",")).map(Integer::valueOf).toList());
+  }
+
+  static Optional<NodeSize> sizeOf(String nodeClass) {
+    return Optional.of(CLASSES.indexOf(nodeClass))
+        .filter(i -> i >= 0)
+        .map(i -> NodeSize.standard(1 << i));
   }
 
   /** All the memory of this host, or of its container. */

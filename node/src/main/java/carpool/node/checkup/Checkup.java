@@ -122,7 +122,7 @@ public final class Checkup implements CallHandler {
         new MulticastProbe(
             secret,
             self.socketAddress().getAddress(),
-            pool.multicastGroup(),
+            pool.multicastGroup(pool.node(peer).pod()),
             node -> pool.node(node).socketAddress());
     return FramePath.probe(probe, peer, mtu, pool.multicast());
   }

@@ -18,7 +18,7 @@ final class Driver(val pool: Pool, val site: SparkSite, val session: SparkSessio
 
   val calls = pool.newCalls(address)
   val store = new StoreClient(calls)
-  val multicast = new MulticastCheck(pool.spec, pool.secret, address)
+  val multicast = new MulticastCheck(() => pool.spec, pool.secret, address)
 
   /** The node that it runs on, unless it is a crew's. */
   val home: Option[NodeSpec] = Some(site).collect { case node: NodeSpec => node }

@@ -34,7 +34,12 @@ final class TableLoad(request: LoadRequest, pool: Pool, workers: Workers, progre
       val uploaded = upload(source, survey, layouts, uploader)
       val lease = uploader.lease
       val chunks = uploaded.map(uploader.latest)
-      val segment = new Segment(UUID.randomUUID.toString, (layouts ++ later).asJava, chunks.asJava)
+      val segment = new Segment(
+        UUID.randomUUID.toString,
+        (layouts ++ later).asJava,
+        chunks.asJava,
+        System.currentTimeMillis()
+      )
       if (request.append) pool.catalog.append(request.table, schemaJson, segment, lease)
       else pool.catalog.commit(new Table(request.table, schemaJson, List(segment).asJava), lease)
       summary(layouts, later.size, chunks, uploader.wireBytes)
@@ -55,7 +60,10 @@ final class TableLoad(request: LoadRequest, pool: Pool, workers: Workers, progre
 
   /** A node that is a member but does not answer would only make a poor holder. */
   private def rooms(store: StoreClient): Seq[Room] = {
-    val asked = pool.membership.live.asScala.toSeq.sorted.map(id => id -> store.stats(id))
+    val asked = pool.membership.live.asScala.toSeq
+      .filter(pool.spec.takesWork(_))
+      .sorted
+      .map(id => id -> store.stats(id))
     for {
       (id, answer) <- asked
       stats <- Try(answer.join()).toOption
@@ -85,8 +93,10 @@ final class TableLoad(request: LoadRequest, pool: Pool, workers: Workers, progre
 
   /** Cut for the first layout, each with its holders in all of them. */
   private def cuts(layouts: Seq[Layout], survey: Survey): Seq[Cut] = {
-    // Tables that are joined should not all have their first rows on the same nodes.
-    val seed = request.table.hashCode.toLong
+    // Tables that are joined should not all have their first rows on the same nodes. Nor should
+    // appends that are too small for every batch all fill the same few, night after night.
+    val last = existing.filter(_ => request.append).flatMap(_.segments.asScala.lastOption)
+    val seed = last.fold(request.table)(_.id).hashCode.toLong
     val cuts = Chunking.cut(layouts.head, survey.rows, survey.estimatedBytes, seed)
     val elsewhere = layouts.tail.map(Chunking.holdersIn(_, layouts.head, cuts, seed))
     cuts.asScala.toSeq.zipWithIndex.map { case (cut, i) =>

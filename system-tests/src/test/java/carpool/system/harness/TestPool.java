@@ -18,6 +18,7 @@ public final class TestPool implements AutoCloseable {
   private final Oracle oracle;
   private final Thread stopOnExit = new Thread(this::tearDown);
   private boolean warmsUp;
+  private List<String> launcher = List.of(Host.ROOT.resolve("carpool").toString());
 
   /** Nothing runs until {@link #up}. */
   public TestPool(String name) {
@@ -39,13 +40,22 @@ public final class TestPool implements AutoCloseable {
 
   /** Runs ./carpool on this pool. An array among the arguments is spread. */
   public Outcome carpool(Object... arguments) {
-    var command = new ArrayList<>(List.of(Host.ROOT.resolve("carpool").toString()));
+    var command = new ArrayList<>(launcher);
     Arrays.stream(arguments)
         .flatMap(
             argument -> argument instanceof Object[] many ? Stream.of(many) : Stream.of(argument))
         .forEach(argument -> command.add(argument.toString()));
     String dir = folder.root().resolve("pool").toString();
     return Outcome.of(command, Map.of("CARPOOL_DIR", dir, "CARPOOL_WARM_UP", warmsUp ? "1" : "0"));
+  }
+
+  /** Later commands run from an unpacked release, without the time that its class archive takes. */
+  public void runFromRelease() {
+    Path unpacked = folder.root().resolve("release");
+    String script = "mkdir \"$1\" && tar -C \"$1\" --strip-components=1 -xf \"$(\"$0\" \"$1\")\"";
+    Outcome.of(List.of("bash", "-c", script, Host.ROOT + "/tools/release", "" + unpacked), Map.of())
+        .succeeds();
+    launcher = List.of("env", "CARPOOL_ARCHIVE=0", unpacked.resolve("carpool").toString());
   }
 
   /** Lets the pool warm up when it starts, which most tests have no time for. */

@@ -1,0 +1,27 @@
+package carpool.cli;
+
+import carpool.cli.change.Moved;
+import carpool.cli.change.PoolChange;
+import carpool.cli.host.LocalPool;
+import carpool.pool.Json;
+import java.io.IOException;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+
+/** A command that changes the nodes of a running pool, and tells what it moved. */
+abstract class ChangeCommand extends PoolCommand {
+  @Option(names = "--json", description = "For programs.")
+  private boolean json;
+
+  abstract Moved change(PoolChange pool) throws IOException, InterruptedException;
+
+  @Override
+  int run(LocalPool local) throws IOException, InterruptedException {
+    Moved moved;
+    try (var pool = new PoolChange(local, connect(local))) {
+      moved = change(pool);
+    }
+    System.out.println(json ? Json.pretty(moved) : moved.toText());
+    return ExitCode.OK;
+  }
+}

@@ -1,0 +1,138 @@
+package carpool.cli.change;
+
+import carpool.cli.host.Deadline;
+import carpool.cli.text.Progress;
+import carpool.node.Mover;
+import carpool.node.Resettlement;
+import carpool.pool.Holding;
+import carpool.pool.JobRecord;
+import carpool.pool.NodeSpec;
+import carpool.pool.Pool;
+import carpool.pool.PoolSpec;
+import carpool.pool.ServerCheck;
+import carpool.pool.UserError;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Takes a node out of a running pool. Every step looks at the pool as it is and does what is still
+ * missing, so after any failure the command is simply run again.
+ */
+final class Drain {
+  private static final int MOST_PASSES = 5;
+  private static final long POLL_MILLIS = 1_000;
+  private static final Duration KEEPER_PATIENCE = Duration.ofMinutes(2);
+
+  private final Pool pool;
+  private final Mover mover;
+  private final Resettlement resettlement;
+  private final NodeSpec node;
+  private final Progress progress;
+
+  Drain(Pool pool, Mover mover, NodeSpec node, Progress progress) {
+    this.pool = pool;
+    this.mover = mover;
+    this.resettlement = new Resettlement(pool, mover);
+    this.node = node;
+    this.progress = progress;
+  }
+
+  void run(Optional<Integer> heir) throws InterruptedException {
+    pool.lineup().drain(node.id(), heir);
+    progress.print(node.name() + " gets no new work or data.");
+    handOverKeeper(heir);
+    vacate();
+    if (pool.membership().live().contains(node.id())) {
+      awaitWriters();
+      vacate();
+    }
+    pool.lineup().retire(node.id());
+  }
+
+  private void handOverKeeper(Optional<Integer> heir) throws InterruptedException {
+    PoolSpec spec = pool.lineup().fresh();
+    if (!spec.keepers().contains(node.id())) {
+      return;
+    }
+    awaitKeepers(spec);
+    Set<Integer> live = pool.membership().live();
+    NodeSpec successor =
+        spec.spareKeepers().stream()
+            .filter(spare -> live.contains(spare.id()))
+            .min(Comparator.comparing(spare -> !heir.equals(Optional.of(spare.id()))))
+            .orElseThrow(
+                () -> unfinished("no node that is up can keep ZooKeeper in its place. Start one"));
+    awaitKeepers(pool.lineup().moveKeeper(spec, node.id(), successor.id()));
+    progress.print(successor.name() + " keeps ZooKeeper in its place.");
+  }
+
+  /** All but this node. */
+  private void awaitKeepers(PoolSpec spec) throws InterruptedException {
+    var deadline = Deadline.after(KEEPER_PATIENCE);
+    for (int keeper : spec.keepers()) {
+      while (keeper != node.id()
+          && !ServerCheck.ofKeeper(spec.node(keeper), pool.secret()).serves()) {
+        String name = spec.node(keeper).name();
+        if (deadline.hasPassed()) {
+          throw unfinished("the keeper " + name + " does not serve. Start it");
+        }
+        progress.update("waiting for the keeper " + name);
+        Thread.sleep(POLL_MILLIS);
+      }
+    }
+  }
+
+  /** A pass falls short where a node refuses, or a repair or a commit crosses it. */
+  private void vacate() throws InterruptedException {
+    for (int pass = 0; pass < MOST_PASSES; pass++) {
+      if (pool.spec().takesWork(node.id())) {
+        throw new UserError("the drain of " + node.name() + " was called off.");
+      }
+      if (resettlement.vacate(node) && resettlement.heldBy(node.id()).isEmpty()) {
+        return;
+      }
+      Thread.sleep(POLL_MILLIS);
+    }
+    List<String> owners =
+        resettlement.heldBy(node.id()).stream().map(Holding::owner).distinct().toList();
+    String reason =
+        mover.refusals().values().stream()
+            .findAny()
+            .orElse("no node that is up has an intact copy, or none can take it");
+    throw unfinished(
+        "data of %s cannot move (%s). Start the nodes that are down, `carpool add` one or `carpool drop` something"
+            .formatted(owners.isEmpty() ? "its tables" : String.join(", ", owners), reason));
+  }
+
+  /**
+   * A job or load that is under way may read the node's chunks, or have files on it that it has yet
+   * to commit. Those that start later know better.
+   */
+  private void awaitWriters() throws InterruptedException {
+    Set<String> writers = writers();
+    while (!writers.isEmpty() && pool.membership().live().contains(node.id())) {
+      progress.update("waiting for jobs and loads that began earlier: " + writers.size() + " left");
+      Thread.sleep(POLL_MILLIS);
+      writers.retainAll(writers());
+    }
+  }
+
+  /** In a pod of few hosts, other pods' jobs keep outputs here too. */
+  private Set<String> writers() {
+    Set<String> writers = new HashSet<>(pool.catalog().leases());
+    pool.journal().jobs().stream()
+        .filter(record -> record.state() == JobRecord.State.RUNNING)
+        .forEach(record -> writers.add(record.job().name() + " " + record.startedAtMillis()));
+    return writers;
+  }
+
+  private UserError unfinished(String reasonAndRemedy) {
+    return new UserError(
+        "%s is still draining, because %s, and run this again; or call it off with `carpool drain --cancel %s`."
+            .formatted(node.name(), reasonAndRemedy, node.name()));
+  }
+}

@@ -1,0 +1,149 @@
+package carpool.cli.change;
+
+import carpool.cli.host.Deadline;
+import carpool.cli.host.LocalPool;
+import carpool.cli.host.Startup;
+import carpool.cli.setup.NewNode;
+import carpool.cli.text.Progress;
+import carpool.cli.text.Units;
+import carpool.link.TcpCalls;
+import carpool.node.Mover;
+import carpool.node.Resettlement;
+import carpool.node.StoreClient;
+import carpool.pool.NodeSpec;
+import carpool.pool.Pool;
+import carpool.pool.UserError;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/** Adds, drains and replaces the nodes of a running pool. See docs/deploying.md. */
+public final class PoolChange implements AutoCloseable {
+  private static final Duration JOIN_PATIENCE = Duration.ofMinutes(30);
+  private static final long POLL_MILLIS = 500;
+  private static final int MOST_PASSES = 3;
+
+  private final LocalPool local;
+  private final Pool pool;
+  private final TcpCalls calls;
+  private final Progress progress = new Progress();
+  private final Mover mover;
+
+  /** The pool is closed with this. */
+  public PoolChange(LocalPool local, Pool pool) {
+    this.local = local;
+    this.pool = pool;
+    calls = pool.newCalls(null);
+    mover =
+        new Mover(
+            pool,
+            new StoreClient(calls),
+            tally -> progress.update("moved " + Units.bytes(tally.bytes())));
+  }
+
+  /** Returns when the node is up, and has its share of the tables if it is to be given one. */
+  public Moved add(NewNode wanted, boolean share) throws IOException, InterruptedException {
+    NodeSpec node = enrol(wanted, Optional.empty());
+    var resettlement = new Resettlement(pool, mover);
+    for (int pass = 1; share && !resettlement.welcome(node); pass++) {
+      if (pass == MOST_PASSES) {
+        throw new UserError(
+            "%s is in the pool, but lacks its share of the tables (%s). Run this again to finish."
+                .formatted(
+                    node.name(),
+                    mover.refusals().getOrDefault(node.id(), "some chunks could not be read")));
+      }
+    }
+    return moved("%s is in pod %d.".formatted(node.name(), node.pod()));
+  }
+
+  public Moved drain(String name) throws IOException, InterruptedException {
+    return takeOut(leaver(name), Optional.empty());
+  }
+
+  public Moved cancelDrain(String name) {
+    pool.lineup().keep(pool.spec().node(name).id());
+    return moved(name + " takes work again.");
+  }
+
+  public Moved replace(String name, NewNode wanted) throws IOException, InterruptedException {
+    NodeSpec leaver = leaver(name);
+    if (name.equals(wanted.name())) {
+      throw new UserError("give the new node another name than " + name + ".");
+    }
+    NodeSpec heir = enrol(wanted, Optional.of(leaver));
+    if (heir.pod() != leaver.pod()) {
+      throw new UserError(
+          "%s is in another pod than %s. Name a new node, or one of its pod."
+              .formatted(heir.name(), name));
+    }
+    return takeOut(leaver, Optional.of(heir.id()));
+  }
+
+  @Override
+  public void close() {
+    mover.close();
+    progress.close();
+    calls.close();
+    pool.close();
+  }
+
+  private NodeSpec leaver(String name) {
+    return pool.spec().retired(name).orElseGet(() -> pool.spec().node(name));
+  }
+
+  private Moved takeOut(NodeSpec node, Optional<Integer> heir)
+      throws IOException, InterruptedException {
+    if (pool.spec().has(node.id())) {
+      new Drain(pool, mover, node, progress).run(heir);
+    }
+    // Any daemon ends when it learns that it has retired, but a paused one would not learn.
+    if (node.isOnLoopback()) {
+      local.stop(List.of(node));
+    }
+    return moved(
+        "%s has left the pool, and its folder %s may be deleted."
+            .formatted(node.name(), node.dir()));
+  }
+
+  private NodeSpec enrol(NewNode wanted, Optional<NodeSpec> model)
+      throws IOException, InterruptedException {
+    NodeSpec node =
+        pool.lineup()
+            .add(wanted.name(), spec -> wanted.toSpec(spec, model, local.dir()))
+            .node(wanted.name());
+    wanted.requireSame(node);
+    if (node.isOnLoopback()) {
+      try (var lock = local.lock()) {
+        new Startup(local, List.of(node), progress).run();
+      }
+    } else {
+      awaitRemote(node);
+    }
+    return node;
+  }
+
+  private void awaitRemote(NodeSpec node) throws InterruptedException {
+    if (!pool.membership().live().contains(node.id())) {
+      progress.print(
+          "Copy pool.json and secret/ from %s to the same path on %s, and there run `carpool node %s`."
+              .formatted(local.dir(), node.address(), node.name()));
+    }
+    var deadline = Deadline.after(JOIN_PATIENCE);
+    while (!pool.membership().live().contains(node.id())) {
+      if (deadline.hasPassed()) {
+        throw new UserError(
+            "%s has not come up. Start it and run this again, or take it out with `carpool drain %s`."
+                .formatted(node.name(), node.name()));
+      }
+      progress.update("waiting for " + node.name());
+      Thread.sleep(POLL_MILLIS);
+    }
+  }
+
+  private Moved moved(String outcome) {
+    Mover.Tally tally = mover.tally();
+    return new Moved(outcome, tally.files(), tally.bytes(), tally.wireBytes());
+  }
+}

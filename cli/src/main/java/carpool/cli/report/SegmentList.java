@@ -1,0 +1,78 @@
+package carpool.cli.report;
+
+import carpool.cli.text.TextTable;
+import carpool.cli.text.Units;
+import carpool.coding.Layout;
+import carpool.pool.PoolSpec;
+import carpool.pool.Segment;
+import carpool.pool.StoredFile;
+import carpool.pool.Table;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies.SnakeCaseStrategy;
+import com.fasterxml.jackson.databind.annotation.JsonNaming;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.format.DateTimeFormatter;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** What {@code carpool tables TABLE} shows: a row for each load or append, oldest first. */
+public record SegmentList(String table, List<Row> segments) {
+  private static final int SHORT_ID_CHARS = 8;
+
+  /**
+   * @param bytes of one copy
+   * @param heldBytes by the name of each node that has any
+   */
+  @JsonNaming(SnakeCaseStrategy.class)
+  public record Row(
+      String id,
+      String loadedAt,
+      long rows,
+      long bytes,
+      int chunks,
+      String code,
+      Map<String, Long> heldBytes) {}
+
+  public static SegmentList of(Table table, PoolSpec pool) {
+    return new SegmentList(table.name(), table.segments().stream().map(s -> row(s, pool)).toList());
+  }
+
+  private static Row row(Segment segment, PoolSpec pool) {
+    Map<String, Long> heldBytes = new TreeMap<>();
+    for (StoredFile chunk : segment.chunks()) {
+      chunk
+          .holders()
+          .forEach(id -> heldBytes.merge(pool.node(id).name(), chunk.bytes(), Long::sum));
+    }
+    Layout layout = segment.layout();
+    return new Row(
+        segment.id(),
+        Instant.ofEpochMilli(segment.loadedAtMillis())
+            .atZone(ZoneId.systemDefault())
+            .truncatedTo(ChronoUnit.SECONDS)
+            .format(DateTimeFormatter.ISO_OFFSET_DATE_TIME),
+        segment.chunks().stream().mapToLong(StoredFile::rows).sum(),
+        segment.chunks().stream().mapToLong(StoredFile::bytes).sum(),
+        segment.chunks().size(),
+        layout.family().name().toLowerCase(Locale.ROOT) + ", r=" + layout.r(),
+        heldBytes);
+  }
+
+  public String toText() {
+    var text = new TextTable("SEGMENT", "LOADED", ">ROWS", ">SIZE", ">CHUNKS", ">HOLDERS", "CODE");
+    for (Row row : segments) {
+      text.row(
+          row.id().substring(0, Math.min(SHORT_ID_CHARS, row.id().length())),
+          row.loadedAt(),
+          Units.count(row.rows()),
+          Units.bytes(row.bytes()),
+          row.chunks(),
+          row.heldBytes().size(),
+          row.code());
+    }
+    return text.toString();
+  }
+}

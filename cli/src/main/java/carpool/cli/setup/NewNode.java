@@ -1,0 +1,133 @@
+package carpool.cli.setup;
+
+import static java.util.Objects.requireNonNullElse;
+
+import carpool.pool.NodeSpec;
+import carpool.pool.PoolSpec;
+import carpool.pool.UserError;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Optional;
+
+/**
+ * A node that is to join a running pool. Whatever is null follows the node that it replaces, or one
+ * of its class.
+ */
+public record NewNode(
+    String name,
+    String nodeClass,
+    Integer cores,
+    String memory,
+    String disk,
+    String address,
+    Integer port,
+    String host,
+    String dir,
+    Integer pod) {
+
+  /**
+   * @param replaced gives its class and pod
+   * @throws UserError if it does not suit the pool
+   */
+  public NodeSpec toSpec(PoolSpec pool, Optional<NodeSpec> replaced, Path poolDir) {
+    NodeSpec first = pool.nodes().get(0);
+    if (first.isOnLoopback() != (address == null || address.startsWith("127."))) {
+      throw new UserError(
+          first.isOnLoopback()
+              ? "this pool is on one host's loopback, which no other machine reaches. Leave out --address."
+              : "say where " + name + " is, with an --address that the other machines reach.");
+    }
+    Optional<NodeSpec> model =
+        nodeClass == null ? replaced.or(() -> middling(pool)) : ofClass(pool);
+    String className = model.map(NodeSpec::nodeClass).orElse(nodeClass);
+    int chosenPod = choosePod(pool, replaced);
+    NodeSpec node =
+        new NodeRequest(
+                name,
+                className,
+                size(model),
+                host,
+                address,
+                requireNonNullElse(port, first.port()),
+                dir,
+                chosenPod)
+            .toSpec(pool.nextId(), chosenPod, spareLoopbackAddress(pool), poolDir);
+    requireRoom(pool, node);
+    return node;
+  }
+
+  /** For a command that is run again, and finds a node of this name. */
+  public void requireSame(NodeSpec existing) {
+    if (address != null && !address.equals(existing.address())) {
+      throw new UserError(
+          "the pool has a node %s at %s already. Choose another name."
+              .formatted(name, existing.address()));
+    }
+  }
+
+  private static Optional<NodeSpec> middling(PoolSpec pool) {
+    return pool.nodes().stream()
+        .sorted(Comparator.comparingInt(NodeSpec::cores))
+        .skip(pool.nodes().size() / 2)
+        .findFirst();
+  }
+
+  private Optional<NodeSpec> ofClass(PoolSpec pool) {
+    return pool.nodes().stream().filter(node -> node.nodeClass().equals(nodeClass)).findFirst();
+  }
+
+  private NodeSize size(Optional<NodeSpec> model) {
+    NodeSize usual =
+        model
+            .map(node -> new NodeSize(node.cores(), node.memoryBytes(), node.diskBytes()))
+            .or(() -> Optional.ofNullable(cores).map(NodeSize::standard))
+            .or(() -> StandardNodes.sizeOf(nodeClass))
+            .orElseThrow(
+                () ->
+                    new UserError(
+                        "no node has the class "
+                            + nodeClass
+                            + ". Describe it with --cores, --memory and --disk."));
+    return new NodeSize(
+        requireNonNullElse(cores, usual.cores()),
+        memory == null ? usual.memoryBytes() : NodeSize.parseBytes(memory),
+        disk == null ? usual.diskBytes() : NodeSize.parseBytes(disk));
+  }
+
+  private int choosePod(PoolSpec pool, Optional<NodeSpec> replaced) {
+    if (pod != null && !pool.pods().contains(pod)) {
+      throw new UserError("there is no pod " + pod + ". `carpool status` lists them.");
+    }
+    Comparator<Integer> byCores =
+        Comparator.comparingInt(
+            each ->
+                pool.nodesOf(each).stream()
+                    .filter(node -> pool.takesWork(node.id()))
+                    .mapToInt(NodeSpec::cores)
+                    .sum());
+    return replaced
+        .map(NodeSpec::pod)
+        .orElseGet(() -> requireNonNullElse(pod, Collections.min(pool.pods(), byCores)));
+  }
+
+  /** Null unless the pool is on the loopback device. */
+  private static String spareLoopbackAddress(PoolSpec pool) {
+    NodeSpec first = pool.nodes().get(0);
+    return first.isOnLoopback() ? PoolRequest.loopbackAddress(first, pool.nextId()) : null;
+  }
+
+  private static void requireRoom(PoolSpec pool, NodeSpec node) {
+    for (NodeSpec other : pool.nodes()) {
+      boolean isBeside = other.address().equals(node.address()) || other.isOnLoopback();
+      boolean portsOverlap =
+          other.address().equals(node.address())
+              && Math.abs(other.port() - node.port()) < NodeSpec.PORTS;
+      if (portsOverlap || isBeside && other.dir().equals(node.dir())) {
+        throw new UserError(
+            "%s has those ports or that folder. Give another --port (%d or more away) or --data."
+                .formatted(other.name(), NodeSpec.PORTS));
+      }
+    }
+  }
+}

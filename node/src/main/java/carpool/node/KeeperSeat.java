@@ -1,0 +1,45 @@
+package carpool.node;
+
+import carpool.link.PoolSecret;
+import carpool.pool.Keeper;
+import carpool.pool.PoolSpec;
+import carpool.pool.UserError;
+
+/** Runs a {@link Keeper} for as long as the pool names this node as one. Thread-safe. */
+final class KeeperSeat implements AutoCloseable {
+  private final int node;
+  private final PoolSecret secret;
+  private Keeper keeper;
+  private boolean closed;
+
+  KeeperSeat(int node, PoolSecret secret) {
+    this.node = node;
+    this.secret = secret;
+  }
+
+  /**
+   * @throws UserError if it is to start a keeper, and one of its ports is in use
+   */
+  synchronized void follow(PoolSpec latest) {
+    if (closed || !latest.keepers().contains(node)) {
+      stop();
+    } else if (keeper == null) {
+      keeper = Keeper.start(latest, node, secret);
+    } else {
+      keeper.follow(latest);
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    stop();
+  }
+
+  private void stop() {
+    if (keeper != null) {
+      keeper.close();
+      keeper = null;
+    }
+  }
+}

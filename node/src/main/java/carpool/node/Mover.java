@@ -1,0 +1,150 @@
+package carpool.node;
+
+import carpool.link.RefusedException;
+import carpool.link.UnreachableException;
+import carpool.pool.Lease;
+import carpool.pool.Pool;
+import carpool.pool.PoolSpec;
+import carpool.pool.StoredFile;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * Moves copies from node to node. The new copy is verified and synced, then listed in the old one's
+ * place; the old one is left to its node's {@link Collector}. So a crash at any point costs at most
+ * a copy that nobody listed. Not thread-safe.
+ */
+public final class Mover implements AutoCloseable {
+  private static final int COPIES_AT_ONCE = 6;
+
+  /** A record rewrites a table's whole document, and a crash loses the copies since the last. */
+  private static final int MOVES_A_RECORD = 256;
+
+  /**
+   * @param to empty if the file is to have one copy less
+   */
+  record Move(StoredFile file, int from, Optional<Integer> to) {
+    List<Integer> holdersAfter() {
+      return Stream.concat(file.holders().stream().filter(node -> node != from), to.stream())
+          .sorted()
+          .toList();
+    }
+  }
+
+  /**
+   * @param bytes of those files
+   * @param wireBytes what that put on the link: less where a node still had its copy
+   */
+  public record Tally(int files, long bytes, long wireBytes) {}
+
+  private final Pool pool;
+  private final StoreClient client;
+  private final Consumer<Tally> progress;
+  private final ExecutorService threads = Threads.pool("move", COPIES_AT_ONCE);
+  private final Map<Integer, String> refusals = new ConcurrentHashMap<>();
+  private Tally tally = new Tally(0, 0, 0);
+
+  /**
+   * @param progress hears of each copy, on any thread
+   */
+  public Mover(Pool pool, StoreClient client, Consumer<Tally> progress) {
+    this.pool = pool;
+    this.client = client;
+    this.progress = progress;
+  }
+
+  public synchronized Tally tally() {
+    return tally;
+  }
+
+  /** The nodes that failed to take a copy, and why. They are not asked again. */
+  public Map<Integer, String> refusals() {
+    return Map.copyOf(refusals);
+  }
+
+  @Override
+  public void close() {
+    threads.shutdownNow();
+  }
+
+  /**
+   * Returns whether all were made. One is not if its node refuses, or if its file's holders are no
+   * longer those that it was planned for.
+   */
+  boolean carryOut(List<Move> moves) throws InterruptedException {
+    List<Move> distinct = moves.stream().distinct().toList();
+    int recorded = 0;
+    for (int from = 0; from < distinct.size(); from += MOVES_A_RECORD) {
+      recorded +=
+          copyAndRecord(distinct.subList(from, Math.min(distinct.size(), from + MOVES_A_RECORD)));
+    }
+    return recorded >= moves.size();
+  }
+
+  /** The lease keeps the new copies from collection, and makes a drain of their nodes wait. */
+  private int copyAndRecord(List<Move> moves) throws InterruptedException {
+    try (Lease lease = pool.catalog().lease()) {
+      PoolSpec spec = pool.lineup().fresh();
+      Set<Integer> live = pool.membership().live();
+      Map<StoredFile, List<Integer>> made = new ConcurrentHashMap<>();
+      List<Callable<Object>> work = new ArrayList<>();
+      for (Move move : moves) {
+        if (move.to.map(spec::takesWork).orElse(true)) {
+          work.add(() -> secure(move, live) ? made.put(move.file, move.holdersAfter()) : null);
+        }
+      }
+      threads.invokeAll(work);
+      return lease.isHeld()
+          ? pool.holdings().replaceHolders(file -> made.getOrDefault(file, file.holders()))
+          : 0;
+    }
+  }
+
+  /** Where no node takes the copy, those that are left must show that they have theirs. */
+  private boolean secure(Move move, Set<Integer> live) {
+    List<Integer> sources = new ArrayList<>(move.file.holders());
+    Collections.shuffle(sources);
+    sources.sort(Comparator.comparing(node -> !live.contains(node)));
+    StoredFile file = move.file.withHolders(sources);
+    if (move.to.isEmpty()) {
+      return move.holdersAfter().stream()
+              .filter(node -> live.contains(node) && copy(node, file).isPresent())
+              .limit(2)
+              .count()
+          == 2;
+    }
+    Optional<Long> wireBytes = copy(move.to.get(), file);
+    wireBytes.ifPresent(sent -> count(file, sent));
+    return wireBytes.isPresent();
+  }
+
+  private Optional<Long> copy(int node, StoredFile file) {
+    try {
+      if (!refusals.containsKey(node)) {
+        return Optional.of(Answers.await(client.copy(node, file)));
+      }
+    } catch (RefusedException e) {
+      if (e.code() != StoreClient.GONE) {
+        refusals.put(node, e.getMessage());
+      }
+    } catch (UnreachableException e) {
+      refusals.put(node, e.getMessage());
+    }
+    return Optional.empty();
+  }
+
+  private synchronized void count(StoredFile file, long wireBytes) {
+    tally = new Tally(tally.files + 1, tally.bytes + file.bytes(), tally.wireBytes + wireBytes);
+    progress.accept(tally);
+  }
+}

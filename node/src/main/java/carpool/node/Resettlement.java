@@ -1,0 +1,230 @@
+package carpool.node;
+
+import carpool.coding.Member;
+import carpool.coding.Reshaping;
+import carpool.coding.Reshaping.Chunk;
+import carpool.link.Digest;
+import carpool.node.Mover.Move;
+import carpool.pool.Holding;
+import carpool.pool.NodeSpec;
+import carpool.pool.Pool;
+import carpool.pool.PoolSpec;
+import carpool.pool.Segment;
+import carpool.pool.StandIns.StandIn;
+import carpool.pool.StoredFile;
+import carpool.pool.Table;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/**
+ * What moves when a node comes, goes or returns. Each method plans from the catalog as it is, and
+ * changes a layout only after its chunks have moved, so it can be repeated after any failure. Each
+ * returns whether all that it planned was done.
+ */
+public final class Resettlement {
+  /** Chunks move to a new node only if that saves this share of their shuffles' bytes. */
+  private static final double LEAST_SAVING = 0.02;
+
+  private final Pool pool;
+  private final Mover mover;
+
+  /** A segment as one pod stores it, and what is to become of it. */
+  private record Plan(Segment segment, Reshaping before, Reshaping after) {}
+
+  public Resettlement(Pool pool, Mover mover) {
+    this.pool = pool;
+    this.mover = mover;
+  }
+
+  /** Gives a new node its share of each segment in its pod, where that pays. */
+  public boolean welcome(NodeSpec newcomer) throws InterruptedException {
+    PoolSpec spec = pool.spec();
+    List<Member> owners = spec.nodesOf(newcomer.pod()).stream().map(NodeSpec::member).toList();
+    // What a node can save is less than its share of the keys, so large pods are spared the sums.
+    double cores = owners.stream().mapToDouble(Member::capacity).sum();
+    return newcomer.cores() / cores < LEAST_SAVING / 2
+        || reshape(
+            newcomer.pod(),
+            before ->
+                Optional.of(before)
+                    .filter(it -> !it.isMember(newcomer.id()) && isWhole(it))
+                    .flatMap(it -> it.with(newcomer.member(), id -> spec.node(id).host()))
+                    .filter(
+                        after -> hasBegun(before, newcomer.id()) || pays(before, after, owners)));
+  }
+
+  /** Moves all that a draining node holds: to its heir if it has one. */
+  public boolean vacate(NodeSpec leaver) throws InterruptedException {
+    PoolSpec spec = pool.lineup().fresh();
+    Optional<Integer> heir = Optional.ofNullable(spec.changes().heirs().get(leaver.id()));
+    Set<Integer> willing = new HashSet<>(pool.membership().live());
+    willing.removeIf(node -> !spec.takesWork(node) || mover.refusals().containsKey(node));
+    if (heir.isPresent() && !(willing.contains(heir.get()) && takeBack(leaver.id(), heir.get()))) {
+      return false;
+    }
+    List<NodeSpec> takers =
+        spec.nodesOf(leaver.pod()).stream()
+            .filter(node -> willing.contains(node.id()))
+            .sorted(
+                Comparator.comparing((NodeSpec node) -> !heir.equals(Optional.of(node.id())))
+                    .thenComparingInt(node -> Math.abs(node.cores() - leaver.cores())))
+            .toList();
+    boolean reshaped =
+        reshape(
+            leaver.pod(),
+            before ->
+                Optional.of(
+                    before.without(
+                        leaver.id(),
+                        fitFor(before, takers, leaver, heir),
+                        id -> spec.node(id).host())));
+    return reshaped && moveTheRest(leaver.id(), heir, willing, new Placement(spec));
+  }
+
+  /** The files that still list the node. */
+  public List<Holding> heldBy(int node) {
+    return pool.holdings().all().stream().filter(it -> it.file().holders().contains(node)).toList();
+  }
+
+  /** Moves the chunks that others have held for an absent node to it, or to its heir. */
+  boolean takeBack(int absent, int taker) throws InterruptedException {
+    List<StandIn> standIns = pool.standIns().of(absent);
+    if (standIns.isEmpty()) {
+      return true;
+    }
+    Map<Digest, List<StandIn>> byChunk =
+        standIns.stream().collect(Collectors.groupingBy(StandIn::chunk));
+    List<Move> moves = new ArrayList<>();
+    for (Table table : pool.catalog().tables()) {
+      for (StoredFile chunk : table.chunks()) {
+        List<Integer> holders = chunk.holders();
+        byChunk.getOrDefault(chunk.digest(), List.of()).stream()
+            .filter(standIn -> holders.contains(standIn.node()))
+            .filter(standIn -> !holders.contains(absent) && !holders.contains(taker))
+            .findFirst()
+            .ifPresent(standIn -> moves.add(new Move(chunk, standIn.node(), Optional.of(taker))));
+      }
+    }
+    Placement placement = new Placement(pool.spec());
+    moves.removeIf(move -> !placement.isSafe(move.holdersAfter()));
+    boolean done = mover.carryOut(moves);
+    if (done) {
+      pool.standIns().remove(absent, standIns);
+    }
+    return done;
+  }
+
+  private static boolean isWhole(Reshaping segment) {
+    return segment.chunks().stream().noneMatch(chunk -> chunk.holders().isEmpty());
+  }
+
+  private static boolean hasBegun(Reshaping segment, int newcomer) {
+    return segment.chunks().stream().anyMatch(chunk -> chunk.holders().contains(newcomer));
+  }
+
+  private static boolean pays(Reshaping before, Reshaping after, List<Member> owners) {
+    return after.load(owners) < (1 - LEAST_SAVING) * before.load(owners);
+  }
+
+  /** A node of under half the leaver's size takes its place only if it is named, or needed. */
+  private static List<Integer> fitFor(
+      Reshaping segment, List<NodeSpec> takers, NodeSpec leaver, Optional<Integer> heir) {
+    List<NodeSpec> fit =
+        takers.stream()
+            .filter(
+                node ->
+                    segment.isMember(node.id())
+                        || heir.equals(Optional.of(node.id()))
+                        || 2 * node.cores() >= leaver.cores())
+            .toList();
+    return (fit.size() < segment.layout().r() ? takers : fit).stream().map(NodeSpec::id).toList();
+  }
+
+  private boolean reshape(int pod, Function<Reshaping, Optional<Reshaping>> change)
+      throws InterruptedException {
+    boolean done = true;
+    for (Table table : pool.catalog().tables()) {
+      List<Plan> plans = new ArrayList<>();
+      for (Segment segment : table.segments()) {
+        inPod(segment, pod)
+            .flatMap(before -> change.apply(before).map(after -> new Plan(segment, before, after)))
+            .filter(plan -> !plan.after.equals(plan.before))
+            .ifPresent(plans::add);
+      }
+      done &= plans.isEmpty() || carryOut(table.name(), plans);
+    }
+    return done;
+  }
+
+  private Optional<Reshaping> inPod(Segment segment, int pod) {
+    PoolSpec spec = pool.spec();
+    return segment
+        .layoutIn(spec, pod)
+        .map(
+            layout ->
+                new Reshaping(
+                    layout,
+                    segment.chunks().stream()
+                        .map(chunk -> new Chunk(chunk.inPod(spec, pod).holders(), chunk.bytes()))
+                        .toList()));
+  }
+
+  private boolean carryOut(String table, List<Plan> plans) throws InterruptedException {
+    List<Move> moves = new ArrayList<>();
+    boolean possible = true;
+    for (Plan plan : plans) {
+      for (int i = 0; i < plan.before.chunks().size(); i++) {
+        List<Integer> before = plan.before.chunks().get(i).holders();
+        List<Integer> after = plan.after.chunks().get(i).holders();
+        Optional<Integer> from = before.stream().filter(n -> !after.contains(n)).findAny();
+        Optional<Integer> to = after.stream().filter(n -> !before.contains(n)).findAny();
+        // A copy is given up only if the pod has become too small for it, not for a node's outage.
+        if (from.isPresent() && to.isEmpty() && after.size() < plan.after.layout().r()) {
+          possible = false;
+        } else if (from.isPresent()) {
+          moves.add(new Move(plan.segment.chunks().get(i), from.get(), to));
+        }
+      }
+    }
+    if (!mover.carryOut(moves) || !possible) {
+      return false;
+    }
+    Map<String, Plan> bySegment =
+        plans.stream().collect(Collectors.toMap(plan -> plan.segment.id(), plan -> plan));
+    pool.catalog()
+        .changeSegments(
+            table,
+            segments -> segments.stream().map(s -> relaid(s, bySegment.get(s.id()))).toList());
+    return true;
+  }
+
+  private static Segment relaid(Segment segment, Plan planOrNull) {
+    return planOrNull == null
+        ? segment
+        : segment.withLayouts(
+            segment.layouts().stream()
+                .map(it -> it.equals(planOrNull.before.layout()) ? planOrNull.after.layout() : it)
+                .toList());
+  }
+
+  /** Outputs, jobs' files, and chunks that are held for another pod's safety follow no code. */
+  private boolean moveTheRest(
+      int leaver, Optional<Integer> heir, Set<Integer> willing, Placement placement)
+      throws InterruptedException {
+    List<Move> moves = new ArrayList<>();
+    for (Holding held : heldBy(leaver)) {
+      StoredFile file = held.file();
+      List<Integer> others = file.holders().stream().filter(node -> node != leaver).toList();
+      List<Integer> ranked = placement.rank(file.digest(), others, willing, heir.stream().toList());
+      moves.add(new Move(file, leaver, ranked.stream().findFirst()));
+    }
+    return mover.carryOut(moves);
+  }
+}

@@ -1,0 +1,169 @@
+package carpool.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import carpool.coding.Layout;
+import carpool.coding.Member;
+import carpool.link.Digest;
+import carpool.pool.NodeSpec;
+import carpool.pool.Pool;
+import carpool.pool.Segment;
+import carpool.pool.StoredFile;
+import carpool.pool.Table;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A table of two copies on nodes 0 to 3, with two chunks a batch. Node 4 holds none of it. */
+class ResettlementTest {
+  private static final int CHUNK_BYTES = 50_000;
+
+  @TempDir Path dir;
+  private final Resources resources = new Resources();
+  private TestPool nodes;
+  private Pool pool;
+  private StoreClient client;
+  private Segment loaded;
+
+  @BeforeEach
+  void start() throws Exception {
+    nodes = resources.add(new TestPool(dir, 5, 20_000_000));
+    nodes.start(0, 1, 2, 3, 4);
+    pool = resources.add(Pool.connect(dir));
+    client = new StoreClient(resources.add(pool.newCalls(null)));
+    Layout layout =
+        Layout.complete(nodes.spec.nodes().stream().limit(4).map(NodeSpec::member).toList(), 2);
+    try (Uploader uploader = new Uploader(pool)) {
+      List<StoredFile> chunks = new ArrayList<>();
+      for (int i = 0; i < 2 * layout.batchCount(); i++) {
+        byte[] bytes = TestStore.randomBytes(CHUNK_BYTES, i);
+        chunks.add(uploader.upload("c" + i, bytes, 1, layout.batches().get(i / 2).holders()));
+      }
+      loaded = new Segment("s", layout, chunks);
+      pool.catalog().commit(new Table("t", "{}", List.of(loaded)), uploader.lease());
+    }
+  }
+
+  @AfterEach
+  void stop() {
+    resources.close();
+  }
+
+  @Test
+  void aNodeThatReturnsTakesBackExactlyItsChunks() throws Exception {
+    nodes.elect(0);
+    nodes.stop(3);
+    Eventually.holds(() -> assertThat(heldBy(3)).isEmpty());
+
+    nodes.start(3);
+
+    Eventually.holds(() -> assertThat(segment()).isEqualTo(loaded));
+    assertAllCopiesAreIntact();
+  }
+
+  @Test
+  void theHeirOfALostNodeGetsItsVeryPlaceThoughOthersHaveStoodIn() throws Exception {
+    List<Digest> lost = heldBy(3);
+    nodes.elect(0);
+    nodes.destroy(3);
+    Eventually.holds(() -> assertThat(heldBy(3)).isEmpty());
+    pool.lineup().drain(3, Optional.of(4));
+
+    assertThat(new Resettlement(pool, mover(tally -> {})).vacate(nodes.spec.node(3))).isTrue();
+
+    assertThat(heldBy(4)).isEqualTo(lost);
+    assertThat(segment().layout().members()).extracting(Member::node).containsExactly(0, 1, 2, 4);
+    assertAllCopiesAreIntact();
+  }
+
+  @Test
+  void aDrainWhoseHeirIsDestroyedMidwayLosesNothingAndIsFinishedLater() throws Exception {
+    List<Digest> held = heldBy(3);
+    pool.lineup().drain(3, Optional.of(4));
+    Mover struck = mover(tally -> destroyOnce(4, tally.files() == 1));
+    new Resettlement(pool, struck).vacate(nodes.spec.node(3));
+    assertThat(segment().chunks())
+        .allMatch(
+            chunk ->
+                chunk.holders().size() == 2
+                    && chunk.holders().stream().anyMatch(node -> isIntact(node, chunk)));
+
+    nodes.start(4);
+    assertThat(new Resettlement(pool, mover(tally -> {})).vacate(nodes.spec.node(3))).isTrue();
+
+    assertThat(heldBy(4)).isEqualTo(held);
+    assertAllCopiesAreIntact();
+  }
+
+  @Test
+  void noCopyIsGivenUpForWantOfANodeToTakeIt() throws Exception {
+    pool.lineup().drain(3, Optional.empty());
+    nodes.stop(1, 2, 4);
+
+    assertThat(new Resettlement(pool, mover(tally -> {})).vacate(nodes.spec.node(3))).isFalse();
+
+    assertThat(segment().chunks()).allMatch(chunk -> chunk.holders().size() == 2);
+    assertThat(segment().layout()).isEqualTo(loaded.layout());
+  }
+
+  @Test
+  void aNewNodeIsSentItsShareOnceAndTheGiversFreeTheirDisks() throws Exception {
+    Mover mover = mover(tally -> {});
+    for (int run = 0; run < 2; run++) {
+      assertThat(new Resettlement(pool, mover).welcome(nodes.spec.node(4))).isTrue();
+    }
+
+    assertThat(heldBy(4)).hasSize(5);
+    assertThat(mover.tally().bytes()).isEqualTo(5 * CHUNK_BYTES);
+    assertThat(mover.tally().wireBytes()).isBetween(5L * CHUNK_BYTES, 6L * CHUNK_BYTES);
+    Eventually.holds(
+        () ->
+            assertThat(IntStream.range(0, 5).map(node -> client.stats(node).join().blobs()).sum())
+                .isEqualTo(2 * loaded.chunks().size()));
+    assertAllCopiesAreIntact();
+  }
+
+  private void destroyOnce(int node, boolean now) {
+    try {
+      if (now) {
+        nodes.destroy(node);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private Mover mover(Consumer<Mover.Tally> progress) {
+    return resources.add(new Mover(pool, client, progress));
+  }
+
+  private Segment segment() {
+    return pool.catalog().table("t").orElseThrow().segments().get(0);
+  }
+
+  private List<Digest> heldBy(int node) {
+    return segment().chunks().stream()
+        .filter(c -> c.holders().contains(node))
+        .map(StoredFile::digest)
+        .toList();
+  }
+
+  private boolean isIntact(int node, StoredFile chunk) {
+    return new Peers(client).holdsIntact(node, chunk.digest());
+  }
+
+  private void assertAllCopiesAreIntact() {
+    assertThat(segment().chunks())
+        .allMatch(
+            chunk -> chunk.holders().stream().filter(node -> isIntact(node, chunk)).count() == 2);
+  }
+}
