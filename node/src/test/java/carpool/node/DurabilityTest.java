@@ -175,10 +175,11 @@ class DurabilityTest {
   }
 
   @Test
-  void theLeaderReplacesAGoneHolderOfALastCopyAndItsOldCopyIsCollected() throws Exception {
+  void theLeaderReplacesAGoneHolderOfALastCopyAndWhenItReturnsTheSpareCopiesAreCollected()
+      throws Exception {
     StoredFile chunk = load("pair", 1, 3);
     load("triple", 1, 2, 3);
-    commitOutput("job", 2, 3);
+    StoredFile part = commitOutput("job", 2, 3);
     nodes.elect(1);
     nodes.stop(3);
 
@@ -188,8 +189,12 @@ class DurabilityTest {
     assertIntact(partOf("job"));
     assertThat(chunkOf("triple").holders()).containsExactly(1, 2, 3);
 
+    int standIn = chunkOf("pair").holders().stream().filter(node -> node != 1).findAny().get();
     nodes.start(3);
-    Eventually.holds(() -> assertThat(file(3, chunk)).doesNotExist());
+    Eventually.holds(() -> assertThat(file(3, part)).doesNotExist());
+    Eventually.holds(() -> assertThat(file(standIn, chunk)).doesNotExist());
+    assertThat(chunkOf("pair").holders()).containsExactly(1, 3);
+    assertIntact(chunkOf("pair"));
     assertIntact(chunkOf("triple"));
   }
 
