@@ -82,6 +82,7 @@ public final class Jvm {
     // Planning runs much code briefly, on many threads. Profiling it for C2 doubles its cost.
     flags.add("-XX:TieredStopAtLevel=1");
     flags.add("-Djava.io.tmpdir=" + driverTemp(site));
+    flags.add("-Dcarpool.site=" + site.name());
     return command(flags, "DRIVER", "spark", "carpool.spark.DriverMain", arguments(poolDir, site));
   }
 
@@ -99,6 +100,7 @@ public final class Jvm {
         "-XX:+UnlockDiagnosticVMOptions",
         "-XX:CompilerDirectivesFile=" + home.resolve("lib/spark/executor.directives"));
     flags.add("-Djava.io.tmpdir=" + executorTemp(site));
+    flags.add("-Dcarpool.site=" + site.name());
     List<String> arguments = arguments(poolDir, site);
     arguments.add(driverUrl);
     return command(flags, "EXECUTOR", "spark", "carpool.spark.ExecutorMain", arguments);

@@ -35,6 +35,7 @@ object Settings {
     s"$FormatVersion ${org.apache.spark.SPARK_VERSION} ${Sql.toSeq.sorted.mkString}"
 
   val Engine: Map[String, String] = Map(
+    // A driver starts it when someone first asks for it: see PrivateUi.
     "spark.ui.enabled" -> "false",
     "spark.ui.showConsoleProgress" -> "false",
     "spark.sql.artifact.isolation.enabled" -> "false",
@@ -49,6 +50,9 @@ object Settings {
     "spark.shuffle.io.connectionCreationTimeout" -> "4s",
     "spark.shuffle.io.maxRetries" -> "0",
     "spark.cleaner.referenceTracking.blocking" -> "false",
+    "spark.ui.killEnabled" -> "false",
+    // It stops the process for a full collection.
+    "spark.ui.heapHistogramEnabled" -> "false",
     "spark.ui.retainedJobs" -> "200",
     "spark.ui.retainedStages" -> "200"
   )

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,6 +42,7 @@ public final class Pod {
     Reachability reachability;
     boolean hasExecutor;
     long lagMillis;
+    String benchedBecause;
     int failuresInARow;
     long failedAtMillis;
     long benchedUntilMillis = Long.MIN_VALUE;
@@ -225,6 +227,21 @@ public final class Pod {
     return canWork(node) && !isBenched(node) && !isDraining(node);
   }
 
+  /** Why each member that is not available is not, for the operator. */
+  public Map<Integer, String> troubles() {
+    return members().stream()
+        .map(Member::node)
+        .filter(node -> !isAvailable(node))
+        .collect(Collectors.toMap(node -> node, this::trouble));
+  }
+
+  private String trouble(int node) {
+    if (!isReachable(node)) {
+      return "its driver or its peers cannot reach it";
+    }
+    return canWork(node) ? states.get(node).benchedBecause : "it has no executor";
+  }
+
   private boolean isBenched(int node) {
     return loop.nowMillis() < states.get(node).benchedUntilMillis;
   }
@@ -281,6 +298,7 @@ public final class Pod {
       if (state.benchedUntilMillis + LONGEST_BENCH_MILLIS < loop.nowMillis()) {
         state.nextBenchMillis = FIRST_BENCH_MILLIS;
       }
+      state.benchedBecause = reason;
       state.benchedUntilMillis = loop.nowMillis() + state.nextBenchMillis;
       state.nextBenchMillis = Math.min(LONGEST_BENCH_MILLIS, 2 * state.nextBenchMillis);
     }

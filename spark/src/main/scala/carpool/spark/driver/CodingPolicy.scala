@@ -34,15 +34,17 @@ private final class CodingPolicy(cluster: Cluster) {
     else if (!cluster.multicast.works) uncoded("this network has no multicast")
     else if (!stage.isDeterministic) uncoded("its replicas might differ")
     else if (tactics.prices.isTooSmallToCode(tableBytes.toDouble)) uncoded(Small)
-    else byTrial(stage, inputs, tableBytes, tactics.prices)
+    else byTrial(stage, inputs, tableBytes, tactics)
   }
 
-  private def byTrial(stage: Stage, inputs: StageInputs, tableBytes: Long, prices: Prices) = {
+  private def byTrial(stage: Stage, inputs: StageInputs, tableBytes: Long, tactics: Tactics) = {
+    val prices = tactics.prices
+    val label = StageLabel(tactics.jobs, stage.id, stage)
     val chunks = inputs.layouts.keys.toIndexedSeq.sorted
     val tried = (0 until Trials).map(i => chunks((2 * i + 1) * chunks.size / (2 * Trials)))
     val writer = SampleWriter(stage.schema, inputs.bound.router)
     val work =
-      new SparkWork[Sample, Sample](cluster, s"trial of $stage", -1, inputs, writer, identity)
+      new SparkWork[Sample, Sample](cluster, s"trial of $label", -1, inputs, writer, identity)
     Trial.run(cluster.pod, work, tried.map(Int.box).asJava).asScala.map { samples =>
       val scaled = samples.asScala.toSeq.map { case (input, sample) =>
         val scale = tableBytes.toDouble / inputs.bytes(input)
@@ -53,7 +55,7 @@ private final class CodingPolicy(cluster: Cluster) {
       val r = prices.cheapestR(layout.r, layout.theoryLoad(_, keyShares), bytes, cpuSeconds)
       val figures = f"${bytes / 1e6}%.1f MB for $cpuSeconds%.1f CPU seconds, on a link of " +
         f"${prices.linkBytesPerSecond * 8e-6}%.0f Mbit/s"
-      log.info(s"r=$r for $stage: $figures")
+      log.info(s"r=$r for $label: $figures")
       Coding(r, Option.when(r == 1)(s"mapping twice would cost more than it saves: $figures"))
     }
   }

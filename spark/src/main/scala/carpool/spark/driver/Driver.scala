@@ -34,6 +34,7 @@ final class Driver(val pool: Pool, val site: SparkSite, val session: SparkSessio
     attempts.foreach { case (_, attempt) => publish(attempt, ready = false) }
     val clusters = attempts.map { case (pod, attempt) => new Cluster(this, pod, attempt) }
     val runners = clusters.map(new NightRunner(_))
+    new Lookout(this, clusters.zip(runners)).serve(url)
     runners.map(runner => background(runner.prepare())).foreach(Await.result(_, Duration.Inf))
     runners.head.warmUp()
     runners.foreach(_.serve())

@@ -27,6 +27,7 @@ private final class JobRun(
   private val earlier = last.lineage.init
   private val result = Promise[Output]()
   private var publication = Option.empty[Publication]
+  private var writing = Option.empty[SparkWork[Written, Part]]
   private var printout = Option.empty[Printout]
   private var counted = Map.empty[(Int, Part), Map[String, Long]]
   private var seconds = 0.0
@@ -42,6 +43,11 @@ private final class JobRun(
   }
 
   def progress: String = s"${earlier.count(runs.isReady)} of ${earlier.size + 1} stages"
+
+  /** From 0 to 1. Every stage counts the same. */
+  def workDone: Double = if (result.isCompleted) 1
+  else
+    (earlier.flatMap(runs.started).map(_.workDone) ++ writing.map(_.done)).sum / (earlier.size + 1)
 
   /** What its tasks have printed since the last call. Not after [[close]]. */
   def takePrinted(): Seq[String] =
@@ -72,7 +78,9 @@ private final class JobRun(
     else {
       val writer = PartWriter(plan.format)
       val priority = tactics(last).priority
-      val work = new SparkWork[Written, Part](cluster, s"$last", priority, inputs, writer, note)
+      val label = StageLabel(tactics(last).jobs, last.id, last)
+      val work = new SparkWork[Written, Part](cluster, label, priority, inputs, writer, note)
+      writing = Some(work)
       printout = Some(inputs.printout)
       val startMillis = cluster.loop.nowMillis
       publication = Some(new Publication(cluster.pod, work, twinning(inputs), copy))

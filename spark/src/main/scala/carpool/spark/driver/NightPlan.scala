@@ -34,6 +34,9 @@ private final class NightPlan(night: Night, jobs: Seq[(String, JobPlan)], prices
       id -> ((Night.HIGHEST_PRIORITY - priority) * NightPlan.StagesInBand + index)
     }
     .toMap
+  private val users = lastStages
+    .flatMap { case (job, last) => last.lineage.map(_.id -> job) }
+    .groupMap(_._1)(_._2)
   private val joined = lastStages
     .flatMap(_._2.lineage)
     .filter(_.inputs.size > 1)
@@ -41,7 +44,13 @@ private final class NightPlan(night: Night, jobs: Seq[(String, JobPlan)], prices
     .toSet
 
   def tactics(stage: Stage): Tactics =
-    Tactics(priorities(stage.id), !joined(stage.id) && stage.sample.isEmpty, night.coding, prices)
+    Tactics(
+      priorities(stage.id),
+      !joined(stage.id) && stage.sample.isEmpty,
+      night.coding,
+      prices,
+      users(stage.id)
+    )
 }
 
 private object NightPlan {

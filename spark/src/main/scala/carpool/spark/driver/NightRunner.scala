@@ -53,6 +53,9 @@ final class NightRunner(cluster: Cluster) {
     if (WarmUp.isWanted(cluster)) new WarmUp(cluster, runs).run()
   }
 
+  /** The part of each unfinished job that is done. A waiting job may share stages that have run. */
+  def workDone: Map[String, Double] = inCare.view.mapValues(_.workDone).toMap
+
   def serve(): Unit = {
     cluster.loop.execute { () =>
       isServing = true

@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture
 import scala.concurrent.Future
 import scala.jdk.CollectionConverters._
 import scala.jdk.FutureConverters._
+import scala.util.Failure
 
 import carpool.exchange.driver.{StageFailure, Task, Work}
 import carpool.exchange.driver.StageFailure.Blame
@@ -12,6 +13,7 @@ import carpool.pool.StageSize
 import carpool.spark.{Failures, Settings}
 import carpool.spark.task.{InputWriter, Outcome, TaskRDD}
 import org.apache.spark.scheduler.carpool.{PinnedCluster, Pins}
+import org.slf4j.LoggerFactory
 
 /**
  * Runs a stage's tasks as Spark jobs. A task is handed to Spark only when its node has verified all
@@ -27,10 +29,16 @@ private final class SparkWork[W, R](
     writer: InputWriter[W],
     read: W => R
 ) extends Work[R] {
+  import SparkWork.log
   import cluster.onLoop
 
   private var cpuNanos = 0L
   private var inputsTimed = 0
+  private var inputsLaunched = 0
+  private var inputsEnded = 0
+
+  /** The part of the runs of inputs, on all their nodes, that has ended. */
+  def done: Double = inputsEnded.toDouble / math.max(1, inputsLaunched)
 
   /** Judged by the tasks that have finished, on however many nodes each input ran. */
   def size(outputBytes: Long): StageSize = new StageSize(
@@ -47,6 +55,7 @@ private final class SparkWork[W, R](
     stage.candidates(input).map(Int.box).asJava
 
   override def run(tasks: java.util.List[Task[R]]): Unit = {
+    tasks.forEach(follow)
     val (supplied, waiting) = tasks.asScala.toSeq
       .groupBy(_.node)
       .values
@@ -58,6 +67,29 @@ private final class SparkWork[W, R](
         _.fold(e => mine.foreach(_.failed(StageFailure.of(e, Blame.NODE))), _ => submit(mine))
       )
     }
+  }
+
+  private def follow(task: Task[R]): Unit = {
+    inputsLaunched += task.inputs.size
+    task.outcome.asScala.onComplete { outcome =>
+      inputsEnded += task.inputs.size
+      outcome match {
+        case Failure(failure: StageFailure) =>
+          log.warn(s"${where(task)} failed: ${failure.getMessage}")
+        case _ =>
+          if (log.isDebugEnabled)
+            log.debug(s"${where(task)} ${outcome.fold(_ => "was withdrawn", _ => "is done")}")
+      }
+    }
+  }
+
+  private def where(task: Task[R]) = {
+    def name(node: Int) = cluster.pool.spec.node(node).name
+    val inputs = task.inputs.asScala.toSeq.map(_.toInt)
+    val batches = inputs.flatMap(stage.batchesOf).distinct.map(_.map(name).mkString("+"))
+    val batch = if (batches.isEmpty) "" else batches.mkString(" batch=", ",", "")
+    val others = if (inputs.size > 1) s" (and ${inputs.size - 1} more)" else ""
+    s"$title node=${name(task.node)}$batch: ${stage.describe(inputs.head)}$others"
   }
 
   private lazy val isSmall = (0 until stage.count).map(stage.bytes).sum < (cluster.cores << 18)
@@ -119,4 +151,8 @@ private final class SparkWork[W, R](
       if (failure.blame == Blame.INPUT) partitionsOf(task).foreach(_._1.distrust(task.node))
       task.failed(failure)
   }
+}
+
+private object SparkWork {
+  private val log = LoggerFactory.getLogger(classOf[SparkWork[_, _]])
 }

@@ -84,6 +84,10 @@ private final class StageInputs(
 
   private def chunksOf(input: Int) = reads(input).collect { case ChunkSource(f) => chunks(f) }
 
+  /** The batch of each chunk that it reads, as the pod's holders of the chunk. */
+  def batchesOf(input: Int): Seq[Seq[Int]] =
+    chunksOf(input).map(chunk => holdersHere(chunk.file)).filter(_.nonEmpty)
+
   def bytes(input: Int): Long =
     chunksOf(input).map(_.file.bytes).sum + partitionsOf(input).map { case (s, p) =>
       s.bytes(p)

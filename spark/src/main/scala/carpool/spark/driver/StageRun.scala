@@ -13,6 +13,7 @@ import carpool.link.{Digest, WireReader, WireWriter}
 import carpool.pool.{Figures, StageReport, StageSize}
 import carpool.spark.plan.Stage
 import carpool.spark.task.{PieceWriter, RowsBroadcast}
+import org.slf4j.LoggerFactory
 
 /** A stage that shuffles, run once for all the jobs that need it. */
 private final class StageRun(
@@ -22,9 +23,11 @@ private final class StageRun(
     policy: CodingPolicy,
     prepared: Future[(Digest, StageInputs)]
 ) {
+  import StageRun.log
   import cluster.onLoop
 
   private var shuffle = Option.empty[Shuffle]
+  private var mapping = Option.empty[SparkWork[_, _]]
   private var coding = Coding(1, None)
   private var cancelled = false
   private var seconds = 0.0
@@ -52,12 +55,16 @@ private final class StageRun(
         layouts
       )
     val writer = PieceWriter(id, stage.schema, inputs.bound.router)
-    val work = new SparkWork(cluster, s"$stage", tactics.priority, inputs, writer, MapReport.decode)
+    val label = StageLabel(tactics.jobs, id, stage)
+    val work = new SparkWork(cluster, label, tactics.priority, inputs, writer, MapReport.decode)
     val started = new Shuffle(cluster.pod, plan, work, new StageRun.JournalledRoots(cluster, id))
     val startMillis = cluster.loop.nowMillis
     shuffle = Some(started)
+    mapping = Some(work)
+    log.info(s"$label starts at r=${coding.r} for ${tactics.jobs.mkString(", ")}")
     started.start().asScala.map { _ =>
       seconds = (cluster.loop.nowMillis - startMillis) / 1000.0
+      log.info(s"$label is shuffled, after $seconds s")
       size = Some(work.size((0 until stage.partitions).map(started.bytes).sum))
       started
     }
@@ -68,6 +75,9 @@ private final class StageRun(
     RowsBroadcast.requireSmall(done.bytes(0))
     new Fetch(cluster, done).blocks()
   }
+
+  /** From 0 to 1. */
+  def workDone: Double = if (ready.isCompleted) 1 else mapping.fold(0.0)(_.done)
 
   /** The name of its data on the nodes, once it has any. */
   def storedAs: Option[Digest] = shuffle.map(_.id)
@@ -100,6 +110,8 @@ private final class StageRun(
 }
 
 private object StageRun {
+  private val log = LoggerFactory.getLogger(classOf[StageRun])
+
   private type Digests = java.util.List[Digest]
 
   def keyPrefix(cluster: Cluster): String = s"${cluster.podId}-"

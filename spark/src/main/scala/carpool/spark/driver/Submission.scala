@@ -67,8 +67,11 @@ private final class Submission(
       val since = if (now.startedAtMillis > 0) now.startedAtMillis else System.currentTimeMillis()
       now.withState(State.RUNNING).withDecisions(started.plan.decisions).withStartedAtMillis(since)
     }
+    logInfo(s"job=$name started in pod ${cluster.podId}, for night ${night.id}")
     started.start()
   }
+
+  def workDone: Double = run.fold(0.0)(_.workDone)
 
   def showProgress(): Unit = run.filterNot(_.output.isCompleted).foreach { started =>
     log(started.takePrinted())
@@ -84,6 +87,7 @@ private final class Submission(
     outcome match {
       case _ if cancelled => Future.unit
       case Success(output) =>
+        logInfo(s"job=$name has written its ${output.files.size} files")
         val notes = Seq(NotRepeatable).filter(_ => !isRepeatable).asJava
         commit(decisions, charged)(_.withOutput(output).withNotes(notes))
       case _ if isIrreproducible(outcome) && record.notes.size < MostRedos =>
@@ -92,10 +96,10 @@ private final class Submission(
         val notes = record.notes.asScala :+ s"started again: ${explain(outcome.failed.get)}"
         write(charged(_).withState(State.QUEUED).withDecisions(afresh).withNotes(notes.asJava))
       case Failure(failure) if anotherPodMayDo(failure) =>
-        logWarning(s"Job $name needs another pod", failure)
+        logWarning(s"job=$name needs another pod", failure)
         write(now => charged(now).withState(State.QUEUED).withPosting(now.posting.recalled))
       case Failure(failure) =>
-        logWarning(s"Job $name failed", failure)
+        logWarning(s"job=$name failed", failure)
         write(now => ended(charged(now), decisions, State.FAILED).withError(explain(failure)))
     }
   }

@@ -7,8 +7,15 @@ import carpool.planner.Prices
  *
  * @param coding the r that the user forced, or 0
  * @param priority for cores and for the link; lower goes first
+ * @param jobs those that need it, for the logs
  */
-private final case class Tactics(priority: Int, seatsBySize: Boolean, coding: Int, prices: Prices)
+private final case class Tactics(
+    priority: Int,
+    seatsBySize: Boolean,
+    coding: Int,
+    prices: Prices,
+    jobs: Seq[String]
+)
 
 /** The r that a stage runs at, and why if that is 1. */
 private final case class Coding(r: Int, uncodedReason: Option[String])

@@ -25,6 +25,8 @@ final class LocalNode private (spec: NodeSpec) {
   private val calls = new UnixCalls(spec.localSocket)
   private val store = new StoreClient(calls)
 
+  def name: String = spec.name
+
   val exchange = new LocalExchange(
     spec.stages,
     request => await(calls.call(spec.id, request, new Meter)),

@@ -57,6 +57,7 @@ final class TaskRDD[R](
     } catch {
       case killed: TaskKilledException => throw killed
       case e @ (_: Exception | _: SparkOutOfMemoryError | _: StackOverflowError) =>
+        TaskRDD.logFailure(split.asInstanceOf[TaskRDD.Inputs], task, e)
         Iterator(Outcome(Some(TaskRDD.blame(e)), Nil))
     } finally TaskNotes.takePrinted()
 }
@@ -69,8 +70,12 @@ object TaskRDD extends Logging {
     override def apply(all: Iterator[T]): T = all.next()
   }
 
+  private def logFailure(mine: Inputs, task: TaskContext, failure: Throwable): Unit = {
+    val label = task.getLocalProperty("callSite.short")
+    logWarning(s"$label node=${LocalNode.of(mine.node).name}: a task failed", failure)
+  }
+
   private def blame(failure: Throwable): StageFailure = {
-    logWarning("A task failed", failure)
     Failures
       .causes(failure)
       .collectFirst {
