@@ -77,7 +77,7 @@ public final class Camera implements Closeable {
     Records known = records;
     PoolSpec spec = pool.spec();
     long nowMillis = System.currentTimeMillis();
-    Ticks ticks = ticks(known.outlook(known.jobs(Map.of()), nowMillis), nowMillis);
+    Ticks ticks = ticks(known.outlook(known.jobs(DriverView.UNKNOWN), nowMillis), nowMillis);
     Map<Integer, CompletableFuture<Vitals>> vitals = askNodes(spec, ticks);
     DriverView view = askDrivers(known.drivers());
     List<Snapshot.Node> nodes = new ArrayList<>();
@@ -90,7 +90,7 @@ public final class Camera implements Closeable {
       Optional<DriverAddress> driver = Optional.ofNullable(known.drivers().get(pod));
       pods.add(new Snapshot.Pod(pod, driver.map(at -> whereIs(at, spec)).orElse(null)));
     }
-    List<Snapshot.Job> jobs = known.jobs(view.progress());
+    List<Snapshot.Job> jobs = known.jobs(view);
     return new Snapshot(
         spec.id(),
         nowMillis,
@@ -131,9 +131,10 @@ public final class Camera implements Closeable {
     List<CompletableFuture<DriverView>> answers = new ArrayList<>();
     published.forEach(
         (pod, driver) -> answers.add(patiently(drivers.view(pod, driver), DriverView.UNKNOWN)));
-    DriverView all = new DriverView(new HashMap<>(), new HashMap<>());
+    DriverView all = new DriverView(new HashMap<>(), new HashMap<>(), new HashMap<>());
     for (CompletableFuture<DriverView> answer : answers) {
       all.troubles().putAll(answer.join().troubles());
+      all.efforts().putAll(answer.join().efforts());
       all.progress().putAll(answer.join().progress());
     }
     return all;

@@ -2,6 +2,7 @@ package carpool.dashboard;
 
 import carpool.pool.Night;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Whether a night will make its window.
@@ -46,7 +47,14 @@ public record Outlook(
       finishMillis =
           jobs.stream().mapToLong(Snapshot.Job::endedMillis).max().orElse(submittedMillis);
     } else if (progress >= LEAST_PROGRESS) {
-      finishMillis = submittedMillis + Math.round((now - submittedMillis) / progress);
+      // Planning, and waiting for a driver, are not repeated.
+      long beganMillis =
+          jobs.stream()
+              .map(Snapshot.Job::startedMillis)
+              .filter(Objects::nonNull)
+              .min(Long::compare)
+              .orElse(submittedMillis);
+      finishMillis = beganMillis + Math.round((now - beganMillis) / progress);
     }
     Verdict verdict = verdict(deadlineMillis, finishMillis, finished ? finishMillis : now);
     return new Outlook(
@@ -62,11 +70,24 @@ public record Outlook(
 
   /** A job that ended without running, being unchanged or broken, says nothing of the pace. */
   private static double progress(List<Snapshot.Job> jobs) {
-    return jobs.stream()
-        .filter(job -> job.endedMillis() == null || job.startedMillis() != null)
-        .mapToDouble(Snapshot.Job::progress)
-        .average()
-        .orElseThrow();
+    List<Snapshot.Job> work =
+        jobs.stream()
+            .filter(job -> job.endedMillis() == null || job.startedMillis() != null)
+            .toList();
+    double typical =
+        work.stream()
+            .mapToDouble(Snapshot.Job::effort)
+            .filter(known -> known > 0)
+            .average()
+            .orElse(1);
+    double all = 0;
+    double done = 0;
+    for (Snapshot.Job job : work) {
+      double effort = job.effort() > 0 ? job.effort() : typical;
+      all += effort;
+      done += effort * job.progress();
+    }
+    return done / all;
   }
 
   private static Verdict verdict(Long deadlineMillis, Long finishMillis, long nowMillis) {

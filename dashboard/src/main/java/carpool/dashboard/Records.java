@@ -39,8 +39,8 @@ record Records(
     return pool.journal().jobs().stream().filter(job -> job.night().equals(night.id())).toList();
   }
 
-  List<Snapshot.Job> jobs(Map<String, Double> progress) {
-    return jobs.stream().map(job -> view(job, progress.get(job.job().name()))).toList();
+  List<Snapshot.Job> jobs(DriverView drivers) {
+    return jobs.stream().map(job -> view(job, drivers)).toList();
   }
 
   /** Null if there is no night. */
@@ -48,16 +48,18 @@ record Records(
     return night == null ? null : Outlook.of(night, views, nowMillis);
   }
 
-  private Snapshot.Job view(JobRecord job, Double progress) {
+  private Snapshot.Job view(JobRecord job, DriverView drivers) {
+    String name = job.job().name();
     boolean finished = job.state().finished();
     Figures figures = job.figures();
     return new Snapshot.Job(
-        job.job().name(),
+        name,
         job.state().name().toLowerCase(Locale.ROOT),
         job.posting().hasPod() ? job.posting().pod() : null,
         job.startedAtMillis() == 0 ? null : job.startedAtMillis(),
         finished ? night.submittedAtMillis() + Math.round(job.seconds() * 1000) : null,
-        finished ? 1 : Objects.requireNonNullElse(progress, 0.0),
+        drivers.efforts().getOrDefault(name, 0.0),
+        finished ? 1 : drivers.progress().getOrDefault(name, 0.0),
         Objects.requireNonNullElse(job.error(), job.progress()),
         figures.shuffleBytes(),
         figures.computedShuffleBytes(),

@@ -28,6 +28,7 @@ public record Snapshot(
    * @param pod null until it is given to one
    * @param startedMillis null until it runs
    * @param endedMillis null until it is finished
+   * @param effort how much work it is beside the others, or 0 if no driver says
    * @param progress from 0 to 1
    * @param remark why it failed, or how far it is
    */
@@ -37,6 +38,7 @@ public record Snapshot(
       Integer pod,
       Long startedMillis,
       Long endedMillis,
+      double effort,
       double progress,
       String remark,
       long measuredBytes,

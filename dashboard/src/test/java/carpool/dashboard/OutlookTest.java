@@ -23,6 +23,15 @@ class OutlookTest {
   }
 
   @Test
+  void aJobCountsByItsEffortOrElseAsATypicalOne() {
+    var large = new Snapshot.Job("large", "", 0, START, null, 30, 1, "", 0, 0, 0, 0);
+    var small = new Snapshot.Job("small", "", 0, START, null, 10, 0, "", 0, 0, 0, 0);
+
+    assertThat(afterAnHour(0, large, small).progress()).isEqualTo(0.75);
+    assertThat(afterAnHour(0, large, small, job(null, null, 0)).progress()).isEqualTo(0.5);
+  }
+
+  @Test
   void jobsThatNeededNoRunDoNotFlatterThePace() {
     assertThat(afterAnHour(0, HALF_DONE, job(null, START + 1, 1)).progress()).isEqualTo(0.5);
   }

@@ -20,7 +20,7 @@ final class Samples {
   }
 
   static Snapshot.Job job(Long startedMillis, Long endedMillis, double progress) {
-    return new Snapshot.Job("job", "", 0, startedMillis, endedMillis, progress, "", 0, 0, 0, 0);
+    return new Snapshot.Job("job", "", 0, startedMillis, endedMillis, 0, progress, "", 0, 0, 0, 0);
   }
 
   /** 600 nodes in 40 pods, two hours into 40 jobs. A node is down, two lag, and a job failed. */
@@ -58,6 +58,7 @@ final class Samples {
         start > now ? null : index,
         start > now ? null : start,
         hasEnded ? end : null,
+        end - start,
         Math.max(0, Math.min(1, (now - start) / (double) (end - start))),
         index == 7 ? NASTY : "",
         uncoded / 4,

@@ -5,7 +5,6 @@ import scala.jdk.CollectionConverters._
 import scala.jdk.FutureConverters._
 
 import carpool.exchange.driver.Trial
-import carpool.planner.Prices
 import carpool.spark.plan.Stage
 import carpool.spark.task.{Sample, SampleWriter}
 import org.slf4j.LoggerFactory

@@ -44,10 +44,17 @@ private final class JobRun(
 
   def progress: String = s"${earlier.count(runs.isReady)} of ${earlier.size + 1} stages"
 
-  /** From 0 to 1. Every stage counts the same. */
-  def workDone: Double = if (result.isCompleted) 1
-  else
-    (earlier.flatMap(runs.started).map(_.workDone) ++ writing.map(_.done)).sum / (earlier.size + 1)
+  /** Its share of each stage's [[Effort]]. */
+  private lazy val efforts =
+    last.lineage.map(stage => (1 + Effort.of(stage)) / tactics(stage).jobs.size)
+
+  def effort: Double = efforts.sum
+
+  /** From 0 to 1. */
+  def workDone: Double = {
+    val parts = earlier.map(runs.started(_).fold(0.0)(_.workDone)) :+ writing.fold(0.0)(_.done)
+    if (result.isCompleted) 1 else parts.lazyZip(efforts).map(_ * _).sum / effort
+  }
 
   /** What its tasks have printed since the last call. Not after [[close]]. */
   def takePrinted(): Seq[String] =

@@ -24,9 +24,9 @@ private final class Lookout(driver: Driver, pods: Seq[(Cluster, NightRunner)])
 
   override def view(pod: Int): CompletableFuture[DriverView] = {
     val (cluster, runner) = pods.find(_._1.podId == pod).get
-    def progress = runner.workDone.view.mapValues(Double.box).toMap.asJava
+    def boxed(byJob: Map[String, Double]) = byJob.view.mapValues(Double.box).toMap.asJava
     CompletableFuture.supplyAsync(
-      () => new DriverView(cluster.pod.troubles, progress),
+      () => new DriverView(cluster.pod.troubles, boxed(runner.efforts), boxed(runner.workDone)),
       cluster.loop
     )
   }

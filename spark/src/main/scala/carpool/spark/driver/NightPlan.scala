@@ -5,7 +5,6 @@ import scala.util.control.NonFatal
 import carpool.planner.Prices
 import carpool.pool.Night
 import carpool.spark.plan.{JobPlan, SharedScans, Stage}
-import org.apache.spark.sql.execution.aggregate.BaseAggregateExec
 import org.slf4j.LoggerFactory
 
 /** How the jobs that were submitted together are run: their stages, in what order, and where. */
@@ -68,12 +67,7 @@ private object NightPlan {
   }
 
   /** A guess from the plan alone: the columns scanned, far less if aggregated before they travel. */
-  def shuffledBytes(stage: Stage): Double = {
-    val scanned = stage.scans.map { scan =>
-      scan.snapshot.bytes.toDouble * scan.columns.size / math.max(1, scan.snapshot.schema.size)
-    }
-    if (stage.plan.exists(_.isInstanceOf[BaseAggregateExec])) scanned.sum / 10 else scanned.sum
-  }
+  def shuffledBytes(stage: Stage): Double = Effort.passedOn(stage, Effort.scanned(stage))
 
   def scannedBytes(jobs: Seq[JobPlan]): Long =
     jobs.flatMap(_.stages.lineage).flatMap(_.scans).map(_.snapshot.bytes).sum

@@ -24,6 +24,7 @@ final class NightRunner(cluster: Cluster) {
   private val planner = new JobPlanner(cluster)
   private val runs = new StageRuns(cluster)
   private val inCare = mutable.Map.empty[String, Submission]
+  private val latestEfforts = mutable.Map.empty[String, Double]
   private val waiting = mutable.Buffer.empty[Submission]
   private val running = mutable.Set.empty[Submission]
   private var isServing = false
@@ -55,6 +56,9 @@ final class NightRunner(cluster: Cluster) {
 
   /** The part of each unfinished job that is done. A waiting job may share stages that have run. */
   def workDone: Map[String, Double] = inCare.view.mapValues(_.workDone).toMap
+
+  /** Of finished jobs too, for they are part of what is done. */
+  def efforts: Map[String, Double] = latestEfforts.toMap
 
   def serve(): Unit = {
     cluster.loop.execute { () =>
@@ -135,7 +139,9 @@ final class NightRunner(cluster: Cluster) {
       val byName = toRun.flatten.map { case (job, plan) => job.name -> (job, plan) }.toMap
       for ((name, last) <- nightPlan.lastStages; (job, plan) <- byName.get(name)) {
         waiting += job
-        until(job, job.follow(new JobRun(cluster, runs, plan, last, nightPlan.tactics)))
+        val run = new JobRun(cluster, runs, plan, last, nightPlan.tactics)
+        latestEfforts(name) = run.effort
+        until(job, job.follow(run))
       }
       startMore()
     }

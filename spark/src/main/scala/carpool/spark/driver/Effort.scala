@@ -1,0 +1,26 @@
+package carpool.spark.driver
+
+import carpool.spark.plan.{Stage, StageScan}
+import org.apache.spark.sql.execution.aggregate.BaseAggregateExec
+
+/** Guesses at a stage's size, from its plan alone. They are good only for comparing stages. */
+private object Effort {
+
+  /** The bytes that it reads and writes. */
+  def of(stage: Stage): Double = read(stage) + written(stage)
+
+  /** The columns that it reads from tables. */
+  def scanned(stage: Stage): Double = stage.scans.map { scan =>
+    scan.snapshot.bytes.toDouble * scan.columns.size / math.max(1, scan.snapshot.schema.size)
+  }.sum
+
+  /** What is left of these bytes when they leave the stage: far less, if it aggregates. */
+  def passedOn(stage: Stage, bytes: Double): Double =
+    if (stage.plan.exists(_.isInstanceOf[BaseAggregateExec])) bytes / 10 else bytes
+
+  private def written(stage: Stage): Double = passedOn(stage, read(stage))
+
+  private def read(stage: Stage): Double = scanned(stage) + stage.plan.collect {
+    case StageScan(from, columns, _) => written(from) * columns.size / math.max(1, from.schema.size)
+  }.sum
+}
