@@ -16,6 +16,18 @@
       <version>${spark.version}</version>
     </dependency>
     <dependency>
+      <!-- It has gRPC inside it. Machine learning and pipelines are left out. -->
+      <groupId>org.apache.spark</groupId>
+      <artifactId>spark-connect_2.13</artifactId>
+      <version>${spark.version}</version>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
       <groupId>dev.carpool</groupId>
       <artifactId>carpool-node</artifactId>
       <version>${project.version}</version>

@@ -35,6 +35,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       LoadCommand.class,
       RunCommand.class,
       StreamCommand.class,
+      ConnectCommand.class,
       GetCommand.class,
       ReferenceCommand.class,
       ReportCommand.class,

@@ -1,6 +1,7 @@
 package carpool.cli;
 
 import carpool.cli.job.JobFiles;
+import carpool.cli.job.Programs;
 import carpool.cli.night.NightFile;
 import carpool.cli.night.NightOrder;
 import carpool.pool.UserError;
@@ -19,12 +20,12 @@ final class NightChoice {
       description = "A value for one of the night file's parameters.")
   private Map<String, String> parameters = Map.of();
 
-  NightOrder read(List<Path> paths) throws IOException {
+  NightOrder read(List<Path> paths, Programs programs) throws IOException {
     if (paths.stream().noneMatch(NightFile::isOne)) {
       if (!parameters.isEmpty()) {
         throw new UserError("--set is for a night file. See docs/nights.md.");
       }
-      return NightOrder.of(JobFiles.read(paths));
+      return NightOrder.of(JobFiles.read(paths, programs));
     }
     if (paths.size() > 1) {
       throw new UserError("a night file runs alone. Name the other jobs in it, under `include`.");

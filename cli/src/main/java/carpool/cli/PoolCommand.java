@@ -29,8 +29,11 @@ abstract class PoolCommand implements Callable<Integer> {
       return run(local);
     }
     // A process with threads cannot enter a user namespace, so the command starts afresh in there.
-    List<String> arguments = command.root().commandLine().getParseResult().originalArgs();
-    return Child.run(local.link().entering(Child.carpool(arguments)));
+    return Child.run(local.link().entering(Child.carpool(originalArguments())));
+  }
+
+  List<String> originalArguments() {
+    return command.root().commandLine().getParseResult().originalArgs();
   }
 
   /** Writes a new pool's files, with its plan if the request describes a night that fits. */

@@ -1,23 +1,27 @@
 package carpool.cli;
 
 import carpool.cli.host.LocalPool;
+import carpool.pool.UserError;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
     name = "run",
     description = {
-      "Run SQL jobs as one night, and wait for them.",
+      "Run SQL queries, PySpark scripts and Spark jars as one night, and wait for them.",
       "Running them again resumes what is unfinished. Interrupting this command does not stop them."
     },
     footerHeading = "%nExamples:%n",
     footer = {
       "  carpool run night/jobs",
       "  carpool run --again --coding 1 dwell.sql billing.sql",
+      "  carpool run --py-files rules.py billing.py -- 2027-01-04",
+      "  carpool run --class com.larkspur.Routes routes.jar",
       "  carpool run night.toml --set date=2027-01-03"
     },
     exitCodeListHeading = "%nExit status:%n",
@@ -31,16 +35,31 @@ import picocli.CommandLine.Parameters;
 final class RunCommand extends PoolCommand {
   @Mixin private NightChoice choice;
   @Mixin private Submitting submitting;
+  @Mixin private ProgramOptions options;
+
+  @Option(
+      names = "--class",
+      paramLabel = "CLASS",
+      description = "A jar's main class. Default: the one in its manifest.")
+  private String mainClass;
 
   @Parameters(
       arity = "1..*",
       paramLabel = "JOB",
       description =
-          "A .sql file, or a folder of them. A job is named after its file. Or one night file, .toml.")
-  private List<Path> paths;
+          "A .sql file or a folder of them, a .py script or a jar. A job is named after its file. Or one night file, .toml. What follows -- is passed to the scripts and jars.")
+  private List<String> words;
 
   @Override
   int run(LocalPool local) throws IOException, InterruptedException {
-    return submitting.run(local, choice.read(paths));
+    List<String> line = originalArguments();
+    int dashes = line.indexOf("--");
+    List<String> arguments = dashes < 0 ? List.of() : line.subList(dashes + 1, line.size());
+    List<Path> paths = words.stream().limit(words.size() - arguments.size()).map(Path::of).toList();
+    if (paths.isEmpty()) {
+      throw new UserError("name the job before --, and its arguments after.");
+    }
+    var programs = options.programs(mainClass, arguments);
+    return submitting.run(local, choice.read(paths, programs));
   }
 }

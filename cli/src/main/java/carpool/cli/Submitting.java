@@ -2,6 +2,7 @@ package carpool.cli;
 
 import carpool.cli.host.LocalPool;
 import carpool.cli.job.NightWatch;
+import carpool.cli.job.Printed;
 import carpool.cli.job.Shipping;
 import carpool.cli.night.JobOrder;
 import carpool.cli.night.NightOrder;
@@ -57,6 +58,9 @@ final class Submitting {
       if (failures > 0) {
         throw new UserError("%d of %d jobs failed.".formatted(failures, night.jobs().size()));
       }
+      if (night.jobs().size() == 1) {
+        Printed.show(pool, night.jobs().get(0));
+      }
       return night.deadlineMillis() == 0 ? ExitCode.OK : byDeadline(pool, night);
     }
   }
@@ -70,7 +74,7 @@ final class Submitting {
     return late > 0 ? Exit.LATE : ExitCode.OK;
   }
 
-  private Night submit(Pool pool, NightOrder order) throws IOException {
+  Night submit(Pool pool, NightOrder order) throws IOException {
     try (var shipping = new Shipping(pool)) {
       List<Job> jobs = new ArrayList<>();
       for (JobOrder job : order.jobs()) {

@@ -112,6 +112,18 @@ public final class Jvm {
     return command(flags, "CLIENT", "node", mainClass, arguments);
   }
 
+  /** A user's own Spark program, which a driver or the reference starts. */
+  public List<String> application(long heapBytes, Path temp) {
+    List<String> flags = sparkFlags(heapBytes);
+    Collections.addAll(
+        flags,
+        "-XX:+ExitOnOutOfMemoryError",
+        "-XX:ParallelGCThreads=2",
+        "-XX:TieredStopAtLevel=1",
+        "-Djava.io.tmpdir=" + temp);
+    return command(flags, "APPLICATION", "spark", "carpool.spark.app.ApplicationMain", List.of());
+  }
+
   /** A client that needs Spark, such as the loader. */
   public List<String> spark(String mainClass, long heapBytes, List<String> arguments) {
     return command(sparkFlags(heapBytes), "CLIENT", "spark", mainClass, arguments);

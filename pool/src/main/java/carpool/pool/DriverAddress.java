@@ -1,5 +1,8 @@
 package carpool.pool;
 
+import java.net.InetSocketAddress;
+import java.net.URI;
+
 /**
  * Where a pod's executors find their driver.
  *
@@ -12,5 +15,11 @@ public record DriverAddress(long epoch, int node, String url, boolean ready) {
 
   public boolean belongsToNode() {
     return node != CREW;
+  }
+
+  /** Where a Spark Connect server of the driver at that URL would listen: its site's tenth port. */
+  public static InetSocketAddress connectAddress(String url) {
+    URI rpc = URI.create(url);
+    return new InetSocketAddress(rpc.getHost(), rpc.getPort() + 3);
   }
 }

@@ -26,6 +26,9 @@ public record Job(
   /** Its text is a {@link StreamSpec}. */
   public static final String STREAM = "stream";
 
+  /** Its text is an {@link ApplicationSpec}. */
+  public static final String APPLICATION = "application";
+
   public Job {
     Names.job(name);
     Objects.requireNonNull(kind);

@@ -25,8 +25,10 @@ public record Output(
   /** A table whose chunks are these files. It is the same table for as long as they are. */
   Optional<Table> asTable(String name) {
     Digest.Hasher id = Digest.hasher();
-    files.forEach(file -> id.putDigest(file.digest()));
-    var segment = new Segment(id.finish().hex(), List.of(), files);
+    List<StoredFile> parts =
+        files.stream().filter(file -> !file.name().equals(ApplicationSpec.PRINTED)).toList();
+    parts.forEach(file -> id.putDigest(file.digest()));
+    var segment = new Segment(id.finish().hex(), List.of(), parts);
     return Optional.ofNullable(schemaJson).map(schema -> new Table(name, schema, List.of(segment)));
   }
 

@@ -35,6 +35,6 @@ object DriverMain {
       .config(Settings.Sql ++ Settings.Engine ++ Settings.Cluster ++ Settings.security(pool.secret))
       .config(Settings.driverAddresses(site))
       .getOrCreate()
-    new Driver(pool, site, session).serve(attempts)
+    new Driver(poolDir, pool, site, session).serve(attempts)
   }
 }

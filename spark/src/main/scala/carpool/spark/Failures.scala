@@ -12,6 +12,7 @@ private[spark] object Failures {
   def explain(failure: Throwable): String = causes(failure)
     .collectFirst {
       case mistake: carpool.pool.UserError => mistake.getMessage
+      case stage: carpool.exchange.driver.StageFailure => stage.getMessage
       case plan: org.apache.spark.sql.catalyst.ExtendedAnalysisException => plan.getSimpleMessage
       case known: SparkThrowable if known.getCondition != null => known.getMessage
     }

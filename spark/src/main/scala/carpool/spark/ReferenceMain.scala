@@ -15,7 +15,7 @@ import carpool.pool.{Decisions, Job, Pool, StoredFile, Table, UserError}
 import carpool.spark.columnar.BlockSink
 import carpool.spark.plan.{Binder, JobPlan, Stage}
 import carpool.spark.stream.Counters
-import carpool.spark.task.{BlockSource, RoutedEncoder}
+import carpool.spark.task.{BlockSource, PartFormat, RoutedEncoder}
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.InternalRow
 
@@ -32,15 +32,22 @@ object ReferenceMain {
       val session = SparkSession
         .builder()
         .master("local[1]")
-        .config(Settings.Sql ++ Settings.Engine + ("spark.driver.host" -> "127.0.0.1"))
+        .config(
+          Settings.Sql ++ Settings.Engine ++ Settings.Applications + ("spark.driver.host" -> "127.0.0.1")
+        )
         .getOrCreate()
       val scratch = Files.createTempDirectory("carpool-reference")
       try {
         val tables = tablesAsDecided(pool, record.job, decisions)
-        val plan = JobPlan(session, record.job, tables, _ => decisions)
-        val store = new StoreClient(pool.newCalls(null))
-        new Reference(store.download, scratch)
-          .write(plan, Files.createDirectories(Path.of(args(2))))
+        val reference = new Reference(new StoreClient(pool.newCalls(null)).download, scratch)
+        val folder = Files.createDirectories(Path.of(args(2)))
+        if (record.job.kind == Job.APPLICATION) {
+          new ApplicationReference(record, reference, scratch).write(
+            session,
+            Path.of(args(0)),
+            folder
+          )
+        } else reference.write(JobPlan(session, record.job, tables, _ => decisions), folder)
       } finally Folders.delete(scratch)
     }
   }
@@ -62,9 +69,11 @@ object ReferenceMain {
 private class Reference(download: (StoredFile, Path) => Unit, scratch: Path) extends Binder {
   private val finished = mutable.Set.empty[String]
 
-  def write(plan: JobPlan, folder: Path): Unit = {
-    val rows = plan.stages.bind(this).rows
-    val (format, target) = (plan.format, folder.toString)
+  def write(plan: JobPlan, folder: Path): Unit = write(plan.stages, plan.format, folder)
+
+  def write(last: Stage, format: PartFormat, folder: Path): Unit = {
+    val rows = last.bind(this).rows
+    val target = folder.toString
     Reference.inOrder(rows) { (input, all) =>
       if (format.isWritten(input, all)) {
         format.write(all, Path.of(target, format.fileName(input)), new Counters)

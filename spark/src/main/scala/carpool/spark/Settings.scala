@@ -35,6 +35,8 @@ object Settings {
     s"$FormatVersion ${org.apache.spark.SPARK_VERSION} ${Sql.toSeq.sorted.mkString}"
 
   val Engine: Map[String, String] = Map(
+    // For each stage's code, and for the rows that an application collects: both ends must agree.
+    "spark.io.compression.codec" -> "zstd",
     // A driver starts it when someone first asks for it: see PrivateUi.
     "spark.ui.enabled" -> "false",
     "spark.ui.showConsoleProgress" -> "false",
@@ -42,9 +44,13 @@ object Settings {
     "spark.sql.codegen.cache.maxEntries" -> "1000"
   )
 
-  val Cluster: Map[String, String] = Map(
-    // Spark compresses each stage's code with this before it crosses the link.
-    "spark.io.compression.codec" -> "zstd",
+  /** For executors that run the stages of applications. */
+  val Applications: Map[String, String] = Map(
+    "spark.shuffle.manager" -> "org.apache.spark.carpool.RecordShuffle",
+    "spark.python.daemon.module" -> "carpool_daemon"
+  )
+
+  val Cluster: Map[String, String] = Applications ++ Map(
     // Executors fetch that code from each other, so a paused one must be given up quickly.
     "spark.shuffle.io.connectionTimeout" -> "4s",
     "spark.shuffle.io.connectionCreationTimeout" -> "4s",

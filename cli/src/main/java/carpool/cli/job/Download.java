@@ -8,6 +8,7 @@ import carpool.pool.PoolSpec;
 import carpool.pool.StoredFile;
 import carpool.pool.UserError;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
@@ -53,9 +54,10 @@ public record Download(PoolSpec spec, Set<Integer> live, StoreClient store, Prog
 
   private Path fetch(StoredFile file, Path folder) throws IOException {
     Path target = folder.resolve(file.name()).normalize();
-    if (!folder.equals(target.getParent())) {
+    if (!target.getParent().startsWith(folder)) {
       throw new IOException("the journal names a file outside the output's folder: " + file.name());
     }
+    Files.createDirectories(target.getParent());
     try {
       Comparator<Integer> liveFirst = Comparator.comparing(node -> !live.contains(node));
       store.download(file.withHolders(file.holders().stream().sorted(liveFirst).toList()), target);

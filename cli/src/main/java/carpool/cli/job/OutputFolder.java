@@ -1,6 +1,7 @@
 package carpool.cli.job;
 
 import carpool.cli.host.Folders;
+import carpool.pool.ApplicationSpec;
 import carpool.pool.UserError;
 import java.io.Closeable;
 import java.io.IOException;
@@ -53,13 +54,23 @@ public final class OutputFolder implements Closeable {
       Files.move(draft, target, StandardCopyOption.ATOMIC_MOVE);
       return;
     }
-    for (Path earlier : Folders.list(target)) {
-      if (earlier.getFileName().toString().startsWith(PART_PREFIX)) {
+    replaceParts(draft, target);
+  }
+
+  /** A program that wrote several times has a folder for each. */
+  private static void replaceParts(Path from, Path to) throws IOException {
+    for (Path earlier : Folders.list(Files.createDirectories(to))) {
+      String name = earlier.getFileName().toString();
+      if (name.startsWith(PART_PREFIX) || name.equals(ApplicationSpec.PRINTED)) {
         Files.delete(earlier);
       }
     }
-    for (Path part : Folders.list(draft)) {
-      Files.move(part, target.resolve(part.getFileName()), StandardCopyOption.ATOMIC_MOVE);
+    for (Path part : Folders.list(from)) {
+      if (Files.isDirectory(part)) {
+        replaceParts(part, to.resolve(part.getFileName()));
+      } else {
+        Files.move(part, to.resolve(part.getFileName()), StandardCopyOption.ATOMIC_MOVE);
+      }
     }
   }
 

@@ -3,6 +3,7 @@ package carpool.cli.night;
 import static java.util.Objects.requireNonNullElse;
 
 import carpool.cli.job.JobFiles;
+import carpool.cli.job.Programs;
 import carpool.pool.Job;
 import carpool.pool.Names;
 import carpool.pool.Night;
@@ -20,6 +21,8 @@ import java.util.stream.Stream;
 /**
  * A night file's {@code [jobs.NAME]}, with its parameters filled in.
  *
+ * @param args for a script or a jar, as are {@code conf}, {@code main} (its class) and {@code
+ *     python}
  * @param needs a list of jobs, or a table of them under the names that this job reads them by
  */
 record JobEntry(
@@ -32,10 +35,16 @@ record JobEntry(
     Integer reducers,
     Map<String, String> env,
     List<String> files,
+    List<String> args,
+    Map<String, String> conf,
+    String main,
+    String python,
     JsonNode needs,
     int priority) {
   JobEntry {
     files = requireNonNullElse(files, List.of());
+    args = requireNonNullElse(args, List.of());
+    conf = requireNonNullElse(conf, Map.of());
     if (Math.abs(priority) > Night.HIGHEST_PRIORITY) {
       throw new UserError("a priority is between -%d and %1$d.".formatted(Night.HIGHEST_PRIORITY));
     }
@@ -53,14 +62,16 @@ record JobEntry(
    */
   JobOrder toOrder(String name, Path folder, JobOrder included, Parameters parameters)
       throws IOException {
+    List<Path> shipped = files.stream().map(folder::resolve).toList();
     JobOrder order;
     if (mapper != null) {
       Job job = new StreamSpec(input, mapper, combiner, reducer, reducers, env).toJob(name);
-      order = new JobOrder(job, files.stream().map(folder::resolve).toList());
+      order = new JobOrder(job, shipped);
     } else if (sql != null) {
       order = new JobOrder(new Job(name, Job.SQL, sql), List.of());
     } else if (file != null) {
-      order = filled(onlyJobAt(folder.resolve(file)), name, parameters);
+      var programs = new Programs(args, shipped, conf, main, python);
+      order = filled(onlyJobAt(folder.resolve(file), programs), name, parameters);
     } else if (included != null) {
       order = included;
     } else {
@@ -77,8 +88,8 @@ record JobEntry(
         new Job(name, job.kind(), text, job.settings(), job.files()), order.files());
   }
 
-  private static JobOrder onlyJobAt(Path path) throws IOException {
-    List<JobOrder> jobs = JobFiles.read(List.of(path));
+  private static JobOrder onlyJobAt(Path path, Programs programs) throws IOException {
+    List<JobOrder> jobs = JobFiles.read(List.of(path), programs);
     if (jobs.size() > 1) {
       throw new UserError(path + " holds several jobs. Name it under `include`.");
     }

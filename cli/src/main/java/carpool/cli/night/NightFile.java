@@ -3,6 +3,7 @@ package carpool.cli.night;
 import static java.util.Objects.requireNonNullElse;
 
 import carpool.cli.job.JobFiles;
+import carpool.cli.job.Programs;
 import carpool.cli.setup.TomlFile;
 import carpool.pool.UserError;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -70,7 +71,8 @@ public final class NightFile {
   private NightOrder toOrder(ZonedDateTime now) throws IOException {
     for (JobOrder job :
         JobFiles.read(
-            contents.include().stream().map(parameters::fill).map(folder::resolve).toList())) {
+            contents.include().stream().map(parameters::fill).map(folder::resolve).toList(),
+            Programs.PLAIN)) {
       String name = job.job().name();
       if (jobs.put(name, JobEntry.filled(job, name, parameters)) != null) {
         throw new UserError(

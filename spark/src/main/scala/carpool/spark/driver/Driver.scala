@@ -1,6 +1,7 @@
 package carpool.spark.driver
 
 import java.net.InetAddress
+import java.nio.file.Path
 import java.util.concurrent.{Executors, TimeUnit}
 
 import scala.concurrent.{Await, ExecutionContext, Future}
@@ -12,7 +13,12 @@ import org.apache.spark.scheduler.carpool.PinnedCluster
 import org.apache.spark.sql.SparkSession
 
 /** One Spark driver, and what its pods have in common. Only a crew's has more than one pod. */
-final class Driver(val pool: Pool, val site: SparkSite, val session: SparkSession) {
+final class Driver(
+    val poolDir: Path,
+    val pool: Pool,
+    val site: SparkSite,
+    val session: SparkSession
+) {
   private val address = InetAddress.getByName(site.address)
   private val threads = ExecutionContext.fromExecutor(Executors.newCachedThreadPool())
 

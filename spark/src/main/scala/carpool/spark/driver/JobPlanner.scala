@@ -18,22 +18,33 @@ private final class JobPlanner(cluster: Cluster) {
 
   /** A job that can't be planned fails alone. */
   def plan(night: Night, records: Seq[JobRecord]): Future[Seq[Try[JobPlan]]] =
-    cluster.background(cluster.pool.catalog.tables.asScala.toSeq.map(asSeenHere)).flatMap {
-      loaded =>
+    cluster
+      .background(cluster.pool.catalog.tables.asScala.toSeq.map(JobPlanner.asSeenBy(cluster, _)))
+      .flatMap { loaded =>
         quarantine.each(records) { record =>
           val tables = journal.tablesOf(record.job, loaded.asJava).asScala.toSeq
           JobPlan(cluster.session, record.job, tables, decide(night, record, _))
         }
-    }
+      }
 
-  /** Of a table that the pod does not store, its nodes borrow the chunks that they need. */
-  private def asSeenHere(table: Table) = table.inPod(cluster.pool.spec, cluster.podId).orElse(table)
+  /** Blocks. Nobody knows which tables an application will read, so it is sized for any. */
+  def decideForApplication(night: Night, record: JobRecord): Decisions = {
+    val largest = cluster.pool.catalog.tables.asScala.map(new Snapshot(_).bulk).maxOption
+    decide(night, record, java.util.Map.of(), largest)
+  }
+
+  private def decide(night: Night, record: JobRecord, tables: Seq[Snapshot]): Decisions =
+    decide(night, record, JobPlan.segmentsOf(tables), tables.map(_.bulk).maxOption)
 
   /** Earlier decisions stand while the tables do, so that a second attempt has the same stages. */
-  private def decide(night: Night, record: JobRecord, tables: Seq[Snapshot]): Decisions = {
-    val segments = JobPlan.segmentsOf(tables)
+  private def decide(
+      night: Night,
+      record: JobRecord,
+      segments: java.util.Map[String, java.util.List[String]],
+      largestBytes: Option[Long]
+  ): Decisions = {
     val earlier = Option(record.decisions).filter(_.tableSegments == segments)
-    val largest = tables.map(_.bulk).maxOption.getOrElse(0L)
+    val largest = largestBytes.getOrElse(0L)
     val salt = earlier.map(_.salt).filter(salt => !night.again || salt.startsWith(night.id))
     new Decisions(
       earlier.fold(Limits.partitions(largest, cluster.cores).toInt)(_.partitions),
@@ -58,8 +69,17 @@ private final class JobPlanner(cluster: Cluster) {
   def inputsAreUnchanged(job: Job, decisions: Decisions): Boolean =
     job.needs.values.asScala.forall(journal.job(_).get.state == JobRecord.State.COMPLETE) && {
       val now = journal.tablesOf(job, cluster.pool.catalog.tables).asScala
-      decisions.tableSegments.asScala.forall { case (name, ids) =>
+      // A program may itself have changed the other tables that it read.
+      def matters(table: String) = job.kind != Job.APPLICATION || job.needs.containsKey(table)
+      decisions.tableSegments.asScala.view.filterKeys(matters).forall { case (name, ids) =>
         now.exists(table => table.name == name && table.segments.asScala.map(_.id) == ids.asScala)
       }
     }
+}
+
+private object JobPlanner {
+
+  /** Of a table that the pod does not store, its nodes borrow the chunks that they need. */
+  def asSeenBy(cluster: Cluster, table: Table): Table =
+    table.inPod(cluster.pool.spec, cluster.podId).orElse(table)
 }

@@ -10,21 +10,26 @@ import carpool.exchange.driver.{Part, Publication, Seating, StageFailure, Twinni
 import carpool.exchange.driver.StageFailure.Blame
 import carpool.link.{Digest, RefusedException}
 import carpool.node.StoreClient
-import carpool.pool.{Output, StageReport, StageSize, StoredFile}
+import carpool.pool.{Decisions, Output, StageReport, StageSize, StoredFile}
 import carpool.spark.plan.{JobPlan, Stage}
 import carpool.spark.task.{PartWriter, Written}
 
-/** One try at a job: from claiming its stages to an output that is fit to commit. */
+/**
+ * One try at a job: from claiming its stages to an output that is fit to commit.
+ *
+ * @param isClaimed whether the caller answers for the stages before the last
+ */
 private final class JobRun(
     cluster: Cluster,
     runs: StageRuns,
-    val plan: JobPlan,
+    plan: JobPlan,
     last: Stage,
-    tactics: Stage => Tactics
-) {
+    tactics: Stage => Tactics,
+    isClaimed: Boolean = false
+) extends Run {
   import cluster.onLoop
 
-  private val earlier = last.lineage.init
+  private val earlier = if (isClaimed) Nil else last.lineage.init
   private val result = Promise[Output]()
   private var publication = Option.empty[Publication]
   private var writing = Option.empty[SparkWork[Written, Part]]
@@ -36,13 +41,15 @@ private final class JobRun(
 
   runs.claim(earlier, tactics)
 
-  def output: Future[Output] = result.future
+  override def decisions: Decisions = plan.decisions
 
-  def start(): Unit = if (!result.isCompleted) {
+  override def output: Future[Output] = result.future
+
+  override def start(): Unit = if (!result.isCompleted) {
     result.completeWith(runs.prepare(last).flatMap { case (_, inputs) => publish(inputs) })
   }
 
-  def progress: String = s"${earlier.count(runs.isReady)} of ${earlier.size + 1} stages"
+  override def progress: String = s"${earlier.count(runs.isReady)} of ${earlier.size + 1} stages"
 
   /** Its share of each stage's [[Effort]]. */
   private lazy val efforts =
@@ -50,26 +57,23 @@ private final class JobRun(
 
   def effort: Double = efforts.sum
 
-  /** From 0 to 1. */
-  def workDone: Double = {
+  override def workDone: Double = {
     val parts = earlier.map(runs.started(_).fold(0.0)(_.workDone)) :+ writing.fold(0.0)(_.done)
     if (result.isCompleted) 1 else parts.lazyZip(efforts).map(_ * _).sum / effort
   }
 
-  /** What its tasks have printed since the last call. Not after [[close]]. */
-  def takePrinted(): Seq[String] =
+  override def takePrinted(): Seq[String] =
     (earlier.flatMap(runs.started).flatMap(_.printout) ++ printout).flatMap(_.take())
 
-  /** Did the nodes that mapped some input disagree? Not after [[close]]. */
-  def replicasDiffered: Boolean = earlier.flatMap(runs.started).exists(_.replicasDiffered)
+  override def isRepeatable: Boolean =
+    plan.isRepeatable && !earlier.flatMap(runs.started).exists(_.replicasDiffered)
 
-  def cancel(): Unit = result.tryFailure(new StageFailure(Blame.FINAL, "the job was replaced"))
+  override def cancel(): Unit =
+    result.tryFailure(new StageFailure(Blame.FINAL, "the job was replaced"))
 
-  /** Only once the outcome is in the journal: until then a successor could use the data. */
-  def deleteData(): Unit = runs.delete(unused)
+  override def deleteData(): Unit = runs.delete(unused)
 
-  /** Call once, when the output is done. */
-  def close(keepData: Boolean): Seq[StageReport] = {
+  override def close(keepData: Boolean): Seq[StageReport] = {
     publication.foreach(_.cancel())
     val (reports, released) = runs.release(earlier, keepData)
     unused = released

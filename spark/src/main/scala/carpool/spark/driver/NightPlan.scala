@@ -30,7 +30,7 @@ private final class NightPlan(night: Night, jobs: Seq[(String, JobPlan)], prices
     .distinctBy(_._1)
     .zipWithIndex
     .map { case ((id, priority), index) =>
-      id -> ((Night.HIGHEST_PRIORITY - priority) * NightPlan.StagesInBand + index)
+      id -> (NightPlan.firstOfBand(priority) + index)
     }
     .toMap
   private val users = lastStages
@@ -68,6 +68,8 @@ private object NightPlan {
 
   /** A guess from the plan alone: the columns scanned, far less if aggregated before they travel. */
   def shuffledBytes(stage: Stage): Double = Effort.passedOn(stage, Effort.scanned(stage))
+
+  def firstOfBand(priority: Int): Int = (Night.HIGHEST_PRIORITY - priority) * StagesInBand
 
   def scannedBytes(jobs: Seq[JobPlan]): Long =
     jobs.flatMap(_.stages.lineage).flatMap(_.scans).map(_.snapshot.bytes).sum

@@ -9,7 +9,7 @@ import scala.util.{Failure, Success}
 
 import carpool.link.Digest
 import carpool.planner.{Limits, Prices}
-import carpool.pool.{JobRecord, Night}
+import carpool.pool.{Job, JobRecord, Night}
 import carpool.spark.plan.JobPlan
 
 /**
@@ -112,8 +112,11 @@ final class NightRunner(cluster: Cluster) {
         .foreach { all =>
           val fresh =
             all.filter(record => !record.state.finished && !inCare.contains(record.job.name))
-          if (fresh.nonEmpty)
-            begin(night, all, fresh.map(new Submission(cluster, planner, _, night)))
+          val (programs, planned) = fresh
+            .map(new Submission(cluster, planner, _, night))
+            .partition(_.record.job.kind == Job.APPLICATION)
+          programs.foreach(beginApplication(night, _))
+          if (planned.nonEmpty) begin(night, all, planned)
         }
     }
     for (last <- lastNight if inCare.isEmpty) {
@@ -146,6 +149,24 @@ final class NightRunner(cluster: Cluster) {
       startMore()
     }
     started.failed.foreach(failure => fresh.foreach(job => until(job, job.fail(failure))))
+  }
+
+  /** It plans itself, as it runs. */
+  private def beginApplication(night: Night, job: Submission): Unit = {
+    inCare(job.name) = job
+    val share = job.record.posting.linkBytesPerSecond
+    val started = for {
+      decisions <- cluster.background(planner.decideForApplication(night, job.record))
+      rate <- if (share > 0) Future.successful(share) else cluster.link.bytesPerSecond(0)
+    } yield {
+      val priority = NightPlan.firstOfBand(job.priority)
+      val prices = new Prices(rate, cluster.cores)
+      val tactics = Tactics(priority, seatsBySize = false, night.coding, prices, Seq(job.name))
+      waiting += job
+      until(job, job.follow(new ApplicationRun(cluster, runs, job.record, decisions, tactics)))
+      startMore()
+    }
+    started.failed.foreach(failure => until(job, job.fail(failure)))
   }
 
   /** Ends a job that can't run or need not, and returns any other. */

@@ -7,6 +7,7 @@ import carpool.coding.{Layout, Ownership}
 import carpool.exchange.driver.Shuffle
 import carpool.pool.{Segment, StoredFile, Table}
 import carpool.spark.plan.{Binder, Stage}
+import carpool.spark.shipped.ShippedInput
 import carpool.spark.task._
 import org.apache.spark.NarrowDependency
 import org.apache.spark.rdd.RDD
@@ -121,6 +122,7 @@ private object StageInputs {
 
   private def sourcesOf(rdd: RDD[_], index: Int): Seq[BlockSource] = rdd.partitions(index) match {
     case BlockPartition(_, source) if rdd.dependencies.isEmpty => Seq(source)
+    case shipped: ShippedInput if rdd.dependencies.isEmpty => shipped.sources.values.toSeq
     case _ =>
       rdd.dependencies.flatMap {
         case narrow: NarrowDependency[_] =>

@@ -86,7 +86,7 @@ private final class StageRuns(cluster: Cluster) {
   }
 
   /** A stage that failed for one job is tried afresh for the next. */
-  private def run(stage: Stage): StageRun = {
+  def run(stage: Stage): StageRun = {
     val entry = entries(stage.id)
     if (entry.run.forall(_.ready.value.exists(_.isFailure))) {
       entry.run = Some(new StageRun(cluster, stage, entry.tactics, policy, prepare(stage)))

@@ -23,7 +23,7 @@ private final class Submission(
   import Submission._
   import cluster.onLoop
 
-  private var run = Option.empty[JobRun]
+  private var run = Option.empty[Run]
   private var lastWrite: Future[Any] = Future.unit
   private var lastProgress = ""
   private var cancelled = false
@@ -50,22 +50,22 @@ private final class Submission(
   }
 
   /** Completes when the journal has the outcome, which may be that the job is queued again. */
-  def follow(started: JobRun): Future[Unit] = {
+  def follow(started: Run): Future[Unit] = {
     run = Some(started)
     if (cancelled) started.cancel()
     started.output.transformWith { outcome =>
       val isWorthKeeping = outcome.isFailure && !cancelled && !isIrreproducible(outcome)
       log(started.takePrinted())
-      isRepeatable = started.plan.isRepeatable && !started.replicasDiffered
+      isRepeatable = started.isRepeatable
       val reports = started.close(isWorthKeeping)
-      finish(outcome, reports, started.plan.decisions).andThen(_ => started.deleteData())
+      finish(outcome, reports, started.decisions).andThen(_ => started.deleteData())
     }
   }
 
   def start(): Unit = run.foreach { started =>
     write { now =>
       val since = if (now.startedAtMillis > 0) now.startedAtMillis else System.currentTimeMillis()
-      now.withState(State.RUNNING).withDecisions(started.plan.decisions).withStartedAtMillis(since)
+      now.withState(State.RUNNING).withDecisions(started.decisions).withStartedAtMillis(since)
     }
     logInfo(s"job=$name started in pod ${cluster.podId}, for night ${night.id}")
     started.start()
@@ -88,7 +88,7 @@ private final class Submission(
       case _ if cancelled => Future.unit
       case Success(output) =>
         logInfo(s"job=$name has written its ${output.files.size} files")
-        val notes = Seq(NotRepeatable).filter(_ => !isRepeatable).asJava
+        val notes = (Seq(NotRepeatable).filter(_ => !isRepeatable) ++ run.get.notes).asJava
         commit(decisions, charged)(_.withOutput(output).withNotes(notes))
       case _ if isIrreproducible(outcome) && record.notes.size < MostRedos =>
         val salt = s"${night.id} ${java.util.UUID.randomUUID()}"

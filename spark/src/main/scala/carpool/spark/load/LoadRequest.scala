@@ -10,6 +10,7 @@ import carpool.pool.UserError
  * @param coding the r to store the table for, or `None` to choose one
  * @param schema columns as DDL, or `None` to take them from the files
  * @param pods those to store it in, or `None` for all that have room
+ * @param segmentPrefix lets the caller know the new segment again by its id
  */
 final case class LoadRequest(
     poolDir: Path,
@@ -19,6 +20,7 @@ final case class LoadRequest(
     format: String = "parquet",
     schema: Option[String] = None,
     append: Boolean = false,
+    segmentPrefix: String = "",
     pods: Option[Seq[Int]] = None
 )
 

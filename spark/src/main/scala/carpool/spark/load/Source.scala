@@ -11,6 +11,7 @@ import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.datasources.{
   HadoopFsRelation,
   LogicalRelation,
+  PartitionDirectory,
   PartitionedFile
 }
 import org.apache.spark.sql.types.StructType
@@ -18,7 +19,7 @@ import org.apache.spark.sql.types.StructType
 import carpool.pool.UserError
 
 /** The files that a table is loaded from, as stock Spark sees them. */
-final class Source private (relation: HadoopFsRelation) {
+final class Source private (relation: HadoopFsRelation, folders: Seq[PartitionDirectory]) {
 
   /** The columns that `spark.read` gives, those from `key=value` folders included. */
   val schema: StructType = relation.schema.toNullable
@@ -28,7 +29,7 @@ final class Source private (relation: HadoopFsRelation) {
   /** Ranges of bytes that can be read side by side, in file-name order and then file order. */
   def slices(threads: Int): IndexedSeq[PartitionedFile] = {
     val files = for {
-      folder <- relation.location.listFiles(Nil, Nil).toIndexedSeq
+      folder <- folders.toIndexedSeq
       file <- folder.files
     } yield (folder.values, file)
     val even = files.map(_._2.getLen).sum / (threads * Source.SlicesPerThread)
@@ -86,8 +87,13 @@ object Source {
       }
     if (table.schema.isEmpty) throw noColumns(path)
     val scan = table.queryExecution.analyzed.asInstanceOf[LogicalRelation]
-    new Source(scan.relation.asInstanceOf[HadoopFsRelation])
+    val relation = scan.relation.asInstanceOf[HadoopFsRelation]
+    of(relation, relation.location.listFiles(Nil, Nil))
   }
+
+  /** Some of the files that Spark has found. */
+  def of(relation: HadoopFsRelation, folders: Seq[PartitionDirectory]): Source =
+    new Source(relation, folders)
 
   private def noColumns(path: String) =
     new UserError(

@@ -35,7 +35,7 @@ final class TableLoad(request: LoadRequest, pool: Pool, workers: Workers, progre
       val lease = uploader.lease
       val chunks = uploaded.map(uploader.latest)
       val segment = new Segment(
-        UUID.randomUUID.toString,
+        request.segmentPrefix + UUID.randomUUID,
         (layouts ++ later).asJava,
         chunks.asJava,
         System.currentTimeMillis()

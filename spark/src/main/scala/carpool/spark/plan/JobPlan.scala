@@ -93,6 +93,16 @@ object JobPlan {
   private def noSuchTable(name: String) =
     new UserError(s"there is no table $name: see `carpool tables`, or `carpool load` it")
 
+  /** For a stage that an application has cut for itself, and that writes files. */
+  def ofStage(last: Stage, decisions: Decisions): JobPlan = {
+    val isRepeatable = last.lineage.forall(_.isDeterministic)
+    new JobPlan(last.plan, decisions, isRepeatable, PartFormat.Parquet(last.schema))
+  }
+
+  /** The last stage of one of an application's queries. */
+  def stagesOf(query: SparkPlan, salt: String): Stage =
+    new StageCutter(salt, _ => None).lastStage(prepare(query))
+
   def segmentsOf(tables: Seq[Snapshot]): java.util.Map[String, java.util.List[String]] =
     tables.map(snapshot => snapshot.table.name -> snapshot.segmentIds.asJava).toMap.asJava
 

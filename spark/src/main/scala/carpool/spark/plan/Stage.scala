@@ -31,7 +31,7 @@ trait Binder {
  * @param partitioning of its output, or none for a job's last stage, which writes files
  * @param sample of its keys, if it is partitioned by range
  */
-final class Stage(
+class Stage(
     val plan: SparkPlan,
     val partitioning: Option[Partitioning],
     val sample: Option[Stage],
@@ -102,9 +102,7 @@ final class Stage(
     val faster = UtcArithmetic(CompiledWindows(RedundantSteps(bound)))
     val withRows = ApplyColumnarRulesAndInsertTransitions(Nil, outputsColumnar = false)(faster)
     val rows = CollapseCodegenStages()(withRows).execute()
-    val atLeastOneInput =
-      if (rows.getNumPartitions > 0) rows else rows.context.parallelize(Seq.empty[InternalRow], 1)
-    Stage.Bound(atLeastOneInput, router(sample.map(rowsOf)))
+    Stage.Bound(Stage.withAnInput(rows), router(sample.map(rowsOf)))
   }
 
   private def router(samples: Option[Array[InternalRow]]): Router = partitioning match {
@@ -123,4 +121,8 @@ object Stage {
 
   /** The partitions of `rows` are the stage's inputs. */
   final case class Bound(rows: RDD[InternalRow], router: Router)
+
+  /** A stage needs one, if only to write its empty output. */
+  def withAnInput(rows: RDD[InternalRow]): RDD[InternalRow] =
+    if (rows.getNumPartitions > 0) rows else rows.context.parallelize(Seq.empty[InternalRow], 1)
 }

@@ -26,6 +26,11 @@ object Router {
     }
   }
 
+  /** One that only a task can make. */
+  final case class Deferred(partitions: Int, make: () => Router) extends Router {
+    override def open(): Route = make().open()
+  }
+
   final case class InTurn(partitions: Int) extends Router {
     override def open(): Route = new Route {
       private var last = 0

@@ -1,0 +1,81 @@
+package carpool.cli.job;
+
+import carpool.cli.night.JobOrder;
+import carpool.pool.ApplicationSpec;
+import carpool.pool.ApplicationSpec.Form;
+import carpool.pool.UserError;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.jar.Attributes;
+import java.util.jar.JarFile;
+import java.util.stream.Stream;
+import java.util.zip.ZipException;
+
+/**
+ * Makes jobs of Spark programs: Python scripts and jars.
+ *
+ * @param files shipped beside each program
+ * @param settings Spark's
+ * @param mainClass null for the one that the jar's manifest names
+ * @param python null for {@code $PYSPARK_PYTHON}, or else {@code python3}
+ */
+public record Programs(
+    List<String> arguments,
+    List<Path> files,
+    Map<String, String> settings,
+    String mainClass,
+    String python) {
+  public static final Programs PLAIN = new Programs(List.of(), List.of(), Map.of(), null, null);
+
+  public static boolean isProgram(Path file) {
+    return file.toString().matches(".*\\.(py|jar)") && Files.isRegularFile(file);
+  }
+
+  public JobOrder order(String name, Path program) throws IOException {
+    ApplicationSpec spec =
+        program.toString().endsWith(".py")
+            ? spec(Form.PYTHON, program.getFileName().toString())
+            : spec(Form.JAR, mainClass == null ? mainClassOf(program) : mainClass);
+    List<Path> shipped = Stream.concat(Stream.of(program), files.stream()).toList();
+    return new JobOrder(spec.toJob(name, settings), shipped);
+  }
+
+  public JobOrder connectServer(String name) {
+    return new JobOrder(spec(Form.CONNECT, "Spark Connect").toJob(name, settings), files);
+  }
+
+  private ApplicationSpec spec(Form form, String main) {
+    String here = Path.of("").toAbsolutePath().toString();
+    return new ApplicationSpec(form, main, arguments, interpreter(), here);
+  }
+
+  /** A whole path where there is one, for the pool has neither this PATH nor this environment. */
+  private String interpreter() {
+    Map<String, String> environment = System.getenv();
+    String named = python != null ? python : environment.getOrDefault("PYSPARK_PYTHON", "python3");
+    if (named.contains("/")) {
+      return Path.of(named).toAbsolutePath().toString();
+    }
+    return Stream.of(environment.getOrDefault("PATH", "").split(File.pathSeparator))
+        .map(folder -> Path.of(folder, named).toAbsolutePath())
+        .filter(Files::isExecutable)
+        .findFirst()
+        .map(Path::toString)
+        .orElse(named);
+  }
+
+  private static String mainClassOf(Path jar) throws IOException {
+    try (var opened = new JarFile(jar.toFile())) {
+      return Optional.ofNullable(opened.getManifest())
+          .map(manifest -> manifest.getMainAttributes().getValue(Attributes.Name.MAIN_CLASS))
+          .orElseThrow(() -> new UserError(jar + " names no main class. Give it with --class."));
+    } catch (ZipException e) {
+      throw new UserError(jar + " is not a jar.", e);
+    }
+  }
+}

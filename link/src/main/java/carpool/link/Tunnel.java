@@ -1,0 +1,176 @@
+package carpool.link;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.epoll.EpollDomainSocketChannel;
+import io.netty.channel.epoll.EpollServerDomainSocketChannel;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.channel.unix.DomainSocketAddress;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.BindException;
+import java.net.SocketAddress;
+import java.net.UnixDomainSocketAddress;
+import java.util.function.Supplier;
+
+/**
+ * Joins each connection that it accepts to a new one of its own. An {@link #entrance} and an {@link
+ * #exit} together carry another program's protocol across the link, for holders of the secret only.
+ * Addresses are of TCP or of Unix sockets.
+ */
+public final class Tunnel implements Closeable {
+  private final ChannelGroup channels = new DefaultChannelGroup(Sockets.LOOPS.next(), true);
+  private final Supplier<SocketAddress> target;
+  private final SslContext outward;
+  private final SocketAddress address;
+
+  private Tunnel(
+      SocketAddress listen,
+      SslContext inward,
+      Runnable onAdmitted,
+      Supplier<SocketAddress> target,
+      SslContext outward)
+      throws BindException {
+    this.target = target;
+    this.outward = outward;
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(Sockets.LOOPS)
+            .channel(
+                listen instanceof UnixDomainSocketAddress
+                    ? EpollServerDomainSocketChannel.class
+                    : EpollServerSocketChannel.class)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel caller) {
+                    admit(caller, inward, onAdmitted);
+                  }
+                })
+            .bind(forNetty(listen))
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw Bind.failure(listen, bound.cause());
+    }
+    channels.add(bound.channel());
+    address = bound.channel().localAddress();
+  }
+
+  /** Neither end is protected, so both must be on this machine. */
+  public static Tunnel plain(SocketAddress listen, SocketAddress target) throws BindException {
+    return new Tunnel(listen, null, () -> {}, () -> target, null);
+  }
+
+  /**
+   * @param exit asked for each connection, and must not block
+   */
+  public static Tunnel entrance(
+      PoolSecret secret, SocketAddress listen, Supplier<SocketAddress> exit) throws IOException {
+    return new Tunnel(listen, null, () -> {}, exit, Tls.forClient(secret));
+  }
+
+  /**
+   * @param onAdmitted runs for each caller that proved to have the secret, and must not block
+   */
+  public static Tunnel exit(
+      PoolSecret secret, SocketAddress listen, SocketAddress target, Runnable onAdmitted)
+      throws IOException {
+    return new Tunnel(listen, Tls.forServer(secret), onAdmitted, () -> target, null);
+  }
+
+  /** Whether an exit listens there and admits this secret. Blocks for some seconds at most. */
+  public static boolean knock(PoolSecret secret, SocketAddress exit) throws IOException {
+    SslHandler tls = Tls.forClient(secret).newHandler(Sockets.BUFFERS);
+    ChannelFuture dialled =
+        bootstrap(exit).group(Sockets.LOOPS).handler(tls).connect(exit).awaitUninterruptibly();
+    try {
+      dialled.channel().pipeline().addLast(new Pump());
+      return dialled.isSuccess() && tls.handshakeFuture().awaitUninterruptibly().isSuccess();
+    } finally {
+      dialled.channel().close();
+    }
+  }
+
+  /** With the port that the kernel chose, if 0 was asked for. */
+  public SocketAddress address() {
+    return address;
+  }
+
+  @Override
+  public void close() {
+    channels.close().awaitUninterruptibly();
+  }
+
+  private void admit(Channel caller, SslContext inward, Runnable onAdmitted) {
+    channels.add(caller);
+    Pump pump = new Pump();
+    caller.pipeline().addLast(pump);
+    if (inward == null) {
+      dial(caller, pump);
+      return;
+    }
+    SslHandler tls = inward.newHandler(Sockets.BUFFERS);
+    caller.pipeline().addFirst(tls);
+    tls.handshakeFuture()
+        .addListener(
+            shaken -> {
+              if (shaken.isSuccess()) {
+                onAdmitted.run();
+                dial(caller, pump);
+              }
+            });
+  }
+
+  /** Both connections share an I/O thread, so the pumps need no lock. */
+  private void dial(Channel caller, Pump fromCaller) {
+    caller.config().setAutoRead(false);
+    SocketAddress to = target.get();
+    Pump fromTarget = new Pump();
+    ChannelFuture dialled =
+        bootstrap(to).group(caller.eventLoop()).handler(fromTarget).connect(forNetty(to));
+    Channel callee = dialled.channel();
+    if (outward != null) {
+      callee.pipeline().addFirst(outward.newHandler(Sockets.BUFFERS));
+    }
+    fromTarget.into(caller);
+    caller.closeFuture().addListener(closed -> finish(callee));
+    callee.closeFuture().addListener(closed -> finish(caller));
+    dialled.addListener(
+        done -> {
+          if (done.isSuccess()) {
+            fromCaller.into(callee);
+            caller.config().setAutoRead(true);
+          }
+        });
+  }
+
+  private static void finish(Channel channel) {
+    channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+  }
+
+  private static Bootstrap bootstrap(SocketAddress to) {
+    return new Bootstrap()
+        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 5000)
+        .channel(
+            to instanceof UnixDomainSocketAddress
+                ? EpollDomainSocketChannel.class
+                : EpollSocketChannel.class);
+  }
+
+  private static SocketAddress forNetty(SocketAddress address) {
+    return address instanceof UnixDomainSocketAddress unix
+        ? new DomainSocketAddress(unix.getPath().toString())
+        : address;
+  }
+}

@@ -1,0 +1,49 @@
+package carpool.pool;
+
+import carpool.link.PoolSecret;
+import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * A job that is a Spark program of its own. Its code is among the job's files, and the job's
+ * settings are Spark's.
+ *
+ * @param main the script's name, or the main class
+ * @param python the interpreter's path, which must hold on every node
+ * @param folder where it was submitted from. It runs there if its node has such a folder.
+ */
+public record ApplicationSpec(
+    Form form, String main, List<String> arguments, String python, String folder) {
+
+  /** The file in its output that holds what it printed. Readers of Parquet skip such a name. */
+  public static final String PRINTED = "_stdout";
+
+  public enum Form {
+    PYTHON,
+    JAR,
+    /** A Spark Connect server, which runs until it is cancelled. */
+    CONNECT
+  }
+
+  public ApplicationSpec {
+    Objects.requireNonNull(form);
+    arguments = List.copyOf(arguments);
+  }
+
+  public static ApplicationSpec of(Job job) {
+    return Json.fromBytes(job.text().getBytes(StandardCharsets.UTF_8), ApplicationSpec.class);
+  }
+
+  /** What a notebook must show to a Spark Connect server. */
+  public static String connectToken(PoolSecret secret) {
+    return HexFormat.of().formatHex(secret.derive("spark connect"));
+  }
+
+  public Job toJob(String name, Map<String, String> settings) {
+    String text = new String(Json.toBytes(this), StandardCharsets.UTF_8);
+    return new Job(name, Job.APPLICATION, text, settings, List.of());
+  }
+}

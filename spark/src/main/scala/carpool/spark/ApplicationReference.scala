@@ -1,0 +1,61 @@
+package carpool.spark
+
+import java.nio.file.{Files, Path}
+import java.nio.file.StandardCopyOption.REPLACE_EXISTING
+
+import scala.jdk.CollectionConverters._
+
+import carpool.exchange.Folders
+import carpool.link.Digest
+import carpool.pool._
+import carpool.spark.plan.Stage
+import carpool.spark.shipped.{ApplicationProcess, Desk, Host, Launch}
+import carpool.spark.task.{BlockSource, PartFormat}
+import org.apache.spark.sql.SparkSession
+
+/** Runs an application again, with the [[Reference]] for its host. */
+private final class ApplicationReference(record: JobRecord, reference: Reference, scratch: Path)
+    extends Host {
+
+  def write(session: SparkSession, poolDir: Path, folder: Path): Unit = {
+    val (job, decisions) = (record.job, record.decisions)
+    if (record.state != JobRecord.State.COMPLETE) {
+      throw new UserError(s"job '${job.name}' is a program, so it must complete first")
+    }
+    val pins = decisions.tableSegments.asScala.view.mapValues(_.asScala.toList).toMap
+    val run = record.output.fingerprint
+    val launch = Launch(s"$poolDir", Json.toBytes(job), decisions.partitions, run, null, Some(pins))
+    val desk = new Desk(session, this, job, launch, decisions.salt)
+    new ApplicationProcess(job, desk).await()
+    desk.output.files.forEach { file =>
+      val target = folder.resolve(file.name)
+      Files.createDirectories(target.getParent)
+      Files.copy(scratch.resolve(s"written-${file.digest}"), target)
+    }
+    val printed = desk.transcript.standardOutput
+    if (printed.nonEmpty) Files.write(folder.resolve(ApplicationSpec.PRINTED), printed)
+  }
+
+  override def view(table: Table): Table = table
+  override def source(file: StoredFile): BlockSource = synchronized(reference.chunk(file))
+  override def claim(stage: Stage): Unit = ()
+  override def release(stage: Stage): Unit = ()
+  override def log(lines: String): Unit = ()
+  override def collect(stage: Stage): Array[Byte] = synchronized(reference.fetch(stage))
+
+  override def publish(stage: Stage): Seq[StoredFile] = synchronized {
+    val parts = Files.createTempDirectory(scratch, "parts")
+    reference.write(stage, PartFormat.Parquet(stage.schema), parts)
+    Folders.list(parts).asScala.toSeq.sorted.map { part =>
+      val file = new StoredFile(
+        s"${part.getFileName}",
+        Digest.of(part),
+        Files.size(part),
+        0,
+        java.util.List.of()
+      )
+      Files.move(part, scratch.resolve(s"written-${file.digest}"), REPLACE_EXISTING)
+      file
+    }
+  }
+}

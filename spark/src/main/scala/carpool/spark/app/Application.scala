@@ -1,0 +1,43 @@
+package carpool.spark.app
+
+import java.nio.file.{Files, Path}
+import java.nio.file.StandardOpenOption.DELETE_ON_CLOSE
+
+import scala.jdk.CollectionConverters._
+
+import carpool.node.StoreClient
+import carpool.pool.{ApplicationSpec, Job, Json, Pool, StoredFile}
+import carpool.spark.shipped.{Launch, Request, Workspace}
+import carpool.spark.stream.ShippedFiles
+import carpool.spark.task.BlockSource
+
+/** The parts of the one application that this process runs. */
+private final class Application {
+  val host = new HostLine
+  val launch: Launch = host(Request.Begin)
+  val job: Job = Json.fromBytes(launch.job, classOf[Job])
+  val spec: ApplicationSpec = ApplicationSpec.of(job)
+  val pool: Pool = Pool.connect(Path.of(launch.poolDir))
+  val store = new StoreClient(pool.newCalls(null))
+
+  val workspace =
+    new Workspace(ShippedFiles(job.files.asScala.toSeq, download), Map.empty, spec.python)
+
+  val shipper = new Shipper(host, job)
+  val actions = new Actions(host, shipper)
+  val tables = new Tables(pool, job, launch)
+  val fileTables = new FileTables(this)
+  val writes = new Writes(this)
+
+  private def download(file: StoredFile): BlockSource = () => {
+    val copy = Files.createTempFile("shipped", "")
+    store.download(file, copy)
+    Files.newInputStream(copy, DELETE_ON_CLOSE)
+  }
+}
+
+private object Application {
+
+  /** Spark makes plug-ins, rules and catalogs from their class names, and they start from here. */
+  lazy val current = new Application
+}

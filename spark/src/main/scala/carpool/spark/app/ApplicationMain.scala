@@ -1,0 +1,51 @@
+package carpool.spark.app
+
+import java.lang.reflect.InvocationTargetException
+
+import scala.jdk.CollectionConverters._
+
+import carpool.pool.ApplicationSpec.Form
+import carpool.pool.UserError
+import carpool.spark.Settings
+
+/** Runs one application, and exits with its status. Its host says which. */
+object ApplicationMain {
+  def main(args: Array[String]): Unit = {
+    sys.props ++= Seq("carpool.log" -> "error", "carpool.log.spark" -> "error")
+    Settings.neutraliseJvm()
+    val status =
+      try run(Application.current)
+      catch {
+        case e: UserError => System.err.println(e.getMessage); 1
+        case e: InvocationTargetException => e.getCause.printStackTrace(); 1
+        case e: Throwable => e.printStackTrace(); 1
+      }
+    sys.exit(status)
+  }
+
+  private def run(application: Application): Int = {
+    import application.{spec, workspace}
+    System.setOut(application.host.newStandardOutput())
+    Thread.currentThread.setContextClassLoader(workspace.classLoader)
+    sys.props ++= Plugin.settings(application)
+    val arguments = spec.arguments.asScala.toSeq
+    val status = spec.form match {
+      case Form.PYTHON => new PythonProgram(workspace).run(spec.main, arguments)
+      case Form.JAR => runClass(workspace.classLoader, spec.main, arguments)
+      case Form.CONNECT => ConnectServer.serve(application); 0
+    }
+    if (status == 0) application.fileTables.dropUnused()
+    status
+  }
+
+  private def runClass(loader: ClassLoader, name: String, arguments: Seq[String]): Int = {
+    val main =
+      try Class.forName(name, true, loader).getMethod("main", classOf[Array[String]])
+      catch {
+        case _: ClassNotFoundException | _: NoSuchMethodException =>
+          throw new UserError(s"the job's jars have no class $name with a main method: see --class")
+      }
+    main.invoke(null, arguments.toArray)
+    0
+  }
+}

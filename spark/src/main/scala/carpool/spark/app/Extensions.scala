@@ -1,0 +1,57 @@
+package carpool.spark.app
+
+import carpool.spark.Settings
+import carpool.spark.plan.{DistinctsInQueryOrder, StoredTable}
+import org.apache.spark.sql.{SparkSession, SparkSessionExtensions}
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
+import org.apache.spark.sql.catalyst.rules.Rule
+import org.apache.spark.sql.execution.{ColumnarRule, SparkPlan}
+import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationCommand
+import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation
+import org.apache.spark.sql.internal.SQLConf
+
+/** Makes a session's queries read the pool's tables and run as the pool's stages. */
+final class Extensions extends (SparkSessionExtensions => Unit) {
+  import Extensions._
+
+  override def apply(extensions: SparkSessionExtensions): Unit = {
+    extensions.injectPostHocResolutionRule(_ => rule(bindTablesAndWrites))
+    extensions.injectPreCBORule(session => rule(prepareToPlan(session, _)))
+    extensions.injectPlannerStrategy(_ => StoredTable.Strategy)
+    extensions.injectColumnar { _ =>
+      new ColumnarRule {
+        override def preColumnarTransitions: Rule[SparkPlan] = new Rule[SparkPlan] {
+          override def apply(plan: SparkPlan) = if (Locally.isOn) plan else PoolExec.around(plan)
+        }
+      }
+    }
+  }
+}
+
+private object Extensions {
+
+  /** The program may change these of [[Settings.Sql]]. The others would hide shuffles from us. */
+  private val Free = Set(Settings.TimeZoneKey, SQLConf.AUTO_BROADCASTJOIN_THRESHOLD.key)
+
+  private def rule(rewrite: LogicalPlan => LogicalPlan) = new Rule[LogicalPlan] {
+    override def apply(plan: LogicalPlan) = if (Locally.isOn) plan else rewrite(plan)
+  }
+
+  private def bindTablesAndWrites(plan: LogicalPlan): LogicalPlan = plan.resolveOperatorsUp {
+    case write: InsertIntoHadoopFsRelationCommand => WriteFiles(write)
+    case relation: DataSourceV2Relation =>
+      relation.table match {
+        case PoolCatalog.Stored(snapshot) => StoredTable(snapshot, relation.output)
+        case _ => relation
+      }
+  }
+
+  private def prepareToPlan(session: SparkSession, plan: LogicalPlan): LogicalPlan = {
+    (Settings.Sql -- Free).foreach { case (key, value) => session.conf.set(key, value) }
+    val experimental = session.experimental
+    if (!experimental.extraOptimizations.contains(DistinctsInQueryOrder)) {
+      experimental.extraOptimizations :+= DistinctsInQueryOrder
+    }
+    Application.current.fileTables.substitute(plan)
+  }
+}

@@ -1,0 +1,57 @@
+package carpool.spark.app
+
+import java.io.{BufferedOutputStream, FileInputStream, FileOutputStream, OutputStream, PrintStream}
+import java.nio.charset.StandardCharsets.UTF_8
+import java.util.concurrent.{CompletableFuture, ConcurrentHashMap, Executors, TimeUnit}
+import java.util.concurrent.atomic.AtomicLong
+
+import carpool.pool.UserError
+import carpool.spark.shipped.{Channel, Request}
+import org.apache.spark.SparkException
+
+/** Calls the host that started this process, and ends the process when the host has gone. */
+private final class HostLine {
+  private val channel =
+    new Channel(new FileInputStream("/dev/fd/3"), new FileOutputStream("/dev/fd/4"))
+  private val numbers = new AtomicLong
+  private val waiting = new ConcurrentHashMap[Long, CompletableFuture[AnyRef]]
+  private val threads = Executors.newScheduledThreadPool(2)
+
+  threads.execute { () =>
+    try
+      Iterator.continually(channel.receive()).takeWhile(_.nonEmpty).flatten.foreach {
+        case (number, reply) => waiting.remove(number).complete(reply)
+      }
+    finally {
+      ProcessHandle.current.descendants.forEach(_.destroyForcibly())
+      Runtime.getRuntime.halt(1)
+    }
+  }
+
+  /** Blocks. From any thread. */
+  def apply[A](request: Request[A]): A = {
+    val (number, reply) = (numbers.incrementAndGet(), new CompletableFuture[AnyRef])
+    waiting.put(number, reply)
+    if (!channel.send(number, request)) {
+      waiting.remove(number)
+      throw new UserError(
+        s"a stage may bring ${Channel.MostBytes >> 20} MB of broadcasts and local data at most: " +
+          "put larger data in a table"
+      )
+    }
+    reply.get().asInstanceOf[Either[String, A]].fold(why => throw new SparkException(why), identity)
+  }
+
+  /** What is printed here reaches the host within a second, and before the process exits. */
+  def newStandardOutput(): PrintStream = {
+    val toHost = new OutputStream {
+      override def write(byte: Int): Unit = write(Array(byte.toByte))
+      override def write(bytes: Array[Byte], from: Int, length: Int): Unit =
+        bytes.slice(from, from + length).grouped(1 << 20).foreach(b => apply(Request.Print(b)))
+    }
+    val out = new PrintStream(new BufferedOutputStream(toHost, 1 << 16), false, UTF_8)
+    threads.scheduleWithFixedDelay(() => out.flush(), 1, 1, TimeUnit.SECONDS)
+    sys.addShutdownHook(out.flush())
+    out
+  }
+}

@@ -1,0 +1,56 @@
+package carpool.spark.app
+
+import scala.collection.mutable
+
+import carpool.pool.{StoredFile, UserError}
+import carpool.spark.plan.Snapshot
+import carpool.spark.task.BlockPartition
+import org.apache.spark.{NarrowDependency, ShuffleDependency}
+import org.apache.spark.carpool.{Internals, NamedSource, RecordShuffle}
+import org.apache.spark.rdd.RDD
+
+/** Blocks that a task reads. Only the key travels with its code. */
+private sealed trait Wanted extends NamedSource
+
+private object Wanted {
+  final class Chunk(@transient val table: Snapshot, @transient val file: StoredFile)
+      extends NamedSource(s"chunk ${file.digest}")
+      with Wanted
+
+  final class Partition(key: String, @transient val stage: Shipped, val partition: Int)
+      extends NamedSource(key)
+      with Wanted
+}
+
+/** What each partition of an RDD reads, back as far as its tables and shuffles. */
+private final class Lineage(rows: RDD[_], stageOf: ShuffleDependency[_, _, _] => Shipped) {
+  private val strangers = mutable.LinkedHashSet.empty[String]
+
+  val reads: IndexedSeq[Seq[Wanted]] =
+    rows.partitions.indices.map(readsOf(rows, _, mutable.Set.empty))
+
+  /** The kinds of RDD in it that read from outside the pool. */
+  def outsideSources: Seq[String] = strangers.toSeq
+
+  private def readsOf(rdd: RDD[_], index: Int, seen: mutable.Set[(Int, Int)]): Seq[Wanted] =
+    if (!seen.add(rdd.id -> index)) Nil
+    else if (rdd.dependencies.isEmpty) leaf(rdd, index)
+    else
+      rdd.dependencies.flatMap {
+        case narrow: NarrowDependency[_] =>
+          narrow.getParents(index).flatMap(readsOf(narrow.rdd, _, seen))
+        case wide =>
+          val shuffle = wide.asInstanceOf[ShuffleDependency[_, _, _]]
+          val key = RecordShuffle.key(shuffle.shuffleId, index)
+          Seq(new Wanted.Partition(key, stageOf(shuffle), index))
+      }
+
+  private def leaf(rdd: RDD[_], index: Int): Seq[Wanted] = rdd.partitions(index) match {
+    case BlockPartition(_, wanted: Wanted) => Seq(wanted)
+    case _ if Internals.isLocalCheckpoint(rdd) =>
+      throw new UserError("localCheckpoint() is not supported: remove it, or use saveAsTable()")
+    case _ =>
+      if (!Internals.isLiteral(rdd)) strangers += rdd.getClass.getSimpleName
+      Nil
+  }
+}

@@ -1,0 +1,66 @@
+package carpool.spark.app
+
+import java.nio.file.{Files, Path}
+
+import scala.jdk.CollectionConverters._
+
+import carpool.exchange.Folders
+import carpool.spark.Settings
+import org.apache.spark.{SparkContext, SparkFiles}
+import org.apache.spark.api.plugin.{DriverPlugin, ExecutorPlugin, PluginContext, SparkPlugin}
+import org.apache.spark.carpool.Internals
+
+/** Takes over each Spark context that the program makes, however it makes it. */
+final class Plugin extends SparkPlugin {
+  override def executorPlugin(): ExecutorPlugin = null
+
+  override def driverPlugin(): DriverPlugin = new DriverPlugin {
+    private var context: SparkContext = _
+
+    /** Before the context has a scheduler: a master that the program names is overruled. */
+    override def init(sc: SparkContext, plugins: PluginContext): java.util.Map[String, String] = {
+      context = sc
+      val settings = Internals.settingsOf(sc).setAll(Plugin.Fixed)
+      val theirs = settings.getOption(Plugin.ExtensionsKey)
+      settings.set(Plugin.ExtensionsKey, (theirs ++ Seq(classOf[Extensions].getName)).mkString(","))
+      val root = Path.of(SparkFiles.getRootDirectory())
+      Folders.list(Application.current.workspace.folder).forEach { file =>
+        Files.createSymbolicLink(root.resolve(file.getFileName), file)
+      }
+      java.util.Map.of()
+    }
+
+    /** The first call after the context has made its scheduler. */
+    override def registerMetrics(id: String, plugins: PluginContext): Unit =
+      Internals.divert(context, Application.current.actions)
+  }
+}
+
+private object Plugin {
+  private val ExtensionsKey = "spark.sql.extensions"
+
+  private val Fixed = Settings.Engine ++ Map(
+    // For what runs in this process: see Locally.
+    "spark.master" -> "local[4]",
+    "spark.driver.host" -> "127.0.0.1",
+    "spark.driver.bindAddress" -> "127.0.0.1",
+    "spark.authenticate" -> "true",
+    "spark.plugins" -> classOf[Plugin].getName,
+    "spark.sql.catalogImplementation" -> "in-memory",
+    "spark.sql.catalog.carpool" -> classOf[PoolCatalog].getName,
+    "spark.sql.defaultCatalog" -> "carpool",
+    "spark.sql.sources.commitProtocolClass" -> classOf[TaggedCommit].getName
+  )
+
+  /** The system properties from which every `SparkConf` starts. */
+  def settings(application: Application): Map[String, String] = {
+    val defaults = Map(
+      "spark.app.name" -> application.job.name,
+      "spark.default.parallelism" -> s"${application.launch.partitions}",
+      "spark.sql.shuffle.partitions" -> s"${application.launch.partitions}",
+      "spark.sql.defaultCacheStorageLevel" -> "NONE",
+      "spark.sql.warehouse.dir" -> Files.createTempDirectory("warehouse").toString
+    )
+    Settings.Sql ++ defaults ++ application.job.settings.asScala ++ Fixed
+  }
+}

@@ -1,0 +1,49 @@
+package carpool.spark.app
+
+import carpool.pool.UserError
+import carpool.spark.plan.{JobPlan, Stage}
+import org.apache.spark.rdd.RDD
+import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.catalyst.expressions.Attribute
+import org.apache.spark.sql.execution._
+import org.apache.spark.sql.execution.command.{DataWritingCommandExec, ExecutedCommandExec}
+import org.apache.spark.sql.execution.datasources.v2.V2CommandExec
+
+/**
+ * A whole query, which is cut into stages like a SQL job's. Its RDD is that of its last stage, so
+ * whatever the program then does with the rows happens in that stage's tasks.
+ */
+private final case class PoolExec(@transient query: SparkPlan) extends LeafExecNode {
+  override val output: Seq[Attribute] = query.output
+
+  override def innerChildren: Seq[SparkPlan] = Seq(query)
+
+  override protected def stringArgs: Iterator[Any] = Iterator.empty
+
+  @transient lazy val lastStage: Stage = {
+    if (query.exists(_.isInstanceOf[CollectMetricsExec])) {
+      throw new UserError("observe() is not supported: aggregate in a query of its own")
+    }
+    session.withActive(JobPlan.stagesOf(query, Shipper.settingsOf(session).mkString))
+  }
+
+  override protected def doExecute(): RDD[InternalRow] =
+    Application.current.actions.bind(lastStage).rows
+}
+
+private object PoolExec {
+  def around(plan: SparkPlan): SparkPlan = plan match {
+    case _: LocalTableScanExec | _: CommandResultExec | _: ExecutedCommandExec => plan
+    case _: V2CommandExec | _: DataWritingCommandExec => plan.mapChildren(around)
+    case _ =>
+      // Its subqueries were prepared first, as queries of their own.
+      PoolExec(plan.transformAllExpressions { case subquery: ScalarSubquery =>
+        subquery.withNewPlan(subquery.plan.mapChildren(inside).asInstanceOf[BaseSubqueryExec])
+      })
+  }
+
+  private def inside(plan: SparkPlan): SparkPlan = plan match {
+    case PoolExec(query) => query
+    case other => other
+  }
+}

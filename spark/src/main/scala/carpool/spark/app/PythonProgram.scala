@@ -1,0 +1,55 @@
+package carpool.spark.app
+
+import java.io.IOException
+import java.lang.ProcessBuilder.Redirect
+
+import scala.jdk.CollectionConverters._
+
+import carpool.pool.UserError
+import carpool.spark.shipped.Workspace
+import org.apache.spark.SPARK_VERSION_SHORT
+import org.apache.spark.carpool.Internals
+
+/** Runs a PySpark script against this JVM, as `spark-submit` would. */
+private final class PythonProgram(workspace: Workspace) {
+
+  /** Gives its exit status. */
+  def run(script: String, arguments: Seq[String]): Int = {
+    requirePySpark()
+    val command = python(workspace.folder.resolve(script).toString +: arguments)
+    command.environment.putAll(Internals.openGateway().asJava)
+    val process = command.redirectError(Redirect.INHERIT).start()
+    process.getInputStream.transferTo(System.out)
+    process.waitFor()
+  }
+
+  /** Another release would fail later, in ways that don't point to the cause. */
+  private def requirePySpark(): Unit = {
+    val release = SPARK_VERSION_SHORT.take(SPARK_VERSION_SHORT.lastIndexOf('.') + 1)
+    val found =
+      try {
+        val probe = python(Seq("-c", "import pyspark; print(pyspark.__version__)"))
+        new String(probe.redirectError(Redirect.DISCARD).start().getInputStream.readAllBytes())
+      } catch { case _: IOException => "" }
+    if (!found.startsWith(release)) {
+      throw new UserError(
+        s"${workspace.python} is missing on the driver's node, or has no PySpark ${release}x. " +
+          s"Run `pip install pyspark==$SPARK_VERSION_SHORT` on every node, or choose with --python."
+      )
+    }
+  }
+
+  private def python(arguments: Seq[String]): ProcessBuilder = {
+    val command = new ProcessBuilder((workspace.python +: arguments).asJava)
+    command.environment.putAll(
+      Map(
+        "PYTHONPATH" -> workspace.pythonPath,
+        "PYSPARK_PYTHON" -> workspace.python,
+        "PYTHONUNBUFFERED" -> "1",
+        // The order of a set must not change a stage's code, or it would never be reused.
+        "PYTHONHASHSEED" -> "0"
+      ).asJava
+    )
+    command
+  }
+}

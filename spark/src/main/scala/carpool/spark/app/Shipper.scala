@@ -1,0 +1,133 @@
+package carpool.spark.app
+
+import java.lang.ref.Cleaner
+import java.nio.file.{Files, LinkOption, Path}
+import java.util.UUID
+import java.util.concurrent.atomic.AtomicLong
+
+import scala.jdk.CollectionConverters._
+
+import carpool.exchange.Folders
+import carpool.link.Digest
+import carpool.pool.{Job, Json}
+import carpool.spark.plan.Stage
+import carpool.spark.shipped._
+import org.apache.spark.{ShuffleDependency, SparkFiles}
+import org.apache.spark.carpool.Packer
+import org.apache.spark.sql.SparkSession
+import org.apache.spark.sql.internal.SQLConf
+import org.apache.spark.sql.types.StructType
+
+/** A stage that the host knows. It keeps the data until this is closed, or is garbage. */
+private final class Shipped(
+    val number: Long,
+    val id: Digest,
+    val earlier: Seq[Shipped],
+    host: HostLine
+) extends AutoCloseable {
+  private val forgetting = Shipped.forgetAfter(this, number, host)
+
+  override def close(): Unit = forgetting.clean()
+}
+
+private object Shipped {
+  private val cleaner = Cleaner.create()
+
+  private def forgetAfter(owner: AnyRef, number: Long, host: HostLine) =
+    cleaner.register(owner, () => host(Request.Forget(number)))
+}
+
+/** Packs stages and hands them to the host, after all those that they read. Thread-safe. */
+private final class Shipper(host: HostLine, job: Job) {
+  private val numbers = new AtomicLong
+  private val shuffles = new java.util.WeakHashMap[ShuffleDependency[_, _, _], Shipped]
+
+  /**
+   * Its id is a digest of all that its tasks will see, so a later attempt finds its map outputs.
+   *
+   * @param salt keeps it apart from stages that are otherwise the same
+   */
+  def ship(
+      title: String,
+      bound: Stage.Bound,
+      schema: StructType,
+      isDeterministic: Boolean = true,
+      salt: String = ""
+  ): Shipped = {
+    val lineage = new Lineage(bound.rows, shuffle)
+    val wanted = lineage.reads.flatten
+    val tables = wanted.collect { case chunk: Wanted.Chunk => chunk.table }.distinct
+    val earlier = wanted.collect { case partition: Wanted.Partition => partition.stage }.distinct
+    val pack = new Packer
+    val inputs = bound.rows.partitions.toIndexedSeq.lazyZip(lineage.reads).map { (split, reads) =>
+      val named = reads.map {
+        case c: Wanted.Chunk =>
+          c.key -> Read.Chunk(tables.indexOf(c.table), c.file.name, c.file.digest)
+        case p: Wanted.Partition => p.key -> Read.Partition(p.stage.number, p.partition)
+      }
+      InputSpec(pack(split), named.toMap)
+    }
+    val settings = SparkSession.getActiveSession.orElse(SparkSession.getDefaultSession)
+    val code = pack(Code(bound.rows, settings.toSeq.flatMap(Shipper.settingsOf)))
+    val router = pack(bound.router)
+    val added = addedFiles()
+
+    val id = Digest.hasher().putDigest(pack.digest).putString(salt).putString(schema.json)
+    earlier.foreach(stage => id.putDigest(stage.id))
+    job.files.forEach(file => id.putString(file.name).putDigest(file.digest))
+    added.foreach { case (name, bytes) => id.putString(name).putDigest(Digest.of(bytes)) }
+    // A reused map output would add nothing to accumulators, and outside data may have changed.
+    if (pack.hasAccumulators || lineage.outsideSources.nonEmpty) id.putString(s"${UUID.randomUUID}")
+    lineage.outsideSources.foreach { kind =>
+      host(Request.Note(s"the nodes read its $kind from outside the pool, so that was not coded"))
+    }
+
+    val shipped = new Shipped(numbers.incrementAndGet(), id.finish(), earlier, host)
+    val spec = StageSpec(
+      shipped.id,
+      title,
+      schema.json,
+      bound.router.partitions,
+      isDeterministic,
+      code,
+      router,
+      inputs,
+      tables.map(snapshot => Json.toBytes(snapshot.table)),
+      earlier.map(_.number),
+      pack.broadcasts,
+      added.toMap
+    )
+    host(Request.Define(shipped.number, spec))
+    shipped
+  }
+
+  /** As in Spark, a shuffle runs once however many actions read it. */
+  private def shuffle(dependency: ShuffleDependency[_, _, _]): Shipped = shuffles.synchronized {
+    Option(shuffles.get(dependency)).getOrElse {
+      val partitions = dependency.partitioner.numPartitions
+      val rows = Records.of(dependency.asInstanceOf[ShuffleDependency[Any, Any, Any]])
+      val bound = Stage.Bound(Stage.withAnInput(rows), Records.router(partitions))
+      val shipped = ship(s"RDD shuffle ${dependency.shuffleId}", bound, Records.Schema)
+      shuffles.put(dependency, shipped)
+      shipped
+    }
+  }
+
+  /** Those of `addFile` and `addPyFile`. The job's own files are links here. */
+  private def addedFiles(): Seq[(String, Array[Byte])] = Folders
+    .list(Path.of(SparkFiles.getRootDirectory()))
+    .asScala
+    .toSeq
+    .sorted
+    .filter(Files.isRegularFile(_, LinkOption.NOFOLLOW_LINKS))
+    .map(file => file.getFileName.toString -> Files.readAllBytes(file))
+}
+
+private object Shipper {
+
+  /** Those that could change a task's rows. */
+  def settingsOf(session: SparkSession): Seq[(String, String)] =
+    session.conf.getAll.toSeq.sorted.filter { case (key, _) =>
+      key.startsWith("spark.sql.") && !SQLConf.isStaticConfigKey(key)
+    }
+}

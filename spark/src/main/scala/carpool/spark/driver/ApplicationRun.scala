@@ -1,0 +1,101 @@
+package carpool.spark.driver
+
+import java.util.concurrent.Semaphore
+
+import scala.concurrent.{Future, Promise}
+import scala.jdk.CollectionConverters._
+
+import carpool.exchange.driver.StageFailure
+import carpool.exchange.driver.StageFailure.Blame
+import carpool.link.Digest
+import carpool.node.Uploader
+import carpool.pool._
+import carpool.spark.shipped.{ApplicationProcess, Desk, Launch}
+import org.apache.spark.scheduler.carpool.PinnedCluster
+
+/** One try at an application: from the start of its process to an output that is fit to commit. */
+private final class ApplicationRun(
+    cluster: Cluster,
+    runs: StageRuns,
+    record: JobRecord,
+    decided: Decisions,
+    tactics: Tactics
+) extends Run {
+  import cluster.onLoop
+
+  private val job = record.job
+  private val result = Promise[Output]()
+  private val host = new PodHost(cluster, runs, job.name, decided, tactics, result.tryFailure)
+  private val launch = Launch(
+    cluster.driver.poolDir.toString,
+    Json.toBytes(job),
+    decided.partitions,
+    Launch.nextRun(record),
+    DriverAddress.connectAddress(PinnedCluster.driverUrl(cluster.session.sparkContext)),
+    pins = None
+  )
+  private val desk = new Desk(cluster.session, host, job, launch, s"${decided.salt} ${job.name}")
+  private var unused = Seq.empty[Digest]
+  @volatile private var hasProcess = false
+  @volatile private var uploader = Option.empty[Uploader]
+
+  override def output: Future[Output] = result.future
+
+  /** The tables that it reads are known only at its end, and only the reference needs them. */
+  override def decisions: Decisions =
+    if (!output.value.exists(_.isSuccess)) decided
+    else new Decisions(decided.partitions, decided.salt, desk.tableSegments)
+
+  override def start(): Unit = result.completeWith(cluster.background(runProcess()))
+
+  override def progress: String = if (hasProcess) host.progress else "behind other applications"
+
+  /** What a program has yet to do is known only to itself. */
+  override def workDone: Double = if (result.isCompleted) 1 else 0
+
+  override def cancel(): Unit =
+    result.tryFailure(new StageFailure(Blame.FINAL, "the job was replaced"))
+
+  override def takePrinted(): Seq[String] = Nil
+
+  override def isRepeatable: Boolean = host.isRepeatable
+
+  override def notes: Seq[String] = desk.notes
+
+  override def close(keepData: Boolean): Seq[StageReport] = {
+    val (reports, released) = host.close(keepData)
+    unused = released
+    reports
+  }
+
+  override def deleteData(): Unit = {
+    runs.delete(unused)
+    cluster.background(uploader.foreach(_.close()))
+  }
+
+  private def runProcess(): Output = {
+    ApplicationRun.places.acquire()
+    try {
+      hasProcess = true
+      val process = new ApplicationProcess(job, desk)
+      output.failed.foreach(_ => cluster.background(process.kill()))
+      process.await()
+    } finally ApplicationRun.places.release()
+    val written = desk.output
+    written.withFiles((written.files.asScala ++ store(desk.transcript.standardOutput)).asJava)
+  }
+
+  /** The uploader's lease protects the file until the output is committed. */
+  private def store(printed: Array[Byte]): Option[StoredFile] = Option.when(printed.nonEmpty) {
+    val opened = new Uploader(cluster.pool)
+    uploader = Some(opened)
+    output.failed.foreach(_ => cluster.background(opened.close()))
+    opened.upload(ApplicationSpec.PRINTED, printed, 0, java.util.List.of())
+  }
+}
+
+private object ApplicationRun {
+
+  /** Each is a JVM and perhaps a Python process, beside the driver. */
+  private val places = new Semaphore(4, true)
+}

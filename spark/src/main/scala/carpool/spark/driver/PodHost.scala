@@ -1,0 +1,119 @@
+package carpool.spark.driver
+
+import scala.collection.mutable
+import scala.concurrent.{Await, Future}
+import scala.concurrent.duration.Duration
+import scala.jdk.CollectionConverters._
+
+import carpool.exchange.driver.StageFailure
+import carpool.exchange.driver.StageFailure.Blame
+import carpool.link.Digest
+import carpool.pool._
+import carpool.spark.plan.{JobPlan, Stage}
+import carpool.spark.shipped.{ApplicationProcess, Channel, Host}
+import carpool.spark.task.{BlockSource, ChunkSource}
+
+/**
+ * Runs one application's stages on the pod. The methods of [[Host]] are for other threads.
+ *
+ * @param onVoid told of a failure that the program must not catch, for all its work is void
+ */
+private final class PodHost(
+    cluster: Cluster,
+    runs: StageRuns,
+    job: String,
+    decisions: Decisions,
+    tactics: Tactics,
+    onVoid: StageFailure => Unit
+) extends Host {
+  import cluster.onLoop
+
+  private val claimed = mutable.LinkedHashSet.empty[Stage]
+  private val publishing = mutable.Map.empty[Stage, JobRun]
+  private var reports = Vector.empty[StageReport]
+  private var stagesDone = 0
+  private var wasRepeatable = true
+  private var isClosed = false
+
+  override def view(table: Table): Table = JobPlanner.asSeenBy(cluster, table)
+
+  override def source(file: StoredFile): BlockSource = ChunkSource(file)
+
+  override def log(lines: String): Unit = cluster.pool.journal.logs.append(job, lines)
+
+  override def claim(stage: Stage): Unit = await {
+    claimed += stage
+    Future.successful(runs.claim(Seq(stage), _ => tactics))
+  }
+
+  override def release(stage: Stage): Unit =
+    await(Future.successful(runs.delete(letGo(stage, keepData = false))))
+
+  override def collect(stage: Stage): Array[Byte] = await {
+    val run = runs.run(stage)
+    run.ready.flatMap { done =>
+      if (done.bytes(0) > Channel.MostBytes) throw new UserError(ApplicationProcess.TooLarge)
+      run.blocks
+    }
+  }
+
+  override def publish(stage: Stage): Seq[StoredFile] = await {
+    val plan = JobPlan.ofStage(stage, decisions)
+    val run = new JobRun(cluster, runs, plan, stage, _ => tactics, isClaimed = true)
+    publishing(stage) = run
+    run.start()
+    run.output.map(_.files.asScala.toSeq)
+  }
+
+  def progress: String = s"${stagesDone + claimed.count(runs.isReady)} stages"
+
+  def isRepeatable: Boolean = wasRepeatable && claimed.forall(isRepeatable)
+
+  /** Gives all its stages' reports, and the data that may now be deleted. */
+  def close(keepData: Boolean): (Seq[StageReport], Seq[Digest]) = {
+    isClosed = true
+    val unused = claimed.toSeq.flatMap(letGo(_, keepData))
+    (reports, unused)
+  }
+
+  private def isRepeatable(stage: Stage): Boolean =
+    stage.isDeterministic && !runs.started(stage).exists(_.replicasDiffered)
+
+  private def letGo(stage: Stage, keepData: Boolean): Seq[Digest] = {
+    wasRepeatable &&= isRepeatable(stage)
+    claimed -= stage
+    stagesDone += 1
+    val written = publishing.remove(stage).toSeq.flatMap { run =>
+      run.cancel()
+      run.close(keepData)
+    }
+    val (shuffled, unused) = runs.release(Seq(stage), keepData)
+    reports = PodHost.fewEnough(reports ++ shuffled ++ written)
+    unused
+  }
+
+  private def await[T](step: => Future[T]): T = {
+    val done = Future(if (isClosed) throw new UserError("the job has ended") else step).flatten
+    val watched = done.recover {
+      case void: StageFailure if void.blame == Blame.IRREPRODUCIBLE || void.blame == Blame.POD =>
+        onVoid(void)
+        throw void
+    }
+    Await.result(watched, Duration.Inf)
+  }
+}
+
+private object PodHost {
+  private val MostReports = 200
+
+  /** A program that loops may run any number of stages, and its record must stay small. */
+  private def fewEnough(reports: Vector[StageReport]): Vector[StageReport] =
+    if (reports.size <= MostReports) reports
+    else {
+      val (old, rest) = reports.splitAt(reports.size - MostReports + 1)
+      val figures = old.map(_.figures).reduce(_.plus(_))
+      val (r, seconds) = (old.map(_.coding).max, old.map(_.seconds).sum)
+      val why = if (r > 1) null else old.last.uncodedReason
+      new StageReport(old.head.id, "earlier stages", r, why, 1, figures, seconds, null) +: rest
+    }
+}

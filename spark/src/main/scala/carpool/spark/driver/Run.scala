@@ -1,0 +1,38 @@
+package carpool.spark.driver
+
+import scala.concurrent.Future
+
+import carpool.pool.{Decisions, Output, StageReport}
+
+/** One try at a job of any kind, as its [[Submission]] sees it. */
+private trait Run {
+
+  /** Fit to commit. */
+  def output: Future[Output]
+
+  def decisions: Decisions
+
+  def start(): Unit
+
+  def progress: String
+
+  /** From 0 to 1. */
+  def workDone: Double
+
+  def cancel(): Unit
+
+  /** What its tasks have printed since the last call. Not after [[close]]. */
+  def takePrinted(): Seq[String]
+
+  /** False if its logic can give other rows each time. Not after [[close]]. */
+  def isRepeatable: Boolean
+
+  /** What else its report should say. */
+  def notes: Seq[String] = Nil
+
+  /** Call once, when the output is done. */
+  def close(keepData: Boolean): Seq[StageReport]
+
+  /** Only once the outcome is in the journal: until then a successor could use the data. */
+  def deleteData(): Unit
+}

@@ -1,0 +1,103 @@
+package carpool.spark.shipped
+
+import java.io.{IOException, InputStreamReader}
+import java.nio.charset.StandardCharsets.UTF_8
+import java.nio.file.{Files, Path}
+import java.util.concurrent.{Executors, TimeUnit}
+
+import scala.jdk.CollectionConverters._
+import scala.util.control.NonFatal
+
+import carpool.exchange.Folders
+import carpool.node.Jvm
+import carpool.pool.{ApplicationSpec, Job, UserError}
+import carpool.spark.Failures
+import org.apache.spark.network.util.JavaUtils
+
+/**
+ * One run of an application, as a child of its host. The child ends when the host does, because its
+ * end of the channel closes.
+ */
+final class ApplicationProcess(job: Job, desk: Desk) {
+  import ApplicationProcess._
+
+  private val spec = ApplicationSpec.of(job)
+  private val heapBytes = JavaUtils.byteStringAsBytes(job.settings.getOrDefault(HeapKey, "1g"))
+  private val scratch = Files.createTempDirectory("application")
+  private val threads = Executors.newCachedThreadPool()
+
+  private val process = {
+    val folder = Some(Path.of(spec.folder)).filter(Files.isDirectory(_)).getOrElse(scratch)
+    val java = Jvm.installed.application(heapBytes, scratch).asScala
+    new ProcessBuilder((MoveChannelAside ++ java).asJava).directory(folder.toFile).start()
+  }
+
+  private val channel = new Channel(process.getInputStream, process.getOutputStream)
+
+  /** Blocks until it has ended. Throws a [[UserError]] with its last words unless it ended well. */
+  def await(): Unit =
+    try {
+      val errors = threads.submit((() => readErrors()): Runnable)
+      val requests = threads.submit((() => serve()): Runnable)
+      while (!process.waitFor(LogMillis, TimeUnit.MILLISECONDS)) desk.transcript.flushLog()
+      Seq(requests, errors).foreach(_.get())
+      desk.transcript.flushLog()
+      if (process.exitValue != 0) {
+        val words = desk.transcript.lastWords
+        throw new UserError(s"${spec.main} ended with status ${process.exitValue}:\n$words")
+      }
+    } finally {
+      kill()
+      threads.shutdown()
+      process.waitFor()
+      Folders.delete(scratch)
+    }
+
+  /** From any thread. */
+  def kill(): Unit = {
+    val descendants = process.descendants.toList
+    process.toHandle.destroyForcibly()
+    descendants.forEach(_.destroyForcibly())
+  }
+
+  private def serve(): Unit =
+    try
+      Iterator.continually(channel.receive()).takeWhile(_.nonEmpty).flatten.foreach {
+        case (number, request) => threads.execute(() => answer(number, request))
+      }
+    catch {
+      case NonFatal(e) =>
+        kill()
+        throw e
+    }
+
+  private def answer(number: Long, request: AnyRef): Unit = {
+    val reply =
+      try Right(desk.answer(request.asInstanceOf[Request[_]]))
+      catch { case NonFatal(e) => Left(Failures.explain(e)) }
+    try if (!channel.send(number, reply)) channel.send(number, Left(TooLarge))
+    catch { case _: IOException => kill() }
+  }
+
+  private def readErrors(): Unit = {
+    val in = new InputStreamReader(process.getErrorStream, UTF_8)
+    val buffer = new Array[Char](8192)
+    try
+      Iterator.continually(in.read(buffer)).takeWhile(_ >= 0).foreach { length =>
+        desk.transcript.complained(new String(buffer, 0, length))
+      }
+    catch { case _: IOException => () } // The JDK closes the pipe once the process has ended.
+  }
+}
+
+object ApplicationProcess {
+  private val HeapKey = "spark.driver.memory"
+  private val LogMillis = 3000L
+
+  val TooLarge: String =
+    s"a result of over ${Channel.MostBytes >> 20} MB is too large to collect: write it instead"
+
+  /** To descriptors 3 and 4, where nothing that the program or its children print can reach it. */
+  private val MoveChannelAside =
+    Seq("/bin/sh", "-c", """exec "$@" 3<&0 4>&1 </dev/null >&2""", "sh")
+}

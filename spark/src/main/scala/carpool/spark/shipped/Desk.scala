@@ -1,0 +1,95 @@
+package carpool.spark.shipped
+
+import java.util.concurrent.ConcurrentHashMap
+
+import scala.collection.mutable
+import scala.jdk.CollectionConverters._
+
+import carpool.link.Digest
+import carpool.pool._
+import carpool.spark.plan.Snapshot
+import carpool.spark.shipped.Request._
+import carpool.spark.stream.ShippedFiles
+import com.google.common.cache.CacheBuilder
+import org.apache.spark.carpool.PackedValue
+import org.apache.spark.sql.SparkSession
+
+/** Answers one application's requests, and remembers what the job's record needs. Thread-safe. */
+final class Desk(session: SparkSession, host: Host, job: Job, launch: Launch, salt: String) {
+  private val sc = session.sparkContext
+  private val stages = new ConcurrentHashMap[Long, ShippedStage]
+  private val written = mutable.SortedMap.empty[String, (ShippedStage, Seq[StoredFile])]
+  private val said = mutable.LinkedHashSet.empty[String]
+  private val read = mutable.Map.empty[String, Seq[String]]
+
+  /** Every request brings all that it needs. What several stages share is kept, and sent, once. */
+  private val shared = CacheBuilder.newBuilder.weakValues.build[Digest, AnyRef]()
+
+  val transcript = new Transcript(host.log)
+
+  def answer(request: Request[_]): Any = request match {
+    case Begin => launch
+    case Define(number, spec) =>
+      val stage = define(spec)
+      stages.put(number, stage)
+      host.claim(stage)
+    case Collect(number) => done(stages.get(number))(host.collect)
+    case Publish(number, name) =>
+      val stage = stages.get(number)
+      val published = done(stage)(host.publish)
+      synchronized(written(name) = stage -> published.value)
+      published
+    case Forget(number) => Option(stages.remove(number)).foreach(host.release)
+    case Note(text) => synchronized(if (said.size < Desk.MostNotes) said += text)
+    case Print(bytes) => transcript.printed(bytes)
+  }
+
+  def notes: Seq[String] = synchronized(said.toSeq)
+
+  /** The segments of each table, as it was last read, but for those that it saved itself. */
+  def tableSegments: java.util.Map[String, java.util.List[String]] =
+    synchronized(read.view.mapValues(_.asJava).toMap.asJava)
+
+  /** Its files have their final names: if it wrote more than once, each write has a folder. */
+  def output: Output = synchronized {
+    val files = written.toSeq.flatMap { case (name, (_, parts)) =>
+      val folder = if (written.size > 1) s"$name/" else ""
+      parts.map(p => new StoredFile(folder + p.name, p.digest, p.bytes, p.rows, p.holders))
+    }
+    val schema = Option.when(written.size == 1)(written.head._2._1.schema.json)
+    new Output(launch.run, files.asJava, schema.orNull, java.util.Map.of())
+  }
+
+  private def done[A](stage: ShippedStage)(run: ShippedStage => A): Done[A] = {
+    val value = run(stage)
+    val earlier = stage.lineage.init.collect { case each: ShippedStage => each.takeUpdates() }
+    Done(value, stage.takeUpdates(), earlier.flatten)
+  }
+
+  private def define(spec: StageSpec): ShippedStage = {
+    val tables = spec.tables.map { json =>
+      once("table", json)(new Snapshot(host.view(Json.fromBytes(json, classOf[Table]))))
+    }
+    val others = tables.map(t => t.table.name -> t.segmentIds.filterNot(_.startsWith(launch.run)))
+    synchronized(read ++= others.filter(_._2.nonEmpty))
+    val values = spec.broadcasts.map(b => once("value", b)(sc.broadcast(new PackedValue(b))))
+    val added = spec.addedFiles.toSeq.sortBy(_._1)
+    val workspace = once("files", added.flatMap(file => Seq(file._1.getBytes, file._2)): _*) {
+      val files = ShippedFiles(job.files.asScala.toSeq, host.source)
+      sc.broadcast(new Workspace(files, spec.addedFiles, ApplicationSpec.of(job).python))
+    }
+    val earlier = spec.earlier.map(number => number -> stages.get(number)).toMap
+    val rest = spec.copy(tables = Nil, broadcasts = Nil, addedFiles = Map.empty)
+    session.withActive(new ShippedStage(sc, rest, tables, earlier, Cargo(workspace, values), salt))
+  }
+
+  private def once[T <: AnyRef](kind: String, parts: Array[Byte]*)(make: => T): T = {
+    val key = Digest.hasher().putString(kind)
+    parts.foreach(part => key.putDigest(Digest.of(part)))
+    shared.get(key.finish(), () => make).asInstanceOf[T]
+  }
+}
+
+private object Desk {
+  private val MostNotes = 20
+}

@@ -1,0 +1,25 @@
+package carpool.spark.shipped
+
+import carpool.pool.{StoredFile, Table}
+import carpool.spark.plan.Stage
+import carpool.spark.task.BlockSource
+
+/** Runs an application's stages. Every method may block, and is called from many threads. */
+trait Host {
+
+  /** The table as this host's tasks should read it. */
+  def view(table: Table): Table
+
+  /** How a task reads one of the job's own files. */
+  def source(file: StoredFile): BlockSource
+
+  /** Each claim is followed by at most one release. */
+  def claim(stage: Stage): Unit
+  def release(stage: Stage): Unit
+
+  def collect(stage: Stage): Array[Byte]
+  def publish(stage: Stage): Seq[StoredFile]
+
+  /** Some lines for the job's log. */
+  def log(lines: String): Unit
+}

@@ -1,0 +1,95 @@
+package carpool.spark.shipped
+
+import java.io.{ByteArrayOutputStream, InputStream}
+
+import scala.collection.mutable
+import scala.jdk.CollectionConverters._
+
+import carpool.spark.columnar.BlockDecoder
+import carpool.spark.task.{BlockSource, Router}
+import org.apache.spark.{Aggregator, Partitioner, ShuffleDependency, TaskContext}
+import org.apache.spark.rdd.RDD
+import org.apache.spark.serializer.Serializer
+import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.catalyst.expressions.BoundReference
+import org.apache.spark.sql.types.{BinaryType, IntegerType, StructType}
+
+/**
+ * An RDD's objects travel as rows of a partition's number and a batch of serialised records. Batches
+ * are cut by counts, never by memory, so that every holder of a chunk makes the same ones.
+ */
+object Records {
+  val Schema: StructType = new StructType().add("partition", IntegerType).add("batch", BinaryType)
+
+  private val MostBatchedBytes = 8 << 20
+  private val MostCombinedKeys = 100000
+
+  def router(partitions: Int): Router =
+    Router.ByExpression(partitions, BoundReference(0, IntegerType, nullable = false))
+
+  /** The map side of a shuffle. */
+  def of(shuffle: ShuffleDependency[Any, Any, Any]): RDD[InternalRow] = {
+    val (partitioner, serializer) = (shuffle.partitioner, shuffle.serializer)
+    val combiner = shuffle.aggregator.filter(_ => shuffle.mapSideCombine)
+    shuffle.rdd.mapPartitions { records =>
+      val combined = combiner.fold(records)(combine(records, _))
+      inRounds(combined)(batch(combined, partitioner, serializer))
+    }
+  }
+
+  def batches(source: BlockSource, task: TaskContext): Iterator[(Int, Array[Byte])] = {
+    val (in, decoder) = (source.open(), newDecoder())
+    task.addTaskCompletionListener[Unit] { _ =>
+      decoder.close()
+      in.close()
+    }
+    batches(in, decoder)
+  }
+
+  def newDecoder() = new BlockDecoder(Schema, Array(0, 1))
+
+  def batches(in: InputStream, decoder: BlockDecoder): Iterator[(Int, Array[Byte])] =
+    decoder.batches(in).flatMap(_.rowIterator.asScala).map(row => row.getInt(0) -> row.getBinary(1))
+
+  private def inRounds[T](input: Iterator[_])(round: => Iterator[T]): Iterator[T] =
+    Iterator.continually(()).takeWhile(_ => input.hasNext).flatMap(_ => round)
+
+  private def combine(records: Iterator[Product2[Any, Any]], by: Aggregator[Any, Any, Any]) =
+    inRounds[Product2[Any, Any]](records) {
+      // Java's map, because Scala's takes the keys 1 and 1L for equal, and Spark does not.
+      val totals = new java.util.LinkedHashMap[Any, Any]
+      while (records.hasNext && totals.size < MostCombinedKeys) {
+        val record = records.next()
+        totals.put(
+          record._1,
+          if (totals.containsKey(record._1)) by.mergeValue(totals.get(record._1), record._2)
+          else by.createCombiner(record._2)
+        )
+      }
+      totals.asScala.iterator
+    }
+
+  private def batch(
+      records: Iterator[Product2[Any, Any]],
+      partitioner: Partitioner,
+      serializer: Serializer
+  ): Iterator[InternalRow] = {
+    final class Batch {
+      val bytes = new ByteArrayOutputStream
+      val stream = serializer.newInstance().serializeStream(bytes)
+    }
+    val open = mutable.TreeMap.empty[Int, Batch]
+    var total = 0L
+    while (records.hasNext && total < MostBatchedBytes) {
+      val record = records.next()
+      val batch = open.getOrElseUpdate(partitioner.getPartition(record._1), new Batch)
+      total -= batch.bytes.size
+      batch.stream.writeKey(record._1).writeValue(record._2)
+      total += batch.bytes.size
+    }
+    open.iterator.map { case (partition, batch) =>
+      batch.stream.close()
+      InternalRow(partition, batch.bytes.toByteArray)
+    }
+  }
+}

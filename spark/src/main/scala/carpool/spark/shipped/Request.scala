@@ -1,0 +1,109 @@
+package carpool.spark.shipped
+
+import java.net.InetSocketAddress
+
+import carpool.link.Digest
+import carpool.pool.{JobRecord, StoredFile}
+
+/** What an application asks of its host. `A` is the answer. */
+sealed trait Request[A] extends Serializable
+
+object Request {
+  case object Begin extends Request[Launch]
+
+  /** Runs nothing yet. The application calls the stage by `number` from then on. */
+  final case class Define(number: Long, stage: StageSpec) extends Request[Unit]
+
+  /** Gives the blocks of a stage that has one partition. */
+  final case class Collect(number: Long) extends Request[Done[Array[Byte]]]
+
+  /** Makes a stage's rows a part of the job's output, under a name that it has not used before. */
+  final case class Publish(number: Long, name: String) extends Request[Done[Seq[StoredFile]]]
+
+  /** No later stage will read this one. */
+  final case class Forget(number: Long) extends Request[Unit]
+
+  /** Something that the job's report should say. */
+  final case class Note(text: String) extends Request[Unit]
+
+  /** The next stretch of its standard output. */
+  final case class Print(bytes: Array[Byte]) extends Request[Unit]
+}
+
+/** With the updates to accumulators, of the stage and of those before it, that are news. */
+final case class Done[A](value: A, updates: Seq[Array[Byte]], earlierUpdates: Seq[Array[Byte]])
+
+/**
+ * @param job as JSON
+ * @param run the same for every attempt, until the job completes
+ * @param connectAddress where it should listen, if it is a Spark Connect server
+ * @param pins for the reference alone: the segments of each table that the job read
+ */
+final case class Launch(
+    poolDir: String,
+    job: Array[Byte],
+    partitions: Int,
+    run: String,
+    connectAddress: InetSocketAddress,
+    pins: Option[Map[String, Seq[String]]]
+) {
+
+  /** The reference changes no table and no file. */
+  def isReference: Boolean = pins.nonEmpty
+}
+
+object Launch {
+
+  /**
+   * An output's fingerprint is its run, so the next one differs as soon as this one is committed. The
+   * files are left out: a script that was mended after a failure takes over what it had written.
+   */
+  def nextRun(record: JobRecord): String = {
+    val last = Option(record.output).fold("")(_.fingerprint)
+    Digest
+      .hasher()
+      .putString(last)
+      .putString(record.job.name)
+      .putString(record.job.text)
+      .finish()
+      .hex
+  }
+}
+
+/**
+ * @param id equal only for stages that give the same bytes
+ * @param partitions of its output, or 0 if it writes files
+ * @param code a packed [[Code]]
+ * @param router a packed `Router`
+ * @param tables those that it scans, as JSON
+ * @param earlier the numbers of the stages that it reads
+ * @param broadcasts the values that its packed objects refer to
+ * @param addedFiles by name, those that the program added while it ran
+ */
+final case class StageSpec(
+    id: Digest,
+    title: String,
+    schemaJson: String,
+    partitions: Int,
+    isDeterministic: Boolean,
+    code: Array[Byte],
+    router: Array[Byte],
+    inputs: IndexedSeq[InputSpec],
+    tables: Seq[Array[Byte]],
+    earlier: Seq[Long],
+    broadcasts: Seq[Array[Byte]],
+    addedFiles: Map[String, Array[Byte]]
+)
+
+/**
+ * @param split a packed partition of the code's rows
+ * @param reads by the keys that the code knows them by
+ */
+final case class InputSpec(split: Array[Byte], reads: Map[String, Read])
+
+sealed trait Read extends Serializable
+
+object Read {
+  final case class Chunk(table: Int, name: String, digest: Digest) extends Read
+  final case class Partition(stage: Long, partition: Int) extends Read
+}

@@ -1,0 +1,82 @@
+package carpool.spark.shipped
+
+import scala.jdk.CollectionConverters._
+
+import carpool.exchange.MissingPieceException
+import carpool.exchange.driver.StageFailure
+import carpool.exchange.driver.StageFailure.Blame
+import carpool.spark.Failures
+import carpool.spark.task.{BlockSource, TaskNotes}
+import org.apache.spark.{Partition, SparkContext, TaskContext, TaskKilledException}
+import org.apache.spark.broadcast.Broadcast
+import org.apache.spark.carpool.{Internals, PackedValue, Unpacker}
+import org.apache.spark.rdd.RDD
+import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.util.CollectionAccumulator
+
+/** What a stage computes. `settings` are those that Spark's operators read in a task. */
+final case class Code(rows: RDD[InternalRow], settings: Seq[(String, String)])
+
+/** What a stage's packed objects need beside them. Each part reaches an executor once. */
+final case class Cargo(workspace: Broadcast[Workspace], values: Seq[Broadcast[PackedValue]]) {
+  def unpacker(sources: Map[String, BlockSource]): Unpacker =
+    new Unpacker(workspace.value, values, sources)
+}
+
+final case class ShippedInput(index: Int, split: Array[Byte], sources: Map[String, BlockSource])
+    extends Partition
+
+/** Unpacks the code anew for each input, so that its accumulators count that input alone. */
+private final class ShippedRDD(
+    sc: SparkContext,
+    code: Array[Byte],
+    cargo: Cargo,
+    reported: CollectionAccumulator[(Int, Array[Byte])],
+    @transient private val inputs: Seq[ShippedInput]
+) extends RDD[InternalRow](sc, Nil) {
+  import ShippedRDD.blamingTheJob
+
+  override protected def getPartitions: Array[Partition] = inputs.toArray
+
+  override def compute(split: Partition, task: TaskContext): Iterator[InternalRow] = {
+    val input = split.asInstanceOf[ShippedInput]
+    val unpack = cargo.unpacker(input.sources)
+    val (thread, before) = (Thread.currentThread, Thread.currentThread.getContextClassLoader)
+    task.addTaskCompletionListener[Unit](_ => thread.setContextClassLoader(before))
+    thread.setContextClassLoader(cargo.workspace.value.classLoader)
+    val startNanos = ShippedRDD.idleNanos
+    val rows = blamingTheJob {
+      val opened = unpack[Code](code)
+      Internals.propertiesOf(task).putAll(opened.settings.toMap.asJava)
+      opened.rows.iterator(unpack[Partition](input.split), task)
+    }
+    new Iterator[InternalRow] {
+      private lazy val report: Unit = {
+        unpack.updates.foreach(updates => reported.add(input.index -> updates))
+        // A Python worker's time can't be asked for, but this thread waited that long.
+        if (unpack.usesPython) TaskNotes.spentOutside(ShippedRDD.idleNanos - startNanos)
+      }
+
+      override def hasNext: Boolean = blamingTheJob(rows.hasNext) || { report; false }
+      override def next(): InternalRow = blamingTheJob(rows.next())
+    }
+  }
+}
+
+private object ShippedRDD {
+  private def idleNanos: Long = System.nanoTime() - TaskNotes.cpuNanos
+
+  /** Or a program's own I/O errors would be held against the nodes, and slow every other job. */
+  private def blamingTheJob[T](step: => T): T =
+    try step
+    catch {
+      case e @ (_: Exception | _: LinkageError | _: AssertionError | _: NotImplementedError)
+          if !Failures.causes(e).exists(isOurs) =>
+        throw new StageFailure(Blame.JOB, Failures.explain(e))
+    }
+
+  private def isOurs(failure: Throwable): Boolean = failure match {
+    case _: StageFailure | _: MissingPieceException | _: TaskKilledException => true
+    case _ => failure.isInstanceOf[OutOfMemoryError] || s"$failure".contains("No space left")
+  }
+}

@@ -1,0 +1,91 @@
+package carpool.spark.shipped
+
+import scala.jdk.CollectionConverters._
+
+import carpool.spark.plan._
+import carpool.spark.task.{BlockSource, Router}
+import org.apache.spark.SparkContext
+import org.apache.spark.rdd.RDD
+import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.catalyst.expressions.Attribute
+import org.apache.spark.sql.catalyst.plans.physical.UnknownPartitioning
+import org.apache.spark.sql.catalyst.types.DataTypeUtils
+import org.apache.spark.sql.execution.SparkPlan
+import org.apache.spark.sql.types.{DataType, StructType}
+
+/**
+ * A stage of an application. Its plan says only what it reads, for its code is opened in tasks.
+ *
+ * @param earlier by the application's numbers
+ */
+final class ShippedStage(
+    sc: SparkContext,
+    spec: StageSpec,
+    tables: Seq[Snapshot],
+    earlier: Map[Long, Stage],
+    cargo: Cargo,
+    salt: String
+) extends Stage(
+      ShippedStage.outline(spec, tables, spec.earlier.map(earlier)),
+      Option.when(spec.partitions > 0)(UnknownPartitioning(spec.partitions)),
+      None,
+      salt
+    ) {
+  private val reported = sc.collectionAccumulator[(Int, Array[Byte])]
+  private var told = Set.empty[Int]
+
+  override def isDeterministic: Boolean = spec.isDeterministic
+
+  override def toString: String = spec.title
+
+  override def bind(binder: Binder): Stage.Bound = {
+    val chunks = tables.map(_.table.chunks.asScala.map(c => (c.name, c.digest) -> c).toMap)
+    def sourceOf(read: Read): BlockSource = read match {
+      case Read.Chunk(table, name, digest) => binder.chunk(chunks(table)((name, digest)))
+      case Read.Partition(stage, partition) => binder.partition(earlier(stage), partition)
+    }
+    val inputs = spec.inputs.zipWithIndex.map { case (input, index) =>
+      ShippedInput(index, input.split, input.reads.transform((_, read) => sourceOf(read)))
+    }
+    val (packedRouter, needed) = (spec.router, cargo)
+    val router = Router.Deferred(partitions, () => needed.unpacker(Map.empty)[Router](packedRouter))
+    Stage.Bound(new ShippedRDD(sc, spec.code, cargo, reported, inputs), router)
+  }
+
+  /**
+   * What the inputs added to the program's accumulators. Each input is told of once, however many
+   * holders, trials, retries and twins ran it.
+   */
+  def takeUpdates(): Seq[Array[Byte]] = synchronized {
+    val fresh = reported.value.asScala.toSeq.distinctBy(_._1).filterNot(one => told(one._1))
+    told ++= fresh.map(_._1)
+    fresh.sortBy(_._1).map(_._2)
+  }
+}
+
+private object ShippedStage {
+  private def outline(spec: StageSpec, tables: Seq[Snapshot], earlier: Seq[Stage]): SparkPlan = {
+    val scans = tables.map { table =>
+      ChunkScan(table, table.schema.indices, DataTypeUtils.toAttributes(table.schema))
+    }
+    val schema = DataType.fromJson(spec.schemaJson).asInstanceOf[StructType]
+    Outline(
+      s"shipped ${spec.id}",
+      DataTypeUtils.toAttributes(schema),
+      scans ++ earlier.map(StageScan(_))
+    )
+  }
+
+  private final case class Outline(
+      identity: String,
+      output: Seq[Attribute],
+      children: Seq[SparkPlan]
+  ) extends SparkPlan
+      with Identified {
+    override protected def doExecute(): RDD[InternalRow] =
+      throw new IllegalStateException("only tasks open a shipped stage")
+
+    override protected def withNewChildrenInternal(others: IndexedSeq[SparkPlan]): SparkPlan =
+      copy(children = others)
+  }
+}

@@ -1,0 +1,54 @@
+package carpool.spark.shipped
+
+import java.io.File
+import java.lang.ref.Cleaner
+import java.net.URLClassLoader
+import java.nio.file.{Files, Path}
+
+import scala.jdk.CollectionConverters._
+import scala.util.Using
+
+import carpool.exchange.Folders
+import carpool.spark.stream.ShippedFiles
+
+/**
+ * An application's files, unpacked once by each process that needs them. They are deleted when that
+ * process lets go of this object.
+ *
+ * @param added by name, those that the program added while it ran
+ * @param python the interpreter for its Python functions
+ */
+final class Workspace(files: ShippedFiles, added: Map[String, Array[Byte]], val python: String)
+    extends Serializable {
+  @transient lazy val folder: Path = {
+    val made = Files.createTempDirectory("application")
+    Workspace.deleteAfter(this, made)
+    files.unpackInto(made)
+    (added + Workspace.Daemon).foreach { case (name, bytes) =>
+      Files.write(made.resolve(name), bytes)
+    }
+    made
+  }
+
+  @transient lazy val classLoader: ClassLoader =
+    new URLClassLoader(searchPath(".jar").map(_.toUri.toURL).toArray, getClass.getClassLoader)
+
+  def pythonPath: String =
+    (searchPath(".zip", ".egg", ".whl") ++ sys.env.get("PYTHONPATH")).mkString(File.pathSeparator)
+
+  private def searchPath(archives: String*): Seq[Path] =
+    folder +: Folders.list(folder).asScala.toSeq.sorted.filter(f => archives.exists(s"$f".endsWith))
+}
+
+object Workspace {
+
+  /** Spark starts this in place of PySpark's own daemon: see `Settings.Applications`. */
+  private val DaemonFile = "carpool_daemon.py"
+  private val Daemon = DaemonFile ->
+    Using.resource(getClass.getResourceAsStream(DaemonFile))(_.readAllBytes())
+
+  private val cleaner = Cleaner.create()
+
+  private def deleteAfter(owner: AnyRef, folder: Path): Unit =
+    cleaner.register(owner, () => Folders.delete(folder))
+}

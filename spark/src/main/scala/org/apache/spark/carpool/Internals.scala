@@ -1,0 +1,79 @@
+package org.apache.spark.carpool
+
+import java.util.Properties
+
+import org.apache.spark.{SparkConf, SparkContext, TaskContext}
+import org.apache.spark.api.python.Py4JServer
+import org.apache.spark.rdd.{EmptyRDD, LocalCheckpointRDD, ParallelCollectionRDD, RDD}
+import org.apache.spark.scheduler.{DAGScheduler, JobWaiter}
+import org.apache.spark.util.{AccumulatorContext, AccumulatorV2, CallSite, Utils}
+
+/** The rest of what applications need of Spark's internals. */
+object Internals {
+
+  /** Runs a Spark job somewhere else. */
+  trait Elsewhere {
+
+    /** @return for each of `partitions` in turn, or none to leave the job to Spark */
+    def run[T, U](
+        rdd: RDD[T],
+        function: (TaskContext, Iterator[T]) => U,
+        partitions: Seq[Int],
+        title: String
+    ): Option[Iterator[U]]
+  }
+
+  /** From now on the context's jobs go `elsewhere`. Even asynchronous actions then block. */
+  def divert(sc: SparkContext, elsewhere: Elsewhere): Unit = sc.dagScheduler = new DAGScheduler(
+    sc
+  ) {
+    override def submitJob[T, U](
+        rdd: RDD[T],
+        function: (TaskContext, Iterator[T]) => U,
+        partitions: Seq[Int],
+        site: CallSite,
+        handler: (Int, U) => Unit,
+        properties: Properties
+    ): JobWaiter[U] = elsewhere.run(rdd, function, partitions, site.shortForm) match {
+      case None => super.submitJob(rdd, function, partitions, site, handler, properties)
+      case Some(results) =>
+        val waiter = new JobWaiter(this, jobId = -1, partitions.size, handler)
+        results.zipWithIndex.foreach { case (result, index) => waiter.taskSucceeded(index, result) }
+        waiter
+    }
+  }
+
+  /** The context's own settings, not a copy. */
+  def settingsOf(sc: SparkContext): SparkConf = sc.conf
+
+  def propertiesOf(task: TaskContext): Properties = task.getLocalProperties
+
+  /** Whether the RDD's partitions hold its rows. */
+  def isLiteral(rdd: RDD[_]): Boolean =
+    rdd.isInstanceOf[ParallelCollectionRDD[_]] || rdd.isInstanceOf[EmptyRDD[_]]
+
+  def isLocalCheckpoint(rdd: RDD[_]): Boolean = rdd.isInstanceOf[LocalCheckpointRDD[_]]
+
+  /** Adds an input's [[Unpacker.updates]] to the program's accumulators. */
+  def accumulate(updates: Array[Byte]): Unit =
+    deserialise[Seq[AccumulatorV2[Any, Any]]](updates).foreach { update =>
+      AccumulatorContext.get(update.id).foreach { total =>
+        total.synchronized(total.asInstanceOf[AccumulatorV2[Any, Any]].merge(update))
+      }
+    }
+
+  def serialise(value: Any): Array[Byte] = Utils.serialize(value)
+
+  def deserialise[T](bytes: Array[Byte]): T =
+    Utils.deserialize[T](bytes, Utils.getContextOrSparkClassLoader)
+
+  /** Lets a Python process call this JVM, and gives the environment that tells it how. */
+  def openGateway(): Map[String, String] = {
+    val server = new Py4JServer(new SparkConf)
+    server.start()
+    Map(
+      "PYSPARK_GATEWAY_PORT" -> s"${server.getListeningPort}",
+      "PYSPARK_GATEWAY_SECRET" -> server.secret
+    )
+  }
+}

@@ -1,0 +1,87 @@
+package org.apache.spark.carpool
+
+import java.io.{ByteArrayOutputStream, ObjectOutputStream}
+import java.nio.charset.StandardCharsets.ISO_8859_1
+import java.nio.file.{Files, Path}
+
+import scala.collection.mutable
+
+import carpool.link.Digest
+import org.apache.spark.QueryContext
+import org.apache.spark.api.python.{PythonAccumulatorV2, PythonBroadcast, SimplePythonFunction}
+import org.apache.spark.broadcast.TorrentBroadcast
+import org.apache.spark.sql.catalyst.expressions.ExprId
+import org.apache.spark.sql.execution.metric.SQLMetric
+import org.apache.spark.storage.StorageLevel
+import org.apache.spark.util.{AccumulatorV2, Utils}
+
+/**
+ * Serialises the objects of one stage for executors of another Spark context, where this one's
+ * broadcasts and cached blocks mean nothing. [[Unpacker]] is its other half. For one thread.
+ */
+final class Packer {
+  private val values = mutable.LinkedHashMap.empty[Long, Array[Byte]]
+  private val hasher = Digest.hasher()
+  private var counts = false
+
+  /** The values of the broadcasts that it met. */
+  def broadcasts: Seq[Array[Byte]] = values.values.toSeq
+
+  /** Whether it met any of the program's own accumulators. */
+  def hasAccumulators: Boolean = counts
+
+  /** Of all that was packed, but for what differs between two runs and changes no row. */
+  def digest: Digest = {
+    broadcasts.foreach(value => hasher.putDigest(Digest.of(value)))
+    hasher.finish()
+  }
+
+  def apply(value: AnyRef): Array[Byte] = {
+    val ids = mutable.Map.empty[ExprId, Int]
+    hasher.putDigest(Digest.of(serialise(value) {
+      case id: ExprId => Int.box(ids.getOrElseUpdate(id, ids.size))
+      case _: QueryContext | _: AccumulatorV2[_, _] | _: StorageLevel => null
+      case broadcast: TorrentBroadcast[_] => Int.box(indexOf(broadcast))
+    }))
+    serialise(value) {
+      case _: StorageLevel => StorageLevel.NONE
+      case broadcast: TorrentBroadcast[_] => new AttachedBroadcast(broadcast.id, indexOf(broadcast))
+      case seen @ (_: PythonAccumulatorV2 | _: SQLMetric) => seen
+      case accumulator: AccumulatorV2[_, _] =>
+        counts = true
+        accumulator
+      case function: SimplePythonFunction =>
+        lookForAccumulators(function.command.toArray)
+        function
+    }
+  }
+
+  private def indexOf(broadcast: TorrentBroadcast[_]): Int = {
+    values.getOrElseUpdate(broadcast.id, pack(broadcast.value))
+    values.keysIterator.indexOf(broadcast.id)
+  }
+
+  /** Spark would file a Python broadcast under its id, which other applications use too. */
+  private def pack(value: Any): Array[Byte] = Utils.serialize(value match {
+    case python: PythonBroadcast =>
+      val pickle = Files.readAllBytes(Path.of(python.path))
+      lookForAccumulators(pickle) // A large function travels as a broadcast.
+      PackedValue.Pickle(pickle)
+    case other => other
+  })
+
+  /** All of Python's accumulators share one in the JVM, which every function has. */
+  private def lookForAccumulators(pickle: Array[Byte]): Unit =
+    counts ||= new String(pickle, ISO_8859_1).contains("_deserialize_accumulator")
+
+  private def serialise(value: AnyRef)(replace: PartialFunction[AnyRef, AnyRef]): Array[Byte] = {
+    val bytes = new ByteArrayOutputStream
+    val out = new ObjectOutputStream(bytes) {
+      enableReplaceObject(true)
+      override def replaceObject(part: AnyRef): AnyRef = replace.applyOrElse(part, identity[AnyRef])
+    }
+    out.writeObject(value)
+    out.flush()
+    bytes.toByteArray
+  }
+}
