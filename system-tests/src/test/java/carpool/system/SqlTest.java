@@ -80,6 +80,16 @@ class SqlTest {
           entry(
               "full_self_join",
               "SELECT count(a.id) AS a, count(b.id) AS b FROM orders a FULL JOIN orders b ON a.id = b.buyer"),
+          entry(
+              "skewed_joins",
+              "SELECT /*+ SKEW, MERGE(s) */ a.id, b.note, s.shop, count(*) OVER (PARTITION BY s.shop) AS n"
+                  + " FROM orders a LEFT JOIN orders b ON greatest(a.buyer, 9000) = b.id AND b.shop > a.shop"
+                  + " JOIN shops s ON least(a.shop, 5) = s.shop"),
+          entry(
+              "skewed_kept_sides",
+              "SELECT /*+ SKEW, SHUFFLE_HASH(s) */ o.id, s.shop FROM shops s RIGHT JOIN orders o"
+                  + " ON s.shop = nullif(o.shop % 3, 0) WHERE NOT EXISTS (SELECT /*+ MERGE(p) */ 1"
+                  + " FROM orders p WHERE p.id = greatest(o.buyer, 9000) AND p.shop < o.shop)"),
           entry("top", "SELECT id, price FROM orders ORDER BY price DESC, id LIMIT 7 OFFSET 3"),
           entry("limit", "SELECT count(*) AS n FROM (SELECT id FROM orders LIMIT 12345)"),
           entry(
@@ -119,7 +129,7 @@ class SqlTest {
 
   /** One of each way to get rows to the driver or into order, for a small host. */
   private static final Set<String> ALWAYS_REFERENCED =
-      Set.of("scalar", "sorted_twice", "rides_paid");
+      Set.of("scalar", "sorted_twice", "rides_paid", "skewed_joins");
 
   private final TestPool pool = new TestPool("sql");
   private final Map<String, FileTree> outputs = new HashMap<>();

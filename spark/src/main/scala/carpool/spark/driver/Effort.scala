@@ -1,6 +1,8 @@
 package carpool.spark.driver
 
 import carpool.spark.plan.{Stage, StageScan}
+import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.execution.FilterExec
 import org.apache.spark.sql.execution.aggregate.BaseAggregateExec
 
 /** Guesses at a stage's size, from its plan alone. They are good only for comparing stages. */
@@ -14,9 +16,19 @@ private object Effort {
     scan.snapshot.bytes.toDouble * scan.columns.size / math.max(1, scan.snapshot.schema.size)
   }.sum
 
-  /** What is left of these bytes when they leave the stage: far less, if it aggregates. */
-  def passedOn(stage: Stage, bytes: Double): Double =
-    if (stage.plan.exists(_.isInstanceOf[BaseAggregateExec])) bytes / 10 else bytes
+  /** What is left of these bytes when they leave the stage: a tenth for each way it drops rows. */
+  def passedOn(stage: Stage, bytes: Double): Double = {
+    val aggregates = stage.plan.exists(_.isInstanceOf[BaseAggregateExec])
+    val selects = stage.plan.collect { case FilterExec(test, _) => test }.exists(isNarrow)
+    bytes / (if (aggregates) 10 else 1) / (if (selects) 10 else 1)
+  }
+
+  /** Whether it looks for one value or one piece of text. */
+  private def isNarrow(test: Expression): Boolean = test match {
+    case And(left, right) => isNarrow(left) || isNarrow(right)
+    case EqualTo(_, _: Literal) | _: StringPredicate | _: Like => true
+    case _ => false
+  }
 
   private def written(stage: Stage): Double = passedOn(stage, read(stage))
 

@@ -19,9 +19,8 @@ private final class NightPlan(night: Night, jobs: Seq[(String, JobPlan)], prices
 
   /** Each job's last stage, in the order that jobs start. */
   val lastStages: Seq[(String, Stage)] =
-    NightPlan.heavyAndLightInTurn(jobs).sortBy(job => -night.priority(job._1)).map {
-      case (name, plan) =>
-        name -> shared.fold(plan.cut(s"${plan.decisions.salt} $name", _ => None))(_.stagesOf(plan))
+    NightPlan.inOrder(jobs).sortBy(job => -night.priority(job._1)).map { case (name, plan) =>
+      name -> shared.fold(plan.cut(s"${plan.decisions.salt} $name", _ => None))(_.stagesOf(plan))
     }
 
   /** Bands keep the users' priorities in force between jobs that were planned apart. */
@@ -55,18 +54,23 @@ private final class NightPlan(night: Night, jobs: Seq[(String, JobPlan)], prices
 private object NightPlan {
   private val StagesInBand = 1000
 
+  /** A job that is guessed to send under this share of the mean job's bytes is light. */
+  private val LightShare = 0.1
+
   /**
-   * The jobs that load the link most start first, so that it is never left with a backlog when the
-   * cores are done. The lightest go between them, use the cores meanwhile, and end early.
+   * Light jobs go first, since they hold up nobody. Of the rest, those that load the link most
+   * start first, so that it is never left with a backlog when the cores are done. The lightest go
+   * between them, and use the cores meanwhile.
    */
-  private def heavyAndLightInTurn(jobs: Seq[(String, JobPlan)]): Seq[(String, JobPlan)] = {
-    val sorted = jobs.sortBy { case (_, plan) =>
-      -plan.stages.lineage.map(shuffledBytes).sum
-    }.toIndexedSeq
-    sorted.indices.map(i => sorted(if (i % 2 == 0) i / 2 else sorted.size - 1 - i / 2))
+  private def inOrder(jobs: Seq[(String, JobPlan)]): Seq[(String, JobPlan)] = {
+    val weighed = jobs.map(job => job -> job._2.stages.lineage.map(shuffledBytes).sum).sortBy(-_._2)
+    val mean = weighed.map(_._2).sum / jobs.size
+    val (rest, light) = weighed.toIndexedSeq.span(_._2 >= mean * LightShare)
+    val inTurn = rest.indices.map(i => rest(if (i % 2 == 0) i / 2 else rest.size - 1 - i / 2))
+    (light.reverse ++ inTurn).map(_._1)
   }
 
-  /** A guess from the plan alone: the columns scanned, far less if aggregated before they travel. */
+  /** A guess from the plan alone: the columns scanned, far less if few rows are left to travel. */
   def shuffledBytes(stage: Stage): Double = Effort.passedOn(stage, Effort.scanned(stage))
 
   def firstOfBand(priority: Int): Int = (Night.HIGHEST_PRIORITY - priority) * StagesInBand

@@ -81,7 +81,10 @@ object JobPlan {
     val read = query.analyzed.collectWithSubqueries { case table: StoredTable => table.snapshot }
     val decisions = decide(read.distinct)
     session.conf.set(SQLConf.SHUFFLE_PARTITIONS.key, decisions.partitions.toLong)
-    val physical = prepare(query.executedPlan)
+    val physical = prepare(
+      if (SkewedJoins.areHinted(job.text)) SkewedJoins.executedPlan(query, decisions.partitions)
+      else query.executedPlan
+    )
     new JobPlan(
       physical,
       decisions,

@@ -2,7 +2,7 @@ package carpool.spark.plan
 
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
-import org.apache.spark.sql.catalyst.expressions.Attribute
+import org.apache.spark.sql.catalyst.expressions.{Attribute, AttributeSet}
 import org.apache.spark.sql.catalyst.plans.physical.BroadcastMode
 import org.apache.spark.sql.execution.LeafExecNode
 
@@ -15,6 +15,11 @@ sealed trait Placeholder extends LeafExecNode with Identified {
 final case class ChunkScan(snapshot: Snapshot, columns: Seq[Int], output: Seq[Attribute])
     extends Placeholder {
   override def identity: String = s"table ${snapshot.identity} ${columns.mkString(",")}"
+
+  def only(wanted: AttributeSet): ChunkScan = {
+    val (keptColumns, keptOutput) = columns.zip(output).filter(c => wanted.contains(c._2)).unzip
+    ChunkScan(snapshot, keptColumns, keptOutput)
+  }
 }
 
 /** Some columns of an earlier stage's partitions. */

@@ -68,10 +68,7 @@ private object StageCutter {
   def sample(range: RangePartitioning, plan: SparkPlan): SparkPlan = {
     val keys = range.ordering.map(order => Alias(order.child, "key")())
     val source = plan match {
-      case ChunkScan(snapshot, columns, output) =>
-        val used = AttributeSet(keys.flatMap(_.references))
-        val (keyColumns, keyOutput) = columns.zip(output).filter(c => used.contains(c._2)).unzip
-        ChunkScan(snapshot, keyColumns, keyOutput)
+      case scan: ChunkScan => scan.only(AttributeSet(keys.flatMap(_.references)))
       case other => other
     }
     val weight = AttributeReference("weight", DoubleType, nullable = false)()

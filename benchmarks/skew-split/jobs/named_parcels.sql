@@ -1,0 +1,1 @@
+SELECT /*+ SKEW */ parcel, grams, name FROM parcels JOIN customers USING (customer)

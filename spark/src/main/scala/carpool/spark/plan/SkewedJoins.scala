@@ -1,0 +1,114 @@
+package carpool.spark.plan
+
+import carpool.spark.task.{HotKeysExec, KeySampleExec, NumberedExec}
+import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.plans._
+import org.apache.spark.sql.catalyst.plans.physical.{HashPartitioning, SinglePartition}
+import org.apache.spark.sql.execution
+import org.apache.spark.sql.execution.{ScalarSubquery => _, _}
+import org.apache.spark.sql.execution.exchange.ShuffleExchangeExec
+import org.apache.spark.sql.execution.joins._
+import org.apache.spark.sql.internal.SQLConf
+import org.apache.spark.sql.types._
+
+/**
+ * Spreads a join's hot keys over many partitions. One side's rows with such a key are dealt to
+ * several lanes in turn, the other side's are repeated in each, and the lane becomes one more key.
+ * Which keys are hot is the result of a stage like any other, so it depends on the tables' rows
+ * alone and P1 holds. See journal/skew.md.
+ */
+private final class SkewedJoins(partitions: Int) {
+  import SkewedJoins._
+
+  private val lanes = math.min(partitions, MostLanes)
+
+  /** The plan must not have its exchanges yet: a split join is no longer partitioned by its keys. */
+  def split(plan: SparkPlan): SparkPlan = plan match {
+    case join: SortMergeJoinExec =>
+      splitJoin(join)((l, r) => join.copy(l.keys, r.keys, left = l.rows, right = r.rows))
+    case join: ShuffledHashJoinExec =>
+      splitJoin(join)((l, r) => join.copy(l.keys, r.keys, left = l.rows, right = r.rows))
+    case _ => plan.mapChildren(split)
+  }
+
+  /** A side whose unmatched rows are kept can't be repeated: each lane would keep them. */
+  private def splitJoin(join: BaseJoinExec)(rejoin: (Side, Side) => SparkPlan): SparkPlan = {
+    val (left, right) = (Side(join.left, join.leftKeys), Side(join.right, join.rightKeys))
+    def dealLeft = rejoin(dealt(left), repeated(right, left))
+    def dealRight = rejoin(repeated(left, right), dealt(right))
+    val joined = join.joinType match {
+      case LeftOuter | LeftExistence(_) => dealLeft
+      case RightOuter => dealRight
+      case _: InnerLike => if (left.tableBytes >= right.tableBytes) dealLeft else dealRight
+      case _ => join.mapChildren(split)
+    }
+    ProjectExec(join.output, joined)
+  }
+
+  private def dealt(side: Side): Side = {
+    val number = AttributeReference("number", LongType, nullable = false)()
+    val inTurn = Cast(Pmod(number, Literal(lanes.toLong)), IntegerType)
+    val lane = Alias(If(isHot(side, side), inTurn, Literal(0)), "lane")()
+    val rows = ProjectExec(side.rows.output :+ lane, NumberedExec(number, split(side.rows)))
+    Side(rows, side.keys :+ lane.toAttribute)
+  }
+
+  private def repeated(side: Side, skewed: Side): Side = {
+    def first(count: Int) = Literal(Array.range(0, count))
+    val lane = AttributeReference("lane", IntegerType, nullable = false)()
+    val each = Explode(If(isHot(side, skewed), first(lanes), first(1)))
+    val rows = GenerateExec(each, side.rows.output, outer = false, Seq(lane), split(side.rows))
+    Side(rows, side.keys :+ lane)
+  }
+
+  /** Both sides ask, and get one stage between them, since the two have the same fingerprint. */
+  private def isHot(side: Side, skewed: Side): Expression = {
+    val keys = ProjectExec(Seq(Alias(skewed.keyHash, "key")()), skewed.sourceOfKeys)
+    val weight = AttributeReference("weight", DoubleType, nullable = false)()
+    val sample = KeySampleExec(SamplesPerPartition * partitions, weight, keys)
+    val hashes = AttributeReference("hot", ArrayType(IntegerType, false), nullable = false)()
+    val hot = HotKeysExec(partitions, hashes, ShuffleExchangeExec(SinglePartition, sample))
+    val value = SubqueryExec("hot keys", QueryExecution.prepareExecutedPlan(keys.session, hot))
+    ArrayContains(execution.ScalarSubquery(value, NamedExpression.newExprId), side.keyHash)
+  }
+}
+
+private object SkewedJoins {
+  private val SamplesPerPartition = 30
+
+  /** Bounds the repeats of the other side's rows. */
+  private val MostLanes = 64
+
+  /** Spark itself drops hints that it does not know, so the same text runs there too. */
+  private val Hint = """(?i)/\*\+[^*]*\bSKEW\b""".r
+
+  def areHinted(sql: String): Boolean = Hint.findFirstIn(sql).nonEmpty
+
+  /** In place of the query's own. */
+  def executedPlan(query: QueryExecution, partitions: Int): SparkPlan = {
+    // That rule fails on a projection that has no logical plan, as ours have not.
+    query.sparkSession.conf.set(SQLConf.REMOVE_REDUNDANT_PROJECTS_ENABLED.key, false)
+    val split = new SkewedJoins(partitions).split(query.sparkPlan)
+    QueryExecution.prepareExecutedPlan(query.sparkSession, split)
+  }
+
+  private final case class Side(rows: SparkPlan, keys: Seq[Expression]) {
+    def keyHash: Expression = HashPartitioning(keys, Int.MaxValue).partitionIdExpression
+
+    def tableBytes: Long = rows.collect { case scan: ChunkScan => scan.snapshot.bytes }.sum
+
+    def sourceOfKeys: SparkPlan = cheapest(rows, AttributeSet(keys.flatMap(_.references)))
+  }
+
+  /** About the same values of these columns, without reading others or joining where it can. */
+  private def cheapest(plan: SparkPlan, wanted: AttributeSet): SparkPlan = plan match {
+    case scan: ChunkScan => scan.only(wanted)
+    case FilterExec(test, child) => FilterExec(test, cheapest(child, wanted ++ test.references))
+    case ProjectExec(columns, child) =>
+      val kept = columns.filter(column => wanted.contains(column.toAttribute))
+      ProjectExec(kept, cheapest(child, AttributeSet(kept.flatMap(_.references))))
+    case join: BaseJoinExec =>
+      join.children.find(side => wanted.subsetOf(side.outputSet)).fold(plan)(cheapest(_, wanted))
+    case _ => plan
+  }
+}
