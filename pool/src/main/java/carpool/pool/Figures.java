@@ -65,6 +65,26 @@ public record Figures(
         union(reducedOn, other.reducedOn));
   }
 
+  /** For work that will be done again. Its bytes were sent, but no uncoded run needed them. */
+  public Figures wasted() {
+    return new Figures(
+        shuffleBytes,
+        computedShuffleBytes,
+        0,
+        0,
+        outputCopyBytes,
+        frameBytes,
+        frameHeaderBytes,
+        pullBytes,
+        pulls,
+        repairPulls,
+        mapsRun,
+        mapsReused,
+        mapMillis,
+        mappedOn,
+        reducedOn);
+  }
+
   /** How many nodes both mapped and reduced. */
   public int nodesUsed() {
     return (int) mappedOn.stream().filter(reducedOn::contains).count();

@@ -84,6 +84,10 @@ private final class Submission(
     def charged(now: JobRecord) = now
       .withFigures(reports.map(_.figures).foldLeft(now.figures)(_.plus(_)))
       .withStages(reports.asJava)
+    def queuedAgain(now: JobRecord) = {
+      val spent = charged(now)
+      spent.withFigures(spent.figures.wasted).withState(State.QUEUED)
+    }
     outcome match {
       case _ if cancelled => Future.unit
       case Success(output) =>
@@ -94,10 +98,10 @@ private final class Submission(
         val salt = s"${night.id} ${java.util.UUID.randomUUID()}"
         val afresh = new Decisions(decisions.partitions, salt, decisions.tableSegments)
         val notes = record.notes.asScala :+ s"started again: ${explain(outcome.failed.get)}"
-        write(charged(_).withState(State.QUEUED).withDecisions(afresh).withNotes(notes.asJava))
+        write(queuedAgain(_).withDecisions(afresh).withNotes(notes.asJava))
       case Failure(failure) if anotherPodMayDo(failure) =>
         logWarning(s"job=$name needs another pod", failure)
-        write(now => charged(now).withState(State.QUEUED).withPosting(now.posting.recalled))
+        write(now => queuedAgain(now).withPosting(now.posting.recalled))
       case Failure(failure) =>
         logWarning(s"job=$name failed", failure)
         write(now => ended(charged(now), decisions, State.FAILED).withError(explain(failure)))
