@@ -246,6 +246,9 @@ final class Dispatch<R> {
     for (int index : task.inputs()) {
       InputState<R> input = inputs.get(index);
       input.failures++;
+      if (failure.blame() == Blame.DISK) {
+        input.fullNodes.add(task.node());
+      }
       input.jobFailures += failure.blame() == Blame.JOB ? 1 : 0;
       if (failure.blame() != Blame.INPUT || input.failures > MOST_FAILURES / 4) {
         input.disappointedBy(task.node(), pod.loop().nowMillis());

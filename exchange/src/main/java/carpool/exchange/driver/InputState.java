@@ -1,5 +1,6 @@
 package carpool.exchange.driver;
 
+import carpool.coding.Member;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -22,6 +23,9 @@ final class InputState<R> {
   /** A node is here once for each time that it failed the input or lost its result. */
   private final List<Integer> disappointments = new ArrayList<>(0);
 
+  /** The nodes that had no room for its result. */
+  final List<Integer> fullNodes = new ArrayList<>(0);
+
   private long disappointedAtMillis;
 
   void disappointedBy(int node, long nowMillis) {
@@ -33,9 +37,14 @@ final class InputState<R> {
     return !disappointments.contains(node);
   }
 
-  /** The candidate that has failed it least, so that retries go round all of them. */
+  /**
+   * The candidate that has failed it least, so that retries go round all of them. Once none has
+   * room for the result, any node is one: it can fetch the input from them.
+   */
   Optional<Integer> bestOf(List<Integer> candidates, Pod pod) {
-    return candidates.stream()
+    List<Integer> working = candidates.stream().filter(pod::canWork).toList();
+    boolean allAreFull = !working.isEmpty() && fullNodes.containsAll(working);
+    return (allAreFull ? pod.members().stream().map(Member::node) : working.stream())
         .filter(node -> pod.canWork(node) && running.stream().noneMatch(t -> t.node() == node))
         .min(
             Comparator.comparing((Integer node) -> Collections.frequency(disappointments, node))

@@ -92,6 +92,16 @@ class DamageTest {
   }
 
   @Test
+  void chunksWhoseHoldersAreAllFullAreMappedElsewhere() {
+    Strike[] full =
+        run(1, JOB).scenario.holders().get(0).stream()
+            .map(holder -> new Strike(Fault.FULL_DISK, holder, 0, Scenario.FOR_EVER))
+            .toArray(Strike[]::new);
+
+    assertThat(run(1, JOB, full).journal.outcome().orElseThrow().error()).isNull();
+  }
+
+  @Test
   void afterABlackoutNoFinishedChunkIsMappedAgain() {
     long beforeTheEnd =
         run(3, JOB).journal.outcome().orElseThrow().knownAtMillis() + Promises.NOTICE_MILLIS - 100;
