@@ -58,6 +58,7 @@ public final class Daemon {
     Node node = resources.add(Node.serve(poolDir, id, Patience.DEFAULT));
     node.retirement().thenRun(() -> Threads.start("retirement", Daemon::retire));
     resources.add(DiskWatchdog.of(Path.of(self.dir())));
+    resources.add(new Chore("shrink", HeapShrinker.LOOK_MILLIS, new HeapShrinker()::shrinkIfIdle));
     Pool pool = node.join();
     resources.add(Supervision.ofNode(pool, self, node.candidacy(), poolDir, jvm));
     LoggerFactory.getLogger(Daemon.class).info("up, on {}", self.socketAddress());

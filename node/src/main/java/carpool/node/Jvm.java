@@ -47,18 +47,30 @@ public final class Jvm {
     Collections.addAll(
         flags,
         "-XX:+UseSerialGC",
-        "-Xms24m",
-        "-Xmn16m",
+        "-Xms12m",
+        "-XX:NewSize=4m",
+        "-XX:MaxNewSize=32m",
         "-Xmx" + (Limits.daemonHeapBytes(node.memoryBytes()) >> 20) + "m",
+        // For HeapShrinker.
+        "-XX:-ShrinkHeapInSteps",
         "-Xss512k",
         "-XX:ActiveProcessorCount=2",
         "-XX:ReservedCodeCacheSize=64m",
+        // What runs only at the start is not worth compiling: the code would stay resident.
+        "-XX:Tier3InvocationThreshold=1500",
+        "-XX:Tier3MinInvocationThreshold=700",
+        "-XX:Tier3CompileThreshold=6000",
         // C2 is worth its time only for what runs for every frame.
         "-XX:Tier4InvocationThreshold=15000",
         "-XX:Tier4MinInvocationThreshold=2000",
         "-XX:Tier4CompileThreshold=40000",
         "-Dio.netty.allocator.maxOrder=7",
+        // Moving an archive to a random address would give each daemon a private copy of it.
+        "-XX:+UnlockDiagnosticVMOptions",
+        "-XX:ArchiveRelocationMode=0",
+        "-Dio.netty.jfr.enabled=false",
         "-Dio.netty.leakDetection.level=disabled");
+    flags.addAll(classArchive("node.jsa"));
     if (hasFlag("TrimNativeHeapInterval")) {
       // Gives back the 20 MB or so that the compilers leave in malloc's hands.
       flags.add("-XX:TrimNativeHeapInterval=5000");
@@ -158,13 +170,16 @@ public final class Jvm {
     // the rows wait in slow code.
     Collections.addAll(
         flags, "-XX:InlineSmallCode=500", "-XX:FreqInlineSize=150", "-XX:MaxInlineLevel=9");
-    Path classArchive = home.resolve("spark.jsa");
-    if (Files.exists(classArchive)) {
-      // The JVM passes over an archive of other jars or of another JVM, and needn't say so.
-      flags.add("-XX:SharedArchiveFile=" + classArchive);
-      flags.add("-Xlog:cds*=off");
-    }
+    flags.addAll(classArchive("spark.jsa"));
     return flags;
+  }
+
+  /** The JVM passes over an archive of other jars or of another JVM, and needn't say so. */
+  private List<String> classArchive(String name) {
+    Path archive = home.resolve(name);
+    return Files.exists(archive)
+        ? List.of("-XX:SharedArchiveFile=" + archive, "-Xlog:cds*=off")
+        : List.of();
   }
 
   /** Children run on this JVM's installation, and an unknown flag would stop them. */

@@ -3,6 +3,7 @@ package carpool.node;
 import carpool.pool.Inventory;
 import carpool.pool.NodeSpec;
 import carpool.pool.Pool;
+import carpool.pool.PoolSpec;
 import carpool.pool.Subscription;
 import carpool.pool.UnavailableException;
 import java.io.IOException;
@@ -29,6 +30,8 @@ final class Upkeep {
 
   /** However many nodes there are, together they review about so often at most. */
   private static final int POOL_REVIEWS_A_SECOND = 20;
+
+  private static final int NODES_SCRUBBING_AT_FULL_PACE = 16;
 
   private final NodeSpec self;
   private final BlobStore store;
@@ -84,8 +87,14 @@ final class Upkeep {
     resources.add(
         new Chore("replicate", TICK_MILLIS, () -> replicator.repairIfDue(leads.getAsBoolean())));
     resources.add(new Chore("review", TICK_MILLIS, () -> reviewIfDue(pool)));
-    resources.add(new Chore("scrub", patience.scrub().toMillis(), scrubber::scrub));
+    resources.add(new Chore("scrub", scrubRestMillis(pool.spec()), scrubber::scrub));
     resources.add(new Chore("glance", GLANCE_MILLIS, scrubber::glance));
+  }
+
+  /** Nodes of one host mostly share its disk. */
+  private long scrubRestMillis(PoolSpec pool) {
+    long neighbours = pool.nodes().stream().filter(node -> node.host().equals(self.host())).count();
+    return patience.scrub().toMillis() * Math.max(1, neighbours / NODES_SCRUBBING_AT_FULL_PACE);
   }
 
   private void promptIfCopiesAreMissing() {

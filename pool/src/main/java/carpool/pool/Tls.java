@@ -16,6 +16,8 @@ final class Tls {
     config.setProperty(ZKClientConfig.SECURE_CLIENT, "true");
     config.setProperty(
         ZKClientConfig.ZOOKEEPER_CLIENT_CNXN_SOCKET, ClientCnxnSocketNetty.class.getName());
+    // BoringSSL, which calls load anyway. The JDK's would add 500 classes to every daemon.
+    config.setProperty("zookeeper.ssl.sslProvider", "OPENSSL");
     configure("zookeeper.ssl.", secret, config::setProperty);
   }
 

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -57,6 +58,7 @@ public final class Pod {
   private final Meter control = new Meter();
   private Integer home;
   private boolean sharesAnExecutor;
+  private BooleanSupplier idle = () -> false;
 
   /** From any thread. */
   public Pod(List<Node> nodes, long epoch, Loop loop, Calls calls, RandomGenerator random) {
@@ -212,6 +214,15 @@ public final class Pod {
 
   boolean sharesAnExecutor() {
     return sharesAnExecutor;
+  }
+
+  /** While that is true, nodes that answer are pinged seldom: a pool may have hundreds. */
+  public void setIdleWhen(BooleanSupplier idle) {
+    this.idle = idle;
+  }
+
+  boolean isIdle() {
+    return idle.getAsBoolean();
   }
 
   Optional<Integer> home() {

@@ -15,6 +15,7 @@ final class Reachability {
   private static final Logger LOG = LoggerFactory.getLogger(Reachability.class);
   private static final long BEAT_MILLIS = 500;
   private static final int SUSPECT_AFTER_BEATS = 5;
+  private static final int BEATS_A_PING_WHEN_IDLE = 10;
   private static final long EXAMINE_AGAIN_MILLIS = 2_000;
   private static final int MOST_WITNESSES = 7;
 
@@ -27,6 +28,7 @@ final class Reachability {
   private boolean cutOff;
   private boolean ended;
   private int outages;
+  private int restedBeats;
   private CompletableFuture<Void> examination = CompletableFuture.completedFuture(null);
 
   /** Counted and not timed, or a driver that had stalled would suspect every node at once. */
@@ -49,6 +51,10 @@ final class Reachability {
       silentBeats++;
       return;
     }
+    if (pod.isIdle() && answering && ++restedBeats < BEATS_A_PING_WHEN_IDLE) {
+      return;
+    }
+    restedBeats = 0;
     pinging = true;
     pod.call(node, new Request.Ping(epoch), meter)
         .thenApply(answer -> new WireReader(answer).bool())

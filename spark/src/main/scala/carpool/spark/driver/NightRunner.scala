@@ -63,6 +63,7 @@ final class NightRunner(cluster: Cluster) {
   def serve(): Unit = {
     cluster.loop.execute { () =>
       isServing = true
+      cluster.pod.setIdleWhen(() => running.isEmpty)
       startMore()
     }
     journal.watch(() => reading.request())
