@@ -55,6 +55,7 @@ final class BlobStore {
   private final Path folder;
   private final Path scratch;
   private final DiskBudget budget;
+  private final long device;
   private final AtomicLong counter = new AtomicLong();
   private final Map<Digest, Blob> blobs = new HashMap<>();
   private long damagesFound;
@@ -65,6 +66,7 @@ final class BlobStore {
     this.scratch = scratch;
     this.budget = budget;
     DurableFiles.createFolder(folder);
+    device = (Long) Files.getAttribute(folder, "unix:dev");
     Folders.empty(scratch);
     for (Path file : Folders.list(folder)) {
       try {
@@ -80,6 +82,10 @@ final class BlobStore {
 
   static boolean isScratchName(String name) {
     return SCRATCH_NAME.matcher(name).matches();
+  }
+
+  Volume volume() {
+    return new Volume(device, folder.toFile().getUsableSpace());
   }
 
   synchronized List<Blob> list() {

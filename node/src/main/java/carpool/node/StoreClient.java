@@ -77,7 +77,14 @@ public final class StoreClient {
         node,
         StoreOp.STATS.request(),
         new Meter(),
-        in -> new StoreStats(in.varint(), in.varint(), in.varint32(), in.varint32(), in.bool()));
+        in ->
+            new StoreStats(
+                in.varint(),
+                in.varint(),
+                in.varint32(),
+                in.varint32(),
+                in.bool(),
+                new Volume(in.int64(), in.varint())));
   }
 
   /**

@@ -176,12 +176,15 @@ final class StoreService implements CallHandler, FrameHandler {
   }
 
   private byte[] stats() {
+    Volume volume = store.volume();
     return new WireWriter()
         .varint(disk.usedBytes())
         .varint(disk.freeBytes())
         .varint(store.list().size())
         .varint(missingCopies.getAsInt())
         .bool(caughtUp.getAsBoolean())
+        .int64(volume.device())
+        .varint(volume.freeBytes())
         .toBytes();
   }
 }

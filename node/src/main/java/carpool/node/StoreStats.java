@@ -9,4 +9,9 @@ package carpool.node;
  * @param caughtUp whether the node, since it started, has fetched all that it lacked and could have
  */
 public record StoreStats(
-    long usedBytes, long freeBytes, int blobs, int missingCopies, boolean caughtUp) {}
+    long usedBytes,
+    long freeBytes,
+    int blobs,
+    int missingCopies,
+    boolean caughtUp,
+    Volume volume) {}

@@ -88,7 +88,9 @@ class StoreTest {
     assertThat(node.file(DIGEST)).hasBinaryContent(BYTES);
     assertThat(node.scratch).isEmptyDirectory();
     assertThat(await(client.stats(0)))
-        .isEqualTo(new StoreStats(BYTES.length, 19_000_000 - BYTES.length, 1, 0, true));
+        .usingRecursiveComparison()
+        .ignoringFields("volume")
+        .isEqualTo(new StoreStats(BYTES.length, 19_000_000 - BYTES.length, 1, 0, true, null));
   }
 
   @Test

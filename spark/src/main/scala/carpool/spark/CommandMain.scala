@@ -1,5 +1,7 @@
 package carpool.spark
 
+import scala.jdk.CollectionConverters._
+
 import carpool.pool.UserError
 
 /** How a Spark process that a user is waiting for ends: one clear line, and an exit status. */
@@ -7,6 +9,7 @@ private[spark] object CommandMain {
   def run(body: => Unit): Unit = {
     sys.props ++= Seq("carpool.log" -> "off", "carpool.log.spark" -> "off")
     Settings.neutraliseJvm()
+    sys.addShutdownHook(explainExit())
     try body
     catch {
       case e @ (_: UserError | _: org.apache.spark.SparkThrowable) =>
@@ -15,4 +18,15 @@ private[spark] object CommandMain {
     }
     sys.exit(0)
   }
+
+  /** Spark ends the process on some errors and tells only its log, which is off. */
+  private def explainExit(): Unit =
+    for (stack <- Thread.getAllStackTraces.values.asScala) {
+      val callers = stack.dropWhile(_.getClassName != "java.lang.Runtime")
+      callers.find(!_.getClassName.matches("(java|scala)\\..*")).foreach { caller =>
+        val isExiting = callers.head.getMethodName == "exit"
+        if (isExiting && !caller.getClassName.startsWith("carpool."))
+          System.err.println(s"carpool: the process was ended by $caller. Try again.")
+      }
+    }
 }

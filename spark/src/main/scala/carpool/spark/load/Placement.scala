@@ -3,11 +3,12 @@ package carpool.spark.load
 import scala.jdk.CollectionConverters._
 
 import carpool.coding.Layout
+import carpool.node.Volume
 import carpool.planner.{Setting, Storage}
 import carpool.pool.{NodeSpec, UserError}
 
 /** A live node, and what its disk budget has left. */
-final case class Room(node: NodeSpec, freeBytes: Long)
+final case class Room(node: NodeSpec, freeBytes: Long, volume: Volume)
 
 /** Decides how many copies of a table to store, and where. */
 object Placement {

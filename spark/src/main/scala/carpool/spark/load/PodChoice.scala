@@ -51,7 +51,24 @@ final class PodChoice(pool: PoolSpec, rooms: Seq[Room], coding: Option[Int], tab
     val possible = tried.collect { case (pod, Right(layout)) => pod -> layout }
     if (possible.isEmpty) tried.head._2.left.foreach(throw _)
     val sound = possible.filter { case (pod, _) => isMostlyUp(pod) }
-    (if (sound.isEmpty) possible.take(1) else sound).toMap
+    (if (sound.isEmpty) possible.take(1) else withinSharedDisks(sound)).toMap
+  }
+
+  /** The first pod, and those others that leave shuffles room on the disks that nodes share. */
+  private def withinSharedDisks(placed: Seq[(Int, Layout)]): Seq[(Int, Layout)] = {
+    val shared = rooms.groupBy(room => (room.node.host, room.volume.device)).values.filter {
+      _.map(_.node.pod).distinct.size > 1
+    }
+    def leaveRoom(layouts: Seq[Layout]) = {
+      val held = layouts.flatMap(_.heldShares.asScala).toMap
+      shared.forall { sharers =>
+        val bytes = tableBytes * sharers.flatMap(room => held.get(room.node.id)).map(_.toDouble).sum
+        bytes <= PodChoice.MostOfASharedDisk * sharers.head.volume.freeBytes
+      }
+    }
+    placed.tail.foldLeft(placed.take(1)) { (taken, next) =>
+      if (leaveRoom((taken :+ next).map(_._2))) taken :+ next else taken
+    }
   }
 
   /** A table must outlive its host, and jobs can use a pod's copies better than scattered ones. */
@@ -80,4 +97,8 @@ final class PodChoice(pool: PoolSpec, rooms: Seq[Room], coding: Option[Int], tab
 
   private def hostsOf(layout: Layout): Seq[String] =
     layout.members.asScala.toSeq.map(member => pool.node(member.node).host)
+}
+
+private object PodChoice {
+  private val MostOfASharedDisk = 0.5
 }

@@ -67,7 +67,7 @@ final class TableLoad(request: LoadRequest, pool: Pool, workers: Workers, progre
     for {
       (id, answer) <- asked
       stats <- Try(answer.join()).toOption
-    } yield Room(pool.spec.node(id), stats.freeBytes)
+    } yield Room(pool.spec.node(id), stats.freeBytes, stats.volume)
   }
 
   private def upload(

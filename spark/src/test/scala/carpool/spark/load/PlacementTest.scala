@@ -5,6 +5,7 @@ import org.assertj.core.api.Assertions.assertThat
 import org.junit.jupiter.api.Assertions.{assertEquals, assertThrows}
 import org.junit.jupiter.api.Test
 
+import carpool.node.Volume
 import carpool.pool.{NodeSpec, Table, UserError}
 
 class PlacementTest {
@@ -45,7 +46,11 @@ class PlacementTest {
   }
 
   private def rooms(nodes: Int, freeBytes: Long): Seq[Room] = (0 until nodes).map { id =>
-    Room(new NodeSpec(id, s"n$id", "mid", 0, "host", "127.0.0.1", 1, 2, 0, 0, "dir"), freeBytes)
+    Room(
+      new NodeSpec(id, s"n$id", "mid", 0, "host", "127.0.0.1", 1, 2, 0, 0, "dir"),
+      freeBytes,
+      new Volume(id, freeBytes)
+    )
   }
 
   private def refusal(action: => Any): String =

@@ -6,6 +6,7 @@ import org.assertj.core.api.Assertions.{assertThat, assertThatThrownBy}
 import org.junit.jupiter.api.Test
 
 import carpool.coding.{Chunking, Layout}
+import carpool.node.Volume
 import carpool.pool.{NodeSpec, PoolSpec, Segment, Table, UserError}
 
 /** Pods 0 to 2 have 2, 10 and 3 nodes, and pod 3 has one mid node fewer. Two pods to a host. */
@@ -21,6 +22,11 @@ class PodChoiceTest {
     assertPods(choice().forTable(None), 0, 1, 2, 3)
     assertPods(choice(up = n => n.pod != 0 && n.id < 50).forTable(None), 1, 2)
     assertPods(choice(full = _.pod == 2).forTable(None), 0, 1, 3)
+  }
+
+  @Test def podsThatShareADiskLeaveHalfOfItFree(): Unit = {
+    assertPods(choice(volume = _ => new Volume(0, 12 * TableBytes)).forTable(None), 0, 2)
+    assertPods(choice(volume = _ => new Volume(0, 5 * TableBytes)).forTable(None), 0)
   }
 
   @Test def podsThatWereAskedForAreJoinedByOneOnAnotherHost(): Unit = {
@@ -57,9 +63,11 @@ class PodChoiceTest {
 
   private def choice(
       up: NodeSpec => Boolean = _ => true,
-      full: NodeSpec => Boolean = _ => false
+      full: NodeSpec => Boolean = _ => false,
+      volume: NodeSpec => Volume = node => new Volume(node.id, 10 * TableBytes)
   ) = {
-    val rooms = nodes.filter(up).map(node => Room(node, if (full(node)) 0 else 10 * TableBytes))
+    val rooms =
+      nodes.filter(up).map(node => Room(node, if (full(node)) 0 else 10 * TableBytes, volume(node)))
     new PodChoice(pool, rooms, Some(4), TableBytes)
   }
 
