@@ -3,10 +3,10 @@ package carpool.system.harness;
 import java.util.concurrent.Callable;
 
 /** Keeps {@code throws} clauses out of the tests: any exception fails a test anyway. */
-final class Unchecked {
+public final class Unchecked {
   private Unchecked() {}
 
-  static <T> T call(Callable<T> work) {
+  public static <T> T call(Callable<T> work) {
     try {
       return work.call();
     } catch (RuntimeException e) {
