@@ -9,6 +9,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [The codes](codes.md)
 - [The block format of chunks and pieces](columnar-encoding.md)
 - [Congestion control for multicast frames](congestion-control.md)
+- [The dashboard: where it runs, what it costs, and how good its estimate is](dashboard.md)
 - [The exchange: who knows what](exchange.md)
 - [Fingerprints](fingerprints.md)
 - [The JVMs' flags, and the warm-up](jvm-and-warm-up.md)

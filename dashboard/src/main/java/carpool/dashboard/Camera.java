@@ -25,8 +25,8 @@ import java.util.concurrent.TimeUnit;
 public final class Camera implements Closeable {
   private static final long PATIENCE_MILLIS = 5_000;
 
-  /** So that a finished night's chart ends with an idle link. */
-  private static final long AFTERMATH_MILLIS = 2_000;
+  /** So that a finished night's chart has its last bytes too. */
+  private static final int STEPS_AFTER_THE_END = 2;
 
   private final Pool pool;
   private final TcpCalls calls;
@@ -110,8 +110,12 @@ public final class Camera implements Closeable {
     if (night == null) {
       return Ticks.NONE;
     }
-    long endMillis = night.finished() ? night.finishMillis() + AFTERMATH_MILLIS : nowMillis;
-    return Ticks.between(night.submittedMillis(), Math.min(endMillis, nowMillis));
+    long endMillis = nowMillis;
+    if (night.finished()) {
+      long stepMillis = Ticks.between(night.submittedMillis(), night.finishMillis()).stepMillis();
+      endMillis = Math.min(nowMillis, night.finishMillis() + STEPS_AFTER_THE_END * stepMillis);
+    }
+    return Ticks.between(night.submittedMillis(), endMillis);
   }
 
   private Map<Integer, CompletableFuture<Vitals>> askNodes(PoolSpec spec, Ticks ticks) {

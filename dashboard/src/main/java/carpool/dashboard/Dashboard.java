@@ -2,7 +2,6 @@ package carpool.dashboard;
 
 import carpool.pool.NodeSpec;
 import carpool.pool.Pool;
-import carpool.pool.PoolSpec;
 import io.netty.channel.unix.DomainSocketAddress;
 import java.io.Closeable;
 import java.io.IOException;
@@ -11,12 +10,13 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /** One of the pool's {@link Sites}. Only the daemons that serve one load this class. */
 public final class Dashboard implements Closeable {
   private static final long LEAST_REST_MILLIS = 1_000;
 
-  /** However many people watch, they cost the link at most about 40 kB a second. */
+  /** So that watching costs the link about the same, however many nodes and watchers there are. */
   private static final long REST_MILLIS_PER_NODE = 10;
 
   private final Camera camera;
@@ -25,13 +25,16 @@ public final class Dashboard implements Closeable {
   private long staleAtNanos;
 
   public Dashboard(Pool pool, NodeSpec self) throws IOException {
-    PoolSpec spec = pool.spec();
-    List<URI> sites = Sites.of(spec).stream().map(Sites::address).toList();
+    Supplier<List<URI>> sites = () -> Sites.of(pool.spec()).stream().map(Sites::address).toList();
     camera = new Camera(pool, self.socketAddress().getAddress());
     server =
         new WebServer(
             new Routes(
-                Token.of(pool.secret()), spec.id(), sites, this::snapshot, camera::sparkPage));
+                Token.of(pool.secret()),
+                pool.spec().id(),
+                sites,
+                this::snapshot,
+                camera::sparkPage));
     try {
       server.listen(
           new InetSocketAddress(self.address(), self.dashboardPort()),

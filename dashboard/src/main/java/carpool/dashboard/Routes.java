@@ -20,20 +20,20 @@ final class Routes {
 
   private final Token token;
   private final String cookieName;
-  private final List<String> mirrors;
+  private final Supplier<List<URI>> sites;
   private final Supplier<Snapshot> snapshots;
   private final BiFunction<Integer, String, Reply> sparkPages;
 
   Routes(
       Token token,
       String poolId,
-      List<URI> sites,
+      Supplier<List<URI>> sites,
       Supplier<Snapshot> snapshots,
       BiFunction<Integer, String, Reply> sparkPages) {
     this.token = token;
     // Cookies know no ports, and one host may have several pools.
     this.cookieName = "carpool-" + poolId;
-    this.mirrors = sites.stream().map(token::signIn).toList();
+    this.sites = sites;
     this.snapshots = snapshots;
     this.sparkPages = sparkPages;
   }
@@ -62,11 +62,15 @@ final class Routes {
       return sparkPages.apply(Integer.valueOf(spark.group(1)), spark.group(2));
     }
     return switch (uri.path()) {
-      case "/" -> Reply.of(200, "text/html", Page.live(snapshots.get(), mirrors));
+      case "/" -> Reply.of(200, "text/html", Page.live(snapshots.get(), mirrors()));
       case "/snapshot.json" -> Reply.of(200, "application/json", snapshots.get().toJson());
       case "/metrics" -> Reply.of(200, Metrics.CONTENT_TYPE, Metrics.of(snapshots.get()));
       default -> Reply.text(404, "There is no such page.");
     };
+  }
+
+  private List<String> mirrors() {
+    return sites.get().stream().map(token::signIn).toList();
   }
 
   private boolean isSignedIn(HttpHeaders headers) {

@@ -17,7 +17,7 @@ final class TestSite implements AutoCloseable {
     server =
         new WebServer(
             new Routes(
-                TOKEN, "pool", List.of(), snapshots, (pod, path) -> Reply.text(200, pod + path)));
+                TOKEN, "pool", List::of, snapshots, (pod, path) -> Reply.text(200, pod + path)));
     var bound = (InetSocketAddress) server.listen(new InetSocketAddress("127.0.0.1", 0), null);
     address = URI.create("http://127.0.0.1:" + bound.getPort() + "/");
   }
