@@ -119,8 +119,8 @@ final class Endpoint {
     return sender.isWaiting() || !owedAnAck.isEmpty();
   }
 
-  boolean hasPeers() {
-    return !peers.isEmpty();
+  boolean hasDelivered() {
+    return sender.hasDelivered();
   }
 
   private Peer remember(Peer peer) {

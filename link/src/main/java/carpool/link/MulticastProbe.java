@@ -51,7 +51,7 @@ public record MulticastProbe(
       int spareBytes = Math.max(0, frames.mtu() - packetBytes);
       int payloadBytes = Math.max(0, frames.maxPayloadBytes() - spareBytes);
       witnesses.forEach(node -> frames.send(new Blank(List.of(node), payloadBytes), new Meter()));
-      return frames.heardFromAnyone().await(PATIENCE_MILLIS, TimeUnit.MILLISECONDS);
+      return frames.firstDelivery().await(PATIENCE_MILLIS, TimeUnit.MILLISECONDS);
     }
   }
 

@@ -33,6 +33,7 @@ final class Sender {
   private final Queue<Frame> repairs = new ArrayDeque<>();
 
   private long lastTickNanos;
+  private boolean hasDelivered;
 
   /**
    * @param newFrames gives null when it has none for now
@@ -85,7 +86,7 @@ final class Sender {
       }
       if (ack.confirms(flight.turn())) {
         window.onAcked(flight.wireBytes(), flight.sentNanos(), nowNanos);
-        flight.frame().progress().release();
+        delivered(flight);
       } else {
         window.onLost(flight.wireBytes(), flight.sentNanos(), nowNanos);
         repairs.add(flight.frame());
@@ -137,6 +138,16 @@ final class Sender {
     transmit(empty, acker, acker.takeTurn(0, nowNanos));
   }
 
+  /** Whether any frame was confirmed. An answer to a {@link #probe} alone does not show that. */
+  boolean hasDelivered() {
+    return hasDelivered;
+  }
+
+  private void delivered(Flight flight) {
+    hasDelivered = true;
+    flight.frame().progress().release();
+  }
+
   private int transmit(Frame frame, Acker acker, long turn) {
     int wireBytes = wire.send(frame, acker.node, turn);
     frame.progress().meter.add(wireBytes);
@@ -151,7 +162,7 @@ final class Sender {
       flight.frame().progress().meter.add(unmeteredBytes);
       unmeteredBytes = 0;
       if (ack.confirms(flight.turn())) {
-        flight.frame().progress().release();
+        delivered(flight);
       } else {
         repairs.add(flight.frame());
       }

@@ -28,7 +28,7 @@ public final class UdpFrames implements Frames, Closeable {
   private final Inbox inbox = new Inbox();
   private final Outbox outbox;
   private final Endpoint endpoint;
-  private final CountDownLatch heardFromAnyone = new CountDownLatch(1);
+  private final CountDownLatch firstDelivery = new CountDownLatch(1);
   private final boolean hasGroup;
   private volatile boolean useMulticast;
   private boolean tickScheduled;
@@ -137,9 +137,9 @@ public final class UdpFrames implements Frames, Closeable {
     return sockets.mtu();
   }
 
-  /** Opens with the first authentic frame or acknowledgement. */
-  CountDownLatch heardFromAnyone() {
-    return heardFromAnyone;
+  /** Opens when a receiver first confirms a frame. */
+  CountDownLatch firstDelivery() {
+    return firstDelivery;
   }
 
   /** Gives up all transmissions, and drops the frames that the handler has not yet been given. */
@@ -194,8 +194,8 @@ public final class UdpFrames implements Frames, Closeable {
 
     @Override
     public void afterBatch() {
-      if (endpoint.hasPeers()) {
-        heardFromAnyone.countDown();
+      if (endpoint.hasDelivered()) {
+        firstDelivery.countDown();
       }
       sendBurst();
     }
