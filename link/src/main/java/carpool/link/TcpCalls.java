@@ -1,5 +1,6 @@
 package carpool.link;
 
+import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
@@ -22,6 +23,7 @@ public final class TcpCalls implements Calls, Closeable {
    * @param bindOrNull the address to call from, which on a shared host tells the nodes apart
    */
   public TcpCalls(PoolSecret secret, InetAddress bindOrNull, IntFunction<InetSocketAddress> nodes) {
+    Epoll.ensureAvailability(); // Loads the native library, which making a channel does not.
     try {
       this.tls = Tls.forClient(secret);
     } catch (IOException e) {

@@ -14,6 +14,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.LoggerFactory;
 
 /** {@code Daemon POOLDIR NODEID}: runs a {@link Node} and its children until it is signalled. */
@@ -62,9 +63,16 @@ public final class Daemon {
     Pool pool = node.join();
     resources.add(Supervision.ofNode(pool, self, node.candidacy(), poolDir, jvm));
     LoggerFactory.getLogger(Daemon.class).info("up, on {}", self.socketAddress());
-    if (Sites.of(pool.spec()).contains(self)) {
-      serveDashboard(pool, self, resources);
-    }
+    // A node that takes a keeper's place takes its dashboard too.
+    AtomicBoolean served = new AtomicBoolean();
+    resources.add(
+        pool.lineup()
+            .follow(
+                latest -> {
+                  if (Sites.of(latest).contains(self) && !served.getAndSet(true)) {
+                    serveDashboard(pool, self, resources);
+                  }
+                }));
   }
 
   private static void serveDashboard(Pool pool, NodeSpec self, Resources resources) {
