@@ -41,8 +41,10 @@ The 40 jobs of `night/` at 10M rows, in two pods of 1,4,1 on 60 Mbit/s at r=3. T
 | Every job and stage counts the same; pace since submission | none yet | +141% | +32% | +42% | +17% |
 | **Stages weighed by the bytes that their plans suggest; pace since the first job began** | none yet | +6% | -4% | +9% | -3% |
 | The same, with `--no-share` | -53% | -31% | +4% | -13% | -5% |
+| Again, once light jobs started first | none yet | +15% | -12% | -2% | -1% |
+| The same, with `--no-share` | -49% | -32% | -18% | -11% | +1% |
 
-The heaviest jobs start first, so counting jobs makes a night look slow. The last row errs the dangerous way, early on: a stage counts as
+Jobs differ too much in size to be counted. Without sharing the estimate errs the dangerous way, probably because a stage counts as
 done when its tasks are, though its frames may still be queued for the link. Earlier nights of the same jobs would be a better guide, and
 are not used yet.
 
