@@ -11,6 +11,8 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [Congestion control for multicast frames](congestion-control.md)
 - [The dashboard: where it runs, what it costs, and how good its estimate is](dashboard.md)
 - [The exchange: who knows what](exchange.md)
+- [A shuffle of twice the memory](depth.md)
+- [What a small stage costs, and what slowness costs](fixed-costs.md)
 - [Fingerprints](fingerprints.md)
 - [The JVMs' flags, and the warm-up](jvm-and-warm-up.md)
 - [The launcher](launcher.md)

@@ -11,6 +11,7 @@ Transmissions are often only 1 to 5 frames, each for other receivers.
 
 - **One acker for each frame** (`Ackers`), in runs of 128 KB. It acknowledges every 64 KB or 25 ms, and each ack repeats
   the last 63 frames. A silent acker is rested and then tried with one frame. A frame is sent at most 4 times.
+  After a timeout the sender first asks what was lost: see [fixed-costs.md](fixed-costs.md).
 - **One window for each sender** (`CongestionWindow`), across all its transmissions. Loss decides the direction and delay
   the pace: fast growth while the round trip is under 20 ms, where losses under 3% count as noise; behind a longer
   queue a loss cuts by 30%, and growth is a tenth of a frame a round for a second, then quadratic.

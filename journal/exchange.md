@@ -15,8 +15,8 @@ stage, which pods bound.
 A stage of 192 chunks and 34 partitions has 6,528 pieces. Their digests, sent to the driver and on to the owners, would be about 250 KB
 (by arithmetic), which alone uses half of what P6 allows a 1 MB job. A Merkle proof with each piece is larger still.
 
-Instead each bundle starts with a tag: a digest of the root and of its pieces' digests, as they were when mapped. The owner digests what
-arrived, adds the *accepted* root, and compares. A differing replica has another root, so its tags fail. This would not stop a member
+Instead each bundle starts with a tag: its root, XORed with a hash of its pieces' digests as they were when mapped. The owner digests what
+arrived, and must be left with the *accepted* root. A differing replica has another root, so its bundles fail. This would not stop a member
 that lies, but members are trusted. It costs 16 bytes a bundle, and they are coded like the rest.
 
 | First version, 10M rows, 2,10,3, r=4 | MB | |
@@ -28,6 +28,7 @@ that lies, but members are trusted. It costs 16 bytes a bundle, and they are cod
 
 A stage has a fixed cost of about 80 KB uncoded and 100 to 300 KB coded, seen on stages with almost no rows. That is why P6 is judged
 above 1 MB. It is close there: at 1M rows on the default pod, job 32 has four small stages, a computed load of 1.0 MB, and 1.46x.
+A coded stage's has since been cut to about 90 KB: see [fixed-costs.md](fixed-costs.md).
 
 `NightTest` caught 1.72x for job 12. A broadcast's rows were pulled twice: to the partition's owner, and then to the driver's node.
 It had passed before, perhaps because those were the same node. A stage of one partition is now seated at the driver. Nodes also

@@ -103,10 +103,8 @@ break. Product code has no switch for this.
 | Planted bugs | All 11 caught, by as many seeds as above, but 71 for the last |
 | Fuzzing, a million inputs a target | Nothing found by `ExchangeFuzzTest`, `FuzzTest`, `StoreFuzzTest`, `BlockFuzzTest` or `ParsersTest` |
 
-Three things are outside the tests, and were tried once with temporary edits:
+The P6 invariant now covers offers to twins. Two things are outside the tests, and were tried once with temporary edits:
 
-- The P6 invariant does not see what is sent to twins, which has a tally of its own. In 900 calm seeds, 601 such offers repaired
-  nothing and measured at most 1.04x their computed bytes.
 - Nothing asserts that `Twins` gets as far as supplying its twins. It did in 342 of the first 1,000 seeds.
 - The fuzz seed for `Request.Read` names an empty partition. A million mutations of a read of real rows gave no crash and no wrong byte.
 
