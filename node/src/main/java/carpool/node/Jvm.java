@@ -144,6 +144,7 @@ public final class Jvm {
   /** What the node's other processes leave of its memory, the driver included if it runs here. */
   private static long executorHeapBytes(NodeSpec node, String driverUrl) {
     long left = node.memoryBytes() - Limits.DAEMON_BYTES - Limits.OFF_HEAP_BYTES;
+    left -= Limits.OFF_HEAP_BYTES_A_CORE * node.cores();
     if (driverUrl.contains("@" + node.address() + ":")) {
       left -= Limits.driverHeapBytes(node.memoryBytes()) + Limits.OFF_HEAP_BYTES;
     }

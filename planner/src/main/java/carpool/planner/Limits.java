@@ -5,10 +5,13 @@ public final class Limits {
   /** In one pod. */
   public static final int JOBS_AT_ONCE = 12;
 
-  public static final long DAEMON_BYTES = 200L << 20;
+  public static final long DAEMON_BYTES = 280L << 20;
 
   /** What a Spark process takes beside its heap: classes, compiled code, buffers and stacks. */
-  public static final long OFF_HEAP_BYTES = 400L << 20;
+  public static final long OFF_HEAP_BYTES = 320L << 20;
+
+  /** An executor takes this much more for each core: native buffers, and the collector's tables. */
+  public static final long OFF_HEAP_BYTES_A_CORE = 100L << 20;
 
   public static final long LEAST_EXECUTOR_HEAP_BYTES = 512L << 20;
 
