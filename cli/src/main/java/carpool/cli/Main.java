@@ -36,6 +36,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       RunCommand.class,
       StreamCommand.class,
       ConnectCommand.class,
+      ExplainCommand.class,
       GetCommand.class,
       ReferenceCommand.class,
       ReportCommand.class,

@@ -4,18 +4,14 @@ import carpool.cli.host.LocalPool;
 import carpool.cli.job.NightWatch;
 import carpool.cli.job.Printed;
 import carpool.cli.job.Shipping;
-import carpool.cli.night.JobOrder;
 import carpool.cli.night.NightOrder;
 import carpool.cli.report.PastNights;
 import carpool.cli.text.Progress;
 import carpool.cli.text.Units;
-import carpool.pool.Job;
 import carpool.pool.Night;
 import carpool.pool.Pool;
 import carpool.pool.UserError;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.UUID;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
@@ -76,14 +72,10 @@ final class Submitting {
 
   Night submit(Pool pool, NightOrder order) throws IOException {
     try (var shipping = new Shipping(pool)) {
-      List<Job> jobs = new ArrayList<>();
-      for (JobOrder job : order.jobs()) {
-        jobs.add(job.job().withFiles(shipping.ship(job.files())));
-      }
       var night =
           new Night(
               UUID.randomUUID().toString(),
-              jobs,
+              shipping.ship(order),
               coding.r(),
               !noShare,
               again,

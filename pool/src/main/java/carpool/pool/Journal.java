@@ -167,6 +167,18 @@ public final class Journal {
     return record.state() == JobRecord.State.FAILED && CANCELLED.equals(record.error());
   }
 
+  /** Keeps the link's rate, for clients that predict what a driver would choose. */
+  public void noteLink(double bytesPerSecond) {
+    documents.transact(
+        null,
+        transaction ->
+            transaction.put(documents.read(Paths.LAST_LINK, Double.class), bytesPerSecond));
+  }
+
+  public Optional<Double> linkBytesPerSecond() {
+    return documents.read(Paths.LAST_LINK, Double.class).optional();
+  }
+
   public History history() {
     return history;
   }

@@ -66,6 +66,9 @@ final class Paths {
   /** The id of the night that was submitted last. */
   static final String LAST_NIGHT = LAST + "/night";
 
+  /** The link's rate, as a driver last gauged it. */
+  static final String LAST_LINK = LAST + "/link";
+
   /** The ids of the nights in the {@link History}. */
   static final String KEPT_NIGHTS = LAST + "/nights";
 

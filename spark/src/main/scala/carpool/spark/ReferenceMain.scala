@@ -9,14 +9,13 @@ import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
 import scala.util.Using
 
-import carpool.exchange.Folders
-import carpool.node.StoreClient
 import carpool.pool.{Decisions, Job, Pool, StoredFile, Table, UserError}
 import carpool.spark.columnar.BlockSink
 import carpool.spark.plan.{Binder, JobPlan, Stage}
 import carpool.spark.stream.Counters
-import carpool.spark.task.{BlockSource, PartFormat, RoutedEncoder}
-import org.apache.spark.sql.SparkSession
+import carpool.spark.task._
+import org.apache.spark.{Partition, TaskContext}
+import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 
 /** `POOLDIR JOB DIR`: writes what the job gives in one process, one task at a time. */
@@ -29,26 +28,16 @@ object ReferenceMain {
       val decisions = Option(record.decisions).getOrElse {
         throw new UserError(s"job '${args(1)}' has not been planned yet: see `carpool report`")
       }
-      val session = SparkSession
-        .builder()
-        .master("local[1]")
-        .config(
-          Settings.Sql ++ Settings.Engine ++ Settings.Applications + ("spark.driver.host" -> "127.0.0.1")
-        )
-        .getOrCreate()
-      val scratch = Files.createTempDirectory("carpool-reference")
-      try {
+      Using.resource(new OneProcess(pool)) { process =>
+        import process.{scratch, session}
         val tables = tablesAsDecided(pool, record.job, decisions)
-        val reference = new Reference(new StoreClient(pool.newCalls(null)).download, scratch)
+        val reference = new Reference(process.store.download, scratch)
         val folder = Files.createDirectories(Path.of(args(2)))
         if (record.job.kind == Job.APPLICATION) {
-          new ApplicationReference(record, reference, scratch).write(
-            session,
-            Path.of(args(0)),
-            folder
-          )
+          val application = new ApplicationReference(record, reference, scratch)
+          application.write(session, Path.of(args(0)), folder)
         } else reference.write(JobPlan(session, record.job, tables, _ => decisions), folder)
-      } finally Folders.delete(scratch)
+      }
     }
   }
 
@@ -74,7 +63,7 @@ private class Reference(download: (StoredFile, Path) => Unit, scratch: Path) ext
   def write(last: Stage, format: PartFormat, folder: Path): Unit = {
     val rows = last.bind(this).rows
     val target = folder.toString
-    Reference.inOrder(rows) { (input, all) =>
+    Reference.inOrder(rows, rows.partitions.indices) { (input, all) =>
       if (format.isWritten(input, all)) {
         format.write(all, Path.of(target, format.fileName(input)), new Counters)
       }
@@ -88,25 +77,37 @@ private class Reference(download: (StoredFile, Path) => Unit, scratch: Path) ext
   }
 
   override def partition(stage: Stage, partition: Int): BlockSource = {
-    val prefix = scratch.resolve(s"${stage.id}-").toString
-    if (finished.add(prefix)) shuffle(stage, prefix)
-    Reference.FileSource(prefix + partition)
+    if (!finished(prefixOf(stage))) shuffle(stage, _ => true)
+    Reference.FileSource(prefixOf(stage) + partition)
   }
 
   override def fetch(stage: Stage): Array[Byte] =
     Using.resource(partition(stage, 0).open())(_.readAllBytes())
 
-  private def shuffle(stage: Stage, prefix: String): Unit = {
+  private def prefixOf(stage: Stage) = scratch.resolve(s"${stage.id}-").toString
+
+  /** Maps the inputs whose sources are wanted, and gives those with what each took. */
+  protected def shuffle(
+      stage: Stage,
+      isWanted: Seq[BlockSource] => Boolean
+  ): Seq[(Seq[BlockSource], Sample)] = {
     val bound = stage.bind(this)
-    val (schema, router) = (stage.schema, bound.router)
-    (0 until router.partitions).foreach(p => Files.createFile(Path.of(prefix + p)))
-    Reference.inOrder(bound.rows) { (input, rows) =>
+    val (schema, router, prefix) = (stage.schema, bound.router, prefixOf(stage))
+    (0 until router.partitions).foreach(p => Files.write(Path.of(prefix + p), Array.emptyByteArray))
+    val sources = bound.rows.partitions.indices.map(BlockPartition.sourcesOf(bound.rows, _))
+    val inputs = sources.indices.filter(input => isWanted(sources(input)))
+    val written = Reference.inOrder(bound.rows, inputs) { (input, rows) =>
+      var total = 0L
       val sink: BlockSink = (partition, bytes, offset, length) =>
-        Using.resource(Files.newOutputStream(Path.of(prefix + partition), CREATE, APPEND)) {
-          _.write(bytes, offset, length)
+        Using.resource(Files.newOutputStream(Path.of(prefix + partition), CREATE, APPEND)) { out =>
+          out.write(bytes, offset, length)
+          total += length
         }
       Using.resource(new RoutedEncoder(schema, router, sink))(_.encode(input, rows))
+      total
     }
+    finished += prefix
+    inputs.map(sources).zip(written.map { case (bytes, nanos) => Sample(nanos, bytes) })
   }
 }
 
@@ -115,9 +116,21 @@ private object Reference {
     override def open() = new BufferedInputStream(Files.newInputStream(Path.of(path)))
   }
 
-  /** With one core, Spark runs a job's tasks in the order of their partitions. */
-  def inOrder(rows: org.apache.spark.rdd.RDD[InternalRow])(
-      body: (Int, Iterator[InternalRow]) => Unit
-  ): Unit =
-    rows.foreachPartition(all => body(org.apache.spark.TaskContext.getPartitionId(), all))
+  /** With one core, Spark runs a job's tasks in order. Each result comes with its CPU time. */
+  def inOrder[T](rows: RDD[InternalRow], inputs: Seq[Int])(
+      body: (Int, Iterator[InternalRow]) => T
+  ): Seq[(T, Long)] =
+    rows.context.runJob(new Timed(rows, body), new TaskRDD.First[(T, Long)], inputs).toSeq
+
+  /** Some operators work as soon as they are asked for an iterator, so the clock starts before. */
+  private final class Timed[T](rows: RDD[InternalRow], body: (Int, Iterator[InternalRow]) => T)
+      extends RDD[(T, Long)](rows) {
+    override protected def getPartitions: Array[Partition] = rows.partitions
+
+    override def compute(split: Partition, task: TaskContext): Iterator[(T, Long)] = {
+      val startNanos = TaskNotes.cpuNanos
+      val result = body(split.index, rows.iterator(split, task))
+      Iterator(result -> (TaskNotes.cpuNanos - startNanos))
+    }
+  }
 }

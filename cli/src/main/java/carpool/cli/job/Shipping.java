@@ -1,7 +1,10 @@
 package carpool.cli.job;
 
+import carpool.cli.night.JobOrder;
+import carpool.cli.night.NightOrder;
 import carpool.link.Digest;
 import carpool.node.Uploader;
+import carpool.pool.Job;
 import carpool.pool.Night;
 import carpool.pool.Pool;
 import carpool.pool.StoredFile;
@@ -43,6 +46,15 @@ public final class Shipping implements Closeable {
       shipped.add(store(file.getKey(), file.getValue()));
     }
     return shipped;
+  }
+
+  /** The night's jobs, each with its files. */
+  public List<Job> ship(NightOrder night) throws IOException {
+    List<Job> jobs = new ArrayList<>();
+    for (JobOrder job : night.jobs()) {
+      jobs.add(job.job().withFiles(ship(job.files())));
+    }
+    return jobs;
   }
 
   public void submit(Night night) {

@@ -17,23 +17,15 @@ private final class CodingPolicy(cluster: Cluster) {
   import CodingPolicy._
   import cluster.onLoop
 
-  private def keyShares = cluster.nodes
-    .map(node => Int.box(node.id) -> Double.box(node.cores.toDouble / cluster.cores))
-    .toMap
-    .asJava
+  private def rules = new CodingRules(cluster.nodes)
 
   def choose(stage: Stage, inputs: StageInputs, tactics: Tactics): Future[Coding] = {
-    def uncoded(reason: String) = Future.successful(Coding.uncoded(reason))
-    val copies = inputs.layouts.values.map(_.r).maxOption.getOrElse(1)
+    import tactics.{coding => forced, prices}
+    val layout = inputs.layouts.values.maxByOption(_.r)
     val tableBytes = inputs.layouts.keys.toSeq.map(inputs.bytes).sum
-    if (inputs.layouts.isEmpty) uncoded("its input is not a table, so only one node has it")
-    else if (stage.partitions == 1) uncoded("all its rows go to one node")
-    else if (tactics.coding == 1) uncoded("--coding 1")
-    else if (tactics.coding > 1) Future.successful(Coding(math.min(tactics.coding, copies), None))
-    else if (!cluster.multicast.works) uncoded("this network has no multicast")
-    else if (!stage.isDeterministic) uncoded("its replicas might differ")
-    else if (tactics.prices.isTooSmallToCode(tableBytes.toDouble)) uncoded(Small)
-    else byTrial(stage, inputs, tableBytes, tactics)
+    rules
+      .withoutTrial(stage, layout, tableBytes, forced, cluster.multicast.works, prices)
+      .fold(byTrial(stage, inputs, tableBytes, tactics))(Future.successful)
   }
 
   private def byTrial(stage: Stage, inputs: StageInputs, tableBytes: Long, tactics: Tactics) = {
@@ -50,12 +42,9 @@ private final class CodingPolicy(cluster: Cluster) {
         (sample.outputBytes * scale, sample.cpuNanos * scale / 1e9)
       }
       val (bytes, cpuSeconds) = (scaled.map(_._1).sum / scaled.size, scaled.map(_._2).min)
-      val layout = inputs.layouts.values.maxBy(_.r)
-      val r = prices.cheapestR(layout.r, layout.theoryLoad(_, keyShares), bytes, cpuSeconds)
-      val figures = f"${bytes / 1e6}%.1f MB for $cpuSeconds%.1f CPU seconds, on a link of " +
-        f"${prices.linkBytesPerSecond * 8e-6}%.0f Mbit/s"
-      log.info(s"r=$r for $label: $figures")
-      Coding(r, Option.when(r == 1)(s"mapping twice would cost more than it saves: $figures"))
+      val coding = rules.cheapest(inputs.layouts.values.maxBy(_.r), bytes, cpuSeconds, prices)
+      log.info(s"r=${coding.r} for $label: ${CodingRules.figures(bytes, cpuSeconds, prices)}")
+      coding
     }
   }
 }
@@ -63,5 +52,4 @@ private final class CodingPolicy(cluster: Cluster) {
 private object CodingPolicy {
   private val log = LoggerFactory.getLogger(classOf[CodingPolicy])
   private val Trials = 2
-  private val Small = "the link would carry its whole table in a moment"
 }

@@ -23,6 +23,7 @@ final class LinkRate(cluster: Cluster) {
   private def measure(): Future[Double] = {
     val rate = LinkGauge.measure(cluster.pod).asScala.map(_.doubleValue)
     latest = Some(cluster.loop.nowMillis -> rate)
+    rate.foreach(found => cluster.background(cluster.pool.journal.noteLink(found)))
     rate
   }
 }

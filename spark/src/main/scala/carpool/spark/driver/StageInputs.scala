@@ -7,10 +7,7 @@ import carpool.coding.{Layout, Ownership}
 import carpool.exchange.driver.Shuffle
 import carpool.pool.{Segment, StoredFile, Table}
 import carpool.spark.plan.{Binder, Stage}
-import carpool.spark.shipped.ShippedInput
 import carpool.spark.task._
-import org.apache.spark.NarrowDependency
-import org.apache.spark.rdd.RDD
 
 /** A stage bound to this pod's data, with what each of its inputs reads and where that is. */
 private final class StageInputs(
@@ -51,7 +48,7 @@ private final class StageInputs(
   private val shuffles = earlier.values.map(shuffle => shuffle.id -> shuffle).toMap
 
   private val reads: IndexedSeq[Seq[BlockSource]] =
-    bound.rows.partitions.indices.map(sourcesOf(bound.rows, _))
+    bound.rows.partitions.indices.map(BlockPartition.sourcesOf(bound.rows, _))
 
   val printout = new Printout(describe)
 
@@ -119,15 +116,4 @@ private final class StageInputs(
 
 private object StageInputs {
   private final case class Chunk(table: String, file: StoredFile, layout: Option[Layout])
-
-  private def sourcesOf(rdd: RDD[_], index: Int): Seq[BlockSource] = rdd.partitions(index) match {
-    case BlockPartition(_, source) if rdd.dependencies.isEmpty => Seq(source)
-    case shipped: ShippedInput if rdd.dependencies.isEmpty => shipped.sources.values.toSeq
-    case _ =>
-      rdd.dependencies.flatMap {
-        case narrow: NarrowDependency[_] =>
-          narrow.getParents(index).flatMap(sourcesOf(narrow.rdd, _))
-        case _ => throw new IllegalStateException(s"$rdd shuffles by itself")
-      }
-  }
 }

@@ -18,8 +18,8 @@ private final case class Tactics(
 )
 
 /** The r that a stage runs at, and why if that is 1. */
-private final case class Coding(r: Int, uncodedReason: Option[String])
+private[spark] final case class Coding(r: Int, uncodedReason: Option[String])
 
-private object Coding {
+private[spark] object Coding {
   def uncoded(reason: String): Coding = Coding(1, Some(reason))
 }

@@ -45,6 +45,8 @@ class Stage(
     Digest.parse(Fingerprint.of(plan, extra).take(2 * Digest.BYTES))
   }
 
+  def shortId: String = id.hex.take(6)
+
   def partitions: Int = partitioning.fold(0)(_.numPartitions)
 
   def isDeterministic: Boolean = !plan.exists(_.expressions.exists(!_.deterministic))
@@ -65,7 +67,7 @@ class Stage(
     ((fetched ++ inputs).flatMap(_.lineage) :+ this).distinctBy(_.id)
 
   override def toString: String = {
-    val from = (scans.map(_.snapshot.toString) ++ inputs.map(_.id.hex.take(6))).distinct
+    val from = (scans.map(_.snapshot.toString) ++ inputs.map(_.shortId)).distinct
     val to = partitioning.fold("files") {
       case hash: HashPartitioning => hash.expressions.map(_.sql).mkString("hash(", ", ", ")")
       case range: RangePartitioning => range.ordering.map(_.child.sql).mkString("range(", ", ", ")")

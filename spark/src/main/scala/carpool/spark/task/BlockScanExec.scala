@@ -5,7 +5,14 @@ import java.io.InputStream
 import carpool.exchange.SealedPartition
 import carpool.pool.StoredFile
 import carpool.spark.columnar.BlockDecoder
-import org.apache.spark.{InterruptibleIterator, Partition, SparkContext, TaskContext}
+import carpool.spark.shipped.ShippedInput
+import org.apache.spark.{
+  InterruptibleIterator,
+  NarrowDependency,
+  Partition,
+  SparkContext,
+  TaskContext
+}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.Attribute
@@ -45,6 +52,21 @@ final case class BlockScanExec(
 }
 
 final case class BlockPartition(index: Int, source: BlockSource) extends Partition
+
+object BlockPartition {
+
+  /** All that one of a stage's inputs reads. */
+  def sourcesOf(rdd: RDD[_], index: Int): Seq[BlockSource] = rdd.partitions(index) match {
+    case BlockPartition(_, source) if rdd.dependencies.isEmpty => Seq(source)
+    case shipped: ShippedInput if rdd.dependencies.isEmpty => shipped.sources.values.toSeq
+    case _ =>
+      rdd.dependencies.flatMap {
+        case narrow: NarrowDependency[_] =>
+          narrow.getParents(index).flatMap(sourcesOf(narrow.rdd, _))
+        case _ => throw new IllegalStateException(s"$rdd shuffles by itself")
+      }
+  }
+}
 
 private final class BlockRDD(
     sc: SparkContext,

@@ -1,0 +1,23 @@
+package carpool.spark
+
+import java.nio.file.{Files, Path}
+
+import carpool.exchange.Folders
+import carpool.node.StoreClient
+import carpool.pool.Pool
+import org.apache.spark.sql.SparkSession
+
+/** What a command needs to run a pool's job by itself, one task at a time. */
+private[spark] final class OneProcess(pool: Pool) extends AutoCloseable {
+  val session: SparkSession = SparkSession
+    .builder()
+    .master("local[1]")
+    .config(Settings.Sql ++ Settings.Engine ++ Settings.Applications)
+    .config("spark.driver.host", "127.0.0.1")
+    .getOrCreate()
+
+  val store = new StoreClient(pool.newCalls(null))
+  val scratch: Path = Files.createTempDirectory("carpool-reference")
+
+  override def close(): Unit = Folders.delete(scratch)
+}

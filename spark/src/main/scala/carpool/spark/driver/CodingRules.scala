@@ -1,0 +1,64 @@
+package carpool.spark.driver
+
+import scala.jdk.CollectionConverters._
+
+import carpool.coding.Layout
+import carpool.planner.Prices
+import carpool.pool.NodeSpec
+import carpool.spark.plan.Stage
+
+/** Which r suits a stage in a pod of these nodes. See journal/choosing-r.md. */
+private[spark] final class CodingRules(nodes: Seq[NodeSpec]) {
+  import CodingRules._
+
+  val keyShares: java.util.Map[Integer, java.lang.Double] = {
+    val cores = nodes.map(_.cores).sum
+    nodes.map(node => Int.box(node.id) -> Double.box(node.cores.toDouble / cores)).toMap.asJava
+  }
+
+  /**
+   * The choice, unless it takes a trial.
+   *
+   * @param layout the one with most copies among its chunks'
+   * @param forced the user's r, or 0
+   */
+  def withoutTrial(
+      stage: Stage,
+      layout: Option[Layout],
+      tableBytes: Long,
+      forced: Int,
+      hasMulticast: Boolean,
+      prices: Prices
+  ): Option[Coding] = {
+    def uncoded(reason: String) = Some(Coding.uncoded(reason))
+    if (layout.isEmpty) uncoded(whyNoCopies(stage))
+    else if (stage.partitions == 1) uncoded("all its rows go to one node")
+    else if (forced == 1) uncoded("--coding 1")
+    else if (layout.get.r == 1) uncoded("its table was loaded with --coding 1")
+    else if (forced > 1) Some(Coding(math.min(forced, layout.get.r), None))
+    else if (!hasMulticast) uncoded("this network has no multicast")
+    else if (!stage.isDeterministic) uncoded("its replicas might differ")
+    else if (prices.isTooSmallToCode(tableBytes.toDouble)) uncoded(Small)
+    else None
+  }
+
+  /** The r at which a stage of this size would occupy the link and the cores least. */
+  def cheapest(layout: Layout, bytes: Double, cpuSeconds: Double, prices: Prices): Coding = {
+    val r = prices.cheapestR(layout.r, layout.theoryLoad(_, keyShares), bytes, cpuSeconds)
+    val why = s"mapping twice would cost more than it saves: ${figures(bytes, cpuSeconds, prices)}"
+    Coding(r, Option.when(r == 1)(why))
+  }
+}
+
+private[spark] object CodingRules {
+  private val Small = "the link would carry its whole table in a moment"
+
+  def figures(bytes: Double, cpuSeconds: Double, prices: Prices): String =
+    f"${bytes / 1e6}%.1f MB for $cpuSeconds%.1f CPU seconds, on a link of " +
+      f"${prices.linkBytesPerSecond * 8e-6}%.0f Mbit/s"
+
+  private def whyNoCopies(stage: Stage) =
+    if (stage.scans.exists(_.snapshot.partFormat.nonEmpty)) {
+      "its input is another job's output, which is not placed for coding"
+    } else "its input is not a table, so only one node has it"
+}

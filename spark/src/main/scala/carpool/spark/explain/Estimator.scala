@@ -1,0 +1,51 @@
+package carpool.spark.explain
+
+import carpool.spark.OneProcess
+import carpool.spark.plan.{Snapshot, Stage}
+
+/**
+ * What a stage would give and take on all its rows.
+ *
+ * @param isRough whether it reads stages that were only sampled
+ */
+private final case class Estimate(bytes: Double, cpuSeconds: Double, isRough: Boolean)
+
+/**
+ * Scales samples up. A stage that maps chunks grows with its tables. A later one may not grow at all
+ * (few groups) or with the square (a join), so its growth is measured, between two sizes of sample.
+ * See journal/explain.md.
+ */
+private final class Estimator(process: OneProcess) {
+  import Estimator._
+
+  private val sample = new Sampling(process, shareOf)
+  private val smaller = new Sampling(process, table => math.pow(shareOf(table), 1.5))
+
+  def of(stage: Stage): Estimate = {
+    val tables = stage.scans.map(_.snapshot)
+    val cpuSeconds = sample.cpuNanosPerByte(stage) * tables.map(_.bytes).sum / 1e9
+    val earlier = stage.inputs ++ stage.fetched.diff(stage.sample.toSeq)
+    val isRough = tablesOf(earlier).exists(table => sample.scale(Seq(table)) > 1)
+    val scale = if (isRough) growth(stage) else sample.scale(tables)
+    Estimate(sample.bytes(stage) * scale, cpuSeconds, isRough)
+  }
+
+  private def growth(stage: Stage): Double = {
+    val largest = Seq(tablesOf(Seq(stage)).maxBy(_.bytes))
+    val scale = sample.scale(largest)
+    val power = math.log(sample.bytes(stage).max(1).toDouble / smaller.bytes(stage).max(1)) /
+      math.log(smaller.scale(largest) / scale)
+    math.pow(scale, if (power.isNaN) 1 else power.max(0).min(2))
+  }
+}
+
+private object Estimator {
+  private val BytesOfATable = 16e6
+  private val LeastChunks = 3.0
+
+  private def shareOf(table: Snapshot): Double =
+    math.min(1, math.max(BytesOfATable / table.bytes, LeastChunks / table.table.chunks.size))
+
+  private def tablesOf(stages: Seq[Stage]) =
+    stages.flatMap(_.lineage).flatMap(_.scans).map(_.snapshot)
+}

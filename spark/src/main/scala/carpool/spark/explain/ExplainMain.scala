@@ -1,0 +1,23 @@
+package carpool.spark.explain
+
+import java.nio.file.{Files, Path}
+
+import scala.jdk.CollectionConverters._
+import scala.util.Using
+
+import carpool.pool.{Forecast, Json, Pool}
+import carpool.spark.{CommandMain, OneProcess}
+
+/** `POOLDIR REQUEST ANSWER`: reads a `Forecast.Request` from one file, and answers in the other. */
+object ExplainMain {
+  def main(args: Array[String]): Unit = CommandMain.run {
+    val request = Json.fromBytes(Files.readAllBytes(Path.of(args(1))), classOf[Forecast.Request])
+    Using.resource(Pool.connect(Path.of(args(0)))) { pool =>
+      Using.resource(new OneProcess(pool)) { process =>
+        val forecaster = new Forecaster(pool, process, request.coding)
+        val answer = new Forecast.Answer(request.jobs.asScala.map(forecaster.of).asJava)
+        Files.write(Path.of(args(2)), Json.toBytes(answer))
+      }
+    }
+  }
+}

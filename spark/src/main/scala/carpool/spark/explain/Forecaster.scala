@@ -1,0 +1,73 @@
+package carpool.spark.explain
+
+import scala.jdk.CollectionConverters._
+import scala.util.control.NonFatal
+
+import carpool.node.MulticastCheck
+import carpool.planner.{Limits, Prices}
+import carpool.pool.{Decisions, Forecast, Job, Pool, UserError}
+import carpool.spark.{Failures, OneProcess}
+import carpool.spark.driver.CodingRules
+import carpool.spark.plan.{JobPlan, Snapshot, Stage}
+
+/**
+ * Plans a job as a driver would, and applies a driver's rules to a sample of it. It speaks for the
+ * pod that stores most tables; the others have the same mix of nodes.
+ *
+ * @param forced the user's r, or 0
+ */
+private final class Forecaster(pool: Pool, process: OneProcess, forced: Int) {
+  private val stored = pool.catalog.tables.asScala.toSeq
+  private val pod =
+    pool.spec.pods.asScala.maxBy(pod => stored.count(_.inPod(pool.spec, pod).isPresent))
+  private val loaded = stored.map(table => table.inPod(pool.spec, pod).orElse(table))
+  private val nodes = pool.spec.nodesOf(pod).asScala.toSeq
+  private val cores = nodes.map(_.cores).sum
+  private val rules = new CodingRules(nodes)
+  private val hasMulticast = new MulticastCheck(pool.spec, pool.secret, null).check()
+  private val prices =
+    new Prices(pool.journal.linkBytesPerSecond.orElse(Double.MinPositiveValue), cores)
+  private val estimator = new Estimator(process)
+
+  def of(job: Job): Forecast =
+    try {
+      if (job.kind == Job.APPLICATION) {
+        throw new UserError("a program's shuffles are known only once it has run")
+      }
+      job.needs.values.asScala.find(pool.journal.job(_).map(_.output).isEmpty).foreach { needed =>
+        throw new UserError(s"it needs the output of $needed, which has not run yet")
+      }
+      val tables = pool.journal.tablesOf(job, loaded.asJava).asScala.toSeq
+      val plan = JobPlan(process.session, job, tables, decide)
+      new Forecast(job.name, null, plan.stages.lineage.init.map(forecast).asJava)
+    } catch { case NonFatal(e) => new Forecast(job.name, Failures.explain(e), java.util.List.of()) }
+
+  private def decide(tables: Seq[Snapshot]) = {
+    val partitions = Limits.partitions(tables.map(_.bulk).maxOption.getOrElse(0L), cores)
+    new Decisions(partitions.toInt, "", JobPlan.segmentsOf(tables))
+  }
+
+  private def forecast(stage: Stage): Forecast.Shuffle = {
+    val estimate = estimator.of(stage)
+    val segments = stage.scans.flatMap(_.snapshot.table.segments.asScala)
+    val layout = segments.flatMap(_.layouts.asScala.headOption).maxByOption(_.r)
+    val tableBytes = stage.scans.map(_.snapshot.bytes).sum
+    val coding = rules
+      .withoutTrial(stage, layout, tableBytes, forced, hasMulticast, prices)
+      .getOrElse(rules.cheapest(layout.get, estimate.bytes, estimate.cpuSeconds, prices))
+    def load(r: Int) = layout.fold(movedShare)(_.theoryLoad(r, rules.keyShares))
+    new Forecast.Shuffle(
+      stage.shortId,
+      s"$stage",
+      layout.filter(_ => coding.r > 1).map(_.family.toString.toLowerCase).orNull,
+      coding.r,
+      coding.uncodedReason.orNull,
+      (estimate.bytes * load(1)).round,
+      (estimate.bytes * load(coding.r)).round,
+      estimate.isRough
+    )
+  }
+
+  /** Of rows that are made, and are wanted, on each node in proportion to its cores. */
+  private def movedShare = 1 - rules.keyShares.values.asScala.map(share => share * share).sum
+}

@@ -1,0 +1,64 @@
+package carpool.spark.explain
+
+import java.nio.file.{Files, Path}
+
+import scala.collection.mutable
+import scala.jdk.CollectionConverters._
+
+import carpool.pool.StoredFile
+import carpool.spark.{OneProcess, Reference}
+import carpool.spark.plan.{Snapshot, Stage}
+import carpool.spark.task.{BlockSource, Sample}
+
+/**
+ * Runs stages as the reference does, but on a few of each table's chunks, and fetches no others.
+ *
+ * @param shareOf how much of a table to take. It takes one chunk at least.
+ */
+private final class Sampling(process: OneProcess, shareOf: Snapshot => Double)
+    extends Reference(
+      process.store.download,
+      Files.createTempDirectory(process.scratch, "sample")
+    ) {
+  private val runs = mutable.Map.empty[String, Seq[(Seq[BlockSource], Sample)]]
+  private var skipped = Set.empty[StoredFile]
+
+  def bytes(stage: Stage): Long = run(stage).map(_._2.outputBytes).sum
+
+  /** For each stored byte of its tables. The fastest input counts, since the first ran cold code. */
+  def cpuNanosPerByte(stage: Stage): Double = run(stage)
+    .collect { case (Seq(Reference.FileSource(path)), sample) =>
+      sample.cpuNanos.toDouble / Files.size(Path.of(path)).max(1)
+    }
+    .minOption
+    .getOrElse(0)
+
+  /** How many times their sample these tables are. */
+  def scale(tables: Seq[Snapshot]): Double =
+    tables.map(_.bytes).sum.max(1).toDouble / tables.flatMap(chunksOf).map(_.bytes).sum.max(1)
+
+  override def chunk(file: StoredFile): BlockSource =
+    if (skipped(file)) Sampling.Skipped else super.chunk(file)
+
+  private def run(last: Stage) = {
+    for (stage <- last.lineage if !runs.contains(stage.id.hex)) {
+      val tables = stage.scans.map(_.snapshot)
+      skipped = tables.flatMap(_.table.chunks.asScala).toSet -- tables.flatMap(chunksOf)
+      runs(stage.id.hex) = shuffle(stage, !_.contains(Sampling.Skipped))
+    }
+    runs(last.id.hex)
+  }
+
+  /** Evenly spread, since a table's rows are often in order of time. */
+  private def chunksOf(table: Snapshot): Seq[StoredFile] = {
+    val all = table.table.chunks.asScala.toIndexedSeq
+    val count = (all.size * shareOf(table)).round.max(1).min(all.size)
+    (0L until count).map(i => all(((2 * i + 1) * all.size / (2 * count)).toInt))
+  }
+}
+
+private object Sampling {
+  private case object Skipped extends BlockSource {
+    override def open() = throw new IllegalStateException("this chunk is not in the sample")
+  }
+}
