@@ -13,11 +13,13 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [The exchange: who knows what](exchange.md)
 - [A shuffle of twice the memory](depth.md)
 - [What a small stage costs, and what slowness costs](fixed-costs.md)
+- [Predicting a job's shuffles](explain.md)
 - [Fingerprints](fingerprints.md)
 - [The JVMs' flags, and the warm-up](jvm-and-warm-up.md)
 - [The launcher](launcher.md)
 - [Keeping the link to holders of the pool secret](link-security.md)
 - [Loading](load.md)
+- [Night files: dependencies, history, and jobs that kill drivers](nights.md)
 - [Writing the output files](output-files.md)
 - [Pods at work: the leader, and executors that nodes share](pods.md)
 - [The planner](planner.md)
@@ -28,6 +30,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [Two cores](small-hosts.md)
 - [A stable sort](stable-sort.md)
 - [The store and the daemon](store.md)
+- [Streaming jobs](streaming.md)
 - [The output's second copy](twins.md)
 - [A window operator in generated code](window-operator.md)
 - [ZooKeeper: what it doesn't give, and what we added](zookeeper.md)

@@ -2,6 +2,7 @@ package carpool.cli;
 
 import carpool.cli.host.LocalPool;
 import carpool.cli.job.Lookup;
+import carpool.cli.job.Programs;
 import carpool.cli.job.Shipping;
 import carpool.cli.report.Explanation;
 import carpool.exchange.Folders;
@@ -62,7 +63,7 @@ final class ExplainCommand extends PoolCommand {
                   .map(new Lookup(pool.journal())::job)
                   .map(JobRecord::job)
                   .toList()
-              : shipping.ship(choice.read(paths));
+              : shipping.ship(choice.read(paths, Programs.PLAIN));
       Optional<Forecast.Answer> answer = ask(local, new Forecast.Request(jobs, coding.r()));
       if (answer.isEmpty()) {
         return ExitCode.SOFTWARE;

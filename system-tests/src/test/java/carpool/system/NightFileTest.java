@@ -1,6 +1,7 @@
 package carpool.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import carpool.system.harness.Meanwhile;
 import carpool.system.harness.Outcome;
@@ -91,6 +92,19 @@ class NightFileTest {
         jobs.innocent.sql = "SELECT count(*) AS scans FROM parcels"
         """)
         .failsSaying("1 of 2 jobs failed", "deadly failed: 3 drivers ended while they planned it");
+  }
+
+  @Test
+  void explainPredictsEachShuffleAndSaysWhyOneIsUncoded() {
+    Path job = pool.job("buckets", Parcels.job("parcels"));
+    JsonNode shuffles =
+        pool.carpool("explain", "--json", "--coding", 2, job).json().at("/jobs/0/shuffles");
+    long measured = pool.run(2, job).figure("shuffle_bytes");
+
+    assertThat(shuffles.findValuesAsText("coding")).containsExactly("2", "1");
+    assertThat(shuffles.at("/0/predicted_bytes").asLong())
+        .isCloseTo(measured, withinPercentage(20));
+    assertThat(shuffles.at("/1/uncoded_reason").asText()).contains("not a table");
   }
 
   private Outcome run(String night) {

@@ -65,12 +65,17 @@ private final class JobPlanner(cluster: Cluster) {
       Future.sequence(checks).map(_.forall(identity))
     }
 
-  /** Blocks. Are the jobs that it needs complete, and all its tables as they were? */
-  def inputsAreUnchanged(job: Job, decisions: Decisions): Boolean =
+  /**
+   * Blocks. Are the jobs that it needs complete, and their outputs as they were?
+   *
+   * @param loadedToo whether to ask the same of its other tables
+   */
+  def inputsAreUnchanged(job: Job, decisions: Decisions, loadedToo: Boolean): Boolean =
     job.needs.values.asScala.forall(journal.job(_).get.state == JobRecord.State.COMPLETE) && {
       val now = journal.tablesOf(job, cluster.pool.catalog.tables).asScala
       // A program may itself have changed the other tables that it read.
-      def matters(table: String) = job.kind != Job.APPLICATION || job.needs.containsKey(table)
+      def matters(table: String) =
+        job.needs.containsKey(table) || loadedToo && job.kind != Job.APPLICATION
       decisions.tableSegments.asScala.view.filterKeys(matters).forall { case (name, ids) =>
         now.exists(table => table.name == name && table.segments.asScala.map(_.id) == ids.asScala)
       }

@@ -115,8 +115,9 @@ private final class Submission(
   private def commit(decisions: Decisions, charged: JobRecord => JobRecord)(
       withResult: JobRecord => JobRecord
   ): Future[Unit] = write { now =>
-    val mayBeStale = now.night != night.id || !now.job.needs.isEmpty
-    if (!mayBeStale || planner.inputsAreUnchanged(now.job, decisions)) {
+    val isTakenOver = now.night != night.id
+    val mayBeStale = isTakenOver || !now.job.needs.isEmpty
+    if (!mayBeStale || planner.inputsAreUnchanged(now.job, decisions, loadedToo = isTakenOver)) {
       withResult(ended(charged(now), decisions, State.COMPLETE))
     } else if (now.job.needs.isEmpty) charged(now).withState(State.QUEUED)
     else charged(now).withState(State.QUEUED).withPosting(Posting.NONE)

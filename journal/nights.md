@@ -1,0 +1,34 @@
+# Night files
+
+## One job's output as another's table
+
+| Option | Bytes on the link, for an output of size S |
+|---|---|
+| Load it as a table, r times over | S for the multicast, all columns, and then a coded shuffle of the columns used |
+| **Read the parts where they lie** | An uncoded shuffle of the columns used: under S, and nothing for a filter or a small aggregate |
+
+Placing costs about what one uncoded shuffle of everything does, so it pays only from the second large reader on. This is reasoning; only the
+second option was built. In `night/night.toml` a job that aggregates the 10M rows of `23_dedupe_scans` shuffled 61 kB.
+
+Such a table is named by its files' digests and not by the job's fingerprint. So a job that isn't deterministic can't pass off new rows as old,
+and one that is run again with the same result doesn't rerun its dependents.
+
+## Who waits
+
+The leader simply doesn't post a job until its needs are complete (`Gate`), so there is no new state, and a new leader misses nothing. A second
+night can resubmit a needed job after its dependent has started. So the dependent's commit checks again that its needs are complete with the
+same outputs, and otherwise goes back to the gate. Needs must be of the same night: across nights, two files could wait for each other.
+
+## History
+
+The journal has one record under each name. A driver could write a summary when a night ends, but a night has no single end: another may take
+over its jobs, or no driver may be up. So the submission that overwrites a record files it under its night, in the same transaction, and drops
+the oldest nights. `cancel` is a client's transaction for the same reason: it needs no driver, and a commit that races it is refused.
+
+## A job that kills its driver
+
+`SELECT size(array_repeat(1, 2000000000))` is folded while it is planned. The driver runs out of memory and exits, and its successor finds the
+same job in the journal. Catching the error is no cure: any other thread may have been the one to fail. Planning in a child process would cost
+every night a JVM's start. So a driver marks the jobs that it is planning, for two small writes a night; a successor plans the marked ones one at
+a time; and the third death fails the job. In `NightFileTest` that took 33 s, and the night's other job completed. A job that kills drivers
+later, while it runs, is not caught by this.

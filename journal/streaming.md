@@ -1,0 +1,48 @@
+# Streaming jobs
+
+## The problem
+
+A mapper is someone else's process. Coding needs r runs of it to agree byte for byte, and its counters, its stderr and its children all
+happen r times.
+
+## A plan like any other
+
+`StreamPlan` builds a physical plan: scan, `PipeExec`, sort, exchange, sort, `PipeExec`. So cutting, fingerprints, coding, recovery, twins and
+the reference came for nothing. Spark's `RDD.pipe` was not tried: it works on strings, and would lose bytes that are not UTF-8.
+
+Lines are sorted by key and value **before** they are routed, so a mapper that ends in `shuf` is still coded. `PYTHONHASHSEED=0` covers the
+commonest way for a set's order to reach a line's content.
+
+1M lines of `raw_scans`, `--coding 4`, one run each:
+
+| Nodes | Job | Uncoded | Shuffled | Gain | Output copies |
+|---|---|---|---|---|---|
+| 2, 10, 3 (grid, 192 chunks) | `note_terms` | 19.1 MB | 5.0 MB | 3.83 | 0.6 MB |
+| | `shipment_routes` | 19.1 MB | 5.0 MB | 3.85 | 3.6 MB |
+| 0, 5, 0 (complete, 15 chunks) | `note_terms` | 9.9 MB | 0.64 MB | 15.5 | 0.5 MB |
+| | `shipment_routes` | 13.4 MB | 0.86 MB | 15.6 | 3.5 MB |
+
+On five nodes most of the gain is locality: four of them map every chunk. Even gzipped, the copy of `shipment_routes`' output is most of the size
+of its coded shuffle, which is why parts are kept gzipped and `get` unpacks them. The JDK's gzip needs no library in the client.
+
+## Counters
+
+| Option | |
+|---|---|
+| Send them with each task's result, and keep one for each input | A new driver reuses map outputs (P5) and would lack their counts, unless those were stored and checked too |
+| **Rows with no key, among the lines** | Accepted, reused and delivered exactly once, by the machinery that does that for lines |
+
+The price: a counter that differs between runs makes the replicas differ. The result is still right, and the report says so. Stderr has
+times in it far too often for that, so it goes with the task's result, and a lost driver loses a few lines of log.
+
+## Pipes
+
+The task's thread writes stdin, and two others drain stdout to a file and stderr to a bounded tail. The lines are read back only after exit
+status 0. That gives up overlap within a task, but a sort follows a mapper anyway, and no Spark iterator is ever touched by two threads.
+Handing the script the file itself would spare a thread, but `> /dev/stdout` would truncate it.
+
+## Ending scripts
+
+An executor can be killed with SIGKILL, so it can't be relied on to clean up. `setpriv --pdeathsig` reaches only the direct child. So each
+script gets a process group, and a guard: `read _; kill -KILL -- -GROUP`, whose stdin is a pipe from the executor. The price is one more
+process for each run, and that pausing a node's group doesn't pause its scripts; they stop at their next full pipe.
