@@ -1,0 +1,25 @@
+# Predicting a job's shuffles
+
+## The problem
+
+A plan doesn't say how many bytes a stage will give: that depends on filters, on compression and, for a streaming job, on someone's script.
+A driver learns it by mapping two chunks, but it can try a later stage only after the earlier ones have really run.
+
+## What `explain` does
+
+It runs the job in its own process, as the reference does, on about 16 MB of each table's chunks. It then applies the driver's own
+`CodingRules`, with the link rate that a driver last gauged. So it needs no driver, and takes no core from a running night.
+
+Predicted over measured bytes, for the night at 10M rows on 2, 10, 3 nodes with `--coding 4 --no-share`, and shuffles where either is over 1 MB:
+
+| Stages | Scaling | Shuffles | Least | Median | Most |
+|---|---|---|---|---|---|
+| That map tables, all 43 jobs | By the tables' bytes | 48 | 0.81 | 0.95 | 0.98 |
+| Later ones | As their largest input | 20 | 0.25 | 4.71 | 8.15 |
+| Later ones | **By their growth between two sizes of sample** | 17 | 0.51 | 1.97 | 6.84 |
+
+The first guess for later stages was wrong both ways: an aggregate stops growing, and a join of two samples has too few rows. Growth between
+two samples sees some of both, but not an aggregate that levels off only beyond the sample. Those figures are therefore marked as rough. They
+are a small part of a night's bytes.
+
+Three jobs took 29 s on a busy machine, and all 43 took 140 s before the second sample was added.
