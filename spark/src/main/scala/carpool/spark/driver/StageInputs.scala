@@ -39,7 +39,8 @@ private final class StageInputs(
   }
 
   val bound: Stage.Bound = stage.bind(new Binder {
-    override def chunk(file: StoredFile) = ChunkSource(planned(file).file)
+    // A file that was shipped with the job is no table's.
+    override def chunk(file: StoredFile) = ChunkSource(planned.get(file).fold(file)(_.file))
     override def partition(from: Stage, partition: Int) =
       PartitionSource(earlier(from).`sealed`(partition))
     override def fetch(from: Stage) = fetched(from)
