@@ -9,6 +9,11 @@
   <artifactId>carpool-system-tests</artifactId>
   <description>Real processes and real faults, through the command line.</description>
 
+  <properties>
+    <!-- The one that Spark brings. -->
+    <hadoop.version>3.4.2</hadoop.version>
+  </properties>
+
   <!-- No module of ours: these tests know only what ./carpool prints and writes. -->
   <dependencies>
     <dependency>
@@ -20,6 +25,18 @@
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.hadoop</groupId>
+      <artifactId>hadoop-client-minicluster</artifactId>
+      <version>${hadoop.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.hadoop</groupId>
+      <artifactId>hadoop-client-api</artifactId>
+      <version>${hadoop.version}</version>
       <scope>test</scope>
     </dependency>
   </dependencies>

@@ -33,7 +33,17 @@ final class Child {
   /** Runs one of the spark module's programs, whose classes the command line does not load. */
   static int runSpark(String mainClass, List<String> arguments)
       throws IOException, InterruptedException {
-    int status = run(Jvm.installed().spark(mainClass, SPARK_HEAP_BYTES, arguments));
+    return runSpark(Jvm.installed().spark(mainClass, SPARK_HEAP_BYTES, arguments));
+  }
+
+  /** The same, with the user's settings and jars for Hadoop's file systems. */
+  static int runWithHadoop(String mainClass, List<String> arguments)
+      throws IOException, InterruptedException {
+    return runSpark(Jvm.installed().withHadoop().spark(mainClass, SPARK_HEAP_BYTES, arguments));
+  }
+
+  private static int runSpark(List<String> command) throws IOException, InterruptedException {
+    int status = run(command);
     if (status != ExitCode.OK && status != ExitCode.SOFTWARE) {
       // Ended by a signal, or by Spark itself: either way it has said nothing.
       System.err.printf(

@@ -5,9 +5,10 @@ import carpool.cli.plan.PlannedTables;
 import carpool.cli.plan.PlannedTables.Storage;
 import carpool.pool.Names;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
@@ -26,7 +27,8 @@ import picocli.CommandLine.Parameters;
       "  carpool load scans data/scans",
       "  carpool load --format csv --schema 'id BIGINT, city STRING' depots depots.csv",
       "  carpool load --pods 0,1 audits data/audits",
-      "  carpool load --append scans data/today"
+      "  carpool load --append scans data/scans/day=2026-03-08",
+      "  carpool load scans hdfs://namenode:8020/logs/scans"
     })
 final class LoadCommand extends PoolCommand {
   private enum Format {
@@ -46,16 +48,24 @@ final class LoadCommand extends PoolCommand {
   @Option(
       names = "--format",
       paramLabel = "FORMAT",
-      description = "${COMPLETION-CANDIDATES}. Default: parquet.")
-  private Format format = Format.parquet;
+      description = "${COMPLETION-CANDIDATES}. Default: by the files' names, or else parquet.")
+  private Format format;
+
+  @Option(
+      names = "--option",
+      paramLabel = "KEY=VALUE",
+      description = "An option of Spark's reader, such as sep=';', header=false or multiLine=true.")
+  private Map<String, String> options = new LinkedHashMap<>();
 
   @Option(
       names = "--schema",
       paramLabel = "DDL",
-      description = "The columns, for files that do not name them.")
+      description = "The columns. Default: inferred from the files; with --append, the table's.")
   private String schema;
 
-  @Option(names = "--append", description = "Add these rows to the table.")
+  @Option(
+      names = "--append",
+      description = "Add these rows to the table. Files in key=value folders are added only once.")
   private boolean append;
 
   @Option(
@@ -71,21 +81,29 @@ final class LoadCommand extends PoolCommand {
   @Parameters(index = "0", paramLabel = "TABLE", description = "The name that jobs know it by.")
   private String table;
 
-  @Parameters(index = "1", paramLabel = "PATH", description = "A file, or a folder of files.")
+  @Parameters(
+      index = "1",
+      paramLabel = "PATH",
+      description =
+          "A file, a folder or a glob, here or in a Hadoop file system. See docs/tables.md.")
   private String path;
 
   @Override
   int run(LocalPool local) throws IOException, InterruptedException {
     String name = Names.table(table);
     requireRunning(local);
-    String source = path.contains("://") ? path : Path.of(path).toAbsolutePath().toString();
+    String source = Location.toHadoop(path);
     var arguments = new ArrayList<>(List.of(local.dir().toString(), name, source));
     Optional<Storage> planned = PlannedTables.of(local.dir(), name);
     int copies = coding.r() > 0 ? coding.r() : planned.map(Storage::copies).orElse(0);
     // More rows go where the rest of the table is.
     List<Integer> where =
         append || !pods.isEmpty() ? pods : planned.map(Storage::pods).orElse(pods);
-    arguments.addAll(List.of("--coding", Integer.toString(copies), "--format", format.name()));
+    arguments.addAll(List.of("--coding", Integer.toString(copies)));
+    if (format != null) {
+      arguments.addAll(List.of("--format", format.name()));
+    }
+    options.forEach((key, value) -> arguments.addAll(List.of("--option", key + "=" + value)));
     if (schema != null) {
       arguments.addAll(List.of("--schema", schema));
     }
@@ -96,6 +114,6 @@ final class LoadCommand extends PoolCommand {
       arguments.add("--pods");
       arguments.add(where.stream().map(String::valueOf).collect(Collectors.joining(",")));
     }
-    return Child.runSpark("carpool.spark.load.LoadMain", arguments);
+    return Child.runWithHadoop("carpool.spark.load.LoadMain", arguments);
   }
 }

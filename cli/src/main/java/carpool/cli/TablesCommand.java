@@ -1,7 +1,7 @@
 package carpool.cli;
 
 import carpool.cli.host.LocalPool;
-import carpool.cli.report.SegmentList;
+import carpool.cli.report.TableDescription;
 import carpool.cli.text.TextTable;
 import carpool.cli.text.Units;
 import carpool.pool.Json;
@@ -19,14 +19,14 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "tables",
-    description = "List the tables that are stored, or the loads of one.",
+    description = "List the tables that are stored, or describe one.",
     footerHeading = "%nExample:%n",
     footer = "  carpool tables scans")
 final class TablesCommand extends PoolCommand {
   @Parameters(
       arity = "0..1",
       paramLabel = "TABLE",
-      description = "List its segments: one for each load or append.")
+      description = "Show its columns, and its segments: one for each load or append.")
   private String name;
 
   @Option(names = "--json", description = "For programs.")
@@ -54,8 +54,8 @@ final class TablesCommand extends PoolCommand {
   int run(LocalPool local) {
     try (Pool pool = connect(local)) {
       if (name != null) {
-        SegmentList segments = SegmentList.of(find(pool, name), pool.spec());
-        System.out.print(json ? Json.pretty(segments) + "\n" : segments.toText());
+        TableDescription table = TableDescription.of(find(pool, name), pool.spec());
+        System.out.print(json ? Json.pretty(table) + "\n" : table.toText());
         return ExitCode.OK;
       }
       List<Summary> tables =

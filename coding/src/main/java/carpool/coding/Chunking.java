@@ -49,7 +49,7 @@ public final class Chunking {
             && bytes / batches.size() >= 2 * controlBytes(nodes);
     List<Batch> chunks =
         fillsEveryBatch
-            ? divide(batches, bytes, nodes)
+            ? divide(batches, bytes, wantedChunkBytes(batches.size(), bytes, nodes))
             : sample(batches, fewChunks(rows, bytes, nodes), random);
     Collections.shuffle(chunks, random);
     return toRows(chunks, rows);
@@ -114,8 +114,7 @@ public final class Chunking {
     return (long) CONTROL_BYTES_PER_CHUNK_AND_NODE * nodes;
   }
 
-  private static List<Batch> divide(List<Batch> batches, long bytes, int nodes) {
-    long wantedBytes = wantedChunkBytes(batches.size(), bytes, nodes);
+  static List<Batch> divide(List<Batch> batches, long bytes, long wantedBytes) {
     List<Batch> chunks = new ArrayList<>();
     for (Batch batch : batches) {
       double batchBytes = batch.share() * bytes;
@@ -126,7 +125,7 @@ public final class Chunking {
     return chunks;
   }
 
-  private static long wantedChunkBytes(int batches, long bytes, int nodes) {
+  static long wantedChunkBytes(int batches, long bytes, int nodes) {
     int wanted = Math.max(CHUNKS_PER_BATCH * batches, CHUNKS_PER_NODE * nodes);
     return Math.max(SMALL_CHUNK_BYTES, bytes / wanted);
   }
@@ -138,7 +137,7 @@ public final class Chunking {
   }
 
   /** Systematic sampling: each batch's expected number of chunks is its share of them. */
-  private static List<Batch> sample(List<Batch> batches, int count, Random random) {
+  static List<Batch> sample(List<Batch> batches, int count, Random random) {
     List<Batch> scattered = new ArrayList<>(batches);
     Collections.shuffle(scattered, random);
     List<Batch> chunks = new ArrayList<>();
@@ -153,7 +152,7 @@ public final class Chunking {
   }
 
   /** Rounds the boundaries, not the sizes, so that errors do not add up. */
-  private static List<Cut> toRows(List<Batch> chunks, long rows) {
+  static List<Cut> toRows(List<Batch> chunks, long rows) {
     List<Cut> cuts = new ArrayList<>();
     double reached = 0;
     long start = 0;

@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * The command lines of Carpool's processes. An operator's flags, from {@code CARPOOL_DAEMON_OPTS},
@@ -23,13 +24,19 @@ import java.util.Map;
 public final class Jvm {
   private final Path home;
   private final Map<String, String> environment;
+  private final List<String> moreClasses;
 
   /**
    * @param home the folder that holds {@code lib/}
    */
   public Jvm(Path home, Map<String, String> environment) {
+    this(home, environment, List.of());
+  }
+
+  private Jvm(Path home, Map<String, String> environment, List<String> moreClasses) {
     this.home = home.toAbsolutePath();
     this.environment = environment;
+    this.moreClasses = moreClasses;
   }
 
   /** For the build that this process was started from. */
@@ -39,6 +46,19 @@ public final class Jvm {
       throw new UserError("carpool.home is not set: start Carpool through ./carpool");
     }
     return new Jvm(Path.of(home), System.getenv());
+  }
+
+  /**
+   * For processes that see {@code HADOOP_CONF_DIR} and {@code CARPOOL_CLASSPATH}. These come last,
+   * so that they replace none of our classes and the class archive still fits.
+   */
+  public Jvm withHadoop() {
+    String settings = environment.getOrDefault("HADOOP_CONF_DIR", "");
+    if (!settings.isEmpty() && !Files.isDirectory(Path.of(settings))) {
+      throw new UserError("HADOOP_CONF_DIR is " + settings + ", which is not a folder");
+    }
+    Stream<String> more = Stream.of(settings, environment.getOrDefault("CARPOOL_CLASSPATH", ""));
+    return new Jvm(home, environment, more.filter(entry -> !entry.isEmpty()).toList());
   }
 
   /** Sized so that hundreds fit on a host. C2 stays on, for its AES-GCM intrinsics. */
@@ -209,7 +229,9 @@ public final class Jvm {
     Arrays.stream(environment.getOrDefault("CARPOOL_" + role + "_OPTS", "").split("\\s+"))
         .filter(flag -> !flag.isEmpty())
         .forEach(command::add);
-    command.addAll(List.of("-cp", home.resolve("lib").resolve(library) + "/*", mainClass));
+    List<String> classes = new ArrayList<>(moreClasses);
+    classes.add(0, home.resolve("lib").resolve(library) + "/*");
+    command.addAll(List.of("-cp", String.join(":", classes), mainClass));
     command.addAll(arguments);
     return command;
   }

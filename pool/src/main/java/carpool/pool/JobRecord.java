@@ -71,6 +71,19 @@ public record JobRecord(
     return edited(draft -> draft.job = job);
   }
 
+  /**
+   * @throws UserError unless the job is complete
+   */
+  public Output completeOutput() {
+    return switch (state) {
+      case COMPLETE -> output;
+      case FAILED ->
+          throw new UserError(job.name() + " has no output, because it failed: " + error);
+      case QUEUED, RUNNING ->
+          throw new UserError(job.name() + " has not finished. `carpool run` waits for it.");
+    };
+  }
+
   public JobRecord withNight(String night) {
     return edited(draft -> draft.night = night);
   }

@@ -18,13 +18,15 @@ import java.util.stream.IntStream;
  *
  * @param chunks with only those holders that are in no layout
  * @param places by layout, then by chunk
+ * @param folders null in what an earlier release wrote
  */
 record PackedSegment(
     String id,
     List<Layout> layouts,
     List<StoredFile> chunks,
     List<int[][]> places,
-    long loadedAtMillis) {
+    long loadedAtMillis,
+    List<PartitionFolder> folders) {
   static PackedSegment of(Segment segment) {
     Set<Integer> placed = new HashSet<>();
     List<int[][]> places = new ArrayList<>();
@@ -41,7 +43,12 @@ record PackedSegment(
             .map(c -> c.withHolders(c.holders().stream().filter(n -> !placed.contains(n)).toList()))
             .toList();
     return new PackedSegment(
-        segment.id(), segment.layouts(), chunks, places, segment.loadedAtMillis());
+        segment.id(),
+        segment.layouts(),
+        chunks,
+        places,
+        segment.loadedAtMillis(),
+        segment.folders());
   }
 
   /** Jackson reports whatever this throws as malformed input. */
@@ -57,7 +64,8 @@ record PackedSegment(
       }
       whole.add(chunks.get(chunk).withHolders(holders));
     }
-    return new Segment(id, layouts, whole, loadedAtMillis);
+    return new Segment(
+        id, layouts, whole, loadedAtMillis, Objects.requireNonNullElse(folders, List.of()));
   }
 
   private static int[] places(StoredFile chunk, Map<Integer, Integer> placeOf) {

@@ -15,10 +15,16 @@ import java.util.Optional;
  *     output is read as a table: its chunks are then its part files.
  * @param chunks each with its holders in all pods, which are kept sorted
  * @param loadedAtMillis by the loader's clock; 0 if that is not known
+ * @param folders that all its rows came from, in order; none if the source had no partition folders
  */
 public record Segment(
-    String id, List<Layout> layouts, List<StoredFile> chunks, long loadedAtMillis) {
+    String id,
+    List<Layout> layouts,
+    List<StoredFile> chunks,
+    long loadedAtMillis,
+    List<PartitionFolder> folders) {
   public Segment {
+    folders = List.copyOf(folders);
     layouts = List.copyOf(layouts);
     chunks =
         chunks.stream()
@@ -27,7 +33,7 @@ public record Segment(
   }
 
   public Segment(String id, List<Layout> layouts, List<StoredFile> chunks) {
-    this(id, layouts, chunks, 0);
+    this(id, layouts, chunks, 0, List.of());
   }
 
   /** For one pod. */
@@ -50,11 +56,11 @@ public record Segment(
   }
 
   public Segment withChunks(List<StoredFile> newChunks) {
-    return new Segment(id, layouts, newChunks, loadedAtMillis);
+    return new Segment(id, layouts, newChunks, loadedAtMillis, folders);
   }
 
   public Segment withLayouts(List<Layout> newLayouts) {
-    return new Segment(id, newLayouts, chunks, loadedAtMillis);
+    return new Segment(id, newLayouts, chunks, loadedAtMillis, folders);
   }
 
   /** See {@link Table#inPod}. */
@@ -66,7 +72,8 @@ public record Segment(
                     id,
                     List.of(layout),
                     chunks.stream().map(c -> c.inPod(pool, pod)).toList(),
-                    loadedAtMillis))
+                    loadedAtMillis,
+                    folders))
         .filter(view -> view.chunks.stream().noneMatch(chunk -> chunk.holders().isEmpty()));
   }
 

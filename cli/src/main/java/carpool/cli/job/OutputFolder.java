@@ -1,6 +1,7 @@
 package carpool.cli.job;
 
 import carpool.cli.host.Folders;
+import carpool.node.PackedText;
 import carpool.pool.ApplicationSpec;
 import carpool.pool.UserError;
 import java.io.Closeable;
@@ -10,9 +11,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.UUID;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.zip.GZIPInputStream;
 
 /**
  * A folder that gets all of a job's part files or none. They are written to a hidden draft, and
@@ -20,7 +18,6 @@ import java.util.zip.GZIPInputStream;
  */
 public final class OutputFolder implements Closeable {
   private static final String PART_PREFIX = "part-";
-  private static final Pattern PACKED_TEXT = Pattern.compile("(part-[0-9]+)[.]gz");
 
   private final Path target;
   private final Path draft;
@@ -79,12 +76,10 @@ public final class OutputFolder implements Closeable {
     Folders.delete(draft);
   }
 
-  /** A streaming job's parts are kept and sent gzipped, and the user gets plain text. */
   private static void unpackIfText(Path part) throws IOException {
-    Matcher packed = PACKED_TEXT.matcher(part.getFileName().toString());
-    if (packed.matches()) {
-      try (InputStream text = new GZIPInputStream(Files.newInputStream(part), 1 << 16)) {
-        Files.copy(text, part.resolveSibling(packed.group(1)));
+    if (PackedText.isPacked(part)) {
+      try (InputStream text = PackedText.open(part)) {
+        Files.copy(text, part.resolveSibling(PackedText.plainName(part.getFileName().toString())));
       }
       Files.delete(part);
     }

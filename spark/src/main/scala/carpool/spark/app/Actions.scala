@@ -3,7 +3,6 @@ package carpool.spark.app
 import java.io.ByteArrayInputStream
 import java.util.concurrent.atomic.AtomicLong
 
-import scala.jdk.CollectionConverters._
 import scala.util.Using
 
 import carpool.link.Digest
@@ -54,7 +53,7 @@ private final class Actions(host: HostLine, shipper: Shipper) extends Internals.
   def bind(stage: Stage): Stage.Bound = stage.bind(new Binder {
     private val earlier = stage.inputs.map(input => input.id -> shipped(input)).toMap
     private val tables =
-      stage.scans.flatMap(s => s.snapshot.table.chunks.asScala.map(_ -> s.snapshot)).toMap
+      stage.scans.flatMap(s => s.snapshot.chunks.map(_ -> s.snapshot)).toMap
 
     override def chunk(file: StoredFile): BlockSource = new Wanted.Chunk(tables(file), file)
 

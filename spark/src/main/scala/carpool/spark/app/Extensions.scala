@@ -1,7 +1,7 @@
 package carpool.spark.app
 
 import carpool.spark.Settings
-import carpool.spark.plan.{DistinctsInQueryOrder, StoredTable}
+import carpool.spark.plan.{DistinctsInQueryOrder, PruneFolders, StoredTable}
 import org.apache.spark.sql.{SparkSession, SparkSessionExtensions}
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.catalyst.rules.Rule
@@ -50,7 +50,7 @@ private object Extensions {
     (Settings.Sql -- Free).foreach { case (key, value) => session.conf.set(key, value) }
     val experimental = session.experimental
     if (!experimental.extraOptimizations.contains(DistinctsInQueryOrder)) {
-      experimental.extraOptimizations :+= DistinctsInQueryOrder
+      experimental.extraOptimizations ++= Seq(DistinctsInQueryOrder, PruneFolders)
     }
     Application.current.fileTables.substitute(plan)
   }

@@ -7,7 +7,7 @@ import scala.collection.mutable
 import carpool.exchange.Folders
 import carpool.link.Digest
 import carpool.pool.StoredFile
-import carpool.spark.load.Source
+import carpool.spark.load.{Origin, SourceFinder}
 import carpool.spark.output.ParquetPart
 import org.apache.spark.paths.SparkPath
 import org.apache.spark.sql.{classic, DataFrame, Row, SaveMode, SparkSession}
@@ -43,7 +43,7 @@ private final class Writes(application: Application) {
     withCopies(parts) { folder =>
       application.tables.save(
         table,
-        Locally(Source.open(session, s"$folder", "parquet", None)),
+        Locally(new SourceFinder(session, Origin(s"$folder", Some("parquet"))).find(None)),
         append
       )
     }

@@ -42,7 +42,7 @@ private final class Submission(
 
   /** The earlier output is committed again, as it is in the journal by now. */
   def keepOutput(plan: JobPlan): Future[Unit] = commit(plan.decisions, identity) { now =>
-    val maps = plan.stages.lineage.flatMap(_.scans).map(_.snapshot.table.chunks.size.toLong).sum
+    val maps = plan.stages.lineage.flatMap(_.scans).map(_.snapshot.chunks.size.toLong).sum
     val note = "nothing has changed since its last run, so its output stands (see --again)"
     now
       .withFigures(Accounts.allReused(maps))

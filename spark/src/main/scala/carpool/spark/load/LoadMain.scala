@@ -9,6 +9,7 @@ import org.slf4j.LoggerFactory
 
 import carpool.pool.Pool
 import carpool.spark.CommandMain
+import carpool.spark.hadoop.FileSystems
 
 /** `carpool load`. It runs in the client, and uses Spark only for its file readers. */
 object LoadMain {
@@ -31,13 +32,13 @@ object LoadMain {
         .min(runtime.availableProcessors)
         .min(MaxThreads)
     val workers = use(new Workers(threads.max(1)))
-    val progress = use(new Progress(Option(System.console).map(_ => System.err)))
-    progress.show(s"${request.table}: reading ${request.path}")
+    val progress = use(Progress.onTerminal())
+    progress.show(s"${request.table}: reading ${ReadErrors.shown(request.path)}")
 
     // Spark takes seconds to start, and the pool can answer meanwhile.
     val spark = CompletableFuture.supplyAsync(() => localSpark(workers.threads))
     val load = new TableLoad(request, use(Pool.connect(request.poolDir)), workers, progress)
-    load.run(Source.open(spark.join(), request.path, request.format, request.schema))
+    load.runOn(new SourceFinder(spark.join(), request.origin))
   }.get
 
   private[load] def localSpark(threads: Int): SparkSession = SparkSession
@@ -50,5 +51,6 @@ object LoadMain {
     // Even local Spark listens on ports, which the host's other users must not be able to use.
     .config("spark.authenticate", true)
     .config("spark.sql.session.timeZone", "UTC")
+    .config(FileSystems.Settings.map { case (key, value) => s"spark.hadoop.$key" -> value })
     .getOrCreate()
 }

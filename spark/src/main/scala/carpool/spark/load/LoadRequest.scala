@@ -8,6 +8,8 @@ import carpool.pool.UserError
  * What `carpool load` was asked to do.
  *
  * @param coding the r to store the table for, or `None` to choose one
+ * @param format or `None` to go by the files' names
+ * @param options of Spark's reader for that format
  * @param schema columns as DDL, or `None` to take them from the files
  * @param pods those to store it in, or `None` for all that have room
  * @param segmentPrefix lets the caller know the new segment again by its id
@@ -17,16 +19,20 @@ final case class LoadRequest(
     table: String,
     path: String,
     coding: Option[Int] = None,
-    format: String = "parquet",
+    format: Option[String] = None,
+    options: Map[String, String] = Map.empty,
     schema: Option[String] = None,
     append: Boolean = false,
     segmentPrefix: String = "",
     pods: Option[Seq[Int]] = None
-)
+) {
+  def origin: Origin = Origin(path, format, schema, options)
+}
 
 object LoadRequest {
   private val Usage =
-    "usage: POOLDIR TABLE PATH [--coding N] [--format F] [--schema DDL] [--append] [--pods K,L]"
+    "usage: POOLDIR TABLE PATH [--coding N] [--format F] [--option K=V]... " +
+      "[--schema DDL] [--append] [--pods K,L]"
 
   /** `--coding 0` means auto. */
   def parse(args: List[String]): LoadRequest = args match {
@@ -40,7 +46,9 @@ object LoadRequest {
       case Nil => request
       case "--coding" :: r :: rest if r.toIntOption.exists(_ >= 0) =>
         withOptions(request.copy(coding = r.toIntOption.filter(_ > 0)), rest)
-      case "--format" :: format :: rest => withOptions(request.copy(format = format), rest)
+      case "--format" :: format :: rest => withOptions(request.copy(format = Some(format)), rest)
+      case "--option" :: s"$key=$value" :: rest =>
+        withOptions(request.copy(options = request.options + (key -> value)), rest)
       case "--schema" :: ddl :: rest => withOptions(request.copy(schema = Some(ddl)), rest)
       case "--pods" :: pods :: rest if pods.split(",").forall(_.toIntOption.isDefined) =>
         withOptions(request.copy(pods = Some(pods.split(",").toSeq.map(_.toInt))), rest)

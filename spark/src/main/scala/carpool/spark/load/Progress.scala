@@ -18,3 +18,7 @@ final class Progress(terminal: Option[PrintStream]) extends AutoCloseable {
     closed = true
   }
 }
+
+object Progress {
+  def onTerminal(): Progress = new Progress(Option(System.console).map(_ => System.err))
+}

@@ -7,7 +7,7 @@ import org.apache.spark.SparkThrowable
 import carpool.pool.UserError
 
 /** Turns the deep failures of Spark's readers into one line that names the file. */
-private[load] object ReadErrors {
+private[spark] object ReadErrors {
   private val MaxQuotedChars = 200
 
   def unreadable(file: String, failure: Throwable): UserError = new UserError(
@@ -15,10 +15,17 @@ private[load] object ReadErrors {
       "repair or remove it, or check --format and --schema"
   )
 
-  def malformed(file: String, line: Long, record: String): UserError = new UserError(
-    s"${shown(file)}, line $line: malformed record '${brief(record)}'; " +
-      "correct the line, or check --format and --schema"
-  )
+  def malformed(file: String, line: Long, record: String): UserError = {
+    val hasOpenQuote = record.count(_ == '"') % 2 == 1
+    val advice =
+      if (hasOpenQuote || record.trim.matches("[\\[{]"))
+        "give --option multiLine=true if records span lines"
+      else if (line == 1) "check --format, --schema and --option header=true"
+      else "check --format and --schema"
+    new UserError(
+      s"${shown(file)}, line $line: malformed record '${brief(record)}'; correct the line, or $advice"
+    )
+  }
 
   def fileNamedIn(failure: Throwable): Option[String] =
     causes(failure)
@@ -33,7 +40,8 @@ private[load] object ReadErrors {
   private def causes(failure: Throwable): Seq[Throwable] =
     Iterator.iterate(failure)(_.getCause).takeWhile(_ != null).toSeq
 
-  private def shown(file: String): String = file.replaceFirst("^file:/+", "/")
+  /** A local file as the user would write it. */
+  def shown(file: String): String = file.replaceFirst("^file:/+", "/")
 
   /** One short line, safe to print on a terminal. */
   private def brief(text: String): String = {

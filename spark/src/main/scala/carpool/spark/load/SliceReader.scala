@@ -20,7 +20,7 @@ import org.apache.spark.sql.types.{StringType, StructField, StructType}
  * Reads slices of a [[Source]] with Spark's own readers, but on the caller's threads: a Spark job
  * would pack the slices in an order of its own. Thread-safe. Bad input raises a `UserError`.
  */
-final class SliceReader(relation: HadoopFsRelation) {
+final class SliceReader(relation: HadoopFsRelation, schema: StructType) {
   import SliceReader._
 
   private val state = relation.sparkSession.sessionState
@@ -95,13 +95,13 @@ final class SliceReader(relation: HadoopFsRelation) {
     }
   }
 
-  /** Readers put folder columns last, but one that the files also have keeps its place. */
+  /** Readers put folder columns last, wherever the table has them. */
   private def inTableOrder(rows: Iterator[InternalRow]): Iterator[InternalRow] = {
     val asRead = fileColumns ++ folderColumns
-    val ordinals = relation.schema.map(c => asRead.indexWhere(sameName(c.name))).toIndexedSeq
+    val ordinals = schema.map(c => asRead.indexWhere(sameName(c.name))).toIndexedSeq
     if (ordinals == asRead.indices) rows
     else {
-      val reordered = ProjectingInternalRow(relation.schema, ordinals)
+      val reordered = ProjectingInternalRow(schema, ordinals)
       rows.map { row =>
         reordered.project(row)
         reordered
@@ -111,9 +111,10 @@ final class SliceReader(relation: HadoopFsRelation) {
 
   /** Parsers give a bad record's text but not its place, so look for it from the file's start. */
   private def lineOf(record: String, slice: PartitionedFile): Long = {
+    val firstLine = record.linesIterator.nextOption().getOrElse("")
     val wholeFile = slice.copy(start = 0, length = slice.fileSize)
     Using.resource(new HadoopFileLinesReader(wholeFile, state.newHadoopConf())) { lines =>
-      lines.takeWhile(_.toString != record).foldLeft(1L)((line, _) => line + 1)
+      lines.takeWhile(_.toString != firstLine).foldLeft(1L)((line, _) => line + 1)
     }
   }
 }

@@ -1,54 +1,97 @@
 package carpool.spark.load
 
-import java.io.IOException
+import java.nio.charset.StandardCharsets.UTF_8
 
-import scala.util.control.NonFatal
+import scala.jdk.CollectionConverters._
 
-import org.apache.hadoop.fs.{FileStatus, Path}
-import org.apache.spark.SparkThrowable
 import org.apache.spark.paths.SparkPath
-import org.apache.spark.sql.classic.SparkSession
+import org.apache.spark.sql.catalyst.expressions.InterpretedOrdering
 import org.apache.spark.sql.execution.datasources.{
   HadoopFsRelation,
-  LogicalRelation,
   PartitionDirectory,
   PartitionedFile
 }
 import org.apache.spark.sql.types.StructType
 
-import carpool.pool.UserError
+import carpool.link.Digest
+import carpool.pool.PartitionFolder
+import carpool.spark.plan.FolderPaths
 
-/** The files that a table is loaded from, as stock Spark sees them. */
-final class Source private (relation: HadoopFsRelation, folders: Seq[PartitionDirectory]) {
+/**
+ * The files that a table is loaded from, as stock Spark sees them.
+ *
+ * @param schema the relation's columns, those from `key=value` folders included, in any order
+ */
+final class Source private[load] (
+    relation: HadoopFsRelation,
+    folders: Seq[PartitionDirectory],
+    val schema: StructType
+) {
+  val reader = new SliceReader(relation, schema)
 
-  /** The columns that `spark.read` gives, those from `key=value` folders included. */
-  val schema: StructType = relation.schema.toNullable
+  private val folderColumns = StructType(relation.partitionSchema.map { column =>
+    schema.find(_.name.equalsIgnoreCase(column.name)).get
+  })
 
-  val reader = new SliceReader(relation)
-
-  /** Ranges of bytes that can be read side by side, in file-name order and then file order. */
-  def slices(threads: Int): IndexedSeq[PartitionedFile] = {
-    val files = for {
+  /** Each file as one slice: by the values of their folders, and then by name. */
+  private val files: IndexedSeq[PartitionedFile] = {
+    val all = for {
       folder <- folders.toIndexedSeq
-      file <- folder.files
-    } yield (folder.values, file)
-    val even = files.map(_._2.getLen).sum / (threads * Source.SlicesPerThread)
-    val sliceBytes = even.max(Source.MinSliceBytes).min(Source.MaxSliceBytes)
+      file <- folder.files if file.getLen > 0
+    } yield PartitionedFile(
+      folder.values,
+      SparkPath.fromPath(file.getPath),
+      start = 0,
+      length = file.getLen,
+      modificationTime = file.getModificationTime,
+      fileSize = file.getLen
+    )
+    val byValue = InterpretedOrdering.forSchema(folderColumns.map(_.dataType))
+    all.sortBy(_.toPath.toString).sortBy(_.partitionValues)(byValue)
+  }
 
-    files.sortBy(_._2.getPath.toString).flatMap { case (folderValues, file) =>
+  def fileCount: Int = files.size
+
+  /** Ranges of bytes that can be read side by side, in the table's order. */
+  def slices(threads: Int): IndexedSeq[PartitionedFile] = {
+    val even = files.map(_.length).sum / (threads * Source.SlicesPerThread)
+    val sliceBytes = even.max(Source.MinSliceBytes).min(Source.MaxSliceBytes)
+    files.flatMap { file =>
       val splittable =
-        relation.fileFormat.isSplitable(relation.sparkSession, relation.options, file.getPath)
-      val step = if (splittable) sliceBytes else file.getLen.max(1)
-      (0L until file.getLen by step).map { start =>
-        PartitionedFile(
-          folderValues,
-          SparkPath.fromPath(file.getPath),
-          start,
-          length = step.min(file.getLen - start),
-          fileSize = file.getLen
-        )
+        relation.fileFormat.isSplitable(relation.sparkSession, relation.options, file.toPath)
+      val step = if (splittable) sliceBytes else file.length
+      (0L until file.length by step).map { start =>
+        file.copy(start = start, length = step.min(file.length - start))
       }
     }
+  }
+
+  /** The partition folders that these slices are in, in order. None if the source has none. */
+  def partitionFolders(slices: Seq[CountedSlice]): Seq[PartitionFolder] =
+    if (folderColumns.isEmpty) Nil
+    else {
+      val paths = slices.map(slice => pathOf(slice.file))
+      val byPath = paths.zip(slices).groupMap(_._1)(_._2)
+      paths.distinct.map { path =>
+        val stamps = byPath(path).map(slice => Long.box(stampOf(slice.file))).distinct
+        new PartitionFolder(path, byPath(path).map(_.rows).sum, stamps.asJava)
+      }
+    }
+
+  /** Leaves out the files that these partition folders were loaded from, if they are unchanged. */
+  def without(loaded: Seq[PartitionFolder]): Source = {
+    val stamps = loaded.flatMap(_.fileStamps.asScala).toSet
+    val known = files.filter(file => stamps(Long.box(stampOf(file)))).map(_.toPath).toSet
+    val left =
+      folders.map(folder => folder.copy(files = folder.files.filterNot(f => known(f.getPath))))
+    new Source(relation, left, schema)
+  }
+
+  private def pathOf(file: PartitionedFile) = FolderPaths.of(folderColumns, file.partitionValues)
+
+  private def stampOf(file: PartitionedFile): Long = {
+    val facts = s"${pathOf(file)}/${file.toPath.getName} ${file.fileSize} ${file.modificationTime}"
+    Digest.of(facts.getBytes(UTF_8)).low
   }
 }
 
@@ -57,73 +100,7 @@ object Source {
   private val MinSliceBytes = 4L << 20
   private val MaxSliceBytes = 128L << 20
 
-  // Inference passes over malformed records, so that the survey can name their lines.
-  private val FormatOptions = Map(
-    "parquet" -> Map("parquet.page.verify-checksum.enabled" -> "true"),
-    "csv" -> Map("header" -> "true", "inferSchema" -> "true"),
-    "json" -> Map("mode" -> "DROPMALFORMED"),
-    // Or a carriage return would end a line too, and be lost.
-    "text" -> Map("lineSep" -> "\n")
-  )
-
-  /** Lists a file or folder and, unless `ddl` gives the columns, infers them. */
-  def open(spark: SparkSession, path: String, format: String, ddl: Option[String]): Source = {
-    val options = FormatOptions.getOrElse(
-      format,
-      throw new UserError(s"unknown format '$format'; use parquet, csv, json or text")
-    )
-    val read = spark.read
-      .format(format)
-      .options(options)
-      .option("recursiveFileLookup", list(spark, path).exists(isPlainFolder))
-    ddl.map(parseSchema).foreach(read.schema)
-    val table =
-      try read.load(path)
-      catch {
-        case e: SparkThrowable if e.getCondition == "UNABLE_TO_INFER_SCHEMA" =>
-          throw noColumns(path)
-        case NonFatal(e) =>
-          throw ReadErrors.unreadable(ReadErrors.fileNamedIn(e).getOrElse(path), e)
-      }
-    if (table.schema.isEmpty) throw noColumns(path)
-    val scan = table.queryExecution.analyzed.asInstanceOf[LogicalRelation]
-    val relation = scan.relation.asInstanceOf[HadoopFsRelation]
-    of(relation, relation.location.listFiles(Nil, Nil))
-  }
-
   /** Some of the files that Spark has found. */
   def of(relation: HadoopFsRelation, folders: Seq[PartitionDirectory]): Source =
-    new Source(relation, folders)
-
-  private def noColumns(path: String) =
-    new UserError(
-      s"$path has no records to take columns from; check it and --format, or give --schema"
-    )
-
-  private def list(spark: SparkSession, name: String): Array[FileStatus] =
-    try {
-      val path = new Path(name)
-      val files = path.getFileSystem(spark.sessionState.newHadoopConf())
-      val found = Option(files.globStatus(path)).getOrElse(Array.empty[FileStatus])
-      if (found.isEmpty) throw new UserError(s"$name does not exist; check the path")
-      files.listStatus(found.filter(_.isDirectory).map(_.getPath))
-    } catch {
-      case e @ (_: IOException | _: IllegalArgumentException) =>
-        throw new UserError(s"cannot open $name: ${ReadErrors.reason(e)}; check the path")
-    }
-
-  /** Left to itself, Spark would silently skip the files in such a folder. */
-  private def isPlainFolder(entry: FileStatus): Boolean = {
-    val name = entry.getPath.getName
-    entry.isDirectory && !name.contains("=") && !name.startsWith("_") && !name.startsWith(".")
-  }
-
-  private def parseSchema(ddl: String): StructType =
-    try StructType.fromDDL(ddl)
-    catch {
-      case e: SparkThrowable =>
-        throw new UserError(
-          s"cannot parse --schema: ${ReadErrors.reason(e)}; write it like 'id BIGINT, name STRING'"
-        )
-    }
+    new Source(relation, folders, relation.schema.toNullable)
 }

@@ -4,6 +4,8 @@ import scala.util.Using
 
 import org.apache.spark.sql.execution.datasources.PartitionedFile
 
+import carpool.pool.PartitionFolder
+
 /** A slice of the source that holds the table's rows from `firstRow` until `endRow`. */
 final case class CountedSlice(file: PartitionedFile, firstRow: Long, endRow: Long) {
   def rows: Long = endRow - firstRow
@@ -14,8 +16,13 @@ final case class CountedSlice(file: PartitionedFile, firstRow: Long, endRow: Lon
  *
  * @param slices those that have rows, in order
  * @param estimatedBytes of one stored copy
+ * @param folders those that have rows, in order
  */
-final case class Survey(slices: IndexedSeq[CountedSlice], estimatedBytes: Long) {
+final case class Survey(
+    slices: IndexedSeq[CountedSlice],
+    estimatedBytes: Long,
+    folders: Seq[PartitionFolder]
+) {
   def rows: Long = slices.lastOption.fold(0L)(_.endRow)
 }
 
@@ -28,7 +35,7 @@ object Survey {
     val bounds = workers.map(files)(source.reader.count).scanLeft(0L)(_ + _)
     val slices = files.indices.map(i => CountedSlice(files(i), bounds(i), bounds(i + 1)))
     val filled = slices.filter(_.rows > 0)
-    Survey(filled, estimateBytes(source, filled, workers))
+    Survey(filled, estimateBytes(source, filled, workers), source.partitionFolders(filled))
   }
 
   /** Encodes the start of the slices that hold a few evenly spaced rows. */

@@ -9,7 +9,7 @@ import scala.util.{Try, Using}
 
 import org.apache.spark.sql.types.{DataType, StructType}
 
-import carpool.coding.{Chunking, Cut, Layout}
+import carpool.coding.{Chunking, Cut, Layout, Stripes}
 import carpool.node.{StoreClient, Uploader}
 import carpool.node.Uploader.Upload
 import carpool.pool.{Pool, Segment, StoredFile, Table, UserError}
@@ -20,25 +20,35 @@ import carpool.pool.{Pool, Segment, StoredFile, Table, UserError}
  */
 final class TableLoad(request: LoadRequest, pool: Pool, workers: Workers, progress: Progress) {
   private val existing = pool.catalog.table(request.table).toScala
+  private val extended = existing.filter(_ => request.append)
   Placement.requireEnoughNodes(request.coding, pool.membership.live.size)
+
+  /** An append passes over the files that it has had before, so that it can safely be repeated. */
+  def runOn(finder: SourceFinder): String = {
+    val all = finder.find(extended.map(TableLoad.columnsOf))
+    val fresh = all.without(extended.toSeq.flatMap(_.segments.asScala).flatMap(_.folders.asScala))
+    val known = Units.counted(all.fileCount - fresh.fileCount, "file")
+    if (fresh.fileCount == all.fileCount) run(all)
+    else if (fresh.fileCount == 0) s"nothing to append: ${request.table} has had the $known already"
+    else s"${run(fresh)}; passed over $known that it has had already"
+  }
 
   /** Returns a line that says what was done. */
   def run(source: Source): String = {
     progress.show(s"${request.table}: counting rows")
     val survey = Survey.of(source, workers)
-    val schemaJson = existing
-      .filter(_ => request.append)
-      .fold(source.schema.json)(TableLoad.schemaForAppend(_, source.schema))
+    val schemaJson = extended.fold(source.schema.json)(TableLoad.schemaForAppend(_, source.schema))
     Using.resource(new Uploader(pool)) { uploader =>
       val (layouts, later) = place(rooms(uploader.stores), survey.estimatedBytes)
-      val uploaded = upload(source, survey, layouts, uploader)
+      val uploaded = upload(source, survey, cuts(layouts, survey), uploader)
       val lease = uploader.lease
       val chunks = uploaded.map(uploader.latest)
       val segment = new Segment(
         request.segmentPrefix + UUID.randomUUID,
         (layouts ++ later).asJava,
         chunks.asJava,
-        System.currentTimeMillis()
+        System.currentTimeMillis(),
+        survey.folders.asJava
       )
       if (request.append) pool.catalog.append(request.table, schemaJson, segment, lease)
       else pool.catalog.commit(new Table(request.table, schemaJson, List(segment).asJava), lease)
@@ -50,8 +60,8 @@ final class TableLoad(request: LoadRequest, pool: Pool, workers: Workers, progre
   private def place(rooms: Seq[Room], bytes: Long): (Seq[Layout], Seq[Layout]) = {
     val choice = new PodChoice(pool.spec, rooms, request.coding, bytes)
     try
-      existing
-        .filter(_ => request.append && request.pods.isEmpty)
+      extended
+        .filter(_ => request.pods.isEmpty)
         .fold((choice.forTable(request.pods), Seq.empty[Layout]))(choice.forAppend)
     catch {
       case e: UserError => throw new UserError(s"can't load ${request.table}: ${e.getMessage}")
@@ -73,7 +83,7 @@ final class TableLoad(request: LoadRequest, pool: Pool, workers: Workers, progre
   private def upload(
       source: Source,
       survey: Survey,
-      layouts: Seq[Layout],
+      cuts: Seq[Cut],
       uploader: Uploader
   ): Seq[StoredFile] = {
     val storedRows = new AtomicLong()
@@ -85,7 +95,7 @@ final class TableLoad(request: LoadRequest, pool: Pool, workers: Workers, progre
       files
     }
     Using.resource(new Uploads(store)) { uploads =>
-      val started = new Cutter(source, survey).cut(cuts(layouts, survey), workers)(uploads.start)
+      val started = new Cutter(source, survey).cut(cuts, workers)(uploads.start)
       uploads.flush()
       started.map(uploads.await(_))
     }
@@ -95,9 +105,13 @@ final class TableLoad(request: LoadRequest, pool: Pool, workers: Workers, progre
   private def cuts(layouts: Seq[Layout], survey: Survey): Seq[Cut] = {
     // Tables that are joined should not all have their first rows on the same nodes. Nor should
     // appends that are too small for every batch all fill the same few, night after night.
-    val last = existing.filter(_ => request.append).flatMap(_.segments.asScala.lastOption)
+    val last = extended.flatMap(_.segments.asScala.lastOption)
     val seed = last.fold(request.table)(_.id).hashCode.toLong
-    val cuts = Chunking.cut(layouts.head, survey.rows, survey.estimatedBytes, seed)
+    val (bytes, folderRows) = (survey.estimatedBytes, survey.folders.map(_.rows).toArray)
+    val cuts =
+      if (folderRows.isEmpty) Chunking.cut(layouts.head, survey.rows, bytes, seed)
+      else if (extended.isEmpty) Stripes.cut(layouts.head, folderRows, bytes, seed)
+      else Stripes.cutAppended(layouts.head, folderRows, bytes, seed)
     val elsewhere = layouts.tail.map(Chunking.holdersIn(_, layouts.head, cuts, seed))
     cuts.asScala.toSeq.zipWithIndex.map { case (cut, i) =>
       new Cut(cut.rows, (cut.holders +: elsewhere.map(_.get(i))).flatMap(_.asScala).asJava)
@@ -127,10 +141,11 @@ final class TableLoad(request: LoadRequest, pool: Pool, workers: Workers, progre
 }
 
 object TableLoad {
+  private def columnsOf(table: Table) = DataType.fromJson(table.schemaJson).asInstanceOf[StructType]
 
   /** The table's own schema, if new rows have its columns. The case of names may differ. */
   private[load] def schemaForAppend(table: Table, incoming: StructType): String = {
-    val stored = DataType.fromJson(table.schemaJson).asInstanceOf[StructType]
+    val stored = columnsOf(table)
     if (!DataType.equalsIgnoreCaseAndNullability(stored, incoming))
       throw new UserError(
         s"table ${table.name} has the columns '${stored.toDDL}', but the files have " +

@@ -1,5 +1,6 @@
 package carpool.spark.plan
 
+import scala.collection.immutable.BitSet
 import scala.jdk.CollectionConverters._
 
 import carpool.pool.{Decisions, Job, Table, UserError}
@@ -72,14 +73,13 @@ object JobPlan {
       decide: Seq[Snapshot] => Decisions
   ) = {
     session.experimental.extraStrategies = Seq(StoredTable.Strategy)
-    session.experimental.extraOptimizations = Seq(DistinctsInQueryOrder)
+    session.experimental.extraOptimizations = Seq(DistinctsInQueryOrder, PruneFolders)
     val query = analyse(session, job, tables)
     if (query.analyzed.collectWithSubqueries { case loop: UnionLoop => loop }.nonEmpty) {
       throw new UserError("WITH RECURSIVE is not supported: unroll it, or use several jobs")
     }
     ParquetPart.check(query.analyzed.schema)
-    val read = query.analyzed.collectWithSubqueries { case table: StoredTable => table.snapshot }
-    val decisions = decide(read.distinct)
+    val decisions = decide(tablesRead(session, query.analyzed))
     session.conf.set(SQLConf.SHUFFLE_PARTITIONS.key, decisions.partitions.toLong)
     val physical = prepare(
       if (SkewedJoins.areHinted(job.text)) SkewedJoins.executedPlan(query, decisions.partitions)
@@ -91,6 +91,17 @@ object JobPlan {
       isRepeatable(query.analyzed),
       PartFormat.Parquet(physical.schema)
     )
+  }
+
+  /** Each once, with only the chunks that pruning leaves: they are what the job's size goes by. */
+  private def tablesRead(session: classic.SparkSession, analysed: LogicalPlan): Seq[Snapshot] = {
+    def in(plan: LogicalPlan) = plan.collectWithSubqueries { case t: StoredTable => t.snapshot }
+    // On a copy, because the query itself must not be optimised before it has its decisions.
+    lazy val pruned = in(session.sessionState.optimizer.execute(analysed.clone()))
+    in(analysed).distinct.map { whole =>
+      if (!whole.hasFolders) whole
+      else whole.only(pruned.filter(_.table eq whole.table).foldLeft(BitSet.empty)(_ | _.places))
+    }
   }
 
   private def noSuchTable(name: String) =

@@ -19,7 +19,7 @@ final class SharedScans(jobs: Seq[JobPlan]) {
   jobs
     .flatMap(job => ScanUse.in(job.physical).map(job.decisions.salt -> _))
     .groupMap { case (salt, use) =>
-      (salt, use.scan.snapshot.identity, use.partitions)
+      (salt, (use.scan.snapshot.table.name, use.scan.snapshot.segmentIds), use.partitions)
     }(_._2)
     .foreach { case ((salt, _, _), uses) =>
       for (riders <- groupByKeys(uses) if riders.size > 1) {
@@ -55,7 +55,10 @@ private object SharedScans {
 
   /** One stage for several uses. The first of them has its keys. */
   private final class Ride(riders: Seq[ScanUse], salt: String) {
-    private val snapshot = riders.head.scan.snapshot
+
+    /** A chunk that one rider had pruned holds no row that passes that rider's filter. */
+    private val snapshot =
+      riders.head.scan.snapshot.only(riders.map(_.scan.snapshot.places).reduce(_ | _))
     private val table = DataTypeUtils.toAttributes(snapshot.schema)
     private val columns = riders.flatMap(_.scan.columns).distinct.sorted
 

@@ -1,7 +1,5 @@
 package carpool.spark.plan
 
-import scala.jdk.CollectionConverters._
-
 import carpool.link.Digest
 import carpool.pool.{StoredFile, UserError}
 import carpool.spark.Settings
@@ -86,7 +84,7 @@ class Stage(
     }
     val bound = withValues.transformUp {
       case ChunkScan(snapshot, columns, output) =>
-        val chunks = snapshot.table.chunks.asScala.toIndexedSeq.map(binder.chunk)
+        val chunks = snapshot.chunks.map(binder.chunk)
         snapshot.partFormat match {
           case Some(format) => PartScanExec(output, format, columns, chunks)
           case None => BlockScanExec(output, snapshot.schema, columns, chunks)

@@ -1,8 +1,9 @@
 package carpool.spark.plan
 
+import scala.collection.immutable.BitSet
 import scala.jdk.CollectionConverters._
 
-import carpool.pool.Table
+import carpool.pool.{StoredFile, Table}
 import carpool.spark.task.PartFormat
 import org.apache.spark.sql.catalyst.analysis.MultiInstanceRelation
 import org.apache.spark.sql.catalyst.expressions.{And, Attribute, AttributeSet}
@@ -12,19 +13,45 @@ import org.apache.spark.sql.catalyst.types.DataTypeUtils
 import org.apache.spark.sql.execution.{FilterExec, ProjectExec, SparkPlan, SparkStrategy}
 import org.apache.spark.sql.types.{DataType, StructType}
 
-/** A table as it was when a job was planned. Compared by identity, since it can be long. */
-final class Snapshot(val table: Table) {
+/**
+ * A table as it was when a job was planned, or some of its chunks. Compared by identity, since it
+ * can be long.
+ *
+ * @param places of the chunks that are read, among all the table's
+ */
+final class Snapshot(val table: Table, val places: BitSet) {
+  def this(table: Table) = this(table, BitSet.fromSpecific(0 until table.chunks.size))
+
   val schema: StructType = DataType.fromJson(table.schemaJson).asInstanceOf[StructType]
-  val bytes: Long = table.chunks.asScala.map(_.bytes).sum
+
+  val chunks: IndexedSeq[StoredFile] = {
+    val all = table.chunks
+    places.iterator.map(all.get).toIndexedSeq
+  }
+
+  val bytes: Long = chunks.map(_.bytes).sum
 
   /** Its bytes, or more if it compresses so well that they would hide how many rows it has. */
-  val bulk: Long =
-    math.max(bytes, table.chunks.asScala.map(_.rows).sum * (8 + schema.defaultSize) / 4)
+  val bulk: Long = math.max(bytes, chunks.map(_.rows).sum * (8 + schema.defaultSize) / 4)
 
+  /** All the table's, read or not. */
   val segmentIds: Seq[String] = table.segments.asScala.map(_.id).toSeq
 
-  /** Names these rows and no others. */
-  val identity: String = s"${table.name} ${segmentIds.mkString(" ")}"
+  /** Names these rows and no others. An append that adds none of them does not change it. */
+  val identity: String = {
+    val firstPlaces = table.segments.asScala.scanLeft(0)(_ + _.chunks.size).toSeq
+    val read =
+      segmentIds.lazyZip(firstPlaces).lazyZip(firstPlaces.tail).flatMap { (id, from, end) =>
+        val own = places.range(from, end).toSeq.map(_ - from)
+        if (own.size == end - from) Some(id)
+        else Option.when(own.nonEmpty)(own.mkString(s"$id[", ",", "]"))
+      }
+    s"${table.name} ${read.mkString(" ")}"
+  }
+
+  def hasFolders: Boolean = table.segments.asScala.exists(!_.folders.isEmpty)
+
+  def only(others: BitSet): Snapshot = if (others == places) this else new Snapshot(table, others)
 
   /** The format of its chunks, if it is a job's output and not a table that was loaded. */
   val partFormat: Option[PartFormat] =

@@ -61,6 +61,69 @@ class CuttingTest {
     assertEquals(Seq(Row(1, 1L), Row(1, 2L), Row(2, 3L)), loaded.rows)
   }
 
+  @Test def foldersAreInTheOrderOfTheirValuesAndKnowTheirRows(@TempDir dir: Path): Unit = {
+    write(dir, "day=10/at=a%2Fb/a.csv", "n", "3")
+    write(dir, "day=9/at=__HIVE_DEFAULT_PARTITION__/a.csv", "n", "1", "2")
+    write(dir, "day=8/at=c/empty.csv")
+    val source = find(Origin(dir.toString))
+    assertEquals(Seq(Row(1, 9, null), Row(2, 9, null), Row(3, 10, "a/b")), load(source).rows)
+    assertEquals(
+      Seq("day=9/at=__HIVE_DEFAULT_PARTITION__" -> 2L, "day=10/at=a%2Fb" -> 1L),
+      Survey.of(source, workers).folders.map(folder => folder.path -> folder.rows)
+    )
+    val stray = write(dir, "stray.csv", "n", "4")
+    assertThat(refusal(dir, "csv")).contains(s"$stray lies beside")
+  }
+
+  @Test def oneDaysFolderIsReadWithItsTablesColumns(@TempDir dir: Path): Unit = {
+    val table = "code STRING, day STRING, kg DOUBLE"
+    write(dir, "csv/day=07/a.csv", "kg,code", "2,007")
+    write(dir, "json/day=07/a.json", """{"code": "007"}""")
+    spark.sql("SELECT '007' code, 2D kg").write.parquet(s"$dir/parquet/day=07")
+    def rows(format: String) = load(find(Origin(s"$dir/$format/day=07"), table)).rows
+    assertEquals(Seq(Row("007", "07", 2.0)), rows("csv"))
+    assertEquals(Seq(Row("007", "07", 2.0)), rows("parquet"))
+    assertEquals(Seq(Row("007", "07", null)), rows("json"))
+    val withoutKg = find(Origin(s"$dir/csv/day=07"), "code STRING")
+    assertEquals(Seq("kg", "code"), withoutKg.schema.names.toSeq)
+  }
+
+  @Test def onlyNewFilesOfFoldersAreLeftForAnAppend(@TempDir dir: Path): Unit = {
+    write(dir, "day=1/a.txt", "old")
+    val loaded = Survey.of(find(Origin(dir.toString)), workers).folders
+    write(dir, "day=1/b.txt", "late")
+    write(dir, "day=2/a.txt", "new")
+    val left = find(Origin(dir.toString)).without(loaded)
+    assertEquals(Seq(Row("late", 1), Row("new", 2)), load(left).rows)
+  }
+
+  @Test def withASchemaTheFirstLineIsAHeaderOnlyIfItNamesTheColumns(@TempDir dir: Path): Unit = {
+    val ddl = Some("city VARCHAR(9), land STRING")
+    val row = Seq(Row("Oslo", "NO"))
+    assertEquals(row, load(write(dir, "a.csv", "Oslo,NO"), "csv", ddl).rows)
+    assertEquals(row, load(write(dir, "b.csv", "City,land", "Oslo,NO"), "csv", ddl).rows)
+    assertThat(refusal(write(dir, "c.csv", "land,city", "NO,Oslo"), "csv", ddl)).contains("c.csv")
+    write(dir, "two/a.csv", "city,land", "Oslo,NO")
+    write(dir, "two/b.csv", "land,city", "NO,Oslo")
+    assertThat(refusal(dir.resolve("two"), "csv")).contains("b.csv", "header")
+  }
+
+  @Test def csvIsReadInItsCommonDialects(@TempDir dir: Path): Unit = {
+    def rows(file: Path, options: (String, String)*) =
+      load(find(Origin(file.toString, options = options.toMap))).rows
+    val quoted = Seq(Row(1, "a \"b\", c"))
+    assertEquals(quoted, rows(write(dir, "rfc.csv", ",s", "1,\"a \"\"b\"\", c\"")))
+    assertEquals(quoted, rows(write(dir, "spark.csv", "n,s", "1,\"a \\\"b\\\", c\"")))
+    assertEquals(Seq(Row(1, "a,b")), rows(write(dir, "a.tsv", "n\ts", "1\ta,b")))
+    assertEquals(
+      Seq(Row(1, "b")),
+      rows(write(dir, "b.csv", "1;b"), "sep" -> ";", "Header" -> "false")
+    )
+    val spanning = write(dir, "c.csv", "n,s", "1,\"a", "b\"")
+    assertThat(refusal(spanning, "csv")).contains("line 3", "multiLine=true")
+    assertEquals(Seq(Row(1, "a\nb")), rows(spanning, "multiLine" -> "true"))
+  }
+
   @Test def csvIsInferredAcrossPlainEmptyAndGzippedFiles(@TempDir dir: Path): Unit = {
     write(dir, "a.csv", "id,name", "1,one", "", "2,\"t,wo\"")
     write(dir, "b.csv")
@@ -74,7 +137,7 @@ class CuttingTest {
   @Test def aLargeFileIsReadInSlicesAndHugeRowsMakeMoreChunks(@TempDir dir: Path): Unit = {
     val random = new Random(1)
     val lines = (0 until 400000).map(i => s"$i ${random.alphanumeric.take(20).mkString}")
-    val source = Source.open(spark, write(dir, "log", lines: _*).toString, "text", None)
+    val source = find(Origin(write(dir, "log", lines: _*).toString, Some("text")))
     val survey = Survey.of(source, workers)
     val holders = List[Integer](0, 1).asJava
     val cuts = Seq(new Cut(399999, holders), new Cut(1, holders))
@@ -124,7 +187,7 @@ class CuttingTest {
   }
 
   @Test def aFileThatChangesMeanwhileIsRefused(@TempDir dir: Path): Unit = {
-    val source = Source.open(spark, write(dir, "a", "1", "2", "3").toString, "text", None)
+    val source = find(Origin(write(dir, "a", "1", "2", "3").toString, Some("text")))
     val survey = Survey.of(source, workers)
     write(dir, "a", "12345")
     val cuts = Seq(new Cut(3, List[Integer](0, 1).asJava))
@@ -140,8 +203,13 @@ class CuttingTest {
     def rows: Seq[Row] = decode(schema, chunks)
   }
 
-  private def load(path: Path, format: String, ddl: Option[String] = None): Loaded = {
-    val source = Source.open(spark, path.toString, format, ddl)
+  private def load(path: Path, format: String, ddl: Option[String] = None): Loaded =
+    load(find(Origin(path.toString, Some(format), ddl)))
+
+  private def find(origin: Origin, table: String = ""): Source =
+    new SourceFinder(spark, origin).find(Option.when(table.nonEmpty)(StructType.fromDDL(table)))
+
+  private def load(source: Source): Loaded = {
     val survey = Survey.of(source, workers)
     val cuts = Chunking.cut(layout, survey.rows, survey.estimatedBytes, 1).asScala.toSeq
     Loaded(source.schema, cuts, new Cutter(source, survey).cut(cuts, workers)(identity))

@@ -39,6 +39,16 @@ public final class Oracle implements AutoCloseable {
     return addFile(name, "part-0", query);
   }
 
+  /** Writes the query's rows in a Hive-style folder for each value of the column. */
+  public Path addFolders(String table, String column, String query) {
+    Path folder = Unchecked.call(() -> Files.createDirectories(data.resolve(table)));
+    execute(
+        "COPY (%s) TO '%s' (FORMAT parquet, PARTITION_BY (%s), APPEND)"
+            .formatted(query, folder, column));
+    execute("CREATE OR REPLACE VIEW %s AS FROM '%s/*/*.parquet'".formatted(table, folder));
+    return folder;
+  }
+
   public Path addFile(String table, String file, String query) {
     Path folder = Unchecked.call(() -> Files.createDirectories(data.resolve(table)));
     execute("COPY (%s) TO '%s/%s.parquet' (COMPRESSION zstd)".formatted(query, folder, file));

@@ -4,6 +4,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -17,7 +18,7 @@ public final class TestPool implements AutoCloseable {
   private final FileTree folder;
   private final Oracle oracle;
   private final Thread stopOnExit = new Thread(this::tearDown);
-  private boolean warmsUp;
+  private final Map<String, String> environment = new HashMap<>(Map.of("CARPOOL_WARM_UP", "0"));
   private List<String> launcher = List.of(Host.ROOT.resolve("carpool").toString());
 
   /** Nothing runs until {@link #up}. */
@@ -25,6 +26,7 @@ public final class TestPool implements AutoCloseable {
     this.name = name;
     folder = new FileTree(Unchecked.call(() -> Files.createTempDirectory("carpool-" + name)));
     oracle = new Oracle(folder.root().resolve("data"));
+    export("CARPOOL_DIR", folder.root().resolve("pool"));
     Runtime.getRuntime().addShutdownHook(stopOnExit);
     carpool("--version").succeeds(); // Builds, so that no later command's output tells of that.
   }
@@ -45,8 +47,12 @@ public final class TestPool implements AutoCloseable {
         .flatMap(
             argument -> argument instanceof Object[] many ? Stream.of(many) : Stream.of(argument))
         .forEach(argument -> command.add(argument.toString()));
-    String dir = folder.root().resolve("pool").toString();
-    return Outcome.of(command, Map.of("CARPOOL_DIR", dir, "CARPOOL_WARM_UP", warmsUp ? "1" : "0"));
+    return Outcome.of(command, environment);
+  }
+
+  /** Sets a variable for later commands. */
+  public void export(String variable, Object value) {
+    environment.put(variable, value.toString());
   }
 
   /** Later commands run from an unpacked release, without the time that its class archive takes. */
@@ -60,7 +66,7 @@ public final class TestPool implements AutoCloseable {
 
   /** Lets the pool warm up when it starts, which most tests have no time for. */
   public void allowWarmUp() {
-    warmsUp = true;
+    export("CARPOOL_WARM_UP", 1);
   }
 
   /** Starts the pool on a metered link of its own, where the host can make one. */

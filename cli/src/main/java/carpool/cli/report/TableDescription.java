@@ -3,6 +3,7 @@ package carpool.cli.report;
 import carpool.cli.text.TextTable;
 import carpool.cli.text.Units;
 import carpool.coding.Layout;
+import carpool.pool.PartitionFolder;
 import carpool.pool.PoolSpec;
 import carpool.pool.Segment;
 import carpool.pool.StoredFile;
@@ -18,8 +19,11 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** What {@code carpool tables TABLE} shows: a row for each load or append, oldest first. */
-public record SegmentList(String table, List<Row> segments) {
+/**
+ * What {@code carpool tables TABLE} shows: its columns, and a row for each load or append, oldest
+ * first.
+ */
+public record TableDescription(String table, List<Columns.Column> columns, List<Row> segments) {
   private static final int SHORT_ID_CHARS = 8;
 
   /**
@@ -34,10 +38,12 @@ public record SegmentList(String table, List<Row> segments) {
       long bytes,
       int chunks,
       String code,
+      List<String> folders,
       Map<String, Long> heldBytes) {}
 
-  public static SegmentList of(Table table, PoolSpec pool) {
-    return new SegmentList(table.name(), table.segments().stream().map(s -> row(s, pool)).toList());
+  public static TableDescription of(Table table, PoolSpec pool) {
+    return new TableDescription(
+        table.name(), Columns.of(table), table.segments().stream().map(s -> row(s, pool)).toList());
   }
 
   private static Row row(Segment segment, PoolSpec pool) {
@@ -58,11 +64,16 @@ public record SegmentList(String table, List<Row> segments) {
         segment.chunks().stream().mapToLong(StoredFile::bytes).sum(),
         segment.chunks().size(),
         layout.family().name().toLowerCase(Locale.ROOT) + ", r=" + layout.r(),
+        segment.folders().stream().map(PartitionFolder::path).toList(),
         heldBytes);
   }
 
   public String toText() {
-    var text = new TextTable("SEGMENT", "LOADED", ">ROWS", ">SIZE", ">CHUNKS", ">HOLDERS", "CODE");
+    var types = new TextTable("COLUMN", "TYPE");
+    columns.forEach(column -> types.row(column.name(), column.type()));
+    var text =
+        new TextTable(
+            "SEGMENT", "LOADED", ">ROWS", ">SIZE", ">CHUNKS", ">HOLDERS", "CODE", "FOLDERS");
     for (Row row : segments) {
       text.row(
           row.id().substring(0, Math.min(SHORT_ID_CHARS, row.id().length())),
@@ -71,8 +82,16 @@ public record SegmentList(String table, List<Row> segments) {
           Units.bytes(row.bytes()),
           row.chunks(),
           row.heldBytes().size(),
-          row.code());
+          row.code(),
+          range(row.folders()));
     }
-    return text.toString();
+    return types + "\n" + text;
+  }
+
+  private static String range(List<String> folders) {
+    int count = folders.size();
+    return count < 2
+        ? String.join("", folders)
+        : "%s to %s (%d)".formatted(folders.get(0), folders.get(count - 1), count);
   }
 }

@@ -1,9 +1,7 @@
-package carpool.cli.job;
+package carpool.node;
 
-import carpool.cli.text.Progress;
 import carpool.link.RefusedException;
 import carpool.link.UnreachableException;
-import carpool.node.StoreClient;
 import carpool.pool.PoolSpec;
 import carpool.pool.StoredFile;
 import carpool.pool.UserError;
@@ -18,27 +16,35 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /**
  * Fetches an output's files, several at a time, each from any holder that has it intact.
  *
  * @param live these are asked first: a machine that is gone refuses nothing, and must be waited for
  */
-public record Download(PoolSpec spec, Set<Integer> live, StoreClient store, Progress progress) {
+public record Download(
+    PoolSpec spec, Set<Integer> live, StoreClient store, Consumer<String> progress) {
   private static final int FILES_AT_ONCE = 8;
+
+  /** Takes a file as soon as it is whole and verified. Called from several threads. */
+  public interface Arrival {
+    void accept(Path file) throws IOException;
+  }
 
   /**
    * Nothing is written to the folder after this has returned or thrown.
    *
    * @throws UserError that names a file of which no copy could be had
    */
-  public void into(Path folder, List<StoredFile> files) throws IOException, InterruptedException {
+  public void into(Path folder, List<StoredFile> files, Arrival arrival)
+      throws IOException, InterruptedException {
     ExecutorService threads = Executors.newFixedThreadPool(FILES_AT_ONCE);
     try {
       List<Future<Path>> fetches =
-          files.stream().map(file -> threads.submit(() -> fetch(file, folder))).toList();
+          files.stream().map(file -> threads.submit(() -> fetch(file, folder, arrival))).toList();
       for (int i = 0; i < fetches.size(); i++) {
-        progress.update("fetching file " + (i + 1) + " of " + files.size());
+        progress.accept("fetching file " + (i + 1) + " of " + files.size());
         fetches.get(i).get();
       }
     } catch (ExecutionException e) {
@@ -52,7 +58,7 @@ public record Download(PoolSpec spec, Set<Integer> live, StoreClient store, Prog
     }
   }
 
-  private Path fetch(StoredFile file, Path folder) throws IOException {
+  private Path fetch(StoredFile file, Path folder, Arrival arrival) throws IOException {
     Path target = folder.resolve(file.name()).normalize();
     if (!target.getParent().startsWith(folder)) {
       throw new IOException("the journal names a file outside the output's folder: " + file.name());
@@ -61,6 +67,7 @@ public record Download(PoolSpec spec, Set<Integer> live, StoreClient store, Prog
     try {
       Comparator<Integer> liveFirst = Comparator.comparing(node -> !live.contains(node));
       store.download(file.withHolders(file.holders().stream().sorted(liveFirst).toList()), target);
+      arrival.accept(target);
       return target;
     } catch (RefusedException | UnreachableException e) {
       List<String> holders = file.holders().stream().map(id -> spec.node(id).name()).toList();

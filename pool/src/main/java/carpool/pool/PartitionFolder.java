@@ -1,0 +1,16 @@
+package carpool.pool;
+
+import java.util.List;
+
+/**
+ * A Hive-style folder that a run of a segment's rows was loaded from.
+ *
+ * @param path such as {@code day=2026-03-01/region=north}, escaped as Hive does. Each value is what
+ *     casting the column to a string gives in UTC.
+ * @param fileStamps a hash of each file's name, size and time, by which a later append knows it
+ */
+public record PartitionFolder(String path, long rows, List<Long> fileStamps) {
+  public PartitionFolder {
+    fileStamps = List.copyOf(fileStamps);
+  }
+}

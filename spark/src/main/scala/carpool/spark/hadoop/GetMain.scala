@@ -1,0 +1,47 @@
+package carpool.spark.hadoop
+
+import java.nio.file.{Files, Path}
+
+import scala.jdk.CollectionConverters._
+import scala.util.Using
+
+import org.apache.hadoop.conf.Configuration
+import org.apache.hadoop.fs.{Path => HadoopPath}
+
+import carpool.exchange.Folders
+import carpool.node.{Download, PackedText, StoreClient}
+import carpool.pool.{Output, Pool}
+import carpool.spark.CommandMain
+import carpool.spark.load.Progress
+
+/** `POOLDIR JOB URI`: `carpool get` to a Hadoop file system. Only a few files are local at once. */
+object GetMain {
+  def main(args: Array[String]): Unit = CommandMain.run {
+    Using.resource(Pool.connect(Path.of(args(0)))) { pool =>
+      val output = pool.journal.job(args(1)).orElseThrow().completeOutput
+      val scratch = Files.createTempDirectory("carpool-get")
+      try FileSystems.explaining("write to", args(2))(copy(pool, output, scratch, args(2)))
+      finally Folders.delete(scratch)
+    }
+  }
+
+  private def copy(pool: Pool, output: Output, scratch: Path, uri: String): Unit =
+    Using.Manager { use =>
+      val conf = new Configuration()
+      FileSystems.Settings.foreach { case (key, value) => conf.set(key, value) }
+      val names = output.files.asScala.toSeq.map(file => PackedText.plainName(file.name))
+      val folder = use(new RemoteFolder(new HadoopPath(uri), names, conf))
+      val progress = use(Progress.onTerminal())
+      val store = new StoreClient(use(pool.newCalls(null)))
+      new Download(pool.spec, pool.membership.live, store, progress.show(_)).into(
+        scratch,
+        output.files,
+        { part =>
+          val name = PackedText.plainName(scratch.relativize(part).toString)
+          Using.resource(PackedText.open(part))(folder.write(name, _))
+          Files.delete(part)
+        }
+      )
+      folder.publish()
+    }.get
+}

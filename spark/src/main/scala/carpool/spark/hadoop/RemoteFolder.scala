@@ -1,0 +1,115 @@
+package carpool.spark.hadoop
+
+import java.io.{InputStream, IOException, OutputStream}
+import java.security.{DigestInputStream, MessageDigest}
+import java.util.UUID
+import java.util.concurrent.TimeUnit
+
+import scala.util.Using
+
+import org.apache.hadoop.conf.Configuration
+import org.apache.hadoop.fs.{FileStatus, Path}
+
+import carpool.pool.UserError
+
+/**
+ * A folder of a Hadoop file system that gets all of a job's files or none. They are written to a
+ * hidden draft beside it, which [[publish]] renames. An earlier output is replaced as a whole, so
+ * a reader never sees parts of two. Thread-safe.
+ *
+ * @param names of the files to come, relative to the folder
+ */
+private final class RemoteFolder(folder: Path, names: Seq[String], conf: Configuration)
+    extends AutoCloseable {
+  import RemoteFolder._
+
+  private val files = folder.getFileSystem(conf)
+  private val target = files.makeQualified(folder)
+  if (target.isRoot) throw new UserError(s"$target is the root. Name a folder for the output.")
+
+  private val hiddenPrefix = s".${target.getName}.carpool-"
+  private val draft = hiddenSibling()
+
+  requireOnlyOutput()
+  ensure(files.mkdirs(draft), s"could not make $draft")
+
+  /** Returns once the file has been read back and found to be the same. */
+  def write(name: String, content: InputStream): Unit = {
+    val file = new Path(draft, name)
+    val written = Using.resource(files.create(file, false))(copy(content, _))
+    val read = Using.resource(files.open(file))(copy(_, OutputStream.nullOutputStream))
+    ensure(MessageDigest.isEqual(written, read), s"$name was read back with other bytes")
+  }
+
+  def publish(): Unit = {
+    files.create(new Path(draft, Success)).close()
+    requireOnlyOutput()
+    val earlier = Option.when(files.exists(target))(hiddenSibling())
+    earlier.foreach(rename(target, _))
+    try rename(draft, target)
+    catch {
+      case e: IOException =>
+        if (!files.exists(target)) earlier.foreach(rename(_, target))
+        throw e
+    }
+    // Hadoop renames into a folder that exists, as it would if another `get` had just made it.
+    ensure(
+      !files.delete(new Path(target, draft.getName), true),
+      "another program made it meanwhile"
+    )
+    (earlier ++ abandoned).foreach(files.delete(_, true))
+  }
+
+  override def close(): Unit = files.delete(draft, true)
+
+  private def hiddenSibling() = new Path(target.getParent, hiddenPrefix + UUID.randomUUID)
+
+  /** What a `get` that was killed has left. A newer draft may still be in use. */
+  private def abandoned: Seq[Path] = {
+    val longAgo = System.currentTimeMillis() - AbandonedAfterMillis
+    files
+      .listStatus(target.getParent, (path: Path) => path.getName.startsWith(hiddenPrefix))
+      .toSeq
+      // An object store's folders have no time.
+      .filter(entry => entry.getModificationTime > 0 && entry.getModificationTime < longAgo)
+      .map(_.getPath)
+  }
+
+  /** A mistyped path must not cost the user a table. */
+  private def requireOnlyOutput(): Unit = if (files.exists(target)) {
+    if (files.getFileStatus(target).isFile)
+      throw new UserError(s"$target is a file. Name a folder for the output.")
+    val expected = names.map(_.takeWhile(_ != '/')).toSet + Success
+    def isOutput(entry: FileStatus) = {
+      val name = entry.getPath.getName
+      expected(name) || entry.isFile && name.startsWith("part-")
+    }
+    files.listStatus(target).find(!isOutput(_)).foreach { other =>
+      throw new UserError(
+        s"$target holds ${other.getPath.getName}, which is no part of an earlier output and would " +
+          "be lost. Name a folder that is new, or that only this job writes."
+      )
+    }
+  }
+
+  private def rename(from: Path, to: Path): Unit =
+    ensure(files.rename(from, to), s"could not rename $from to $to")
+}
+
+private object RemoteFolder {
+
+  /** Hadoop's mark of a complete output, which schedulers wait for. */
+  private val Success = "_SUCCESS"
+
+  private val AbandonedAfterMillis = TimeUnit.DAYS.toMillis(1)
+
+  private def ensure(holds: Boolean, otherwise: => String): Unit =
+    if (!holds) throw new IOException(otherwise)
+
+  /** Returns the digest of what was copied. */
+  private def copy(in: InputStream, out: OutputStream): Array[Byte] = {
+    val digest = MessageDigest.getInstance("SHA-256")
+    new DigestInputStream(in, digest).transferTo(out)
+    digest.digest()
+  }
+}

@@ -1,0 +1,88 @@
+package carpool.spark.load
+
+import java.util.Locale
+
+import org.apache.hadoop.conf.Configuration
+import org.apache.hadoop.fs.{FileStatus, GlobPattern, Path}
+import org.apache.spark.sql.catalyst.catalog.ExternalCatalogUtils.unescapePathName
+import org.apache.spark.sql.execution.datasources.PartitionDirectory
+import org.apache.spark.sql.types.StructType
+
+import carpool.pool.UserError
+import carpool.spark.hadoop.FileSystems
+
+/** A first look at a file, a folder or a glob, before Spark lists all of it. */
+private final class Listing(name: String, conf: Configuration) {
+  import Listing._
+
+  private val path = FileSystems.explaining("open", name)(new Path(name))
+  private val files = FileSystems.explaining("open", name)(path.getFileSystem(conf))
+  private val matches = FileSystems.explaining("open", name) {
+    Option(files.globStatus(path)).toSeq.flatten
+  }
+  if (matches.isEmpty)
+    throw new UserError(s"${ReadErrors.shown(name)} does not exist; check the path")
+
+  /** The first that is not empty, by name. */
+  val firstFile: Option[FileStatus] = matches.iterator.flatMap(filesUnder).find(_.getLen > 0)
+
+  /** By the first file's name. */
+  def format: String = {
+    val endings =
+      firstFile.toSeq.flatMap(_.getPath.getName.toLowerCase(Locale.ROOT).split('.').tail)
+    endings.reverse.take(2).collectFirst(FormatsByEnding).getOrElse("parquet")
+  }
+
+  /**
+   * The options by which Spark finds every file, and takes columns from the `key=value` folders
+   * that the path itself ends in: so one day's folder is read as it would be within its table.
+   *
+   * @param table if there is one, only folders that name its columns count
+   */
+  def folderOptions(table: Option[StructType]): Map[String, String] = {
+    def isColumn(folder: Path) = folder.getName.contains("=") && table.forall { columns =>
+      columns.names.exists(unescapePathName(folder.getName.takeWhile(_ != '=')).equalsIgnoreCase)
+    }
+    val folder = if (matches.forall(_.isFile)) path.getParent else path
+    val base = Iterator.iterate(folder)(_.getParent).find(!isColumn(_)).get
+    if (base != folder && !new GlobPattern(base.toString).hasWildcard) {
+      Map("basepath" -> base.toString)
+    } else {
+      // Left to itself, Spark would silently skip the files in a plain folder.
+      val inside = matches.filter(_.isDirectory).flatMap(childrenOf)
+      val hasPlainFolder = inside.exists(e => e.isDirectory && !e.getPath.getName.contains("="))
+      Map("recursivefilelookup" -> hasPlainFolder.toString)
+    }
+  }
+
+  /** Spark silently skips a file that lies beside partition folders. */
+  def requireNoneMissed(found: Seq[PartitionDirectory]): Unit = {
+    val read = found.flatMap(_.files).map(_.getPath).toSet
+    val beside = matches.filter(_.isDirectory).flatMap(childrenOf).filter(_.isFile)
+    if (found.exists(_.values.numFields > 0))
+      beside.find(file => file.getLen > 0 && !read(file.getPath)).foreach { file =>
+        throw new UserError(
+          s"${ReadErrors.shown(file.getPath.toString)} lies beside key=value folders, so it has " +
+            "no value for their column; move it into one, or name only them, as in 'PATH/*=*'"
+        )
+      }
+  }
+
+  private def filesUnder(entry: FileStatus): Iterator[FileStatus] =
+    if (entry.isFile) Iterator(entry) else childrenOf(entry).iterator.flatMap(filesUnder)
+
+  private def childrenOf(folder: FileStatus): Seq[FileStatus] =
+    FileSystems.explaining("open", folder.getPath.toString) {
+      files.listStatus(folder.getPath).toSeq.filterNot(isHidden).sortBy(_.getPath.getName)
+    }
+}
+
+private object Listing {
+  private val FormatsByEnding = Map("parquet" -> "parquet", "csv" -> "csv", "tsv" -> "csv") ++
+    Seq("json", "jsonl", "ndjson").map(_ -> "json") ++ Seq("txt", "log").map(_ -> "text")
+
+  private def isHidden(entry: FileStatus): Boolean = {
+    val name = entry.getPath.getName
+    name.startsWith(".") || name.startsWith("_") && !name.contains("=")
+  }
+}

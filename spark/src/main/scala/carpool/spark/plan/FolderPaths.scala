@@ -1,0 +1,31 @@
+package carpool.spark.plan
+
+import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.catalyst.catalog.ExternalCatalogUtils._
+import org.apache.spark.sql.catalyst.expressions.{Attribute, Cast, Literal}
+import org.apache.spark.sql.execution.datasources.PartitioningUtils.parsePathFragmentAsSeq
+import org.apache.spark.sql.types.{DataType, StringType, StructType}
+
+/** Writes and reads the path of a [[carpool.pool.PartitionFolder]]. */
+private[spark] object FolderPaths {
+  def of(columns: StructType, values: InternalRow): String = columns
+    .zip(values.toSeq(columns))
+    .map { case (column, value) =>
+      val text = Option(cast(Literal(value, column.dataType), StringType)).map(_.toString)
+      getPartitionPathString(column.name, text.orNull)
+    }
+    .mkString("/")
+
+  def columns(path: String): Seq[String] = parsePathFragmentAsSeq(path).map(_._1)
+
+  /** Those of some of its columns, in Spark's internal form. */
+  def values(path: String, columns: Seq[Attribute]): Seq[Any] = {
+    val texts = parsePathFragmentAsSeq(path).toMap
+    columns.map { column =>
+      val text = texts(column.name)
+      if (text == DEFAULT_PARTITION_NAME) null else cast(Literal(text), column.dataType)
+    }
+  }
+
+  private def cast(value: Literal, to: DataType): Any = Cast(value, to, Some("UTC")).eval()
+}

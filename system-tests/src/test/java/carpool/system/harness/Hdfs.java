@@ -1,0 +1,58 @@
+package carpool.system.harness;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hdfs.MiniDFSCluster;
+
+/** A real name node and data node, in this JVM. */
+public final class Hdfs implements AutoCloseable {
+  private final MiniDFSCluster cluster;
+
+  public Hdfs(FileTree folder) throws IOException {
+    var settings = new Configuration();
+    settings.setInt("dfs.blocksize", 1 << 20);
+    cluster = new MiniDFSCluster.Builder(settings, folder.root().toFile()).build();
+  }
+
+  /** Such as {@code localhost:8020}. */
+  public String address() {
+    return "localhost:" + cluster.getNameNodePort();
+  }
+
+  public FileSystem files() throws IOException {
+    return cluster.getFileSystem();
+  }
+
+  public void put(java.nio.file.Path local, String path) throws IOException {
+    files().copyFromLocalFile(new Path(local.toUri()), new Path(path));
+  }
+
+  public List<String> names(String folder) throws IOException {
+    return Arrays.stream(files().listStatus(new Path(folder)))
+        .map(entry -> entry.getPath().getName())
+        .toList();
+  }
+
+  /** Copies a folder's part files here. */
+  public FileTree parts(String folder, FileTree into) throws IOException {
+    Files.createDirectories(into.root());
+    for (String name : names(folder)) {
+      if (name.startsWith("part-")) {
+        try (var in = files().open(new Path(folder, name))) {
+          Files.copy(in, into.root().resolve(name));
+        }
+      }
+    }
+    return into;
+  }
+
+  @Override
+  public void close() {
+    cluster.close();
+  }
+}
