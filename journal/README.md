@@ -25,6 +25,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [The planner](planner.md)
 - [Real machines: what broke when the nodes stopped sharing a host](real-machines.md)
 - [How we sit on Spark](running-on-spark.md)
+- [Partition folders, and Hadoop's file systems](partition-folders.md)
 - [Sharing a shuffle between jobs](sharing.md)
 - [Simulating the exchange](simulation.md)
 - [Two cores](small-hosts.md)

@@ -86,7 +86,10 @@ class TablesTest {
     Path[] jobs = {weekJob, pool.job("recent", recent), pool.job("none", none)};
     pool.carpool("run", "--again", "--coding", 4, jobs).succeeds();
     long appended = describe("scans").at("/segments/1/chunks").asLong();
-    assertThat(pool.report().figure("maps_run")).isEqualTo(4 * (chunks * 3 / 4 + appended));
+    Report together = pool.report();
+    assertThat(together.job("week").figure("maps_run") + together.job("recent").figure("maps_run"))
+        .isEqualTo(4 * (chunks * 3 / 4 + appended));
+    assertThat(together.job("none").figure("maps_run")).as("one empty input").isOne();
     pool.get("week").assertIdenticalTo(output);
     pool.oracle().assertAnswers(pool.get("none"), none);
 
