@@ -1,35 +1,43 @@
 package carpool.link;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
-/** The link's threads are all daemons: they never keep a process alive. */
-final class Threads {
+/**
+ * Named threads that never keep a process alive. Work that mostly waits borrows its threads from
+ * one supply, because Linux often allows a host only 32,768, and 600 daemons must fit in those.
+ */
+public final class Threads {
+  private static final long IDLE_SECONDS = 2;
+
+  /** The thread that became idle last is lent first, so the others soon end. */
+  private static final Executor SUPPLY =
+      new ThreadPoolExecutor(
+          0,
+          Integer.MAX_VALUE,
+          IDLE_SECONDS,
+          TimeUnit.SECONDS,
+          new SynchronousQueue<>(),
+          new DefaultThreadFactory("spare", true));
+
   /** Completes callers' futures, so that what they chain on cannot stall the network. */
   static final ExecutorService COMPLETIONS = pool("link-completion", 8);
 
   private Threads() {}
 
-  static void start(String name, Runnable work) {
+  public static Thread start(String name, Runnable work) {
     Thread thread = new Thread(work, name);
     thread.setDaemon(true);
     thread.start();
+    return thread;
   }
 
-  /** A pool that has no threads while it is idle. */
-  static ExecutorService pool(String name, int threads) {
-    ThreadPoolExecutor pool =
-        new ThreadPoolExecutor(
-            threads,
-            threads,
-            10,
-            TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
-            new DefaultThreadFactory(name, true));
-    pool.allowCoreThreadTimeOut(true);
-    return pool;
+  /** Runs at most so many tasks at once, in their order, and has no threads while it is idle. */
+  public static ExecutorService pool(String name, int threads) {
+    return new BorrowingPool(name, threads, SUPPLY);
   }
 }

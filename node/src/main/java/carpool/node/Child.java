@@ -1,6 +1,7 @@
 package carpool.node;
 
 import carpool.exchange.Folders;
+import carpool.link.Threads;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;

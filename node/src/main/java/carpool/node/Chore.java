@@ -1,12 +1,15 @@
 package carpool.node;
 
+import carpool.link.Threads;
 import carpool.pool.UnavailableException;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Background work on a thread of its own, with a rest between steps. It outlasts failures. */
+/** Background work, with a rest between steps. It outlasts failures. */
 final class Chore implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Chore.class);
 
@@ -17,34 +20,33 @@ final class Chore implements AutoCloseable {
   private final String name;
   private final long periodMillis;
   private final Step step;
-  private final Thread thread;
-  private volatile boolean closed;
+  private final ExecutorService thread;
 
   /** The first step begins at once. */
   Chore(String name, long periodMillis, Step step) {
     this.name = name;
     this.periodMillis = periodMillis;
     this.step = step;
-    this.thread = Threads.start(name, this::loop);
+    thread = Threads.pool(name, 1);
+    thread.execute(this::stepAndRest);
   }
 
   @Override
   public void close() {
-    closed = true;
-    thread.interrupt();
+    thread.shutdownNow();
     try {
-      thread.join(TimeUnit.SECONDS.toMillis(6));
+      thread.awaitTermination(6, TimeUnit.SECONDS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
   }
 
-  private void loop() {
+  /** Once closed, the pool refuses the next step. */
+  private void stepAndRest() {
     try {
-      while (!closed) {
-        runStep();
-        Thread.sleep(periodMillis);
-      }
+      runStep();
+      CompletableFuture.delayedExecutor(periodMillis, TimeUnit.MILLISECONDS, thread)
+          .execute(this::stepAndRest);
     } catch (InterruptedException e) {
       // Closed.
     }
@@ -56,7 +58,7 @@ final class Chore implements AutoCloseable {
     } catch (UnavailableException e) {
       LOG.info("{} waits for ZooKeeper", name);
     } catch (IOException | RuntimeException e) {
-      if (!closed) {
+      if (!thread.isShutdown()) {
         LOG.warn("{} failed, and will be tried again", name, e);
       }
     }

@@ -2,6 +2,7 @@ package carpool.node;
 
 import carpool.dashboard.Dashboard;
 import carpool.dashboard.Sites;
+import carpool.link.Threads;
 import carpool.pool.DurableFiles;
 import carpool.pool.NodeSpec;
 import carpool.pool.Pool;

@@ -74,6 +74,7 @@ public final class Jvm {
         // For HeapShrinker.
         "-XX:-ShrinkHeapInSteps",
         "-Xss512k",
+        "-XX:-UseNotificationThread",
         "-XX:ActiveProcessorCount=2",
         "-XX:ReservedCodeCacheSize=64m",
         // What runs only at the start is not worth compiling: the code would stay resident.

@@ -1,6 +1,7 @@
 package carpool.node;
 
 import carpool.link.RefusedException;
+import carpool.link.Threads;
 import carpool.link.UnreachableException;
 import carpool.pool.Lease;
 import carpool.pool.Pool;

@@ -1,5 +1,6 @@
 package carpool.node;
 
+import carpool.link.Threads;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.ExecutorService;

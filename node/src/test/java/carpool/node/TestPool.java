@@ -2,6 +2,7 @@ package carpool.node;
 
 import carpool.exchange.Folders;
 import carpool.link.PoolSecret;
+import carpool.link.Threads;
 import carpool.pool.NodeSpec;
 import carpool.pool.Pool;
 import carpool.pool.PoolSpec;

@@ -1,30 +1,37 @@
 package carpool.pool;
 
+import carpool.link.Threads;
+import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs a task on a thread of its own after each nudge. Nudges that arrive while it runs cause one
- * more run, and a run that fails is repeated.
+ * Runs a task in the background after each nudge. Nudges that arrive while it runs cause one more
+ * run, and a run that fails is repeated.
  */
 final class Nudge implements Subscription {
   private static final Logger LOG = LoggerFactory.getLogger(Nudge.class);
   private static final long RETRY_PAUSE_MILLIS = 1_000;
 
-  private final Thread thread;
+  private final String name;
+  private final Runnable task;
+  private final Executor thread;
+  private boolean running;
   private boolean pending;
   private boolean closed;
 
   Nudge(String name, Runnable task) {
-    thread = new Thread(() -> serve(task), name);
-    thread.setDaemon(true);
+    this.name = name;
+    this.task = task;
+    thread = Threads.pool(name, 1);
   }
 
   /** Never blocks. */
   synchronized void nudge() {
     pending = true;
-    if (thread.getState() == Thread.State.NEW) {
-      thread.start();
+    if (!running) {
+      running = true;
+      thread.execute(this::serve);
     }
     notifyAll();
   }
@@ -40,9 +47,9 @@ final class Nudge implements Subscription {
     return closed;
   }
 
-  private void serve(Runnable task) {
+  private void serve() {
     try {
-      while (awaitNudge()) {
+      while (takeNudge()) {
         try {
           task.run();
         } catch (RuntimeException e) {
@@ -54,17 +61,15 @@ final class Nudge implements Subscription {
     }
   }
 
-  private synchronized boolean awaitNudge() throws InterruptedException {
-    while (!pending && !closed) {
-      wait();
-    }
+  private synchronized boolean takeNudge() {
+    running = pending && !closed;
     pending = false;
-    return !closed;
+    return running;
   }
 
   private synchronized void retryLater(RuntimeException failure) throws InterruptedException {
     if (!closed) {
-      LOG.warn("{} failed, and will be tried again", thread.getName(), failure);
+      LOG.warn("{} failed, and will be tried again", name, failure);
       pending = true;
       wait(RETRY_PAUSE_MILLIS);
     }
