@@ -44,7 +44,7 @@ private object Estimator {
   private val LeastChunks = 3.0
 
   private def shareOf(table: Snapshot): Double =
-    math.min(1, math.max(BytesOfATable / table.bytes, LeastChunks / table.table.chunks.size))
+    math.min(1, math.max(BytesOfATable / table.bytes, LeastChunks / table.chunks.size))
 
   private def tablesOf(stages: Seq[Stage]) =
     stages.flatMap(_.lineage).flatMap(_.scans).map(_.snapshot)

@@ -3,7 +3,6 @@ package carpool.spark.explain
 import java.nio.file.{Files, Path}
 
 import scala.collection.mutable
-import scala.jdk.CollectionConverters._
 
 import carpool.pool.StoredFile
 import carpool.spark.{OneProcess, Reference}
@@ -43,7 +42,7 @@ private final class Sampling(process: OneProcess, shareOf: Snapshot => Double)
   private def run(last: Stage) = {
     for (stage <- last.lineage if !runs.contains(stage.id.hex)) {
       val tables = stage.scans.map(_.snapshot)
-      skipped = tables.flatMap(_.table.chunks.asScala).toSet -- tables.flatMap(chunksOf)
+      skipped = tables.flatMap(_.chunks).toSet -- tables.flatMap(chunksOf)
       runs(stage.id.hex) = shuffle(stage, !_.contains(Sampling.Skipped))
     }
     runs(last.id.hex)
@@ -51,7 +50,7 @@ private final class Sampling(process: OneProcess, shareOf: Snapshot => Double)
 
   /** Evenly spread, since a table's rows are often in order of time. */
   private def chunksOf(table: Snapshot): Seq[StoredFile] = {
-    val all = table.table.chunks.asScala.toIndexedSeq
+    val all = table.chunks
     val count = (all.size * shareOf(table)).round.max(1).min(all.size)
     (0L until count).map(i => all(((2 * i + 1) * all.size / (2 * count)).toInt))
   }
