@@ -39,8 +39,8 @@ Killing the leader of five nodes, which held 31 chunks of a table at r=2: anothe
 5.6 s, and all 31 had a new holder after 16.3 s. Ten of those seconds are deliberate.
 
 Not handled: a holder that is up, has lost a copy and has no room to fetch it stays on the list.
-Its `missingCopies` shows it. Nor is anything moved back: that leader returned, was told by the
-catalog that it held nothing, and deleted its 31 copies. Only a new load gives it a share again.
+Its `missingCopies` shows it. That leader returned, was told by the
+catalog that it held nothing, and deleted its 31 copies. Now it would take them back: see [changing-pool.md](changing-pool.md).
 
 ## Transfers
 
