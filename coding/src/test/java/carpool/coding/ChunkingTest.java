@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import net.jqwik.api.Example;
@@ -72,5 +73,22 @@ class ChunkingTest {
     assertThat(Chunking.cut(grid, 300, 10_000, 1)).hasSize(1);
     assertThat(Chunking.cut(grid, 5_000, 200_000, 1)).hasSize(5);
     assertThat(Chunking.cut(grid, 1_000_000, 50_000, 1)).hasSize(30);
+  }
+
+  @Test
+  void aWeekOfAppendsIsEvenAndTinyOnesAreMoreSoIfTheirSeedsDiffer() {
+    assertThat(imbalanceOfAWeek(day -> day, 200_000)).isLessThan(1.1);
+    assertThat(imbalanceOfAWeek(day -> day, 30_000))
+        .isLessThan(0.9 * imbalanceOfAWeek(day -> 1, 30_000));
+  }
+
+  private static double imbalanceOfAWeek(IntFunction<Integer> seedOfDay, long rows) {
+    Layout layout = Layout.grid(Pod.DEFAULT.members(), 4);
+    List<Cut> week =
+        IntStream.range(0, 7)
+            .boxed()
+            .flatMap(day -> Chunking.cut(layout, rows, 20 * rows, seedOfDay.apply(day)).stream())
+            .toList();
+    return Pod.DEFAULT.imbalance(Pod.DEFAULT.mapped(week, 4));
   }
 }

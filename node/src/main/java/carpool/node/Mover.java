@@ -1,5 +1,6 @@
 package carpool.node;
 
+import carpool.link.Digest;
 import carpool.link.RefusedException;
 import carpool.link.Threads;
 import carpool.link.UnreachableException;
@@ -8,16 +9,20 @@ import carpool.pool.Pool;
 import carpool.pool.PoolSpec;
 import carpool.pool.StoredFile;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -36,9 +41,21 @@ public final class Mover implements AutoCloseable {
    */
   record Move(StoredFile file, int from, Optional<Integer> to) {
     List<Integer> holdersAfter() {
-      return Stream.concat(file.holders().stream().filter(node -> node != from), to.stream())
+      return applyTo(file);
+    }
+
+    private List<Integer> applyTo(StoredFile now) {
+      return Stream.concat(now.holders().stream().filter(node -> node != from), to.stream())
           .sorted()
           .toList();
+    }
+
+    /** A move within a pod is not upset by what other pods have done with their own copies. */
+    private boolean fits(StoredFile now, PoolSpec pool) {
+      int pod = pool.node(from).pod();
+      return to.filter(node -> pool.node(node).pod() == pod).isPresent()
+          ? now.inPod(pool, pod).equals(file.inPod(pool, pod))
+          : now.equals(file);
     }
   }
 
@@ -97,18 +114,29 @@ public final class Mover implements AutoCloseable {
     try (Lease lease = pool.catalog().lease()) {
       PoolSpec spec = pool.lineup().fresh();
       Set<Integer> live = pool.membership().live();
-      Map<StoredFile, List<Integer>> made = new ConcurrentHashMap<>();
+      Queue<Move> made = new ConcurrentLinkedQueue<>();
       List<Callable<Object>> work = new ArrayList<>();
       for (Move move : moves) {
         if (move.to.map(spec::takesWork).orElse(true)) {
-          work.add(() -> secure(move, live) ? made.put(move.file, move.holdersAfter()) : null);
+          work.add(() -> secure(move, live) && made.add(move));
         }
       }
       threads.invokeAll(work);
-      return lease.isHeld()
-          ? pool.holdings().replaceHolders(file -> made.getOrDefault(file, file.holders()))
-          : 0;
+      return lease.isHeld() ? record(made) : 0;
     }
+  }
+
+  private int record(Collection<Move> moves) {
+    Map<Digest, List<Move>> byDigest =
+        moves.stream().collect(Collectors.groupingBy(move -> move.file.digest()));
+    return pool.holdings()
+        .replaceHolders(
+            file ->
+                byDigest.getOrDefault(file.digest(), List.of()).stream()
+                    .filter(move -> move.fits(file, pool.spec()))
+                    .findFirst()
+                    .map(move -> move.applyTo(file))
+                    .orElse(file.holders()));
   }
 
   /** Where no node takes the copy, those that are left must show that they have theirs. */

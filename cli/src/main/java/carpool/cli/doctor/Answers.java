@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
@@ -19,11 +20,18 @@ import java.util.function.ToLongFunction;
  * @param failures why the others gave none
  */
 record Answers<K, V>(Map<K, V> results, Map<K, String> failures) {
-  /** Runs them all at once. */
+  /** Hundreds of handshakes at once could keep this process so busy that nodes seemed silent. */
+  private static final int MOST_AT_ONCE = 48;
+
+  /** Runs them side by side. */
   static <K, V> Answers<K, V> together(
       Collection<K> subjects, Function<K, CompletableFuture<V>> test) {
     Map<K, CompletableFuture<V>> pending = new LinkedHashMap<>();
-    subjects.forEach(subject -> pending.put(subject, test.apply(subject)));
+    Semaphore room = new Semaphore(MOST_AT_ONCE);
+    for (K subject : subjects) {
+      room.acquireUninterruptibly();
+      pending.put(subject, test.apply(subject).whenComplete((result, failure) -> room.release()));
+    }
     return inTurn(subjects, pending::get);
   }
 

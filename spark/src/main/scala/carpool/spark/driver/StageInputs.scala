@@ -29,13 +29,23 @@ private final class StageInputs(
   /** A job may have been planned hours ago, and all the holders that it knows of have left since. */
   private def segmentsThenAndNow(table: Table): Seq[(Segment, Segment)] = {
     val spec = cluster.pool.spec
-    val stored =
-      if (spec.changes.count == 0) None else cluster.pool.catalog.table(table.name).toScala
-    val now =
-      stored.toSeq.flatMap(all => all.inPod(spec, cluster.podId).orElse(all).segments.asScala)
-    table.segments.asScala.toSeq.map(before =>
-      before -> now.find(_.id == before.id).getOrElse(before)
-    )
+    lazy val stored = cluster.pool.catalog.table(table.name).toScala.toSeq.flatMap { all =>
+      all.inPod(spec, cluster.podId).orElse(all).segments.asScala
+    }
+    table.segments.asScala.toSeq.map { before =>
+      if (spec.changes.count == 0) before -> before
+      else if (before.layouts.isEmpty) before -> outputNow(before)
+      else before -> stored.find(_.id == before.id).getOrElse(before)
+    }
+  }
+
+  /** For another job's output that is read as a table. */
+  private def outputNow(output: Segment): Segment = {
+    val holders =
+      cluster.pool.holdings.all.asScala.map(it => it.file.digest -> it.file.holders).toMap
+    val files =
+      output.chunks.asScala.map(file => holders.get(file.digest).fold(file)(file.withHolders))
+    output.withChunks(files.asJava)
   }
 
   val bound: Stage.Bound = stage.bind(new Binder {

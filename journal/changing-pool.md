@@ -1,0 +1,81 @@
+# A changing pool, and the doctor
+
+Single runs on one busy host. Only bytes were measured, and nothing here has been tried on real machines or with 600 nodes.
+
+## Where the list of nodes lives
+
+Every process read `pool.json` once. Restarting the pool for each change would stop the night, and pushing the file to every machine misses
+those that are down. So the list is a document in ZooKeeper (`Lineup`) that every process watches, and `pool.json` is a copy that finds the way
+there. Ids are never reused, because tables, outputs and frames name nodes by them. A driver takes a new node in without a restart: to the exchange it
+is like a node whose disk was wiped.
+
+## What moves
+
+Placing a table afresh would move nearly all of it. `Reshaping` moves only the copies of the node that comes or goes, and picks for each the
+batch that is furthest below its share. These are computed loads (link bytes for each byte of map output, even keys) in a pod of 2,10,3, for one mid node:
+
+| Code | Table | Chunks | Before | Added: nothing moved | share moved | loaded afresh | Gone: copies dropped | copies moved | loaded afresh |
+|---|---|---|---|---|---|---|---|---|---|
+| complete, r=2 | 0.1 GB | 108 | 0.422 | 0.454 | 0.433 | 0.427 | 0.475 | 0.414 | 0.416 |
+| complete, r=4 | 0.1 GB | 1,365 | 0.172 | 0.218 | 0.216 | 0.177 | 0.186 | 0.180 | 0.166 |
+| | 2 GB | 1,709 | 0.172 | 0.218 | 0.192 | 0.177 | 0.186 | 0.174 | 0.166 |
+| | 200 GB | 4,645 | 0.172 | 0.218 | 0.181 | 0.177 | 0.186 | 0.167 | 0.166 |
+| grid, r=2 | 0.1 GB | 60 | 0.422 | 0.454 | **0.480** | 0.427 | 0.474 | 0.456 | 0.416 |
+| grid, r=4 | 0.1 GB | 192 | 0.230 | 0.273 | 0.254 | 0.237 | 0.248 | 0.229 | 0.222 |
+| | 200 GB | 4,112 | 0.230 | 0.273 | 0.237 | 0.237 | 0.248 | 0.224 | 0.222 |
+
+A node that holds nothing can cancel nothing, so adding one makes shuffles *larger* until it has its share. That share is 20 to 22% of one copy at r=4, and
+10 to 11% at r=2. With about one chunk a batch, a move empties one batch to fill another, and can do harm. So `add` computes both loads for each segment, and moves it only
+for a saving of 2%. A successor that takes a node's place in the layout leaves the load exactly as it was.
+
+The first search for the newcomer's chunks kept them all in a queue by price. Every move changed every price, and 4,000 chunks took 1.4 to 2.8 s, with a drain's search.
+Comparing 100 drawn at random for each move gave the same loads to within 0.001, in 0.1 to 0.9 s.
+
+On a pool of two pods of 1,5,1, with 197 MB of scans in 85 chunks at r=4, four jobs ran during each change. All outputs stayed byte-identical.
+
+| Change | Moved, outputs included | Shuffled by the next night | Gain over uncoded |
+|---|---|---|---|
+| None | | 45.2 MB | 8.36 |
+| A mid replaced; the command killed after 9 s, and run again | 172.5 MB | 45.2 MB | 8.36 |
+| A mid added to each pod | 92.2 MB each | 65.7 MB | 5.95 |
+| A large and a keeper drained at once | 285 and 92 MB on the link | 48.6 MB | 7.83 |
+
+Those two drains showed a mistake. A move was recorded only if the chunk's holders were unchanged in *all* pods, so each drain spoilt the other's pass. Now only its own pod counts.
+
+## Jobs that are under way
+
+A job is planned on a snapshot of its tables, perhaps hours before it starts. Waiting for all unfinished jobs would make a drain last the night, and waiting for none would
+lose the files that a running job has yet to commit. So a stage looks up its chunks' holders when it starts, and a drain waits only for the jobs that are running when its moves end.
+Not handled: a queued job's own scripts are looked up when it is planned, so if both their holders drain before it starts, it may fail and must be run again.
+
+## A node that returns
+
+The leader gives an absent node's chunks to others, and before, the node then deleted its own. Giving it a share as if it were new would fill the batches with other chunks,
+and send them all. So the leader notes who stood in for each chunk (`StandIns`), and the node takes exactly those back before it collects garbage. An heir does the same for a lost node.
+
+## Moving a keeper
+
+ZooKeeper's own reconfiguration keeps the members in its log, and our admission of members ([zookeeper.md](zookeeper.md)) must know them before that log can be trusted. We did not try it.
+Instead the two keepers that stay restart their servers with the new list, as in a rolling restart. The danger is two quorums: {old, B} by the old list and {C, new} by the new.
+The new keeper cannot serve until B and C have both answered it, and each answers only when its own server has the new list. A keeper with an old list gets no answer at all, and
+learns the new one as a client. `LineupTest` holds one of the two back, and brings the old one back from the dead.
+
+## Appends
+
+Every load of a table scattered its chunks with the same seed, so appends too small to fill all batches filled the same few every night. The seed now follows the last segment.
+The busiest node's part of a week, over its fair share, in a grid of 2,10,3 at r=4:
+
+| Rows a day | 10,000 | 30,000 | 200,000 | 2,000,000 |
+|---|---|---|---|---|
+| One seed | 1.70 | 1.42 | 1.06 | 1.06 |
+| A seed a day | 1.46 | 1.23 | 1.06 | 1.06 |
+
+## The doctor
+
+It tests with the daemons' own frames and calls, since `ping` and `iperf` would pass through other firewall rules. On a link shaped to 400 Mbit/s it measured 396 for one path
+and 397 for four at once, and took 7 s for 4 nodes and for 14. `tools/deploy-check` found two faults of ours:
+
+- The doctor passed a switch port that dropped full frames. A sender asks a silent receiver with an empty frame, and the probe took the answer for success.
+- With an external ZooKeeper, the doctor crashed at its first call: only the embedded one's TLS had been loading Netty's native library for clients.
+
+The release is 318 MB, nearly all of it Spark. The systemd unit has been read by `systemd-analyze verify`, but not run.
