@@ -120,6 +120,6 @@ or an exit in a library while logging is off, would look like this. The history 
 - The tables are a few MB, so no task spills and no transfer is long.
 
 Since seed 91802, `load` and `reference` say so when Spark's process ends without a word, and give its status. Why that load's process
-ended is still not known.
+ended is still not known; [pods-store.md](pods-store.md) has a suspect, and the mending of `get` and `Uploader.reclaim`.
 
 At `b193c75`, seed 259720984: 37 faults of all ten kinds and a blackout, 247 commands, no violation.
