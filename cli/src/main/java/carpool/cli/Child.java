@@ -16,14 +16,18 @@ final class Child {
 
   /** Returns the exit status. */
   static int await(Process child) throws InterruptedException {
-    Runtime.getRuntime()
-        .addShutdownHook(
-            new Thread(
-                () -> {
-                  child.destroy();
-                  child.onExit().join();
-                }));
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> end(child)));
     return child.waitFor();
+  }
+
+  /** Not with {@code onExit}, which after the child's end waits for whoever has its id by then. */
+  private static void end(Process child) {
+    child.destroy();
+    try {
+      child.waitFor();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   static int run(List<String> command) throws IOException, InterruptedException {

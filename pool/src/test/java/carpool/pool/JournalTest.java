@@ -44,6 +44,22 @@ class JournalTest extends OneKeeper {
   }
 
   @Test
+  void aNodesInventoryHasEveryUnfinishedJobButOnlyTheOutputsThatItHolds() {
+    Holdings holdings = keepers.connect().holdings();
+    pool.journal().submit(night("one", a, b));
+    assertThat(holdings.inventoryOf(0).unfinishedJobs()).containsOnly(a.name(), b.name());
+
+    pool.journal().takeOver(0).update(a.name(), a, record -> completed(record, output));
+    assertThat(holdings.inventoryOf(0).files()).isEqualTo(output.files());
+    assertThat(holdings.inventoryOf(599).files()).isEmpty();
+    assertThat(holdings.inventoryOf(599).unfinishedJobs()).containsOnly(b.name());
+
+    pool.holdings().replaceHolders(file -> List.of(1, 599));
+    assertThat(holdings.inventoryOf(0).files()).isEmpty();
+    assertThat(holdings.inventoryOf(599).files()).hasSameSizeAs(output.files());
+  }
+
+  @Test
   void aJobWhoseTextWasReplacedCannotBeCommitted() {
     pool.journal().submit(night("one", b));
     Attempt attempt = pool.journal().takeOver(0);

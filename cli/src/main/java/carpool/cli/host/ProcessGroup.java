@@ -80,12 +80,13 @@ public final class ProcessGroup {
    */
   static void kill(Collection<ProcessGroup> groups) throws IOException, InterruptedException {
     var deadline = Deadline.after(KILL_PATIENCE);
-    for (List<Long> pids = members(groups); !pids.isEmpty(); pids = members(groups)) {
+    for (var left = members(groups); !left.isEmpty(); left = members(groups)) {
       if (deadline.hasPassed()) {
+        List<Long> pids = left.stream().map(ProcessStat::pid).toList();
         throw new UserError(
             "processes " + pids + " do not end. Run this as the user who started the pool.");
       }
-      pids.forEach(pid -> ProcessHandle.of(pid).ifPresent(ProcessHandle::destroyForcibly));
+      left.forEach(ProcessStat::kill);
       Thread.sleep(20);
     }
     for (ProcessGroup group : groups) {
@@ -93,15 +94,12 @@ public final class ProcessGroup {
     }
   }
 
-  private static List<Long> members(Collection<ProcessGroup> groups) {
+  private static List<ProcessStat> members(Collection<ProcessGroup> groups) {
     if (groups.stream().allMatch(group -> group.started().isEmpty())) {
       return List.of(); // Listing the host's processes once for each of 600 nodes takes a minute.
     }
     List<ProcessStat> all = ProcessStat.all().stream().filter(ProcessStat::isAlive).toList();
-    return groups.stream()
-        .flatMap(g -> g.membersAmong(all).stream())
-        .map(ProcessStat::pid)
-        .toList();
+    return groups.stream().flatMap(g -> g.membersAmong(all).stream()).toList();
   }
 
   private List<ProcessStat> membersAmong(List<ProcessStat> all) {

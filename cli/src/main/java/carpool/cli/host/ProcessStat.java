@@ -28,6 +28,13 @@ public record ProcessStat(long pid, char state, long group, int threads, long st
     return state == 'T';
   }
 
+  /** Unless it has ended, and its id has passed to another process or to a thread of one. */
+  void kill() {
+    ProcessHandle.of(pid)
+        .filter(handle -> of(pid).filter(now -> now.startTicks == startTicks).isPresent())
+        .ifPresent(ProcessHandle::destroyForcibly);
+  }
+
   public boolean hasArgument(String argument) {
     return read(pid, "cmdline").orElse("").contains('\0' + argument + '\0');
   }
