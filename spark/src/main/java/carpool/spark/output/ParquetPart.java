@@ -28,6 +28,20 @@ public final class ParquetPart {
 
   private ParquetPart() {}
 
+  /** A query may return a name twice, and a file may not: the second {@code x} is {@code x_2}. */
+  public static StructType withDistinctNames(StructType schema) {
+    Set<String> taken = new HashSet<>();
+    StructType distinct = new StructType();
+    for (StructField field : schema.fields()) {
+      String name = field.name();
+      for (int number = 2; !taken.add(name.toLowerCase(Locale.ROOT)); number++) {
+        name = field.name() + "_" + number;
+      }
+      distinct = distinct.add(name, field.dataType(), field.nullable(), field.metadata());
+    }
+    return distinct;
+  }
+
   /**
    * Refuses what stock Spark refuses to write. Call it before running a job, to fail early.
    *

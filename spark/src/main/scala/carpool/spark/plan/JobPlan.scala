@@ -78,7 +78,7 @@ object JobPlan {
     if (query.analyzed.collectWithSubqueries { case loop: UnionLoop => loop }.nonEmpty) {
       throw new UserError("WITH RECURSIVE is not supported: unroll it, or use several jobs")
     }
-    ParquetPart.check(query.analyzed.schema)
+    ParquetPart.check(ParquetPart.withDistinctNames(query.analyzed.schema))
     val decisions = decide(tablesRead(session, query.analyzed))
     session.conf.set(SQLConf.SHUFFLE_PARTITIONS.key, decisions.partitions.toLong)
     val physical = prepare(
@@ -89,7 +89,7 @@ object JobPlan {
       physical,
       decisions,
       isRepeatable(query.analyzed),
-      PartFormat.Parquet(physical.schema)
+      PartFormat.Parquet(ParquetPart.withDistinctNames(physical.schema))
     )
   }
 

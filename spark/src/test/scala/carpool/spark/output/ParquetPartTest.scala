@@ -145,6 +145,14 @@ class ParquetPartTest {
     }
   }
 
+  @Test def aNameThatIsTakenGetsANumber(): Unit = {
+    val schema = StructType.fromDDL("id int, id_2 int, ID int, other int")
+    assertEquals(
+      Seq("id", "id_2", "ID_3", "other"),
+      ParquetPart.withDistinctNames(schema).fieldNames.toSeq
+    )
+  }
+
   @Test def anotherJvmWithAnotherHeapWritesTheSameBytes(@TempDir dir: Path): Unit = {
     val theirs = Files.createDirectory(dir.resolve("theirs"))
     val opens = ManagementFactory.getRuntimeMXBean.getInputArguments.asScala
