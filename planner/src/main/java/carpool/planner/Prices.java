@@ -15,6 +15,9 @@ public record Prices(double linkBytesPerSecond, int cores) {
   /** Below this, a second round of calls and tasks costs more than it saves. */
   private static final long LEAST_TWIN_SAVING_BYTES = 2L << 20;
 
+  /** What coding costs besides the maps, which no trial sees. See journal/choosing-r.md. */
+  private static final double CODED_BYTES_PER_CPU_SECOND = 8e6;
+
   /** For how long this much would occupy the pod. Either may be negative, for a saving. */
   public double seconds(double linkBytes, double cpuSeconds) {
     return linkBytes / linkBytesPerSecond + cpuSeconds / cores;
@@ -31,9 +34,12 @@ public record Prices(double linkBytesPerSecond, int cores) {
    * @param load the share of its bytes that crosses the link, by r
    */
   public int cheapestR(int copies, IntToDoubleFunction load, double bytes, double cpuSeconds) {
+    IntToDoubleFunction cpu =
+        r -> cpuSeconds * r + (r > 1 ? bytes / CODED_BYTES_PER_CPU_SECOND : 0);
     return IntStream.rangeClosed(1, copies)
         .boxed()
-        .min(Comparator.comparing(r -> seconds(bytes * load.applyAsDouble(r), cpuSeconds * r)))
+        .min(
+            Comparator.comparing(r -> seconds(bytes * load.applyAsDouble(r), cpu.applyAsDouble(r))))
         .orElseThrow();
   }
 
