@@ -11,7 +11,7 @@ import java.util.concurrent.{
 import java.util.concurrent.TimeUnit.MILLISECONDS
 import java.util.concurrent.atomic.AtomicInteger
 
-import scala.util.DynamicVariable
+import scala.util.{DynamicVariable, Using}
 
 import carpool.exchange.{DiskBudget, LocalExchange}
 import carpool.exchange.driver.{Part, StageFailure}
@@ -71,7 +71,7 @@ final class LocalNode private (spec: NodeSpec) {
   }
 
   private def intact(file: StoredFile): Option[Array[Byte]] =
-    try Some(Files.readAllBytes(spec.blob(file.digest))).filter(Digest.of(_) == file.digest)
+    try Some(LocalNode.read(spec.blob(file.digest))).filter(Digest.of(_) == file.digest)
     catch { case _: IOException => None }
 
   /** Has `write` make a file and count its rows, and returns once the daemon has synced it. */
@@ -102,6 +102,8 @@ final class LocalNode private (spec: NodeSpec) {
 }
 
 object LocalNode {
+  private val ReadSliceBytes = 1 << 20
+
   private val nodes = new ConcurrentHashMap[Int, LocalNode]
   private val working = new DynamicVariable[LocalNode](null)
   @volatile private var specs: Int => NodeSpec = _
@@ -113,4 +115,13 @@ object LocalNode {
 
   /** Only inside [[LocalNode.work]]. */
   def current: LocalNode = working.value
+
+  /** In slices: every thread keeps a native buffer as large as its largest read, outside the heap. */
+  private def read(file: Path): Array[Byte] = Using.resource(Files.newInputStream(file)) { in =>
+    val bytes = new Array[Byte](Math.toIntExact(Files.size(file)))
+    for (at <- bytes.indices by ReadSliceBytes) {
+      in.readNBytes(bytes, at, math.min(ReadSliceBytes, bytes.length - at))
+    }
+    bytes
+  }
 }
