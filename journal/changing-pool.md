@@ -1,6 +1,6 @@
 # A changing pool, and the doctor
 
-Single runs on one busy host. Only bytes were measured, and nothing here has been tried on real machines or with 600 nodes.
+Single runs on one busy host, so trust the bytes and not the seconds. Nothing here has been tried on real machines or with 600 nodes.
 
 ## Where the list of nodes lives
 
@@ -40,7 +40,7 @@ On a pool of two pods of 1,5,1, with 197 MB of scans in 85 chunks at r=4, four j
 | A mid added to each pod | 92.2 MB each | 65.7 MB | 5.95 |
 | A large and a keeper drained at once | 285 and 92 MB on the link | 48.6 MB | 7.83 |
 
-Those two drains showed a mistake. A move was recorded only if the chunk's holders were unchanged in *all* pods, so each drain spoilt the other's pass. Now only its own pod counts.
+Those two drains showed a mistake. A move was recorded only if the chunk's holders were unchanged in *all* pods, so each drain spoilt the other's pass. Now only its own pod counts: two drains and a replacement at once, in 60 nodes, each moved its 48 chunks once.
 
 ## Jobs that are under way
 
@@ -73,7 +73,7 @@ The busiest node's part of a week, over its fair share, in a grid of 2,10,3 at r
 ## The doctor
 
 It tests with the daemons' own frames and calls, since `ping` and `iperf` would pass through other firewall rules. On a link shaped to 400 Mbit/s it measured 396 for one path
-and 397 for four at once, and took 7 s for 4 nodes and for 14. `tools/deploy-check` found two faults of ours:
+and 397 for four at once, and took 7 s for 4 nodes and 6.5 s for 60. `tools/deploy-check` found two faults of ours:
 
 - The doctor passed a switch port that dropped full frames. A sender asks a silent receiver with an empty frame, and the probe took the answer for success.
 - With an external ZooKeeper, the doctor crashed at its first call: only the embedded one's TLS had been loading Netty's native library for clients.
