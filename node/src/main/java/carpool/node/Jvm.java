@@ -166,7 +166,7 @@ public final class Jvm {
   private static long executorHeapBytes(NodeSpec node, String driverUrl) {
     long left = node.memoryBytes() - Limits.DAEMON_BYTES - Limits.OFF_HEAP_BYTES;
     left -= Limits.OFF_HEAP_BYTES_A_CORE * node.cores();
-    if (driverUrl.contains("@" + node.address() + ":")) {
+    if (driverUrl.endsWith("@" + node.address() + ":" + node.driverPort())) {
       left -= Limits.driverHeapBytes(node.memoryBytes()) + Limits.OFF_HEAP_BYTES;
     }
     return Math.max(Limits.LEAST_EXECUTOR_HEAP_BYTES, Math.min(node.memoryBytes() / 4 * 3, left));

@@ -11,15 +11,18 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Whether this machine's multicasts reach the pool's other machines. The pool's file can only
- * forbid multicast: whether it works is found by trying, again and again, because a switch may stop
- * forwarding a group long after it was joined. Thread-safe.
+ * Whether this machine's multicasts reach the other machines of its pool, or of one pod. The pool's
+ * file can only forbid multicast: whether it works is found by trying, again and again, because a
+ * switch may stop forwarding a group long after it was joined. Thread-safe.
  */
 public final class MulticastCheck {
   private static final Logger LOG = LoggerFactory.getLogger(MulticastCheck.class);
@@ -31,12 +34,22 @@ public final class MulticastCheck {
   private static final int WITNESSES = 3;
 
   private final Supplier<PoolSpec> spec;
+  private final Predicate<NodeSpec> isAudience;
   private final MulticastProbe probe;
   private long freshUntilNanos = System.nanoTime();
   private volatile boolean works;
 
   public MulticastCheck(Supplier<PoolSpec> spec, PoolSecret secret, InetAddress bindOrNull) {
+    this(spec, node -> true, secret, bindOrNull);
+  }
+
+  private MulticastCheck(
+      Supplier<PoolSpec> spec,
+      Predicate<NodeSpec> isAudience,
+      PoolSecret secret,
+      InetAddress bindOrNull) {
     this.spec = spec;
+    this.isAudience = isAudience;
     probe =
         new MulticastProbe(
             secret,
@@ -44,6 +57,24 @@ public final class MulticastCheck {
             spec.get().multicastGroup(),
             node -> spec.get().node(node).socketAddress());
     works = spec.get().multicast();
+  }
+
+  /**
+   * For a node's frames, which never leave its pod. A pod within one machine or one switch can code
+   * although multicast does not cross the rest of the network.
+   */
+  public static MulticastCheck inPodOf(NodeSpec self, Supplier<PoolSpec> spec, PoolSecret secret) {
+    return new MulticastCheck(
+        spec, node -> node.pod() == self.pod(), secret, self.socketAddress().getAddress());
+  }
+
+  /** Whether pods can multicast, as far as a client can tell. Blocks as {@link #check} does. */
+  public static boolean worksInPods(PoolSpec spec, PoolSecret secret) throws InterruptedException {
+    Predicate<Integer> spansMachines =
+        pod -> spec.nodesOf(pod).stream().map(NodeSpec::address).distinct().count() > 1;
+    Set<Integer> spanning = spec.pods().stream().filter(spansMachines).collect(Collectors.toSet());
+    return new MulticastCheck(() -> spec, node -> spanning.contains(node.pod()), secret, null)
+        .check();
   }
 
   /** The latest finding, or the pool's setting while there is none. Never blocks. */
@@ -78,6 +109,7 @@ public final class MulticastCheck {
   /** Drawn afresh each time, since some may be down. */
   private List<Integer> witnesses() throws IOException {
     List<NodeSpec> candidates = new ArrayList<>(spec.get().nodes());
+    candidates.removeIf(isAudience.negate());
     Collections.shuffle(candidates);
     List<Integer> witnesses = new ArrayList<>();
     for (NodeSpec node : candidates) {

@@ -141,7 +141,7 @@ final class Node implements AutoCloseable {
                 spec.multicast(),
                 nodes,
                 services));
-    MulticastCheck multicast = new MulticastCheck(() -> spec, secret, address);
+    MulticastCheck multicast = MulticastCheck.inPodOf(self, () -> spec, secret);
     resources.add(
         new Chore(
             "multicast",

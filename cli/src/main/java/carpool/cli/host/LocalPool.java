@@ -77,9 +77,9 @@ public final class LocalPool {
     return Network.isHere(node);
   }
 
-  /** Whether this machine's multicasts reach the nodes that are up. It may take a few seconds. */
+  /** Whether the pods can multicast their frames. It may take a few seconds. */
   public boolean hasMulticast() throws IOException, InterruptedException {
-    return new MulticastCheck(this::spec, PoolSecret.load(PoolSpec.secretDir(dir)), null).check();
+    return MulticastCheck.worksInPods(spec(), PoolSecret.load(PoolSpec.secretDir(dir)));
   }
 
   /** Whether any node runs on this host. */

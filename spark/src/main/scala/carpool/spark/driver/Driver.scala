@@ -24,10 +24,13 @@ final class Driver(
 
   val calls = pool.newCalls(address)
   val store = new StoreClient(calls)
-  val multicast = new MulticastCheck(() => pool.spec, pool.secret, address)
 
   /** The node that it runs on, unless it is a crew's. */
   val home: Option[NodeSpec] = Some(site).collect { case node: NodeSpec => node }
+
+  val multicast: MulticastCheck = home
+    .map(MulticastCheck.inPodOf(_, () => pool.spec, pool.secret))
+    .getOrElse(new MulticastCheck(() => pool.spec, pool.secret, address))
 
   every(MulticastCheck.CHECK_MILLIS)(multicast.check())
 

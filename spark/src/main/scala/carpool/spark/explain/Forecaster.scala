@@ -24,7 +24,7 @@ private final class Forecaster(pool: Pool, process: OneProcess, forced: Int) {
   private val nodes = pool.spec.nodesOf(pod).asScala.toSeq
   private val cores = nodes.map(_.cores).sum
   private val rules = new CodingRules(nodes)
-  private val hasMulticast = new MulticastCheck(() => pool.spec, pool.secret, null).check()
+  private val hasMulticast = MulticastCheck.worksInPods(pool.spec, pool.secret)
   private val prices =
     new Prices(pool.journal.linkBytesPerSecond.orElse(Double.MinPositiveValue), cores)
   private val estimator = new Estimator(process)
