@@ -34,6 +34,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [A stable sort](stable-sort.md)
 - [The store and the daemon](store.md)
 - [Streaming jobs](streaming.md)
+- [Queries that nobody here wrote: TPC-H and TPC-DS](tpc.md)
 - [The output's second copy](twins.md)
 - [A window operator in generated code](window-operator.md)
 - [ZooKeeper: what it doesn't give, and what we added](zookeeper.md)

@@ -52,3 +52,11 @@ a small daemon and a process group of its own, and its nodes keep only what is t
 
 A crew changes what is measured. Spark's code crosses the link once a crew, not once a node; the JIT warms once; and spills go to the crew's
 folder, outside any node's disk budget. Shuffle bytes are not affected.
+
+## What stopped the first 600
+
+Not memory, as we had expected, but thread ids. A daemon had 62 threads, most of them asleep: one for each chore and each watch, and pools
+that started a thread for every task until they were full. Linux's `pid_max` was 32,768, so the start failed before the last nodes were up,
+and for some seconds nothing else on the host could start a thread either. Asking operators to raise the limit would have been easiest. Instead,
+work that mostly waits now borrows its threads from one supply (`Threads`). With 600 nodes at work the whole host then had at most 23,700 in
+samples 15 s apart, some 6,000 of them other programs'.
