@@ -3,6 +3,7 @@
 One file for each design decision: the problem, the options with their numbers, the wrong guesses, and the choice. Times here were
 mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the careful ones.
 
+- [Users' own Spark programs](applications.md)
 - [Byte-identical output](byte-identical-output.md)
 - [A changing pool, and the doctor](changing-pool.md)
 - [Faults on a real pool](chaos.md)

@@ -12,7 +12,7 @@ and a pause cost 3 to 18 s).
 | | For | Against |
 |---|---|---|
 | Spark's DAG scheduler recovers, as in the prototype | Works under any action, such as `collect()` | Two owners of the truth about map outputs. Reuse, sharing and replicas all have to be disguised from it. It can't be simulated. |
-| **We order the stages; each is a plain Spark job of pinned tasks** | One retry loop (`Dispatch`), free of Spark, which the simulation runs | Only whole queries run. DataFrame programs will need a rule that hands us their plans. |
+| **We order the stages; each is a plain Spark job of pinned tasks** | One retry loop (`Dispatch`), free of Spark, which the simulation runs | Only whole queries run. Programs need [a way to hand us their stages](applications.md). |
 
 Only the second was built. This departs from the design, where Spark does the retries. Spark still parses, plans, generates code, manages
 memory and spills, and runs every task. Nothing of it is patched.

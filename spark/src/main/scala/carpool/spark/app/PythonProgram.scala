@@ -19,8 +19,12 @@ private final class PythonProgram(workspace: Workspace) {
     val command = python(workspace.folder.resolve(script).toString +: arguments)
     command.environment.putAll(Internals.openGateway().asJava)
     val process = command.redirectError(Redirect.INHERIT).start()
-    process.getInputStream.transferTo(System.out)
+    val printing = new Thread(() => process.getInputStream.transferTo(System.out))
+    printing.start()
     process.waitFor()
+    // A process that the script left behind may hold the pipe open for ever.
+    printing.join(PythonProgram.LastWordsMillis)
+    process.exitValue
   }
 
   /** Another release would fail later, in ways that don't point to the cause. */
@@ -52,4 +56,8 @@ private final class PythonProgram(workspace: Workspace) {
     )
     command
   }
+}
+
+private object PythonProgram {
+  private val LastWordsMillis = 10000L
 }

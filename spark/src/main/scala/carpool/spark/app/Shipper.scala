@@ -95,7 +95,8 @@ private final class Shipper(host: HostLine, job: Job) {
       tables.map(snapshot => Json.toBytes(snapshot.table)),
       earlier.map(_.number),
       pack.broadcasts,
-      added.toMap
+      added.toMap,
+      bound.rows.context.applicationId
     )
     host(Request.Define(shipped.number, spec))
     shipped

@@ -20,7 +20,8 @@ private final class Target(folder: Path, settings: Configuration) {
     val listing = files.listFiles(folder, true)
     val all = Iterator.continually(listing).takeWhile(_.hasNext).map(_.next().getPath).toSeq
     val (ours, others) = all.partition(_.getName.contains(tag))
-    if (ours.nonEmpty && others.forall(_.getName == "_SUCCESS")) files.delete(folder, true)
+    val wasBegun = ours.nonEmpty || files.exists(new Path(folder, "_temporary"))
+    if (wasBegun && others.forall(_.getName == "_SUCCESS")) files.delete(folder, true)
     else ours.foreach(files.delete(_, false))
   }
 }

@@ -30,7 +30,7 @@ private final class ApplicationRun(
     cluster.driver.poolDir.toString,
     Json.toBytes(job),
     decided.partitions,
-    Launch.nextRun(record),
+    Launch.nextRun(record, cluster.pool.secret),
     DriverAddress.connectAddress(PinnedCluster.driverUrl(cluster.session.sparkContext)),
     pins = None
   )
@@ -76,6 +76,7 @@ private final class ApplicationRun(
   private def runProcess(): Output = {
     ApplicationRun.places.acquire()
     try {
+      output.value.foreach(_.get) // It may have been cancelled while it waited.
       hasProcess = true
       val process = new ApplicationProcess(job, desk)
       output.failed.foreach(_ => cluster.background(process.kill()))

@@ -6,7 +6,7 @@ import scala.util.Success
 
 import carpool.coding.Spread
 import carpool.planner.Prices
-import carpool.pool.{JobRecord, Night, Posting}
+import carpool.pool.{Job, JobRecord, Night, Posting}
 import carpool.spark.plan.Stage
 import org.slf4j.LoggerFactory
 
@@ -96,7 +96,9 @@ private final class Leader(cluster: Cluster, ownPods: Set[Int]) {
   ): Spread.Job = {
     val stages = last.toSeq.flatMap(_.lineage)
     val tried = job.posting.recalled.formerPods.asScala.map(_.toInt).toSet
-    val tables = stages.flatMap(_.scans).map(_.snapshot.table.name).distinct
+    val tables =
+      if (job.job.kind == Job.APPLICATION) storing.keys.toSeq.sorted // It may read any.
+      else stages.flatMap(_.scans).map(_.snapshot.table.name).distinct
     // Each wish is granted unless it would leave no pod.
     val wishes = Seq(health.fit, health.liveCores.keySet -- tried) ++ tables.flatMap(storing.get)
     val pods = wishes.foldLeft(health.liveCores.keySet) { (left, wish) =>

@@ -6,6 +6,7 @@ import java.nio.file.{Files, Path}
 import java.util.concurrent.{Executors, TimeUnit}
 
 import scala.jdk.CollectionConverters._
+import scala.util.Try
 import scala.util.control.NonFatal
 
 import carpool.exchange.Folders
@@ -40,7 +41,9 @@ final class ApplicationProcess(job: Job, desk: Desk) {
       val errors = threads.submit((() => readErrors()): Runnable)
       val requests = threads.submit((() => serve()): Runnable)
       while (!process.waitFor(LogMillis, TimeUnit.MILLISECONDS)) desk.transcript.flushLog()
-      Seq(requests, errors).foreach(_.get())
+      requests.get()
+      // A process that the program left behind may hold this pipe open for ever.
+      Try(errors.get(LogMillis, TimeUnit.MILLISECONDS))
       desk.transcript.flushLog()
       if (process.exitValue != 0) {
         val words = desk.transcript.lastWords

@@ -30,6 +30,7 @@ final class Desk(session: SparkSession, host: Host, job: Job, launch: Launch, sa
   def answer(request: Request[_]): Any = request match {
     case Begin => launch
     case Define(number, spec) =>
+      requireRoom(spec.heldBytes)
       val stage = define(spec)
       stages.put(number, stage)
       host.claim(stage)
@@ -60,6 +61,14 @@ final class Desk(session: SparkSession, host: Host, job: Job, launch: Launch, sa
     new Output(launch.run, files.asJava, schema.orNull, java.util.Map.of())
   }
 
+  /** A program must not be able to exhaust the memory of a driver that runs other jobs too. */
+  private def requireRoom(bytes: Long): Unit =
+    if (stages.values.asScala.map(_.heldBytes).sum + bytes > Desk.MostHeldBytes) {
+      throw new UserError(
+        s"its stages hold over ${Desk.MostHeldBytes >> 20} MB of local data: put that in a table"
+      )
+    }
+
   private def done[A](stage: ShippedStage)(run: ShippedStage => A): Done[A] = {
     val value = run(stage)
     val earlier = stage.lineage.init.collect { case each: ShippedStage => each.takeUpdates() }
@@ -74,7 +83,7 @@ final class Desk(session: SparkSession, host: Host, job: Job, launch: Launch, sa
     synchronized(read ++= others.filter(_._2.nonEmpty))
     val values = spec.broadcasts.map(b => once("value", b)(sc.broadcast(new PackedValue(b))))
     val added = spec.addedFiles.toSeq.sortBy(_._1)
-    val workspace = once("files", added.flatMap(file => Seq(file._1.getBytes, file._2)): _*) {
+    val workspace = once(spec.context, added.flatMap(file => Seq(file._1.getBytes, file._2)): _*) {
       val files = ShippedFiles(job.files.asScala.toSeq, host.source)
       sc.broadcast(new Workspace(files, spec.addedFiles, ApplicationSpec.of(job).python))
     }
@@ -92,4 +101,5 @@ final class Desk(session: SparkSession, host: Host, job: Job, launch: Launch, sa
 
 private object Desk {
   private val MostNotes = 20
+  private val MostHeldBytes = Runtime.getRuntime.maxMemory / 8
 }

@@ -1,8 +1,9 @@
 package carpool.spark.shipped
 
 import java.net.InetSocketAddress
+import java.nio.charset.StandardCharsets.UTF_8
 
-import carpool.link.Digest
+import carpool.link.{Digest, PoolSecret}
 import carpool.pool.{JobRecord, StoredFile}
 
 /** What an application asks of its host. `A` is the answer. */
@@ -58,15 +59,10 @@ object Launch {
    * An output's fingerprint is its run, so the next one differs as soon as this one is committed. The
    * files are left out: a script that was mended after a failure takes over what it had written.
    */
-  def nextRun(record: JobRecord): String = {
+  def nextRun(record: JobRecord, secret: PoolSecret): String = {
     val last = Option(record.output).fold("")(_.fingerprint)
-    Digest
-      .hasher()
-      .putString(last)
-      .putString(record.job.name)
-      .putString(record.job.text)
-      .finish()
-      .hex
+    val pool = Digest.of(secret.derive("runs")) // Two pools may write to the same folder.
+    Digest.of(Seq(pool, last, record.job.name, record.job.text).mkString(" ").getBytes(UTF_8)).hex
   }
 }
 
@@ -79,6 +75,7 @@ object Launch {
  * @param earlier the numbers of the stages that it reads
  * @param broadcasts the values that its packed objects refer to
  * @param addedFiles by name, those that the program added while it ran
+ * @param context names the Spark context, for each numbers its broadcasts from zero
  */
 final case class StageSpec(
     id: Digest,
@@ -92,8 +89,13 @@ final case class StageSpec(
     tables: Seq[Array[Byte]],
     earlier: Seq[Long],
     broadcasts: Seq[Array[Byte]],
-    addedFiles: Map[String, Array[Byte]]
-)
+    addedFiles: Map[String, Array[Byte]],
+    context: String
+) {
+
+  /** What a host holds in memory for as long as it knows the stage. */
+  def heldBytes: Long = code.length + router.length + inputs.map(_.split.length.toLong).sum
+}
 
 /**
  * @param split a packed partition of the code's rows

@@ -34,6 +34,8 @@ final class ShippedStage(
   private val reported = sc.collectionAccumulator[(Int, Array[Byte])]
   private var told = Set.empty[Int]
 
+  val heldBytes: Long = spec.heldBytes
+
   override def isDeterministic: Boolean = spec.isDeterministic
 
   override def toString: String = spec.title

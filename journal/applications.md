@@ -1,0 +1,53 @@
+# Users' own Spark programs
+
+## The problem
+
+A pod's driver plans a SQL job whole, and orders its stages itself ([running-on-spark.md](running-on-spark.md)). A PySpark script or a jar
+has no plan until it runs. It mixes DataFrames with RDDs (`createDataFrame` of a list is an RDD, and Spark's word count is nothing
+else), and it may loop, exit or exhaust its memory.
+
+## The options
+
+Only the last was built, so there are no figures for the others.
+
+| | For | Against |
+|---|---|---|
+| Run it inside the driver | No new process | One `System.exit` or large `collect` ends every job of the pod |
+| A Spark driver and executors for each program | Stock isolation | An executor on every node for each job, and two drivers on one exchange |
+| A process of its own, which submits each plan as a job | Shares scans with SQL jobs | No RDDs. The driver would load the user's classes to plan and compile. |
+| **A process of its own, which ships finished stages as bytes** | One path for DataFrames, RDDs and Connect. The driver opens none of it. | A JVM's start for each job. No sharing with other jobs. |
+
+## How it works
+
+The program's process (`spark.app`) has a local Spark context. A plug-in replaces that context's DAG scheduler, so every action arrives
+at `Actions.run` with an RDD. A query's RDD is the last stage of the same `StageCutter` that cuts SQL jobs, and its leaves name chunks and
+earlier stages' partitions. An RDD's own shuffle becomes a stage whose rows are batches of serialised records. `Shipper` walks the lineage
+and sends each stage, with what each input reads, down a pipe. The host (`spark.shipped`) wraps it as a `Stage`, which the driver runs
+like any other, and so does the reference.
+
+- **Spark's serialised form is the interface**, because every operator already supports it. Four things in it belong to the program's own
+  context and are swapped on the way: broadcasts, cached blocks, shuffle handles and accumulators.
+- **A stage's id is a digest of those bytes**, without expression ids and call sites. It can miss a reuse, but covers all that a task sees.
+- **Accumulators.** Each input gets a fresh copy of the code, and reports its copies' values. The host passes on the first report for each
+  input. A reused map output reports nothing, so a stage with accumulators is never reused after a restart. Storing the values in the map
+  output would mend that, but a timing accumulator would then make replicas differ.
+- **Writes.** A restart runs the program's writes again. So files and segments carry the run's id, which changes only when the job
+  commits, and an attempt first removes, or hides, what has that id.
+- **Python workers.** Spark keeps a daemon for each environment, and workers cache modules and broadcasts. Each program has its own
+  `PYTHONPATH`, and so its own daemon, which ends when idle.
+- **Connect** is one more program. Its Python client sends a token without TLS only to `localhost`, so `carpool connect` is a tunnel.
+  The server's jar is 14 MB and is not on the daemons' class path.
+
+## What was measured
+
+On 4 nodes of a busy host, with 500,000 words and r=2, Spark's `sort.py` shuffled 356 kB where 700 kB would have gone uncoded. Its
+`wordcount.py` shuffled 186 kB against 253 kB; most likely its few chunks could not fill the groups. They took 19 and 16 s, cold.
+
+A script of 21 uses of the API (UDFs, pandas UDFs, joins, windows, subqueries, RDD joins, writes, tables) printed what stock Spark
+printed, but for `localCheckpoint`, which is refused.
+
+## What went wrong
+
+- `collect` compresses rows with the executor's codec and opens them with the program's. The pool used zstd and the program lz4.
+- `spark.catalog.listTables()` looks in Spark's own catalog if the namespace is called `default`, whatever the current catalog is.
+- Found by reading: Spark files a Python broadcast on the executor's disk under its number, so two programs would have swapped values.

@@ -1,0 +1,65 @@
+package carpool.link;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class TunnelTest {
+  private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
+  private static final InetSocketAddress ANY_PORT = new InetSocketAddress(LOOPBACK, 0);
+
+  @TempDir Path dir;
+
+  @Test
+  void allThatWasSentBeforeTheEndArrives() throws Exception {
+    PoolSecret secret = PoolSecret.create(dir.resolve("ours"));
+    byte[] bytes = new byte[20 << 20];
+    new Random(1).nextBytes(bytes);
+    try (var server = new ServerSocket(0, 1, LOOPBACK);
+        var exit = Tunnel.exit(secret, ANY_PORT, server.getLocalSocketAddress(), () -> {});
+        var entrance = Tunnel.entrance(secret, ANY_PORT, exit::address);
+        var client = new Socket()) {
+      var served = CompletableFuture.runAsync(() -> sendAndHangUp(server, bytes));
+      client.connect(entrance.address());
+
+      assertThat(Digest.of(client.getInputStream().readAllBytes())).isEqualTo(Digest.of(bytes));
+      served.get();
+    }
+  }
+
+  @Test
+  void anotherPoolsSecretIsNotAdmitted() throws Exception {
+    PoolSecret ours = PoolSecret.create(dir.resolve("ours"));
+    PoolSecret theirs = PoolSecret.create(dir.resolve("theirs"));
+    var admitted = new AtomicInteger();
+    try (var server = new ServerSocket(0, 1, LOOPBACK);
+        var exit =
+            Tunnel.exit(
+                ours, ANY_PORT, server.getLocalSocketAddress(), admitted::incrementAndGet)) {
+      assertThat(Tunnel.knock(theirs, exit.address())).isFalse();
+      assertThat(admitted).hasValue(0);
+      assertThat(Tunnel.knock(ours, exit.address())).isTrue();
+    }
+  }
+
+  private static void sendAndHangUp(ServerSocket server, byte[] bytes) {
+    try (Socket caller = server.accept()) {
+      caller.getOutputStream().write(bytes);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,33 @@
+"""SCRIPT ARGUMENT...: runs the script as Python would, but keeps its folder out of pickles.
+
+A pickled function names its file, and a stage is known by its pickles. Each attempt unpacks the
+script in another folder, and would never find the map outputs of the one before.
+"""
+
+import os
+import sys
+import types
+
+
+class Location(str):
+    """A path that is pickled as its last part. Workers run among the job's files, so it holds."""
+
+    def __reduce__(self):
+        return str, (os.path.basename(self),)
+
+
+def run(path):
+    sys.path[0] = os.path.dirname(path)
+    main = sys.modules["__main__"] = types.ModuleType("__main__")
+    main.__file__ = Location(path)
+    try:
+        with open(path, "rb") as script:
+            exec(compile(script.read(), os.path.basename(path), "exec"), vars(main))
+    except Exception as failure:
+        frames = failure.__traceback__.tb_next
+        sys.excepthook(type(failure), failure.with_traceback(frames), frames)
+        sys.exit(1)
+
+
+del sys.argv[0]
+run(sys.argv[0])

@@ -1,0 +1,173 @@
+package carpool.system;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import carpool.system.harness.FileTree;
+import carpool.system.harness.Host;
+import carpool.system.harness.Meanwhile;
+import carpool.system.harness.Outcome;
+import carpool.system.harness.Parcels;
+import carpool.system.harness.Python;
+import carpool.system.harness.Report;
+import carpool.system.harness.TestNode;
+import carpool.system.harness.TestPool;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.spi.ToolProvider;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIf;
+
+/** Users' own Spark programs, with the real PySpark. */
+@EnabledIf(
+    value = "carpool.system.harness.Python#hasPySpark",
+    disabledReason = "needs pyspark[connect] 4.1 in $PYSPARK_PYTHON or python3: see .ci/run")
+class ProgramsTest {
+  private static final Path PROGRAMS =
+      Host.ROOT.resolve("system-tests/src/test/resources/programs");
+  private static final int ROWS = 100_000;
+
+  private TestPool pool;
+
+  @BeforeAll
+  void start() {
+    pool = new TestPool("programs");
+    pool.up("--nodes", "0,4,0");
+    pool.load(Parcels.table(pool.oracle(), "parcels", ROWS, 0), 3);
+  }
+
+  @AfterAll
+  void stop() {
+    pool.close();
+  }
+
+  @Test
+  void aPythonFunctionIsCodedAndCountsEachRowOnceThoughANodeDiesInTheMap() {
+    Outcome run = runKilling("seals", node -> !node.runsDriver());
+
+    assertThat(run.out()).isEqualTo(ROWS + " rows\n");
+    assertThat(stage(pool.report().job("seals"), "parcels to hash").figure("frame_bytes"))
+        .isPositive();
+    FileTree output = pool.get("seals");
+    output.assertIdenticalTo(pool.reference("seals"));
+    pool.oracle().assertAnswers(output, Parcels.job("parcels"));
+    pool.oracle().assertAnswers(pool.folder().resolve("seals/out"), Parcels.job("parcels"));
+  }
+
+  @Test
+  void aProgramThatDiesWithItsDriverMapsNothingAgainAndAppendsOnce() {
+    Outcome run = runKilling("restarted", TestNode::runsDriver);
+
+    assertThat(run.out()).isEqualTo(ROWS + " 10 10\n");
+    Report shuffle = stage(pool.report().job("restarted"), "RDD shuffle 0");
+    assertThat(shuffle.figure("maps_run")).isZero();
+    assertThat(shuffle.figure("maps_reused")).isPositive();
+  }
+
+  @Test
+  void sparksOwnExamplesAndAJarRunUnchangedBesideAScriptThatFails() throws Exception {
+    List<String> words = new Random(1).ints(20_000, 0, 5_000).mapToObj(String::valueOf).toList();
+    Path text = pool.folder().write("words.txt", String.join("\n", words));
+    Path[] jobs = {
+      Python.example("wordcount.py"),
+      Python.example("sort.py"),
+      jar(),
+      PROGRAMS.resolve("mistaken.py")
+    };
+
+    pool.carpool("run", "--coding", 2, jobs, "--", text)
+        .failsSaying("1 of 4 jobs failed", "line 5, in rate", "/no/such/rates.csv");
+
+    var counts = words.stream().collect(groupingBy(word -> word, counting())).entrySet().stream();
+    assertThat(printedBy("wordcount").lines().sorted().toList())
+        .isEqualTo(counts.map(count -> count.getKey() + ": " + count.getValue()).sorted().toList());
+    assertThat(printedBy("sort"))
+        .isEqualTo(
+            words.stream().map(Integer::valueOf).sorted().map(n -> n + "\n").collect(joining()));
+    assertThat(printedBy("buckets")).isEqualTo("100 buckets, %d rows, %1$d calls\n", ROWS);
+    Report night = pool.report();
+    for (String job : List.of("wordcount", "sort", "buckets")) {
+      assertThat(stage(night.job(job), "RDD shuffle 0").figure("coding")).as(job).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void aNotebookConnectsWithTheTokenAndNotWithout() {
+    Path poolDir = pool.folder().root().resolve("pool");
+
+    Outcome notebook =
+        Python.run(PROGRAMS.resolve("notebook.py"), Host.ROOT.resolve("carpool"), poolDir);
+
+    assertThat(notebook.succeeds().out()).contains(ROWS / 2 + " odd rows", "UNAUTHENTICATED");
+  }
+
+  /** Kills a node while the script waits at its gate. The node is back when this returns. */
+  private Outcome runKilling(String script, Predicate<TestNode> victim) {
+    FileTree folder = pool.folder().resolve(script);
+    Path gate = folder.write("gate/closed", "").getParent();
+    Object[] command = {
+      "run",
+      "--coding",
+      2,
+      "--py-files",
+      PROGRAMS.resolve("gate.py"),
+      PROGRAMS.resolve(script + ".py"),
+      "--",
+      gate,
+      folder.root().resolve("out")
+    };
+    var run = CompletableFuture.supplyAsync(() -> pool.carpool(command));
+    Meanwhile.await("the gate", () -> Files.exists(gate.resolve("reached")) || run.isDone());
+    assertThat(run.getNow(null)).as("what ended before the gate").isNull();
+
+    pool.nodes().stream().filter(victim).findFirst().orElseThrow().kill();
+    folder.write("gate/open", "");
+
+    Outcome outcome = run.join();
+    pool.carpool("up").succeeds();
+    return outcome.succeeds();
+  }
+
+  private Path jar() {
+    Path classes = pool.folder().root().resolve("classes");
+    Path jar = pool.folder().root().resolve("buckets.jar");
+    String spark =
+        new FileTree(Host.ROOT.resolve("build/lib/spark"))
+            .files().stream()
+                .map(Path::toString)
+                .filter(file -> file.endsWith(".jar"))
+                .collect(joining(":"));
+    tool("javac", "-proc:none", "-cp", spark, "-d", classes, PROGRAMS.resolve("Buckets.java"));
+    tool("jar", "--create", "--file", jar, "--main-class", "Buckets", "-C", classes, ".");
+    return jar;
+  }
+
+  private static void tool(String name, Object... arguments) {
+    String[] words = Stream.of(arguments).map(Object::toString).toArray(String[]::new);
+    assertThat(ToolProvider.findFirst(name).orElseThrow().run(System.out, System.err, words))
+        .isZero();
+  }
+
+  private String printedBy(String job) throws Exception {
+    return Files.readString(pool.get(job).root().resolve("_stdout"));
+  }
+
+  private static Report stage(Report job, String description) {
+    return job.json()
+        .required("stages")
+        .valueStream()
+        .map(Report::new)
+        .filter(stage -> stage.text("description").startsWith(description))
+        .findFirst()
+        .orElseThrow();
+  }
+}
