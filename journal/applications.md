@@ -50,4 +50,7 @@ printed, but for `localCheckpoint`, which is refused.
 
 - `collect` compresses rows with the executor's codec and opens them with the program's. The pool used zstd and the program lz4.
 - `spark.catalog.listTables()` looks in Spark's own catalog if the namespace is called `default`, whatever the current catalog is.
+- A restarted script reused no RDD shuffle, as the test that kills the driver showed. A pickled function names its file, which each
+  attempt unpacks in another folder, PySpark's partitioner holds a memory address, and `df.rdd` holds the application's
+  ports. All are now kept out of the digest.
 - Found by reading: Spark files a Python broadcast on the executor's disk under its number, so two programs would have swapped values.

@@ -1,5 +1,6 @@
 """CARPOOL POOLDIR: does what a user of `carpool connect` does."""
 
+import os
 import socket
 import subprocess
 import sys
@@ -22,3 +23,7 @@ with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as connect:
             print(refusal)
     finally:
         connect.terminate()
+
+# At a normal exit the refused session would spend ten minutes calling a server that has gone.
+sys.stdout.flush()
+os._exit(0)

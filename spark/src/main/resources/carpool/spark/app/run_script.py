@@ -8,6 +8,8 @@ import os
 import sys
 import types
 
+from pyspark.sql import SparkSession
+
 
 class Location(str):
     """A path that is pickled as its last part. Workers run among the job's files, so it holds."""
@@ -28,6 +30,9 @@ def run(path):
         sys.excepthook(type(failure), failure.with_traceback(frames), frames)
         sys.exit(1)
 
+
+# Scripts ask for Hive to see the warehouse's tables. Here those are the pool's.
+SparkSession.Builder.enableHiveSupport = lambda builder: builder
 
 del sys.argv[0]
 run(sys.argv[0])

@@ -35,7 +35,12 @@ private final class Actions(host: HostLine, shipper: Shipper) extends Internals.
   ): Option[Iterator[U]] = Option.when(partitions.nonEmpty && !Locally.isOn) {
     val bound = Stage.Bound(new ResultRDD(rdd, function, partitions), Router.InTurn(1))
     // It may be there for its side effects, so it runs even if the same action ran before.
-    val stage = shipper.ship(title, bound, Records.Schema, salt = s"${count.incrementAndGet()}")
+    val stage = shipper.ship(
+      Actions.brief(title),
+      bound,
+      Records.Schema,
+      salt = s"${count.incrementAndGet()}"
+    )
     val blocks = Using.resource(stage)(_ => counted(host(Request.Collect(stage.number))))
     val results = Using.resource(Records.newDecoder()) {
       Records.batches(new ByteArrayInputStream(blocks), _).map(_._2).toList
@@ -81,4 +86,7 @@ private final class Actions(host: HostLine, shipper: Shipper) extends Internals.
 
 private object Actions {
   private val MostRecentStages = 32
+
+  /** Spark Connect calls an action by its whole request. */
+  private def brief(title: String): String = title.replaceFirst("(?s)( - |\n).*", "").take(100)
 }

@@ -3,7 +3,9 @@ package carpool.spark.app
 import java.io.IOException
 import java.lang.ProcessBuilder.Redirect
 
+import scala.io.Source
 import scala.jdk.CollectionConverters._
+import scala.util.Using
 
 import carpool.pool.UserError
 import carpool.spark.shipped.Workspace
@@ -16,7 +18,9 @@ private final class PythonProgram(workspace: Workspace) {
   /** Gives its exit status. */
   def run(script: String, arguments: Seq[String]): Int = {
     requirePySpark()
-    val command = python(workspace.folder.resolve(script).toString +: arguments)
+    val command = python(
+      Seq("-c", PythonProgram.Launcher, s"${workspace.folder.resolve(script)}") ++ arguments
+    )
     command.environment.putAll(Internals.openGateway().asJava)
     val process = command.redirectError(Redirect.INHERIT).start()
     val printing = new Thread(() => process.getInputStream.transferTo(System.out))
@@ -60,4 +64,7 @@ private final class PythonProgram(workspace: Workspace) {
 
 private object PythonProgram {
   private val LastWordsMillis = 10000L
+
+  private val Launcher =
+    Using.resource(Source.fromURL(getClass.getResource("run_script.py")))(_.mkString)
 }

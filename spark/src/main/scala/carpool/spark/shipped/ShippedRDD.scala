@@ -72,8 +72,13 @@ private object ShippedRDD {
     catch {
       case e @ (_: Exception | _: LinkageError | _: AssertionError | _: NotImplementedError)
           if !Failures.causes(e).exists(isOurs) =>
-        throw new StageFailure(Blame.JOB, Failures.explain(e))
+        throw new StageFailure(Blame.JOB, explain(e))
     }
+
+  /** The root cause of a worker's crash is only the end of a stream. */
+  private def explain(failure: Throwable): String = Option(failure.getMessage)
+    .filter(_.startsWith("Python worker exited"))
+    .getOrElse(Failures.explain(failure))
 
   private def isOurs(failure: Throwable): Boolean = failure match {
     case _: StageFailure | _: MissingPieceException | _: TaskKilledException => true

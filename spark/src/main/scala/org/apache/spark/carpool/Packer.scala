@@ -8,9 +8,10 @@ import scala.collection.mutable
 
 import carpool.link.Digest
 import org.apache.spark.QueryContext
-import org.apache.spark.api.python.{PythonAccumulatorV2, PythonBroadcast, SimplePythonFunction}
+import org.apache.spark.api.python._
 import org.apache.spark.broadcast.TorrentBroadcast
 import org.apache.spark.sql.catalyst.expressions.ExprId
+import org.apache.spark.sql.execution.SQLExecutionRDD
 import org.apache.spark.sql.execution.metric.SQLMetric
 import org.apache.spark.storage.StorageLevel
 import org.apache.spark.util.{AccumulatorV2, Utils}
@@ -40,6 +41,10 @@ final class Packer {
     val ids = mutable.Map.empty[ExprId, Int]
     hasher.putDigest(Digest.of(serialise(value) {
       case id: ExprId => Int.box(ids.getOrElseUpdate(id, ids.size))
+      // Its other field is a memory address. The function itself is in the pickled command.
+      case python: PythonPartitioner => new PythonPartitioner(python.numPartitions, 0)
+      // It adds only a copy of every setting, ports and start times among them.
+      case query: SQLExecutionRDD => query.sqlRDD
       case _: QueryContext | _: AccumulatorV2[_, _] | _: StorageLevel => null
       case broadcast: TorrentBroadcast[_] => Int.box(indexOf(broadcast))
     }))
