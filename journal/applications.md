@@ -43,8 +43,11 @@ like any other, and so does the reference.
 On 4 nodes of a busy host, with 500,000 words and r=2, Spark's `sort.py` shuffled 356 kB where 700 kB would have gone uncoded. Its
 `wordcount.py` shuffled 186 kB against 253 kB; most likely its few chunks could not fill the groups. They took 19 and 16 s, cold.
 
-A script of 21 uses of the API (UDFs, pandas UDFs, joins, windows, subqueries, RDD joins, writes, tables) printed what stock Spark
-printed, but for `localCheckpoint`, which is refused.
+On a pod of 5 nodes, a window over 1M rows with a Python UDF shuffled 0.64 MB at r=4, against 9.4 MB uncoded. So few nodes flatter
+it: each holds four fifths of the table.
+
+A script of 22 uses of the API (UDFs, pandas UDFs, joins, windows, subqueries, RDD joins, writes, tables) printed what stock Spark
+printed, but for `localCheckpoint`, which is refused, and `listTables`, which was then mended.
 
 ## What went wrong
 
