@@ -1,6 +1,6 @@
 # Two cores
 
-The README promises `./carpool demo` and `mvn verify` on 2 cores and 24 GiB. We tried both on virtual machines of 24 GiB,
+We promise `./carpool demo` and `mvn verify` on 2 cores and 24 GiB. We tried both on virtual machines of 24 GiB,
 with everything confined to two cores by `taskset`, and Maven's downloads already made. The machines were unequal: the
 same build took from 37 to 91 s.
 

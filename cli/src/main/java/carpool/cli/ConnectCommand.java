@@ -36,6 +36,7 @@ final class ConnectCommand extends PoolCommand {
 
   @Option(
       names = "--port",
+      paramLabel = "PORT",
       defaultValue = "15002",
       description = "The port on this machine's loopback address. Default: 15002.")
   private int port;

@@ -5,6 +5,7 @@ import carpool.cli.host.Folders;
 import carpool.cli.host.LinkRate;
 import carpool.cli.host.LocalPool;
 import carpool.pool.UserError;
+import carpool.pool.Variable;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
@@ -20,7 +21,9 @@ import picocli.CommandLine.Option;
     description = {
       "Run a few jobs uncoded and coded, and compare bytes and time.",
       "It makes its own data and pool, and leaves nothing behind."
-    })
+    },
+    footerHeading = "%nExamples:%n",
+    footer = {"  carpool demo", "  carpool demo --rows 10000000 --link 50mbit"})
 final class DemoCommand implements Callable<Integer> {
   @Option(
       names = "--rows",
@@ -48,7 +51,7 @@ final class DemoCommand implements Callable<Integer> {
   private static String carpool(LocalPool pool, Path printed, String... arguments)
       throws IOException, InterruptedException {
     var builder = new ProcessBuilder(pool.link().entering(Child.carpool(List.of(arguments))));
-    builder.environment().put(Main.DIR_VARIABLE, pool.dir().toString());
+    builder.environment().put(Variable.CARPOOL_DIR.name(), pool.dir().toString());
     if (Child.await(
             builder.redirectError(Redirect.INHERIT).redirectOutput(printed.toFile()).start())
         != ExitCode.OK) {

@@ -8,7 +8,9 @@ import picocli.CommandLine.ParentCommand;
 
 @Command(
     name = "down",
-    description = "Stop every process of the pool on this host, and keep its data.")
+    description = "Stop every process of the pool on this host, and keep its data.",
+    footerHeading = "%nExample:%n",
+    footer = {"  carpool down --dir /tmp/pool"})
 final class DownCommand implements Callable<Integer> {
   @ParentCommand private Main main;
 

@@ -24,7 +24,10 @@ import picocli.CommandLine.Parameters;
       "  carpool get 01_hub_dwell hdfs://namenode:8020/out/hub_dwell"
     })
 final class GetCommand extends PoolCommand {
-  @Parameters(index = "0", paramLabel = "JOB", description = "The name of its file, without .sql.")
+  @Parameters(
+      index = "0",
+      paramLabel = "JOB",
+      description = "The job's name: that of its file, without .sql, .py or .jar.")
   private String job;
 
   @Parameters(

@@ -5,11 +5,11 @@ import carpool.cli.host.LocalPool;
 import carpool.cli.setup.StandardNodes;
 import carpool.pool.UnavailableException;
 import carpool.pool.UserError;
+import carpool.pool.Variable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Path;
-import java.util.Map;
 import java.util.function.Function;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -37,6 +37,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       StreamCommand.class,
       ConnectCommand.class,
       ExplainCommand.class,
+      ShowCommand.class,
       GetCommand.class,
       ReferenceCommand.class,
       ReportCommand.class,
@@ -55,20 +56,21 @@ import picocli.CommandLine.UnmatchedArgumentException;
       ReplaceCommand.class,
       InitCommand.class,
       DoctorCommand.class,
-      NodeCommand.class
+      NodeCommand.class,
+      CompletionCommand.class,
+      HelpCommand.class
     },
     footerHeading = "%nExample:%n",
     footer = {
       "  carpool up --nodes 2,4,1 --link 400mbit",
       "  carpool load scans data/scans",
       "  carpool run jobs/",
+      "  carpool show daily_volume",
       "  carpool get daily_volume out/daily_volume",
       "  carpool report",
       "  carpool down"
     })
 public final class Main {
-  static final String DIR_VARIABLE = "CARPOOL_DIR";
-
   @Option(
       names = "--dir",
       paramLabel = "DIR",
@@ -89,27 +91,28 @@ public final class Main {
   public static void main(String[] args) {
     // ZooKeeper's client logs every failed attempt to connect; we say what matters ourselves.
     System.getProperties().putIfAbsent("org.slf4j.simpleLogger.defaultLogLevel", "off");
-    System.exit(
-        new CommandLine(new Main())
-            .setExpandAtFiles(false)
-            .setUsageHelpWidth(100)
-            .setCaseInsensitiveEnumValuesAllowed(true)
-            .registerConverter(Coding.class, converter(Coding::parse))
-            .registerConverter(LinkRate.class, converter(LinkRate::parse))
-            .registerConverter(StandardNodes.class, converter(StandardNodes::parse))
-            .setParameterExceptionHandler(Main::explainUsage)
-            .setExecutionExceptionHandler(Main::explainFailure)
-            .execute(args));
+    System.exit(commandLine().execute(args));
+  }
+
+  static CommandLine commandLine() {
+    return new CommandLine(new Main())
+        .setExpandAtFiles(false)
+        .setUsageHelpWidth(100)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .registerConverter(Coding.class, converter(Coding::parse))
+        .registerConverter(LinkRate.class, converter(LinkRate::parse))
+        .registerConverter(StandardNodes.class, converter(StandardNodes::parse))
+        .setParameterExceptionHandler(Main::explainUsage)
+        .setExecutionExceptionHandler(Main::explainFailure);
   }
 
   LocalPool pool() throws IOException {
     if (dir != null) {
       return new LocalPool(dir);
     }
-    Map<String, String> environment = System.getenv();
-    String named = environment.getOrDefault(DIR_VARIABLE, "");
-    String home = environment.getOrDefault("HOME", System.getProperty("user.home"));
-    return new LocalPool(named.isEmpty() ? Path.of(home, ".carpool") : Path.of(named));
+    String home = System.getenv().getOrDefault("HOME", System.getProperty("user.home"));
+    return new LocalPool(
+        Variable.CARPOOL_DIR.value().map(Path::of).orElse(Path.of(home, ".carpool")));
   }
 
   private static <T> ITypeConverter<T> converter(Function<String, T> parser) {

@@ -18,7 +18,10 @@ import picocli.CommandLine.Parameters;
     footerHeading = "%nExample:%n",
     footer = "  carpool reference 01_hub_dwell expected && diff -r expected out/hub_dwell")
 final class ReferenceCommand extends PoolCommand {
-  @Parameters(index = "0", paramLabel = "JOB", description = "The name of its file, without .sql.")
+  @Parameters(
+      index = "0",
+      paramLabel = "JOB",
+      description = "The job's name: that of its file, without .sql, .py or .jar.")
   private String job;
 
   @Parameters(

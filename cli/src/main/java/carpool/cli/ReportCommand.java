@@ -15,7 +15,11 @@ import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "report", description = "Show what the last run cost, job by job.")
+@Command(
+    name = "report",
+    description = "Show what the last run cost, job by job.",
+    footerHeading = "%nExamples:%n",
+    footer = {"  carpool report --stages", "  carpool report 3fa85f64 --html > night.html"})
 final class ReportCommand extends PoolCommand {
   @Option(names = "--json", description = "For programs, with every figure.")
   private boolean json;
@@ -26,9 +30,7 @@ final class ReportCommand extends PoolCommand {
   @Option(names = "--sizes", description = "The tables' and jobs' sizes, for `carpool plan`.")
   private boolean sizes;
 
-  @Option(
-      names = "--html",
-      description = "The dashboard's view of it, as one file: carpool report --html > night.html")
+  @Option(names = "--html", description = "The dashboard's view of it, as one file.")
   private boolean html;
 
   @Parameters(

@@ -10,7 +10,9 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "status",
-    description = "Show each node, and which of them run the driver and ZooKeeper.")
+    description = "Show each node, and which of them run a driver and ZooKeeper.",
+    footerHeading = "%nExamples:%n",
+    footer = {"  carpool status", "  carpool status --json | jq .nodes"})
 final class StatusCommand extends PoolCommand {
   @Option(names = "--json", description = "For programs.")
   private boolean json;

@@ -5,6 +5,7 @@ import carpool.pool.Crew;
 import carpool.pool.NodeSpec;
 import carpool.pool.SparkSite;
 import carpool.pool.UserError;
+import carpool.pool.Variable;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -14,12 +15,13 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * The command lines of Carpool's processes. An operator's flags, from {@code CARPOOL_DAEMON_OPTS},
- * {@code CARPOOL_DRIVER_OPTS} and {@code CARPOOL_EXECUTOR_OPTS}, come after ours and so prevail.
- * The measurements behind ours are in journal/jvm-and-warm-up.md.
+ * The command lines of Carpool's processes. An operator's flags, from {@link
+ * Variable#CARPOOL_DAEMON_OPTS} and its like, come after ours and so prevail. The measurements
+ * behind ours are in journal/jvm-and-warm-up.md.
  */
 public final class Jvm {
   private final Path home;
@@ -53,12 +55,12 @@ public final class Jvm {
    * so that they replace none of our classes and the class archive still fits.
    */
   public Jvm withHadoop() {
-    String settings = environment.getOrDefault("HADOOP_CONF_DIR", "");
-    if (!settings.isEmpty() && !Files.isDirectory(Path.of(settings))) {
-      throw new UserError("HADOOP_CONF_DIR is " + settings + ", which is not a folder");
+    Optional<String> settings = Variable.HADOOP_CONF_DIR.valueIn(environment);
+    if (settings.isPresent() && !Files.isDirectory(Path.of(settings.get()))) {
+      throw new UserError("HADOOP_CONF_DIR is " + settings.get() + ", which is not a folder");
     }
-    Stream<String> more = Stream.of(settings, environment.getOrDefault("CARPOOL_CLASSPATH", ""));
-    return new Jvm(home, environment, more.filter(entry -> !entry.isEmpty()).toList());
+    Optional<String> jars = Variable.CARPOOL_CLASSPATH.valueIn(environment);
+    return new Jvm(home, environment, Stream.concat(settings.stream(), jars.stream()).toList());
   }
 
   /** Sized so that hundreds fit on a host. C2 stays on, for its AES-GCM intrinsics. */
@@ -96,12 +98,22 @@ public final class Jvm {
       // Gives back the 20 MB or so that the compilers leave in malloc's hands.
       flags.add("-XX:TrimNativeHeapInterval=5000");
     }
-    return command(flags, "DAEMON", "node", Daemon.class.getName(), arguments(poolDir, node));
+    return command(
+        flags,
+        Variable.CARPOOL_DAEMON_OPTS,
+        "node",
+        Daemon.class.getName(),
+        arguments(poolDir, node));
   }
 
   public List<String> daemon(Path poolDir, Crew crew) {
     List<String> flags = List.of("-XX:+UseSerialGC", "-Xmx64m", "-XX:TieredStopAtLevel=1");
-    return command(flags, "DAEMON", "node", CrewDaemon.class.getName(), arguments(poolDir, crew));
+    return command(
+        flags,
+        Variable.CARPOOL_DAEMON_OPTS,
+        "node",
+        CrewDaemon.class.getName(),
+        arguments(poolDir, crew));
   }
 
   public List<String> driver(Path poolDir, SparkSite site) {
@@ -116,7 +128,12 @@ public final class Jvm {
     flags.add("-XX:TieredStopAtLevel=1");
     flags.add("-Djava.io.tmpdir=" + driverTemp(site));
     flags.add("-Dcarpool.site=" + site.name());
-    return command(flags, "DRIVER", "spark", "carpool.spark.DriverMain", arguments(poolDir, site));
+    return command(
+        flags,
+        Variable.CARPOOL_DRIVER_OPTS,
+        "spark",
+        "carpool.spark.DriverMain",
+        arguments(poolDir, site));
   }
 
   public List<String> executor(Path poolDir, SparkSite site, String driverUrl) {
@@ -136,13 +153,14 @@ public final class Jvm {
     flags.add("-Dcarpool.site=" + site.name());
     List<String> arguments = arguments(poolDir, site);
     arguments.add(driverUrl);
-    return command(flags, "EXECUTOR", "spark", "carpool.spark.ExecutorMain", arguments);
+    return command(
+        flags, Variable.CARPOOL_EXECUTOR_OPTS, "spark", "carpool.spark.ExecutorMain", arguments);
   }
 
   /** A small process of the command line's that runs as long as the pool does. */
   public List<String> small(String mainClass, List<String> arguments) {
     List<String> flags = List.of("-XX:+UseSerialGC", "-Xmx64m", "-XX:TieredStopAtLevel=1");
-    return command(flags, "CLIENT", "node", mainClass, arguments);
+    return command(flags, Variable.CARPOOL_CLIENT_OPTS, "node", mainClass, arguments);
   }
 
   /** A user's own Spark program, which a driver or the reference starts. */
@@ -154,12 +172,18 @@ public final class Jvm {
         "-XX:ParallelGCThreads=2",
         "-XX:TieredStopAtLevel=1",
         "-Djava.io.tmpdir=" + temp);
-    return command(flags, "APPLICATION", "spark", "carpool.spark.app.ApplicationMain", List.of());
+    return command(
+        flags,
+        Variable.CARPOOL_APPLICATION_OPTS,
+        "spark",
+        "carpool.spark.app.ApplicationMain",
+        List.of());
   }
 
   /** A client that needs Spark, such as the loader. */
   public List<String> spark(String mainClass, long heapBytes, List<String> arguments) {
-    return command(sparkFlags(heapBytes), "CLIENT", "spark", mainClass, arguments);
+    return command(
+        sparkFlags(heapBytes), Variable.CARPOOL_CLIENT_OPTS, "spark", mainClass, arguments);
   }
 
   /** What the node's other processes leave of its memory, the driver included if it runs here. */
@@ -220,14 +244,18 @@ public final class Jvm {
   }
 
   private List<String> command(
-      List<String> flags, String role, String library, String mainClass, List<String> arguments) {
+      List<String> flags,
+      Variable options,
+      String library,
+      String mainClass,
+      List<String> arguments) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(flags);
     // A memory-mapped statistics file can stall every safepoint behind a busy disk.
     command.add("-XX:+PerfDisableSharedMem");
     command.add("-Dcarpool.home=" + home);
-    Arrays.stream(environment.getOrDefault("CARPOOL_" + role + "_OPTS", "").split("\\s+"))
+    Arrays.stream(options.valueIn(environment).orElse("").split("\\s+"))
         .filter(flag -> !flag.isEmpty())
         .forEach(command::add);
     List<String> classes = new ArrayList<>(moreClasses);

@@ -65,6 +65,18 @@ class NightFileTest {
   }
 
   @Test
+  void showPrintsTheFirstRowsOfATableOrOfText() {
+    run("""
+        jobs.ranked.sql = "SELECT id FROM parcels WHERE id < 50 ORDER BY id"
+        jobs.tagged = { needs = "ranked", input = "ranked", mapper = "sed s/^/p/" }
+        """)
+        .succeeds();
+    assertThat(pool.carpool("show", "--rows", 2, "ranked").succeeds().out())
+        .containsIgnoringWhitespaces("+---+ |id| +---+ |0| |1| +---+ only showing top 2");
+    assertThat(pool.carpool("show", "--rows", 2, "tagged").succeeds().out()).isEqualTo("p0\np1\n");
+  }
+
+  @Test
   void aFailureReachesTheJobsThatNeedItAndNoOthers() {
     Outcome night =
         run(

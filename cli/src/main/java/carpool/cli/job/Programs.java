@@ -4,6 +4,7 @@ import carpool.cli.night.JobOrder;
 import carpool.pool.ApplicationSpec;
 import carpool.pool.ApplicationSpec.Form;
 import carpool.pool.UserError;
+import carpool.pool.Variable;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -56,12 +57,11 @@ public record Programs(
 
   /** A whole path where there is one, for the pool has neither this PATH nor this environment. */
   private String interpreter() {
-    Map<String, String> environment = System.getenv();
-    String named = python != null ? python : environment.getOrDefault("PYSPARK_PYTHON", "python3");
+    String named = python != null ? python : Variable.PYSPARK_PYTHON.value().orElse("python3");
     if (named.contains("/")) {
       return Path.of(named).toAbsolutePath().toString();
     }
-    return Stream.of(environment.getOrDefault("PATH", "").split(File.pathSeparator))
+    return Stream.of(System.getenv().getOrDefault("PATH", "").split(File.pathSeparator))
         .map(folder -> Path.of(folder, named).toAbsolutePath())
         .filter(Files::isExecutable)
         .findFirst()

@@ -9,6 +9,7 @@ import carpool.pool.Names;
 import carpool.pool.Night;
 import carpool.pool.StreamSpec;
 import carpool.pool.UserError;
+import com.fasterxml.jackson.annotation.JsonPropertyDescription;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -18,29 +19,32 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 
-/**
- * A night file's {@code [jobs.NAME]}, with its parameters filled in.
- *
- * @param args for a script or a jar, as are {@code conf}, {@code main} (its class) and {@code
- *     python}
- * @param needs a list of jobs, or a table of them under the names that this job reads them by
- */
+/** A night file's {@code [jobs.NAME]}, with its parameters filled in. */
 record JobEntry(
-    String file,
-    String sql,
-    List<String> input,
-    String mapper,
-    String combiner,
-    String reducer,
-    Integer reducers,
-    Map<String, String> env,
-    List<String> files,
-    List<String> args,
-    Map<String, String> conf,
-    String main,
-    String python,
-    JsonNode needs,
-    int priority) {
+    @JsonPropertyDescription("A .sql, .py or .jar file to run.") String file,
+    @JsonPropertyDescription("A SELECT to run.") String sql,
+    @JsonPropertyDescription("A streaming job's tables.") List<String> input,
+    @JsonPropertyDescription("A streaming job's mapper, as a shell command.") String mapper,
+    @JsonPropertyDescription("Its combiner.") String combiner,
+    @JsonPropertyDescription("Its reducer.") String reducer,
+    @JsonPropertyDescription(
+            "How many parts it writes. Default: one a core, or more for a large table.")
+        Integer reducers,
+    @JsonPropertyDescription("Variables for its commands.") Map<String, String> env,
+    @JsonPropertyDescription("Shipped with a streaming job or a program.") List<String> files,
+    @JsonPropertyDescription("A program's arguments.") List<String> args,
+    @JsonPropertyDescription("A program's Spark settings.") Map<String, String> conf,
+    @JsonPropertyDescription("A jar's main class. Default: its manifest's.") String main,
+    @JsonPropertyDescription("A script's interpreter. Default: as for `run --python`.")
+        String python,
+    @JsonPropertyDescription(
+            "Jobs whose outputs it reads as tables: a list, or `{ table = \"job\" }` to rename"
+                + " them.")
+        JsonNode needs,
+    @JsonPropertyDescription(
+            "From -9 to 9. Higher starts first, and has the cores and the link first. Default:"
+                + " 0.")
+        int priority) {
   JobEntry {
     files = requireNonNullElse(files, List.of());
     args = requireNonNullElse(args, List.of());

@@ -6,6 +6,7 @@ import carpool.cli.job.JobFiles;
 import carpool.cli.job.Programs;
 import carpool.cli.setup.TomlFile;
 import carpool.pool.UserError;
+import com.fasterxml.jackson.annotation.JsonPropertyDescription;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -23,11 +24,21 @@ public final class NightFile {
   private static final String SUFFIX = ".toml";
 
   record Contents(
-      String name,
-      String deadline,
-      Map<String, String> parameters,
-      List<String> include,
-      Map<String, JsonNode> jobs) {
+      @JsonPropertyDescription("As `history` shows it. Default: the file's name.") String name,
+      @JsonPropertyDescription(
+              "The next \"06:00\", or \"3h30m\" from now, or \"2027-01-05T06:00\". It stops"
+                  + " nothing.")
+          String deadline,
+      @JsonPropertyDescription(
+              "Values for `${name}`, which `run --set` overrides. `today` and `yesterday` are"
+                  + " always there.")
+          Map<String, String> parameters,
+      @JsonPropertyDescription("Files or folders of jobs, as `run` takes them.")
+          List<String> include,
+      @JsonPropertyDescription(
+              "Jobs by name. One with no `file`, `sql` or `mapper` adds to the included job of"
+                  + " its name.")
+          Map<String, JsonNode> jobs) {
     Contents {
       parameters = requireNonNullElse(parameters, Map.of());
       include = requireNonNullElse(include, List.of());

@@ -10,6 +10,7 @@ import carpool.planner.Planner;
 import carpool.planner.Workload;
 import carpool.pool.UserError;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonPropertyDescription;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -27,12 +28,21 @@ record NightRequest(
 
   /** A pool file's {@code [night]}. */
   record Section(
-      String link,
-      String window,
-      String sizes,
-      Double scale,
-      @JsonProperty("real_cores") Integer realCores,
-      Integer loaders) {
+      @JsonPropertyDescription(
+              "The rate that all nodes share, such as \"10gbit\". `doctor` measures it. It"
+                  + " shapes nothing: that is `up --link`.")
+          String link,
+      @JsonPropertyDescription("The time allowed, such as \"90m\". Default: \"4h\".") String window,
+      @JsonPropertyDescription(
+              "A file beside this one with the tables and jobs, as `report --sizes` prints them.")
+          String sizes,
+      @JsonPropertyDescription("Multiplies every size and time. Default: 1.") Double scale,
+      @JsonPropertyDescription("Of all hosts together, if that is fewer than the nodes claim.")
+          @JsonProperty("real_cores")
+          Integer realCores,
+      @JsonPropertyDescription(
+              "How many clients load at once, each a part of the files. Default: 1.")
+          Integer loaders) {
 
     /**
      * @param inline the pool file's own tables and jobs

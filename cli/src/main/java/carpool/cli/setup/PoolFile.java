@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import carpool.pool.UserError;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonPropertyDescription;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,16 +27,28 @@ public final class PoolFile {
   }
 
   record Contents(
-      Map<String, NodeClass> classes,
-      List<Node> nodes,
-      Integer port,
-      String zookeeper,
-      Boolean multicast,
-      Integer pods,
-      @JsonProperty("keep_hosts_together") boolean keepHostsTogether,
-      NightRequest.Section night,
-      Map<String, String> tables,
-      Map<String, Sizes.Job> jobs) {
+      @JsonPropertyDescription("The kinds of node, by name.") Map<String, NodeClass> classes,
+      @JsonPropertyDescription("Nodes with names and addresses of their own: real machines.")
+          List<Node> nodes,
+      @JsonPropertyDescription("The first of each node's 12 ports. Default: 7400.") Integer port,
+      @JsonPropertyDescription(
+              "An external ZooKeeper, as \"zk1:2181,zk2:2181\". Default: three of the nodes keep"
+                  + " one.")
+          String zookeeper,
+      @JsonPropertyDescription("False sends every frame by unicast. Default: true.")
+          Boolean multicast,
+      @JsonPropertyDescription(
+              "How many pods. Default: the planner's choice, or pods of 15 to 29 nodes.")
+          Integer pods,
+      @JsonPropertyDescription(
+              "True puts each pod on as few hosts as its mix allows. Default: false.")
+          @JsonProperty("keep_hosts_together")
+          boolean keepHostsTogether,
+      @JsonPropertyDescription("The night to plan for.") NightRequest.Section night,
+      @JsonPropertyDescription("For planning: the size of one copy of each table, by name.")
+          Map<String, String> tables,
+      @JsonPropertyDescription("For planning: the night's jobs, by name.")
+          Map<String, Sizes.Job> jobs) {
     Contents {
       classes = requireNonNullElse(classes, Map.of());
       nodes = requireNonNullElse(nodes, List.of());
@@ -85,7 +98,17 @@ public final class PoolFile {
     }
   }
 
-  record NodeClass(int count, int cores, String memory, String disk) {
+  record NodeClass(
+      @JsonPropertyDescription(
+              "How many such nodes to start on this host, named after the class. Default: 0.")
+          int count,
+      @JsonPropertyDescription("Of each node.") int cores,
+      @JsonPropertyDescription(
+              "For all of a node's processes, such as \"8g\". Default: 1.5g a core.")
+          String memory,
+      @JsonPropertyDescription(
+              "The most that a node may store, such as \"2t\". Default: 16g a core.")
+          String disk) {
     NodeSize size() {
       NodeSize standard = NodeSize.standard(cores);
       return new NodeSize(
@@ -96,11 +119,19 @@ public final class PoolFile {
   }
 
   record Node(
-      String name,
-      @JsonProperty("class") String nodeClass,
-      String host,
-      String address,
-      Integer port,
-      String dir,
-      Integer pod) {}
+      @JsonPropertyDescription("Letters, digits, dots and dashes.") String name,
+      @JsonPropertyDescription("One of the file's classes.") @JsonProperty("class")
+          String nodeClass,
+      @JsonPropertyDescription(
+              "Its failure domain: nodes with the same host may fail together. Default: its"
+                  + " address.")
+          String host,
+      @JsonPropertyDescription(
+              "The address or name that the others reach it at. Default: a loopback address.")
+          String address,
+      @JsonPropertyDescription("Its first port. Default: the pool's.") Integer port,
+      @JsonPropertyDescription("Its data and logs. Default: nodes/NAME in the pool's folder.")
+          String dir,
+      @JsonPropertyDescription("Its pod, from 0. Give it for every node or for none.")
+          Integer pod) {}
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import carpool.planner.Workload;
 import carpool.pool.UserError;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonPropertyDescription;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -82,11 +83,15 @@ public record Sizes(Map<String, String> tables, Map<String, Job> jobs) {
   }
 
   record Job(
-      Integer count,
-      List<Stage> stages,
-      List<String> tables,
-      String output,
-      @JsonProperty("cpu_seconds") Double cpuSeconds) {
+      @JsonPropertyDescription("So many like jobs. Default: 1.") Integer count,
+      @JsonPropertyDescription("Its shuffles.") List<Stage> stages,
+      @JsonPropertyDescription("Those that its last stage, which writes the files, scans.")
+          List<String> tables,
+      @JsonPropertyDescription("The size of its files.") String output,
+      @JsonPropertyDescription(
+              "Of its last stage. Default: from the bytes shuffled, as in the benchmark's night.")
+          @JsonProperty("cpu_seconds")
+          Double cpuSeconds) {
     Job {
       count = Math.max(0, requireNonNullElse(count, 1));
       stages = requireNonNullElse(stages, List.of());
@@ -106,11 +111,17 @@ public record Sizes(Map<String, String> tables, Map<String, Job> jobs) {
   }
 
   record Stage(
-      String id,
-      List<String> tables,
-      String bytes,
-      @JsonProperty("cpu_seconds") Double cpuSeconds,
-      @JsonProperty("feeds_output") boolean feedsOutput) {
+      @JsonPropertyDescription("Jobs in one pod run a stage with the same id only once.") String id,
+      @JsonPropertyDescription("Those that it scans, if any.") List<String> tables,
+      @JsonPropertyDescription("What it shuffles: compressed, before coding.") String bytes,
+      @JsonPropertyDescription("For one pass. Default: from its bytes.")
+          @JsonProperty("cpu_seconds")
+          Double cpuSeconds,
+      @JsonPropertyDescription(
+              "True if the last stage reads it partition by partition, so that twins can replace"
+                  + " the output's copy.")
+          @JsonProperty("feeds_output")
+          boolean feedsOutput) {
     Workload.Stage named(String ownId) {
       if (bytes == null) {
         throw new UserError("give stage " + ownId + " the bytes that it shuffles.");

@@ -10,6 +10,7 @@ import scala.util.Using
 
 import carpool.exchange.driver.Trial
 import carpool.planner.Prices
+import carpool.pool.Variable
 import carpool.spark.plan.{Exercises, Stage}
 import carpool.spark.task.ScrapWriter
 import org.slf4j.LoggerFactory
@@ -74,7 +75,6 @@ private final class WarmUp(cluster: Cluster, runs: StageRuns) {
 
 private object WarmUp {
   private val log = LoggerFactory.getLogger(classOf[WarmUp])
-  private val Switch = "CARPOOL_WARM_UP"
   private val RowsPerCore = 30000
   private val MostMillis = 10000L
 
@@ -86,6 +86,7 @@ private object WarmUp {
     val claimed = cluster.driver.home.fold(cluster.driver.site.cores) { home =>
       cluster.pool.spec.nodes.asScala.filter(_.host == home.host).map(_.cores).sum
     }
-    !sys.env.get(Switch).contains("0") && claimed <= 2 * Runtime.getRuntime.availableProcessors
+    Variable.CARPOOL_WARM_UP.value.orElse("") != "0" &&
+    claimed <= 2 * Runtime.getRuntime.availableProcessors
   }
 }

@@ -24,6 +24,9 @@ private final class RemoteFolder(folder: Path, names: Seq[String], conf: Configu
   import RemoteFolder._
 
   private val files = folder.getFileSystem(conf)
+  // On a local disk they would be hidden files, which a later plain `get` would leave stale.
+  files.setWriteChecksum(false)
+
   private val target = files.makeQualified(folder)
   if (target.isRoot) throw new UserError(s"$target is the root. Name a folder for the output.")
 

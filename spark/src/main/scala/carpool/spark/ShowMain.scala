@@ -1,0 +1,57 @@
+package carpool.spark
+
+import java.io.{BufferedReader, InputStreamReader, PrintStream}
+import java.nio.charset.StandardCharsets.UTF_8
+import java.nio.file.Path
+
+import scala.jdk.CollectionConverters._
+import scala.util.Using
+
+import carpool.node.{Download, PackedText}
+import carpool.pool.{Pool, StoredFile}
+
+/** `POOLDIR JOB ROWS`: prints the start of an output, and fetches only the files that it takes. */
+object ShowMain {
+  private val WidestCellChars = 100
+
+  def main(args: Array[String]): Unit = CommandMain.run {
+    Using.Manager { use =>
+      val pool = use(Pool.connect(Path.of(args(0))))
+      val files = pool.journal.job(args(1)).orElseThrow().completeOutput.files.asScala.toSeq
+      val rows = args(2).toInt
+      val process = use(new OneProcess(pool))
+      val download = new Download(pool.spec, pool.membership.live, process.store, _ => ())
+      def fetch(file: StoredFile) = {
+        download.into(process.scratch, Seq(file).asJava, _ => ())
+        process.scratch.resolve(file.name)
+      }
+
+      val (parquet, text) = files.sortBy(_.name).partition(_.name.endsWith(".parquet"))
+      Console.withOut(new PrintStream(System.out, true, UTF_8)) {
+        showLines(text.iterator.map(fetch), rows)
+        // A program that wrote several times has a folder for each.
+        for ((folder, parts) <- parquet.groupBy(folderOf).toSeq.sortBy(_._1)) {
+          if (folder.nonEmpty) println(folder)
+          showTable(process, parts.to(LazyList).map(fetch), rows)
+        }
+      }
+    }.get
+  }
+
+  private def folderOf(file: StoredFile) = file.name.take(file.name.lastIndexOf('/') + 1)
+
+  private def showLines(parts: Iterator[Path], rows: Int): Unit = Using.Manager { use =>
+    val lines = parts.flatMap { part =>
+      val reader = use(new BufferedReader(new InputStreamReader(PackedText.open(part), UTF_8)))
+      reader.lines.iterator.asScala
+    }
+    lines.take(rows).foreach(println)
+  }.get
+
+  private def showTable(process: OneProcess, parts: LazyList[Path], rows: Int): Unit = {
+    val frames = parts.map(part => process.session.read.parquet(part.toString))
+    // From the one row too many, Spark knows to say that there are more.
+    val first = frames.flatMap(_.take(rows + 1)).take(rows + 1).toVector
+    process.session.createDataFrame(first.asJava, frames.head.schema).show(rows, WidestCellChars)
+  }
+}
