@@ -25,6 +25,7 @@ final class CompletionCommand implements Runnable {
   /** One script serves both shells: in zsh it turns on the emulation of bash's completion. */
   static String script(CommandLine root) {
     // Picocli turns off bash's fallback to file names, which a path that may be a URI relies on.
-    return AutoComplete.bash(root.getCommandName(), root).replaceAll("(?m)^.*compopt \\+o default\n", "");
+    return AutoComplete.bash(root.getCommandName(), root)
+        .replaceAll("(?m)^.*compopt \\+o default\n", "");
   }
 }
