@@ -31,6 +31,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [Partition folders, and Hadoop's file systems](partition-folders.md)
 - [Sharing a shuffle between jobs](sharing.md)
 - [Simulating the exchange](simulation.md)
+- [Skew](skew.md)
 - [Two cores](small-hosts.md)
 - [A stable sort](stable-sort.md)
 - [The store and the daemon](store.md)

@@ -30,8 +30,26 @@ At first the link was measured before every night. On an unlimited link that was
 report. Now it is measured again only if the figure is ten minutes old and the night will read 30 s worth of the link or more.
 
 **The sum is the wrong thing to minimise**, since a night takes as long as the busier of the two. The right price needs the whole
-night's CPU, most of which is in reducers that no trial sees. The sum is safe at both extremes, and in between the optimum is flat.
-[BENCHMARKS.md](../BENCHMARKS.md) has `auto` against each forced r.
+night's CPU, most of which is in reducers that no trial sees. We guessed that the sum was safe at both extremes, and the optimum flat in between.
+It is flat: at 340 Mbit/s and 10M rows r=2 took 52.5 s, `auto` 55.0 and r=4 56.6. [BENCHMARKS.md](../BENCHMARKS.md) has every rate.
+
+## What a trial does not see
+
+The sum was not safe on a fast link. At 1,360 Mbit/s `auto` ran three quarters of the bytes at r=2, and took 45.7 and 49.5 s against 41.6 s uncoded.
+We had suspected the gauge, but it read 117, 335, 467 and 1,306-1,343 Mbit/s on links of 118, 340, 472 and 1,360, and over 3,000 with no limit.
+The fault was in the price of CPU. Forcing r=2 cost 150-220 more CPU seconds for 1.06 GB, a few times what trials give for one more map. A trial
+keeps, digests, XORs and encrypts nothing, and its fastest pass runs compiled code.
+
+| Option | |
+|---|---|
+| Multiply a trial's CPU time by three | By calculation it also turns r=4 into r=2 at 340 Mbit/s, which gives up cheap twins: 1,082 MB on the link against 619. |
+| Charge for the bytes at each step of r | The same, even at 202 Mbit/s. The steps' unseen cost is about offset by their unseen gain, which is the twins. |
+| **Charge once for coding at all**: a CPU second for 8 MB | At 1,360 Mbit/s nothing is coded. At 118 every choice is as before. At 472 more runs at r=2, which was the best there. |
+
+Only the last was run. It took 52.9 s at 472 Mbit/s against 50.0 before, on another machine, so it is no gain there.
+
+**Still open:** at 118 Mbit/s `auto` took 70.3 and 72.3 s, and r=4 took 63.9, with the same CPU time and 4% fewer bytes. A stage waits for its trial
+before it maps anything. Starting the trials when the night is planned is the next thing to try.
 
 ## The order
 
@@ -41,13 +59,27 @@ In file order, the four light jobs ended last (168 s of 171), and small stages w
 heaviest and lightest in turn, by a guess at their bytes, and a stage of under 256 KB a core goes first. In a 75 s night at 10M rows,
 jobs 38, 40 and 37 ended at 12, 35 and 35 s. Job 39 ended at 60 s: the guess can't see that its filter drops nearly everything.
 
-## Skew
+Job 39 was still late at 30M rows, at 91 s of 121. Now a filter that looks for one value or one piece of text is guessed to leave a tenth, as an
+aggregate is, and jobs under a tenth of the mean start before all others. That is five of the 40. At 10M rows:
 
-A stage that is not joined to another looks at its first eighth, and if a partition is over 1.8 times the mean, owners are chosen by
-size, which puts a hot key on a large node. Skewed joins are not split: no join in the night has a hot key, and the largest
-partition (one customer's tenth of job 34) takes seconds.
+| | Mbit/s | Job 37 | 38 | 39 | 40 | Median | The night |
+|---|---|---:|---:|---:|---:|---:|---:|
+| In turn | 340 | 31 | 9 | 41 | 12 | 41 | 55 |
+| Light jobs first | 472 | 14 | 6 | 4 | 6 | 37 | 50 |
+| Light jobs first | 118 | 12 | 9 | 7 | 9 | 53 | 70 |
 
 ## Comet
 
-Not tried. Tables are stored in our own columnar form, which Comet can't read, and which is scanned in a quarter of the time of Spark's
-Parquet reader ([columnar-encoding.md](columnar-encoding.md)). All decoding, of chunks and of pieces, is about 5% of an executor's profile.
+Comet can't read our chunks, so using it would mean storing Parquet. To see what that could gain, a throw-away program ran four maps over 10M scans in
+one stock Spark, with each scan in turn, into our own router and encoder. Comet 1.2.0 also ran the filters and aggregates natively. Figures are the
+process's CPU seconds, least and most of three passes after a first, on a busy host.
+
+| Map | Spark's Parquet reader | Comet | Our blocks |
+|---|---|---|---|
+| All 12 columns | 11.3-13.0 | 9.5-10.8 | **7.9-9.5** |
+| Five columns | 3.8-4.3 | 3.4-4.0 | **2.5-3.0** |
+| Job 39's `LIKE` | 2.3-2.6 | 1.2-1.3 | 1.2-1.6 |
+| Job 37's aggregate, without its join | 2.3-2.7 | **1.2-1.3** | 2.0-2.4 |
+
+**Dropped.** The maps that are run four times are the first two kinds, and there Comet costs 20-35% more than our scan. It wins on an aggregate, which
+sends little and so is mapped once: 0.8 s in a night of over 1,100. Its aggregates would also need a new argument for [P1](byte-identical-output.md).
