@@ -3,6 +3,7 @@ package carpool.cli;
 import carpool.cli.chaos.Chaos;
 import carpool.cli.chaos.History;
 import carpool.cli.chaos.Kind;
+import carpool.cli.chaos.Role;
 import carpool.cli.chaos.Summary;
 import carpool.cli.host.LinkRate;
 import carpool.cli.setup.StandardNodes;
@@ -34,11 +35,15 @@ import picocli.CommandLine.Spec;
     footer = {
       "  carpool chaos --faults 200 --seed 7",
       "  carpool chaos --only partition,one_way",
+      "  carpool chaos --nodes 6,6,0 --pods 3 --on pod,leading_pod --lasting 100",
       "  carpool chaos --check chaos-7/history.jsonl"
     })
 final class ChaosCommand implements Callable<Integer> {
   /** Three keepers, a leader, and a node with no office. */
   private static final int FEWEST_NODES = 5;
+
+  /** With fewer, some pod has two keepers, and ZooKeeper does not outlive it. */
+  private static final int FEWEST_PODS_TO_LOSE_ONE = 3;
 
   private static final int FEWEST_ROWS = 10_000;
 
@@ -51,7 +56,7 @@ final class ChaosCommand implements Callable<Integer> {
   @Option(
       names = "--faults",
       paramLabel = "N",
-      description = "Default: ${DEFAULT-VALUE}, which is every kind on every role.")
+      description = "Default: ${DEFAULT-VALUE}, which is every kind on every role of one pod.")
   private int faults = 55;
 
   @Option(
@@ -60,6 +65,13 @@ final class ChaosCommand implements Callable<Integer> {
       split = ",",
       description = "Some of: ${COMPLETION-CANDIDATES}.")
   private Set<Kind> kinds;
+
+  @Option(
+      names = "--on",
+      paramLabel = "ROLE",
+      split = ",",
+      description = "Some of: ${COMPLETION-CANDIDATES}. The last two need three pods.")
+  private Set<Role> roles = EnumSet.allOf(Role.class);
 
   @Option(
       names = "--lasting",
@@ -73,6 +85,21 @@ final class ChaosCommand implements Callable<Integer> {
 
   @Option(names = "--nodes", paramLabel = "S,M,L", description = "As for `up`. Default: 1,4,1.")
   private StandardNodes nodes = StandardNodes.parse("1,4,1");
+
+  @Option(names = "--pods", paramLabel = "N", description = "As for `up`. Default: 1.")
+  private int pods = 1;
+
+  @Option(names = "--no-night-files", description = "Leave out streaming, dependencies and cancel.")
+  private boolean noNightFiles;
+
+  @Option(
+      names = "--python",
+      paramLabel = "PATH",
+      description = "An interpreter that has PySpark: a client then runs a program too.")
+  private String python;
+
+  @Option(names = "--changes", description = "Add, drain and replace nodes meanwhile.")
+  private boolean changes;
 
   @Option(
       names = "--rows",
@@ -128,15 +155,20 @@ final class ChaosCommand implements Callable<Integer> {
     Path file = results.resolve("history.jsonl");
     Files.writeString(file, "");
     System.err.println("Seed " + seed + ". The history and the logs go to " + results + ".");
+    roles.removeIf(role -> role.isPod() && pods < FEWEST_PODS_TO_LOSE_ONE);
     var settings =
         new Chaos.Settings(
             seed,
             faults,
             kinds == null ? EnumSet.allOf(Kind.class) : kinds,
+            roles,
             lastingPercent,
             Duration.ofMinutes(minutes),
-            nodes.on(StandardNodes.hostMemoryBytes()),
+            nodes.on(StandardNodes.hostMemoryBytes()).inPods(pods),
             rows,
+            !noNightFiles,
+            python,
+            changes,
             rate);
     var history = new History(file);
     var chaos = new Chaos(settings, testbed, history, Child.carpool(List.of()));

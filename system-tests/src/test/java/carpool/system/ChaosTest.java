@@ -27,6 +27,7 @@ class ChaosTest {
               200_000,
               "--nodes",
               "4,1,0",
+              "--no-night-files",
               "--out",
               results);
 

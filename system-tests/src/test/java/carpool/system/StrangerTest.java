@@ -69,6 +69,10 @@ class StrangerTest {
           .as(node.name())
           .containsValues(Refusal.NO_CERTIFICATE, Refusal.NO_SPARK_CHALLENGE)
           .doesNotContainValue(Refusal.NONE);
+      assertThat(refusals.values())
+          .as("only a keeper's dashboard may ask for a token instead of the secret")
+          .filteredOn(Refusal.NO_TOKEN::equals)
+          .hasSize(node.isKeeper() ? 1 : 0);
     }
 
     pool.carpool("run", "--again", pool.job("after", Parcels.job("parcels"))).succeeds();

@@ -1,7 +1,7 @@
 package carpool.cli.chaos;
 
+import carpool.pool.UserError;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,21 +24,25 @@ record Blow(Kind kind, Role role, Phase phase, long holdMillis, boolean lasting,
   private static final long MOST_HOLD_MILLIS = 9_000;
 
   /** Deals every pair of kind and role once before any twice, and the kinds in turn. */
-  static List<Blow> plan(long seed, int count, Set<Kind> kinds, int lastingPercent) {
+  static List<Blow> plan(
+      long seed, int count, Set<Kind> kinds, Set<Role> roles, int lastingPercent) {
     var random = new Random(seed);
     List<Blow> blows = new ArrayList<>();
+    if (kinds.stream().noneMatch(kind -> roles.stream().anyMatch(kind::canStrike))) {
+      throw new UserError("none of those kinds of fault can strike any of those roles.");
+    }
     while (blows.size() < count) {
       Map<Kind, List<Role>> deck = new LinkedHashMap<>();
       for (Kind kind : shuffled(kinds.stream().sorted(), random)) {
-        deck.put(kind, shuffled(Arrays.stream(Role.values()).filter(kind::canStrike), random));
+        deck.put(kind, shuffled(roles.stream().sorted().filter(kind::canStrike), random));
       }
-      while (deck.values().stream().anyMatch(roles -> !roles.isEmpty())) {
+      while (deck.values().stream().anyMatch(left -> !left.isEmpty())) {
         deck.forEach(
-            (kind, roles) -> {
-              if (!roles.isEmpty()) {
+            (kind, left) -> {
+              if (!left.isEmpty()) {
                 Phase phase = Phase.values()[blows.size() % Phase.values().length];
                 long holdMillis = random.nextLong(LEAST_HOLD_MILLIS, MOST_HOLD_MILLIS);
-                Role role = roles.remove(0);
+                Role role = left.remove(0);
                 long details = random.nextLong();
                 boolean lasting =
                     kind.canLast(role) && Math.floorMod(details, 100) < lastingPercent;

@@ -1,5 +1,6 @@
 package carpool.cli.chaos;
 
+import carpool.cli.chaos.Client.Needs;
 import carpool.cli.host.Deadline;
 import carpool.cli.host.LinkRate;
 import carpool.cli.setup.PoolRequest;
@@ -25,15 +26,20 @@ import java.util.stream.Collectors;
 public final class Chaos {
   /**
    * @param storm after which no further fault is begun
+   * @param python an interpreter that has PySpark, or null to run no program
    */
   public record Settings(
       long seed,
       int faults,
       Set<Kind> kinds,
+      Set<Role> roles,
       int lastingPercent,
       Duration storm,
       PoolRequest nodes,
       int rows,
+      boolean nightFiles,
+      String python,
+      boolean changes,
       LinkRate rate) {}
 
   private interface Task {
@@ -61,15 +67,15 @@ public final class Chaos {
     this.carpool = carpool;
     testbed = new Testbed(folder, settings.nodes(), settings.rate());
     observer = new Observer(testbed);
-    workload = new Workload(settings.rows());
+    workload = new Workload(settings, testbed, observer);
   }
 
   public void run() throws IOException, InterruptedException {
-    step("Starting " + testbed.spec().nodes().size() + " nodes, each as a machine of its own");
+    step("Starting " + testbed.nodes().size() + " nodes, each as a machine of its own");
     start();
     step("A night without faults, and its references");
     calmNight();
-    step("Faults, while four clients load, run and get");
+    step("Faults, while " + workload.routines().size() + " clients load, run and get");
     storm();
     step("Killing every process between map and reduce");
     blackout();
@@ -84,7 +90,7 @@ public final class Chaos {
   }
 
   private void start() throws IOException, InterruptedException {
-    testbed.startAll();
+    testbed.ensureRunning(testbed.nodes());
     Optional<String> amiss = observer.awaitHealth();
     if (amiss.isPresent()) {
       throw new UserError("the pool did not start: " + amiss.get());
@@ -92,9 +98,7 @@ public final class Chaos {
   }
 
   private void calmNight() throws IOException, InterruptedException {
-    if (!workload.prepare(client("operator"))) {
-      throw new UserError("the pool failed before any fault.");
-    }
+    requireSuccess(workload.prepare(client("operator")));
     List<Future<?>> references = new ArrayList<>();
     for (var job : workload.archive().entrySet()) {
       Figures figures = observer.job(job.getKey()).figures();
@@ -102,32 +106,48 @@ public final class Chaos {
           new Event.Measured(job.getKey(), figures.shuffleBytes(), figures.computedShuffleBytes()));
       references.add(begin(() -> client(job.getKey()).reference(job.getKey(), job.getValue())));
     }
-    for (NodeSpec node : testbed.spec().nodes()) {
+    for (NodeSpec node : testbed.nodes()) {
       testbed.disk(node).backUp();
     }
+    workload
+        .routines()
+        .forEach(
+            (name, routine) ->
+                references.add(begin(() -> requireSuccess(routine.prepare(client(name))))));
     await(references);
+  }
+
+  private static void requireSuccess(boolean succeeded) {
+    if (!succeeded) {
+      throw new UserError("the pool failed before any fault.");
+    }
   }
 
   /** Mild faults overlap the others, which come one at a time. */
   private void storm() throws IOException, InterruptedException {
     List<Client> clients = new ArrayList<>();
     List<Future<?>> work = new ArrayList<>();
-    for (var round : workload.rounds().entrySet()) {
-      Client client = client(round.getKey());
-      var random = new Random(settings.seed() * 31 + round.getKey().hashCode());
+    for (var routine : workload.routines().entrySet()) {
+      Client client = client(routine.getKey());
+      var random = new Random(settings.seed() * 31 + routine.getKey().hashCode());
       clients.add(client);
       work.add(
           begin(
               () -> {
                 while (storming) {
-                  round.getValue().play(client, random);
+                  routine.getValue().play(client, random);
                 }
               }));
     }
     var nemesis = new Nemesis(testbed, observer, clients, history);
     var deadline = Deadline.after(settings.storm());
     await(
-        Blow.plan(settings.seed(), settings.faults(), settings.kinds(), settings.lastingPercent())
+        Blow.plan(
+                settings.seed(),
+                settings.faults(),
+                settings.kinds(),
+                settings.roles(),
+                settings.lastingPercent())
             .stream()
             .collect(Collectors.partitioningBy(Blow::isMild))
             .values()
@@ -147,17 +167,18 @@ public final class Chaos {
     String job = "interrupted";
     Query query = workload.simplest();
     Client client = client("operator");
-    client.beginFault();
-    Future<?> night = begin(() -> client.run(Map.of(job, query), List.of("--again")));
+    client.ownFault().begin();
+    Future<?> night =
+        begin(() -> client.run(Map.of(job, query), List.of("--again"), Needs.ANY_POD));
     while (!night.isDone() && !observer.phases(false).contains(Phase.REDUCE)) {
       Thread.sleep(2);
     }
-    testbed.kill(testbed.spec().nodes());
+    testbed.kill(testbed.nodes());
     client.process().ifPresent(ProcessHandle::destroyForcibly);
     await(List.of(night));
-    client.endFault();
+    client.ownFault().end();
     start();
-    if (client.run(Map.of(job, query), List.of())) {
+    if (client.run(Map.of(job, query), List.of(), Needs.ANY_POD)) {
       Figures figures = observer.job(job).figures();
       history.add(new Event.Resumed(job, figures.mapsRun(), figures.mapsReused()));
       client.get(job, query);

@@ -1,6 +1,8 @@
 package carpool.cli.chaos;
 
 import carpool.cli.chaos.Event.Call;
+import carpool.cli.chaos.Event.Cancelled;
+import carpool.cli.chaos.Event.Changed;
 import carpool.cli.chaos.Event.Ending;
 import carpool.cli.chaos.Event.Fault;
 import carpool.cli.chaos.Event.Fetched;
@@ -10,6 +12,7 @@ import carpool.cli.chaos.Event.Measured;
 import carpool.cli.chaos.Event.Reference;
 import carpool.cli.chaos.Event.Resumed;
 import carpool.link.Digest;
+import carpool.pool.JobRecord;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -51,6 +54,11 @@ public final class Checker {
         mapsAreReused(),
         shufflesStayNearTheirLoad(),
         tablesAreWholeAndKept(),
+        judge(
+            "a cancelled job stays so",
+            all(Cancelled.class),
+            job -> job.state() == JobRecord.State.FAILED),
+        judge("a change can be finished", all(Changed.class), Changed::done),
         judge("the pool heals", all(Fault.class), fault -> fault.unhealed() == null),
         judge("every fault struck", all(Fault.class), fault -> fault.evidence() != null));
   }
@@ -93,7 +101,7 @@ public final class Checker {
     return judge("P4 nothing hangs", all(Call.class), call -> call.ending() != Ending.HUNG);
   }
 
-  /** P4 allows an explicit failure. But no more than one node is ever away, which excuses none. */
+  /** P4 allows an explicit failure. But one node's absence excuses none. */
   private Verdict commandsComplete() {
     return judge("P4 every command completes", all(Call.class), Checker::isInOrder);
   }

@@ -1,6 +1,7 @@
 package carpool.cli.chaos;
 
 import carpool.link.Digest;
+import carpool.pool.JobRecord;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
@@ -16,7 +17,9 @@ import java.util.Set;
   @JsonSubTypes.Type(Event.Loaded.class),
   @JsonSubTypes.Type(Event.Listed.class),
   @JsonSubTypes.Type(Event.Measured.class),
-  @JsonSubTypes.Type(Event.Resumed.class)
+  @JsonSubTypes.Type(Event.Resumed.class),
+  @JsonSubTypes.Type(Event.Cancelled.class),
+  @JsonSubTypes.Type(Event.Changed.class)
 })
 public sealed interface Event {
   enum Ending {
@@ -28,7 +31,9 @@ public sealed interface Event {
   /**
    * A command, and all that it printed.
    *
-   * @param excused the client itself was killed, paused or cut off meanwhile
+   * @param excused the client itself was killed, paused or cut off meanwhile, or a whole pod was
+   *     away that may have had the only copies of something that the command needs, or it changes
+   *     the pool and is judged by {@link Changed}
    */
   record Call(
       String client,
@@ -85,4 +90,10 @@ public sealed interface Event {
 
   /** A job that was run again, after every process was killed while it reduced. */
   record Resumed(String job, long mapsRun, long mapsReused) implements Event {}
+
+  /** An {@code add}, {@code drain} or {@code replace}, which was repeated while it failed. */
+  record Changed(List<String> command, boolean done) implements Event {}
+
+  /** A job some seconds after {@code cancel} said that it had stopped it. */
+  record Cancelled(String job, JobRecord.State state) implements Event {}
 }

@@ -43,7 +43,7 @@ final class Hold {
 
   /** Every command that was under way has ended, and a later night ran from scratch. */
   private boolean workWentOn() {
-    return clients.stream().allMatch(client -> client.lastCallBeganAtMillis() > startMillis)
+    return clients.stream().allMatch(client -> client.hasGoneOnSince(startMillis))
         && clients.stream().anyMatch(client -> client.lastFullNightBeganAtMillis() > startMillis);
   }
 }

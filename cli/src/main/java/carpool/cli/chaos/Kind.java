@@ -19,13 +19,16 @@ public enum Kind {
   /** False for what is over at once, and for a client, whose own commands would have to wait. */
   boolean canLast(Role role) {
     return switch (this) {
-      case KILL -> role.isNode() || role == Role.DAEMON;
+      case KILL -> role.isNode() || role.isPod() || role == Role.DAEMON;
       case WIPED_DISK, OLD_DISK, FLIPPED_BITS -> false;
       default -> role != Role.CLIENT;
     };
   }
 
   boolean canStrike(Role role) {
+    if (role.isPod()) {
+      return this == KILL || this == PAUSE || this == PARTITION || this == ONE_WAY;
+    }
     return switch (this) {
       case KILL, PAUSE, SLOW -> true;
       case PARTITION, ONE_WAY, LOSS -> role.isNode() || role == Role.CLIENT;

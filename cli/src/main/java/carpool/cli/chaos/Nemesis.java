@@ -87,13 +87,16 @@ final class Nemesis {
     List<Client> excused =
         clients.stream().filter(client -> excuses(blow, victim, client)).toList();
     long startMillis = System.currentTimeMillis();
-    excused.forEach(Client::beginFault);
+    List<Client> bereft = blow.role().isPod() ? clients : List.of();
+    excused.forEach(client -> client.ownFault().begin());
+    bereft.forEach(client -> client.podAway().begin());
     var hold = new Hold(blow, clients);
     Optional<String> evidence = new Strike(testbed, blow, victim, hold).inflict();
-    excused.forEach(Client::endFault);
+    excused.forEach(client -> client.ownFault().end());
     victims.release(victim);
     long liftedMillis = System.currentTimeMillis();
     Optional<String> unhealed = blow.isMild() ? Optional.empty() : observer.awaitHealth();
+    bereft.forEach(client -> client.podAway().end());
     return new Event.Fault(
         blow.kind(),
         blow.role(),

@@ -19,13 +19,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Looks into the pool from where no fault reaches: at ZooKeeper, the nodes' disks and /proc. */
 final class Observer {
-  /** The testbed has one pod. */
-  private static final int POD = 0;
-
   private static final Duration HEALING_PATIENCE = Duration.ofMinutes(5);
   private static final long POLL_MILLIS = 250;
 
@@ -50,8 +48,16 @@ final class Observer {
     return pool.journal().job(name).orElseThrow();
   }
 
-  Optional<NodeSpec> leader() {
-    return pool.membership().driver(POD).map(driver -> testbed.spec().node(driver.node()));
+  /** Empty until the node has been added to the pool. */
+  Optional<NodeSpec> node(String name) {
+    return pool.spec().nodes().stream().filter(node -> node.name().equals(name)).findAny();
+  }
+
+  /** The ids of the nodes that run a driver. */
+  Set<Integer> leaders() {
+    return pool.membership().drivers().values().stream()
+        .map(DriverAddress::node)
+        .collect(Collectors.toSet());
   }
 
   boolean leadsZooKeeper(NodeSpec node) throws IOException, InterruptedException {
@@ -64,7 +70,7 @@ final class Observer {
     Set<Phase> phases = EnumSet.noneOf(Phase.class);
     long nowMillis = System.currentTimeMillis();
     Predicate<File> isFresh = file -> nowMillis - file.lastModified() < FRESH_MILLIS;
-    for (NodeSpec node : testbed.spec().nodes()) {
+    for (NodeSpec node : testbed.nodes()) {
       if (entries(node.stages().resolve("incoming")).anyMatch(isFresh)) {
         phases.add(Phase.MAP);
       }
@@ -121,18 +127,24 @@ final class Observer {
   /** ZooKeeper remembers the killed until their sessions expire, so each must also listen. */
   private Optional<String> absentee() {
     Set<Integer> members = pool.membership().live();
-    for (NodeSpec node : testbed.spec().nodes()) {
-      if (!members.contains(node.id()) || !Network.listens(node.socketAddress())) {
+    for (NodeSpec node : testbed.nodes()) {
+      boolean isUp = members.contains(node.id()) && Network.listens(node.socketAddress());
+      if (!isUp && pool.spec().has(node.id())) {
         return Optional.of(node.name() + " is no member");
       }
     }
+    return testbed.spec().pods().stream()
+        .filter(pod -> !isDriven(pod))
+        .map(pod -> "no driver of pod " + pod + " is ready")
+        .findAny();
+  }
+
+  private boolean isDriven(int pod) {
     return pool.membership()
-            .driver(POD)
-            .filter(DriverAddress::ready)
-            .filter(Network::listens)
-            .isPresent()
-        ? Optional.empty()
-        : Optional.of("no driver is ready");
+        .driver(pod)
+        .filter(DriverAddress::ready)
+        .filter(Network::listens)
+        .isPresent();
   }
 
   private Optional<String> badCopy() {
@@ -142,9 +154,9 @@ final class Observer {
         return Optional.of(file.name() + " of " + holding.owner() + " has one holder");
       }
       for (int id : file.holders()) {
-        NodeSpec holder = testbed.spec().node(id);
-        if (!testbed.disk(holder).holdsIntact(file)) {
-          return Optional.of(holder.name() + " lacks " + file.name() + " of " + holding.owner());
+        if (testbed.nodes().stream()
+            .noneMatch(node -> node.id() == id && testbed.disk(node).holdsIntact(file))) {
+          return Optional.of("node " + id + " lacks " + file.name() + " of " + holding.owner());
         }
       }
     }

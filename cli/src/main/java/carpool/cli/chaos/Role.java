@@ -1,6 +1,6 @@
 package carpool.cli.chaos;
 
-/** Whom a fault strikes: the first four are single processes, and the rest whole nodes. */
+/** Whom a fault strikes: the first four are single processes, the next four whole nodes. */
 public enum Role {
   CLIENT,
   DRIVER,
@@ -8,13 +8,21 @@ public enum Role {
   DAEMON,
   /** A node with no office. */
   WORKER,
-  /** The elected node, which runs the driver. */
+  /** A pod's elected node, which runs its driver. */
   LEADER,
   /** A node whose ZooKeeper member follows. */
   KEEPER,
-  KEEPER_LEADER;
+  KEEPER_LEADER,
+  /** All nodes of a pod, if ZooKeeper keeps its quorum without them. */
+  POD,
+  /** The same, of the pod whose driver hands jobs to the others. */
+  LEADING_POD;
 
   boolean isNode() {
-    return compareTo(WORKER) >= 0;
+    return compareTo(WORKER) >= 0 && !isPod();
+  }
+
+  public boolean isPod() {
+    return compareTo(POD) >= 0;
   }
 }

@@ -55,17 +55,17 @@ final class Strike {
   }
 
   private long whileDown(DiskChange change) throws IOException, InterruptedException {
-    testbed.kill(List.of(victim.node()));
+    testbed.kill(victim.nodes());
     int files = change.apply();
-    testbed.ensureRunning(victim.node());
+    testbed.ensureRunning(victim.nodes());
     return files;
   }
 
   private long kill() throws IOException, InterruptedException {
     long killed = victim.processes().stream().filter(ProcessHandle::destroyForcibly).count();
-    if (blow.role().isNode() || blow.role() == Role.DAEMON) {
+    if (blow.role().isNode() || blow.role().isPod() || blow.role() == Role.DAEMON) {
       hold.await();
-      testbed.ensureRunning(victim.node());
+      testbed.ensureRunning(victim.nodes());
     }
     return killed;
   }
@@ -95,7 +95,7 @@ final class Strike {
         done
         echo $seen""";
     long seen = 0;
-    while (!hold.isOver() && victim.root().isAlive()) {
+    while (!hold.isOver() && victim.isAlive()) {
       seen += Long.parseLong(Shell.run(second, pids(victim.processes())));
     }
     return seen;
@@ -109,13 +109,19 @@ final class Strike {
   }
 
   private long drop(int fromPercent, int toPercent) throws IOException, InterruptedException {
-    testbed.network().drop(victim.port(), fromPercent, toPercent);
+    for (int port : victim.ports()) {
+      testbed.network().drop(port, fromPercent, toPercent);
+    }
     hold.await();
-    return testbed.network().mend(victim.port());
+    long dropped = 0;
+    for (int port : victim.ports()) {
+      dropped += testbed.network().mend(port);
+    }
+    return dropped;
   }
 
   private NodeDisk disk() {
-    return testbed.disk(victim.node());
+    return testbed.disk(victim.nodes().get(0));
   }
 
   private static Optional<String> evidence(long count, String what) {

@@ -11,11 +11,14 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 
 /**
  * A pool of separate machines on one host: each node has its own port on a {@link Switch} and its
@@ -27,23 +30,51 @@ final class Testbed {
   private final LocalPool local;
   private final PoolSpec spec;
   private final Switch network;
-  private final Map<NodeSpec, NodeDisk> disks = new HashMap<>();
+  private final Map<Integer, NodeDisk> disks = new ConcurrentHashMap<>();
+  private final List<NodeSpec> nodes = new CopyOnWriteArrayList<>();
+  private final List<NodeSpec> retired = new ArrayList<>();
   private boolean closed;
 
-  Testbed(Path folder, PoolRequest nodes, LinkRate rate) throws IOException, InterruptedException {
+  Testbed(Path folder, PoolRequest request, LinkRate rate)
+      throws IOException, InterruptedException {
     this.folder = folder;
     Shell.run("mount -t tmpfs chaos \"$1\"", folder);
     network = new Switch(folder.resolve("network"), rate);
     local = new LocalPool(folder.resolve("pool"));
-    spec = local.create(nodes.at(Switch::address).toSpec(local.dir(), new Random()));
-    if (clientPort() >= Switch.MOST_PORTS) {
+    spec = local.create(request.at(Switch::address).toSpec(local.dir(), new Random()));
+    if (spec.nodes().size() > clientPort()) {
       throw new UserError("chaos takes fewer than " + Switch.MOST_PORTS + " nodes.");
     }
     network.plug(clientPort());
     for (NodeSpec node : spec.nodes()) {
-      network.plug(node.id());
-      disks.put(node, new NodeDisk(node, folder.resolve("old-" + node.name())));
+      install(node);
     }
+  }
+
+  /** Gives the node a port and an empty disk. */
+  synchronized void install(NodeSpec node) throws IOException, InterruptedException {
+    network.plug(node.id());
+    var disk = new NodeDisk(node, folder.resolve("old-" + node.name()));
+    disk.backUp();
+    disks.put(node.id(), disk);
+    nodes.add(node);
+  }
+
+  /** Switches off for good a node that has left the pool. */
+  synchronized void retire(NodeSpec node) throws IOException, InterruptedException {
+    nodes.remove(node);
+    retired.add(node);
+    kill(List.of(node));
+  }
+
+  /** Those that are installed now. */
+  List<NodeSpec> nodes() {
+    return List.copyOf(nodes);
+  }
+
+  /** The port of the next node to be added, if there is one left. */
+  Optional<Integer> freePort() {
+    return Optional.of(disks.size()).filter(port -> port < clientPort());
   }
 
   /** A place for the clients' files. */
@@ -55,6 +86,7 @@ final class Testbed {
     return local.dir();
   }
 
+  /** As the pool began. Its pods and keepers stay so. */
   PoolSpec spec() {
     return spec;
   }
@@ -64,11 +96,11 @@ final class Testbed {
   }
 
   int clientPort() {
-    return spec.nodes().size();
+    return Switch.MOST_PORTS - 1;
   }
 
   NodeDisk disk(NodeSpec node) {
-    return disks.get(node);
+    return disks.get(node.id());
   }
 
   Optional<ProcessHandle> daemon(NodeSpec node) {
@@ -85,23 +117,19 @@ final class Testbed {
         .findAny();
   }
 
-  /** Does what a service manager would, for a node whose daemon has ended. */
-  synchronized void ensureRunning(NodeSpec node) throws IOException, InterruptedException {
-    if (!closed && daemon(node).isEmpty()) {
-      File output = node.logs().resolve("daemon.out").toFile();
-      local.start(node, network.behind(node.id()), ProcessBuilder.Redirect.appendTo(output));
-    }
-  }
-
-  void startAll() throws IOException, InterruptedException {
-    for (NodeSpec node : spec.nodes()) {
-      ensureRunning(node);
+  /** Does what a service manager would, for the nodes whose daemons have ended. */
+  synchronized void ensureRunning(List<NodeSpec> wanted) throws IOException, InterruptedException {
+    for (NodeSpec node : wanted) {
+      if (!closed && nodes.contains(node) && daemon(node).isEmpty()) {
+        File output = node.logs().resolve("daemon.out").toFile();
+        local.start(node, network.behind(node.id()), ProcessBuilder.Redirect.appendTo(output));
+      }
     }
   }
 
   /** Returns once their processes are gone. */
-  void kill(List<NodeSpec> nodes) throws IOException, InterruptedException {
-    local.stop(nodes);
+  void kill(List<NodeSpec> victims) throws IOException, InterruptedException {
+    local.stop(victims);
   }
 
   /** Ends every process that this one started, and keeps the nodes' logs. */
@@ -110,7 +138,7 @@ final class Testbed {
     ProcessHandle.current().descendants().forEach(ProcessHandle::destroyForcibly);
     local.stop();
     Files.createDirectories(logs);
-    for (NodeSpec node : spec.nodes()) {
+    for (NodeSpec node : Stream.concat(nodes.stream(), retired.stream()).toList()) {
       Shell.run("cp -rT \"$1\" \"$2\"", node.logs(), logs.resolve(node.name()));
     }
   }

@@ -5,15 +5,32 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * @param node null for a client
- * @param port on the switch
- * @param root the process to strike
- * @param withChildren whether its descendants are struck too
+ * @param nodes none for a client, and several for a pod
+ * @param ports on the switch
+ * @param roots the processes to strike
+ * @param withChildren whether their descendants are struck too
  */
-record Victim(String name, NodeSpec node, int port, ProcessHandle root, boolean withChildren) {
+record Victim(
+    String name,
+    List<NodeSpec> nodes,
+    List<Integer> ports,
+    List<ProcessHandle> roots,
+    boolean withChildren) {
+  static Victim client(String name, int port, ProcessHandle process) {
+    return new Victim(name, List.of(), List.of(port), List.of(process), true);
+  }
+
+  static Victim on(String name, List<NodeSpec> nodes, List<ProcessHandle> roots, boolean whole) {
+    return new Victim(name, nodes, nodes.stream().map(NodeSpec::id).toList(), roots, whole);
+  }
+
+  boolean isAlive() {
+    return roots.stream().allMatch(ProcessHandle::isAlive);
+  }
+
   /** Those that exist now, parents first. */
   List<ProcessHandle> processes() {
-    return Stream.concat(Stream.of(root), withChildren ? root.descendants() : Stream.empty())
-        .toList();
+    Stream<ProcessHandle> children = roots.stream().flatMap(ProcessHandle::descendants);
+    return Stream.concat(roots.stream(), withChildren ? children : Stream.empty()).toList();
   }
 }

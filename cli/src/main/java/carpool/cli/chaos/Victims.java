@@ -1,12 +1,14 @@
 package carpool.cli.chaos;
 
 import carpool.pool.NodeSpec;
+import carpool.pool.PoolSpec;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 
 /** Finds who has a role at this moment. No node suffers two faults at once. */
 final class Victims {
@@ -16,7 +18,7 @@ final class Victims {
   private final Testbed testbed;
   private final Observer observer;
   private final List<Client> clients;
-  private final Set<Integer> takenPorts = ConcurrentHashMap.newKeySet();
+  private final Set<Integer> takenPorts = new HashSet<>();
 
   Victims(Testbed testbed, Observer observer, List<Client> clients) {
     this.testbed = testbed;
@@ -30,16 +32,19 @@ final class Victims {
       for (Client client : clients) {
         client
             .process()
-            .map(root -> new Victim(client.name(), null, testbed.clientPort(), root, true))
+            .map(root -> Victim.client(client.name(), testbed.clientPort(), root))
             .ifPresent(victims::add);
       }
       return victims;
     }
-    Optional<NodeSpec> leader = observer.leader();
-    for (NodeSpec node : testbed.spec().nodes()) {
-      if (hasRole(node, role, leader.equals(Optional.of(node)))) {
+    if (role.isPod()) {
+      return pods(role == Role.LEADING_POD);
+    }
+    Set<Integer> leaders = observer.leaders();
+    for (NodeSpec node : testbed.nodes()) {
+      if (hasRole(node, role, leaders.contains(node.id()))) {
         process(node, role)
-            .map(root -> new Victim(node.name(), node, node.id(), root, role.isNode()))
+            .map(root -> Victim.on(node.name(), List.of(node), List.of(root), role.isNode()))
             .ifPresent(victims::add);
       }
     }
@@ -47,19 +52,36 @@ final class Victims {
   }
 
   /** False if the victim has ended meanwhile, or its machine is being struck already. */
-  boolean take(Victim victim) {
-    return victim.root().isAlive() && takenPorts.add(victim.port());
+  synchronized boolean take(Victim victim) {
+    return victim.isAlive()
+        && Collections.disjoint(takenPorts, victim.ports())
+        && takenPorts.addAll(victim.ports());
   }
 
-  void release(Victim victim) {
-    takenPorts.remove(victim.port());
+  synchronized void release(Victim victim) {
+    takenPorts.removeAll(victim.ports());
+  }
+
+  /** On a pool that has healed, the lowest pod leads. */
+  private List<Victim> pods(boolean leading) {
+    List<Victim> victims = new ArrayList<>();
+    PoolSpec spec = testbed.spec();
+    for (int pod : spec.pods()) {
+      List<NodeSpec> nodes = testbed.nodes().stream().filter(node -> node.pod() == pod).toList();
+      long keepers = nodes.stream().filter(node -> spec.keepers().contains(node.id())).count();
+      if (leading == (pod == spec.pods().get(0)) && keepers <= 1) {
+        var daemons = nodes.stream().flatMap(node -> testbed.daemon(node).stream()).toList();
+        victims.add(Victim.on("pod " + pod, nodes, daemons, true));
+      }
+    }
+    return victims;
   }
 
   private boolean hasRole(NodeSpec node, Role role, boolean leads)
       throws IOException, InterruptedException {
     boolean keeps = testbed.spec().keepers().contains(node.id());
     return switch (role) {
-      case CLIENT -> false;
+      case CLIENT, POD, LEADING_POD -> false;
       case EXECUTOR, DAEMON -> true;
       case DRIVER, LEADER -> leads;
       case WORKER -> !leads && !keeps;

@@ -1,5 +1,6 @@
 package carpool.cli.chaos;
 
+import carpool.cli.chaos.Client.Needs;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,25 +19,38 @@ final class Workload {
   private static final int LEAST_FEED_PARCELS = 10_000;
   private static final long READER_REST_MILLIS = 3_000;
 
-  /** A step that a client repeats for as long as faults strike. */
-  interface Round {
-    void play(Client client, Random random) throws IOException, InterruptedException;
-  }
-
   private final Ledger scans;
   private final Query audit;
   private final Query pairs;
   private final Query dice = Query.dice(SCANS);
   private final List<Query> editions = List.of(Query.buckets(SCANS, 0), Query.buckets(SCANS, 1));
   private final Map<String, Query> archive = new TreeMap<>();
+  private final Map<String, Routine> routines = new TreeMap<>();
   private long nextFeedParcel;
 
-  Workload(int rows) {
-    scans = new Ledger(0, rows / Ledger.ROWS_A_PARCEL);
+  Workload(Chaos.Settings settings, Testbed testbed, Observer observer) {
+    scans = new Ledger(0, settings.rows() / Ledger.ROWS_A_PARCEL);
     audit = Query.audit("audit", SCANS, scans.rows());
     pairs = Query.pairs(SCANS, scans.rows());
     for (Query query : List.of(audit, pairs, dice, editions.get(0), editions.get(1))) {
       archive.put(ARCHIVED + archive.size(), query);
+    }
+    routines.put(
+        "sharer",
+        (client, random) ->
+            night(client, random, Map.of("audit", audit, "buckets", pick(editions, random))));
+    routines.put(
+        "joiner", (client, random) -> night(client, random, Map.of("pairs", pairs, "dice", dice)));
+    routines.put("loader", this::feed);
+    routines.put("reader", this::reread);
+    if (settings.nightFiles()) {
+      routines.put("streamer", new Chain(SCANS, scans.parcels()));
+    }
+    if (settings.python() != null) {
+      routines.put("programmer", new Program(SCANS, settings.python()));
+    }
+    if (settings.changes()) {
+      routines.put("changer", new Changes(testbed, observer));
     }
   }
 
@@ -51,21 +65,13 @@ final class Workload {
   }
 
   boolean prepare(Client client) throws IOException, InterruptedException {
-    return client.load(SCANS, scans, false, "3") && client.run(archive, List.of("--coding", "3"));
+    return client.load(SCANS, scans, false, "3")
+        && client.run(archive, List.of("--coding", "3"), Needs.ANY_POD);
   }
 
   /** By the client's name. */
-  Map<String, Round> rounds() {
-    return Map.of(
-        "sharer",
-        (client, random) ->
-            night(client, random, Map.of("audit", audit, "buckets", pick(editions, random))),
-        "joiner",
-        (client, random) -> night(client, random, Map.of("pairs", pairs, "dice", dice)),
-        "loader",
-        this::feed,
-        "reader",
-        this::reread);
+  Map<String, Routine> routines() {
+    return routines;
   }
 
   /** Once the faults are over: is everything that was confirmed still there? */
@@ -80,12 +86,17 @@ final class Workload {
     }
   }
 
-  private static void night(Client client, Random random, Map<String, Query> jobs)
-      throws IOException, InterruptedException {
+  static List<String> runOptions(Random random) {
     List<String> options = new ArrayList<>(List.of("--coding", pick(RUN_CODINGS, random)));
     options.addAll(random.nextInt(4) > 0 ? List.of("--again") : List.of());
     options.addAll(random.nextInt(5) == 0 ? List.of("--no-share") : List.of());
-    if (client.run(jobs, options)) {
+    return options;
+  }
+
+  /** Every pod stores the main table. */
+  private static void night(Client client, Random random, Map<String, Query> jobs)
+      throws IOException, InterruptedException {
+    if (client.run(jobs, runOptions(random), Needs.ANY_POD)) {
       for (var job : jobs.entrySet()) {
         client.get(job.getKey(), job.getValue());
       }
@@ -109,7 +120,7 @@ final class Workload {
             .rowsOf(FEED)
             .filter(rows -> rows > 0)
             .map(rows -> Query.audit(FEED + " up to parcel " + nextFeedParcel, FEED, rows));
-    if (query.isEmpty() || !client.run(Map.of(FEED, query.get()), options)) {
+    if (query.isEmpty() || !client.run(Map.of(FEED, query.get()), options, Needs.EVERY_POD)) {
       return Optional.empty();
     }
     client.get(FEED, query.get());
@@ -122,7 +133,7 @@ final class Workload {
     Thread.sleep(READER_REST_MILLIS);
   }
 
-  private static <T> T pick(List<T> choices, Random random) {
+  static <T> T pick(List<T> choices, Random random) {
     return choices.get(random.nextInt(choices.size()));
   }
 }

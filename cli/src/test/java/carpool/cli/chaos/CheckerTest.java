@@ -3,6 +3,8 @@ package carpool.cli.chaos;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import carpool.cli.chaos.Event.Call;
+import carpool.cli.chaos.Event.Cancelled;
+import carpool.cli.chaos.Event.Changed;
 import carpool.cli.chaos.Event.Ending;
 import carpool.cli.chaos.Event.Fault;
 import carpool.cli.chaos.Event.Fetched;
@@ -12,6 +14,7 @@ import carpool.cli.chaos.Event.Measured;
 import carpool.cli.chaos.Event.Reference;
 import carpool.cli.chaos.Event.Resumed;
 import carpool.link.Digest;
+import carpool.pool.JobRecord;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.EnumSet;
@@ -33,6 +36,7 @@ class CheckerTest {
           fault("3 processes killed", false, null),
           new Measured("job", 3_000_000, 2_000_000),
           new Resumed("job", 0, 12),
+          new Cancelled("job", JobRecord.State.FAILED),
           new Loaded("t", false, 100, true),
           new Loaded("t", true, 7, false));
 
@@ -56,6 +60,8 @@ class CheckerTest {
     assertThat(brokenBy(call("run", Ending.FAILED, true, Query.ALARM))).contains("P3");
     assertThat(brokenBy(call("run", Ending.HUNG, true, ""))).contains("hangs");
     assertThat(brokenBy(call("load", Ending.FAILED, false, ""))).contains("completes");
+    assertThat(brokenBy(new Cancelled("job", JobRecord.State.COMPLETE))).contains("cancelled");
+    assertThat(brokenBy(new Changed(List.of("drain"), false))).contains("change");
     assertThat(brokenBy(new Resumed("job", 1, 11))).contains("P5");
     assertThat(brokenBy(new Measured("job", 3_000_001, 2_000_000))).contains("P6");
     assertThat(brokenBy(fault("3 processes stopped", true, null))).contains("goes on");
@@ -75,11 +81,12 @@ class CheckerTest {
   @Test
   void aSeedFixesThePlanAndEveryKindMeetsEveryRoleItCan() {
     Set<Kind> kinds = EnumSet.allOf(Kind.class);
-    List<Blow> plan = Blow.plan(1, 55, kinds, 20);
+    Set<Role> roles = EnumSet.range(Role.CLIENT, Role.KEEPER_LEADER);
+    List<Blow> plan = Blow.plan(1, 55, kinds, roles, 20);
 
     assertThat(plan)
-        .isEqualTo(Blow.plan(1, 55, kinds, 20))
-        .isNotEqualTo(Blow.plan(2, 55, kinds, 20));
+        .isEqualTo(Blow.plan(1, 55, kinds, roles, 20))
+        .isNotEqualTo(Blow.plan(2, 55, kinds, roles, 20));
     assertThat(plan).map(blow -> blow.kind() + " " + blow.role()).doesNotHaveDuplicates();
     assertThat(plan.subList(0, kinds.size())).map(Blow::kind).containsAll(kinds);
   }
