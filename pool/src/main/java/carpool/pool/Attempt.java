@@ -90,6 +90,11 @@ public final class Attempt {
         });
   }
 
+  /** For the process that runs the job: see {@link Catalog#under}. */
+  public Mandate mandate(String jobName) {
+    return new Mandate(fence.pod(), fence.version(), jobName);
+  }
+
   public PlanningMarks planningMarks() {
     return new PlanningMarks(session, documents, fence);
   }

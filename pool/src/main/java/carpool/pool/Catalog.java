@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
 /** The tables. Names ignore case. Every method is atomic and linearizable. */
@@ -12,12 +13,33 @@ public final class Catalog {
   private final Documents documents;
   private final Watches watches;
   private final Folder<Table> tables;
+  private final JobStore jobs;
+  private final Mandate mandate;
 
-  Catalog(Session session, Documents documents, Watches watches, Folder<Table> tables) {
+  /**
+   * @param mandate null for a client's catalog
+   */
+  Catalog(
+      Session session,
+      Documents documents,
+      Watches watches,
+      Folder<Table> tables,
+      JobStore jobs,
+      Mandate mandate) {
     this.session = session;
     this.documents = documents;
     this.watches = watches;
     this.tables = tables;
+    this.jobs = jobs;
+    this.mandate = mandate;
+  }
+
+  /**
+   * The same tables, for a program. Once its mandate has ended, a change throws {@link
+   * FencedException} or {@link UserError}, and is not applied.
+   */
+  public Catalog under(Mandate mandate) {
+    return new Catalog(session, documents, watches, tables, jobs, mandate);
   }
 
   /** Empty also for a name that no table can have. */
@@ -62,8 +84,7 @@ public final class Catalog {
    * @throws UserError if it was lost
    */
   public void commit(Table table, Lease lease) {
-    documents.transact(
-        null,
+    transact(
         transaction -> {
           lease.guard(transaction);
           return transaction.put(read(table.name()), table);
@@ -72,7 +93,7 @@ public final class Catalog {
 
   /** Creates the table or replaces it. Its chunks must be synced on their holders. */
   public void commit(Table table) {
-    documents.transact(null, transaction -> transaction.put(read(table.name()), table));
+    transact(transaction -> transaction.put(read(table.name()), table));
   }
 
   /**
@@ -92,8 +113,7 @@ public final class Catalog {
   private void append(
       String name, String schemaJson, Segment segment, Consumer<Transaction> guard) {
     session.barrier();
-    documents.transact(
-        null,
+    transact(
         transaction -> {
           guard.accept(transaction);
           Document<Table> current = read(name);
@@ -117,8 +137,7 @@ public final class Catalog {
    * @param change may run several times
    */
   public void changeSegments(String name, UnaryOperator<List<Segment>> change) {
-    documents.transact(
-        null,
+    transact(
         transaction -> {
           Document<Table> current = read(name);
           return current
@@ -131,12 +150,23 @@ public final class Catalog {
 
   /** Returns whether there was such a table. */
   public boolean drop(String name) {
-    return documents.transact(
-        null,
+    return transact(
         transaction -> {
           Document<Table> current = read(name);
           current.optional().ifPresent(table -> transaction.remove(current));
           return current.value() != null;
+        });
+  }
+
+  private <R> R transact(Function<Transaction, R> change) {
+    if (mandate == null) {
+      return documents.transact(null, change);
+    }
+    return documents.transact(
+        mandate.fence(),
+        transaction -> {
+          mandate.guard(transaction, session, jobs);
+          return change.apply(transaction);
         });
   }
 

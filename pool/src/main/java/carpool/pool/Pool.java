@@ -41,7 +41,7 @@ public final class Pool implements Closeable {
     Documents documents = new Documents(session, writer);
     JobStore store = new JobStore(documents);
     Folder<Table> tables = new Folder<>(session, documents, Paths.TABLES, Table.class);
-    catalog = new Catalog(session, documents, watches, tables);
+    catalog = new Catalog(session, documents, watches, tables, store, null);
     journal = new Journal(session, documents, watches, store);
     membership = new Membership(session, documents, watches);
     lineup = new Lineup(session, documents, watches, spec);

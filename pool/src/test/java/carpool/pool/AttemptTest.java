@@ -6,6 +6,7 @@ import static carpool.pool.Samples.completed;
 import static carpool.pool.Samples.files;
 import static carpool.pool.Samples.job;
 import static carpool.pool.Samples.night;
+import static carpool.pool.Samples.table;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -60,6 +61,43 @@ class AttemptTest extends OneKeeper {
 
     assertThat(first.update("j", job, r -> completed(r, output))).isFalse();
     assertThat(second.update("j", job, r -> completed(r, output))).isTrue();
+  }
+
+  @Test
+  void aProgramChangesNoTableOnceItsDriverIsDeposedOrItsJobMovedOrCancelled() {
+    pool.journal().submit(night("one", job));
+    Catalog deposed = catalogOfAProgramIn(0);
+    deposed.commit(table("t", 1));
+    Catalog moved = catalogOfAProgramIn(0);
+    assertChangesNothing(deposed, FencedException.class);
+
+    Catalog cancelled = catalogOfAProgramIn(1);
+    assertChangesNothing(moved, UserError.class);
+
+    cancelled.commit(table("t", 2));
+    pool.journal().cancel(List.of("j"));
+    assertChangesNothing(cancelled, UserError.class);
+    assertThat(pool.catalog().tables()).containsExactly(table("t", 2));
+  }
+
+  private Catalog catalogOfAProgramIn(int pod) {
+    JobRecord record = pool.journal().job("j").orElseThrow();
+    pool.journal().post(Map.of(record, new Posting(pod, 1, 0, List.of())));
+    return pool.catalog().under(pool.journal().takeOver(pod).mandate("j"));
+  }
+
+  private void assertChangesNothing(Catalog catalog, Class<?> refusal) {
+    List<Table> before = pool.catalog().tables();
+    try (Lease lease = catalog.lease()) {
+      List<Runnable> changes =
+          List.of(
+              () -> catalog.append("t", Samples.SCHEMA, Samples.segment("again", 1), lease),
+              () -> catalog.commit(table("t", 3), lease),
+              () -> catalog.commit(table("t", 3)),
+              () -> catalog.drop("t"));
+      changes.forEach(change -> assertThatThrownBy(change::run).isInstanceOf(refusal));
+    }
+    assertThat(pool.catalog().tables()).isEqualTo(before);
   }
 
   @Test

@@ -24,7 +24,8 @@ private final class ApplicationReference(record: JobRecord, reference: Reference
     }
     val pins = decisions.tableSegments.asScala.view.mapValues(_.asScala.toList).toMap
     val run = record.output.fingerprint
-    val launch = Launch(s"$poolDir", Json.toBytes(job), decisions.partitions, run, null, Some(pins))
+    val launch =
+      Launch(s"$poolDir", Json.toBytes(job), decisions.partitions, run, null, Some(pins), None)
     val desk = new Desk(session, this, job, launch, decisions.salt)
     new ApplicationProcess(job, desk).await()
     desk.output.files.forEach { file =>

@@ -17,21 +17,22 @@ import carpool.spark.shipped.Launch
  * way. Thread-safe.
  */
 private final class Tables(pool: Pool, job: Job, launch: Launch) {
+  private val catalog = launch.mandate.fold(pool.catalog)(pool.catalog.under)
   private val attemptPrefix = s"${launch.run}-${UUID.randomUUID}-"
   private val saved = ConcurrentHashMap.newKeySet[String]()
 
   def all: Seq[Table] =
-    pool.journal.tablesOf(job, pool.catalog.tables).asScala.toSeq.flatMap(visible)
+    pool.journal.tablesOf(job, catalog.tables).asScala.toSeq.flatMap(visible)
 
   def find(name: String): Option[Table] = all.find(_.name.equalsIgnoreCase(name))
 
-  def drop(name: String): Boolean = launch.isReference || pool.catalog.drop(name)
+  def drop(name: String): Boolean = launch.isReference || catalog.drop(name)
 
   def save(name: String, source: => Source, append: Boolean): Unit = synchronized {
     if (!launch.isReference) {
       if (job.needs.containsKey(name)) throw new UserError(s"table $name is another job's output")
       val before = find(name).filter(_ => append)
-      before.filterNot(pool.catalog.tables.contains).foreach(pool.catalog.commit)
+      before.filterNot(catalog.tables.contains).foreach(catalog.commit)
       load(name, source, before.nonEmpty, attemptPrefix)
     }
     saved.add(name.toLowerCase)
@@ -46,7 +47,7 @@ private final class Tables(pool: Pool, job: Job, launch: Launch) {
         append = append,
         segmentPrefix = segmentPrefix
       )
-      new TableLoad(request, pool, workers, new Progress(None)).run(source)
+      new TableLoad(request, pool, catalog, workers, new Progress(None)).run(source)
     }
 
   private def visible(table: Table): Option[Table] = {

@@ -32,7 +32,8 @@ private final class ApplicationRun(
     decided.partitions,
     Launch.nextRun(record, cluster.pool.secret),
     DriverAddress.connectAddress(PinnedCluster.driverUrl(cluster.session.sparkContext)),
-    pins = None
+    pins = None,
+    Some(cluster.attempt.mandate(job.name))
   )
   private val desk = new Desk(cluster.session, host, job, launch, s"${decided.salt} ${job.name}")
   private var unused = Seq.empty[Digest]

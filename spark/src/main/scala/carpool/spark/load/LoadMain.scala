@@ -37,7 +37,8 @@ object LoadMain {
 
     // Spark takes seconds to start, and the pool can answer meanwhile.
     val spark = CompletableFuture.supplyAsync(() => localSpark(workers.threads))
-    val load = new TableLoad(request, use(Pool.connect(request.poolDir)), workers, progress)
+    val pool = use(Pool.connect(request.poolDir))
+    val load = new TableLoad(request, pool, pool.catalog, workers, progress)
     load.runOn(new SourceFinder(spark.join(), request.origin))
   }.get
 

@@ -12,14 +12,20 @@ import org.apache.spark.sql.types.{DataType, StructType}
 import carpool.coding.{Chunking, Cut, Layout, Stripes}
 import carpool.node.{StoreClient, Uploader}
 import carpool.node.Uploader.Upload
-import carpool.pool.{Pool, Segment, StoredFile, Table, UserError}
+import carpool.pool.{Catalog, Pool, Segment, StoredFile, Table, UserError}
 
 /**
  * One `carpool load`: survey, place, cut, upload, commit. Nothing is visible before the commit, and
  * the nodes collect the chunks of a load that never gets there.
  */
-final class TableLoad(request: LoadRequest, pool: Pool, workers: Workers, progress: Progress) {
-  private val existing = pool.catalog.table(request.table).toScala
+final class TableLoad(
+    request: LoadRequest,
+    pool: Pool,
+    catalog: Catalog,
+    workers: Workers,
+    progress: Progress
+) {
+  private val existing = catalog.table(request.table).toScala
   private val extended = existing.filter(_ => request.append)
   Placement.requireEnoughNodes(request.coding, pool.membership.live.size)
 
@@ -50,8 +56,8 @@ final class TableLoad(request: LoadRequest, pool: Pool, workers: Workers, progre
         System.currentTimeMillis(),
         survey.folders.asJava
       )
-      if (request.append) pool.catalog.append(request.table, schemaJson, segment, lease)
-      else pool.catalog.commit(new Table(request.table, schemaJson, List(segment).asJava), lease)
+      if (request.append) catalog.append(request.table, schemaJson, segment, lease)
+      else catalog.commit(new Table(request.table, schemaJson, List(segment).asJava), lease)
       summary(layouts, later.size, chunks, uploader.wireBytes)
     }
   }

@@ -52,6 +52,7 @@ object Channel {
   /** A driver's heap may be as small as 1 GB, and it holds a few copies of a message. */
   val MostBytes: Int = 96 << 20
 
-  private val Classes = "carpool.spark.shipped.*;carpool.link.Digest;carpool.pool.StoredFile;" +
+  private val Classes = "carpool.spark.shipped.*;carpool.link.Digest;" +
+    "carpool.pool.StoredFile;carpool.pool.Mandate;" +
     "scala.*;scala.util.*;scala.runtime.*;scala.collection.**;java.lang.*;java.util.*;java.net.*"
 }

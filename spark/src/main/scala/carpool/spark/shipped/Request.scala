@@ -4,7 +4,7 @@ import java.net.InetSocketAddress
 import java.nio.charset.StandardCharsets.UTF_8
 
 import carpool.link.{Digest, PoolSecret}
-import carpool.pool.{JobRecord, StoredFile}
+import carpool.pool.{JobRecord, Mandate, StoredFile}
 
 /** What an application asks of its host. `A` is the answer. */
 sealed trait Request[A] extends Serializable
@@ -39,6 +39,7 @@ final case class Done[A](value: A, updates: Seq[Array[Byte]], earlierUpdates: Se
  * @param run the same for every attempt, until the job completes
  * @param connectAddress where it should listen, if it is a Spark Connect server
  * @param pins for the reference alone: the segments of each table that the job read
+ * @param mandate for all but the reference
  */
 final case class Launch(
     poolDir: String,
@@ -46,7 +47,8 @@ final case class Launch(
     partitions: Int,
     run: String,
     connectAddress: InetSocketAddress,
-    pins: Option[Map[String, Seq[String]]]
+    pins: Option[Map[String, Seq[String]]],
+    mandate: Option[Mandate]
 ) {
 
   /** The reference changes no table and no file. */
