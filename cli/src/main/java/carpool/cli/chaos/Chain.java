@@ -20,6 +20,9 @@ final class Chain implements Routine {
 
   private static final String NIGHT =
       """
+      [parameters]
+      step = "1"
+
       [jobs.%s]
       input = "%s"
       mapper = "cut -f 2,3"
