@@ -18,6 +18,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [Predicting a job's shuffles](explain.md)
 - [Fingerprints](fingerprints.md)
 - [The JVMs' flags, and the warm-up](jvm-and-warm-up.md)
+- [Stages of terabytes](large-stages.md)
 - [The launcher](launcher.md)
 - [Keeping the link to holders of the pool secret](link-security.md)
 - [Loading](load.md)

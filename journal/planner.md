@@ -62,7 +62,7 @@ They are one experiment, and two of them ran alike, since `auto` chose r=4.
 - We expected the tables' copies to fill the disks. On a mid node in that plan they take 124 GB, and shuffles 780.
 - The first peak of disk use took the twelve jobs with the most bytes. Most of them share one stage, so it was 189 GB instead of those 780.
 - The first limit is not a code's but the driver's: chunks x partitions is the square of a table's size. The planner flags it and does not
-  price it, since a night past it does not run at all. Larger chunks and partitions for large tables would move it, and are not built.
+  price it, since a night past it does not run at all. [Larger chunks and fewer partitions](large-stages.md) have since moved it.
 
 ## Its own cost
 

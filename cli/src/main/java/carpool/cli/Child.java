@@ -43,7 +43,13 @@ final class Child {
   /** The same, with the user's settings and jars for Hadoop's file systems. */
   static int runWithHadoop(String mainClass, List<String> arguments)
       throws IOException, InterruptedException {
-    return runSpark(Jvm.installed().withHadoop().spark(mainClass, SPARK_HEAP_BYTES, arguments));
+    return runWithHadoop(mainClass, 0, arguments);
+  }
+
+  static int runWithHadoop(String mainClass, long extraHeapBytes, List<String> arguments)
+      throws IOException, InterruptedException {
+    long heapBytes = SPARK_HEAP_BYTES + extraHeapBytes;
+    return runSpark(Jvm.installed().withHadoop().spark(mainClass, heapBytes, arguments));
   }
 
   private static int runSpark(List<String> command) throws IOException, InterruptedException {

@@ -3,6 +3,7 @@ package carpool.cli;
 import carpool.cli.host.LocalPool;
 import carpool.cli.plan.PlannedTables;
 import carpool.cli.plan.PlannedTables.Storage;
+import carpool.cli.setup.ChunkSize;
 import carpool.pool.Names;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -20,7 +21,7 @@ import picocli.CommandLine.Parameters;
     description = {
       "Store a table.",
       "It replaces any table of that name once all of it is stored.",
-      "A table that the pool file's night names gets the copies and pods of its plan."
+      "A table that the pool file's night names gets the copies, pods and chunk size of its plan."
     },
     footerHeading = "%nExamples:%n",
     footer = {
@@ -28,6 +29,7 @@ import picocli.CommandLine.Parameters;
       "  carpool load --format csv --schema 'id BIGINT, city STRING' depots depots.csv",
       "  carpool load --pods 0,1 audits data/audits",
       "  carpool load --append scans data/scans/day=2026-03-08",
+      "  carpool load --append --chunk-size 256m scans data/scans/day=2026-03-09",
       "  carpool load scans hdfs://namenode:8020/logs/scans"
     })
 final class LoadCommand extends PoolCommand {
@@ -78,6 +80,15 @@ final class LoadCommand extends PoolCommand {
       })
   private List<Integer> pods = List.of();
 
+  @Option(
+      names = "--chunk-size",
+      paramLabel = "SIZE",
+      description = {
+        "For a table that many loads will bring to terabytes: from 1m to 512m. Give it each time.",
+        "Default: the plan's, or else at most 48m, by the size of this load."
+      })
+  private ChunkSize chunkSize;
+
   @Parameters(index = "0", paramLabel = "TABLE", description = "The name that jobs know it by.")
   private String table;
 
@@ -114,6 +125,11 @@ final class LoadCommand extends PoolCommand {
       arguments.add("--pods");
       arguments.add(where.stream().map(String::valueOf).collect(Collectors.joining(",")));
     }
-    return Child.runWithHadoop("carpool.spark.load.LoadMain", arguments);
+    Optional<ChunkSize> size =
+        Optional.ofNullable(chunkSize)
+            .or(() -> planned.map(Storage::chunkBytes).map(ChunkSize::new));
+    size.ifPresent(s -> arguments.addAll(List.of("--chunk-bytes", Long.toString(s.bytes()))));
+    long extraHeapBytes = size.map(ChunkSize::loaderHeapBytes).orElse(0L);
+    return Child.runWithHadoop("carpool.spark.load.LoadMain", extraHeapBytes, arguments);
   }
 }

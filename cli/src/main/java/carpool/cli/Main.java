@@ -2,6 +2,7 @@ package carpool.cli;
 
 import carpool.cli.host.LinkRate;
 import carpool.cli.host.LocalPool;
+import carpool.cli.setup.ChunkSize;
 import carpool.cli.setup.StandardNodes;
 import carpool.pool.UnavailableException;
 import carpool.pool.UserError;
@@ -99,6 +100,7 @@ public final class Main {
         .setExpandAtFiles(false)
         .setUsageHelpWidth(100)
         .setCaseInsensitiveEnumValuesAllowed(true)
+        .registerConverter(ChunkSize.class, converter(ChunkSize::parse))
         .registerConverter(Coding.class, converter(Coding::parse))
         .registerConverter(LinkRate.class, converter(LinkRate::parse))
         .registerConverter(StandardNodes.class, converter(StandardNodes::parse))

@@ -3,11 +3,28 @@ package carpool.exchange;
 import carpool.link.Digest;
 import carpool.link.WireReader;
 import carpool.link.WireWriter;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
-/** What a node has of a stage: the outputs that it mapped and the bundles that it received. */
-public record Holdings(List<MapReport> outputs, List<Received> received) {
+/**
+ * What a node has of some of a stage's inputs: the outputs that it mapped and the bundles that it
+ * received. All of a large stage would not fit a message.
+ *
+ * @param nextInput where the next page starts, or 0 if this is the last
+ */
+public record Holdings(List<MapReport> outputs, List<Received> received, int nextInput) {
+  static final Holdings NONE = new Holdings(List.of(), List.of(), 0);
+
+  /** A piece takes a few bytes of a page: its size, or its partition. */
+  static final int PAGE_PIECES = 1 << 19;
+
+  /** A root and its input take about as much as this many pieces. */
+  private static final int ENTRY_PIECES = 4;
+
   /** Its root is {@link #UNVERIFIED} if frames have brought most of it, but nobody collected it. */
   public record Received(int input, Digest root, List<Integer> partitions) {
     static final Digest UNVERIFIED = new Digest(0, 0);
@@ -20,16 +37,43 @@ public record Holdings(List<MapReport> outputs, List<Received> received) {
     }
   }
 
+  /** Everything of the inputs from this one on, up to the one that fills the page. */
+  static Holdings page(List<MapOutput> outputs, List<Received> received, int firstInput) {
+    SortedMap<Integer, Integer> piecesByInput = new TreeMap<>();
+    outputs.forEach(
+        o -> piecesByInput.merge(o.input(), ENTRY_PIECES + o.pieces().size(), Integer::sum));
+    received.forEach(
+        r -> piecesByInput.merge(r.input, ENTRY_PIECES + r.partitions.size(), Integer::sum));
+    Set<Integer> inputs = new HashSet<>();
+    int nextInput = 0;
+    long pieces = 0;
+    for (Map.Entry<Integer, Integer> input : piecesByInput.tailMap(firstInput).entrySet()) {
+      if (pieces >= PAGE_PIECES) {
+        nextInput = input.getKey();
+        break;
+      }
+      inputs.add(input.getKey());
+      pieces += input.getValue();
+    }
+    return new Holdings(
+        outputs.stream().filter(o -> inputs.contains(o.input())).map(MapOutput::report).toList(),
+        received.stream().filter(r -> inputs.contains(r.input)).toList(),
+        nextInput);
+  }
+
   byte[] encode() {
     return new WireWriter()
         .list(outputs, (out, report) -> report.write(out))
         .list(received, (out, r) -> out.varint(r.input).digest(r.root).ints(r.partitions))
+        .varint(nextInput)
         .toBytes();
   }
 
   public static Holdings decode(byte[] bytes) {
     WireReader in = new WireReader(bytes);
     return new Holdings(
-        in.list(MapReport::read), in.list(r -> new Received(r.varint32(), r.digest(), r.ints())));
+        in.list(MapReport::read),
+        in.list(r -> new Received(r.varint32(), r.digest(), r.ints())),
+        in.varint32());
   }
 }

@@ -15,11 +15,14 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * The bundles that a node has received for one stage, in one file, with a log of those that passed
@@ -27,16 +30,26 @@ import java.util.TreeMap;
  * again, and a damaged one is pulled anew. Thread-safe.
  */
 final class Inbox implements Closeable {
+  private static final String NAME = "inbox";
+
   private record Key(int input, Digest root) {}
+
+  /** The pieces of one output that are here, and their partitions, ascending. */
+  private record Verified(int[] partitions, Pieces pieces) {
+    Optional<Piece> piece(int partition) {
+      int index = Arrays.binarySearch(partitions, partition);
+      return index < 0 ? Optional.empty() : Optional.of(pieces.get(index));
+    }
+  }
 
   private final Path file;
   private final Path log;
   private final FileChannel channel;
-  private final Map<Key, Map<Integer, Piece>> verified = new LinkedHashMap<>();
+  private final Map<Key, Verified> verified = new LinkedHashMap<>();
   private long end;
 
   Inbox(Path folder) throws IOException {
-    file = folder.resolve("inbox");
+    file = folder.resolve(NAME);
     log = folder.resolve("verified");
     channel = FileChannel.open(file, CREATE, WRITE);
     end = channel.size();
@@ -97,32 +110,49 @@ final class Inbox implements Closeable {
   }
 
   private void remember(List<Integer> partitions, List<Piece> pieces) {
-    for (int i = 0; i < Math.min(partitions.size(), pieces.size()); i++) {
-      Piece piece = pieces.get(i);
-      verified
-          .computeIfAbsent(new Key(piece.input(), piece.root()), key -> new TreeMap<>())
-          .put(partitions.get(i), piece);
+    int count = Math.min(partitions.size(), pieces.size());
+    if (count > 0) {
+      change(
+          pieces.get(0),
+          known ->
+              IntStream.range(0, count).forEach(i -> known.put(partitions.get(i), pieces.get(i))));
     }
   }
 
+  /** Edits, by partition, what is known of the output that the piece is of. */
+  private void change(Piece piece, Consumer<Map<Integer, Piece>> edit) {
+    Key key = new Key(piece.input(), piece.root());
+    Map<Integer, Piece> known = new TreeMap<>();
+    Verified before = verified.get(key);
+    for (int i = 0; before != null && i < before.partitions.length; i++) {
+      known.put(before.partitions[i], before.pieces.get(i));
+    }
+    edit.accept(known);
+    int[] partitions = known.keySet().stream().mapToInt(Integer::intValue).toArray();
+    verified.put(
+        key, new Verified(partitions, new Pieces(key.input, key.root, NAME, known.values())));
+  }
+
   synchronized Optional<Piece> piece(int input, Digest root, int partition) {
-    return Optional.ofNullable(
-        verified.getOrDefault(new Key(input, root), Map.of()).get(partition));
+    return Optional.ofNullable(verified.get(new Key(input, root)))
+        .flatMap(all -> all.piece(partition));
   }
 
   synchronized List<Piece> pieces() {
-    return verified.values().stream().flatMap(pieces -> pieces.values().stream()).toList();
+    return verified.values().stream().flatMap(all -> all.pieces.stream()).toList();
   }
 
   synchronized void forget(Piece piece) {
-    verified.get(new Key(piece.input(), piece.root())).values().remove(piece);
+    change(piece, known -> known.values().remove(piece));
   }
 
   synchronized List<Holdings.Received> received() {
     List<Holdings.Received> received = new ArrayList<>();
     verified.forEach(
-        (key, pieces) ->
-            received.add(new Holdings.Received(key.input, key.root, List.copyOf(pieces.keySet()))));
+        (key, all) ->
+            received.add(
+                new Holdings.Received(
+                    key.input, key.root, Arrays.stream(all.partitions).boxed().toList())));
     return received;
   }
 

@@ -68,7 +68,7 @@ record MapOutput(int input, Digest root, List<Piece> pieces, long fileBytes) {
       pieces.add(size == 0 ? empty : new Piece(input, root, name, offset, size, in.digest()));
       offset += size;
     }
-    return new MapOutput(input, root, pieces, fileBytes);
+    return new MapOutput(input, root, new Pieces(input, root, name, pieces), fileBytes);
   }
 
   String fileName() {

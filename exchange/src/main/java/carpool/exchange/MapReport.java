@@ -9,9 +9,12 @@ import java.util.List;
  * What a node tells the driver of one map output.
  *
  * @param root covers every piece's size and digest, so replicas agree exactly when their roots do
- * @param pieceBytes by partition; never modified
  */
-public record MapReport(int input, Digest root, long[] pieceBytes) {
+public record MapReport(int input, Digest root, PieceSizes pieceBytes) {
+  public MapReport(int input, Digest root, long[] pieceBytes) {
+    this(input, root, new PieceSizes(pieceBytes));
+  }
+
   public byte[] encode() {
     return write(new WireWriter()).toBytes();
   }
@@ -21,7 +24,7 @@ public record MapReport(int input, Digest root, long[] pieceBytes) {
   }
 
   WireWriter write(WireWriter out) {
-    return PackedSizes.write(out.varint(input).digest(root), pieceBytes);
+    return PackedSizes.write(out.varint(input).digest(root), pieceBytes.toArray());
   }
 
   static MapReport read(WireReader in) {
@@ -30,6 +33,6 @@ public record MapReport(int input, Digest root, long[] pieceBytes) {
 
   /** The size of the bundle of these partitions' pieces, or 0 if they are all empty. */
   public long bundleBytes(List<Integer> partitions) {
-    return Bundle.length(partitions.stream().mapToLong(p -> pieceBytes[p]).toArray());
+    return Bundle.length(partitions.stream().mapToLong(pieceBytes::get).toArray());
   }
 }

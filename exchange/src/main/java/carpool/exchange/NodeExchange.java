@@ -161,8 +161,8 @@ public final class NodeExchange implements CallHandler, FrameHandler, Closeable 
       stage(adopt.stage()).adopt(file, adopt.input());
     } else if (request instanceof Request.Survey survey) {
       return known(survey.stage())
-          .map(StageStore::holdings)
-          .orElse(new Holdings(List.of(), List.of()))
+          .map(store -> store.holdings(survey.firstInput()))
+          .orElse(Holdings.NONE)
           .encode();
     } else if (request instanceof Request.Pull pull) {
       return serve(pull);

@@ -20,15 +20,17 @@ final class PackedSizes {
     long least = Arrays.stream(sizes).filter(size -> size > 0).min().orElse(0);
     long most = Arrays.stream(sizes).max().orElse(0);
     int width = Long.SIZE - Long.numberOfLeadingZeros(most - least);
-    BitSet bits = new BitSet();
+    long[] words = Bits.words((long) sizes.length * (1 + width));
     int at = 0;
     for (long size : sizes) {
-      bits.set(at++, size > 0);
-      for (int bit = 0; size > 0 && bit < width; bit++) {
-        bits.set(at++, (size - least >>> bit & 1) != 0);
+      Bits.put(words, at++, 1, size > 0 ? 1 : 0);
+      if (size > 0) {
+        Bits.put(words, at, width, size - least);
+        at += width;
       }
     }
-    byte[] packed = Arrays.copyOf(bits.toByteArray(), (at + Byte.SIZE - 1) / Byte.SIZE);
+    byte[] packed =
+        Arrays.copyOf(BitSet.valueOf(words).toByteArray(), (at + Byte.SIZE - 1) / Byte.SIZE);
     return out.varint(sizes.length).varint(least).u8(width).bytes(packed);
   }
 
@@ -40,15 +42,13 @@ final class PackedSizes {
     if (count > packed.length * (long) Byte.SIZE || width > MOST_BITS || least >>> MOST_BITS > 0) {
       throw new MalformedException("a map output's sizes are impossible");
     }
-    BitSet bits = BitSet.valueOf(packed);
+    long[] words = BitSet.valueOf(packed).toLongArray();
     long[] sizes = new long[count];
     int at = 0;
-    for (int i = 0; i < count && at < bits.length(); i++) {
-      if (bits.get(at++)) {
-        sizes[i] = least;
-        for (int bit = 0; bit < width; bit++) {
-          sizes[i] += bits.get(at++) ? 1L << bit : 0;
-        }
+    for (int i = 0; i < count; i++) {
+      if (Bits.get(words, at++, 1) != 0) {
+        sizes[i] = least + Bits.get(words, at, width);
+        at += width;
       }
     }
     return sizes;

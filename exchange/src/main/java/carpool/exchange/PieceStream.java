@@ -14,7 +14,7 @@ import java.util.function.Function;
  * read from disk. A piece larger than a window is first read through once, which verifies it and
  * gives each window's digest.
  */
-final class PieceStream extends InputStream {
+public final class PieceStream extends InputStream {
   private static final int WINDOW_BYTES = 4 << 20;
 
   private record Window(long offset, int length, Digest digest) {}
@@ -35,6 +35,24 @@ final class PieceStream extends InputStream {
     this.onDamage = onDamage;
     long longest = pieces.stream().mapToLong(Piece::length).max().orElse(0);
     this.buffer = new byte[(int) Math.min(longest, WINDOW_BYTES)];
+  }
+
+  /**
+   * A whole file, of any size but zero. Throws if it does not have this digest, and so does reading
+   * if it changes later.
+   */
+  public static InputStream of(Path file, long bytes, Digest digest) throws IOException {
+    Piece whole = new Piece(0, digest, file.getFileName().toString(), 0, bytes, digest);
+    PieceStream in =
+        new PieceStream(
+            file.getParent(), List.of(whole), any -> new IOException(file + " is damaged"));
+    try {
+      in.fill();
+      return in;
+    } catch (IOException e) {
+      in.close();
+      throw e;
+    }
   }
 
   @Override

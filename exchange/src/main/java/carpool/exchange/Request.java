@@ -20,7 +20,7 @@ public sealed interface Request {
         switch (kind) {
           case 0 -> new Ping(in.varint());
           case 1 -> new Adopt(in.digest(), in.varint32(), in.int64());
-          case 2 -> new Survey(in.digest());
+          case 2 -> new Survey(in.digest(), in.varint32());
           case 3 ->
               new Code(
                   in.digest(),
@@ -72,11 +72,11 @@ public sealed interface Request {
     }
   }
 
-  /** What is left of earlier attempts? Answered with {@link Holdings}. */
-  record Survey(Digest stage) implements Request {
+  /** What is left of earlier attempts? Answered with a page of {@link Holdings}. */
+  record Survey(Digest stage, int firstInput) implements Request {
     @Override
     public byte[] encode() {
-      return begin(2).digest(stage).toBytes();
+      return begin(2).digest(stage).varint(firstInput).toBytes();
     }
   }
 

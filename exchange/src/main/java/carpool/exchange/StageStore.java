@@ -161,7 +161,7 @@ final class StageStore implements Closeable {
         .toList();
   }
 
-  synchronized Holdings holdings() {
+  synchronized Holdings holdings(int firstInput) {
     List<Holdings.Received> received = new ArrayList<>(inbox.received());
     arrivals.forEach(
         (bundle, region) -> {
@@ -171,7 +171,7 @@ final class StageStore implements Closeable {
                     bundle.input, Holdings.Received.UNVERIFIED, bundle.partitions));
           }
         });
-    return new Holdings(allOutputs().stream().map(MapOutput::report).toList(), received);
+    return Holdings.page(allOutputs(), received, firstInput);
   }
 
   private synchronized List<MapOutput> allOutputs() {

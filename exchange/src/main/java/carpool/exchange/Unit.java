@@ -2,48 +2,66 @@ package carpool.exchange;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.Arrays;
 
-/** Bundles end to end, read from the map outputs on demand. Thread-safe once it is built. */
+/**
+ * Bundles end to end, read from the map outputs on demand. It is made of stretches, one for each
+ * piece, which are kept in arrays for the reason that {@link Pieces} gives. Thread-safe once it is
+ * built.
+ */
 final class Unit {
-  /** Either bytes in memory, or a place in a file. */
-  private record Stretch(byte[] bytes, Path file, long offset, long length) {}
+  /** Where each stretch ends in the unit. */
+  private long[] ends = {};
 
-  private final TreeMap<Long, Stretch> stretches = new TreeMap<>();
-  private long length;
+  /** Each stretch's bytes, or the path of the file that has them. */
+  private Object[] sources = {};
+
+  private long[] sourceOffsets = {};
+  private int stretches;
 
   void append(byte[] bytes) {
-    add(new Stretch(bytes, null, 0, bytes.length));
+    add(bytes, 0, bytes.length);
   }
 
   void append(Path file, long offset, long count) {
-    add(new Stretch(null, file, offset, count));
+    add(file, offset, count);
   }
 
-  private void add(Stretch stretch) {
-    if (stretch.length > 0) {
-      stretches.put(length, stretch);
-      length += stretch.length;
+  private void add(Object source, long offset, long count) {
+    if (count == 0) {
+      return;
     }
+    if (stretches == ends.length) {
+      int capacity = stretches + stretches / 2 + 4;
+      ends = Arrays.copyOf(ends, capacity);
+      sources = Arrays.copyOf(sources, capacity);
+      sourceOffsets = Arrays.copyOf(sourceOffsets, capacity);
+    }
+    ends[stretches] = length() + count;
+    sources[stretches] = source;
+    sourceOffsets[stretches++] = offset;
   }
 
   long length() {
-    return length;
+    return start(stretches);
+  }
+
+  private long start(int stretch) {
+    return stretch == 0 ? 0 : ends[stretch - 1];
   }
 
   /** Fills the target from its start, or as much of it as the unit has, and returns how much. */
   int read(OpenFiles files, long position, byte[] target) throws IOException {
-    int count = (int) Math.max(0, Math.min(target.length, length - position));
-    for (int done = 0; done < count; ) {
-      Map.Entry<Long, Stretch> entry = stretches.floorEntry(position + done);
-      Stretch stretch = entry.getValue();
-      long within = position + done - entry.getKey();
-      int step = (int) Math.min(count - done, stretch.length - within);
-      if (stretch.bytes != null) {
-        System.arraycopy(stretch.bytes, (int) within, target, done, step);
+    int count = (int) Math.max(0, Math.min(target.length, length() - position));
+    // The first stretch that ends after the position, whether or not another ends exactly there.
+    int stretch = Math.abs(Arrays.binarySearch(ends, 0, stretches, position) + 1);
+    for (int done = 0; done < count; stretch++) {
+      long from = sourceOffsets[stretch] + position + done - start(stretch);
+      int step = (int) Math.min(count - done, ends[stretch] - position - done);
+      if (sources[stretch] instanceof Path file) {
+        files.read(file, from, target, done, step);
       } else {
-        files.read(stretch.file, stretch.offset + within, target, done, step);
+        System.arraycopy(sources[stretch], (int) from, target, done, step);
       }
       done += step;
     }

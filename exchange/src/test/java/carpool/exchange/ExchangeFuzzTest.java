@@ -119,7 +119,7 @@ class ExchangeFuzzTest {
         List.of(
             new Request.Ping(3),
             new Request.Adopt(STAGE, 7, 0xfff),
-            new Request.Survey(STAGE),
+            new Request.Survey(STAGE, 0),
             code(0),
             collection(wanted, 0, 1, 2),
             confirmation(),
@@ -198,7 +198,7 @@ class ExchangeFuzzTest {
             MapReport::decode,
             bytes -> new WireReader(bytes).list(Piece::read));
     fuzz(
-        List.of(collected, owner.ask(new Request.Survey(STAGE)), wanted.encode(), located),
+        List.of(collected, owner.ask(new Request.Survey(STAGE, 0)), wanted.encode(), located),
         input -> {
           boolean accepted = false;
           for (Consumer<byte[]> parser : parsers) {
@@ -251,7 +251,7 @@ class ExchangeFuzzTest {
       Files.write(stage.resolve(file.getKey()), file.getValue());
     }
     try (TestNode node = new TestNode(0, folder, DISK_BYTES, this::call)) {
-      Holdings.decode(node.ask(new Request.Survey(STAGE)));
+      Holdings.decode(node.ask(new Request.Survey(STAGE, 0)));
       node.ask(collection(wanted, 0));
       return readsRight(node);
     }

@@ -76,6 +76,47 @@ class NodeExchangeTest {
   }
 
   @Test
+  void aSurveyOfALargeStageTellsOfEveryInputOnceOverSeveralPages() throws IOException {
+    byte[][] pieces = new byte[Holdings.PAGE_PIECES / 4][0];
+    pieces[7] = ROWS;
+    for (int input = 0; input < 20; input += 2) {
+      owner.map(input, pieces);
+      collect(nodes.get(1).map(input + 1, pieces), 7, 1);
+    }
+
+    List<Holdings> pages = new ArrayList<>();
+    int first = 0;
+    do {
+      pages.add(Holdings.decode(owner.ask(new Request.Survey(TestNode.STAGE, first))));
+      first = pages.get(pages.size() - 1).nextInput();
+    } while (first > 0);
+
+    assertThat(pages).hasSize(3);
+    assertThat(pages.stream().flatMap(page -> page.outputs().stream()).map(MapReport::input))
+        .containsExactly(0, 2, 4, 6, 8, 10, 12, 14, 16, 18);
+    assertThat(
+            pages.stream().flatMap(page -> page.received().stream()).map(Holdings.Received::input))
+        .containsExactly(1, 3, 5, 7, 9, 11, 13, 15, 17, 19);
+  }
+
+  @Test
+  void aWholeFileIsReadOnlyWhileItHasItsDigest(@TempDir Path dir) throws IOException {
+    byte[] bytes = randomBytes(9 << 20, 1);
+    Path file = Files.write(dir.resolve("chunk"), bytes);
+    Digest digest = Digest.of(bytes);
+    try (InputStream in = PieceStream.of(file, bytes.length, digest)) {
+      assertThat(Arrays.mismatch(in.readAllBytes(), bytes)).isNegative();
+    }
+
+    try (InputStream in = PieceStream.of(file, bytes.length, digest)) {
+      flip(file, 8 << 20);
+      assertThatThrownBy(in::readAllBytes).isInstanceOf(IOException.class);
+    }
+    assertThatThrownBy(() -> PieceStream.of(file, bytes.length, digest))
+        .isInstanceOf(IOException.class);
+  }
+
+  @Test
   void theDriverReadsACollectedPartitionInWindows() throws IOException {
     int window = Request.Read.WINDOW_BYTES;
     byte[] piece = randomBytes(window + 7, 1);

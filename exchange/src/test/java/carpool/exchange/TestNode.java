@@ -80,7 +80,8 @@ final class TestNode implements Closeable {
 
   static SealedPartition sealed(MapReport report, int partition) {
     Digest.Hasher seal = Digest.hasher();
-    SealedPartition.include(seal, report.input(), report.root(), report.pieceBytes()[partition]);
+    SealedPartition.include(
+        seal, report.input(), report.root(), report.pieceBytes().get(partition));
     return new SealedPartition(STAGE, SESSION, partition, seal.finish());
   }
 

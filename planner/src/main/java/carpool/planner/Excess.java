@@ -17,11 +17,9 @@ public record Excess(Limit limit, String subject, long needed, long allowed) {
     JOBS_AT_ONCE,
     /** In bytes, on the class of node that runs the driver. */
     DRIVER_HEAP,
-    /** In bytes, on a class of node. A daemon knows every chunk of the pool. */
+    /** In bytes, on a class of node. A daemon knows every chunk, and each piece that it has. */
     DAEMON_HEAP,
-    /** Of a job. */
-    PARTITIONS,
-    /** Of a table, whose list of them is one document in ZooKeeper. */
+    /** That one stage of a job reads. */
     CHUNKS;
 
     /** Whether it is the machines' or the codes' own. The others are this implementation's. */

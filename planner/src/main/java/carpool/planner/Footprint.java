@@ -1,13 +1,8 @@
 package carpool.planner;
 
-import static java.util.Comparator.comparingLong;
-
-import carpool.coding.Member;
-import carpool.planner.Excess.Limit;
 import carpool.planner.Plan.ClassUse;
 import carpool.planner.Workload.Job;
 import carpool.planner.Workload.Stage;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,14 +13,6 @@ import java.util.Set;
 final class Footprint {
   /** A partition's rows in a sort, for each stored byte. With less memory a task spills. */
   private static final int ROW_BYTES_PER_STORED_BYTE = 6;
-
-  /** The driver keeps each piece's size, and a few small objects for each bundle. */
-  private static final int DRIVER_BYTES_PER_PIECE = 8;
-
-  private static final int DRIVER_BYTES_PER_BUNDLE = 64;
-  private static final int HEAP_BYTES_PER_CHUNK = 200;
-  private static final int HEAP_BYTES_PER_HOLDER = 20;
-  private static final long IDLE_DRIVER_HEAP_BYTES = 512L << 20;
 
   private final PodNight night;
   private final PodModel pod;
@@ -38,8 +25,6 @@ final class Footprint {
 
   /** Inboxes and later stages' outputs lie with the owners, by their shares of the keys. */
   private double ownedShuffleBytes;
-
-  private double driverBytes = IDLE_DRIVER_HEAP_BYTES;
 
   Footprint(PodNight night, Hardware hardware, int jobsAtOnce) {
     this.night = night;
@@ -62,20 +47,6 @@ final class Footprint {
                 mappedBytes.merge(
                     table, stage.bytes() * pod.coding(stage) / table.layout.r(), Double::sum),
             () -> ownedShuffleBytes += stage.bytes());
-    driverBytes +=
-        pod.inputs(job, stage)
-            * (DRIVER_BYTES_PER_PIECE * pod.partitions(job)
-                + DRIVER_BYTES_PER_BUNDLE * pod.members.size());
-  }
-
-  /** The catalog as objects in one process's heap. */
-  static long catalogBytes(List<Plan.TableUse> tables) {
-    return tables.stream()
-        .mapToLong(
-            t ->
-                t.chunks()
-                    * (HEAP_BYTES_PER_CHUNK + HEAP_BYTES_PER_HOLDER * t.r() * t.pods().size()))
-        .sum();
   }
 
   /** One for each node. */
@@ -108,33 +79,5 @@ final class Footprint {
     long least = Limits.DAEMON_BYTES + Limits.OFF_HEAP_BYTES + Limits.LEAST_EXECUTOR_HEAP_BYTES;
     long tasks = machine.cores() * Limits.PARTITION_BYTES * ROW_BYTES_PER_STORED_BYTE;
     return Math.max(least, Math.min(machine.memoryBytes(), least + tasks));
-  }
-
-  /** What the driver and the catalog need beside what they allow, whether it is more or not. */
-  List<Excess> demands() {
-    List<Excess> demands = new ArrayList<>(List.of(driverHeap()));
-    for (Job job : night.jobs) {
-      demands.add(
-          new Excess(Limit.PARTITIONS, job.name(), pod.partitions(job), Limits.MOST_PARTITIONS));
-    }
-    for (String table : night.tables) {
-      long chunks = Math.round(pod.stored(table).chunks);
-      demands.add(new Excess(Limit.CHUNKS, table, chunks, Limits.MOST_CHUNKS));
-    }
-    return demands;
-  }
-
-  private Excess driverHeap() {
-    Machine largest =
-        pod.members.stream()
-            .map(Member::node)
-            .map(hardware.nodes()::get)
-            .max(comparingLong(Machine::memoryBytes))
-            .orElseThrow();
-    return new Excess(
-        Limit.DRIVER_HEAP,
-        largest.nodeClass(),
-        Math.round(driverBytes),
-        Limits.driverHeapBytes(largest.memoryBytes()));
   }
 }

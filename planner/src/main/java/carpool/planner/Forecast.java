@@ -135,6 +135,7 @@ public final class Forecast {
         layout.r(),
         Math.round(layout.batchCount()),
         Math.round(table.chunks),
+        table.chunkBytes,
         table.load(layout.r()) / table.load(1),
         unitBytes.length == 0 ? 0 : Math.round(unitBytes[unitBytes.length / 2]),
         unitBytes.length == 0 ? 0 : Math.round(unitBytes[unitBytes.length - 1]));
@@ -186,19 +187,12 @@ public final class Forecast {
   private List<Excess> excesses(
       List<TableUse> tables, List<ClassUse> classes, int wantedAtOnce, int jobsAtOnce) {
     List<Excess> demands = new ArrayList<>();
-    long catalogBytes = Footprint.catalogBytes(tables);
     for (ClassUse use : classes) {
       demands.add(new Excess(Limit.DISK, use.name(), use.usedDiskBytes(), use.diskBytes()));
       demands.add(new Excess(Limit.MEMORY, use.name(), use.usedMemoryBytes(), use.memoryBytes()));
-      demands.add(
-          new Excess(
-              Limit.DAEMON_HEAP,
-              use.name(),
-              catalogBytes,
-              Limits.daemonHeapBytes(use.memoryBytes())));
     }
     demands.add(new Excess(Limit.JOBS_AT_ONCE, "pod", wantedAtOnce, jobsAtOnce));
-    pods.forEach(night -> demands.addAll(new Footprint(night, hardware, jobsAtOnce).demands()));
+    pods.forEach(night -> demands.addAll(new Heaps(night, hardware, tables, jobsAtOnce).demands()));
     return Stream.of(Limit.values())
         .map(
             limit ->

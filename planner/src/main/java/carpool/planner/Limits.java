@@ -18,11 +18,14 @@ public final class Limits {
   /** Of the largest table, as stored. Its rows take several times that in a reducer's memory. */
   static final long PARTITION_BYTES = 48L << 20;
 
-  /** A map output's footer has at most 8 MiB, and about 20 bytes for each piece. */
-  static final long MOST_PARTITIONS = 400_000;
+  /**
+   * Beyond these, partitions grow instead, and their tasks spill. A stage has a piece for every
+   * chunk and partition, so the two counts must not both follow the table's size.
+   */
+  public static final int ENOUGH_PARTITIONS = 2048;
 
-  /** A document has at most 1 GiB, and a table's has about 110 bytes for each chunk. */
-  static final long MOST_CHUNKS = 9_000_000;
+  /** A reader is told of its pieces in one message of at most 16 MiB, about 60 bytes for each. */
+  static final long MOST_CHUNKS = 250_000;
 
   private static final long LEAST_DRIVER_HEAP_BYTES = 1L << 30;
 
@@ -32,7 +35,8 @@ public final class Limits {
 
   /** Of each shuffle of a job: whole rounds of the pod's cores. */
   public static long partitions(long largestTableBytes, int cores) {
-    return cores * (largestTableBytes / (PARTITION_BYTES * cores) + 1);
+    long rounds = largestTableBytes / (PARTITION_BYTES * cores) + 1;
+    return cores * Math.min(rounds, Math.max(1, ENOUGH_PARTITIONS / cores));
   }
 
   public static long driverHeapBytes(long nodeMemoryBytes) {

@@ -29,6 +29,7 @@ public record Plan(
    * A table's code in the first pod that stores it.
    *
    * @param r below the setting's copies where a pod is too large for them
+   * @param chunkBytes what every load of a large table is to cut it by; null for other tables
    * @param loadBesideUncoded what a shuffle sends at that r, for each byte that it would uncoded
    * @param medianUnitBytes the mean unit at that r, in the median of the stages that scan it
    * @param largestUnitBytes and in the largest; both are 0 if no stage does
@@ -41,6 +42,7 @@ public record Plan(
       int r,
       long batches,
       long chunks,
+      Long chunkBytes,
       double loadBesideUncoded,
       long medianUnitBytes,
       long largestUnitBytes) {}

@@ -3,6 +3,7 @@ package carpool.planner;
 import static java.util.Comparator.comparingLong;
 
 import carpool.coding.Chunking;
+import carpool.coding.LargeTables;
 import carpool.coding.Member;
 import carpool.planner.Workload.Job;
 import carpool.planner.Workload.Stage;
@@ -20,6 +21,7 @@ final class PodModel {
   private final Setting setting;
   private final Calibration calibration;
   private final boolean multicast;
+  private final int loaders;
   private final Prices prices;
   private final Map<Integer, String> hosts = new HashMap<>();
   private final Map<Integer, Double> keyShares = new HashMap<>();
@@ -42,6 +44,7 @@ final class PodModel {
     this.workload = shared.workload();
     this.setting = shared.setting();
     this.calibration = shared.calibration();
+    this.loaders = hardware.loaders();
     this.multicast = hardware.multicast();
     this.prices = new Prices(hardware.linkBytesPerSecond() / shared.busyPods(), cores);
     for (Member member : members) {
@@ -63,8 +66,10 @@ final class PodModel {
           boolean isRead = workload.jobs().stream().flatMap(Job::allTables).anyMatch(name::equals);
           int copies = isRead ? setting.copies() : Setting.LEAST_COPIES;
           long bytes = workload.tableBytes().get(name);
+          // A load chooses its code by its own size.
+          long loadBytes = LargeTables.isLarge(bytes) ? bytes / loaders : bytes;
           return new Stored(
-              bytes, new Storage(members, hosts, bytes).withCopies(copies), keyShares);
+              bytes, new Storage(members, hosts, loadBytes).withCopies(copies), keyShares);
         });
   }
 

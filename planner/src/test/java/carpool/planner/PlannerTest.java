@@ -55,13 +55,27 @@ class PlannerTest {
   }
 
   @Test
+  void aLargeTableGetsLargeChunksAndRuns() {
+    Plan plan = best(larkspur(100 * TB, 10 * GBIT), night(4, 30 * TB, TB));
+
+    assertThat(plan.runsAsItStands()).isTrue();
+    assertThat(plan.tables().get(0).chunkBytes()).isGreaterThan(100L << 20);
+  }
+
+  @Test
+  void partitionsFollowATableOnlySoFar() {
+    assertThat(Limits.partitions(GB, 34)).isEqualTo(34);
+    assertThat(Limits.partitions(50 * GB, 34)).isEqualTo(1_020);
+    assertThat(Limits.partitions(30 * TB, 34)).isEqualTo(2_040);
+    assertThat(Limits.partitions(30 * TB, 2_720)).isEqualTo(2_720);
+  }
+
+  @Test
   void aTableTooLargeForOneDriverIsFlagged() {
-    Plan plan = best(larkspur(100 * TB, 10 * GBIT), night(4, 60 * TB, TB));
+    Plan plan = best(larkspur(100 * TB, 10 * GBIT), night(4, 600 * TB, TB));
 
     assertThat(plan.fitsMachines()).isTrue();
-    assertThat(plan.excesses())
-        .extracting(Excess::limit)
-        .containsExactly(Limit.DRIVER_HEAP, Limit.PARTITIONS);
+    assertThat(plan.excesses()).extracting(Excess::limit).contains(Limit.DRIVER_HEAP, Limit.CHUNKS);
   }
 
   @Test

@@ -89,13 +89,11 @@ public record Advice(List<Plan> ranked, double windowSeconds) {
           "the driver, which tracks each chunk's rows for each partition, would need a heap of %s; on a %s node it has %s"
               .formatted(bytes, subject, room);
       case DAEMON_HEAP ->
-          "the list of all chunks would take %s of a daemon's heap; on a %s node it has %s"
+          "the lists of chunks and of their pieces would take %s of a daemon's heap; on a %s node it has %s"
               .formatted(bytes, subject, room);
-      case PARTITIONS ->
-          "job %s would have %s partitions, and a map output holds %s"
-              .formatted(subject, count, most);
       case CHUNKS ->
-          "table %s would have %s chunks, and the catalog holds %s".formatted(subject, count, most);
+          "a stage of job %s would read %s chunks, and one can read %s"
+              .formatted(subject, count, most);
     };
   }
 

@@ -97,6 +97,7 @@ public record AdviceText(Advice advice) {
             ">GAIN",
             ">BATCHES",
             ">CHUNKS",
+            ">EACH",
             ">UNIT: MEDIAN STAGE",
             ">LARGEST",
             "IN PODS");
@@ -109,6 +110,7 @@ public record AdviceText(Advice advice) {
           Units.gain(1, use.loadBesideUncoded()),
           Units.count(use.batches()),
           Units.count(use.chunks()),
+          Units.bytes(use.bytes() / Math.max(1, use.chunks())),
           Units.bytes(use.medianUnitBytes()),
           Units.bytes(use.largestUnitBytes()),
           use.pods().size() == plan.pods().size()

@@ -17,7 +17,10 @@ import java.util.TreeMap;
  * What the plan that a pool was made from says of each table, kept so that {@code load} follows it.
  */
 public record PlannedTables(Map<String, Storage> tables) {
-  public record Storage(int copies, List<Integer> pods) {}
+  /**
+   * @param chunkBytes null unless the table is large
+   */
+  public record Storage(int copies, List<Integer> pods, Long chunkBytes) {}
 
   /** Replaces whatever a pool that failed to start has left in the folder. */
   public static void keep(Path poolDir, Optional<Plan> plan) throws IOException {
@@ -28,7 +31,9 @@ public record PlannedTables(Map<String, Storage> tables) {
     Map<String, Storage> tables = new TreeMap<>();
     plan.get()
         .tables()
-        .forEach(table -> tables.put(table.name(), new Storage(table.r(), table.pods())));
+        .forEach(
+            table ->
+                tables.put(table.name(), new Storage(table.r(), table.pods(), table.chunkBytes())));
     Files.writeString(file(poolDir), Json.pretty(new PlannedTables(tables)) + "\n");
   }
 

@@ -2,23 +2,46 @@ package carpool.exchange.driver;
 
 import carpool.exchange.Holdings;
 import carpool.exchange.MapReport;
-import java.util.ArrayList;
+import carpool.link.Digest;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** The bundles that nodes received under an earlier driver. They need not be offered again. */
+/**
+ * The bundles that nodes received under an earlier driver. They need not be offered again. There
+ * may be one for every input and node, so each takes a bit.
+ */
 final class Leftovers {
-  private record Key(int node, int input) {}
+  /** A share is the partitions of some of a node's bundles. They are numbered through the pod. */
+  private final Map<Integer, Map<List<Integer>, Integer>> sharesByNode = new HashMap<>();
 
-  private final Map<Key, List<Holdings.Received>> bundles = new HashMap<>();
+  /** By input and then root, the shares of it that were received. */
+  private final Map<Integer, Map<Digest, BitSet>> received = new HashMap<>();
+
+  private int shares;
 
   void add(int node, Holdings.Received bundle) {
-    bundles.computeIfAbsent(new Key(node, bundle.input()), key -> new ArrayList<>()).add(bundle);
+    int share =
+        sharesByNode
+            .computeIfAbsent(node, key -> new HashMap<>())
+            .computeIfAbsent(bundle.partitions(), key -> shares++);
+    received
+        .computeIfAbsent(bundle.input(), key -> new HashMap<>())
+        .computeIfAbsent(bundle.root(), key -> new BitSet())
+        .set(share);
   }
 
   boolean cover(int node, MapReport accepted, List<Integer> partitions) {
-    return bundles.getOrDefault(new Key(node, accepted.input()), List.of()).stream()
-        .anyMatch(bundle -> bundle.covers(accepted.root(), partitions));
+    for (var byRoot : received.getOrDefault(accepted.input(), Map.of()).entrySet()) {
+      for (var share : sharesByNode.getOrDefault(node, Map.of()).entrySet()) {
+        if (byRoot.getValue().get(share.getValue())
+            && new Holdings.Received(accepted.input(), byRoot.getKey(), share.getKey())
+                .covers(accepted.root(), partitions)) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 }

@@ -30,7 +30,10 @@ final class Offers {
   private final Map<Integer, List<Integer>> shares;
   private final Leftovers leftovers;
   private final Waves waves;
-  private final double podCapacity;
+
+  /** By partition: its owner's part of the pod's capacity. */
+  private final double[] capacityShares;
+
   private final Map<Integer, Double> keyShares = new TreeMap<>();
   private final Map<Layout, Map<Integer, Double>> theoryLoads = new IdentityHashMap<>();
   private final Map<Integer, List<Integer>> toPullByOwner = new TreeMap<>();
@@ -55,7 +58,9 @@ final class Offers {
     this.shares = seating.shares();
     this.leftovers = leftovers;
     this.waves = new Waves(pod, plan.id(), plan.priority(), shares, tally);
-    this.podCapacity = pod.members().stream().mapToDouble(Member::capacity).sum();
+    double podCapacity = pod.members().stream().mapToDouble(Member::capacity).sum();
+    this.capacityShares =
+        seating.owners().stream().mapToDouble(owner -> pod.capacity(owner) / podCapacity).toArray();
     shares.forEach(
         (owner, partitions) -> {
           keyShares.put(owner, partitions.size() / (double) plan.partitions());
@@ -97,15 +102,16 @@ final class Offers {
   }
 
   private void predict(MapReport report, Layout layout, List<Integer> mappers) {
+    long[] pieceBytes = report.pieceBytes().toArray();
     double uncoded = 0;
     for (int partition = 0; partition < plan.partitions(); partition++) {
       int owner = seating.owners().get(partition);
       // Had one node mapped it, the odds that this was the owner follow the owner's capacity.
       double stays =
-          mappers.size() > 1 ? pod.capacity(owner) / podCapacity : mappers.contains(owner) ? 1 : 0;
-      uncoded += report.pieceBytes()[partition] * (1 - stays);
+          mappers.size() > 1 ? capacityShares[partition] : mappers.contains(owner) ? 1 : 0;
+      uncoded += pieceBytes[partition] * (1 - stays);
     }
-    long bytes = Arrays.stream(report.pieceBytes()).sum();
+    long bytes = Arrays.stream(pieceBytes).sum();
     tally.uncodedBytes += uncoded;
     tally.theoryBytes += layout == null ? uncoded : bytes * theoryLoad(layout, mappers.size());
   }

@@ -18,6 +18,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * One stage's exchange, as the driver runs it. In order: find what earlier attempts left; map the
@@ -60,6 +61,7 @@ public final class Shuffle {
   private final List<Integer> accepted = new ArrayList<>();
   private final long[] partitionBytes;
   private Offers offers;
+  private List<Digest> seals;
 
   public Shuffle(Pod pod, Plan plan, Work<MapReport> work, Roots roots) {
     this.pod = pod;
@@ -81,10 +83,7 @@ public final class Shuffle {
     findings.add(pod.onLoop(roots.read()).thenAccept(known -> known.ifPresent(this::bind)));
     for (Member member : pod.members()) {
       if (pod.isReachable(member.node())) {
-        findings.add(
-            pod.call(member.node(), new Request.Survey(plan.id()), tally.control)
-                .thenAccept(answer -> reuse(member.node(), Holdings.decode(answer)))
-                .exceptionally(failure -> null));
+        findings.add(survey(member.node(), 0).exceptionally(failure -> null));
       }
     }
     orFail(
@@ -97,10 +96,22 @@ public final class Shuffle {
     inputs.forEach(input -> outputs.of(input).bind(known.get(input)));
   }
 
+  private CompletableFuture<Void> survey(int node, int firstInput) {
+    return pod.call(node, new Request.Survey(plan.id(), firstInput), tally.control)
+        .thenCompose(
+            answer -> {
+              Holdings page = Holdings.decode(answer);
+              reuse(node, page);
+              return page.nextInput() > firstInput
+                  ? survey(node, page.nextInput())
+                  : CompletableFuture.completedFuture(null);
+            });
+  }
+
   private void reuse(int node, Holdings holdings) {
     holdings.received().forEach(bundle -> leftovers.add(node, bundle));
     for (MapReport report : holdings.outputs()) {
-      if (report.input() < inputs.size() && report.pieceBytes().length == plan.partitions()) {
+      if (report.input() < inputs.size() && report.pieceBytes().count() == plan.partitions()) {
         outputs.of(report.input()).add(node, report);
       }
     }
@@ -135,7 +146,7 @@ public final class Shuffle {
 
   private void onAccepted(int input) {
     accepted.add(input);
-    long[] pieceBytes = outputs.of(input).accepted().pieceBytes();
+    long[] pieceBytes = outputs.of(input).accepted().pieceBytes().toArray();
     for (int partition = 0; partition < partitionBytes.length; partition++) {
       partitionBytes[partition] += pieceBytes[partition];
     }
@@ -219,13 +230,23 @@ public final class Shuffle {
     return again.finish(inputs.size()).thenApply(ignored -> apart);
   }
 
-  public SealedPartition sealed(int partition) {
-    Digest.Hasher seal = Digest.hasher();
+  public synchronized SealedPartition sealed(int partition) {
+    if (seals == null) {
+      seals = sealAll();
+    }
+    return new SealedPartition(plan.id(), deliveries.session(), partition, seals.get(partition));
+  }
+
+  /** All at once, which reads each input's sizes in order. They never change once accepted. */
+  private List<Digest> sealAll() {
+    List<Digest.Hasher> hashers = Stream.generate(Digest::hasher).limit(plan.partitions()).toList();
     for (int input : inputs) {
       MapReport report = outputs.of(input).accepted();
-      SealedPartition.include(seal, input, report.root(), report.pieceBytes()[partition]);
+      for (int p = 0; p < hashers.size(); p++) {
+        SealedPartition.include(hashers.get(p), input, report.root(), report.pieceBytes().get(p));
+      }
     }
-    return new SealedPartition(plan.id(), deliveries.session(), partition, seal.finish());
+    return hashers.stream().map(Digest.Hasher::finish).toList();
   }
 
   /** Completes when the node has verified every piece of these partitions. */

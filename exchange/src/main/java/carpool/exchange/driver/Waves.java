@@ -29,6 +29,23 @@ final class Waves {
 
   private record Want(int input, long bytes) {}
 
+  /** A list's own hash is the same for thousands of a large pod's groups. */
+  private record Key(List<Integer> members) {
+    @Override
+    public int hashCode() {
+      int hash = 0;
+      for (int member : members) {
+        hash = (hash + member) * 0x9E3779B1;
+      }
+      return hash;
+    }
+
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Key key && members.equals(key.members);
+    }
+  }
+
   private static final class Group {
     final List<Integer> members;
     final Map<Integer, List<Want>> units = new TreeMap<>();
@@ -52,7 +69,7 @@ final class Waves {
   private final int priority;
   private final Map<Integer, List<Integer>> shares;
   private final Tally tally;
-  private final Map<List<Integer>, Group> forming = new LinkedHashMap<>();
+  private final Map<Key, Group> forming = new LinkedHashMap<>();
   private final Map<Integer, List<Group>> awaitingByInput = new HashMap<>();
   private final List<Group> ready = new ArrayList<>();
   private final List<CompletableFuture<?>> sending = new ArrayList<>();
@@ -73,7 +90,7 @@ final class Waves {
     List<Group> groups = new ArrayList<>();
     for (int owner : shares.keySet()) {
       if (mappers.size() > 1 && !mappers.contains(owner)) {
-        Group group = forming.computeIfAbsent(layout.group(mappers, owner), Group::new);
+        Group group = group(layout, mappers, owner);
         group.awaitedInputs++;
         groups.add(group);
       }
@@ -83,18 +100,22 @@ final class Waves {
 
   /** The owner needs a bundle that all these mappers have. */
   void want(int input, Layout layout, List<Integer> mappers, int owner, long bytes) {
-    forming
-        .computeIfAbsent(layout.group(mappers, owner), Group::new)
+    group(layout, mappers, owner)
         .units
         .computeIfAbsent(owner, key -> new ArrayList<>())
         .add(new Want(input, bytes));
+  }
+
+  private Group group(Layout layout, List<Integer> mappers, int owner) {
+    return forming.computeIfAbsent(
+        new Key(layout.group(mappers, owner)), key -> new Group(key.members));
   }
 
   /** All that is wanted of this input has been said. */
   void settled(int input) {
     for (Group group : awaitingByInput.getOrDefault(input, List.of())) {
       if (--group.awaitedInputs == 0) {
-        ready.add(forming.remove(group.members));
+        ready.add(forming.remove(new Key(group.members)));
         readyBytes += group.members.stream().mapToLong(group::unitBytes).sum();
       }
     }

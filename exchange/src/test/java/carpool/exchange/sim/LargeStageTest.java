@@ -7,6 +7,7 @@ import carpool.coding.Batch;
 import carpool.coding.Layout;
 import carpool.coding.Member;
 import carpool.exchange.MapReport;
+import carpool.exchange.SealedPartition;
 import carpool.exchange.driver.Pod;
 import carpool.exchange.driver.Roots;
 import carpool.exchange.driver.Shuffle;
@@ -18,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -29,6 +31,8 @@ import org.junit.jupiter.api.Test;
  */
 class LargeStageTest {
   private static final int INPUTS = Integer.getInteger("carpool.large.inputs", 100_000);
+  private static final int NODES = Integer.getInteger("carpool.large.nodes", 8);
+  private static final int R = Integer.getInteger("carpool.large.r", 2);
   private static final int FEW_INPUTS = 56;
   private static final int PARTITIONS = 8;
   private static final int LATE_MILLIS = 20_000;
@@ -42,8 +46,8 @@ class LargeStageTest {
   private final Events events = new Events(0);
   private final Program loop = new Program(events, 0);
   private final List<Member> members =
-      IntStream.range(0, 8).mapToObj(n -> new Member(n, 2)).toList();
-  private final Layout layout = Layout.complete(members, 2);
+      IntStream.range(0, NODES).mapToObj(n -> new Member(n, 2)).toList();
+  private final Layout layout = Layout.complete(members, R);
   private final List<Batch> batches = layout.batches();
   private final Pod pod =
       new Pod(
@@ -76,6 +80,28 @@ class LargeStageTest {
 
     assertThat(shuffle.bytes(0)).isEqualTo(1_000L * INPUTS);
     assertThat(shuffle.tally().mapsRun).isBetween((long) INPUTS, 2L * INPUTS - 1);
+  }
+
+  /** With larger properties and a log of the collector, this measures what the planner assumes. */
+  @Test
+  void everyPartitionOfAWideStageIsSealedWithItsOwnSizes() {
+    int inputs = Integer.getInteger("carpool.large.inputs", 1_000);
+    int partitions = Integer.getInteger("carpool.large.partitions", 2_040);
+    IntFunction<long[]> sizes =
+        input -> new SplittableRandom(input).longs(partitions, 200_000, 260_000).toArray();
+    Shuffle shuffle =
+        shuffle(inputs, partitions, i -> new MapReport(i, new Digest(0, i), sizes.apply(i)));
+
+    await(shuffle.start()).join();
+    List<SealedPartition> sealed =
+        IntStream.range(0, partitions).mapToObj(shuffle::sealed).toList();
+
+    Digest.Hasher last = Digest.hasher();
+    for (int input = 0; input < inputs; input++) {
+      SealedPartition.include(
+          last, input, new Digest(0, input), sizes.apply(input)[partitions - 1]);
+    }
+    assertThat(sealed.get(partitions - 1).seal()).isEqualTo(last.finish());
   }
 
   @Test
@@ -126,10 +152,14 @@ class LargeStageTest {
   }
 
   private Shuffle shuffle(int inputs, IntFunction<MapReport> map) {
+    return shuffle(inputs, PARTITIONS, map);
+  }
+
+  private Shuffle shuffle(int inputs, int partitions, IntFunction<MapReport> map) {
     members.forEach(member -> pod.setHasExecutor(member.node(), true));
     Map<Integer, Layout> layouts = new HashMap<>();
     IntStream.range(0, inputs).forEach(input -> layouts.put(input, layout));
-    Shuffle.Plan plan = new Shuffle.Plan(new Digest(1, 1), PARTITIONS, 2, 0, false, layouts);
+    Shuffle.Plan plan = new Shuffle.Plan(new Digest(1, 1), partitions, R, 0, false, layouts);
     return new Shuffle(pod, plan, new Chunks(inputs, map), roots);
   }
 

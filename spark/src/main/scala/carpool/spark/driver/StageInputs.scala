@@ -1,9 +1,10 @@
 package carpool.spark.driver
 
+import scala.collection.concurrent.TrieMap
 import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
 
-import carpool.coding.{Layout, Ownership}
+import carpool.coding.{Layout, Member, Ownership}
 import carpool.exchange.driver.Shuffle
 import carpool.pool.{Segment, StoredFile, Table}
 import carpool.spark.plan.{Binder, Stage}
@@ -118,8 +119,14 @@ private final class StageInputs(
   /** Where the input goes if its owner is away: the node that later stages deal it to. */
   private def heir(input: Int): Option[Int] = {
     val live = cluster.pod.availableMembers.asScala.map(member => Int.box(member.node)).toSet
-    Option.when(live.nonEmpty)(Ownership.deal(count, cluster.pod.members, live.asJava)(input))
+    Option.when(live.nonEmpty)(deal(cluster.pod.members, live)(input))
   }
+
+  /** Remembered, or asking about every input would take the square of their number. */
+  private val deals = TrieMap.empty[(java.util.List[Member], Set[Integer]), Array[Int]]
+
+  private def deal(members: java.util.List[Member], live: Set[Integer]) =
+    deals.getOrElseUpdate(members -> live, Ownership.deal(count, members, live.asJava))
 
   def describe(input: Int): String = chunksOf(input).headOption
     .fold(s"partition $input of stage '$stage'")(c => s"${c.file.name} of table ${c.table}")

@@ -18,6 +18,10 @@ object LoadMain {
   /** A Parquet row group, the encoder's buffer, and a chunk with its copy. */
   private val HeapBytesPerThread = 384L << 20
 
+  /** A buffer that grows by doubling, and its copy. */
+  private val LargeChunksPerThread = 3
+  private val LargeChunksOnTheirWay = 4
+
   def main(args: Array[String]): Unit = {
     System.setProperty("log4j2.configurationFile", "classpath:carpool/spark/load/log4j2.properties")
     // SLF4J complains on stderr if a second thread logs while the first still sets it up.
@@ -27,8 +31,10 @@ object LoadMain {
 
   private def load(request: LoadRequest): String = Using.Manager { use =>
     val runtime = Runtime.getRuntime
+    val large = request.fullChunkBytes.getOrElse(0).toLong
+    val heapBytes = runtime.maxMemory - LargeChunksOnTheirWay * large
     val threads =
-      (runtime.maxMemory / HeapBytesPerThread).toInt
+      (heapBytes / (HeapBytesPerThread + LargeChunksPerThread * large)).toInt
         .min(runtime.availableProcessors)
         .min(MaxThreads)
     val workers = use(new Workers(threads.max(1)))

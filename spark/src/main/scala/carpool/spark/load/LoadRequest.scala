@@ -12,6 +12,7 @@ import carpool.pool.UserError
  * @param options of Spark's reader for that format
  * @param schema columns as DDL, or `None` to take them from the files
  * @param pods those to store it in, or `None` for all that have room
+ * @param chunkBytes for a large table, or `None` to go by the size of this load
  * @param segmentPrefix lets the caller know the new segment again by its id
  */
 final case class LoadRequest(
@@ -24,15 +25,20 @@ final case class LoadRequest(
     schema: Option[String] = None,
     append: Boolean = false,
     segmentPrefix: String = "",
-    pods: Option[Seq[Int]] = None
+    pods: Option[Seq[Int]] = None,
+    chunkBytes: Option[Int] = None
 ) {
+
+  /** Rows may be somewhat larger than they were estimated before their chunk is divided. */
+  def fullChunkBytes: Option[Int] = chunkBytes.map(bytes => bytes + bytes / 4)
+
   def origin: Origin = Origin(path, format, schema, options)
 }
 
 object LoadRequest {
   private val Usage =
     "usage: POOLDIR TABLE PATH [--coding N] [--format F] [--option K=V]... " +
-      "[--schema DDL] [--append] [--pods K,L]"
+      "[--schema DDL] [--append] [--pods K,L] [--chunk-bytes N]"
 
   /** `--coding 0` means auto. */
   def parse(args: List[String]): LoadRequest = args match {
@@ -52,6 +58,8 @@ object LoadRequest {
       case "--schema" :: ddl :: rest => withOptions(request.copy(schema = Some(ddl)), rest)
       case "--pods" :: pods :: rest if pods.split(",").forall(_.toIntOption.isDefined) =>
         withOptions(request.copy(pods = Some(pods.split(",").toSeq.map(_.toInt))), rest)
+      case "--chunk-bytes" :: bytes :: rest if bytes.toIntOption.exists(_ > 0) =>
+        withOptions(request.copy(chunkBytes = bytes.toIntOption), rest)
       case "--append" :: rest => withOptions(request.copy(append = true), rest)
       case _ => throw new UserError(Usage)
     }

@@ -9,7 +9,7 @@ import scala.util.{Try, Using}
 
 import org.apache.spark.sql.types.{DataType, StructType}
 
-import carpool.coding.{Chunking, Cut, Layout, Stripes}
+import carpool.coding.{Chunking, Cut, LargeTables, Layout, Stripes}
 import carpool.node.{StoreClient, Uploader}
 import carpool.node.Uploader.Upload
 import carpool.pool.{Catalog, Pool, Segment, StoredFile, Table, UserError}
@@ -100,8 +100,10 @@ final class TableLoad(
       progress.show(s"${request.table}: stored $percent% of ${Units.counted(survey.rows, "row")}")
       files
     }
+    val cutter =
+      request.fullChunkBytes.fold(new Cutter(source, survey))(new Cutter(source, survey, _))
     Using.resource(new Uploads(store)) { uploads =>
-      val started = new Cutter(source, survey).cut(cuts, workers)(uploads.start)
+      val started = cutter.cut(cuts, workers)(uploads.start)
       uploads.flush()
       started.map(uploads.await(_))
     }
@@ -114,10 +116,14 @@ final class TableLoad(
     val last = extended.flatMap(_.segments.asScala.lastOption)
     val seed = last.fold(request.table)(_.id).hashCode.toLong
     val (bytes, folderRows) = (survey.estimatedBytes, survey.folders.map(_.rows).toArray)
-    val cuts =
-      if (folderRows.isEmpty) Chunking.cut(layouts.head, survey.rows, bytes, seed)
-      else if (extended.isEmpty) Stripes.cut(layouts.head, folderRows, bytes, seed)
-      else Stripes.cutAppended(layouts.head, folderRows, bytes, seed)
+    val cuts = request.chunkBytes match {
+      case Some(size) =>
+        // Loads that run at once know of the same last segment, but read other paths.
+        LargeTables.cut(layouts.head, survey.rows, bytes, size, (seed, request.path).hashCode)
+      case _ if folderRows.isEmpty => Chunking.cut(layouts.head, survey.rows, bytes, seed)
+      case _ if extended.isEmpty => Stripes.cut(layouts.head, folderRows, bytes, seed)
+      case _ => Stripes.cutAppended(layouts.head, folderRows, bytes, seed)
+    }
     val elsewhere = layouts.tail.map(Chunking.holdersIn(_, layouts.head, cuts, seed))
     cuts.asScala.toSeq.zipWithIndex.map { case (cut, i) =>
       new Cut(cut.rows, (cut.holders +: elsewhere.map(_.get(i))).flatMap(_.asScala).asJava)

@@ -1,5 +1,6 @@
 package carpool.spark.plan
 
+import carpool.planner.Limits.ENOUGH_PARTITIONS
 import carpool.spark.task.KeySampleExec
 import org.apache.spark.sql.catalyst.expressions.{Alias, AttributeReference, AttributeSet}
 import org.apache.spark.sql.catalyst.plans.physical._
@@ -61,6 +62,7 @@ private object StageCutter {
     def ranges(rangeBytes: Long, most: Int) = (bytes / rangeBytes / range.numPartitions).min(most)
     val factor = ranges(NarrowRangeBytes, MostRangesPerPartition)
       .max(ranges(NarrowestRangeBytes, FewRangesPerPartition))
+      .min(ENOUGH_PARTITIONS / range.numPartitions)
       .max(1)
     range.copy(numPartitions = range.numPartitions * factor.toInt)
   }

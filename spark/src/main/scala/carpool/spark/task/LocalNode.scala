@@ -13,7 +13,7 @@ import java.util.concurrent.atomic.AtomicInteger
 
 import scala.util.{DynamicVariable, Using}
 
-import carpool.exchange.{DiskBudget, LocalExchange}
+import carpool.exchange.{DiskBudget, LocalExchange, PieceStream}
 import carpool.exchange.driver.{Part, StageFailure}
 import carpool.exchange.driver.StageFailure.Blame
 import carpool.link.{Digest, Meter, RefusedException, UnixCalls}
@@ -60,19 +60,26 @@ final class LocalNode private (spec: NodeSpec) {
     if (isFull) throw new StageFailure(Blame.DISK, s"the disk of ${spec.name} is full")
 
   /** Verified. The daemon fetches a chunk that is damaged, or that this node does not hold. */
-  def chunk(file: StoredFile): InputStream = {
-    val bytes = intact(file).orElse {
-      await(store.copy(spec.id, file))
-      intact(file)
-    }
-    new ByteArrayInputStream(bytes.getOrElse {
-      throw new StageFailure(Blame.NODE, s"${spec.name} can't read ${file.name} from its disk")
-    })
-  }
+  def chunk(file: StoredFile): InputStream =
+    intact(file)
+      .orElse {
+        await(store.copy(spec.id, file))
+        intact(file)
+      }
+      .getOrElse {
+        throw new StageFailure(Blame.NODE, s"${spec.name} can't read ${file.name} from its disk")
+      }
 
-  private def intact(file: StoredFile): Option[Array[Byte]] =
-    try Some(LocalNode.read(spec.blob(file.digest))).filter(Digest.of(_) == file.digest)
-    catch { case _: IOException => None }
+  private def intact(file: StoredFile): Option[InputStream] =
+    try {
+      val path = spec.blob(file.digest)
+      if (file.bytes > LocalNode.MostBytesInMemory)
+        Some(PieceStream.of(path, file.bytes, file.digest))
+      else
+        Some(LocalNode.read(path))
+          .filter(Digest.of(_) == file.digest)
+          .map(new ByteArrayInputStream(_))
+    } catch { case _: IOException => None }
 
   /** Has `write` make a file and count its rows, and returns once the daemon has synced it. */
   def keep(write: Path => Long): Part = withScratchFile { file =>
@@ -103,6 +110,9 @@ final class LocalNode private (spec: NodeSpec) {
 
 object LocalNode {
   private val ReadSliceBytes = 1 << 20
+
+  /** A larger chunk is read twice instead: once to verify it, and then a window at a time. */
+  private val MostBytesInMemory = 64L << 20
 
   private val nodes = new ConcurrentHashMap[Int, LocalNode]
   private val working = new DynamicVariable[LocalNode](null)

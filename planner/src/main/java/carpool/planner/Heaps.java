@@ -1,0 +1,120 @@
+package carpool.planner;
+
+import static java.util.Comparator.comparingLong;
+
+import carpool.coding.Member;
+import carpool.planner.Excess.Limit;
+import carpool.planner.Workload.Job;
+import carpool.planner.Workload.Stage;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * What a pod's driver and daemons must remember, with so many jobs at once and all their stages at
+ * their peak. journal/large-stages.md says how the constants were measured.
+ */
+final class Heaps {
+  /** The rest of a heap is for new objects, and for the collector to work in. */
+  private static final double USABLE_SHARE = 0.6;
+
+  private static final long IDLE_DRIVER_BYTES = 256L << 20;
+  private static final int DRIVER_BYTES_PER_INPUT = 3_000;
+  private static final int DRIVER_BYTES_PER_PIECE = 3;
+  private static final int DRIVER_BYTES_PER_BUNDLE = 50;
+  private static final int DRIVER_BYTES_PER_UNIT = 150;
+
+  /** For each input and core: a piece in a map output and in a unit, or one in the inbox. */
+  private static final int DAEMON_BYTES_PER_MAPPED_PIECE = 75;
+
+  private static final int DAEMON_BYTES_PER_RECEIVED_PIECE = 36;
+  private static final int DAEMON_BYTES_PER_INPUT = 600;
+
+  private static final int CATALOG_BYTES_PER_CHUNK = 200;
+  private static final int CATALOG_BYTES_PER_HOLDER = 20;
+
+  private final PodNight night;
+  private final PodModel pod;
+  private final Hardware hardware;
+  private final double catalogBytes;
+  private double driverBytes = IDLE_DRIVER_BYTES;
+  private double inputs;
+
+  /** Of all daemons together. Each has its share of the keys. */
+  private double pieceBytes;
+
+  Heaps(PodNight night, Hardware hardware, List<Plan.TableUse> tables, int jobsAtOnce) {
+    this.night = night;
+    this.pod = night.pod;
+    this.hardware = hardware;
+    this.catalogBytes = tables.stream().mapToDouble(Heaps::catalogBytes).sum();
+    Set<String> counted = new HashSet<>();
+    for (Job job : night.heaviest(jobsAtOnce)) {
+      job.stages().stream()
+          .filter(stage -> counted.add(stage.id()))
+          .forEach(stage -> add(job, stage));
+    }
+  }
+
+  private static double catalogBytes(Plan.TableUse table) {
+    int holders = table.r() * table.pods().size();
+    return table.chunks() * (CATALOG_BYTES_PER_CHUNK + CATALOG_BYTES_PER_HOLDER * holders);
+  }
+
+  private void add(Job job, Stage stage) {
+    int r = pod.coding(stage);
+    double count = pod.inputs(job, stage);
+    double pieces = count * pod.partitions(job);
+    double bundles = count * pod.members.size();
+    double units =
+        pod.scanned(stage)
+            .filter(table -> r > 1)
+            .map(table -> Math.min(bundles, 1 / table.layout.meanUnitShare()))
+            .orElse(0.0);
+    inputs += count;
+    pieceBytes += pieces * (r * DAEMON_BYTES_PER_MAPPED_PIECE + DAEMON_BYTES_PER_RECEIVED_PIECE);
+    driverBytes +=
+        count * DRIVER_BYTES_PER_INPUT
+            + pieces * DRIVER_BYTES_PER_PIECE
+            + bundles * DRIVER_BYTES_PER_BUNDLE
+            + units * DRIVER_BYTES_PER_UNIT;
+  }
+
+  /** What is needed beside what is allowed, whether it is more or not. */
+  List<Excess> demands() {
+    List<Excess> demands = new ArrayList<>(List.of(driverHeap()));
+    pod.members.forEach(member -> demands.add(daemonHeap(member.node())));
+    for (Job job : night.jobs) {
+      for (Stage stage : job.stages()) {
+        long chunks = Math.round(pod.inputs(job, stage));
+        demands.add(new Excess(Limit.CHUNKS, job.name(), chunks, Limits.MOST_CHUNKS));
+      }
+    }
+    return demands;
+  }
+
+  private Excess daemonHeap(int node) {
+    Machine machine = hardware.nodes().get(node);
+    double bytes = catalogBytes + inputs * DAEMON_BYTES_PER_INPUT + pieceBytes * pod.keyShare(node);
+    return new Excess(
+        Limit.DAEMON_HEAP,
+        machine.nodeClass(),
+        Math.round(bytes / USABLE_SHARE),
+        Limits.daemonHeapBytes(machine.memoryBytes()));
+  }
+
+  private Excess driverHeap() {
+    Machine largest =
+        pod.members.stream()
+            .map(Member::node)
+            .map(hardware.nodes()::get)
+            .max(comparingLong(Machine::memoryBytes))
+            .orElseThrow();
+    return new Excess(
+        Limit.DRIVER_HEAP,
+        largest.nodeClass(),
+        Math.round((driverBytes + catalogBytes) / USABLE_SHARE),
+        Limits.driverHeapBytes(largest.memoryBytes()));
+  }
+}
