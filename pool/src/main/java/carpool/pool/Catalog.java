@@ -3,9 +3,11 @@ package carpool.pool;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 
 /** The tables. Names ignore case. Every method is atomic and linearizable. */
 public final class Catalog {
@@ -99,7 +101,7 @@ public final class Catalog {
   /**
    * Adds a segment at the table's end, or creates the table.
    *
-   * @throws UserError if the table has another schema
+   * @throws UserError if the table has another schema, or has had any of the segment's files
    */
   public void append(String name, String schemaJson, Segment segment) {
     append(name, schemaJson, segment, transaction -> {});
@@ -125,10 +127,21 @@ public final class Catalog {
                     + " has other columns: append the same ones, or replace it by loading"
                     + " without --append");
           }
+          requireNewFiles(table, segment);
           List<Segment> segments = new ArrayList<>(table.segments());
           segments.add(segment);
           return transaction.put(current, new Table(name, schemaJson, segments));
         });
+  }
+
+  /** Two loads that overlap have both found that the table lacks their files. */
+  private static void requireNewFiles(Table table, Segment segment) {
+    Set<Long> incoming = segment.fileStamps().collect(Collectors.toSet());
+    if (table.segments().stream().flatMap(Segment::fileStamps).anyMatch(incoming::contains)) {
+      throw new UserError(
+          "another load has just appended some of these files to %s: run this again for the rest"
+              .formatted(table.name()));
+    }
   }
 
   /**

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * What one load or append added to a table. It is cut into chunks once, and each pod that stores it
@@ -61,6 +62,10 @@ public record Segment(
 
   public Segment withLayouts(List<Layout> newLayouts) {
     return new Segment(id, newLayouts, chunks, loadedAtMillis, folders);
+  }
+
+  Stream<Long> fileStamps() {
+    return folders.stream().flatMap(folder -> folder.fileStamps().stream());
   }
 
   /** See {@link Table#inPod}. */

@@ -41,6 +41,25 @@ class CatalogTest extends OneKeeper {
   }
 
   @Test
+  void ofTwoLoadsOfOneFileOnlyTheFirstIsAppended() {
+    pool.catalog().append("t", SCHEMA, fromFiles("first", 1L, 2L));
+
+    assertThatThrownBy(() -> pool.catalog().append("t", SCHEMA, fromFiles("second", 2L, 3L)))
+        .isInstanceOf(UserError.class);
+    pool.catalog().append("t", SCHEMA, fromFiles("rest", 3L));
+
+    assertThat(pool.catalog().table("t").orElseThrow().segments())
+        .extracting(Segment::id)
+        .containsExactly("first", "rest");
+  }
+
+  private static Segment fromFiles(String id, Long... stamps) {
+    Segment plain = segment(id, 1);
+    var folder = new PartitionFolder("day=1", 1, List.of(stamps));
+    return new Segment(id, plain.layouts(), plain.chunks(), 0, List.of(folder));
+  }
+
+  @Test
   void anAppendWhoseReplyIsLostAppliesOnce() {
     Catalog catalog = keepers.connect(wire).catalog();
     catalog.append("t", SCHEMA, segment("first", 9));
