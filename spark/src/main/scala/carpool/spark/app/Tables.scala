@@ -31,9 +31,10 @@ private final class Tables(pool: Pool, job: Job, launch: Launch) {
   def save(name: String, source: => Source, append: Boolean): Unit = synchronized {
     if (!launch.isReference) {
       if (job.needs.containsKey(name)) throw new UserError(s"table $name is another job's output")
-      val before = find(name).filter(_ => append)
-      before.filterNot(catalog.tables.contains).foreach(catalog.commit)
-      load(name, source, before.nonEmpty, attemptPrefix)
+      val extendsTable = append && find(name).nonEmpty
+      // In one step, so that what other jobs append meanwhile stays.
+      if (extendsTable) catalog.changeSegments(name, _.asScala.filter(isVisible(name)).asJava)
+      load(name, source, extendsTable, attemptPrefix)
     }
     saved.add(name.toLowerCase)
   }
@@ -51,14 +52,15 @@ private final class Tables(pool: Pool, job: Job, launch: Launch) {
     }
 
   private def visible(table: Table): Option[Table] = {
-    def isVisible(segment: Segment) =
-      if (!segment.id.startsWith(launch.run)) {
-        launch.pins.flatMap(_.get(table.name)).forall(_.contains(segment.id))
-      } else if (launch.isReference) saved.contains(table.name)
-      else segment.id.startsWith(attemptPrefix)
-    val segments = table.segments.asScala.filter(isVisible)
+    val segments = table.segments.asScala.filter(isVisible(table.name))
     Option.when(segments.nonEmpty)(new Table(table.name, table.schemaJson, segments.asJava))
   }
+
+  private def isVisible(table: String)(segment: Segment): Boolean =
+    if (!segment.id.startsWith(launch.run)) {
+      launch.pins.flatMap(_.get(table)).forall(_.contains(segment.id))
+    } else if (launch.isReference) saved.contains(table)
+    else segment.id.startsWith(attemptPrefix)
 }
 
 private object Tables {
