@@ -23,10 +23,14 @@ private final class ApplicationRun(
 ) extends Run {
   import cluster.onLoop
 
-  private val job = record.job
+  private val name = record.job.name
   private val result = Promise[Output]()
-  private val host = new PodHost(cluster, runs, job.name, decided, tactics, result.tryFailure)
-  private val launch = Launch(
+  private val host = new PodHost(cluster, runs, name, decided, tactics, result.tryFailure)
+
+  /** With its files where they are when its process starts. From then on a drain waits for it. */
+  private lazy val job =
+    record.job.withFiles(record.job.files.asScala.map(new Whereabouts(cluster.pool).of).asJava)
+  private lazy val launch = Launch(
     cluster.driver.poolDir.toString,
     Json.toBytes(job),
     decided.partitions,
@@ -35,7 +39,7 @@ private final class ApplicationRun(
     pins = None,
     Some(cluster.attempt.mandate(job.name))
   )
-  private val desk = new Desk(cluster.session, host, job, launch, s"${decided.salt} ${job.name}")
+  private lazy val desk = new Desk(cluster.session, host, job, launch, s"${decided.salt} $name")
   private var unused = Seq.empty[Digest]
   @volatile private var hasProcess = false
   @volatile private var uploader = Option.empty[Uploader]

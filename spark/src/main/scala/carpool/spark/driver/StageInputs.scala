@@ -19,6 +19,8 @@ private final class StageInputs(
 ) {
   import StageInputs._
 
+  private val whereabouts = new Whereabouts(cluster.pool)
+
   /** By the file that the plan has. */
   private val planned = (for {
     scan <- stage.scans
@@ -41,17 +43,13 @@ private final class StageInputs(
   }
 
   /** For another job's output that is read as a table. */
-  private def outputNow(output: Segment): Segment = {
-    val holders =
-      cluster.pool.holdings.all.asScala.map(it => it.file.digest -> it.file.holders).toMap
-    val files =
-      output.chunks.asScala.map(file => holders.get(file.digest).fold(file)(file.withHolders))
-    output.withChunks(files.asJava)
-  }
+  private def outputNow(output: Segment): Segment =
+    output.withChunks(output.chunks.asScala.map(whereabouts.of).asJava)
 
   val bound: Stage.Bound = stage.bind(new Binder {
     // A file that was shipped with the job is no table's.
-    override def chunk(file: StoredFile) = ChunkSource(planned.get(file).fold(file)(_.file))
+    override def chunk(file: StoredFile) =
+      ChunkSource(planned.get(file).fold(whereabouts.of(file))(_.file))
     override def partition(from: Stage, partition: Int) =
       PartitionSource(earlier(from).`sealed`(partition))
     override def fetch(from: Stage) = fetched(from)
