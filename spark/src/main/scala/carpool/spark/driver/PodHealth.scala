@@ -18,6 +18,9 @@ private final case class PodHealth(
 ) {
   def fit: Set[Int] = liveCores.keySet -- unfitSince.keySet
 
+  /** Jobs leave a failed pod for a fit one, or for any that has a driver if theirs has none. */
+  def isToBeLeft(pod: Int): Boolean = failed(pod) && (fit.nonEmpty || !liveCores.contains(pod))
+
   def after(spec: PoolSpec, live: Set[Int], driven: Set[Int], nowMillis: Long): PodHealth = {
     val nodes = spec.nodes.asScala.groupBy(_.pod)
     val cores = nodes.view.mapValues(_.filter(node => live(node.id)).map(_.cores).sum).toMap
