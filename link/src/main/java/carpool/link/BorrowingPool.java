@@ -6,12 +6,15 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.AbstractExecutorService;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 
 /** A bounded pool that holds a thread of its supply only while it has tasks. */
 final class BorrowingPool extends AbstractExecutorService {
+  private static final long RETRY_MILLIS = 200;
+
   private final String name;
   private final int mostThreads;
   private final Executor supply;
@@ -40,8 +43,20 @@ final class BorrowingPool extends AbstractExecutorService {
 
   private void borrow() {
     if (borrowed < mostThreads) {
-      supply.execute(this::work);
       borrowed++;
+      sendForThread();
+    }
+  }
+
+  /**
+   * A host can run out of threads for a while. A chore that was dropped then would never resume.
+   */
+  private void sendForThread() {
+    try {
+      supply.execute(this::work);
+    } catch (OutOfMemoryError noThread) {
+      CompletableFuture.delayedExecutor(RETRY_MILLIS, TimeUnit.MILLISECONDS, Runnable::run)
+          .execute(this::sendForThread);
     }
   }
 

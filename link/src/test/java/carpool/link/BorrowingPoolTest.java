@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -30,6 +31,24 @@ class BorrowingPoolTest {
     for (Future<Integer> atOnce : pool.invokeAll(Collections.nCopies(4_000, task))) {
       assertThat(atOnce.get()).isLessThanOrEqualTo(4);
     }
+  }
+
+  @Test
+  void noTaskIsLostWhileTheHostHasNoThreadToSpare() throws Exception {
+    AtomicInteger asked = new AtomicInteger();
+    Executor grudging =
+        work -> {
+          if (asked.incrementAndGet() % 2 == 1) {
+            throw new OutOfMemoryError("unable to create native thread");
+          }
+          Threads.start("lent", work);
+        };
+    CyclicBarrier both = new CyclicBarrier(2);
+    Callable<Integer> task = () -> both.await(1, TimeUnit.MINUTES);
+
+    var results = new BorrowingPool("test", 2, grudging).invokeAll(Collections.nCopies(2, task));
+
+    assertThat(results.get(0).get() + results.get(1).get()).isEqualTo(1);
   }
 
   @Test
