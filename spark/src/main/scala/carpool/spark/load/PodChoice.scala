@@ -4,7 +4,8 @@ import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
 
 import carpool.coding.Layout
-import carpool.pool.{PoolSpec, Table, UserError}
+import carpool.node.Volume
+import carpool.pool.{PoolSpec, Segment, Table, UserError}
 
 /**
  * Decides which pods store a load, and by which layouts.
@@ -30,6 +31,26 @@ final class PodChoice(pool: PoolSpec, rooms: Seq[Room], coding: Option[Int], tab
         place(pod).fold(e => throw new UserError(s"in pod $pod, ${e.getMessage}"), identity)
       }
       commonestFirst(layouts ++ onAnotherHost(layouts, pods.diff(named)))
+  }
+
+  /**
+   * The layouts by which the pods that are down for a new table fetch it later. Their disks are taken
+   * to be as full as the fullest that is up.
+   */
+  def catchingUpWith(placed: Seq[Layout]): Seq[Layout] = {
+    val present = placed.map(layout => Segment.podOf(pool, layout) -> layout)
+    val absent = pods.filterNot(isMostlyUp).diff(present.map(_._1))
+    val freeShare = rooms.map(room => room.freeBytes.toDouble / room.node.diskBytes).min
+    val guessed =
+      absent.flatMap(pool.nodesOf(_).asScala).filter(n => pool.takesWork(n.id)).map { node =>
+        val freeBytes = (freeShare * node.diskBytes).toLong
+        val beside = rooms.find(_.node.host == node.host)
+        Room(node, freeBytes, beside.fold(new Volume(node.id, freeBytes))(_.volume))
+      }
+    val known = rooms.filterNot(room => absent.contains(room.node.pod))
+    val onceBack = new PodChoice(pool, known ++ guessed, coding, tableBytes)
+    val possible = absent.flatMap(pod => onceBack.place(pod).toOption.map(pod -> _))
+    onceBack.withinSharedDisks(present ++ possible).diff(present).map(_._2)
   }
 
   /**

@@ -65,10 +65,13 @@ final class TableLoad(
   /** The layouts to store by now, and those of the pods that are to catch up. */
   private def place(rooms: Seq[Room], bytes: Long): (Seq[Layout], Seq[Layout]) = {
     val choice = new PodChoice(pool.spec, rooms, request.coding, bytes)
+    def forNewTable = {
+      val now = choice.forTable(None)
+      (now, choice.catchingUpWith(now))
+    }
     try
-      extended
-        .filter(_ => request.pods.isEmpty)
-        .fold((choice.forTable(request.pods), Seq.empty[Layout]))(choice.forAppend)
+      if (request.pods.nonEmpty) (choice.forTable(request.pods), Nil)
+      else extended.fold(forNewTable)(choice.forAppend)
     catch {
       case e: UserError => throw new UserError(s"can't load ${request.table}: ${e.getMessage}")
     }

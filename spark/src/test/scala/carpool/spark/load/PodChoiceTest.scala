@@ -37,6 +37,15 @@ class PodChoiceTest {
       .hasMessageContaining("pod 1")
   }
 
+  @Test def aPodThatIsDownForANewTableIsToCatchUpIfItsDiskCanTakeIt(): Unit = {
+    def later(choice: PodChoice) = choice.catchingUpWith(choice.forTable(None))
+
+    assertPods(later(choice()))
+    assertPods(later(choice(up = n => n.pod != 0 && n.id < 50)), 0, 3)
+    assertPods(later(choice(up = _.pod < 2)), 2, 3)
+    assertPods(later(choice(up = _.pod != 1, volume = _ => new Volume(0, 12 * TableBytes))))
+  }
+
   @Test def aPodThatIsDownForAnAppendIsToCatchUp(): Unit = {
     val layouts = choice().forTable(Some(Seq(0, 2)))
     val segment = new Segment("s", layouts.asJava, java.util.List.of())
