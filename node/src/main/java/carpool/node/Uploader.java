@@ -114,6 +114,14 @@ public final class Uploader implements Closeable {
   }
 
   /**
+   * {@link #upload}, for an unfinished job to commit. That commit names no lease, so the holders
+   * claim the blob as they would a part, and keep it for as long as the job is unfinished.
+   */
+  public StoredFile uploadForJob(String name, byte[] bytes) {
+    return reclaim(upload(name, bytes, 0, List.of()));
+  }
+
+  /**
    * Blocks until the bytes are synced on the holders that the results name. One that fails is left
    * out, or replaced if that would leave a blob at the mercy of one node or host. Each node is
    * called about twice, however many of the blobs are for it.

@@ -116,6 +116,22 @@ class DurabilityTest {
   }
 
   @Test
+  void anUploadForAJobOutlivesItsLease() {
+    Job job = new Job("printer", "sql", "select 1");
+    pool.journal().submit(new Night("night", List.of(job), 0, true, false, 0));
+    StoredFile printed;
+    StoredFile abandoned;
+    try (Uploader uploader = new Uploader(pool)) {
+      printed = uploader.uploadForJob("printed", TestStore.randomBytes(1000, 0));
+      abandoned = uploader.upload("c", TestStore.randomBytes(1000, 1), 1, printed.holders());
+    }
+
+    Eventually.holds(
+        () -> assertThat(abandoned.holders()).noneMatch(n -> Files.exists(file(n, abandoned))));
+    assertIntact(printed);
+  }
+
+  @Test
   void aWipedNodeHasItsCopiesBackWhenItJoins() throws Exception {
     StoredFile chunk = load("t", 1, 2);
     StoredFile part = commitOutput("job", 1, 3);

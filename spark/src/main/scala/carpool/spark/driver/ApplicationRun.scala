@@ -4,6 +4,7 @@ import java.util.concurrent.Semaphore
 
 import scala.concurrent.{Future, Promise}
 import scala.jdk.CollectionConverters._
+import scala.util.Using
 
 import carpool.exchange.driver.StageFailure
 import carpool.exchange.driver.StageFailure.Blame
@@ -42,7 +43,6 @@ private final class ApplicationRun(
   private lazy val desk = new Desk(cluster.session, host, job, launch, s"${decided.salt} $name")
   private var unused = Seq.empty[Digest]
   @volatile private var hasProcess = false
-  @volatile private var uploader = Option.empty[Uploader]
 
   override def output: Future[Output] = result.future
 
@@ -73,10 +73,7 @@ private final class ApplicationRun(
     reports
   }
 
-  override def deleteData(): Unit = {
-    runs.delete(unused)
-    cluster.background(uploader.foreach(_.close()))
-  }
+  override def deleteData(): Unit = runs.delete(unused)
 
   private def runProcess(): Output = {
     ApplicationRun.places.acquire()
@@ -91,12 +88,8 @@ private final class ApplicationRun(
     written.withFiles((written.files.asScala ++ store(desk.transcript.standardOutput)).asJava)
   }
 
-  /** The uploader's lease protects the file until the output is committed. */
   private def store(printed: Array[Byte]): Option[StoredFile] = Option.when(printed.nonEmpty) {
-    val opened = new Uploader(cluster.pool)
-    uploader = Some(opened)
-    output.failed.foreach(_ => cluster.background(opened.close()))
-    opened.upload(ApplicationSpec.PRINTED, printed, 0, java.util.List.of())
+    Using.resource(new Uploader(cluster.pool))(_.uploadForJob(ApplicationSpec.PRINTED, printed))
   }
 }
 
