@@ -133,11 +133,8 @@ final class NightRunner(cluster: Cluster) {
       tries <- planner.plan(night, all)
       plans = all.map(_.job.name).zip(tries)
       sound = plans.collect { case (name, Success(plan)) => name -> plan }
-      share = fresh.map(_.record.posting.linkBytesPerSecond).max
-      rate <-
-        if (share > 0) Future.successful(share)
-        else cluster.link.bytesPerSecond(NightPlan.scannedBytes(sound.map(_._2)))
-      nightPlan <- cluster.background(new NightPlan(night, sound, new Prices(rate, cluster.cores)))
+      prices <- pricesFor(fresh, NightPlan.scannedBytes(sound.map(_._2)))
+      nightPlan <- cluster.background(new NightPlan(night, sound, prices))
       toRun <- Future.traverse(fresh)(job => triage(job, plans.toMap.apply(job.name)))
     } yield {
       val byName = toRun.flatten.map { case (job, plan) => job.name -> (job, plan) }.toMap
@@ -155,19 +152,24 @@ final class NightRunner(cluster: Cluster) {
   /** It plans itself, as it runs. */
   private def beginApplication(night: Night, job: Submission): Unit = {
     inCare(job.name) = job
-    val share = job.record.posting.linkBytesPerSecond
     val started = for {
       decisions <- cluster.background(planner.decideForApplication(night, job.record))
-      rate <- if (share > 0) Future.successful(share) else cluster.link.bytesPerSecond(0)
+      prices <- pricesFor(Seq(job), bytesToRead = 0)
     } yield {
       val priority = NightPlan.firstOfBand(job.priority)
-      val prices = new Prices(rate, cluster.cores)
       val tactics = Tactics(priority, seatsBySize = false, night.coding, prices, Seq(job.name))
       waiting += job
       until(job, job.follow(new ApplicationRun(cluster, runs, job.record, decisions, tactics)))
       startMore()
     }
     started.failed.foreach(failure => until(job, job.fail(failure)))
+  }
+
+  /** By the share of the link that the leader gave the pod, unless it has the link to itself. */
+  private def pricesFor(jobs: Seq[Submission], bytesToRead: Long): Future[Prices] = {
+    val share = jobs.map(_.record.posting.linkBytesPerSecond).max
+    val rate = if (share > 0) Future.successful(share) else cluster.link.bytesPerSecond(bytesToRead)
+    rate.map(new Prices(_, cluster.cores))
   }
 
   /** Ends a job that can't run or need not, and returns any other. */
@@ -206,8 +208,6 @@ final class NightRunner(cluster: Cluster) {
 }
 
 private object NightRunner {
-
-  /** Enough to keep the link and the cores busy together. More only fills the disks. */
   private val MostExecutorWaitMillis = 45000L
   private val ProgressMillis = 5000L
   private val SweepMillis = 10000L
