@@ -94,8 +94,7 @@ final class DropCommand extends PoolCommand {
   private List<Segment> named(Table stored) {
     List<Segment> named = new ArrayList<>();
     for (String id : Set.copyOf(segments)) {
-      List<Segment> matches =
-          stored.segments().stream().filter(s -> s.id().startsWith(id)).toList();
+      List<Segment> matches = stored.segments().stream().filter(s -> s.id().endsWith(id)).toList();
       if (id.isEmpty() || matches.size() != 1) {
         throw new UserError(
             "'%s' names %d segments, not one. `carpool tables %s` lists them."

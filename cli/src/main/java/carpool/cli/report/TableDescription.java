@@ -24,6 +24,7 @@ import java.util.TreeMap;
  * first.
  */
 public record TableDescription(String table, List<Columns.Column> columns, List<Row> segments) {
+  /** The last ones: the segments that one program saved all begin alike. */
   private static final int SHORT_ID_CHARS = 8;
 
   /**
@@ -76,7 +77,7 @@ public record TableDescription(String table, List<Columns.Column> columns, List<
             "SEGMENT", "LOADED", ">ROWS", ">SIZE", ">CHUNKS", ">HOLDERS", "CODE", "FOLDERS");
     for (Row row : segments) {
       text.row(
-          row.id().substring(0, Math.min(SHORT_ID_CHARS, row.id().length())),
+          row.id().substring(Math.max(0, row.id().length() - SHORT_ID_CHARS)),
           row.loadedAt(),
           Units.count(row.rows()),
           Units.bytes(row.bytes()),
