@@ -123,3 +123,53 @@ Since seed 91802, `load` and `reference` say so when Spark's process ends withou
 ended is still not known; [pods-store.md](pods-store.md) has a suspect, and the mending of `get` and `Uploader.reclaim`.
 
 At `b193c75`, seed 259720984: 37 faults of all ten kinds and a blackout, 247 commands, no violation.
+
+## Pods, night files, programs and a changing pool
+
+`chaos` gained `--pods`, faults on a whole pod, and three clients. Each run below ran once, with `--faults 300` until its minutes were up,
+at a load average of 20 to 95. `ChaosTest` keeps its old seed, faults and workload (`--no-night-files`).
+
+| What the documents promise | How it is checked |
+|---|---|
+| A job whose pod has failed moves | While a pod is killed, paused or cut off, every SQL night on the main table must succeed. A lasting fault ends only when a new one has |
+| A streaming job has P1 to P4 | Its reducer audits each parcel, and its output is compared with the reference |
+| A job reads the output that it needs; a rerun is safe | The first job has two editions. The second's text is fixed, so a stale input changes its row count |
+| Once `cancel` returns, the job cannot complete | Its state three seconds later. Then the night must resume |
+| A restarted program appends once | The table's rows, after each run |
+| A change loses nothing, and can be run again | The old node is switched off for good, and every listed copy is read after each grave fault |
+
+| Build | Seed | Pool | Faults | Lasting | Commands | Violations | |
+|---|---|---|---|---|---|---|---|
+| 2232922 | 101212 | 1,4,1 | 104 | 5 | 367 | 0 | The old workload, 9 minutes |
+| Unmerged | 118374 | 3 pods of 2,2,0 | 0 | | 10 | | Ended by a mistake in the harness's night file |
+| Unmerged | 131407 | The same | 41 | 8 | 388 | **23** | With a program; `--on pod,leading_pod,leader,driver,worker --lasting 50` |
+| fb019fd | 140188 | The same | 50 | 12 | 593 | **8** | Also `--changes`, executors, and `--only kill,pause,partition,wiped_disk` |
+
+Fifteen of these faults took a whole pod, eight of them the leading one, for at most 31 s. No SQL night failed meanwhile. 13 `get`s did, and said
+why: both copies were in that pod. That is within P2, but **a pod that is lost for good takes its outputs along**.
+
+**The 23 violations were the tester's doing.** The Python installation was deleted during the run, and from then on the program failed and said so.
+
+**The eight are real, and remain.** Outputs had the right number of rows, but seven parts where the reference had six. A job that is planned afresh counts its
+pod's cores, and those were one more between an `add` and its `drain`, or during a `replace`. The reference was that of an earlier run.
+By hand: one query gave three parts before an `add` and four after it, and each equalled its own reference. So P1 holds as it is defined, but the
+guarantees' sentence that no output changes was false, and has been corrected. The check stays as it is. A count that ignored the pod's size would
+cure this, and would keep a grown pod from using its cores.
+
+**Found by reading, not by a run:** a program's changes to tables were not fenced. One that woke from a pause could take a new lease and append
+what its successor had appended, unless it was killed first. Its catalog now checks the driver's epoch and the job's record (`Mandate`).
+
+Not shown: a keeper that moves, crews, jars and Spark Connect under faults; the 90 s after which a pod without a driver loses its jobs.
+
+### Were the older fault tests loosened?
+
+Every edit since 8eb4d25 was read. `tools/planted-bugs` still catches all eleven.
+
+| Test | Verdict |
+|---|---|
+| `StrangerTest` | **Looser**: any port could pass by answering 401. Now only one port of each keeper may. `WebServerTest` tries the dashboard's paths |
+| `StoreTest` | As strict. Its network now picks a frame by its own index, so one that is sent again is lost again |
+| `StoreFuzzTest` | As strict: the seeds follow the new protocol, with a right and a wrong digest, and the assertions are the same |
+| `DurabilityTest` | As strict. A node that returns keeps its chunk, so the stand-in's copy and the old output must go instead |
+| The simulation's `Promises` and `Driver` | Stricter: P6 covers twins too |
+| `CollectorTest`, `RestartTest`, `RepairTest`, `UdpFramesTest`, `ExchangeFuzzTest` | New signatures, a moved helper, or more cases |
