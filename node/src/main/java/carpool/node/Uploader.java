@@ -19,6 +19,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -188,7 +189,21 @@ public final class Uploader implements Closeable {
     // So that the same nodes do not do all the relaying.
     Collections.shuffle(holders);
     return new Errand(
-        upload, new OutgoingBlob(upload.bytes(), frames, holders), new ArrayDeque<>(holders));
+        upload, new OutgoingBlob(upload.bytes(), frames, holders), oneOfEachHostFirst(holders));
+  }
+
+  /** The others can then copy from their own host, so a blob crosses to each host about once. */
+  private Queue<Integer> oneOfEachHostFirst(List<Integer> holders) {
+    Set<String> hosts = new HashSet<>();
+    Queue<Integer> firsts = new ArrayDeque<>();
+    List<Integer> others = new ArrayList<>();
+    holders.forEach(node -> (hosts.add(hostOf(node)) ? firsts : others).add(node));
+    firsts.addAll(others);
+    return firsts;
+  }
+
+  private String hostOf(int node) {
+    return pool.spec().node(node).host();
   }
 
   private void addSubstituteIfNeeded(Errand errand) {
@@ -222,7 +237,9 @@ public final class Uploader implements Closeable {
       Map<Integer, CompletableFuture<Long>> its = new HashMap<>();
       for (int node : errand.next(sources.size())) {
         Collections.rotate(sources, 1);
-        its.put(node, stores().copy(node, file.withHolders(sources)));
+        List<Integer> nearestFirst = new ArrayList<>(sources);
+        nearestFirst.sort(Comparator.comparing(source -> !hostOf(source).equals(hostOf(node))));
+        its.put(node, stores().copy(node, file.withHolders(nearestFirst)));
       }
       copies.put(errand.blob(), its);
     }
