@@ -82,7 +82,7 @@ final class Node implements AutoCloseable {
     resources.add(pool.lineup().follow(this::follow));
     upkeep.catchUp(pool);
     caughtUp = true;
-    candidacy = new PodCandidacy(pool.membership(), self);
+    candidacy = new PodCandidacy(pool.membership(), spec, self);
     upkeep.begin(pool, () -> candidacy.term() != Candidacy.NONE, resources);
     resources.add(pool.membership().join(self));
     return pool;

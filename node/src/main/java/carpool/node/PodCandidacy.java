@@ -2,20 +2,31 @@ package carpool.node;
 
 import carpool.pool.Membership;
 import carpool.pool.NodeSpec;
+import carpool.pool.PoolSpec;
 import carpool.pool.Subscription;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Stands in the election that ZooKeeper holds. Any thread may ask for the term. */
 final class PodCandidacy implements Candidacy {
+  /**
+   * When a keeper's machine is lost, its sessions all move to the others at once, and many expire
+   * on the way. The larger the pool, the longer a sound leader can take: see
+   * journal/real-machines.md.
+   */
+  private static final Duration GRACE_A_NODE = Duration.ofMillis(20);
+
   private final Membership membership;
   private final NodeSpec self;
+  private final Duration grace;
   private final AtomicLong victories = new AtomicLong();
   private volatile AtomicLong term = new AtomicLong(NONE);
   private Subscription election;
 
-  PodCandidacy(Membership membership, NodeSpec self) {
+  PodCandidacy(Membership membership, PoolSpec pool, NodeSpec self) {
     this.membership = membership;
     this.self = self;
+    grace = GRACE_A_NODE.multipliedBy(pool.nodes().size() - pool.nodesOf(self.pod()).size());
   }
 
   @Override
@@ -27,6 +38,7 @@ final class PodCandidacy implements Candidacy {
         membership.elect(
             self.pod(),
             self.id(),
+            grace,
             () -> current.set(victories.incrementAndGet()),
             () -> current.set(NONE));
   }

@@ -13,7 +13,7 @@ import org.apache.zookeeper.data.Stat;
  * <p>Curator's recipes give up leadership with the session, and a client gives up its session when
  * ZooKeeper is slow to elect a leader of its own, though nobody else could be elected meanwhile.
  * Restarting a driver is costly, so here the leader moves its seat to its new session, and has lost
- * only when another has taken it.
+ * only when another has taken it. Its rivals allow it a grace for that.
  */
 final class Candidacy implements Subscription {
   /** Out of touch for so long, a leader assumes that it was replaced. */
@@ -34,6 +34,7 @@ final class Candidacy implements Subscription {
   private final Documents documents;
   private final int pod;
   private final Term ours;
+  private final Duration grace;
   private final Runnable won;
   private final Runnable lost;
   private final Nudge contender = new Nudge("pool-contender", this::contend);
@@ -48,11 +49,22 @@ final class Candidacy implements Subscription {
   private long announcedReign = NOT_LEADING;
   private long connections;
 
-  Candidacy(Session session, Documents documents, int pod, int node, Runnable won, Runnable lost) {
+  /** Null unless another's seat was empty at the last look. The contender's alone. */
+  private Long graceEndNanos;
+
+  Candidacy(
+      Session session,
+      Documents documents,
+      int pod,
+      int node,
+      Duration grace,
+      Runnable won,
+      Runnable lost) {
     this.session = session;
     this.documents = documents;
     this.pod = pod;
     this.ours = new Term(node, UUID.randomUUID().toString());
+    this.grace = grace;
     this.won = won;
     this.lost = lost;
   }
@@ -85,13 +97,16 @@ final class Candidacy implements Subscription {
   private Outcome takeSeatIfFree(Transaction transaction) {
     Document<Term> term = readTerm();
     Stat seat = session.stat(seatPath());
+    if (seat != null) {
+      graceEndNanos = null;
+    }
     boolean ledLast = ours.equals(term.value());
     if (ledLast && session.owns(seat)) {
       return Outcome.KEPT;
     }
     // A node runs one daemon, so a seat in our node's name is left from an earlier session.
     boolean ourNodes = term.value() != null && term.value().node() == ours.node();
-    if (seat != null && !ourNodes) {
+    if (!ourNodes && (seat != null || term.value() != null && mayComeBack())) {
       return Outcome.LOST;
     }
     transaction.put(term, ours);
@@ -109,6 +124,20 @@ final class Candidacy implements Subscription {
         .filter(DriverAddress::belongsToNode)
         .ifPresent(old -> transaction.remove(driver));
     return Outcome.WON;
+  }
+
+  /** For a leader whose seat went with its session. If it may, this looks again later. */
+  private boolean mayComeBack() {
+    if (graceEndNanos == null) {
+      graceEndNanos = System.nanoTime() + grace.toNanos();
+      after(grace, contender::nudge);
+    }
+    return System.nanoTime() - graceEndNanos < 0;
+  }
+
+  private static void after(Duration delay, Runnable task) {
+    CompletableFuture.delayedExecutor(delay.toNanos(), TimeUnit.NANOSECONDS, Runnable::run)
+        .execute(task);
   }
 
   private Void vacateSeat(Transaction transaction) {
@@ -146,9 +175,7 @@ final class Candidacy implements Subscription {
       connections++;
     } else {
       long lastConnection = connections;
-      CompletableFuture.delayedExecutor(
-              GIVE_UP_AFTER.toMillis(), TimeUnit.MILLISECONDS, Runnable::run)
-          .execute(() -> giveUpUnlessConnectedSince(lastConnection));
+      after(GIVE_UP_AFTER, () -> giveUpUnlessConnectedSince(lastConnection));
     }
   }
 

@@ -1,5 +1,6 @@
 package carpool.pool;
 
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -93,9 +94,11 @@ public final class Membership {
    *
    * <p>A leader that was paused or cut off learns late that it lost, so two nodes can believe that
    * they lead. Only {@link Attempt} keeps their writes apart.
+   *
+   * @param grace how long this node leaves the seat to a leader whose session has expired
    */
-  public Subscription elect(int pod, int node, Runnable won, Runnable lost) {
-    Candidacy candidacy = new Candidacy(session, documents, pod, node, won, lost);
+  public Subscription elect(int pod, int node, Duration grace, Runnable won, Runnable lost) {
+    Candidacy candidacy = new Candidacy(session, documents, pod, node, grace, won, lost);
     candidacy.start(watches.on(Paths.of(Paths.LEADERS, pod)));
     return candidacy;
   }

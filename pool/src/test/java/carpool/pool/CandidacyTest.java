@@ -74,9 +74,43 @@ class CandidacyTest extends OneKeeper {
     assertThat(events).containsExactly("1 won", "2 won");
   }
 
+  @Test
+  void aLeaderWhoseSessionExpiresKeepsItsDriverIfItIsBackWithinTheGrace() {
+    Pool first = keepers.connect(wire);
+    stand(first, 1);
+    await("1 leads", () -> events.contains("1 won"));
+    DriverAddress driver = new DriverAddress(1, 1, "url", true);
+    pool.journal().takeOver(0).publishDriver(driver);
+    stand(pool, 2, Duration.ofMinutes(5));
+
+    try (Session session = newSession()) {
+      String seat = Paths.of(Paths.LEADERS, 0);
+      wire.silence(true);
+      await("the seat is empty", () -> session.stat(seat) == null);
+      wire.silence(false);
+      await("the seat is taken", () -> session.stat(seat) != null);
+    }
+    assertThat(events).containsExactly("1 won");
+    assertThat(pool.membership().driver(0)).contains(driver);
+  }
+
+  @Test
+  void aLeaderThatStaysAwayIsReplacedAfterTheGrace() {
+    Pool first = keepers.connect();
+    stand(first, 1);
+    await("1 leads", () -> events.contains("1 won"));
+    stand(pool, 2, Duration.ofSeconds(1));
+    first.close();
+    await("2 leads", () -> events.contains("2 won"));
+  }
+
   private Subscription stand(Pool client, int node) {
+    return stand(client, node, Duration.ZERO);
+  }
+
+  private Subscription stand(Pool client, int node, Duration grace) {
     return client
         .membership()
-        .elect(0, node, () -> events.add(node + " won"), () -> events.add(node + " lost"));
+        .elect(0, node, grace, () -> events.add(node + " won"), () -> events.add(node + " lost"));
   }
 }

@@ -138,9 +138,12 @@ class KeeperTest {
       throws IOException {
     Pool pool = keepers.connect();
     List<String> events = new CopyOnWriteArrayList<>();
-    pool.membership().elect(0, 1, () -> events.add("won"), () -> events.add("lost"));
+    pool.membership().elect(0, 1, Duration.ZERO, () -> events.add("won"), () -> events.add("lost"));
     await("it leads", () -> !events.isEmpty());
-    keepers.connect().membership().elect(0, 2, () -> events.add("rival won"), () -> {});
+    keepers
+        .connect()
+        .membership()
+        .elect(0, 2, Duration.ZERO, () -> events.add("rival won"), () -> {});
     List<String> appended = new CopyOnWriteArrayList<>();
     AtomicBoolean done = new AtomicBoolean();
     CompletableFuture<Void> load =
