@@ -101,6 +101,24 @@ allow it to unprivileged sockets.
 
 Pings, TCP's retransmissions and calls that get no answer are not metered.
 
+## Too many TCP flows
+
+At 28 Mbit/s and r=1, a job once sent [1.55x its computed load](fixed-costs.md#known-limits) with no fault at all. The link's queue holds about 50
+packets, and fifteen nodes each pulled from four others, so it overflowed however TCP backed off. Live nodes then fell silent for 4 s, and
+were treated as dead.
+
+Longer timeouts would slow the recovery from every real fault, so that was not tried. Instead the driver, which knows the link's rate, allows
+one flow for each 1.9 Mbit/s: what sixty flows have at 118 Mbit/s, where there was no trouble. It tells its nodes with each ping how many sources
+they may pull from, and it starts output copies in turn. Small messages are also retransmitted without backing off (`TCP_THIN_LINEAR_TIMEOUTS`).
+The two changes were not measured apart. Jobs 20 to 26 at 3M rows, r=1, 28 Mbit/s, side by side on a busy host:
+
+| | Repair pulls | Maps run | Shuffled / computed | The worst job's | Seconds |
+|---|---:|---:|---:|---:|---:|
+| Before | 651 | 1,184 | 1.05 | 1.21 | 147 |
+| After, twice | 0, 0 | 881, 881 | 1.02, 1.02 | 1.05, 1.05 | 142, 133 |
+
+The cost: with one source at a time, a silent one holds up a node's other pulls for 4 s. The simulation passed 3,000 seeds with that limit forced.
+
 ## Known limits
 
 - Nodes that are starved of processor time for long stretches do not fill the link: their delays look like a queue.

@@ -155,6 +155,9 @@ public final class NodeExchange implements CallHandler, FrameHandler, Closeable 
   private byte[] answer(Request request) throws IOException {
     if (request instanceof Request.Ping ping) {
       long before = latestEpoch.getAndAccumulate(ping.epoch(), Math::max);
+      if (ping.epoch() > 0) {
+        pulls.limitSources(ping.sources());
+      }
       return new WireWriter().bool(before >= ping.epoch()).toBytes();
     } else if (request instanceof Request.Adopt adopt) {
       Path file = folder.resolve(INCOMING).resolve(Long.toHexString(adopt.ticket()));

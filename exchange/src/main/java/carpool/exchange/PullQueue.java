@@ -10,6 +10,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -17,7 +18,8 @@ import java.util.function.Consumer;
 
 /**
  * Lets a node have only a few pulls under way, which bounds its memory and the TCP flows on the
- * link. One source never has them all, so a silent one holds up only its own.
+ * link. One source never has them all, so a silent one holds up only its own, except on a link so
+ * slow that it allows one source at a time.
  */
 final class PullQueue {
   private static final int MOST_AT_ONCE = 4;
@@ -34,10 +36,15 @@ final class PullQueue {
   private final Executor diskThreads;
   private final Map<Integer, Deque<Pull>> waitingBySource = new LinkedHashMap<>();
   private final List<Integer> busySources = new ArrayList<>();
+  private int mostSources = Request.Ping.MOST_SOURCES;
 
   PullQueue(Calls calls, Executor diskThreads) {
     this.calls = calls;
     this.diskThreads = diskThreads;
+  }
+
+  synchronized void limitSources(int most) {
+    mostSources = Math.max(1, most);
   }
 
   /** Completes once {@code store} has taken the answer. */
@@ -67,7 +74,8 @@ final class PullQueue {
     }
     for (Deque<Pull> waiting : waitingBySource.values()) {
       int source = waiting.element().source;
-      if (Collections.frequency(busySources, source) < MOST_FROM_ONE_SOURCE) {
+      int busy = Collections.frequency(busySources, source);
+      if (busy > 0 ? busy < MOST_FROM_ONE_SOURCE : Set.copyOf(busySources).size() < mostSources) {
         if (waiting.size() == 1) {
           waitingBySource.remove(source);
         }

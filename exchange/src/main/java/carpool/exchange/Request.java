@@ -18,7 +18,7 @@ public sealed interface Request {
     int kind = in.u8();
     Request request =
         switch (kind) {
-          case 0 -> new Ping(in.varint());
+          case 0 -> new Ping(in.varint(), in.u8());
           case 1 -> new Adopt(in.digest(), in.varint32(), in.int64());
           case 2 -> new Survey(in.digest(), in.varint32());
           case 3 ->
@@ -57,10 +57,17 @@ public sealed interface Request {
    * From the driver of this epoch. Answered with whether this daemon has heard from it before: a
    * restart can be quicker than the time between two pings.
    */
-  record Ping(long epoch) implements Request {
+  record Ping(long epoch, int sources) implements Request {
+    /** A node's own driver also says from how many {@code sources} it may pull at once. */
+    public static final int MOST_SOURCES = 4;
+
+    public Ping(long epoch) {
+      this(epoch, MOST_SOURCES);
+    }
+
     @Override
     public byte[] encode() {
-      return begin(0).varint(epoch).toBytes();
+      return begin(0).varint(epoch).u8(sources).toBytes();
     }
   }
 

@@ -9,11 +9,16 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.util.concurrent.DefaultThreadFactory;
 
 /** The I/O threads and buffers that all calls of a process share, so that a daemon stays small. */
 final class Sockets {
   private static final int IO_THREADS = 2;
+
+  /** On a lossy link, a lost ping is sent again every 200 ms at first, not ever more seldom. */
+  private static final ChannelOption<Integer> THIN_LINEAR_TIMEOUTS =
+      new IntegerUnixChannelOption("TCP_THIN_LINEAR_TIMEOUTS", 6, 16);
 
   /** Daemon threads that last as long as the process. */
   static final EventLoopGroup LOOPS =
@@ -31,6 +36,7 @@ final class Sockets {
     if (channel instanceof SocketChannel) {
       // A small message cannot overtake bytes that the kernel has taken, so let it take few.
       channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, (long) Message.SLICE_BYTES);
+      channel.config().setOption(THIN_LINEAR_TIMEOUTS, 1);
       // Only to free, in the end, the connections of hosts that vanished.
       channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
     }

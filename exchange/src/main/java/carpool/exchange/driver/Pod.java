@@ -56,6 +56,7 @@ public final class Pod {
   private final long epoch;
   private final Map<Integer, State> states = new ConcurrentSkipListMap<>();
   private final Meter control = new Meter();
+  private final Flows flows = new Flows();
   private Integer home;
   private boolean sharesAnExecutor;
   private BooleanSupplier idle = () -> false;
@@ -219,6 +220,15 @@ public final class Pod {
   /** While that is true, nodes that answer are pinged seldom: a pool may have hundreds. */
   public void setIdleWhen(BooleanSupplier idle) {
     this.idle = idle;
+  }
+
+  /** The link's rate, or the pod's share of it. */
+  public void setLink(double bytesPerSecond) {
+    flows.setLink(bytesPerSecond, members().size());
+  }
+
+  Flows flows() {
+    return flows;
   }
 
   boolean isIdle() {

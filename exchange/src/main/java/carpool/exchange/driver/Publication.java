@@ -170,7 +170,8 @@ public final class Publication implements Dispatch.Listener<Part> {
     int target = choice.get();
     Copy copy = new Copy(held.part, pod.outages(target));
     copiedBytesByNode.merge(target, held.part.bytes(), Long::sum);
-    pod.onLoop(copier.copy(target, held.part, held.holders))
+    pod.flows()
+        .copy(() -> pod.onLoop(copier.copy(target, held.part, held.holders)))
         .handle(
             (wireBytes, failure) -> {
               if (failure == null) {

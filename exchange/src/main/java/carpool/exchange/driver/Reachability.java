@@ -56,7 +56,7 @@ final class Reachability {
     }
     restedBeats = 0;
     pinging = true;
-    pod.call(node, new Request.Ping(epoch), meter)
+    pod.call(node, new Request.Ping(epoch, pod.flows().sourcesForANode()), meter)
         .thenApply(answer -> new WireReader(answer).bool())
         .whenComplete((knewUs, failure) -> pinged(failure == null, failure == null && knewUs));
   }

@@ -169,7 +169,10 @@ final class NightRunner(cluster: Cluster) {
   private def pricesFor(jobs: Seq[Submission], bytesToRead: Long): Future[Prices] = {
     val share = jobs.map(_.record.posting.linkBytesPerSecond).max
     val rate = if (share > 0) Future.successful(share) else cluster.link.bytesPerSecond(bytesToRead)
-    rate.map(new Prices(_, cluster.cores))
+    rate.map { bytesPerSecond =>
+      cluster.pod.setLink(bytesPerSecond)
+      new Prices(bytesPerSecond, cluster.cores)
+    }
   }
 
   /** Ends a job that can't run or need not, and returns any other. */
