@@ -114,10 +114,10 @@ The two changes were not measured apart. Jobs 20 to 26 at 3M rows, r=1, 28 Mbit/
 
 | | Repair pulls | Maps run | Shuffled / computed | The worst job's | Seconds |
 |---|---:|---:|---:|---:|---:|
-| Before | 651 | 1,184 | 1.05 | 1.21 | 147 |
+| Before, twice | 651, 703 | 1,184, 1,208 | 1.05, 1.09 | 1.21, 1.24 | 147, 142 |
 | After, twice | 0, 0 | 881, 881 | 1.02, 1.02 | 1.05, 1.05 | 142, 133 |
 
-The cost: with one source at a time, a silent one holds up a node's other pulls for 4 s. The simulation passed 3,000 seeds with that limit forced.
+So the 1.55x itself did not come again, but its signs did, and are gone. The cost: with one source at a time, a silent one holds up a node's other pulls for 4 s. The simulation passed 3,000 seeds with that limit forced.
 
 ## Known limits
 
