@@ -144,6 +144,7 @@ at a load average of 20 to 95. `ChaosTest` keeps its old seed, faults and worklo
 | Unmerged | 118374 | 3 pods of 2,2,0 | 0 | | 10 | | Ended by a mistake in the harness's night file |
 | Unmerged | 131407 | The same | 41 | 8 | 388 | **23** | With a program; `--on pod,leading_pod,leader,driver,worker --lasting 50` |
 | fb019fd | 140188 | The same | 50 | 12 | 593 | **8** | Also `--changes`, executors, and `--only kill,pause,partition,wiped_disk` |
+| 1e37711 | 134046 | 1,4,1 | 68 | 4 | 419 | **13** | With a program and `--changes`; every kind and role |
 
 Fifteen of these faults took a whole pod, eight of them the leading one, for at most 31 s. No SQL night failed meanwhile. 13 `get`s did, and said
 why: both copies were in that pod. That is within P2, but **a pod that is lost for good takes its outputs along**.
@@ -155,6 +156,9 @@ pod's cores, and those were one more between an `add` and its `drain`, or during
 By hand: one query gave three parts before an `add` and four after it, and each equalled its own reference. So P1 holds as it is defined, but the
 guarantees' sentence that no output changes was false, and has been corrected. The check stays as it is. A count that ignored the pod's size would
 cure this, and would keep a grown pod from using its cores.
+
+**Twelve of the 13 look the same**: the two jobs that are planned afresh had the right row counts, and the logs show runs with one to four parts more.
+The last is the harness's: an added node's backup is empty, so `old_disk` had nothing to put back and counts as a miss. That is not mended either.
 
 **Found by reading, not by a run:** a program's changes to tables were not fenced. One that woke from a pause could take a new lease and append
 what its successor had appended, unless it was killed first. Its catalog now checks the driver's epoch and the job's record (`Mandate`).
