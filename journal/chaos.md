@@ -154,8 +154,8 @@ why: both copies were in that pod. That is within P2, but **a pod that is lost f
 **The eight are real, and remain.** Outputs had the right number of rows, but seven parts where the reference had six. A job that is planned afresh counts its
 pod's cores, and those were one more between an `add` and its `drain`, or during a `replace`. The reference was that of an earlier run.
 By hand: one query gave three parts before an `add` and four after it, and each equalled its own reference. So P1 holds as it is defined, but the
-guarantees' sentence that no output changes was false, and has been corrected. The check stays as it is. A count that ignored the pod's size would
-cure this, and would keep a grown pod from using its cores.
+guarantees' sentence that no output changes was false. The check stays as it is. A count that ignored the pod's size would
+keep a grown pod from using its cores for ever. So each load now records that size, and jobs are partitioned by their tables' latest load.
 
 **Twelve of the 13 look the same**: the two jobs that are planned afresh had the right row counts, and the logs show runs with one to four parts more.
 The last is the harness's: an added node's backup is empty, so `old_disk` had nothing to put back and counts as a miss. That is not mended either.

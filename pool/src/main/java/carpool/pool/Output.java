@@ -28,7 +28,7 @@ public record Output(
     List<StoredFile> parts =
         files.stream().filter(file -> !file.name().equals(ApplicationSpec.PRINTED)).toList();
     parts.forEach(file -> id.putDigest(file.digest()));
-    var segment = new Segment(id.finish().hex(), List.of(), parts);
+    var segment = new Segment(id.finish().hex(), List.of(), parts, 0, List.of(), parts.size());
     return Optional.ofNullable(schemaJson).map(schema -> new Table(name, schema, List.of(segment)));
   }
 

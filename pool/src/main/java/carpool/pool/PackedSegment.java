@@ -26,7 +26,8 @@ record PackedSegment(
     List<StoredFile> chunks,
     List<int[][]> places,
     long loadedAtMillis,
-    List<PartitionFolder> folders) {
+    List<PartitionFolder> folders,
+    int cores) {
   static PackedSegment of(Segment segment) {
     Set<Integer> placed = new HashSet<>();
     List<int[][]> places = new ArrayList<>();
@@ -48,7 +49,8 @@ record PackedSegment(
         chunks,
         places,
         segment.loadedAtMillis(),
-        segment.folders());
+        segment.folders(),
+        segment.cores());
   }
 
   /** Jackson reports whatever this throws as malformed input. */
@@ -65,7 +67,7 @@ record PackedSegment(
       whole.add(chunks.get(chunk).withHolders(holders));
     }
     return new Segment(
-        id, layouts, whole, loadedAtMillis, Objects.requireNonNullElse(folders, List.of()));
+        id, layouts, whole, loadedAtMillis, Objects.requireNonNullElse(folders, List.of()), cores);
   }
 
   private static int[] places(StoredFile chunk, Map<Integer, Integer> placeOf) {

@@ -17,13 +17,16 @@ import java.util.stream.Stream;
  * @param chunks each with its holders in all pods, which are kept sorted
  * @param loadedAtMillis by the loader's clock; 0 if that is not known
  * @param folders that all its rows came from, in order; none if the source had no partition folders
+ * @param cores of a pod when it was loaded, or 0 if that is not known. Jobs are partitioned by it,
+ *     so that their files do not change with the pool.
  */
 public record Segment(
     String id,
     List<Layout> layouts,
     List<StoredFile> chunks,
     long loadedAtMillis,
-    List<PartitionFolder> folders) {
+    List<PartitionFolder> folders,
+    int cores) {
   public Segment {
     folders = List.copyOf(folders);
     layouts = List.copyOf(layouts);
@@ -34,7 +37,7 @@ public record Segment(
   }
 
   public Segment(String id, List<Layout> layouts, List<StoredFile> chunks) {
-    this(id, layouts, chunks, 0, List.of());
+    this(id, layouts, chunks, 0, List.of(), 0);
   }
 
   /** For one pod. */
@@ -57,11 +60,11 @@ public record Segment(
   }
 
   public Segment withChunks(List<StoredFile> newChunks) {
-    return new Segment(id, layouts, newChunks, loadedAtMillis, folders);
+    return new Segment(id, layouts, newChunks, loadedAtMillis, folders, cores);
   }
 
   public Segment withLayouts(List<Layout> newLayouts) {
-    return new Segment(id, newLayouts, chunks, loadedAtMillis, folders);
+    return new Segment(id, newLayouts, chunks, loadedAtMillis, folders, cores);
   }
 
   Stream<Long> fileStamps() {
@@ -78,7 +81,8 @@ public record Segment(
                     List.of(layout),
                     chunks.stream().map(c -> c.inPod(pool, pod)).toList(),
                     loadedAtMillis,
-                    folders))
+                    folders,
+                    cores))
         .filter(view -> view.chunks.stream().noneMatch(chunk -> chunk.holders().isEmpty()));
   }
 

@@ -56,7 +56,7 @@ class CatalogTest extends OneKeeper {
   private static Segment fromFiles(String id, Long... stamps) {
     Segment plain = segment(id, 1);
     var folder = new PartitionFolder("day=1", 1, List.of(stamps));
-    return new Segment(id, plain.layouts(), plain.chunks(), 0, List.of(folder));
+    return new Segment(id, plain.layouts(), plain.chunks(), 0, List.of(folder), 34);
   }
 
   @Test

@@ -5,7 +5,6 @@ import scala.jdk.CollectionConverters._
 import scala.jdk.FutureConverters._
 import scala.util.Try
 
-import carpool.planner.Limits
 import carpool.pool.{Decisions, Job, JobRecord, Night, Output, Table}
 import carpool.spark.plan.{JobPlan, Snapshot}
 
@@ -29,25 +28,24 @@ private final class JobPlanner(cluster: Cluster) {
 
   /** Blocks. Nobody knows which tables an application will read, so it is sized for any. */
   def decideForApplication(night: Night, record: JobRecord): Decisions = {
-    val largest = cluster.pool.catalog.tables.asScala.map(new Snapshot(_).bulk).maxOption
-    decide(night, record, java.util.Map.of(), largest)
+    val all = cluster.pool.catalog.tables.asScala.toSeq.map(new Snapshot(_))
+    decide(night, record, java.util.Map.of(), all)
   }
 
   private def decide(night: Night, record: JobRecord, tables: Seq[Snapshot]): Decisions =
-    decide(night, record, JobPlan.segmentsOf(tables), tables.map(_.bulk).maxOption)
+    decide(night, record, JobPlan.segmentsOf(tables), tables)
 
   /** Earlier decisions stand while the tables do, so that a second attempt has the same stages. */
   private def decide(
       night: Night,
       record: JobRecord,
       segments: java.util.Map[String, java.util.List[String]],
-      largestBytes: Option[Long]
+      tables: Seq[Snapshot]
   ): Decisions = {
     val earlier = Option(record.decisions).filter(_.tableSegments == segments)
-    val largest = largestBytes.getOrElse(0L)
     val salt = earlier.map(_.salt).filter(salt => !night.again || salt.startsWith(night.id))
     new Decisions(
-      earlier.fold(Limits.partitions(largest, cluster.cores).toInt)(_.partitions),
+      earlier.fold(Snapshot.partitionsFor(tables, cluster.cores))(_.partitions),
       salt.getOrElse(if (night.again) night.id else ""),
       segments
     )

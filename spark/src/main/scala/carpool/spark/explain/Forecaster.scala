@@ -4,7 +4,7 @@ import scala.jdk.CollectionConverters._
 import scala.util.control.NonFatal
 
 import carpool.node.MulticastCheck
-import carpool.planner.{Limits, Prices}
+import carpool.planner.Prices
 import carpool.pool.{Decisions, Forecast, Job, Pool, UserError}
 import carpool.spark.{Failures, OneProcess}
 import carpool.spark.driver.CodingRules
@@ -42,10 +42,8 @@ private final class Forecaster(pool: Pool, process: OneProcess, forced: Int) {
       new Forecast(job.name, null, plan.stages.lineage.init.map(forecast).asJava)
     } catch { case NonFatal(e) => new Forecast(job.name, Failures.explain(e), java.util.List.of()) }
 
-  private def decide(tables: Seq[Snapshot]) = {
-    val partitions = Limits.partitions(tables.map(_.bulk).maxOption.getOrElse(0L), cores)
-    new Decisions(partitions.toInt, "", JobPlan.segmentsOf(tables))
-  }
+  private def decide(tables: Seq[Snapshot]) =
+    new Decisions(Snapshot.partitionsFor(tables, cores), "", JobPlan.segmentsOf(tables))
 
   private def forecast(stage: Stage): Forecast.Shuffle = {
     val estimate = estimator.of(stage)

@@ -54,7 +54,8 @@ final class TableLoad(
         (layouts ++ later).asJava,
         chunks.asJava,
         System.currentTimeMillis(),
-        survey.folders.asJava
+        survey.folders.asJava,
+        pool.spec.nodes.asScala.groupMapReduce(_.pod)(_.cores)(_ + _).values.max
       )
       if (request.append) catalog.append(request.table, schemaJson, segment, lease)
       else catalog.commit(new Table(request.table, schemaJson, List(segment).asJava), lease)

@@ -63,6 +63,17 @@ final class Snapshot(val table: Table, val places: BitSet) {
   override def toString: String = table.name
 }
 
+object Snapshot {
+
+  /** How many partitions a job on these tables gets. The pod's size counts only if they name none. */
+  def partitionsFor(tables: Seq[Snapshot], podCores: Int): Int = {
+    val cores = tables.flatMap(_.table.segments.asScala.lastOption).map(_.cores).filter(_ > 0)
+    carpool.planner.Limits
+      .partitions(tables.map(_.bulk).maxOption.getOrElse(0L), cores.maxOption.getOrElse(podCores))
+      .toInt
+  }
+}
+
 /** What a table's name in a query stands for. */
 final case class StoredTable(snapshot: Snapshot, output: Seq[Attribute])
     extends LeafNode

@@ -67,6 +67,6 @@ class PruneFoldersTest {
     val listed = folders.map { case (path, rows) =>
       new PartitionFolder(path, rows, java.util.List.of())
     }
-    new Segment(id, List(layout).asJava, chunks.asJava, 0, listed.asJava)
+    new Segment(id, List(layout).asJava, chunks.asJava, 0, listed.asJava, 0)
   }
 }
