@@ -18,6 +18,10 @@ final class KeeperHosts implements HostProvider {
   private static final String CERTIFIED_NAME = "carpool";
 
   private final Supplier<String> connectString;
+
+  /** Or all of a lost keeper's clients would move to the same one. */
+  private final int direction = new Random().nextBoolean() ? 1 : -1;
+
   private int turn = new Random().nextInt(Short.MAX_VALUE);
 
   KeeperHosts(Supplier<String> connectString) {
@@ -33,7 +37,7 @@ final class KeeperHosts implements HostProvider {
   @Override
   public synchronized InetSocketAddress next(long spinDelayMillis) {
     List<InetSocketAddress> keepers = keepers();
-    InetSocketAddress keeper = keepers.get(Math.floorMod(turn++, keepers.size()));
+    InetSocketAddress keeper = keepers.get(Math.floorMod(direction * turn++, keepers.size()));
     try {
       byte[] address = InetAddress.getByName(keeper.getHostString()).getAddress();
       return new InetSocketAddress(

@@ -86,7 +86,8 @@ record NetworkFindings(Answers<NodeSpec, Machine> machines, Consumer<Finding> fi
   }
 
   private Finding multicast(List<Hop> hops, Map<Hop, FramePath> paths, boolean isAllowed) {
-    String cost = "Frames go by unicast, so coding saves nothing and `auto` runs jobs uncoded.";
+    String cost =
+        "Frames between machines go by unicast, so coding saves nothing there and `auto` runs jobs uncoded.";
     if (!isAllowed) {
       return Finding.warning("multicast", "it is turned off for this pool", List.of(), cost);
     }
