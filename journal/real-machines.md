@@ -55,8 +55,46 @@ No other job failed, all 420 fetched outputs were byte-identical to the referenc
 than two hosts. Forced r=3 by unicast shuffled 69 MB against 92 MB uncoded; its computed load, which assumes
 multicast, was 26 MB.
 
+## Six hundred nodes on forty machines
+
+[BENCHMARKS.md](../BENCHMARKS.md#six-hundred-nodes-on-real-machines) has the figures. This network had no multicast either. Pods across
+machines would have sent every frame by unicast, so each machine got one whole pod (`keep_hosts_together`, with 15 nodes on one address, their
+ports 20 apart), and losing a machine loses a pod. A client recorded each change of the journal, with the hosts of every output's files.
+
+**Two faults were found by reading, before any run.** The probe for multicast asked any machine of the pool, so a pod on one machine would have sent
+by unicast to itself; a node now asks only its own pod. And every executor on the driver's *address* gave up heap for the driver.
+
+**A load crossed between machines once for each copy.** Without multicast the holders pass a chunk on, and they chose sources at random. Now one holder on
+each host comes first, and the others copy from it. At 60 nodes the pods' machines sent 7 MB instead of 331. At 600, 52 GB of copies
+took 12 GB. `load` still prints the former as "on the link".
+
+**Losing a keeper's machine restarted most of the pool's drivers.** It had 616 of the 644 connections. A client takes 4 of its session's 6 s to
+notice a silent server, and then they all needed a TLS handshake at once. Some 520 daemons' sessions expired, the members fell to 326, and whichever
+node of a pod was back first took its leader's empty seat. In all 29 more drivers were started, with their executors, and for a moment only 11 pods had one.
+Every output was right, but the night took 81 s instead of 27.
+
+| Option | |
+|---|---|
+| Longer sessions in a large pool | The last node was back some 9 s after the silence was noticed, so they would need 27 s, and every lost node would be noticed that late. |
+| A rival first calls the old leader | One that answers may still be cut off from ZooKeeper, so this needs a time limit as well. |
+| **Rivals leave an expired seat empty for 20 ms for each node of the other pods** | Chosen: 11.7 s at 600 nodes, and nothing in a pool of one pod. A pod whose leader really died waits that much longer. |
+
+In the next two losses no driver restarted. **That is weak evidence for the grace.** In one, ZooKeeper's leader was lost: 359 daemons gave up their sessions, but the
+election let them replace most before they were missed. In the other only 7 expired, perhaps because the keeper that took them was no longer cold.
+`CandidacyTest` shows the grace itself.
+
+In the last of those, all 502 clients moved to the same keeper, since all tried the keepers in the same cycle. Half now go round the other way: at 150 nodes, the
+two that were left gained 31 and 19.
+
+One machine was also replaced by an empty one. Its 15 nodes fetched their 1.2 GB and took jobs 25 s after `up`. And at 150 nodes a night with `auto`
+and sharing took 30.2 s, and sent 198 MB for 561 MB uncoded.
+
 ## Still open
 
+- When 600 nodes start together, nearly all their sessions land on one keeper: 616 and 565, in two starts. We suspect that they queue at the slowest while the
+  others refuse them quickly. Nothing moves them later.
+- Pods that span machines have not been run at this size. Nor has a link that forty machines share.
+- The driver ran on a large node in only 14 of 40 pods, probably because a node's wait for better candidates counts from its own joining.
 - Multicast between real machines is untried, and so is a probe that finds it working anywhere but on loopback.
 - When no executor can start, `up` still calls the pool ready. Jobs fail only after minutes, a few at a time, and their message
   blames nodes that are up ("no node that can read row-0 ... is up").
