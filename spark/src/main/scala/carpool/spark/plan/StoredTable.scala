@@ -65,12 +65,15 @@ final class Snapshot(val table: Table, val places: BitSet) {
 
 object Snapshot {
 
-  /** How many partitions a job on these tables gets. The pod's size counts only if they name none. */
+  /**
+   * How many partitions a job on these tables gets. Only the largest counts: an application is
+   * sized for all the pool's tables, and a load of a lesser one must not change its files. The
+   * pod's present size counts only if that table records none.
+   */
   def partitionsFor(tables: Seq[Snapshot], podCores: Int): Int = {
-    val cores = tables.flatMap(_.table.segments.asScala.lastOption).map(_.cores).filter(_ > 0)
-    carpool.planner.Limits
-      .partitions(tables.map(_.bulk).maxOption.getOrElse(0L), cores.maxOption.getOrElse(podCores))
-      .toInt
+    val sizes = tables.map(t => (t.bulk, t.table.segments.asScala.lastOption.fold(0)(_.cores)))
+    val (bulk, cores) = sizes.maxOption.getOrElse((0L, 0))
+    carpool.planner.Limits.partitions(bulk, if (cores > 0) cores else podCores).toInt
   }
 }
 
