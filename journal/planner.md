@@ -29,9 +29,9 @@ The sizes in [benchmarks/sizes](../benchmarks/sizes) come from further runs, unc
 
 | Line | Commit | Run | Use | Link MB | Predicted | Error | Seconds | Predicted | Error |
 |---:|---|---|---|---:|---:|---:|---:|---:|---:|
-| 6 | 2549aed | night, 30M rows, 2,10,3, 202 Mbit/s, r=auto | FITTED | 1715 | 1736 | +1% | 121 | 124 | +2% |
-| 7 | 2549aed | night, 30M rows, 2,10,3, 202 Mbit/s, r=auto | FITTED | 1715 | 1736 | +1% | 123 | 124 | +0% |
-| 8 | 2549aed | night, 30M rows, 2,10,3, 202 Mbit/s, r=auto | FITTED | 1715 | 1736 | +1% | 119 | 124 | +4% |
+| 6 | 2549aed | night, 30M rows, 2,10,3, 202 Mbit/s, r=auto | FITTED | 1715 | 1741 | +2% | 121 | 123 | +2% |
+| 7 | 2549aed | night, 30M rows, 2,10,3, 202 Mbit/s, r=auto | FITTED | 1715 | 1741 | +2% | 123 | 123 | +0% |
+| 8 | 2549aed | night, 30M rows, 2,10,3, 202 Mbit/s, r=auto | FITTED | 1715 | 1741 | +2% | 119 | 123 | +4% |
 | 9 | 2549aed | night, 30M rows, 2,10,3, unlimited, r=auto | FITTED | 4606 | 5952 | +29% | 79 | 78 | -2% |
 | 12 | a4cde13 | terasort, 10M rows, 0,16,0, 100 Mbit/s, r=1 | held out | 1909 | 1904 | -0% | 168 | 155 | -8% |
 | 13 | a4cde13 | terasort, 10M rows, 0,16,0, 100 Mbit/s, r=2 | held out | 897 | 891 | -1% | 85 | 74 | -13% |
@@ -40,10 +40,35 @@ The sizes in [benchmarks/sizes](../benchmarks/sizes) come from further runs, unc
 | 16 | a4cde13 | terasort, 10M rows, 0,16,0, 100 Mbit/s, r=auto | held out | 523 | 511 | -2% | 59 | 45 | -24% |
 | 17 | 61a88c7 | night, 10M rows, 2,10,3, 100 Mbit/s, r=4 | FITTED | 631 | 631 | +0% | 76 | 72 | -5% |
 | 23 | 61a88c7 | night, 5M rows, 2,10,3, unlimited, r=auto | FITTED | 1109 | 1089 | -2% | 34 | 33 | -0% |
+| 49 | 8eb4d25 | night, 10M rows, 2,10,3, 290 Mbit/s, r=1 | held out | 1982 | 1915 | -3% | 72 | 63 | -12% |
+| 50 | 8eb4d25 | night, 10M rows, 2,10,3, 340 Mbit/s, r=1 | held out | 1979 | 1915 | -3% | 65 | 58 | -10% |
+| 51 | 8eb4d25 | night, 10M rows, 2,10,3, 340 Mbit/s, r=auto | held out | 696 | 717 | +3% | 55 | 53 | -4% |
+| 52 | 8eb4d25 | night, 10M rows, 2,10,3, 340 Mbit/s, r=2 | held out | 1082 | 1009 | -7% | 53 | 53 | +0% |
+| 53 | 8eb4d25 | night, 10M rows, 2,10,3, 340 Mbit/s, r=4 | held out | 619 | 631 | +2% | 57 | 60 | +6% |
+| 55 | 8eb4d25 | night, 10M rows, 2,10,3, 1360 Mbit/s, r=auto | held out | 1478 | 1979 | +34% | 46 | 43 | -5% |
+| 56 | f275fc8 | night, 10M rows, 2,10,3, 1360 Mbit/s, r=auto | held out | 1451 | 1979 | +36% | 50 | 43 | -13% |
+| 57 | f275fc8 | night, 10M rows, 2,10,3, 118 Mbit/s, r=1 | held out | 1941 | 1915 | -1% | 140 | 133 | -5% |
+| 58 | f275fc8 | night, 10M rows, 2,10,3, 118 Mbit/s, r=auto | held out | 636 | 654 | +3% | 70 | 64 | -8% |
+| 59 | f275fc8 | night, 10M rows, 2,10,3, 1360 Mbit/s, r=1 | held out | 2042 | 1979 | -3% | 42 | 43 | +4% |
+| 60 | f275fc8 | night, 10M rows, 2,10,3, 118 Mbit/s, r=4 | held out | 614 | 631 | +3% | 64 | 68 | +6% |
+| 61 | f275fc8 | night, 10M rows, 2,10,3, 472 Mbit/s, r=1 | held out | 1958 | 1940 | -1% | 52 | 50 | -3% |
+| 62 | f275fc8 | night, 10M rows, 2,10,3, 472 Mbit/s, r=auto | held out | 698 | 739 | +6% | 50 | 52 | +4% |
+| 63 | f275fc8 | night, 10M rows, 2,10,3, 472 Mbit/s, r=2 | held out | 1075 | 1067 | -1% | 48 | 50 | +4% |
+| 64 | f275fc8 | night, 10M rows, 2,10,3, 30 Mbit/s, r=4 | held out | 615 | 631 | +3% | 174 | 172 | -1% |
+| 65 | 3dd5a4f | night, 10M rows, 2,10,3, 1360 Mbit/s, r=auto | held out | 2035 | 1979 | -3% | 52 | 43 | -17% |
+| 66 | 3dd5a4f | night, 10M rows, 2,10,3, 118 Mbit/s, r=auto | held out | 637 | 654 | +3% | 72 | 64 | -11% |
+| 67 | 3dd5a4f | night, 10M rows, 2,10,3, 472 Mbit/s, r=auto | held out | 837 | 739 | -12% | 53 | 52 | -2% |
+| 70 | 5cc61b0 | night-no-share, 3M rows, 80,400,120, 400 Mbit/s, r=4 | held out | 380 | 400 | +5% | 60 | 48 | -20% |
+| 72 | 5cc61b0 | night-no-share, 3M rows, 80,400,120, 400 Mbit/s, r=4 | held out | 379 | 400 | +6% | 58 | 48 | -17% |
+| 74 | 5cc61b0 | night-no-share, 3M rows, 80,400,120, 400 Mbit/s, r=4 | held out | 380 | 400 | +5% | 57 | 48 | -16% |
 
-The five held-out runs have another workload and another pod than any that was fitted. All are within 10% and 25%, **two of them barely**.
-They are one experiment, and two of them ran alike, since `auto` chose r=4.
+**Of the 26 held-out runs, 23 are within 10% and 25%**, two of them barely. They are three experiments, with some repeats: TeraSort, on another pod than any
+that was fitted; the night at other rates and values of r; and 40 pods on one host. Six later runs of the headline night repeat a fitted one, and are not
+counted: they are within 3% and 5%.
 
+- **Lines 55, 56 and 67 miss, all in the bytes of `auto`.** The first two ran with earlier [prices](choosing-r.md), which coded at 1,360 Mbit/s; the planner
+  uses today's, as line 65 did. Line 67 has no such excuse: the driver coded less than the planner expected.
+- **Six hundred nodes are predicted 9 to 12 s short**, much like the TeraSorts.
 - **Every TeraSort is predicted 11 to 15 s short.** We suspect a first job's planning, compiling and sampling, which nothing overlaps.
   The model has no such term, and we did not add one after seeing it.
 - **One change came after seeing that table.** The first fit put `wire_factor` at 1.00, which no link allows and which would have flattered
@@ -53,7 +78,7 @@ They are one experiment, and two of them ran alike, since `auto` chose r=4.
 - **The 5M-row nights whose link was changed under the pool** misled the driver, and are not counted. Of the 15 with a link rate, 10 were
   within 7% in bytes; the others were predicted 10, 11, 12, 20 and 42% low.
 - **Two pods** (2,8,2 with `--pods 2`, 10M rows, 100 Mbit/s, r=4, after the fit): 248 MB predicted and 238 MB sent. That host was overloaded,
-  so its 63 s against a predicted 80 says little, and the run is not in the file. No run of many pods, or of over 16 nodes, has been compared.
+  so its 63 s against a predicted 80 says little, and the run is not in the file. No run on several machines has been compared.
 
 ## Wrong guesses
 
