@@ -151,7 +151,7 @@ why: both copies were in that pod. That is within P2, but **a pod that is lost f
 
 **The 23 violations were the tester's doing.** The Python installation was deleted during the run, and from then on the program failed and said so.
 
-**The eight are real, and remain.** Outputs had the right number of rows, but seven parts where the reference had six. A job that is planned afresh counts its
+**The eight were real.** Outputs had the right number of rows, but seven parts where the reference had six. A job that is planned afresh counts its
 pod's cores, and those were one more between an `add` and its `drain`, or during a `replace`. The reference was that of an earlier run.
 By hand: one query gave three parts before an `add` and four after it, and each equalled its own reference. So P1 holds as it is defined, but the
 guarantees' sentence that no output changes was false. The check stays as it is. A count that ignored the pod's size would
@@ -165,6 +165,34 @@ what its successor had appended, unless it was killed first. Its catalog now che
 
 Not shown: a keeper that moves, crews, jars and Spark Connect under faults; the 90 s after which a pod without a driver loses its jobs.
 
+### The check, repeated after the last fixes
+
+Each ran once, two at a time, at a load average of 10 to 60. All but the last reached their `--minutes` (11 to 13) before their `--faults`.
+
+| Build | Seed | Pool | Faults | Lasting | Commands | Violations | |
+|---|---|---|---|---|---|---|---|
+| 2ae1ed3 | 201940 | 1,4,1 | 102 | 11 | 716 | 0 | The default workload; every kind and role |
+| 2ae1ed3 | 140188 | 3 pods of 2,2,0 | 41 | 18 | 966 | **22** | As above; 38 changes of nodes |
+| ef61e35 | 140188 | The same | 25 | 9 | 802 | **1** | The same, after the fix below; 18 changes |
+| ef61e35 | 330814 | The same | 70 | 4 | 581 | **1** | With a program; every kind and role |
+
+**The 22 were the program's, and are mended.** The SQL job now wrote six parts all 60 times, but the program one or two more in 23 of 25 runs.
+It is sized for all the pool's tables, and took the greatest size that any recorded: so a small load during a `replace`, even its own append,
+changed its files. Now only the largest table counts, and all 19 of the program's fetched outputs equalled the reference.
+
+**Open: a job whose shipped file is in a paused pod is slow to give up.** A streaming job moved out of that pod, where both copies of its
+file were. Each task failed after 9 s and was tried again, so it spent 224 s in the next pod, and then began the same in the third. When
+the pause was lifted after 300 s it had not failed, and then it finished correctly. A `replace` waited behind it; other jobs and loads went on.
+A copy of each shipped file in a second pod would cure it.
+
+**Open: a program fails if its driver's disk is full as it starts.** Spark could not write to its scratch folder, and the script ended with
+status 1. That counts as the script's own fault, so it was not run again elsewhere. It said why, and the next run succeeded.
+
+The excuses are wider than the promises, so each excused failure was read. With a pod away, the checker would let a `load`, or SQL on a table
+that another pod has, fail; and it lets a change fail without any fault. Neither happened: 33 `get`s found no copy, and two changes failed,
+all while a pod was away. Those excuses should be narrowed. The checker also compares only the last edition of the appended table's job
+with a reference (the others by their rows), judges P5 and P6 only for SQL, and watches a `cancel` only if it found its job unfinished.
+
 ### Were the older fault tests loosened?
 
 Every edit since 8eb4d25 was read. `tools/planted-bugs` still catches all eleven.
@@ -177,3 +205,6 @@ Every edit since 8eb4d25 was read. `tools/planted-bugs` still catches all eleven
 | `DurabilityTest` | As strict. A node that returns keeps its chunk, so the stand-in's copy and the old output must go instead |
 | The simulation's `Promises` and `Driver` | Stricter: P6 covers twins too |
 | `CollectorTest`, `RestartTest`, `RepairTest`, `UdpFramesTest`, `ExchangeFuzzTest` | New signatures, a moved helper, or more cases |
+
+A second reader checked the result. `StrangerTest` allows exactly one such port on a keeper and none elsewhere, but its three nodes are all
+keepers, so "none elsewhere" is not tried. `ChaosTest` deals the same faults from the same seed, to the same four clients, with no new excuse in reach.
