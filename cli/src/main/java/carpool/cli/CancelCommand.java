@@ -17,7 +17,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "cancel",
     description = {
-      "Stop unfinished jobs. They fail, and so do the jobs that need them.",
+      "Stop unfinished jobs. The jobs that need their output fail.",
       "A job that has already ended is left as it is."
     },
     footerHeading = "%nExamples:%n",

@@ -50,10 +50,7 @@ final class Submitting {
         System.out.println(night.id());
         return ExitCode.OK;
       }
-      int failures = new NightWatch(local, pool, night, progress).await();
-      if (failures > 0) {
-        throw new UserError("%d of %d jobs failed.".formatted(failures, night.jobs().size()));
-      }
+      new NightWatch(local, pool, night, progress).await();
       if (night.jobs().size() == 1) {
         Printed.show(pool, night.jobs().get(0));
       }

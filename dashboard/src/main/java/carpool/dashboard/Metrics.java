@@ -3,7 +3,6 @@ package carpool.dashboard;
 import carpool.dashboard.Snapshot.Health;
 import carpool.pool.JobRecord;
 import java.util.List;
-import java.util.Locale;
 import java.util.StringJoiner;
 import java.util.function.Function;
 
@@ -44,7 +43,7 @@ final class Metrics {
   private void jobs(List<Snapshot.Job> jobs) {
     gauge("night_jobs", "The last night's jobs in each state.");
     for (JobRecord.State each : JobRecord.State.values()) {
-      String state = each.name().toLowerCase(Locale.ROOT);
+      String state = each.word();
       sample(jobs.stream().filter(job -> job.state().equals(state)).count(), "state", state);
     }
     // Prometheus keeps the label `job` for itself.

@@ -6,7 +6,6 @@ import carpool.pool.JobRecord;
 import carpool.pool.Night;
 import carpool.pool.Pool;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -54,7 +53,7 @@ record Records(
     Figures figures = job.figures();
     return new Snapshot.Job(
         name,
-        job.state().name().toLowerCase(Locale.ROOT),
+        job.state().word(),
         job.posting().hasPod() ? job.posting().pod() : null,
         job.startedAtMillis() == 0 ? null : job.startedAtMillis(),
         finished ? night.submittedAtMillis() + Math.round(job.seconds() * 1000) : null,

@@ -1,22 +1,21 @@
 // The top of the page: will the night make its window, and if not, what is wrong?
 
 const MOST_PROBLEMS_LISTED = 6;
+const OUTLOOKS = {
+  ON_TIME: ["good", "On time"],
+  AT_RISK: ["warn", "Cutting it close"],
+  LATE: ["bad", "Running late"],
+  UNKNOWN: ["calm", "Running"],
+};
+const ENDINGS = { ON_TIME: ["good", "Finished in time"], LATE: ["bad", "Finished late"], UNKNOWN: ["good", "Finished"] };
 
 /** The tone and the headline. */
-function verdict(night, failed) {
-  const failures = `${failed} ${failed === 1 ? "job" : "jobs"} failed`;
-  if (night.finished) {
-    const ending = { ON_TIME: "Finished in time", LATE: "Finished late", UNKNOWN: "Finished" }[night.verdict];
-    if (failed) return ["bad", `${ending}; ${failures}`];
-    return [night.verdict === "LATE" ? "bad" : "good", ending];
-  }
-  const [tone, words] = {
-    ON_TIME: ["good", "On time"],
-    AT_RISK: ["warn", "Cutting it close"],
-    LATE: ["bad", "Running late"],
-    UNKNOWN: ["calm", "Running"],
-  }[night.verdict];
-  return failed ? [tone === "bad" ? tone : "warn", `${words}; ${failures}`] : [tone, words];
+function verdict(night, jobs) {
+  const [tone, words] = (night.finished ? ENDINGS : OUTLOOKS)[night.verdict];
+  const short = tally(jobs, "state", ["failed", "cancelled"]);
+  if (!short) return [tone, words];
+  const isBad = tone === "bad" || (night.finished && jobs.some((job) => job.state === "failed"));
+  return [isBad ? "bad" : "warn", `${words}; ${short}`];
 }
 
 function forecast(night) {
@@ -32,7 +31,7 @@ function hero({ night, jobs, taken_millis: now }) {
   if (!night) {
     return h("div.hero.calm", h("h1", "No night yet"), h("p", "Submit one with ", h("code", "carpool run"), "."));
   }
-  const [tone, headline] = verdict(night, jobs.filter((job) => job.state === "failed").length);
+  const [tone, headline] = verdict(night, jobs);
   const elapsed = duration((night.finished ? night.finish_millis : now) - night.submitted_millis);
   return h(
     `div.hero.${tone}`,
@@ -57,7 +56,7 @@ function tiles({ night, jobs, link, nodes, pods }) {
   const steps = isRunning ? link.steps.slice(-3) : link.steps;
   return [
     tile("Jobs complete", `${jobs.filter((job) => job.state === "complete").length} of ${jobs.length}`,
-      tally(jobs, "state", ["failed", "running", "queued"]) || "none waiting"),
+      tally(jobs, "state", ["failed", "cancelled", "running", "queued"]) || "none waiting"),
     tile("Coding gain", gain(uncoded, measured) || "–",
       measured ? `${bytes(measured)} for ${bytes(uncoded)} uncoded` : "counted as jobs end"),
     tile(isRunning ? "Link now" : "Link, on average", rate(sum(steps, stepBytes) * bitsPerStepByte(link) / (steps.length || 1)),

@@ -89,6 +89,7 @@ function jobBars(job, night, now, axis) {
     h("i.waiting", { style: between(axis, night.submitted_millis, start) }),
     (job.started_millis || job.ended_millis) && h("i.bar", { style: between(axis, start, end) }),
     job.state === "running" && h("small.done", { style: `left:${percent(axis.part(end))}` }, `${Math.floor(100 * job.progress)}%`),
+    ["failed", "cancelled"].includes(job.state) && h("small.done", { style: `left:${percent(axis.part(end))}` }, job.state),
   ];
 }
 

@@ -26,7 +26,10 @@ class BrowserTest {
     String shown = show(file.toUri().toString(), "saved");
 
     assertThat(shown)
-        .contains("<h1>On time; 1 job failed</h1>", "599 of 600", "<b>mid99</b> in pod 19 is down")
+        .contains(
+            "<h1>On time; 1 failed, 1 cancelled</h1>",
+            "599 of 600",
+            "<b>mid99</b> in pod 19 is down")
         .contains("failed: &lt;/script&gt;&lt;img")
         .doesNotContain("NaN", "undefined", "null", "href=");
     assertThat(count(shown, "class=\"node ")).isEqualTo(600);

@@ -24,6 +24,7 @@ class MetricsTest {
             "carpool_night_late 0",
             "carpool_night_deadline_timestamp_seconds 1800014400",
             "carpool_night_jobs{state=\"failed\"} 1",
+            "carpool_night_jobs{state=\"cancelled\"} 1",
             "carpool_node_up{node=\"mid99\",pod=\"19\",class=\"mid\"} 0",
             "carpool_node_lagging{node=\"small13\",pod=\"13\",class=\"small\"} 1")
         .doesNotHaveDuplicates();

@@ -23,7 +23,10 @@ final class Samples {
     return new Snapshot.Job("job", "", 0, startedMillis, endedMillis, 0, progress, "", 0, 0, 0, 0);
   }
 
-  /** 600 nodes in 40 pods, two hours into 40 jobs. A node is down, two lag, and a job failed. */
+  /**
+   * 600 nodes in 40 pods, two hours into 40 jobs. A node is down, two lag, a job failed and one was
+   * cancelled.
+   */
   static Snapshot larkspur() {
     Random random = new Random(1);
     long now = START + 120 * MINUTE;
@@ -50,7 +53,11 @@ final class Samples {
     long end = start + (20 + random.nextInt(50)) * MINUTE;
     boolean hasEnded = end <= now;
     String state =
-        index == 7 ? "failed" : hasEnded ? "complete" : start > now ? "queued" : "running";
+        index == 7
+            ? "failed"
+            : index == 11
+                ? "cancelled"
+                : hasEnded ? "complete" : start > now ? "queued" : "running";
     long uncoded = hasEnded ? random.nextLong(2_000_000_000_000L) : 0;
     return new Snapshot.Job(
         "job_" + index,

@@ -57,7 +57,7 @@ public final class Attempt {
           JobRecord current = entry.record();
           if (current == null
               || !current.job().equals(expected)
-              || Journal.wasCancelled(current)
+              || current.state() == JobRecord.State.CANCELLED
               || !mayWrite(current.posting())) {
             return false;
           }

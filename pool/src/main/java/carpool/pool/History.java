@@ -102,7 +102,7 @@ public final class History {
     JobRecord brief = record.withJob(record.job().abridged()).withDecisions(null).withOutput(null);
     return switch (record.state()) {
       case COMPLETE -> brief.withOutput(summary(record.output()));
-      case FAILED -> brief;
+      case FAILED, CANCELLED -> brief;
       case QUEUED, RUNNING -> brief.withProgress("").withNotes(List.of(TAKEN_OVER));
     };
   }

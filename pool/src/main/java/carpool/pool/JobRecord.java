@@ -1,6 +1,7 @@
 package carpool.pool;
 
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.function.Consumer;
 
@@ -8,7 +9,7 @@ import java.util.function.Consumer;
  * The latest submission under a job's name, and what became of it.
  *
  * @param night the id of the night that last submitted it
- * @param error null unless it failed
+ * @param error null unless it failed or was cancelled
  * @param decisions null until first decided. A new submission keeps the earlier ones.
  * @param output null until first committed. A new submission keeps the earlier one, so it is this
  *     job's result only when the state is {@link State#COMPLETE}.
@@ -34,10 +35,21 @@ public record JobRecord(
     QUEUED,
     RUNNING,
     COMPLETE,
-    FAILED;
+    FAILED,
+    CANCELLED;
 
     public boolean finished() {
-      return this == COMPLETE || this == FAILED;
+      return this == COMPLETE || endedShort();
+    }
+
+    /** Finished, but without an output. */
+    public boolean endedShort() {
+      return this == FAILED || this == CANCELLED;
+    }
+
+    /** As people and scripts see it. */
+    public String word() {
+      return name().toLowerCase(Locale.ROOT);
     }
   }
 
@@ -79,6 +91,7 @@ public record JobRecord(
       case COMPLETE -> output;
       case FAILED ->
           throw new UserError(job.name() + " has no output, because it failed: " + error);
+      case CANCELLED -> throw new UserError(job.name() + " has no output, because " + error + ".");
       case QUEUED, RUNNING ->
           throw new UserError(job.name() + " has not finished. `carpool run` waits for it.");
     };

@@ -14,9 +14,6 @@ import java.util.stream.Collectors;
 
 /** The nights that were submitted and what became of their jobs. Thread-safe. */
 public final class Journal {
-  /** The error of a job that was cancelled. */
-  public static final String CANCELLED = "it was cancelled";
-
   private final Session session;
   private final Documents documents;
   private final Watches watches;
@@ -101,25 +98,27 @@ public final class Journal {
   }
 
   /**
-   * Fails those of the jobs that are unfinished, at once and whether or not a driver runs. Nothing
-   * that is still under way can commit them.
+   * Cancels those of the jobs that are unfinished, at once and whether or not a driver runs.
+   * Nothing that is still under way can commit them.
    *
    * @return their names
    */
   public List<String> cancel(List<String> names) {
-    return fail(names, record -> true, CANCELLED);
+    return end(names, record -> true, JobRecord.State.CANCELLED, "it was cancelled");
   }
 
   /** Fails a job that no pod has, unless it has ended or been submitted again since it was read. */
   public void fail(JobRecord seen, String reason) {
-    fail(
+    end(
         List.of(seen.job().name()),
         now -> now.night().equals(seen.night()) && !now.posting().hasPod(),
+        JobRecord.State.FAILED,
         reason);
   }
 
-  private List<String> fail(List<String> names, Predicate<JobRecord> isMeant, String reason) {
-    List<String> failed =
+  private List<String> end(
+      List<String> names, Predicate<JobRecord> isMeant, JobRecord.State state, String reason) {
+    List<String> ended =
         documents.transact(
             null,
             transaction -> {
@@ -127,20 +126,21 @@ public final class Journal {
               for (JobStore.Entry entry : store.read(names.stream().distinct().toList())) {
                 JobRecord record = entry.record();
                 if (record != null && !record.state().finished() && isMeant.test(record)) {
-                  store.put(transaction, entry, failed(record, reason));
+                  store.put(transaction, entry, ended(record, state, reason));
                   meant.add(record.job().name());
                 }
               }
               return meant;
             });
-    failed.forEach(job -> logs.append(job, "failed: " + reason));
-    return failed;
+    String line = state == JobRecord.State.FAILED ? "failed: " + reason : state.word();
+    ended.forEach(job -> logs.append(job, line));
+    return ended;
   }
 
-  private JobRecord failed(JobRecord record, String reason) {
+  private JobRecord ended(JobRecord record, JobRecord.State state, String reason) {
     long sinceMillis = night(record.night()).orElseThrow().submittedAtMillis();
     return record
-        .withState(JobRecord.State.FAILED)
+        .withState(state)
         .withError(reason)
         .withProgress("")
         .withSeconds(Math.max(0, System.currentTimeMillis() - sinceMillis) / 1000.0);
@@ -161,10 +161,6 @@ public final class Journal {
                     .flatMap(output -> output.asTable(name))
                     .ifPresent(table -> tables.put(name, table)));
     return List.copyOf(tables.values());
-  }
-
-  public static boolean wasCancelled(JobRecord record) {
-    return record.state() == JobRecord.State.FAILED && CANCELLED.equals(record.error());
   }
 
   /** Keeps the link's rate, for clients that predict what a driver would choose. */
@@ -274,9 +270,7 @@ public final class Journal {
     if (!earlier.state().finished() && earlier.job().equals(job)) {
       return earlier.withNight(night.id());
     }
-    if (earlier.state() == JobRecord.State.FAILED
-        && earlier.job().equals(job)
-        && job.needs().isEmpty()) {
+    if (earlier.state().endedShort() && earlier.job().equals(job) && job.needs().isEmpty()) {
       // Its pod has kept its map outputs. One that needs others must wait for them again.
       Posting posting = earlier.posting();
       queued =

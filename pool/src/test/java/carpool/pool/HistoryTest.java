@@ -51,6 +51,7 @@ class HistoryTest extends OneKeeper {
     Attempt attempt = journal.takeOver(0);
 
     assertThat(journal.cancel(List.of("j", "unknown"))).containsExactly("j");
+    assertThat(journal.job("j").orElseThrow().state()).isEqualTo(JobRecord.State.CANCELLED);
     assertThat(attempt.update("j", job, r -> completed(r, output))).isFalse();
     journal.submit(night("two", job));
     assertThat(attempt.update("j", job, r -> completed(r, output))).isTrue();

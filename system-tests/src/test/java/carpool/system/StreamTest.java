@@ -115,6 +115,11 @@ class StreamTest {
     pool.carpool("cancel", "stuck").succeeds();
     Meanwhile.await("the scripts to end", () -> !isRunning(sleep));
     pool.carpool("get", "stuck", pool.folder().root()).failsSaying("cancelled");
+    assertThat(pool.carpool("report").succeeds().out())
+        .contains("cancelled")
+        .doesNotContain("failed");
+    assertThat(pool.carpool("history", "--json").json().at("/nights/0/state").asText())
+        .isEqualTo("cancelled");
   }
 
   private static boolean isRunning(String command) {

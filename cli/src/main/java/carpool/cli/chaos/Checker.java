@@ -57,7 +57,7 @@ public final class Checker {
         judge(
             "a cancelled job stays so",
             all(Cancelled.class),
-            job -> job.state() == JobRecord.State.FAILED),
+            job -> job.state() == JobRecord.State.CANCELLED),
         judge("a change can be finished", all(Changed.class), Changed::done),
         judge("the pool heals", all(Fault.class), fault -> fault.unhealed() == null),
         judge("every fault struck", all(Fault.class), fault -> fault.evidence() != null));

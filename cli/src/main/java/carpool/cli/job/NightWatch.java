@@ -38,7 +38,8 @@ public final class NightWatch {
   private final Progress progress;
   private final int total;
   private final List<Job> unfinished;
-  private int failures;
+  private int failed;
+  private int cancelled;
   private Deadline driverDue = Deadline.after(PATIENCE);
 
   public NightWatch(LocalPool local, Pool pool, Night night, Progress progress) {
@@ -50,11 +51,12 @@ public final class NightWatch {
   }
 
   /**
-   * Returns how many jobs failed.
+   * Returns once every job is complete.
    *
-   * @throws UserError if the pool stops, or has had no driver for minutes
+   * @throws UserError when all have ended and some are not complete, or if the pool stops, or has
+   *     had no driver for minutes
    */
-  public int await() throws InterruptedException {
+  public void await() throws InterruptedException {
     var watchdog = Executors.newSingleThreadScheduledExecutor();
     watchdog.scheduleWithFixedDelay(this::hangUpIfDown, 1, 1, TimeUnit.SECONDS);
     var changes = new Semaphore(0);
@@ -73,7 +75,17 @@ public final class NightWatch {
     } finally {
       watchdog.shutdown();
     }
-    return failures;
+    requireAllComplete();
+  }
+
+  private void requireAllComplete() {
+    if (failed > 0) {
+      String others = cancelled > 0 ? ", and %d cancelled".formatted(cancelled) : "";
+      throw new UserError("%d of %d jobs failed%s.".formatted(failed, total, others));
+    }
+    if (cancelled > 0) {
+      throw new UserError("%d of %d jobs cancelled.".formatted(cancelled, total));
+    }
   }
 
   /** A look that is under way would otherwise wait a minute for a ZooKeeper that has gone. */
@@ -101,8 +113,12 @@ public final class NightWatch {
         case QUEUED -> {}
         case RUNNING -> running.add((job.name() + " " + record.get().progress()).strip());
         case COMPLETE -> end(job, "complete in " + Units.seconds(record.get().seconds()));
+        case CANCELLED -> {
+          cancelled++;
+          end(job, "was cancelled");
+        }
         case FAILED -> {
-          failures++;
+          failed++;
           end(
               job,
               "failed: "

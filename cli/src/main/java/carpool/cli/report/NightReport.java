@@ -10,7 +10,6 @@ import carpool.pool.StoredFile;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -32,11 +31,11 @@ public record NightReport(List<JobRecord> jobs) {
     var remarks = new StringBuilder();
     for (JobRecord job : jobs) {
       String name = job.job().name();
-      addRow(table, name, state(job), Units.seconds(job.seconds()), job.figures(), "");
+      addRow(table, name, job.state().word(), Units.seconds(job.seconds()), job.figures(), "");
       if (stages) {
         job.stages().forEach(stage -> addRow(table, stage));
       }
-      if (job.error() != null) {
+      if (job.state() == JobRecord.State.FAILED) {
         remarks.append(name).append(" failed: ").append(job.error()).append('\n');
       }
       job.notes().forEach(note -> remarks.append(name).append(": ").append(note).append('\n'));
@@ -87,7 +86,9 @@ public record NightReport(List<JobRecord> jobs) {
   }
 
   private static void put(ObjectNode json, JobRecord job) {
-    json.put("name", job.job().name()).put("state", state(job)).put("seconds", job.seconds());
+    json.put("name", job.job().name())
+        .put("state", job.state().word())
+        .put("seconds", job.seconds());
     put(json, job.figures()).put("output_bytes", outputBytes(job)).put("error", job.error());
     json.put("pod", job.posting().hasPod() ? job.posting().pod() : null);
     job.notes().forEach(json.putArray("notes")::add);
@@ -135,9 +136,5 @@ public record NightReport(List<JobRecord> jobs) {
     return job.state() == JobRecord.State.COMPLETE
         ? new TreeMap<>(job.output().counters())
         : Map.of();
-  }
-
-  private static String state(JobRecord job) {
-    return job.state().name().toLowerCase(Locale.ROOT);
   }
 }

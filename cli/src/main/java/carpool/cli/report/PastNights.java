@@ -42,7 +42,10 @@ public record PastNights(List<Entry> nights) {
       if (jobs.stream().anyMatch(job -> !job.state().finished())) {
         return jobs.stream().anyMatch(History::wasTakenOver) ? "taken over" : "running";
       }
-      return count(State.FAILED) > 0 ? "failed" : secondsLate() > 0 ? "late" : "complete";
+      if (count(State.FAILED) > 0) {
+        return "failed";
+      }
+      return count(State.CANCELLED) > 0 ? "cancelled" : secondsLate() > 0 ? "late" : "complete";
     }
 
     private Figures total() {
@@ -102,6 +105,7 @@ public record PastNights(List<Entry> nights) {
           .put("jobs", night.jobs().size())
           .put("complete", entry.count(State.COMPLETE))
           .put("failed", entry.count(State.FAILED))
+          .put("cancelled", entry.count(State.CANCELLED))
           .put("seconds", entry.seconds())
           .put("shuffle_bytes", entry.total().shuffleBytes())
           .put("uncoded_shuffle_bytes", entry.total().uncodedShuffleBytes());

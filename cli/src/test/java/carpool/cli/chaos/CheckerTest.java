@@ -36,7 +36,7 @@ class CheckerTest {
           fault("3 processes killed", false, null),
           new Measured("job", 3_000_000, 2_000_000),
           new Resumed("job", 0, 12),
-          new Cancelled("job", JobRecord.State.FAILED),
+          new Cancelled("job", JobRecord.State.CANCELLED),
           new Loaded("t", false, 100, true),
           new Loaded("t", true, 7, false));
 

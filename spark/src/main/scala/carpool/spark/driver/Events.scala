@@ -14,6 +14,7 @@ private object Events {
       case State.RUNNING => s"started in pod ${after.posting.pod}, for night ${after.night}"
       case State.QUEUED => "queued again"
       case State.FAILED => s"failed: ${after.error}"
+      case State.CANCELLED => after.state.word
       case State.COMPLETE =>
         val files = after.output.files.asScala
         s"complete: ${files.map(_.rows).sum} rows in ${files.size} files"

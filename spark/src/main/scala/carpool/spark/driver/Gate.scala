@@ -22,7 +22,7 @@ private final class Gate(journal: Journal) {
     val asSubmitted = journal.night(record.night).get.jobs
     val obstacles = needed.collect {
       case other if !asSubmitted.contains(other.job) => other -> "another run has replaced"
-      case other if Journal.wasCancelled(other) => other -> "was cancelled"
+      case other if other.state == State.CANCELLED => other -> "was cancelled"
       case other if other.state == State.FAILED => other -> "failed"
     }
     obstacles.headOption.foreach { case (other, fate) =>

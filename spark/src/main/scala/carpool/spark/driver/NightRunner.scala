@@ -121,7 +121,7 @@ final class NightRunner(cluster: Cluster) {
         }
     }
     for (last <- lastNight if inCare.isEmpty) {
-      val failed = records.filter(r => r.night == last && r.state == JobRecord.State.FAILED)
+      val failed = records.filter(r => r.night == last && r.state.endedShort)
       runs.sweep(failed.flatMap(_.stages.asScala).map(stage => Digest.parse(stage.id)).toSet)
     }
   }
