@@ -4,6 +4,7 @@ One file for each design decision: the problem, the options with their numbers, 
 mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the careful ones.
 
 - [Users' own Spark programs](applications.md)
+- [A program's appends, when it runs again](appends.md)
 - [Byte-identical output](byte-identical-output.md)
 - [A changing pool, and the doctor](changing-pool.md)
 - [Faults on a real pool](chaos.md)

@@ -31,8 +31,7 @@ like any other, and so does the reference.
 - **Accumulators.** Each input gets a fresh copy of the code, and reports its copies' values. The host passes on the first report for each
   input. A reused map output reports nothing, so a stage with accumulators is never reused after a restart. Storing the values in the map
   output would mend that, but a timing accumulator would then make replicas differ.
-- **Writes.** A restart runs the program's writes again. So files and segments carry the run's id, which changes only when the job
-  commits, and an attempt first removes, or hides, what has that id.
+- **Writes.** A restart runs the program's writes again. [appends.md](appends.md) says how each then counts once.
 - **Python workers.** Spark keeps a daemon for each environment, and workers cache modules and broadcasts. Each program has its own
   `PYTHONPATH`, and so its own daemon, which ends when idle.
 - **Connect** is one more program. Its Python client sends a token without TLS only to `localhost`, so `carpool connect` is a tunnel.

@@ -3,7 +3,7 @@
 import sys
 
 import gate
-from pyspark.sql import SparkSession
+from pyspark.sql import SparkSession, functions as F
 
 held_at, out = sys.argv[1:]
 spark = SparkSession.builder.getOrCreate()
@@ -11,7 +11,9 @@ parcels = spark.table("parcels")
 
 counts = parcels.rdd.map(lambda row: (row.parcel, 1)).reduceByKey(lambda a, b: a + b)
 counts.count()
-ten = parcels.where("id < 10").select("id")
+ten = parcels.where("id < 10").select("id", F.current_timestamp().alias("at"), F.rand().alias("lot"))
+ten.write.saveAsTable("first_ten")
+ten.write.parquet(out + ".once")
 ten.write.mode("append").saveAsTable("ledger")
 ten.write.mode("append").json(out)
 

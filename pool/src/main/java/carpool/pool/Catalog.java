@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
@@ -104,16 +105,25 @@ public final class Catalog {
    * @throws UserError if the table has another schema, or has had any of the segment's files
    */
   public void append(String name, String schemaJson, Segment segment) {
-    append(name, schemaJson, segment, transaction -> {});
+    append(name, schemaJson, segment, id -> false, transaction -> {});
   }
 
-  /** {@link #append(String, String, Segment)}, only while the lease is held. */
-  public void append(String name, String schemaJson, Segment segment, Lease lease) {
-    append(name, schemaJson, segment, lease::guard);
+  /**
+   * {@link #append(String, String, Segment)}, only while the lease is held.
+   *
+   * @param replaced tells by their ids the segments that are removed in the same step
+   */
+  public void append(
+      String name, String schemaJson, Segment segment, Predicate<String> replaced, Lease lease) {
+    append(name, schemaJson, segment, replaced, lease::guard);
   }
 
   private void append(
-      String name, String schemaJson, Segment segment, Consumer<Transaction> guard) {
+      String name,
+      String schemaJson,
+      Segment segment,
+      Predicate<String> replaced,
+      Consumer<Transaction> guard) {
     session.barrier();
     transact(
         transaction -> {
@@ -129,6 +139,7 @@ public final class Catalog {
           }
           requireNewFiles(table, segment);
           List<Segment> segments = new ArrayList<>(table.segments());
+          segments.removeIf(earlier -> replaced.test(earlier.id()));
           segments.add(segment);
           return transaction.put(current, new Table(name, schemaJson, segments));
         });

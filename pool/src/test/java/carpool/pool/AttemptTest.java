@@ -91,7 +91,9 @@ class AttemptTest extends OneKeeper {
     try (Lease lease = catalog.lease()) {
       List<Runnable> changes =
           List.of(
-              () -> catalog.append("t", Samples.SCHEMA, Samples.segment("again", 1), lease),
+              () ->
+                  catalog.append(
+                      "t", Samples.SCHEMA, Samples.segment("again", 1), id -> false, lease),
               () -> catalog.commit(table("t", 3), lease),
               () -> catalog.commit(table("t", 3)),
               () -> catalog.drop("t"));

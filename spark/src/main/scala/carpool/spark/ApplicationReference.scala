@@ -25,7 +25,16 @@ private final class ApplicationReference(record: JobRecord, reference: Reference
     val pins = decisions.tableSegments.asScala.view.mapValues(_.asScala.toList).toMap
     val run = record.output.fingerprint
     val launch =
-      Launch(s"$poolDir", Json.toBytes(job), decisions.partitions, run, null, Some(pins), None)
+      Launch(
+        s"$poolDir",
+        Json.toBytes(job),
+        decisions.partitions,
+        run,
+        record.night,
+        null,
+        Some(pins),
+        None
+      )
     val desk = new Desk(session, this, job, launch, decisions.salt)
     new ApplicationProcess(job, desk).await()
     desk.output.files.forEach { file =>

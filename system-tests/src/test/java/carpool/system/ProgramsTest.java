@@ -74,6 +74,23 @@ class ProgramsTest {
   }
 
   @Test
+  void aFailedRunKeepsItsAppendsAndARetryOfTheSameRowsAddsNone() {
+    FileTree folder = pool.folder().resolve("nightly");
+    Path inbox = folder.write("inbox/day", "1").getParent();
+    Object[] run = {
+      "run", PROGRAMS.resolve("nightly.py"), "--", inbox, folder.root().resolve("out")
+    };
+    Path broken = folder.write("inbox/broken", "");
+    pool.carpool(run).failsSaying("the mail server is down");
+    folder.write("inbox/day", "2");
+    pool.carpool(run).failsSaying("the mail server is down");
+    assertThat(broken.toFile().delete()).isTrue();
+
+    assertThat(pool.carpool(run).succeeds().out()).isEqualTo("20 20\n");
+    assertThat(pool.report().job("nightly").json().toString()).contains("table days keeps");
+  }
+
+  @Test
   void sparksOwnExamplesAndAJarRunUnchangedBesideAScriptThatFails() throws Exception {
     List<String> words = new Random(1).ints(20_000, 0, 5_000).mapToObj(String::valueOf).toList();
     Path text = pool.folder().write("words.txt", String.join("\n", words));

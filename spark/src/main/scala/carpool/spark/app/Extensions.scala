@@ -3,7 +3,8 @@ package carpool.spark.app
 import carpool.spark.Settings
 import carpool.spark.plan.{DistinctsInQueryOrder, PruneFolders, StoredTable}
 import org.apache.spark.sql.{SparkSession, SparkSessionExtensions}
-import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
+import org.apache.spark.sql.catalyst.analysis.ResolvedIdentifier
+import org.apache.spark.sql.catalyst.plans.logical.{CreateTableAsSelect, LogicalPlan}
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.execution.{ColumnarRule, SparkPlan}
 import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationCommand
@@ -39,6 +40,13 @@ private object Extensions {
 
   private def bindTablesAndWrites(plan: LogicalPlan): LogicalPlan = plan.resolveOperatorsUp {
     case write: InsertIntoHadoopFsRelationCommand => WriteFiles(write)
+    case create: CreateTableAsSelect if create.resolved && !create.ignoreIfExists =>
+      create.name match {
+        case ResolvedIdentifier(_: PoolCatalog, id)
+            if Application.current.writes.isOfEarlierAttempts(id.name) =>
+          CreateAgain(id.name.toLowerCase, create.query)
+        case _ => create
+      }
     case relation: DataSourceV2Relation =>
       relation.table match {
         case PoolCatalog.Stored(snapshot) => StoredTable(snapshot, relation.output)

@@ -69,7 +69,7 @@ private final class FileTables(application: Application) extends PredicateHelper
   private def load(name: String, files: HadoopFsRelation, folders: Seq[PartitionDirectory]) =
     try {
       if (pool.catalog.table(name).isEmpty) {
-        application.tables.load(name, Source.of(files, folders), append = false, segmentPrefix = "")
+        application.tables.load(name, Source.of(files, folders))
       }
       application.tables.find(name).map(new Snapshot(_))
     } catch {

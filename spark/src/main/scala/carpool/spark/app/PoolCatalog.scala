@@ -4,7 +4,9 @@ import scala.jdk.CollectionConverters._
 
 import carpool.pool.{Names, UserError}
 import carpool.spark.plan.Snapshot
+import org.apache.spark.sql.SaveMode
 import org.apache.spark.sql.catalyst.analysis.NoSuchTableException
+import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.connector.catalog._
 import org.apache.spark.sql.connector.catalog.TableCapability.{TRUNCATE, V1_BATCH_WRITE}
 import org.apache.spark.sql.connector.write._
@@ -81,7 +83,11 @@ private object PoolCatalog {
 
       override def build(): Write = new V1Write {
         override def toInsertableRelation: InsertableRelation =
-          (rows, _) => Application.current.writes.toTable(rows, table, append)
+          (rows, _) => {
+            val session = rows.sparkSession.asInstanceOf[SparkSession]
+            val mode = if (append) SaveMode.Append else SaveMode.Overwrite
+            Application.current.writes.toTable(session, rows.queryExecution.analyzed, table, mode)
+          }
       }
     }
   }

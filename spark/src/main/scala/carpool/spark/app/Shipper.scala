@@ -6,15 +6,19 @@ import java.util.UUID
 import java.util.concurrent.atomic.AtomicLong
 
 import scala.jdk.CollectionConverters._
+import scala.util.Using
 
 import carpool.exchange.Folders
 import carpool.link.Digest
 import carpool.pool.{Job, Json}
 import carpool.spark.plan.Stage
 import carpool.spark.shipped._
+import carpool.spark.task.Router
 import org.apache.spark.{ShuffleDependency, SparkFiles}
 import org.apache.spark.carpool.Packer
+import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.SparkSession
+import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.internal.SQLConf
 import org.apache.spark.sql.types.StructType
 
@@ -100,6 +104,12 @@ private final class Shipper(host: HostLine, job: Job) {
     )
     host(Request.Define(shipped.number, spec))
     shipped
+  }
+
+  /** Equal only for RDDs that have the same rows. Runs nothing. */
+  def idOf(rdd: RDD[_]): Digest = {
+    val bound = Stage.Bound(rdd.asInstanceOf[RDD[InternalRow]], Router.InTurn(1))
+    Using.resource(ship("", bound, new StructType))(_.id)
   }
 
   /** As in Spark, a shuffle runs once however many actions read it. */

@@ -9,31 +9,42 @@ import org.apache.spark.sql.execution.datasources.SQLHadoopMapReduceCommitProtoc
 /** A folder outside the pool that a program writes to. */
 private final class Target(folder: Path, settings: Configuration) {
   private val files = folder.getFileSystem(settings)
+  private val pending = new Path(folder, "_temporary")
 
   def exists: Boolean = files.exists(folder)
 
+  /** Of its data files, at any depth. */
+  def names: Seq[String] = listing.map(_.getName).filterNot(_ == "_SUCCESS")
+
+  def delete(isMeant: String => Boolean): Unit =
+    listing.filter(file => isMeant(file.getName)).foreach(files.delete(_, false))
+
   /**
-   * Deletes what an earlier attempt wrote under this tag, and the folder if that leaves no data. So a
-   * restart neither appends twice nor finds its own files in the way.
+   * Deletes these files where they were never committed, since Spark would commit them with the next
+   * write. If they were all that the folder held, it goes too.
    */
-  def undo(tag: String): Unit = if (exists) {
-    val listing = files.listFiles(folder, true)
-    val all = Iterator.continually(listing).takeWhile(_.hasNext).map(_.next().getPath).toSeq
-    val (ours, others) = all.partition(_.getName.contains(tag))
-    val wasBegun = ours.nonEmpty || files.exists(new Path(folder, "_temporary"))
-    if (wasBegun && others.forall(_.getName == "_SUCCESS")) files.delete(folder, true)
-    else ours.foreach(files.delete(_, false))
+  def abandon(isMeant: String => Boolean): Unit = if (files.exists(pending)) {
+    val (meant, others) = listing(pending).partition(file => isMeant(file.getName))
+    meant.foreach(files.delete(_, false))
+    if (others.isEmpty && names.isEmpty) files.delete(folder, true)
+  }
+
+  private def listing: Seq[Path] = if (exists) listing(folder) else Nil
+
+  private def listing(under: Path): Seq[Path] = {
+    val found = files.listFiles(under, true)
+    Iterator.continually(found).takeWhile(_.hasNext).map(_.next().getPath).toSeq
   }
 }
 
-/** Spark's way to commit files, but with a tag in their names where it has a random id. */
+/** Spark's way to commit files, but with a [[Mark]] in their names where it has a random id. */
 final class TaggedCommit(randomId: String, path: String, overwritesPartitions: Boolean)
     extends SQLHadoopMapReduceCommitProtocol(
-      TaggedCommit.tag.value.getOrElse(randomId),
+      TaggedCommit.mark.value.fold(randomId)(_.toString),
       path,
       overwritesPartitions
     )
 
 private object TaggedCommit {
-  val tag = new DynamicVariable(Option.empty[String])
+  val mark = new DynamicVariable(Option.empty[Mark])
 }

@@ -1,23 +1,16 @@
 package carpool.spark.app
 
-import java.nio.file.{Files, Path}
-
 import scala.collection.mutable
+import scala.util.Using
 
-import carpool.exchange.Folders
 import carpool.link.Digest
-import carpool.pool.StoredFile
-import carpool.spark.load.{Origin, SourceFinder}
 import carpool.spark.output.ParquetPart
-import org.apache.spark.paths.SparkPath
-import org.apache.spark.sql.{classic, DataFrame, Row, SaveMode, SparkSession}
-import org.apache.spark.sql.catalyst.InternalRow
+import carpool.spark.shipped.Request
+import org.apache.spark.sql.{classic, Row, SaveMode, SparkSession}
+import org.apache.spark.sql.catalyst.analysis.TableAlreadyExistsException
 import org.apache.spark.sql.catalyst.plans.logical.{LocalRelation, LogicalPlan}
-import org.apache.spark.sql.execution.LogicalRDD
 import org.apache.spark.sql.execution.command.LeafRunnableCommand
-import org.apache.spark.sql.execution.datasources._
-import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat
-import org.apache.spark.sql.types.StructType
+import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationCommand
 
 /** Stands in for `df.write.save(path)` and its like. */
 private final case class WriteFiles(write: InsertIntoHadoopFsRelationCommand)
@@ -28,94 +21,112 @@ private final case class WriteFiles(write: InsertIntoHadoopFsRelationCommand)
   }
 }
 
+/** Stands in for the creation of a table that an earlier attempt has made. */
+private final case class CreateAgain(table: String, query: LogicalPlan)
+    extends LeafRunnableCommand {
+  override def run(session: SparkSession): Seq[Row] = {
+    val writes = Application.current.writes
+    writes.toTable(session.asInstanceOf[classic.SparkSession], query, table, SaveMode.ErrorIfExists)
+    Nil
+  }
+}
+
 /**
  * All that a program writes becomes Parquet files of the job's output first, with every promise. This
- * process then delivers a copy to the table or the path that the program named. Thread-safe.
+ * process then delivers a copy to the table or the path that the program named.
+ *
+ * What an earlier attempt delivered stays until a write that does the same work has been delivered
+ * in its place: see [[Mark]]. Thread-safe.
  */
 private final class Writes(application: Application) {
-  import application.launch
+  import application.{launch, tables}
 
   private val names = mutable.Set.empty[String]
+  private val marks = new Marks(launch)
 
-  def toTable(rows: DataFrame, table: String, append: Boolean): Unit = {
-    val session = rows.sparkSession.asInstanceOf[classic.SparkSession]
-    val parts = publish(session, rows.queryExecution.analyzed, freshName(table))
-    withCopies(parts) { folder =>
-      application.tables.save(
-        table,
-        Locally(new SourceFinder(session, Origin(s"$folder", Some("parquet"))).find(None)),
-        append
-      )
-    }
+  /** The targets of its writes that still hold something of an earlier attempt's. */
+  private val mixed = mutable.SortedSet.empty[String]
+
+  def isOfEarlierAttempts(table: String): Boolean = {
+    val ids = tables.segmentIds(table)
+    ids.nonEmpty && ids.forall(marks.isEarlier)
   }
 
-  def toFiles(session: classic.SparkSession, write: InsertIntoHadoopFsRelationCommand): Unit = {
-    val name = freshName(write.outputPath.getName)
-    val delivers = !launch.isReference && !write.options.get(Writes.DeliverOption).contains("false")
-    val tag = Digest.of(s"${launch.run} $name".getBytes).hex
-    def deliver(rows: LogicalPlan) = Locally(TaggedCommit.tag.withValue(Some(tag)) {
-      session.sessionState.executePlan(write.copy(query = rows)).assertCommandExecuted()
-    })
-    val target =
-      new Target(write.outputPath, session.sessionState.newHadoopConfWithOptions(write.options))
-    if (delivers) target.undo(tag)
-    val isRefused =
-      Set(SaveMode.ErrorIfExists, SaveMode.Ignore)(write.mode) && delivers && target.exists
-    // Spark's own command then fails or does nothing, and no row is computed.
-    if (isRefused) deliver(LocalRelation(write.query.output))
+  def toTable(
+      session: classic.SparkSession,
+      query: LogicalPlan,
+      table: String,
+      mode: SaveMode
+  ): Unit = Using.resource(publish(session, query, table)) { parts =>
+    if (launch.isReference) tables.replay(table)
     else {
-      val parts = publish(session, write.query, name)
-      if (delivers) withCopies(parts)(folder => deliver(scan(session, write.query, parts, folder)))
+      val mark = marks.next(table, keyOf(query), parts.digest)
+      if (mode == SaveMode.ErrorIfExists && !tables.segmentIds(table).forall(mark.supersedes)) {
+        throw new TableAlreadyExistsException(table)
+      }
+      tables.save(table, parts.source, append = mode != SaveMode.Overwrite, mark)
+      remember(s"table $table", tables.segmentIds(table))
     }
   }
 
-  private def freshName(wish: String): String = synchronized {
-    val plain = wish.replaceAll("[^A-Za-z0-9_=-]", "_")
-    (Iterator(plain) ++ Iterator.from(2).map(n => s"$plain.$n")).find(names.add).get
+  def toFiles(session: classic.SparkSession, write: InsertIntoHadoopFsRelationCommand): Unit =
+    if (launch.isReference || write.options.get(Writes.DeliverOption).contains("false")) {
+      publish(session, write.query, write.outputPath.getName).close()
+    } else deliver(session, write)
+
+  /** Call when the program has ended well. */
+  def noteLeftovers(): Unit = synchronized {
+    mixed.foreach { target =>
+      val note = s"$target keeps what a failed try wrote, as this run did not write the same again"
+      application.host(Request.Note(note))
+    }
   }
 
-  private def publish(session: classic.SparkSession, query: LogicalPlan, name: String) = {
+  private def deliver(session: classic.SparkSession, write: InsertIntoHadoopFsRelationCommand) = {
+    val path = write.outputPath
+    val target = new Target(path, session.sessionState.newHadoopConfWithOptions(write.options))
+    def run(command: LogicalPlan) =
+      Locally(session.sessionState.executePlan(command).assertCommandExecuted())
+    // Spark's own command fails or does nothing.
+    def refuse() = run(write.copy(query = LocalRelation(write.query.output)))
+
+    target.abandon(marks.isEarlier)
+    val isInTheWay = Set(SaveMode.ErrorIfExists, SaveMode.Ignore)(write.mode) && target.exists
+    def holdsOnly(isMeant: String => Boolean) =
+      Some(target.names).filter(_.nonEmpty).exists(_.forall(isMeant))
+    if (isInTheWay && !holdsOnly(marks.isEarlier)) refuse()
+    else
+      Using.resource(publish(session, write.query, path.getName)) { parts =>
+        val mark = marks.next(s"$path", keyOf(write.query), parts.digest)
+        if (isInTheWay && !holdsOnly(mark.supersedes)) refuse()
+        else {
+          val mode = if (isInTheWay) SaveMode.Append else write.mode
+          TaggedCommit.mark.withValue(Some(mark))(run(write.copy(query = parts.plan, mode = mode)))
+          target.delete(mark.supersedes)
+          remember(s"$path", target.names)
+        }
+      }
+  }
+
+  private def keyOf(query: LogicalPlan): Digest =
+    new QueryKey(launch.run, application.shipper.idOf).of(query)
+
+  private def remember(target: String, names: Seq[String]): Unit =
+    synchronized(mixed(target) = names.exists(marks.isEarlier))
+
+  private def publish(session: classic.SparkSession, query: LogicalPlan, name: String): Parts = {
     ParquetPart.check(query.schema)
     val planned = session.sessionState.executePlan(query).executedPlan match {
       case whole: PoolExec => whole
       case rows => session.withActive(PoolExec(rows))
     }
-    application.actions.publish(planned.lastStage, name)
+    val files = application.actions.publish(planned.lastStage, freshName(name))
+    new Parts(session, query.output, files, application.store)
   }
 
-  private def withCopies(parts: Seq[StoredFile])(body: Path => Unit): Unit = {
-    val folder = Files.createTempDirectory("written")
-    try {
-      if (!launch.isReference)
-        parts.foreach(p => application.store.download(p, folder.resolve(p.name)))
-      body(folder)
-    } finally Folders.delete(folder)
-  }
-
-  /** A partition for each part, in their order. Spark's own scan would pack them by size. */
-  private def scan(
-      session: classic.SparkSession,
-      query: LogicalPlan,
-      parts: Seq[StoredFile],
-      folder: Path
-  ) = {
-    val read = new ParquetFileFormat().buildReaderWithPartitionValues(
-      session,
-      query.schema,
-      new StructType,
-      query.schema,
-      filters = Nil,
-      Map(FileFormat.OPTION_RETURNING_BATCH -> "false"),
-      session.sessionState.newHadoopConf()
-    )
-    val partitions = parts.zipWithIndex.map { case (part, index) =>
-      val path = SparkPath.fromUri(folder.resolve(part.name).toUri)
-      FilePartition(
-        index,
-        Array(PartitionedFile(InternalRow.empty, path, 0, part.bytes, fileSize = part.bytes))
-      )
-    }
-    LogicalRDD(query.output, new FileScanRDD(session, read, partitions, query.schema))(session)
+  private def freshName(wish: String): String = synchronized {
+    val plain = wish.replaceAll("[^A-Za-z0-9_=-]", "_")
+    (Iterator(plain) ++ Iterator.from(2).map(n => s"$plain.$n")).find(names.add).get
   }
 }
 

@@ -36,6 +36,7 @@ private final class ApplicationRun(
     Json.toBytes(job),
     decided.partitions,
     Launch.nextRun(record, cluster.pool.secret),
+    record.night,
     DriverAddress.connectAddress(PinnedCluster.driverUrl(cluster.session.sparkContext)),
     pins = None,
     Some(cluster.attempt.mandate(job.name))

@@ -57,7 +57,8 @@ final class TableLoad(
         survey.folders.asJava,
         pool.spec.nodes.asScala.groupMapReduce(_.pod)(_.cores)(_ + _).values.max
       )
-      if (request.append) catalog.append(request.table, schemaJson, segment, lease)
+      if (request.append)
+        catalog.append(request.table, schemaJson, segment, request.replaces(_), lease)
       else catalog.commit(new Table(request.table, schemaJson, List(segment).asJava), lease)
       summary(layouts, later.size, chunks, uploader.wireBytes)
     }

@@ -79,7 +79,7 @@ final class Desk(session: SparkSession, host: Host, job: Job, launch: Launch, sa
     val tables = spec.tables.map { json =>
       once("table", json)(new Snapshot(host.view(Json.fromBytes(json, classOf[Table]))))
     }
-    val others = tables.map(t => t.table.name -> t.segmentIds.filterNot(_.startsWith(launch.run)))
+    val others = tables.map(t => t.table.name -> t.segmentIds.filterNot(launch.owns))
     synchronized(read ++= others.filter(_._2.nonEmpty))
     val values = spec.broadcasts.map(b => once("value", b)(sc.broadcast(new PackedValue(b))))
     val added = spec.addedFiles.toSeq.sortBy(_._1)

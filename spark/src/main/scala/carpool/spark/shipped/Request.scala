@@ -2,9 +2,10 @@ package carpool.spark.shipped
 
 import java.net.InetSocketAddress
 import java.nio.charset.StandardCharsets.UTF_8
+import java.util.UUID
 
 import carpool.link.{Digest, PoolSecret}
-import carpool.pool.{JobRecord, Mandate, StoredFile}
+import carpool.pool.{ApplicationSpec, JobRecord, Mandate, StoredFile}
 
 /** What an application asks of its host. `A` is the answer. */
 sealed trait Request[A] extends Serializable
@@ -37,6 +38,7 @@ final case class Done[A](value: A, updates: Seq[Array[Byte]], earlierUpdates: Se
 /**
  * @param job as JSON
  * @param run the same for every attempt, until the job completes
+ * @param night the submission that this attempt belongs to
  * @param connectAddress where it should listen, if it is a Spark Connect server
  * @param pins for the reference alone: the segments of each table that the job read
  * @param mandate for all but the reference
@@ -46,10 +48,17 @@ final case class Launch(
     job: Array[Byte],
     partitions: Int,
     run: String,
+    night: String,
     connectAddress: InetSocketAddress,
     pins: Option[Map[String, Seq[String]]],
     mandate: Option[Mandate]
 ) {
+
+  /** Sixteen digits that no other attempt has. */
+  val attempt: String = Digest.of(s"${UUID.randomUUID}".getBytes(UTF_8)).hex.take(16)
+
+  /** Did this very attempt save that segment? */
+  def owns(segmentId: String): Boolean = segmentId.startsWith(s"$run-$attempt")
 
   /** The reference changes no table and no file. */
   def isReference: Boolean = pins.nonEmpty
@@ -59,10 +68,13 @@ object Launch {
 
   /**
    * An output's fingerprint is its run, so the next one differs as soon as this one is committed. The
-   * files are left out: a script that was mended after a failure takes over what it had written.
+   * files are left out: a script that was mended after a failure takes over what it had written. A
+   * Connect server that starts again repeats nothing, so each of its attempts is a run.
    */
   def nextRun(record: JobRecord, secret: PoolSecret): String = {
-    val last = Option(record.output).fold("")(_.fingerprint)
+    val last =
+      if (ApplicationSpec.of(record.job).form == ApplicationSpec.Form.CONNECT) s"${UUID.randomUUID}"
+      else Option(record.output).fold("")(_.fingerprint)
     val pool = Digest.of(secret.derive("runs")) // Two pools may write to the same folder.
     Digest.of(Seq(pool, last, record.job.name, record.job.text).mkString(" ").getBytes(UTF_8)).hex
   }
