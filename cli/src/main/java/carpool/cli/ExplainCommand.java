@@ -1,7 +1,6 @@
 package carpool.cli;
 
 import carpool.cli.host.LocalPool;
-import carpool.cli.job.Lookup;
 import carpool.cli.job.Programs;
 import carpool.cli.job.Shipping;
 import carpool.cli.report.Explanation;
@@ -10,10 +9,12 @@ import carpool.pool.Forecast;
 import carpool.pool.Job;
 import carpool.pool.JobRecord;
 import carpool.pool.Json;
+import carpool.pool.PastRun;
 import carpool.pool.Pool;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import picocli.CommandLine.Command;
@@ -26,7 +27,8 @@ import picocli.CommandLine.Parameters;
     name = "explain",
     description = {
       "Show each shuffle of a job, its code and predicted bytes, and why any is uncoded.",
-      "It runs the job here, on a few chunks of each table, and submits nothing."
+      "It runs the job here, on a few chunks of each table, and submits nothing.",
+      "A program is not run, for it could have effects: its last run's shuffles are shown."
     },
     footerHeading = "%nExamples:%n",
     footer = {
@@ -56,30 +58,44 @@ final class ExplainCommand extends PoolCommand {
   int run(LocalPool local) throws IOException, InterruptedException {
     try (Pool pool = connect(local);
         var shipping = new Shipping(pool)) {
-      List<Job> jobs =
-          paths.stream().allMatch(path -> isSubmitted(pool, path))
-              ? paths.stream()
-                  .map(Path::toString)
-                  .map(new Lookup(pool.journal())::job)
-                  .map(JobRecord::job)
-                  .toList()
-              : shipping.ship(choice.read(paths, Programs.PLAIN));
-      Optional<Forecast.Answer> answer = ask(local, new Forecast.Request(jobs, coding.r()));
+      List<Job> jobs = jobs(pool, shipping);
+      List<Job> planned = jobs.stream().filter(job -> !job.isProgram()).toList();
+      Optional<Forecast.Answer> answer =
+          planned.isEmpty()
+              ? Optional.of(new Forecast.Answer(List.of()))
+              : ask(local, new Forecast.Request(planned, coding.r()));
       if (answer.isEmpty()) {
         return ExitCode.SOFTWARE;
       }
-      List<JobRecord> runs =
-          pool.journal().jobs().stream().filter(run -> jobs.contains(run.job())).toList();
-      var explanation = new Explanation(answer.get().jobs(), runs);
+      List<String> names = jobs.stream().map(Job::name).toList();
+      var explanation =
+          Explanation.of(
+              jobs, answer.get().jobs(), pool.journal().history().lastRuns(names, PastRun::ran));
       System.out.print(json ? explanation.toJson() : explanation.toText());
       return explanation.isWhole() ? ExitCode.OK : ExitCode.SOFTWARE;
     }
   }
 
+  private List<Job> jobs(Pool pool, Shipping shipping) throws IOException {
+    List<Job> jobs = new ArrayList<>();
+    List<Path> files = new ArrayList<>();
+    for (Path path : paths) {
+      submitted(pool, path).ifPresentOrElse(jobs::add, () -> files.add(path));
+    }
+    if (!files.isEmpty()) {
+      jobs.addAll(shipping.ship(choice.read(files, Programs.PLAIN)));
+    }
+    return jobs;
+  }
+
   /** A folder of a job's name is more likely its output than a folder of jobs. */
-  private static boolean isSubmitted(Pool pool, Path path) {
-    return !Files.isRegularFile(path)
-        && pool.journal().jobs().stream().anyMatch(run -> run.job().name().equals(path.toString()));
+  private static Optional<Job> submitted(Pool pool, Path path) {
+    return Files.isRegularFile(path)
+        ? Optional.empty()
+        : pool.journal().jobs().stream()
+            .map(JobRecord::job)
+            .filter(job -> job.name().equals(path.toString()))
+            .findAny();
   }
 
   /** Empty if Spark's process failed, which has then said why. */

@@ -3,11 +3,9 @@ package carpool.planner;
 import carpool.planner.Plan.ClassUse;
 import carpool.planner.Workload.Job;
 import carpool.planner.Workload.Stage;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /** The most that a pod's night takes of its nodes' disks and memory, with so many jobs at once. */
 final class Footprint {
@@ -30,16 +28,14 @@ final class Footprint {
     this.night = night;
     this.pod = night.pod;
     this.hardware = hardware;
-    Set<String> counted = new HashSet<>();
-    for (Job job : night.heaviest(jobsAtOnce)) {
-      job.stages().stream()
-          .filter(stage -> counted.add(stage.id()))
-          .forEach(stage -> add(job, stage));
+    List<Job> running = night.heaviest(jobsAtOnce);
+    PodNight.forEachStageOnce(running, (job, stage) -> add(stage));
+    for (Job job : running) {
       ownedShuffleBytes += pod.sentToTwins(job).stream().mapToDouble(pod::uncodedBytes).sum();
     }
   }
 
-  private void add(Job job, Stage stage) {
+  private void add(Stage stage) {
     ownedShuffleBytes += pod.uncodedBytes(stage);
     pod.scanned(stage)
         .ifPresentOrElse(

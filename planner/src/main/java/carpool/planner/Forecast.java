@@ -170,11 +170,7 @@ public final class Forecast {
   /** One multicast reaches a batch's holders in every pod. Without it, each is sent its copy. */
   private Plan.Load load() {
     double tableBytes = workload.tableBytes().values().stream().mapToDouble(bytes -> bytes).sum();
-    double allCopies =
-        pods.stream()
-            .flatMap(night -> night.tables.stream().map(night.pod::stored))
-            .mapToDouble(table -> (double) table.bytes * table.layout.r())
-            .sum();
+    double allCopies = pods.stream().mapToDouble(PodNight::storedBytes).sum();
     double linkBytes = (hardware.multicast() ? tableBytes : allCopies) * calibration.wireFactor();
     double seconds =
         Math.max(

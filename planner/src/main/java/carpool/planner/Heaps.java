@@ -7,9 +7,7 @@ import carpool.planner.Excess.Limit;
 import carpool.planner.Workload.Job;
 import carpool.planner.Workload.Stage;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 
 /**
  * What a pod's driver and daemons must remember, with so many jobs at once and all their stages at
@@ -49,12 +47,7 @@ final class Heaps {
     this.pod = night.pod;
     this.hardware = hardware;
     this.catalogBytes = tables.stream().mapToDouble(Heaps::catalogBytes).sum();
-    Set<String> counted = new HashSet<>();
-    for (Job job : night.heaviest(jobsAtOnce)) {
-      job.stages().stream()
-          .filter(stage -> counted.add(stage.id()))
-          .forEach(stage -> add(job, stage));
-    }
+    PodNight.forEachStageOnce(night.heaviest(jobsAtOnce), this::add);
   }
 
   private static double catalogBytes(Plan.TableUse table) {

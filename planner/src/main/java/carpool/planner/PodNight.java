@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 
 /** The jobs and tables that one pod has been given so far. */
 final class PodNight {
@@ -44,6 +45,14 @@ final class PodNight {
     return cost;
   }
 
+  /** All the copies of its tables. */
+  double storedBytes() {
+    return tables.stream()
+        .map(pod::stored)
+        .mapToDouble(table -> (double) table.bytes * table.layout.r())
+        .sum();
+  }
+
   Collection<Stage> stages() {
     return stagesById.values();
   }
@@ -61,6 +70,16 @@ final class PodNight {
       next.stages().forEach(stage -> running.add(stage.id()));
     }
     return heaviest;
+  }
+
+  /** A stage that several of the jobs share goes with the first. */
+  static void forEachStageOnce(List<Job> jobs, BiConsumer<Job, Stage> action) {
+    Set<String> seen = new HashSet<>();
+    for (Job job : jobs) {
+      job.stages().stream()
+          .filter(stage -> seen.add(stage.id()))
+          .forEach(stage -> action.accept(job, stage));
+    }
   }
 
   private static double bytesBeyond(Job job, Set<String> running) {

@@ -54,10 +54,6 @@ final class Postings {
   }
 
   private static double storedPerCore(PodNight night) {
-    return night.tables.stream()
-            .map(night.pod::stored)
-            .mapToDouble(t -> (double) t.bytes * t.layout.r())
-            .sum()
-        / night.pod.cores;
+    return night.storedBytes() / night.pod.cores;
   }
 }

@@ -2,12 +2,16 @@ package carpool.pool;
 
 import carpool.link.Digest;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -37,10 +41,8 @@ public final class History {
 
   /** The latest nights, newest first. Linearizable. */
   public List<Night> nights(int most) {
-    session.barrier();
-    List<String> ids = new ArrayList<>(readIndex().optional().map(Index::nights).orElse(List.of()));
-    Collections.reverse(ids);
-    List<String> paths = ids.stream().limit(most).map(id -> Paths.of(Paths.NIGHTS, id)).toList();
+    List<String> paths =
+        newestFirst().stream().limit(most).map(id -> Paths.of(Paths.NIGHTS, id)).toList();
     Map<String, Document<Night>> nights = documents.read(paths, Night.class);
     return paths.stream().flatMap(path -> nights.get(path).optional().stream()).toList();
   }
@@ -61,6 +63,23 @@ public final class History {
         .map(job -> job.night().equals(night.id()) ? job : replaced.get(job.job().name()))
         .filter(Objects::nonNull)
         .toList();
+  }
+
+  /** For each of the named jobs that has one, its latest run that passes the test. */
+  public Map<String, PastRun> lastRuns(Collection<String> names, Predicate<PastRun> isWanted) {
+    Set<String> sought = new HashSet<>(names);
+    Map<String, PastRun> found = new HashMap<>();
+    for (Iterator<String> ids = newestFirst().iterator(); ids.hasNext() && !sought.isEmpty(); ) {
+      documents
+          .read(Paths.of(Paths.NIGHTS, ids.next()), Night.class)
+          .optional()
+          .filter(night -> night.jobs().stream().map(Job::name).anyMatch(sought::contains))
+          .stream()
+          .flatMap(night -> PastRun.allOf(night, jobsOf(night)))
+          .filter(run -> isWanted.test(run) && sought.remove(run.name()))
+          .forEach(run -> found.put(run.name(), run));
+    }
+    return found;
   }
 
   /** Whether this record from {@link #jobsOf} is unfinished only because the job moved on. */
@@ -116,6 +135,13 @@ public final class History {
 
   private static Map<String, JobRecord> jobsIn(Document<Replaced> filed) {
     return filed.optional().map(Replaced::jobs).orElse(Map.of());
+  }
+
+  private List<String> newestFirst() {
+    session.barrier();
+    List<String> ids = new ArrayList<>(readIndex().optional().map(Index::nights).orElse(List.of()));
+    Collections.reverse(ids);
+    return ids;
   }
 
   private Document<Index> readIndex() {

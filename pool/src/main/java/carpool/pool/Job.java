@@ -2,6 +2,7 @@ package carpool.pool;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -45,6 +46,12 @@ public record Job(
 
   public Job(String name, String kind, String text) {
     this(name, kind, text, Map.of(), List.of());
+  }
+
+  /** Whether it makes its stages as it runs, so that there is no plan of it beforehand. */
+  @JsonIgnore
+  public boolean isProgram() {
+    return kind.equals(APPLICATION);
   }
 
   public Job withFiles(List<StoredFile> files) {

@@ -31,6 +31,23 @@ class HistoryTest extends OneKeeper {
   }
 
   @Test
+  void aJobsLastRunIsFoundBehindNightsThatDidNotRunIt() {
+    Journal journal = pool.journal();
+    for (String id : List.of("older", "ran")) {
+      journal.submit(night(id, job));
+      journal.takeOver(0).update("j", job, r -> completed(r, output).withStartedAtMillis(1));
+    }
+    journal.submit(night("without", job("other", 10)));
+    journal.submit(night("queued", job("j", 5)));
+
+    var runs = journal.history().lastRuns(List.of("j", "other"), PastRun::ran);
+
+    assertThat(runs).containsOnlyKeys("j");
+    assertThat(runs.get("j").night().id()).isEqualTo("ran");
+    assertThat(runs.get("j").job()).isEqualTo(job);
+  }
+
+  @Test
   void theOldestNightsAreForgottenUnlessAJobStillBelongsToThem() {
     Journal journal = pool.journal();
     journal.submit(night("needed", job("once", 10)));

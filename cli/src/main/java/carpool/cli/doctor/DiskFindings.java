@@ -26,7 +26,6 @@ record DiskFindings(Consumer<Finding> findings) {
         stats.keySet().stream()
             .filter(node -> stats.get(node).freeBytes() < LEAST_FREE_SHARE * node.diskBytes())
             .toList();
-    List<NodeSpec> overbooked = overbooked(machines.results(), stats);
     if (!full.isEmpty()) {
       findings.accept(
           Finding.problem(
@@ -34,24 +33,20 @@ record DiskFindings(Consumer<Finding> findings) {
               free + ", and some under a tenth of their disk",
               full,
               "Shuffles need room. Free some with `carpool drop`, or `carpool add` nodes."));
-    } else if (!overbooked.isEmpty()) {
-      findings.accept(
-          Finding.warning(
-              "space",
-              free + ", but some file systems are smaller than their nodes were told",
-              overbooked,
-              "Plans count on the `disk` of the pool's file, and large loads or jobs may not fit."));
     } else {
-      findings.accept(Finding.ok("space", free));
+      findings.accept(
+          Finding.ok("space", free)
+              .unless(
+                  overbooked(machines.results(), stats),
+                  free + ", but some file systems are smaller than their nodes were told",
+                  "Plans count on the `disk` of the pool's file, and large loads or jobs may not fit."));
     }
     List<NodeSpec> lacking = stores.where(store -> store.missingCopies() > 0);
     findings.accept(
-        lacking.isEmpty()
-            ? Finding.ok("copies", "each node that answers has all that it should hold")
-            : Finding.warning(
-                "copies",
-                "some nodes lack copies that they should hold",
+        Finding.ok("copies", "each node that answers has all that it should hold")
+            .unless(
                 lacking,
+                "some nodes lack copies that they should hold",
                 "They fetch them by themselves. If this lasts, their logs/daemon.log says why."));
   }
 
@@ -78,11 +73,8 @@ record DiskFindings(Consumer<Finding> findings) {
                 speed.writeBytesPerSecond() < LEAST_WRITE_BYTES_PER_SECOND
                     || speed.syncMillis() > MOST_SYNC_MILLIS);
     findings.accept(
-        slow.isEmpty()
-            ? Finding.ok("disks", found)
-            : Finding.warning(
-                "disks",
-                found,
+        Finding.ok("disks", found)
+            .unless(
                 slow,
                 "Loads, shuffles and commits wait for the slowest. Give them local disks that"
                     + " nothing else uses."));

@@ -35,6 +35,16 @@ public record Finding(String check, Level level, String found, List<String> node
     return new Finding(check, Level.PROBLEM, found, names(nodes), advice);
   }
 
+  /** This if no node is concerned, or else a warning of the same figures. */
+  Finding unless(Collection<NodeSpec> concerned, String advice) {
+    return unless(concerned, found, advice);
+  }
+
+  /** This if no node is concerned, or else a warning that says what was found instead. */
+  Finding unless(Collection<NodeSpec> concerned, String instead, String advice) {
+    return concerned.isEmpty() ? this : warning(check, instead, concerned, advice);
+  }
+
   private static List<String> names(Collection<NodeSpec> nodes) {
     return nodes.stream().map(NodeSpec::name).distinct().toList();
   }

@@ -55,12 +55,10 @@ record MachineFindings(Answers<NodeSpec, Machine> machines, Consumer<Finding> fi
           "Spark's tasks fail between builds. Install one release everywhere, and restart them.");
     }
     List<NodeSpec> slow = machines.where(machine -> !machine.hasClassArchive());
-    return slow.isEmpty()
-        ? Finding.ok("build", own + " everywhere")
-        : Finding.warning(
-            "build",
-            own + " everywhere, but some have no archive of Spark's classes",
+    return Finding.ok("build", own + " everywhere")
+        .unless(
             slow,
+            own + " everywhere, but some have no archive of Spark's classes",
             "Spark starts twice as slowly. Run `carpool --version` there as the release's owner.");
   }
 
@@ -73,12 +71,10 @@ record MachineFindings(Answers<NodeSpec, Machine> machines, Consumer<Finding> fi
     List<NodeSpec> others =
         machines.where(m -> Runtime.Version.parse(m.java()).feature() != feature);
     String versions = String.join(", ", counts.keySet());
-    return others.isEmpty()
-        ? Finding.ok("java", versions)
-        : Finding.warning(
-            "java",
-            "the versions differ: " + versions,
+    return Finding.ok("java", versions)
+        .unless(
             others,
+            "the versions differ: " + versions,
             "They can print the same number differently, so a job's output may depend on where it"
                 + " ran.\nUse Java "
                 + feature
@@ -98,12 +94,10 @@ record MachineFindings(Answers<NodeSpec, Machine> machines, Consumer<Finding> fi
         machines.range(Machine::cores, Units::count)
             + " cores and "
             + machines.range(Machine::memoryBytes, Units::bytes);
-    return crowded.isEmpty()
-        ? Finding.ok("size", "the machines have " + sizes + ", enough for their nodes")
-        : Finding.warning(
-            "size",
-            "nodes were given more cores or memory than their machines have: " + sizes,
+    return Finding.ok("size", "the machines have " + sizes + ", enough for their nodes")
+        .unless(
             crowded,
+            "nodes were given more cores or memory than their machines have: " + sizes,
             "They get more work than they can do, and the kernel may kill their executors.\n"
                 + "Put nodes of the true size in their place, with `carpool replace`.");
   }
@@ -118,11 +112,8 @@ record MachineFindings(Answers<NodeSpec, Machine> machines, Consumer<Finding> fi
   private Finding socketBuffers() {
     String found = "a socket may hold " + machines.range(Machine::socketBufferBytes, Units::bytes);
     List<NodeSpec> small = machines.where(m -> m.socketBufferBytes() < LEAST_SOCKET_BUFFER_BYTES);
-    return small.isEmpty()
-        ? Finding.ok("buffers", found)
-        : Finding.warning(
-            "buffers",
-            found,
+    return Finding.ok("buffers", found)
+        .unless(
             small,
             "Bursts of frames are lost, and pulled uncoded. Copy deploy/60-carpool.conf to"
                 + " /etc/sysctl.d,\nrun `sysctl --system`, and restart the nodes.");
@@ -131,11 +122,8 @@ record MachineFindings(Answers<NodeSpec, Machine> machines, Consumer<Finding> fi
   private Finding openFiles() {
     String found = "a process may open " + machines.range(Machine::mostOpenFiles, Units::count);
     List<NodeSpec> few = machines.where(machine -> machine.mostOpenFiles() < LEAST_OPEN_FILES);
-    return few.isEmpty()
-        ? Finding.ok("files", found)
-        : Finding.warning(
-            "files",
-            found,
+    return Finding.ok("files", found)
+        .unless(
             few,
             "A large night can need more. Raise `ulimit -Hn` to 65536, as the systemd unit does.");
   }
@@ -146,12 +134,10 @@ record MachineFindings(Answers<NodeSpec, Machine> machines, Consumer<Finding> fi
             machine ->
                 machine.clockMillis() < fromMillis - MOST_CLOCK_ERROR_MILLIS
                     || machine.clockMillis() > toMillis + MOST_CLOCK_ERROR_MILLIS);
-    return off.isEmpty()
-        ? Finding.ok("clocks", "they agree with this machine's")
-        : Finding.warning(
-            "clocks",
-            "some are over " + MOST_CLOCK_ERROR_MILLIS / 1000 + " s from this machine's",
+    return Finding.ok("clocks", "they agree with this machine's")
+        .unless(
             off,
+            "some are over " + MOST_CLOCK_ERROR_MILLIS / 1000 + " s from this machine's",
             "No result depends on that, but reported times and logs will mislead. Run NTP.");
   }
 }

@@ -76,12 +76,10 @@ record NetworkFindings(Answers<NodeSpec, Machine> machines, Consumer<Finding> fi
     String found = machines.range(Machine::mtu, Units::count) + " bytes";
     int least = machines.results().values().stream().mapToInt(Machine::mtu).min().orElseThrow();
     List<NodeSpec> larger = machines.where(machine -> machine.mtu() > least);
-    return larger.isEmpty()
-        ? Finding.ok("mtu", found + ", and full frames arrive")
-        : Finding.warning(
-            "mtu",
-            "the machines differ: " + found,
+    return Finding.ok("mtu", found + ", and full frames arrive")
+        .unless(
             larger,
+            "the machines differ: " + found,
             "Large frames may be lost on paths that were not tested. Give all the same MTU.");
   }
 

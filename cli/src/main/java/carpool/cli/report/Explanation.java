@@ -1,70 +1,61 @@
 package carpool.cli.report;
 
-import carpool.cli.text.TextTable;
 import carpool.cli.text.Units;
 import carpool.pool.Forecast;
-import carpool.pool.JobRecord;
+import carpool.pool.Job;
 import carpool.pool.Json;
-import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import carpool.pool.PastRun;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.stream.Collectors;
 
-/**
- * What jobs would shuffle, and what they did when they last ran.
- *
- * @param runs the records of those that were submitted just as they are
- */
-public record Explanation(List<Forecast> forecasts, List<JobRecord> runs) {
-  /** Whether there is something to show for every job. */
+/** What jobs would shuffle, and what they did when they last ran. */
+public record Explanation(List<ExplainedJob> jobs) {
+  /**
+   * @param forecasts of all the jobs but the programs
+   * @param lastRuns by name, of those that have run
+   */
+  public static Explanation of(
+      List<Job> jobs, List<Forecast> forecasts, Map<String, PastRun> lastRuns) {
+    Map<String, Forecast> byName =
+        forecasts.stream().collect(Collectors.toMap(Forecast::job, each -> each, (a, b) -> a));
+    return new Explanation(
+        jobs.stream()
+            .map(job -> new ExplainedJob(job, byName.get(job.name()), lastRuns.get(job.name())))
+            .toList());
+  }
+
+  /** Whether every job's shuffles could be told. */
   public boolean isWhole() {
-    return forecasts.stream().allMatch(job -> job.error() == null || lastRun(job).isPresent());
+    return jobs.stream().allMatch(ExplainedJob::isKnown);
   }
 
   public String toJson() {
-    var mapper = Json.MAPPER.copy().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
-    return Json.pretty(mapper.valueToTree(new Forecast.Answer(forecasts))) + "\n";
+    ObjectNode root = Json.MAPPER.createObjectNode();
+    root.putArray("jobs").addAll(jobs.stream().map(ExplainedJob::toJson).toList());
+    return Json.pretty(root) + "\n";
   }
 
   public String toText() {
-    return forecasts.stream().map(this::toText).collect(Collectors.joining("\n"));
+    return jobs.stream().map(ExplainedJob::toText).collect(Collectors.joining("\n")) + total();
   }
 
-  private String toText(Forecast job) {
-    String forecast =
-        job.error() != null
-            ? " cannot be predicted: " + job.error() + "\n"
-            : job.shuffles().isEmpty() ? " shuffles nothing.\n" : ", by itself:\n" + table(job);
-    return job.job()
-        + forecast
-        + lastRun(job)
-            .map(run -> "\nIts last run:\n" + new NightReport(List.of(run)).toText(true))
-            .orElse("");
-  }
-
-  private Optional<JobRecord> lastRun(Forecast job) {
-    return runs.stream()
-        .filter(run -> run.job().name().equals(job.job()) && !run.stages().isEmpty())
-        .findAny();
-  }
-
-  private static String table(Forecast job) {
-    var table = new TextTable("STAGE", "CODE", ">UNCODED", ">PREDICTED", ">GAIN", "SHUFFLE");
-    for (Forecast.Shuffle shuffle : job.shuffles()) {
-      String mark = shuffle.rough() ? "~" : "";
-      table.row(
-          shuffle.stage(),
-          shuffle.code() == null ? "none" : shuffle.code() + " r=" + shuffle.coding(),
-          mark + Units.bytes(shuffle.uncodedBytes()),
-          mark + Units.bytes(shuffle.predictedBytes()),
-          Units.gain(shuffle.uncodedBytes(), shuffle.predictedBytes()),
-          shuffle.description()
-              + (shuffle.uncodedReason() == null
-                  ? ""
-                  : " (uncoded: " + shuffle.uncodedReason() + ")"));
+  private String total() {
+    List<ExplainedJob> predicted = jobs.stream().filter(ExplainedJob::isPredicted).toList();
+    if (predicted.size() < 2) {
+      return "";
     }
-    boolean isRough = job.shuffles().stream().anyMatch(Forecast.Shuffle::rough);
-    return table
-        + (isRough ? "~ rough: it depends on what earlier stages make of all their rows.\n" : "");
+    List<Forecast.Shuffle> all =
+        predicted.stream().flatMap(job -> job.forecast().shuffles().stream()).toList();
+    return """
+
+        One by one, the %d jobs that were predicted would shuffle %s, for %s uncoded.
+        In one night, those that shuffle a table by the same key share that work and send less.
+        """
+        .formatted(
+            predicted.size(),
+            Units.bytes(all.stream().mapToLong(Forecast.Shuffle::predictedBytes).sum()),
+            Units.bytes(all.stream().mapToLong(Forecast.Shuffle::uncodedBytes).sum()));
   }
 }

@@ -85,7 +85,7 @@ public record NightReport(List<JobRecord> jobs) {
         remark);
   }
 
-  private static void put(ObjectNode json, JobRecord job) {
+  static void put(ObjectNode json, JobRecord job) {
     json.put("name", job.job().name())
         .put("state", job.state().word())
         .put("seconds", job.seconds());

@@ -18,7 +18,7 @@ import java.util.List;
 /** One line for each of the nights in the history. */
 public record PastNights(List<Entry> nights) {
   private static final int SHORT_ID_CHARS = 8;
-  private static final DateTimeFormatter TIME =
+  static final DateTimeFormatter TIME =
       DateTimeFormatter.ofPattern("yyyy-MM-dd HH:mm").withZone(ZoneId.systemDefault());
 
   /** A night and its jobs. */

@@ -25,15 +25,13 @@ private final class Forecaster(pool: Pool, process: OneProcess, forced: Int) {
   private val cores = nodes.map(_.cores).sum
   private val rules = new CodingRules(nodes)
   private val hasMulticast = MulticastCheck.worksInPods(pool.spec, pool.secret)
-  private val prices =
-    new Prices(pool.journal.linkBytesPerSecond.orElse(Double.MinPositiveValue), cores)
+
+  /** Until a driver has gauged the link it is taken to be congested, as Carpool is meant for. */
+  private val prices = new Prices(pool.journal.linkBytesPerSecond.orElse(1.0), cores)
   private val estimator = new Estimator(process)
 
   def of(job: Job): Forecast =
     try {
-      if (job.kind == Job.APPLICATION) {
-        throw new UserError("a program's shuffles are known only once it has run")
-      }
       job.needs.values.asScala.find(pool.journal.job(_).map(_.output).isEmpty).foreach { needed =>
         throw new UserError(s"it needs the output of $needed, which has not run yet")
       }

@@ -1,0 +1,70 @@
+package carpool.cli.report;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import carpool.pool.Figures;
+import carpool.pool.Forecast;
+import carpool.pool.Job;
+import carpool.pool.JobRecord;
+import carpool.pool.Night;
+import carpool.pool.Output;
+import carpool.pool.PastRun;
+import carpool.pool.StageReport;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class ExplanationTest {
+  private static final Job PROGRAM = new Job("job", Job.APPLICATION, "today");
+  private static final Job QUERY = new Job("job", Job.SQL, "SELECT 1");
+
+  @Test
+  void aProgramThatNeverRanSaysWhatToDo() {
+    var explanation = Explanation.of(List.of(PROGRAM), List.of(), Map.of());
+
+    assertThat(explanation.isWhole()).isFalse();
+    assertThat(explanation.toText()).contains("It has not run yet");
+  }
+
+  @Test
+  void aProgramIsShownByItsLastRunEvenIfThatHadOtherArguments() {
+    Job yesterday = new Job("job", Job.APPLICATION, "yesterday");
+    var explanation = Explanation.of(List.of(PROGRAM), List.of(), ranAs(yesterday));
+
+    assertThat(explanation.isWhole()).isTrue();
+    assertThat(explanation.toText()).contains("with other code", "scans by parcel", "r=3");
+    assertThat(explanation.toJson()).contains("\"changed_since\" : true", "scans by parcel");
+    assertThat(Explanation.of(List.of(PROGRAM), List.of(), ranAs(PROGRAM)).toText())
+        .doesNotContain("with other code");
+  }
+
+  @Test
+  void anEarlierRunDoesNotHideThatAQueryCannotBePlanned() {
+    var broken = new Forecast("job", "its table is gone", List.of());
+    var explanation = Explanation.of(List.of(QUERY), List.of(broken), ranAs(QUERY));
+
+    assertThat(explanation.isWhole()).isFalse();
+    assertThat(explanation.toText()).contains("its table is gone", "Its last run");
+  }
+
+  @Test
+  void severalJobsAreAddedUp() {
+    var shuffles = List.of(new Forecast.Shuffle("s", "scans", "grid", 3, null, 300, 100, false));
+    List<Job> jobs = List.of(QUERY, new Job("other", Job.STREAM, ""));
+    var forecasts = jobs.stream().map(job -> new Forecast(job.name(), null, shuffles)).toList();
+
+    assertThat(Explanation.of(jobs, forecasts, Map.of()).toText())
+        .contains("would shuffle 200 B, for 600 B uncoded");
+  }
+
+  private static Map<String, PastRun> ranAs(Job job) {
+    var stage = new StageReport("id", "scans by parcel", 3, null, 1, Figures.NONE, 1, null);
+    JobRecord record =
+        JobRecord.queued(job, "night")
+            .withState(JobRecord.State.COMPLETE)
+            .withOutput(new Output("", List.of()))
+            .withStages(List.of(stage));
+    var night = new Night("night", List.of(job), 0, true, false, 0);
+    return Map.of(job.name(), new PastRun(night, record, List.of(record)));
+  }
+}
