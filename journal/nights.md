@@ -19,6 +19,22 @@ The leader simply doesn't post a job until its needs are complete (`Gate`), so t
 night can resubmit a needed job after its dependent has started. So the dependent's commit checks again that its needs are complete with the
 same outputs, and otherwise goes back to the gate. Needs must be of the same night: across nights, two files could wait for each other.
 
+## Two nights with the same names
+
+At first a later night simply replaced the earlier one's jobs. Reading the code for a backfill of two dates showed two wrong answers. If
+Monday's `deliveries` was complete when Tuesday came, the unfinished `invoices`, whose text has no date, joined Tuesday's night, and Monday's
+`run` exited with 0 for Tuesday's rows. And the gate looked only at direct needs, so a job two steps down could read the other night's rows.
+
+| Option | |
+|---|---|
+| An output for each night | `get JOB` would be ambiguous, and outputs would pile up |
+| Refuse the later night | A client that was killed looks alive for a while, so its own rerun would be refused; cron would lose a night |
+| **The later night waits** | It must not strike between the earlier one's `run` and its `get`, hence the lull, and `get --night` for longer gaps |
+
+A waiting client holds an ephemeral claim, and the submission's transaction looks at the claims. Safety doesn't rest on them, since they lapse
+with a client that is cut off: the transaction that replaces a job cancels all that need it, and `run` checks at its end that all its jobs
+are still its own.
+
 ## History
 
 The journal has one record under each name. A driver could write a summary when a night ends, but a night has no single end: another may take

@@ -4,6 +4,7 @@ import carpool.cli.host.LocalPool;
 import carpool.cli.job.ConnectSession;
 import carpool.cli.night.JobOrder;
 import carpool.cli.night.NightOrder;
+import carpool.cli.text.Progress;
 import carpool.link.Tunnel;
 import carpool.pool.Pool;
 import java.io.IOException;
@@ -64,7 +65,7 @@ final class ConnectCommand extends PoolCommand {
         var session = new ConnectSession(pool, listen)) {
       if (!session.hasServer()) {
         JobOrder server = options.programs(null, List.of()).connectServer(ConnectSession.JOB);
-        submitting.submit(pool, NightOrder.of(List.of(server)));
+        submitting.submit(pool, NightOrder.of(List.of(server)), new Progress());
       }
       session.serve(token -> System.out.printf("sc://localhost:%d/;token=%s%n", port, token));
       return ExitCode.OK;

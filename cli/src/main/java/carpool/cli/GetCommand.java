@@ -6,13 +6,16 @@ import carpool.cli.job.OutputFolder;
 import carpool.cli.text.Progress;
 import carpool.node.Download;
 import carpool.node.StoreClient;
+import carpool.pool.JobRecord;
 import carpool.pool.Output;
 import carpool.pool.Pool;
+import carpool.pool.UserError;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -21,6 +24,7 @@ import picocli.CommandLine.Parameters;
     footerHeading = "%nExamples:%n",
     footer = {
       "  carpool get 01_hub_dwell out/hub_dwell",
+      "  carpool get --night 'billing 2027-01-03' invoices out/2027-01-03",
       "  carpool get 01_hub_dwell hdfs://namenode:8020/out/hub_dwell"
     })
 final class GetCommand extends PoolCommand {
@@ -37,10 +41,25 @@ final class GetCommand extends PoolCommand {
           "Where to put the part files, here or in a Hadoop file system. They replace any that are there.")
   private String target;
 
+  @Option(
+      names = "--night",
+      paramLabel = "NIGHT",
+      description =
+          "Fail unless the output is this night's: an id or a name from `carpool history`.")
+  private String night;
+
   @Override
   int run(LocalPool local) throws IOException, InterruptedException {
     try (Pool pool = connect(local)) {
-      Output output = new Lookup(pool.journal()).job(job).completeOutput();
+      var lookup = new Lookup(pool.journal());
+      JobRecord record = lookup.job(job);
+      if (night != null && !lookup.night(night).id().equals(record.night())) {
+        throw new UserError(
+            "%s now belongs to night %s, not to '%s'. Run that night again, and then get it."
+                .formatted(job, record.night(), night));
+      }
+      Output output = record.completeOutput();
+      pool.journal().claim(record.night()); // Until the pool is closed.
       if (Location.isUri(target)) {
         List<String> arguments = List.of(local.dir().toString(), job, target);
         return Child.runWithHadoop("carpool.spark.hadoop.GetMain", arguments);

@@ -14,7 +14,8 @@ import picocli.CommandLine.Parameters;
     name = "run",
     description = {
       "Run SQL queries, PySpark scripts and Spark jars as one night, and wait for them.",
-      "Running them again resumes what is unfinished. Interrupting this command does not stop them."
+      "Running them again resumes what is unfinished. Interrupting this command does not stop them.",
+      "If an earlier night is still at work on other jobs of the same names, this one waits its turn."
     },
     footerHeading = "%nExamples:%n",
     footer = {

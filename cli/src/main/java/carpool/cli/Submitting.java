@@ -4,12 +4,14 @@ import carpool.cli.host.LocalPool;
 import carpool.cli.job.NightWatch;
 import carpool.cli.job.Printed;
 import carpool.cli.job.Shipping;
+import carpool.cli.job.Turn;
 import carpool.cli.night.NightOrder;
 import carpool.cli.report.PastNights;
 import carpool.cli.text.Progress;
 import carpool.cli.text.Units;
 import carpool.pool.Night;
 import carpool.pool.Pool;
+import carpool.pool.Subscription;
 import carpool.pool.UserError;
 import java.io.IOException;
 import java.util.UUID;
@@ -35,6 +37,11 @@ final class Submitting {
   @Option(names = "--detach", description = "Return once it is submitted, and print its id.")
   private boolean detach;
 
+  @Option(
+      names = "--replace",
+      description = "Don't wait for a night that has other jobs of the same names: replace them.")
+  private boolean replace;
+
   /** Returns the exit status. */
   int run(LocalPool local, NightOrder order) throws IOException, InterruptedException {
     int nodes = local.spec().nodes().size();
@@ -45,7 +52,9 @@ final class Submitting {
     }
     try (Pool pool = PoolCommand.connect(local);
         var progress = new Progress()) {
-      Night night = submit(pool, order);
+      // After Ctrl-C, the edited job need not wait until ZooKeeper has given this client up.
+      Runtime.getRuntime().addShutdownHook(new Thread(pool::close));
+      Night night = submit(pool, order, progress);
       if (detach) {
         System.out.println(night.id());
         return ExitCode.OK;
@@ -67,21 +76,32 @@ final class Submitting {
     return late > 0 ? Exit.LATE : ExitCode.OK;
   }
 
-  Night submit(Pool pool, NightOrder order) throws IOException {
-    try (var shipping = new Shipping(pool)) {
-      var night =
-          new Night(
-              UUID.randomUUID().toString(),
-              shipping.ship(order),
-              coding.r(),
-              !noShare,
-              again,
-              System.currentTimeMillis(),
-              order.name(),
-              order.deadlineMillis(),
-              order.priorities());
-      shipping.submit(night);
-      return night;
+  /** Submits it in its turn. From then on it is claimed, until the pool is closed. */
+  Night submit(Pool pool, NightOrder order, Progress progress)
+      throws IOException, InterruptedException {
+    while (true) {
+      Night night;
+      try (var shipping = new Shipping(pool)) {
+        night =
+            new Night(
+                UUID.randomUUID().toString(),
+                shipping.ship(order),
+                coding.r(),
+                !noShare,
+                again,
+                System.currentTimeMillis(),
+                order.name(),
+                order.deadlineMillis(),
+                order.priorities(),
+                detach);
+        Subscription claim = pool.journal().claim(night.id());
+        if (shipping.submit(night, replace)) {
+          return night;
+        }
+        claim.close();
+      }
+      // Its files are shipped again afterwards: a lease that lasted for hours would hold up drains.
+      new Turn(pool.journal(), progress).await(night);
     }
   }
 }

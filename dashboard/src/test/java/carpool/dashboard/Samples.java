@@ -16,7 +16,8 @@ final class Samples {
   private Samples() {}
 
   static Night night(long deadlineMillis) {
-    return new Night("id", List.of(), 0, true, false, START, "nightly", deadlineMillis, Map.of());
+    return new Night(
+        "id", List.of(), 0, true, false, START, "nightly", deadlineMillis, Map.of(), false);
   }
 
   static Snapshot.Job job(Long startedMillis, Long endedMillis, double progress) {

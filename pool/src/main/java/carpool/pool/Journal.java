@@ -8,18 +8,21 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The nights that were submitted and what became of their jobs. Thread-safe. */
 public final class Journal {
+  private static final String ORPHANED = "another night replaced a job that it needs";
+
   private final Session session;
   private final Documents documents;
   private final Watches watches;
   private final JobStore store;
   private final History history;
   private final JobLogs logs;
+  private final Claims claims;
   private final Folder<JobStore.Head> heads;
   private final Set<String> stepsSeenWhole = new HashSet<>();
 
@@ -29,6 +32,7 @@ public final class Journal {
     this.watches = watches;
     this.store = store;
     history = new History(session, documents, store);
+    claims = new Claims(session, documents, watches);
     logs = new JobLogs(session, documents);
     heads = new Folder<>(session, documents, Paths.JOBS, JobStore.Head.class);
   }
@@ -37,38 +41,104 @@ public final class Journal {
    * Queues all of the night's jobs or none, and does nothing if a night of that id was submitted
    * before. A job keeps the decisions and the output of the last one of its name, for the driver to
    * see whether they still hold. One that is unfinished and unchanged just joins this night.
+   *
+   * <p>It replaces other jobs of the same names, and in the same step cancels the unfinished jobs
+   * that need those, however indirectly: none can read what was meant for another night.
    */
   public void submit(Night night) {
-    submit(night, transaction -> {});
+    submit(night, null, true);
   }
 
-  /** {@link #submit(Night)}, only while the lease under which its files were shipped is held. */
-  public void submit(Night night, Lease lease) {
-    submit(night, lease::guard);
-  }
-
-  private void submit(Night night, Consumer<Transaction> guard) {
-    List<String> names = night.jobs().stream().map(Job::name).toList();
-    Set<String> nightsInUse = nightsInUse();
-    documents.transact(
+  /**
+   * {@link #submit(Night)}, on conditions.
+   *
+   * @param lease under which its files were shipped, or null. It must still be held.
+   * @param replace whether to go ahead even if a night is {@link #inTheWayOf in the way}
+   * @return whether it is submitted
+   */
+  public boolean submit(Night night, Lease lease, boolean replace) {
+    return documents.transact(
         null,
         transaction -> {
+          // Read first: if another night comes while we look around, the transaction is repeated.
+          Document<String> last = documents.read(Paths.LAST_NIGHT, String.class);
           Document<Night> document = readNight(night.id());
-          if (document.value() == null) {
-            guard.accept(transaction);
-            List<JobStore.Entry> entries = store.read(names);
-            List<JobRecord> replaced =
-                entries.stream().map(JobStore.Entry::record).filter(Objects::nonNull).toList();
-            history.add(transaction, night, replaced, nightsInUse);
-            for (int i = 0; i < names.size(); i++) {
-              JobStore.Entry entry = entries.get(i);
-              store.put(transaction, entry, submitted(entry.record(), night.jobs().get(i), night));
-            }
-            transaction.put(document, night);
-            transaction.put(documents.read(Paths.LAST_NIGHT, String.class), night.id());
+          if (document.value() != null) {
+            return true;
           }
-          return null;
+          if (!replace && inTheWayOf(night).isPresent()) {
+            return false;
+          }
+          if (lease != null) {
+            lease.guard(transaction);
+          }
+          queue(transaction, night);
+          transaction.put(document, night);
+          transaction.put(last, night.id());
+          return true;
         });
+  }
+
+  /** Makes nights that would replace any of this one's jobs wait, until it is closed. */
+  public Subscription claim(String night) {
+    return claims.claim(night);
+  }
+
+  /**
+   * A night that has another job under one of this one's names, and is still wanted: it is {@link
+   * #claim claimed}, or it was detached and is unfinished.
+   */
+  public Optional<Night> inTheWayOf(Night night) {
+    Stream<Night> claimed = nights(claims.nights().stream());
+    Stream<Night> unfinished =
+        nights(jobs().stream().filter(job -> !job.state().finished()).map(JobRecord::night));
+    return Stream.concat(claimed, unfinished.filter(Night::detached))
+        .filter(other -> !night.clashesWith(other).isEmpty())
+        .findFirst();
+  }
+
+  private Stream<Night> nights(Stream<String> ids) {
+    return ids.distinct().flatMap(id -> readNight(id).optional().stream());
+  }
+
+  private void queue(Transaction transaction, Night night) {
+    List<JobRecord> before = jobs();
+    Set<String> upset = upsetBy(night, before);
+    List<String> names = night.jobs().stream().map(Job::name).toList();
+    List<JobStore.Entry> entries = store.read(names);
+    history.add(
+        transaction,
+        night,
+        entries.stream().map(JobStore.Entry::record).filter(Objects::nonNull).toList(),
+        before.stream().map(JobRecord::night).collect(Collectors.toSet()));
+    for (int i = 0; i < names.size(); i++) {
+      JobStore.Entry entry = entries.get(i);
+      boolean isUpset = upset.contains(names.get(i));
+      store.put(transaction, entry, submitted(entry.record(), night.jobs().get(i), night, isUpset));
+    }
+    names.forEach(upset::remove);
+    for (JobStore.Entry orphan : store.read(List.copyOf(upset))) {
+      if (!orphan.record().state().finished()) {
+        store.put(transaction, orphan, ended(orphan.record(), JobRecord.State.CANCELLED, ORPHANED));
+      }
+    }
+  }
+
+  /** The jobs that the night replaces with others, and all that need them, however indirectly. */
+  private static Set<String> upsetBy(Night night, List<JobRecord> records) {
+    Map<String, Job> next = night.jobs().stream().collect(Collectors.toMap(Job::name, job -> job));
+    Set<String> upset = new HashSet<>();
+    for (boolean grew = true; grew; ) {
+      grew = false;
+      for (JobRecord record : records) {
+        Job job = record.job();
+        if (!next.getOrDefault(job.name(), job).equals(job)
+            || job.needs().values().stream().anyMatch(upset::contains)) {
+          grew |= upset.add(job.name());
+        }
+      }
+    }
+    return upset;
   }
 
   /**
@@ -251,23 +321,16 @@ public final class Journal {
     return new Attempt(session, documents, store, new Fence(pod, version));
   }
 
-  private synchronized Set<String> nightsInUse() {
-    session.sync();
-    return heads.all().stream()
-        .map(head -> head.value().record().night())
-        .collect(Collectors.toSet());
-  }
-
   private Document<Night> readNight(String id) {
     return documents.read(Paths.of(Paths.NIGHTS, id), Night.class);
   }
 
-  private static JobRecord submitted(JobRecord earlier, Job job, Night night) {
+  private static JobRecord submitted(JobRecord earlier, Job job, Night night, boolean isUpset) {
     JobRecord queued = JobRecord.queued(job, night.id());
     if (earlier == null) {
       return queued;
     }
-    if (!earlier.state().finished() && earlier.job().equals(job)) {
+    if (!earlier.state().finished() && !isUpset) {
       return earlier.withNight(night.id());
     }
     if (earlier.state().endedShort() && earlier.job().equals(job) && job.needs().isEmpty()) {

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Jobs that were submitted together.
@@ -17,6 +18,7 @@ import java.util.Set;
  * @param name what its night file calls it, or empty
  * @param deadlineMillis when it should have ended, since the epoch, or 0 for no deadline
  * @param priorities by job, where not 0. Higher goes first. See {@link #HIGHEST_PRIORITY}.
+ * @param detached whether it is wanted although no client waits for it
  */
 public record Night(
     String id,
@@ -27,7 +29,8 @@ public record Night(
     long submittedAtMillis,
     String name,
     long deadlineMillis,
-    Map<String, Integer> priorities) {
+    Map<String, Integer> priorities,
+    boolean detached) {
   /** The lowest is its negative. */
   public static final int HIGHEST_PRIORITY = 9;
 
@@ -46,7 +49,16 @@ public record Night(
   /** With no name, deadline or priorities. */
   public Night(
       String id, List<Job> jobs, int coding, boolean share, boolean again, long submittedAtMillis) {
-    this(id, jobs, coding, share, again, submittedAtMillis, "", 0, Map.of());
+    this(id, jobs, coding, share, again, submittedAtMillis, "", 0, Map.of(), false);
+  }
+
+  /** The names that stand for one job here and for another there. */
+  public List<String> clashesWith(Night other) {
+    Map<String, Job> theirs = other.jobs.stream().collect(Collectors.toMap(Job::name, job -> job));
+    return jobs.stream()
+        .filter(job -> !theirs.getOrDefault(job.name(), job).equals(job))
+        .map(Job::name)
+        .toList();
   }
 
   public int priority(String job) {

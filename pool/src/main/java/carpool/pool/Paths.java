@@ -53,6 +53,9 @@ final class Paths {
   /** By id: ephemeral. See {@link Lease}. */
   static final String LEASES = "/leases";
 
+  /** By night and client: ephemeral. See {@link Claims}. */
+  static final String CLAIMS = "/claims";
+
   /** See {@link Staging}. */
   static final String PARTS = "/parts";
 
@@ -81,7 +84,7 @@ final class Paths {
   static final List<String> FOLDERS =
       List.of(
           TABLES, JOBS, TEXTS, OUTPUTS, TAGS, NIGHTS, DECIDED, EPOCHS, DRIVERS, TERMS, LEADERS,
-          LIVE, DRIVING, PARTS, STAGED, RECEIPTS, LEASES, LAST, REPLACED, LOGS, PLANNING,
+          LIVE, DRIVING, PARTS, STAGED, RECEIPTS, LEASES, LAST, REPLACED, LOGS, PLANNING, CLAIMS,
           STAND_INS);
 
   private Paths() {}

@@ -2,7 +2,9 @@ package carpool.pool;
 
 import org.apache.zookeeper.data.Stat;
 
-/** Keeps a node's ephemeral entry among the live ones, through any number of sessions. */
+/**
+ * Keeps an ephemeral entry, such as a node's among the live ones, through any number of sessions.
+ */
 final class Presence implements Subscription {
   private final Session session;
   private final Documents documents;
@@ -27,7 +29,8 @@ final class Presence implements Subscription {
     settler.nudge();
   }
 
-  private void settle() {
+  /** Blocks until the entry is as it should be. */
+  void settle() {
     boolean leaving = closed;
     documents.transact(null, transaction -> leaving ? leave(transaction) : enter(transaction));
     if (leaving) {

@@ -44,6 +44,38 @@ class JournalTest extends OneKeeper {
   }
 
   @Test
+  void aNightWaitsForOneWithOtherJobsOfItsNamesOnlyWhileThatIsWanted() {
+    Journal journal = pool.journal();
+    Night edited = night("edited", job("b", 10));
+    Subscription claim = keepers.connect().journal().claim("one");
+    journal.submit(night("one", a, b));
+    assertThat(journal.submit(night("same", b), null, false)).isTrue();
+    assertThat(journal.submit(edited, null, false)).isFalse();
+    claim.close();
+    await("the claim ends", () -> journal.inTheWayOf(edited).isEmpty());
+
+    journal.submit(new Night("detached", List.of(b), 0, true, false, 0, "", 0, Map.of(), true));
+    assertThat(journal.submit(edited, null, false)).isFalse();
+    journal.takeOver(0).update(b.name(), b, record -> completed(record, output));
+    assertThat(journal.submit(edited, null, false)).isTrue();
+  }
+
+  @Test
+  void noJobGoesOnWithWhatItReadOfOneThatIsReplaced() {
+    Journal journal = pool.journal();
+    Job child = job("child", 10).withNeeds(Map.of("t", "b"));
+    Job grandchild = job("grandchild", 10).withNeeds(Map.of("t", "child"));
+    journal.submit(night("monday", b, child, grandchild));
+    Attempt attempt = journal.takeOver(0);
+    attempt.update("child", child, record -> record.withState(RUNNING));
+
+    journal.submit(night("tuesday", job("b", 10), child));
+    assertThat(journal.job("child")).contains(JobRecord.queued(child, "tuesday"));
+    assertThat(journal.job("grandchild").orElseThrow().error()).contains("another night replaced");
+    assertThat(attempt.update("grandchild", grandchild, r -> completed(r, output))).isFalse();
+  }
+
+  @Test
   void aNodesInventoryHasEveryUnfinishedJobButOnlyTheOutputsThatItHolds() {
     Holdings holdings = keepers.connect().holdings();
     pool.journal().submit(night("one", a, b));

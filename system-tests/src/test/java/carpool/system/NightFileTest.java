@@ -10,6 +10,7 @@ import carpool.system.harness.Report;
 import carpool.system.harness.TestPool;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -62,6 +63,34 @@ class NightFileTest {
     assertThat(pool.report().job("sizes").figure("maps_run")).isZero();
     Report earlier = new Report(pool.carpool("report", "--json", first).json());
     assertThat(earlier.job("sizes").figure("maps_run")).isPositive();
+  }
+
+  @Test
+  void twoDatesOfOneNightTakeTurnsAndEachGetsItsOwnRows() {
+    Path night =
+        pool.folder()
+            .write(
+                "dated.toml",
+                """
+                name = "dated ${day}"
+                parameters.day = 0
+                jobs.day.sql = "SELECT ${day} AS day"
+                jobs.slow = { needs = "day", input = "day", mapper = "sleep 5; cat" }
+                """);
+    var monday =
+        CompletableFuture.supplyAsync(
+            () -> {
+              pool.carpool("run", night, "--set", "day=1").succeeds();
+              return pool.get("slow");
+            });
+    Meanwhile.await(
+        "the first night", () -> pool.carpool("history", "--last", 1).out().contains("dated 1"));
+    pool.carpool("run", night, "--set", "day=2").succeeds();
+
+    assertThat(monday.join().files().get(0)).hasContent("1");
+    assertThat(pool.carpool("show", "slow").out()).isEqualTo("2\n");
+    pool.carpool("get", "--night", "dated 1", "slow", pool.folder().root().resolve("late"))
+        .failsSaying("slow now belongs to night");
   }
 
   @Test

@@ -14,8 +14,11 @@ import carpool.pool.UnavailableException;
 import carpool.pool.UserError;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -36,8 +39,9 @@ public final class NightWatch {
   private final LocalPool local;
   private final Pool pool;
   private final Progress progress;
-  private final int total;
+  private final Set<Job> jobs;
   private final List<Job> unfinished;
+  private final List<Job> complete = new ArrayList<>();
   private int failed;
   private int cancelled;
   private Deadline driverDue = Deadline.after(PATIENCE);
@@ -46,7 +50,7 @@ public final class NightWatch {
     this.local = local;
     this.pool = pool;
     this.progress = progress;
-    this.total = night.jobs().size();
+    this.jobs = Set.copyOf(night.jobs());
     this.unfinished = new ArrayList<>(night.jobs());
   }
 
@@ -81,10 +85,10 @@ public final class NightWatch {
   private void requireAllComplete() {
     if (failed > 0) {
       String others = cancelled > 0 ? ", and %d cancelled".formatted(cancelled) : "";
-      throw new UserError("%d of %d jobs failed%s.".formatted(failed, total, others));
+      throw new UserError("%d of %d jobs failed%s.".formatted(failed, jobs.size(), others));
     }
     if (cancelled > 0) {
-      throw new UserError("%d of %d jobs cancelled.".formatted(cancelled, total));
+      throw new UserError("%d of %d jobs cancelled.".formatted(cancelled, jobs.size()));
     }
   }
 
@@ -105,14 +109,18 @@ public final class NightWatch {
   }
 
   private void look() {
-    List<JobRecord> records = pool.journal().jobs();
+    Map<String, JobRecord> records = stillOurs();
+    recheck(records.keySet());
     List<String> running = new ArrayList<>();
     for (Job job : List.copyOf(unfinished)) {
-      Optional<JobRecord> record = records.stream().filter(r -> r.job().equals(job)).findAny();
+      Optional<JobRecord> record = Optional.ofNullable(records.get(job.name()));
       switch (record.map(JobRecord::state).orElse(State.FAILED)) {
         case QUEUED -> {}
         case RUNNING -> running.add((job.name() + " " + record.get().progress()).strip());
-        case COMPLETE -> end(job, "complete in " + Units.seconds(record.get().seconds()));
+        case COMPLETE -> {
+          complete.add(job);
+          end(job, "complete in " + Units.seconds(record.get().seconds()));
+        }
         case CANCELLED -> {
           cancelled++;
           end(job, "was cancelled");
@@ -124,7 +132,7 @@ public final class NightWatch {
               "failed: "
                   + record
                       .map(JobRecord::error)
-                      .orElse("another run replaced it with a different job."));
+                      .orElse("another run replaced it, or a job that it needs."));
         }
       }
     }
@@ -137,19 +145,43 @@ public final class NightWatch {
     }
   }
 
+  /** By name. A job's text may be the same in another night, and yet what it needs be different. */
+  private Map<String, JobRecord> stillOurs() {
+    Map<String, JobRecord> ours = new HashMap<>();
+    pool.journal().jobs().stream()
+        .filter(record -> jobs.contains(record.job()))
+        .forEach(record -> ours.put(record.job().name(), record));
+    for (boolean shrank = true; shrank; ) {
+      Set<String> names = Set.copyOf(ours.keySet());
+      shrank = ours.values().removeIf(record -> !names.containsAll(record.job().needs().values()));
+    }
+    return ours;
+  }
+
+  /** A night succeeds only if all its outputs are there together, whatever came in between. */
+  private void recheck(Set<String> stillOurs) {
+    for (Job job : List.copyOf(complete)) {
+      if (!stillOurs.contains(job.name())) {
+        complete.remove(job);
+        failed++;
+        progress.print(tally() + job.name() + " was complete, but another run has replaced it.");
+      }
+    }
+  }
+
   private void end(Job job, String outcome) {
     unfinished.remove(job);
     progress.print(tally() + job.name() + " " + outcome);
   }
 
   private String tally() {
-    return "[" + (total - unfinished.size()) + "/" + total + "] ";
+    return "[" + (jobs.size() - unfinished.size()) + "/" + jobs.size() + "] ";
   }
 
   private UserError abandoned(String why) {
     return new UnavailableException(
         "%s, with %d of %d jobs unfinished. After `carpool up`, run this again to resume them."
-            .formatted(why, unfinished.size(), total),
+            .formatted(why, unfinished.size(), jobs.size()),
         null);
   }
 }

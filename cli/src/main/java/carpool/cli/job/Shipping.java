@@ -57,12 +57,9 @@ public final class Shipping implements Closeable {
     return jobs;
   }
 
-  public void submit(Night night) {
-    if (uploader == null) {
-      pool.journal().submit(night);
-    } else {
-      pool.journal().submit(night, uploader.lease());
-    }
+  /** Returns false, unless {@code replace}, if another night is in its way. */
+  public boolean submit(Night night, boolean replace) {
+    return pool.journal().submit(night, uploader == null ? null : uploader.lease(), replace);
   }
 
   @Override

@@ -19,9 +19,7 @@ private final class Gate(journal: Journal) {
   }
 
   private def mayPass(record: JobRecord, needed: Seq[JobRecord]): Boolean = {
-    val asSubmitted = journal.night(record.night).get.jobs
     val obstacles = needed.collect {
-      case other if !asSubmitted.contains(other.job) => other -> "another run has replaced"
       case other if other.state == State.CANCELLED => other -> "was cancelled"
       case other if other.state == State.FAILED => other -> "failed"
     }

@@ -1,0 +1,37 @@
+package carpool.pool;
+
+import java.util.List;
+import java.util.UUID;
+
+/** Which nights a client is waiting for, or fetching an output of. Thread-safe. */
+final class Claims {
+  private static final String SEPARATOR = "@";
+
+  private final Session session;
+  private final Documents documents;
+  private final Watches watches;
+
+  Claims(Session session, Documents documents, Watches watches) {
+    this.session = session;
+    this.documents = documents;
+    this.watches = watches;
+  }
+
+  /** Holds from its return until it is closed, whenever this process is heard from. */
+  Subscription claim(String night) {
+    String path = Paths.of(Paths.CLAIMS, night + SEPARATOR + UUID.randomUUID());
+    Presence presence = new Presence(session, documents, path);
+    presence.settle();
+    presence.start(watches.on(path));
+    return presence;
+  }
+
+  /** Their ids. A night may be claimed before it is submitted. */
+  List<String> nights() {
+    session.sync();
+    return session.children(Paths.CLAIMS).stream()
+        .map(Paths::nameOf)
+        .map(claim -> claim.substring(0, claim.lastIndexOf(SEPARATOR)))
+        .toList();
+  }
+}
