@@ -118,6 +118,14 @@ class ProgramsTest {
   }
 
   @Test
+  void pythonSpillsAtTheSameRecordsInThePoolAndInTheReference() {
+    Outcome run = pool.carpool("run", "--coding", 2, PROGRAMS.resolve("spills.py")).succeeds();
+
+    assertThat(run.out().lines()).hasSize(3).allMatch(line -> line.contains(ROWS + " spilled"));
+    pool.get("spills").assertIdenticalTo(pool.reference("spills"));
+  }
+
+  @Test
   void aNotebookConnectsWithTheTokenAndNotWithout() {
     Path poolDir = pool.folder().root().resolve("pool");
 

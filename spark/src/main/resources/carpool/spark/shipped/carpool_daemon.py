@@ -7,6 +7,7 @@ applications, so the daemon ends by itself once it has no workers. Spark starts 
 import os
 import signal
 
+import carpool_spills
 from pyspark import SparkFiles, daemon
 
 FOLDER = os.path.dirname(os.path.abspath(__file__))
@@ -20,7 +21,13 @@ def end_if_idle(*_):
         raise SystemExit
 
 
+def run_task(*streams, stock=daemon.worker_main):
+    carpool_spills.begin_task()
+    stock(*streams)
+
+
 os.chdir(FOLDER)
+daemon.worker_main = run_task
 SparkFiles.getRootDirectory = classmethod(lambda _: FOLDER)
 signal.signal(signal.SIGALRM, end_if_idle)
 signal.setitimer(signal.ITIMER_REAL, IDLE_SECONDS, IDLE_SECONDS)

@@ -8,6 +8,7 @@ import scala.jdk.CollectionConverters._
 import carpool.spark.columnar.BlockDecoder
 import carpool.spark.task.{BlockSource, Router}
 import org.apache.spark.{Aggregator, Partitioner, ShuffleDependency, TaskContext}
+import org.apache.spark.carpool.{Keys, Totals}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.serializer.Serializer
 import org.apache.spark.sql.catalyst.InternalRow
@@ -23,6 +24,9 @@ object Records {
 
   private val MostBatchedBytes = 8 << 20
   private val MostCombinedKeys = 100000
+
+  /** A total may grow with every record. */
+  private val MostCombinedRecords = 1000000
 
   def router(partitions: Int): Router =
     Router.ByExpression(partitions, BoundReference(0, IntegerType, nullable = false))
@@ -56,17 +60,13 @@ object Records {
 
   private def combine(records: Iterator[Product2[Any, Any]], by: Aggregator[Any, Any, Any]) =
     inRounds[Product2[Any, Any]](records) {
-      // Java's map, because Scala's takes the keys 1 and 1L for equal, and Spark does not.
-      val totals = new java.util.LinkedHashMap[Any, Any]
-      while (records.hasNext && totals.size < MostCombinedKeys) {
-        val record = records.next()
-        totals.put(
-          record._1,
-          if (totals.containsKey(record._1)) by.mergeValue(totals.get(record._1), record._2)
-          else by.createCombiner(record._2)
-        )
+      val totals = new Totals(by.createCombiner, by.mergeValue)
+      var count = 0
+      while (records.hasNext && totals.size < MostCombinedKeys && count < MostCombinedRecords) {
+        totals.add(records.next())
+        count += 1
       }
-      totals.asScala.iterator
+      totals.iterator
     }
 
   private def batch(
@@ -82,7 +82,7 @@ object Records {
     var total = 0L
     while (records.hasNext && total < MostBatchedBytes) {
       val record = records.next()
-      val batch = open.getOrElseUpdate(partitioner.getPartition(record._1), new Batch)
+      val batch = open.getOrElseUpdate(Keys.partition(record._1, partitioner), new Batch)
       total -= batch.bytes.size
       batch.stream.writeKey(record._1).writeValue(record._2)
       total += batch.bytes.size

@@ -24,7 +24,7 @@ final class Workspace(files: ShippedFiles, added: Map[String, Array[Byte]], val 
     val made = Files.createTempDirectory("application")
     Workspace.deleteAfter(this, made)
     files.unpackInto(made)
-    (added + Workspace.Daemon).foreach { case (name, bytes) =>
+    (added ++ Workspace.Modules).foreach { case (name, bytes) =>
       Files.write(made.resolve(name), bytes)
     }
     made
@@ -42,10 +42,10 @@ final class Workspace(files: ShippedFiles, added: Map[String, Array[Byte]], val 
 
 object Workspace {
 
-  /** Spark starts this in place of PySpark's own daemon: see `Settings.Applications`. */
-  private val DaemonFile = "carpool_daemon.py"
-  private val Daemon = DaemonFile ->
-    Using.resource(getClass.getResourceAsStream(DaemonFile))(_.readAllBytes())
+  /** Spark starts the first in place of PySpark's own daemon: see `Settings.Applications`. */
+  private val Modules = Seq("carpool_daemon.py", "carpool_spills.py").map { name =>
+    name -> Using.resource(getClass.getResourceAsStream(name))(_.readAllBytes())
+  }
 
   private val cleaner = Cleaner.create()
 

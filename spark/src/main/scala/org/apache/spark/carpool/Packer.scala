@@ -58,6 +58,7 @@ final class Packer {
       case function: SimplePythonFunction =>
         lookForAccumulators(function.command.toArray)
         function
+      case StableOperators.Replacement(stable) => stable
     }
   }
 

@@ -7,7 +7,6 @@ import carpool.spark.task.BlockSource
 import org.apache.spark.{InterruptibleIterator, ShuffleDependency, SparkConf, TaskContext}
 import org.apache.spark.shuffle._
 import org.apache.spark.shuffle.sort.SortShuffleManager
-import org.apache.spark.util.collection.ExternalSorter
 
 /** Lets the RDDs of an application read their shuffles from the exchange. See [[Records]]. */
 final class RecordShuffle(conf: SparkConf) extends SortShuffleManager(conf) {
@@ -44,14 +43,13 @@ object RecordShuffle {
         .flatMap(b =>
           serializer.deserializeStream(new ByteArrayInputStream(b._2)).asKeyValueIterator
         )
+      val stably = new StableRecords(task, shuffle.serializer)
       val combined = shuffle.aggregator.fold(records) { aggregator =>
-        if (shuffle.mapSideCombine) aggregator.combineCombinersByKey(records, task)
-        else aggregator.combineValuesByKey(records, task)
+        if (shuffle.mapSideCombine) stably.combineCombiners(records, aggregator)
+        else stably.combineValues(records, aggregator)
       }
-      val sorted = shuffle.keyOrdering.fold[Iterator[Product2[Any, Any]]](combined) { order =>
-        new ExternalSorter[Any, Any, Any](task, None, None, Some(order), shuffle.serializer)
-          .insertAllAndUpdateMetrics(combined)
-      }
+      val sorted =
+        shuffle.keyOrdering.fold[Iterator[Product2[Any, Any]]](combined)(stably.sort(combined, _))
       new InterruptibleIterator(task, sorted)
     }
   }

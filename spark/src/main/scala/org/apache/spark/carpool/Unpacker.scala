@@ -55,6 +55,8 @@ final class Unpacker(
         // Spark keeps a daemon for each environment, so no worker serves two applications.
         val environment = new java.util.HashMap(function.envVars)
         environment.put("PYTHONPATH", workspace.pythonPath)
+        // A script's functions bring one, but a notebook's don't, and each node would draw its own.
+        environment.putIfAbsent("PYTHONHASHSEED", "0")
         function.copy(envVars = environment, pythonExec = workspace.python)
       case metric: SQLMetric => metric
       case accumulator: AccumulatorV2[_, _] =>

@@ -1,0 +1,72 @@
+package carpool.spark.shipped
+
+import java.time.DayOfWeek
+
+import scala.util.Using
+
+import carpool.spark.plan.{LocalSpark, SpillCounter}
+import org.apache.spark.{HashPartitioner, Partition, TaskContext}
+import org.apache.spark.carpool.{Internals, Keys, Packer}
+import org.apache.spark.rdd.RDD
+import org.assertj.core.api.Assertions.assertThat
+import org.junit.jupiter.api.Test
+
+class StableRecordsTest {
+  import StableRecordsTest._
+
+  @Test
+  def everyOperatorThatSpillsGivesTheSameSequenceAsWithAmpleMemory(): Unit = {
+    val (ample, cramped) = (runAll(Nil), runAll(LocalSpark.Cramped :+ SpillsEarly))
+
+    def those(holds: String => Boolean) = Operators.keys.filter(holds).mkString(" ")
+    assertThat(those(name => ample(name).spilled || !cramped(name).spilled)).isEmpty()
+    assertThat(those(name => cramped(name).records != ample(name).records)).isEmpty()
+    assertThat(those(name => ample(name).records.sorted != ample(name).stock.sorted)).isEmpty()
+  }
+
+  @Test
+  def anEnumIsRoutedByItsNameAndOtherKeysAsSparkRoutesThem(): Unit = {
+    val by = new HashPartitioner(1000003)
+
+    assertThat(Keys.partition(DayOfWeek.MONDAY, by)).isEqualTo(by.getPartition("MONDAY"))
+    assertThat(Keys.partition((1, DayOfWeek.MONDAY), by))
+      .isEqualTo(by.getPartition(List[Any](1, "MONDAY")))
+    assertThat(Keys.partition((1, "a"), by)).isEqualTo(by.getPartition((1, "a")))
+  }
+}
+
+private object StableRecordsTest {
+  private val One = new HashPartitioner(1)
+  private val SpillsEarly = "spark.shuffle.spill.initialMemoryThreshold" -> "65536"
+
+  private val Operators = Map[String, RDD[(Int, Double)] => RDD[_]](
+    "sums" -> (_.reduceByKey(One, _ + _)),
+    "groups" -> (_.groupByKey(One).mapValues(_.toList)),
+    "cogroup" -> (pairs => pairs.cogroup(pairs.map(identity), One).mapValues(g => g._1.zip(g._2))),
+    "distinct" -> (_.distinct(1)),
+    "sort" -> (_.repartitionAndSortWithinPartitions(One))
+  )
+
+  final case class Result(records: Seq[String], spilled: Boolean, stock: Seq[String])
+
+  def runAll(settings: Seq[(String, String)]): Map[String, Result] =
+    Using.resource(new LocalSpark(settings: _*)) { spark =>
+      val sc = spark.session.sparkContext
+      val pairs = sc.range(0, 60000, 1, 1).map(n => ((n * 7919 % 20011).toInt, 1.0 / (n + 1)))
+      Operators.transform { (_, operator) =>
+        val rdd = operator(pairs.partitionBy(One)).map(_.toString)
+        val stock = rdd.collect().toSeq
+        val (code, split) = (new Packer()(rdd), new Packer()(rdd.partitions(0)))
+        val (records, spilled) = SpillCounter.watch(
+          sc.range(0, 1, 1, 1)
+            .flatMap { _ =>
+              val opened = Internals.deserialise[RDD[String]](code)
+              opened.iterator(Internals.deserialise[Partition](split), TaskContext.get())
+            }
+            .collect()
+            .toSeq
+        )
+        Result(records, spilled, stock)
+      }
+    }
+}
