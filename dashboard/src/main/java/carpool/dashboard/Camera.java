@@ -31,6 +31,7 @@ public final class Camera implements Closeable {
   private final Pool pool;
   private final TcpCalls calls;
   private final Drivers drivers;
+  private final Spotlight spotlight;
   private final Map<Integer, LinkLog> logs = new HashMap<>();
   private long logsBeginMillis;
   private volatile Records records = Records.NONE;
@@ -40,14 +41,15 @@ public final class Camera implements Closeable {
     this.pool = pool;
     calls = pool.newCalls(bindOrNull);
     drivers = new Drivers(pool.secret(), bindOrNull);
+    spotlight = new Spotlight(pool.journal());
   }
 
-  /** Of the last night. */
+  /** Of the night that matters most just now. */
   synchronized Snapshot take() {
     if (reading.isDone()) {
       reading =
           CompletableFuture.runAsync(
-              () -> records = Records.ofLastNight(pool),
+              () -> records = Records.of(pool, spotlight.read().orElse(null)),
               task -> new Thread(task, "dashboard-records").start());
     }
     return take(patiently(reading.thenApply(read -> true), false).join());
@@ -55,7 +57,10 @@ public final class Camera implements Closeable {
 
   /** Of any night, whose records the caller has read. */
   public synchronized Snapshot take(Night night, List<JobRecord> jobs) {
-    records = Records.of(pool, night, jobs);
+    records =
+        Records.of(
+            pool,
+            new NightRecords(night, jobs, Precedent.forJobsOf(night, pool.journal().history())));
     return take(true);
   }
 
@@ -77,7 +82,7 @@ public final class Camera implements Closeable {
     Records known = records;
     PoolSpec spec = pool.spec();
     long nowMillis = System.currentTimeMillis();
-    Ticks ticks = ticks(known.outlook(known.jobs(DriverView.UNKNOWN), nowMillis), nowMillis);
+    Ticks ticks = ticks(known.outlook(DriverView.UNKNOWN, nowMillis), nowMillis);
     Map<Integer, CompletableFuture<Vitals>> vitals = askNodes(spec, ticks);
     DriverView view = askDrivers(known.drivers());
     List<Snapshot.Node> nodes = new ArrayList<>();
@@ -90,13 +95,12 @@ public final class Camera implements Closeable {
       Optional<DriverAddress> driver = Optional.ofNullable(known.drivers().get(pod));
       pods.add(new Snapshot.Pod(pod, driver.map(at -> whereIs(at, spec)).orElse(null)));
     }
-    List<Snapshot.Job> jobs = known.jobs(view);
     return new Snapshot(
         spec.id(),
         nowMillis,
         quorum,
-        known.outlook(jobs, nowMillis),
-        jobs,
+        known.outlook(view, nowMillis),
+        known.jobs(view, nowMillis),
         link(ticks),
         pods,
         nodes);
@@ -135,13 +139,9 @@ public final class Camera implements Closeable {
     List<CompletableFuture<DriverView>> answers = new ArrayList<>();
     published.forEach(
         (pod, driver) -> answers.add(patiently(drivers.view(pod, driver), DriverView.UNKNOWN)));
-    DriverView all = new DriverView(new HashMap<>(), new HashMap<>(), new HashMap<>());
-    for (CompletableFuture<DriverView> answer : answers) {
-      all.troubles().putAll(answer.join().troubles());
-      all.efforts().putAll(answer.join().efforts());
-      all.progress().putAll(answer.join().progress());
-    }
-    return all;
+    return answers.stream()
+        .map(CompletableFuture::join)
+        .reduce(DriverView.UNKNOWN, DriverView::plus);
   }
 
   private static Snapshot.Node node(NodeSpec node, boolean isMember, Vitals vitals, String said) {

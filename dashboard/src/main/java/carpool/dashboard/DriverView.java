@@ -1,5 +1,6 @@
 package carpool.dashboard;
 
+import java.util.HashMap;
 import java.util.Map;
 
 /**
@@ -8,8 +9,27 @@ import java.util.Map;
  * @param troubles by node, in a few words, for those that hold the pod back
  * @param efforts by job, a guess at how much work it is, in any one unit
  * @param progress by unfinished job, the part of its work that is done
+ * @param stagesDone by unfinished program, with a fraction for those that are under way
  */
 public record DriverView(
-    Map<Integer, String> troubles, Map<String, Double> efforts, Map<String, Double> progress) {
-  static final DriverView UNKNOWN = new DriverView(Map.of(), Map.of(), Map.of());
+    Map<Integer, String> troubles,
+    Map<String, Double> efforts,
+    Map<String, Double> progress,
+    Map<String, Double> stagesDone) {
+  static final DriverView UNKNOWN = new DriverView(Map.of(), Map.of(), Map.of(), Map.of());
+
+  /** Of two pods together. */
+  DriverView plus(DriverView other) {
+    return new DriverView(
+        union(troubles, other.troubles),
+        union(efforts, other.efforts),
+        union(progress, other.progress),
+        union(stagesDone, other.stagesDone));
+  }
+
+  private static <K, V> Map<K, V> union(Map<K, V> some, Map<K, V> others) {
+    Map<K, V> all = new HashMap<>(some);
+    all.putAll(others);
+    return all;
+  }
 }

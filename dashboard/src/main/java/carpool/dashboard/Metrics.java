@@ -29,26 +29,28 @@ final class Metrics {
   }
 
   private void night(Outlook night) {
-    gauge("night_running", "Whether the last night has unfinished jobs.");
+    gauge("night_running", "Whether the night has unfinished jobs.");
     sample(flag(!night.finished()));
-    gauge("night_progress_ratio", "The part of the last night's work that is done.");
+    gauge("night_progress_ratio", "The part of the night's work that is done.");
     sample(night.progress());
-    gauge("night_late", "Whether the last night missed its deadline, or is expected to.");
+    gauge("night_late", "Whether the night missed its deadline, or is expected to.");
     sample(flag(night.verdict() == Outlook.Verdict.LATE));
-    moment("night_submitted", "When the last night was submitted.", night.submittedMillis());
-    moment("night_deadline", "The last night's deadline.", night.deadlineMillis());
-    moment("night_finish", "When the last night ended, or is expected to.", night.finishMillis());
+    moment("night_submitted", "When the night was submitted.", night.submittedMillis());
+    moment("night_deadline", "The night's deadline.", night.deadlineMillis());
+    moment("night_finish", "When the night ended, or is expected to.", night.finishMillis());
   }
 
   private void jobs(List<Snapshot.Job> jobs) {
-    gauge("night_jobs", "The last night's jobs in each state.");
+    gauge("night_jobs", "The night's jobs in each state.");
     for (JobRecord.State each : JobRecord.State.values()) {
       String state = each.word();
       sample(jobs.stream().filter(job -> job.state().equals(state)).count(), "state", state);
     }
     // Prometheus keeps the label `job` for itself.
     gauge("job_progress_ratio", "The part of the job's work that is done.");
-    jobs.forEach(job -> sample(job.progress(), "name", job.name()));
+    jobs.stream()
+        .filter(job -> job.progress() != null)
+        .forEach(job -> sample(job.progress(), "name", job.name()));
     gauge("job_shuffle_bytes", "What a finished job's shuffles cost, by each of three figures.");
     for (Snapshot.Job job : jobs) {
       sample(job.measuredBytes(), "name", job.name(), "figure", "measured");

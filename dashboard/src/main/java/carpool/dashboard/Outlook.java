@@ -1,8 +1,6 @@
 package carpool.dashboard;
 
 import carpool.pool.Night;
-import java.util.List;
-import java.util.Objects;
 
 /**
  * Whether a night will make its window.
@@ -11,6 +9,7 @@ import java.util.Objects;
  * @param deadlineMillis null if it has none
  * @param finishMillis when it ended, or when it is expected to, or null if it is too early to say
  * @param progress from 0 to 1
+ * @param precedented whether the estimate draws on earlier runs of these jobs
  */
 public record Outlook(
     String id,
@@ -20,10 +19,8 @@ public record Outlook(
     Long finishMillis,
     boolean finished,
     double progress,
+    boolean precedented,
     Verdict verdict) {
-  /** With less done, the pace so far says more of planning and start-up than of the night. */
-  private static final double LEAST_PROGRESS = 0.05;
-
   /** The part of the remaining time by which an estimate is commonly wrong. */
   private static final double DOUBT = 0.25;
 
@@ -36,58 +33,28 @@ public record Outlook(
     LATE
   }
 
-  /** Expects the rest of the work to go at the pace of what is done. */
-  static Outlook of(Night night, List<Snapshot.Job> jobs, long now) {
-    long submittedMillis = night.submittedAtMillis();
+  static Outlook ofFinished(Night night, long endedMillis) {
+    return of(night, endedMillis, null, endedMillis);
+  }
+
+  static Outlook ofUnfinished(Night night, Estimate estimate, long nowMillis) {
+    return of(night, estimate.finishMillis().orElse(null), estimate, nowMillis);
+  }
+
+  private static Outlook of(
+      Night night, Long finishMillis, Estimate estimateOrNull, long nowMillis) {
     Long deadlineMillis = night.deadlineMillis() == 0 ? null : night.deadlineMillis();
-    boolean finished = jobs.stream().allMatch(job -> job.endedMillis() != null);
-    double progress = finished ? 1 : progress(jobs);
-    Long finishMillis = null;
-    if (finished) {
-      finishMillis =
-          jobs.stream().mapToLong(Snapshot.Job::endedMillis).max().orElse(submittedMillis);
-    } else if (progress >= LEAST_PROGRESS) {
-      // Planning, and waiting for a driver, are not repeated.
-      long beganMillis =
-          jobs.stream()
-              .map(Snapshot.Job::startedMillis)
-              .filter(Objects::nonNull)
-              .min(Long::compare)
-              .orElse(submittedMillis);
-      finishMillis = beganMillis + Math.round((now - beganMillis) / progress);
-    }
-    Verdict verdict = verdict(deadlineMillis, finishMillis, finished ? finishMillis : now);
+    boolean finished = estimateOrNull == null;
     return new Outlook(
         night.id(),
         night.name(),
-        submittedMillis,
+        night.submittedAtMillis(),
         deadlineMillis,
         finishMillis,
         finished,
-        progress,
-        verdict);
-  }
-
-  /** A job that ended without running, being unchanged or broken, says nothing of the pace. */
-  private static double progress(List<Snapshot.Job> jobs) {
-    List<Snapshot.Job> work =
-        jobs.stream()
-            .filter(job -> job.endedMillis() == null || job.startedMillis() != null)
-            .toList();
-    double typical =
-        work.stream()
-            .mapToDouble(Snapshot.Job::effort)
-            .filter(known -> known > 0)
-            .average()
-            .orElse(1);
-    double all = 0;
-    double done = 0;
-    for (Snapshot.Job job : work) {
-      double effort = job.effort() > 0 ? job.effort() : typical;
-      all += effort;
-      done += effort * job.progress();
-    }
-    return done / all;
+        finished ? 1 : estimateOrNull.progress(),
+        !finished && estimateOrNull.followsPrecedents(),
+        verdict(deadlineMillis, finishMillis, nowMillis));
   }
 
   private static Verdict verdict(Long deadlineMillis, Long finishMillis, long nowMillis) {

@@ -28,9 +28,8 @@ public record Snapshot(
    * @param pod null until it is given to one
    * @param startedMillis null until it runs
    * @param endedMillis null until it is finished
-   * @param effort how much work it is beside the others, or 0 if no driver says
-   * @param progress from 0 to 1
-   * @param remark why it failed, or how far it is
+   * @param progress from 0 to 1, or null for an unfinished program that has no earlier run to go by
+   * @param remark why it failed, how far it is, or what it waits for
    */
   public record Job(
       String name,
@@ -38,8 +37,7 @@ public record Snapshot(
       Integer pod,
       Long startedMillis,
       Long endedMillis,
-      double effort,
-      double progress,
+      Double progress,
       String remark,
       long measuredBytes,
       long computedBytes,

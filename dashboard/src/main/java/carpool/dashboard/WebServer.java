@@ -121,7 +121,8 @@ final class WebServer implements Closeable {
         .headers()
         .set(HttpHeaderNames.CONTENT_LENGTH, reply.body().length)
         .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
-        .set(HttpHeaderNames.X_FRAME_OPTIONS, "DENY");
+        .set(HttpHeaderNames.X_FRAME_OPTIONS, "DENY")
+        .set("x-content-type-options", "nosniff");
     reply.headers().forEach(response.headers()::set);
     return response;
   }

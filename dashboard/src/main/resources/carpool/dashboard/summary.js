@@ -27,6 +27,11 @@ function forecast(night) {
   return `${when}, ${duration(deadline - finish)} ${finish > deadline ? "after" : "before"} ${due}.`;
 }
 
+function basis(night) {
+  if (!night.finish_millis) return "";
+  return night.precedented ? ". Judged by that pace and by earlier runs." : ". A rough guess: these jobs have no earlier runs to go by.";
+}
+
 function hero({ night, jobs, taken_millis: now }) {
   if (!night) {
     return h("div.hero.calm", h("h1", "No night yet"), h("p", "Submit one with ", h("code", "carpool run"), "."));
@@ -38,7 +43,7 @@ function hero({ night, jobs, taken_millis: now }) {
     h("h1", headline),
     h("p", forecast(night)),
     h("div.meter", h("i", { style: `width:${percent(night.progress)}` })),
-    h("small", night.finished ? `Took ${elapsed}` : `${Math.floor(100 * night.progress)}% of the work in ${elapsed}`),
+    h("small", night.finished ? `Took ${elapsed}` : `${Math.floor(100 * night.progress)}% of the work in ${elapsed}${basis(night)}`),
   );
 }
 

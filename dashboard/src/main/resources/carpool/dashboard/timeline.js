@@ -82,14 +82,20 @@ function headings(axis) {
   );
 }
 
+/** The words after a job's bar. */
+function caption(job) {
+  if (job.state === "running" && job.progress != null) return `${Math.floor(100 * job.progress)}%`;
+  if (job.state === "complete") return "";
+  return job.ended_millis ? job.state : job.remark;
+}
+
 function jobBars(job, night, now, axis) {
   const end = job.ended_millis ?? now;
   const start = Math.max(night.submitted_millis, job.started_millis ?? end);
   return [
     h("i.waiting", { style: between(axis, night.submitted_millis, start) }),
     (job.started_millis || job.ended_millis) && h("i.bar", { style: between(axis, start, end) }),
-    job.state === "running" && h("small.done", { style: `left:${percent(axis.part(end))}` }, `${Math.floor(100 * job.progress)}%`),
-    ["failed", "cancelled"].includes(job.state) && h("small.done", { style: `left:${percent(axis.part(end))}` }, job.state),
+    h("small.done", { style: `left:${percent(axis.part(end))}` }, caption(job)),
   ];
 }
 

@@ -20,8 +20,8 @@ final class Samples {
         "id", List.of(), 0, true, false, START, "nightly", deadlineMillis, Map.of(), false);
   }
 
-  static Snapshot.Job job(Long startedMillis, Long endedMillis, double progress) {
-    return new Snapshot.Job("job", "", 0, startedMillis, endedMillis, 0, progress, "", 0, 0, 0, 0);
+  static Course course(Long startedMillis, double effort, double progress, Precedent precedent) {
+    return new Course("job", List.of(), false, startedMillis, effort, progress, precedent);
   }
 
   /**
@@ -42,7 +42,7 @@ final class Samples {
         "pool",
         now,
         true,
-        Outlook.of(night(START + 240 * MINUTE), jobs, now),
+        Outlook.ofUnfinished(night(START + 240 * MINUTE), new Estimate(List.of(course(START, 1, 0.65, null)), now), now),
         jobs,
         new Snapshot.Link(START, ticks.stepMillis(), steps),
         IntStream.range(0, 40).mapToObj(pod -> new Snapshot.Pod(pod, "large" + pod)).toList(),
@@ -66,7 +66,6 @@ final class Samples {
         start > now ? null : index,
         start > now ? null : start,
         hasEnded ? end : null,
-        end - start,
         Math.max(0, Math.min(1, (now - start) / (double) (end - start))),
         index == 7 ? NASTY : "",
         uncoded / 4,

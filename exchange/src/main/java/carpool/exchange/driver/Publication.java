@@ -84,6 +84,11 @@ public final class Publication implements Dispatch.Listener<Part> {
     return tally;
   }
 
+  /** The share of its parts that are on two nodes, from 0 to 1. */
+  public double partSafe() {
+    return (double) safe.size() / work.inputs();
+  }
+
   public void cancel() {
     onFailure(new StageFailure(Blame.FINAL, "the job was cancelled"));
   }

@@ -199,6 +199,16 @@ public final class Shuffle {
     return tally;
   }
 
+  /**
+   * The part of all that it will send that is known to have crossed the link, from 0 to 1. The
+   * inputs that are not mapped yet are taken to be like those that are.
+   */
+  public double partSent() {
+    double dueBytes = Math.max(tally.theoryBytes, tally.computedBytes);
+    double sent = dueBytes == 0 ? 0 : Math.min(1, (tally.frameBytes + tally.pullBytes) / dueBytes);
+    return sent * accepted.size() / inputs.size();
+  }
+
   /** Whether two nodes have made different outputs of some input. */
   public boolean replicasDiffered() {
     return inputs.stream().anyMatch(input -> outputs.of(input).differ());

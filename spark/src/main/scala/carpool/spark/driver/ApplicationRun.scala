@@ -57,7 +57,7 @@ private final class ApplicationRun(
   override def progress: String = if (hasProcess) host.progress else "behind other applications"
 
   /** What a program has yet to do is known only to itself. */
-  override def workDone: Double = if (result.isCompleted) 1 else 0
+  def stagesDone: Double = host.stagesDone
 
   override def cancel(): Unit =
     result.tryFailure(new StageFailure(Blame.FINAL, "the job was replaced"))

@@ -11,6 +11,12 @@ private object Effort {
   /** The bytes that it reads and writes. */
   def of(stage: Stage): Double = read(stage) + written(stage)
 
+  /**
+   * The part of a stage that is done. Its tasks can be far ahead of the link, which is what a night
+   * mostly waits for, so they count for little.
+   */
+  def done(partOfTasks: Double, partOfBytes: Double): Double = (partOfTasks + 3 * partOfBytes) / 4
+
   /** The columns that it reads from tables. */
   def scanned(stage: Stage): Double = stage.scans.map { scan =>
     scan.snapshot.bytes.toDouble * scan.columns.size / math.max(1, scan.snapshot.schema.size)

@@ -53,12 +53,14 @@ private final class JobRun(
 
   /** Its share of each stage's [[Effort]]. */
   private lazy val efforts =
-    last.lineage.map(stage => (1 + Effort.of(stage)) / tactics(stage).jobs.size)
+    (earlier :+ last).map(stage => (1 + Effort.of(stage)) / tactics(stage).jobs.size)
 
   def effort: Double = efforts.sum
 
-  override def workDone: Double = {
-    val parts = earlier.map(runs.started(_).fold(0.0)(_.workDone)) :+ writing.fold(0.0)(_.done)
+  /** From 0 to 1. */
+  def workDone: Double = {
+    val written = Effort.done(writing.fold(0.0)(_.done), publication.fold(0.0)(_.partSafe))
+    val parts = earlier.map(runs.started(_).fold(0.0)(_.workDone)) :+ written
     if (result.isCompleted) 1 else parts.lazyZip(efforts).map(_ * _).sum / effort
   }
 

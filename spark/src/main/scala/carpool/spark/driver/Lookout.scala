@@ -26,7 +26,13 @@ private final class Lookout(driver: Driver, pods: Seq[(Cluster, NightRunner)])
     val (cluster, runner) = pods.find(_._1.podId == pod).get
     def boxed(byJob: Map[String, Double]) = byJob.view.mapValues(Double.box).toMap.asJava
     CompletableFuture.supplyAsync(
-      () => new DriverView(cluster.pod.troubles, boxed(runner.efforts), boxed(runner.workDone)),
+      () =>
+        new DriverView(
+          cluster.pod.troubles,
+          boxed(runner.efforts),
+          boxed(runner.workDone),
+          boxed(runner.stagesDone)
+        ),
       cluster.loop
     )
   }

@@ -55,7 +55,13 @@ final class NightRunner(cluster: Cluster) {
   }
 
   /** The part of each unfinished job that is done. A waiting job may share stages that have run. */
-  def workDone: Map[String, Double] = inCare.view.mapValues(_.workDone).toMap
+  def workDone: Map[String, Double] = ofEach(_.workDone)
+
+  /** Of each unfinished program. */
+  def stagesDone: Map[String, Double] = ofEach(_.stagesDone)
+
+  private def ofEach(figure: Submission => Option[Double]) =
+    inCare.flatMap { case (name, job) => figure(job).map(name -> _) }.toMap
 
   /** Of finished jobs too, for they are part of what is done. */
   def efforts: Map[String, Double] = latestEfforts.toMap

@@ -31,7 +31,7 @@ private final class PodHost(
   private val claimed = mutable.LinkedHashSet.empty[Stage]
   private val publishing = mutable.Map.empty[Stage, JobRun]
   private var reports = Vector.empty[StageReport]
-  private var stagesDone = 0
+  private var stagesEnded = 0
   private var wasRepeatable = true
   private var isClosed = false
 
@@ -65,7 +65,11 @@ private final class PodHost(
     run.output.map(_.files.asScala.toSeq)
   }
 
-  def progress: String = s"${stagesDone + claimed.count(runs.isReady)} stages"
+  def progress: String = s"${stagesDone.toInt} stages done"
+
+  /** With a fraction for each that is under way. It ends as the number of its reports. */
+  def stagesDone: Double = stagesEnded + claimed.toSeq.flatMap(runs.started).map(_.workDone).sum +
+    publishing.values.map(_.workDone).sum
 
   def isRepeatable: Boolean = wasRepeatable && claimed.forall(isRepeatable)
 
@@ -82,12 +86,12 @@ private final class PodHost(
   private def letGo(stage: Stage, keepData: Boolean): Seq[Digest] = {
     wasRepeatable &&= isRepeatable(stage)
     claimed -= stage
-    stagesDone += 1
     val written = publishing.remove(stage).toSeq.flatMap { run =>
       run.cancel()
       run.close(keepData)
     }
     val (shuffled, unused) = runs.release(Seq(stage), keepData)
+    stagesEnded += shuffled.size + written.size
     reports = PodHost.fewEnough(reports ++ shuffled ++ written)
     unused
   }

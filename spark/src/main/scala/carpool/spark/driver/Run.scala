@@ -16,9 +16,6 @@ private trait Run {
 
   def progress: String
 
-  /** From 0 to 1. */
-  def workDone: Double
-
   def cancel(): Unit
 
   /** What its tasks have printed since the last call. Not after [[close]]. */

@@ -77,7 +77,8 @@ private final class StageRun(
   }
 
   /** From 0 to 1. */
-  def workDone: Double = if (ready.isCompleted) 1 else mapping.fold(0.0)(_.done)
+  def workDone: Double = if (ready.isCompleted) 1
+  else Effort.done(mapping.fold(0.0)(_.done), shuffle.fold(0.0)(_.partSent))
 
   /** The name of its data on the nodes, once it has any. */
   def storedAs: Option[Digest] = shuffle.map(_.id)

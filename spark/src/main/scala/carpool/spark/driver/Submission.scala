@@ -71,7 +71,12 @@ private final class Submission(
     started.start()
   }
 
-  def workDone: Double = run.fold(0.0)(_.workDone)
+  /** From 0 to 1, for a job that has a plan. */
+  def workDone: Option[Double] = run.collect { case planned: JobRun => planned.workDone }
+
+  def stagesDone: Option[Double] = run.collect { case program: ApplicationRun =>
+    program.stagesDone
+  }
 
   def showProgress(): Unit = run.filterNot(_.output.isCompleted).foreach { started =>
     log(started.takePrinted())

@@ -1,0 +1,102 @@
+package carpool.dashboard;
+
+import carpool.pool.Figures;
+import carpool.pool.JobRecord;
+import carpool.pool.JobRecord.State;
+import carpool.pool.Night;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * A night and its jobs, as the journal has them. With what the drivers say, they give what is
+ * shown.
+ *
+ * @param precedents by job, for those that have one
+ */
+record NightRecords(Night night, List<JobRecord> jobs, Map<String, Precedent> precedents) {
+  static long endedMillis(Night night, JobRecord finished) {
+    return night.submittedAtMillis() + Math.round(finished.seconds() * 1000);
+  }
+
+  boolean isFinished() {
+    return jobs.stream().allMatch(job -> job.state().finished());
+  }
+
+  /** Of the last of its jobs to end so far. */
+  long endedMillis() {
+    return jobs.stream()
+        .mapToLong(job -> endedMillis(night, job))
+        .max()
+        .orElse(night.submittedAtMillis());
+  }
+
+  List<Snapshot.Job> views(DriverView drivers, long nowMillis) {
+    return jobs.stream().map(job -> view(job, course(job, drivers, nowMillis))).toList();
+  }
+
+  Outlook outlook(DriverView drivers, long nowMillis) {
+    if (isFinished()) {
+      return Outlook.ofFinished(night, endedMillis());
+    }
+    List<Course> work =
+        jobs.stream()
+            .filter(NightRecords::isWork)
+            .map(job -> course(job, drivers, nowMillis))
+            .toList();
+    return Outlook.ofUnfinished(night, new Estimate(work, nowMillis), nowMillis);
+  }
+
+  /** A job that ended short, or needed no run, would flatter the pace. */
+  private static boolean isWork(JobRecord job) {
+    return !job.state().finished() || job.state() == State.COMPLETE && job.startedAtMillis() > 0;
+  }
+
+  private Course course(JobRecord record, DriverView drivers, long nowMillis) {
+    String name = record.job().name();
+    Precedent precedent = precedents.get(name);
+    double progress =
+        record.job().isProgram() && record.state() == State.RUNNING
+            ? Course.ofProgram(
+                drivers.stagesDone().getOrDefault(name, 0.0),
+                Math.max(0, nowMillis - record.startedAtMillis()),
+                precedent)
+            : drivers.progress().getOrDefault(name, 0.0);
+    return new Course(
+        name,
+        record.job().needs().values(),
+        record.job().isProgram(),
+        record.startedAtMillis() == 0 ? null : record.startedAtMillis(),
+        drivers.efforts().getOrDefault(name, 0.0),
+        record.state().finished() ? 1 : Math.min(Course.MOST_PROGRESS, progress),
+        precedent);
+  }
+
+  private Snapshot.Job view(JobRecord job, Course course) {
+    Figures figures = job.figures();
+    boolean isGuess = course.isProgram() && course.precedent() == null && !job.state().finished();
+    return new Snapshot.Job(
+        course.name(),
+        job.state().word(),
+        job.posting().hasPod() ? job.posting().pod() : null,
+        course.startedMillis(),
+        job.state().finished() ? endedMillis(night, job) : null,
+        isGuess ? null : course.progress(),
+        Objects.requireNonNullElse(
+            job.error(), job.state() == State.QUEUED ? awaited(course) : job.progress()),
+        figures.shuffleBytes(),
+        figures.computedShuffleBytes(),
+        figures.uncodedShuffleBytes(),
+        figures.outputCopyBytes());
+  }
+
+  private String awaited(Course course) {
+    List<String> names =
+        jobs.stream()
+            .filter(job -> !job.state().finished())
+            .map(job -> job.job().name())
+            .filter(course.needs()::contains)
+            .toList();
+    return names.isEmpty() ? "" : "needs " + String.join(", ", names);
+  }
+}
