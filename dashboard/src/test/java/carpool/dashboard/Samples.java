@@ -42,7 +42,10 @@ final class Samples {
         "pool",
         now,
         true,
-        Outlook.ofUnfinished(night(START + 240 * MINUTE), new Estimate(List.of(course(START, 1, 0.65, null)), now), now),
+        Outlook.ofUnfinished(
+            night(START + 240 * MINUTE),
+            new Estimate(List.of(course(START, 1, 0.65, null)), now),
+            now),
         jobs,
         new Snapshot.Link(START, ticks.stepMillis(), steps),
         IntStream.range(0, 40).mapToObj(pod -> new Snapshot.Pod(pod, "large" + pod)).toList(),
