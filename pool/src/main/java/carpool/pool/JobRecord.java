@@ -91,7 +91,8 @@ public record JobRecord(
       case COMPLETE -> output;
       case FAILED ->
           throw new UserError(job.name() + " has no output, because it failed: " + error);
-      case CANCELLED -> throw new UserError(job.name() + " has no output, because " + error + ".");
+      case CANCELLED ->
+          throw new UserError(job.name() + " has no output, because it was cancelled: " + error);
       case QUEUED, RUNNING ->
           throw new UserError(job.name() + " has not finished. `carpool run` waits for it.");
     };

@@ -174,7 +174,7 @@ public final class Journal {
    * @return their names
    */
   public List<String> cancel(List<String> names) {
-    return end(names, record -> true, JobRecord.State.CANCELLED, "it was cancelled");
+    return end(names, record -> true, JobRecord.State.CANCELLED, "someone ran `carpool cancel`");
   }
 
   /** Fails a job that no pod has, unless it has ended or been submitted again since it was read. */
@@ -202,8 +202,7 @@ public final class Journal {
               }
               return meant;
             });
-    String line = state == JobRecord.State.FAILED ? "failed: " + reason : state.word();
-    ended.forEach(job -> logs.append(job, line));
+    ended.forEach(job -> logs.append(job, state.word() + ": " + reason));
     return ended;
   }
 

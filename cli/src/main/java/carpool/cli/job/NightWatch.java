@@ -123,7 +123,7 @@ public final class NightWatch {
         }
         case CANCELLED -> {
           cancelled++;
-          end(job, "was cancelled");
+          end(job, "cancelled: " + record.get().error());
         }
         case FAILED -> {
           failed++;

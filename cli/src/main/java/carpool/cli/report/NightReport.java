@@ -35,8 +35,8 @@ public record NightReport(List<JobRecord> jobs) {
       if (stages) {
         job.stages().forEach(stage -> addRow(table, stage));
       }
-      if (job.state() == JobRecord.State.FAILED) {
-        remarks.append(name).append(" failed: ").append(job.error()).append('\n');
+      if (job.state().endedShort()) {
+        remarks.append("%s %s: %s%n".formatted(name, job.state().word(), job.error()));
       }
       job.notes().forEach(note -> remarks.append(name).append(": ").append(note).append('\n'));
       counters(job)

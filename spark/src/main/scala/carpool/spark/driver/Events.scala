@@ -13,8 +13,7 @@ private object Events {
     val state = Option.when(after.state != before.state)(after.state).map {
       case State.RUNNING => s"started in pod ${after.posting.pod}, for night ${after.night}"
       case State.QUEUED => "queued again"
-      case State.FAILED => s"failed: ${after.error}"
-      case State.CANCELLED => after.state.word
+      case State.FAILED | State.CANCELLED => s"${after.state.word}: ${after.error}"
       case State.COMPLETE =>
         val files = after.output.files.asScala
         s"complete: ${files.map(_.rows).sum} rows in ${files.size} files"
