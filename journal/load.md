@@ -13,6 +13,21 @@ takes only the schema and the reader functions from Spark, and runs them on its 
 
 A single gzip file or Parquet row group is read by one thread. Other ways to read were not measured.
 
+## Where Spark's readers lose rows and say nothing
+
+Found by loading awkward files and comparing with what they hold:
+
+| The files | What was loaded | Now |
+|---|---|---|
+| CSV with a line break in quotes | One row more, if the rest of the value had a comma | A pass over the quotes turns `multiLine` on |
+| CSV with a quote that is never closed | A value to the end of the line | Refused, with its line |
+| `{"a":2} {"a":3}` on a line | Only the first | Refused, with its line |
+| `Malmö/` under cron, which sets no locale | Nothing of that folder | `./carpool` sets one |
+| A plain folder beside `day=...` | All rows, without `day` | Refused |
+
+`multiLine` for every CSV file would need no extra pass, but a large file could no longer be read in slices, and an open quote would swallow the
+records after it. Judging by the first MB, as the escape once was, is wrong for just the files in which such values are rare.
+
 ## Sizes, on the night's tables at 10M rows
 
 | Table | Parquet | Estimated | Stored (default grid) | Stored / Parquet |

@@ -46,3 +46,6 @@ Handing the script the file itself would spare a thread, but `> /dev/stdout` wou
 An executor can be killed with SIGKILL, so it can't be relied on to clean up. `setpriv --pdeathsig` reaches only the direct child. So each
 script gets a process group, and a guard: `read _; kill -KILL -- -GROUP`, whose stdin is a pipe from the executor. The price is one more
 process for each run, and that pausing a node's group doesn't pause its scripts; they stop at their next full pipe.
+
+A daemon leaves that group but keeps the pipes: `setsid sleep 150 & cat` held its cores for 150 s. If the pipes are still open a second after
+the script has ended, every process that has inherited a variable of that run is killed.

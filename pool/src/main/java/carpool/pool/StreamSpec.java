@@ -11,7 +11,8 @@ import java.util.Map;
  * @param combiner null for none
  * @param reducer null or NONE for none: the mapper's lines are then sorted and written, or, if
  *     {@code reducers} is 0, written as they come
- * @param reducers how many, or null for the pool to choose; 0 if there is nothing but a mapper
+ * @param reducers how many, or null for the pool to choose; 0 if there is nothing but a mapper.
+ *     With 0, as in Hadoop, a reducer and a combiner are not run
  * @param environment added to that of each command
  */
 public record StreamSpec(
@@ -33,9 +34,6 @@ public record StreamSpec(
     }
     if (reducers != null && (reducers < 0 || reducers > MOST_REDUCERS)) {
       throw new UserError("use 0 to " + MOST_REDUCERS + " reducers, not " + reducers + ".");
-    }
-    if (reducers != null && reducers == 0 && (reducer != null || combiner != null)) {
-      throw new UserError("a job of 0 reducers only maps: leave out its reducer and combiner.");
     }
     inputs = inputs.stream().map(Names::table).toList();
     environment = environment == null ? Map.of() : Map.copyOf(environment);

@@ -30,6 +30,9 @@ object Settings {
     "spark.sql.runSQLOnFiles" -> "false"
   )
 
+  /** A job may change these of [[Sql]]. The others would hide shuffles from us. */
+  val Free: Set[String] = Set(TimeZoneKey, "spark.sql.autoBroadcastJoinThreshold")
+
   /** All that shapes a job's bytes besides its plan. */
   val Identity: String =
     s"$FormatVersion ${org.apache.spark.SPARK_VERSION} ${Sql.toSeq.sorted.mkString}"

@@ -164,6 +164,21 @@ class SqlTest {
   }
 
   @Test
+  void aScriptsSettingsHoldInItsTasksAndInNoOtherJobs() {
+    String query =
+        """
+        CREATE TEMP VIEW late AS SELECT shop, to_timestamp(shop || ' sharp', 'H') AS at FROM shops;
+        SELECT shop, unix_timestamp(at) AS seconds FROM late WHERE shop = 7;""";
+    String settings = "SET spark.sql.legacy.timeParserPolicy=LEGACY; SET TIME ZONE '+02:00';\n";
+    Path lenient = pool.folder().write("scripts/lenient.sql", settings + query);
+    Path strict = pool.folder().write("scripts/strict.sql", query);
+
+    pool.carpool("run", lenient, strict).failsSaying("strict failed", "1 of 2 jobs failed");
+    pool.oracle().assertAnswers(pool.get("lenient"), "VALUES (7, 5 * 3600)");
+    pool.get("lenient").assertIdenticalTo(pool.reference("lenient"));
+  }
+
+  @Test
   void jobsThatShareAShuffleGiveTheBytesThatTheyGiveAlone() {
     Path jobs = pool.folder().root().resolve("jobs");
     pool.carpool("run", "--again", "--no-share", "--coding", 1, jobs).succeeds();

@@ -122,6 +122,29 @@ class StreamTest {
         .isEqualTo("cancelled");
   }
 
+  @Test
+  void aDaemonThatAScriptLeavesBehindIsEndedAndHoldsUpNothing() throws IOException {
+    String sleep = "sleep 901." + ProcessHandle.current().pid();
+    String mapper = "setsid " + sleep + " & sleep 0.3; cut -f4";
+    stream("daemon", mapper, "--reducer", "false", "--reducers", 0).succeeds();
+
+    assertThat(isRunning(sleep)).isFalse();
+    assertThat(lines(pool.get("daemon"))).isEqualTo(shell("cut -f4"));
+  }
+
+  @Test
+  void withoutALocaleAsUnderCronNoFileIsLost() throws IOException {
+    Path towns = pool.folder().write("towns/Oslo.txt", "Oslo\n").getParent();
+    // The shell spells it, since this JVM may have no locale either.
+    Outcome.ofShell("cd " + towns + "; town=$(printf 'Malm\\303\\266'); echo $town > $town.txt")
+        .succeeds();
+    pool.export("LC_ALL", "POSIX");
+    loadText(towns);
+    pool.carpool("stream", "towns", "--input", "towns", "--mapper", "cut -c1-4").succeeds();
+
+    assertThat(lines(pool.get("towns"))).containsExactly("Malm", "Oslo");
+  }
+
   private static boolean isRunning(String command) {
     return ProcessHandle.allProcesses()
         .anyMatch(process -> process.info().commandLine().orElse("").endsWith("/" + command));

@@ -9,7 +9,6 @@ import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.execution.{ColumnarRule, SparkPlan}
 import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationCommand
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation
-import org.apache.spark.sql.internal.SQLConf
 
 /** Makes a session's queries read the pool's tables and run as the pool's stages. */
 final class Extensions extends (SparkSessionExtensions => Unit) {
@@ -30,10 +29,6 @@ final class Extensions extends (SparkSessionExtensions => Unit) {
 }
 
 private object Extensions {
-
-  /** The program may change these of [[Settings.Sql]]. The others would hide shuffles from us. */
-  private val Free = Set(Settings.TimeZoneKey, SQLConf.AUTO_BROADCASTJOIN_THRESHOLD.key)
-
   private def rule(rewrite: LogicalPlan => LogicalPlan) = new Rule[LogicalPlan] {
     override def apply(plan: LogicalPlan) = if (Locally.isOn) plan else rewrite(plan)
   }
@@ -55,7 +50,7 @@ private object Extensions {
   }
 
   private def prepareToPlan(session: SparkSession, plan: LogicalPlan): LogicalPlan = {
-    (Settings.Sql -- Free).foreach { case (key, value) => session.conf.set(key, value) }
+    (Settings.Sql -- Settings.Free).foreach { case (key, value) => session.conf.set(key, value) }
     val experimental = session.experimental
     if (!experimental.extraOptimizations.contains(DistinctsInQueryOrder)) {
       experimental.extraOptimizations ++= Seq(DistinctsInQueryOrder, PruneFolders)

@@ -14,8 +14,11 @@ import carpool.spark.load.ReadErrors
 /** What `load` and `get` share when they use a Hadoop file system. */
 private[spark] object FileSystems {
 
-  /** By default Hadoop tries a silent name node for a quarter of an hour. */
-  val Settings: Map[String, String] = Map("ipc.client.connect.max.retries.on.timeouts" -> "2")
+  val Settings: Map[String, String] = Map(
+    // By default Hadoop tries a silent name node for a quarter of an hour.
+    "ipc.client.connect.max.retries.on.timeouts" -> "2",
+    "fs.file.impl" -> classOf[LocalFiles].getName
+  )
 
   /** Turns a failure of the step into one line that says what to do. */
   def explaining[T](verb: String, path: String)(step: => T): T =

@@ -5,26 +5,33 @@ import java.util.Locale
 import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.{FileStatus, GlobPattern, Path}
 import org.apache.spark.sql.catalyst.catalog.ExternalCatalogUtils.unescapePathName
-import org.apache.spark.sql.execution.datasources.PartitionDirectory
+import org.apache.spark.sql.execution.datasources.{DataSource, PartitionDirectory}
 import org.apache.spark.sql.types.StructType
 
 import carpool.pool.UserError
 import carpool.spark.hadoop.FileSystems
 
-/** A first look at a file, a folder or a glob, before Spark lists all of it. */
-private final class Listing(name: String, conf: Configuration) {
+/**
+ * A first look at a file, a folder or a glob, before Spark lists all of it.
+ *
+ * @param fileGlob which files' names count, if not all
+ */
+private final class Listing(name: String, fileGlob: Option[String], conf: Configuration) {
   import Listing._
 
   private val path = FileSystems.explaining("open", name)(new Path(name))
   private val files = FileSystems.explaining("open", name)(path.getFileSystem(conf))
+
+  /** A name with brackets is a glob only if nothing is called that. */
+  private val isGlob = FileSystems.explaining("open", name)(!files.exists(path))
   private val matches = FileSystems.explaining("open", name) {
-    Option(files.globStatus(path)).toSeq.flatten
+    if (isGlob) Option(files.globStatus(path)).toSeq.flatten else Seq(files.getFileStatus(path))
   }
   if (matches.isEmpty)
     throw new UserError(s"${ReadErrors.shown(name)} does not exist; check the path")
 
   /** The first that is not empty, by name. */
-  val firstFile: Option[FileStatus] = matches.iterator.flatMap(filesUnder).find(_.getLen > 0)
+  val firstFile: Option[FileStatus] = matches.iterator.flatMap(filesUnder).find(counts)
 
   /** By the first file's name. */
   def format: String = {
@@ -45,13 +52,15 @@ private final class Listing(name: String, conf: Configuration) {
     }
     val folder = if (matches.forall(_.isFile)) path.getParent else path
     val base = Iterator.iterate(folder)(_.getParent).find(!isColumn(_)).get
-    if (base != folder && !new GlobPattern(base.toString).hasWildcard) {
-      Map("basepath" -> base.toString)
+    val globbing = Map(DataSource.GLOB_PATHS_KEY -> isGlob.toString)
+    if (base != folder && !(isGlob && new GlobPattern(base.toString).hasWildcard)) {
+      globbing + ("basepath" -> base.toString)
     } else {
       // Left to itself, Spark would silently skip the files in a plain folder.
       val inside = matches.filter(_.isDirectory).flatMap(childrenOf)
-      val hasPlainFolder = inside.exists(e => e.isDirectory && !e.getPath.getName.contains("="))
-      Map("recursivefilelookup" -> hasPlainFolder.toString)
+      val (keyed, plain) = inside.filter(_.isDirectory).partition(_.getPath.getName.contains("="))
+      if (keyed.nonEmpty) plain.find(filesUnder(_).nonEmpty).foreach(refuseStray)
+      globbing + ("recursivefilelookup" -> (keyed.isEmpty && plain.nonEmpty).toString)
     }
   }
 
@@ -60,13 +69,16 @@ private final class Listing(name: String, conf: Configuration) {
     val read = found.flatMap(_.files).map(_.getPath).toSet
     val beside = matches.filter(_.isDirectory).flatMap(childrenOf).filter(_.isFile)
     if (found.exists(_.values.numFields > 0))
-      beside.find(file => file.getLen > 0 && !read(file.getPath)).foreach { file =>
-        throw new UserError(
-          s"${ReadErrors.shown(file.getPath.toString)} lies beside key=value folders, so it has " +
-            "no value for their column; move it into one, or name only them, as in 'PATH/*=*'"
-        )
-      }
+      beside.find(file => counts(file) && !read(file.getPath)).foreach(refuseStray)
   }
+
+  private def refuseStray(entry: FileStatus): Unit = throw new UserError(
+    s"${ReadErrors.shown(entry.getPath.toString)} lies beside key=value folders, so it has " +
+      "no value for their column; move it into one, or name only them, as in 'PATH/*=*'"
+  )
+
+  private def counts(file: FileStatus): Boolean =
+    file.getLen > 0 && fileGlob.forall(new GlobPattern(_).matches(file.getPath.getName))
 
   private def filesUnder(entry: FileStatus): Iterator[FileStatus] =
     if (entry.isFile) Iterator(entry) else childrenOf(entry).iterator.flatMap(filesUnder)

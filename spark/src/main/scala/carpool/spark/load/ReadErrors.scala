@@ -9,19 +9,35 @@ import carpool.pool.UserError
 /** Turns the deep failures of Spark's readers into one line that names the file. */
 private[spark] object ReadErrors {
   private val MaxQuotedChars = 200
+  private val OtherHeader =
+    """CSV header does not conform.*\s+Header: (.*)\s+Schema: (.*)""".r.unanchored
 
-  def unreadable(file: String, failure: Throwable): UserError = new UserError(
-    s"cannot read ${shown(file)}: ${reason(failure)}; " +
-      "repair or remove it, or check --format and --schema"
+  def unreadable(file: String, failure: Throwable): UserError = {
+    val problem =
+      causes(failure).map(_.getMessage).collectFirst { case OtherHeader(found, wanted) =>
+        s"its header is '${brief(found)}', not '${brief(wanted)}'; load it by itself, or give " +
+          "--option header=false if the files have none"
+      }
+    val otherwise = s"${reason(failure)}; repair or remove it, or check --format and --schema"
+    new UserError(s"cannot read ${shown(file)}: ${problem.getOrElse(otherwise)}")
+  }
+
+  def unclosedQuote(file: String, line: Long): UserError = new UserError(
+    s"${shown(file)}, line $line: malformed record, whose quote is not closed; correct the line, " +
+      "or give --option quote= if quotes mean nothing in this file"
+  )
+
+  def textAfterRecord(file: String, line: Long): UserError = new UserError(
+    s"${shown(file)}, line $line: malformed record, with more after its JSON value; " +
+      "put each record on one line of its own"
   )
 
   def malformed(file: String, line: Long, record: String): UserError = {
-    val hasOpenQuote = record.count(_ == '"') % 2 == 1
     val advice =
-      if (hasOpenQuote || record.trim.matches("[\\[{]"))
+      if (record.trim.matches("[\\[{]"))
         "give --option multiLine=true if records span lines"
       else if (line == 1) "check --format, --schema and --option header=true"
-      else "check --format and --schema"
+      else "check --format and --schema, or give --option mode=DROPMALFORMED"
     new UserError(
       s"${shown(file)}, line $line: malformed record '${brief(record)}'; correct the line, or $advice"
     )

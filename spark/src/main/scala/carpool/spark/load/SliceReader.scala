@@ -5,7 +5,9 @@ import scala.util.control.NonFatal
 
 import org.apache.spark.carpool.InlineTask
 import org.apache.spark.sql.catalyst.{InternalRow, ProjectingInternalRow}
+import org.apache.spark.sql.catalyst.json.{JSONOptions, JSONOptionsInRead}
 import org.apache.spark.sql.execution.datasources.{
+  CodecStreams,
   FileFormat,
   HadoopFileLinesReader,
   HadoopFsRelation,
@@ -20,24 +22,32 @@ import org.apache.spark.sql.types.{StringType, StructField, StructType}
  * Reads slices of a [[Source]] with Spark's own readers, but on the caller's threads: a Spark job
  * would pack the slices in an order of its own. Thread-safe. Bad input raises a `UserError`.
  */
-final class SliceReader(relation: HadoopFsRelation, schema: StructType) {
+final class SliceReader(relation: HadoopFsRelation, schema: StructType, mode: String) {
   import SliceReader._
 
   private val state = relation.sparkSession.sessionState
+  private lazy val conf = state.newHadoopConf()
   private val folderColumns = relation.partitionSchema
   private val fileColumns =
     StructType(relation.dataSchema.filterNot(c => folderColumns.exists(sameName(c.name))))
 
-  private val rowReader = readerOf(fileColumns, "FAILFAST")
+  private val rowReader = readerOf(fileColumns, mode)
 
   private val parsesLines = relation.fileFormat match {
     case _: CSVFileFormat | _: JsonFileFormat => true
     case _ => false
   }
 
+  private val checksLines = parsesLines && mode.equalsIgnoreCase(Refuse)
+
   private val countReader =
-    if (parsesLines) readerOf(fileColumns.add(MalformedColumn, StringType), "PERMISSIVE")
-    else readerOf(new StructType(), "FAILFAST")
+    if (checksLines) readerOf(fileColumns.add(MalformedColumn, StringType), "PERMISSIVE")
+    else if (parsesLines) rowReader
+    else readerOf(new StructType(), Refuse)
+
+  private val json = Option.when(checksLines && relation.fileFormat.isInstanceOf[JsonFileFormat]) {
+    new JSONOptionsInRead(relation.options, "UTC")
+  }
 
   /** Hands `consume` the slice's rows, which are reused. It may stop early. */
   def read[T](slice: PartitionedFile)(consume: Iterator[InternalRow] => T): T =
@@ -48,13 +58,29 @@ final class SliceReader(relation: HadoopFsRelation, schema: StructType) {
     var count = 0L
     while (rows.hasNext) {
       val row = rows.next()
-      if (parsesLines && !row.isNullAt(fileColumns.size)) {
+      if (checksLines && !row.isNullAt(fileColumns.size)) {
         val record = row.getString(fileColumns.size)
         throw ReadErrors.malformed(slice.toPath.toString, lineOf(record, slice), record)
       }
       count += 1
     }
+    json.filter(_.encoding.isEmpty).foreach(requireOneValueEach(slice, _))
     count
+  }
+
+  private def requireOneValueEach(slice: PartitionedFile, options: JSONOptions): Unit = {
+    val (file, parsers) = (slice.toPath, options.buildJsonFactory())
+    val line =
+      if (options.multiLine) {
+        JsonRecords.lineOfRest(parsers.createParser(CodecStreams.createInputStream(conf, file)))
+      } else {
+        Using.resource(new HadoopFileLinesReader(slice, options.lineSeparatorInRead, conf)) {
+          _.find { text =>
+            JsonRecords.lineOfRest(parsers.createParser(text.getBytes, 0, text.getLength)).nonEmpty
+          }.map(text => lineOf(text.toString, slice))
+        }
+      }
+    line.foreach(number => throw ReadErrors.textAfterRecord(file.toString, number))
   }
 
   private def open[T](reader: ThreadLocal[Reader], slice: PartitionedFile)(
@@ -113,14 +139,18 @@ final class SliceReader(relation: HadoopFsRelation, schema: StructType) {
   private def lineOf(record: String, slice: PartitionedFile): Long = {
     val firstLine = record.linesIterator.nextOption().getOrElse("")
     val wholeFile = slice.copy(start = 0, length = slice.fileSize)
-    Using.resource(new HadoopFileLinesReader(wholeFile, state.newHadoopConf())) { lines =>
-      lines.takeWhile(_.toString != firstLine).foldLeft(1L)((line, _) => line + 1)
+    Using.resource(new HadoopFileLinesReader(wholeFile, conf)) { lines =>
+      // A header that comes again is malformed only the second time.
+      val headers = if (relation.options.get("header").exists(_.toBoolean)) 1 else 0
+      lines.drop(headers).takeWhile(_.toString != firstLine).foldLeft(1L + headers)((n, _) => n + 1)
     }
   }
 }
 
 private object SliceReader {
   private type Reader = PartitionedFile => Iterator[InternalRow]
+
+  val Refuse = "FAILFAST"
 
   private val MalformedColumn = "_carpool_malformed_record"
 

@@ -4,6 +4,7 @@ import java.nio.charset.StandardCharsets.UTF_8
 
 import scala.jdk.CollectionConverters._
 
+import org.apache.hadoop.fs.Path
 import org.apache.spark.paths.SparkPath
 import org.apache.spark.sql.catalyst.expressions.InterpretedOrdering
 import org.apache.spark.sql.execution.datasources.{
@@ -21,13 +22,15 @@ import carpool.spark.plan.FolderPaths
  * The files that a table is loaded from, as stock Spark sees them.
  *
  * @param schema the relation's columns, those from `key=value` folders included, in any order
+ * @param mode Spark's name for what becomes of a malformed record; by default it is refused
  */
 final class Source private[load] (
     relation: HadoopFsRelation,
     folders: Seq[PartitionDirectory],
-    val schema: StructType
+    val schema: StructType,
+    mode: Option[String] = None
 ) {
-  val reader = new SliceReader(relation, schema)
+  val reader = new SliceReader(relation, schema, mode.getOrElse(SliceReader.Refuse))
 
   private val folderColumns = StructType(relation.partitionSchema.map { column =>
     schema.find(_.name.equalsIgnoreCase(column.name)).get
@@ -49,6 +52,8 @@ final class Source private[load] (
     val byValue = InterpretedOrdering.forSchema(folderColumns.map(_.dataType))
     all.sortBy(_.toPath.toString).sortBy(_.partitionValues)(byValue)
   }
+
+  def paths: Seq[Path] = files.map(_.toPath)
 
   def fileCount: Int = files.size
 
@@ -84,7 +89,7 @@ final class Source private[load] (
     val known = files.filter(file => stamps(Long.box(stampOf(file)))).map(_.toPath).toSet
     val left =
       folders.map(folder => folder.copy(files = folder.files.filterNot(f => known(f.getPath))))
-    new Source(relation, left, schema)
+    new Source(relation, left, schema, mode)
   }
 
   private def pathOf(file: PartitionedFile) = FolderPaths.of(folderColumns, file.partitionValues)

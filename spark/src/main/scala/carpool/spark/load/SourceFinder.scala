@@ -10,7 +10,7 @@ import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.datasources.{HadoopFsRelation, LogicalRelation}
 import org.apache.spark.sql.types.{StructField, StructType}
 
-import carpool.pool.UserError
+import carpool.pool.{PartitionFolder, UserError}
 
 /**
  * Files to load, and what the user has said about them.
@@ -31,28 +31,39 @@ final class SourceFinder(spark: SparkSession, origin: Origin) {
   import SourceFinder._
   import origin.path
 
-  private val listing = new Listing(path, spark.sessionState.newHadoopConf())
+  private val conf = spark.sessionState.newHadoopConf()
+  private val chosen = origin.options.map { case (key, value) => lower(key) -> value }
+  private val listing = new Listing(path, chosen.get("pathglobfilter"), conf)
   private val format = origin.format.getOrElse(listing.format)
   private val named = origin.schema.map(parseSchema)
-  private val chosen = origin.options.map { case (key, value) => lower(key) -> value }
   private val defaults = Defaults.getOrElse(
     format,
     throw new UserError(s"unknown format '$format'; use parquet, csv, json or text")
   )
   private val csv = listing.firstFile.filter(_ => format == "csv").map { file =>
-    CsvSample.of(file, chosen, spark.sessionState.newHadoopConf())
+    new CsvDialect(file.getPath, chosen, conf)
   }
 
-  /** @param table the columns of the table that the rows are to join, if there is one */
-  def find(table: Option[StructType]): Source = {
+  /**
+   * @param table the columns of the table that the rows are to join, if there is one
+   * @param loaded that table's folders, whose files are not looked into again
+   */
+  def find(table: Option[StructType], loaded: Seq[PartitionFolder] = Nil): Source = {
+    val quoting = csv.map { dialect =>
+      dialect.quoting(read(table, Map("inferschema" -> "false")).without(loaded).paths)
+    }
+    read(table, quoting.fold(Map.empty[String, String])(_ -- chosen.keys))
+  }
+
+  private def read(table: Option[StructType], prevailing: Map[String, String]): Source = {
     val folders = listing.folderOptions(table)
-    val options = defaults ++ folders ++ csv.toSeq.flatMap(_.options(named)) ++ chosen
+    val options = defaults ++ folders ++ csv.toSeq.flatMap(_.options(named)) ++ chosen ++ prevailing
     val columns = named.orElse(table.map(readAs(_, options)))
     val relation = checkingHeaders(resolve(options, columns))
     val found = relation.location.listFiles(Nil, Nil)
     listing.requireNoneMissed(found)
     val order = table.filter(sameNames(_, relation.schema)).orElse(named)
-    new Source(relation, found, inOrder(relation.schema, order).toNullable)
+    new Source(relation, found, inOrder(relation.schema, order).toNullable, chosen.get("mode"))
   }
 
   /**
@@ -81,10 +92,10 @@ final class SourceFinder(spark: SparkSession, origin: Origin) {
     else relation.copy(options = relation.options + ("enforceschema" -> "false"))(spark)
 
   private def resolve(options: Map[String, String], columns: Option[StructType]) = {
-    val read = spark.read.format(format).options(options)
-    columns.foreach(read.schema)
+    val reader = spark.read.format(format).options(options)
+    columns.foreach(reader.schema)
     val table =
-      try read.load(path)
+      try reader.load(path)
       catch {
         case e: SparkThrowable if e.getCondition == "UNABLE_TO_INFER_SCHEMA" => throw noColumns
         case NonFatal(e) =>
@@ -108,7 +119,7 @@ private object SourceFinder {
   private val Defaults = Map(
     "parquet" -> Map("parquet.page.verify-checksum.enabled" -> "true"),
     "csv" -> Map("header" -> "true", "inferschema" -> "true"),
-    "json" -> Map("mode" -> "DROPMALFORMED"),
+    "json" -> Map("mode" -> "DROPMALFORMED", "maxstringlen" -> Int.MaxValue.toString),
     // Or a carriage return would end a line too, and be lost.
     "text" -> Map("linesep" -> "\n")
   )

@@ -31,8 +31,9 @@ final class TableLoad(
 
   /** An append passes over the files that it has had before, so that it can safely be repeated. */
   def runOn(finder: SourceFinder): String = {
-    val all = finder.find(extended.map(TableLoad.columnsOf))
-    val fresh = all.without(extended.toSeq.flatMap(_.segments.asScala).flatMap(_.folders.asScala))
+    val loaded = extended.toSeq.flatMap(_.segments.asScala).flatMap(_.folders.asScala)
+    val all = finder.find(extended.map(TableLoad.columnsOf), loaded)
+    val fresh = all.without(loaded)
     val known = Units.counted(all.fileCount - fresh.fileCount, "file")
     if (fresh.fileCount == all.fileCount) run(all)
     else if (fresh.fileCount == 0) s"nothing to append: ${request.table} has had the $known already"

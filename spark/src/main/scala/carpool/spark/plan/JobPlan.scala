@@ -8,12 +8,7 @@ import carpool.spark.output.ParquetPart
 import carpool.spark.stream.StreamPlan
 import carpool.spark.task.PartFormat
 import org.apache.spark.sql.{classic, AnalysisException, Encoders, SparkSession}
-import org.apache.spark.sql.catalyst.plans.logical.{
-  Command,
-  LogicalPlan,
-  ParsedStatement,
-  UnionLoop
-}
+import org.apache.spark.sql.catalyst.plans.logical.{LogicalPlan, UnionLoop}
 import org.apache.spark.sql.catalyst.trees.TreePattern.{CURRENT_LIKE, EXPRESSION_WITH_RANDOM_SEED}
 import org.apache.spark.sql.execution._
 import org.apache.spark.sql.execution.exchange.ShuffleExchangeExec
@@ -121,23 +116,21 @@ object JobPlan {
     tables.map(snapshot => snapshot.table.name -> snapshot.segmentIds.asJava).toMap.asJava
 
   private def analyse(session: classic.SparkSession, job: Job, tables: Seq[Table]) = {
-    val parsed = session.sessionState.sqlParser.parsePlan(job.text)
-    if (parsed.exists(node => node.isInstanceOf[Command] || node.isInstanceOf[ParsedStatement])) {
-      throw new UserError("a job must be one SELECT: its result is the job's output")
-    }
     val text = job.text.toLowerCase
     tables.filter(table => text.contains(table.name)).foreach { table =>
       val relation = StoredTable(new Snapshot(table))
       new classic.Dataset(session, relation, Encoders.row(relation.schema))
         .createTempView(s"`${table.name}`")
     }
-    val query = session.sessionState.executePlan(parsed, CommandExecutionMode.SKIP)
-    try query.assertAnalyzed()
-    catch {
+    try {
+      val parsed = new SqlScript(session).prepare(job.text)
+      val query = session.sessionState.executePlan(parsed, CommandExecutionMode.SKIP)
+      query.assertAnalyzed()
+      query
+    } catch {
       case e: AnalysisException if e.getCondition == "TABLE_OR_VIEW_NOT_FOUND" =>
         throw noSuchTable(e.getMessageParameters.get("relationName"))
     }
-    query
   }
 
   private def isRepeatable(plan: LogicalPlan): Boolean =

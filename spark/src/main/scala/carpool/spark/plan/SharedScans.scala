@@ -19,9 +19,10 @@ final class SharedScans(jobs: Seq[JobPlan]) {
   jobs
     .flatMap(job => ScanUse.in(job.physical).map(job.decisions.salt -> _))
     .groupMap { case (salt, use) =>
-      (salt, (use.scan.snapshot.table.name, use.scan.snapshot.segmentIds), use.partitions)
+      val table = (use.scan.snapshot.table.name, use.scan.snapshot.segmentIds)
+      (salt, JobSettings.of(use.exchange.session), table, use.partitions)
     }(_._2)
-    .foreach { case ((salt, _, _), uses) =>
+    .foreach { case ((salt, _, _, _), uses) =>
       for (riders <- groupByKeys(uses) if riders.size > 1) {
         val ride = riders.head.exchange.session.withActive(new Ride(riders, salt))
         riders.foreach(use => shortcuts.put(use.exchange, use -> ride))

@@ -37,9 +37,12 @@ class Stage(
 ) {
   val schema: StructType = plan.schema
 
+  private val settings = JobSettings.of(plan.session)
+
   val id: Digest = {
     val destination = partitioning.getOrElse(schema.json)
-    val extra = Seq(Settings.Identity, salt, destination) ++ sample.map(_.id.hex)
+    val extra =
+      Seq(Settings.Identity, salt, destination) ++ settings.identity ++ sample.map(_.id.hex)
     Digest.parse(Fingerprint.of(plan, extra).take(2 * Digest.BYTES))
   }
 
@@ -102,7 +105,7 @@ class Stage(
     val faster = UtcArithmetic(CompiledWindows(RedundantSteps(bound)))
     val withRows = ApplyColumnarRulesAndInsertTransitions(Nil, outputsColumnar = false)(faster)
     val rows = CollapseCodegenStages()(withRows).execute()
-    Stage.Bound(Stage.withAnInput(rows), router(sample.map(rowsOf)))
+    Stage.Bound(Stage.withAnInput(settings.around(rows)), router(sample.map(rowsOf)))
   }
 
   private def router(samples: Option[Array[InternalRow]]): Router = partitioning match {

@@ -1,22 +1,28 @@
 package carpool.spark.stream
 
 import java.lang.ProcessBuilder.Redirect
-import java.nio.file.Path
+import java.nio.charset.StandardCharsets.ISO_8859_1
+import java.nio.file.{Files, Path}
+import java.util.UUID
 
 import scala.jdk.CollectionConverters._
+import scala.util.Try
 
 /**
  * A shell command and all that it starts. They end when the command does, when this is closed, or
  * when this process ends, however that happens: a guard kills their group once its stdin closes.
  *
- * @param environment all that the command gets
+ * @param environment all that the command gets, but for one variable
  */
 private final class ProcessTree(command: String, folder: Path, environment: Map[String, String])
     extends AutoCloseable {
+  private val mark = UUID.randomUUID.toString
+
   val root: Process = ProcessTree.whileNoneStarts {
     val builder = new ProcessBuilder("setsid", "/bin/sh", "-c", command).directory(folder.toFile)
     builder.environment.clear()
     builder.environment.putAll(environment.asJava)
+    builder.environment.put(ProcessTree.Mark, mark)
     builder.start()
   }
 
@@ -38,6 +44,13 @@ private final class ProcessTree(command: String, folder: Path, environment: Map[
   // What it left in the background would keep its pipes open.
   root.onExit.thenRun(() => close())
 
+  /** Kills those that left the group, as a daemon does. It is costly: it looks at every process. */
+  def killStrays(): Unit = ProcessHandle.allProcesses.forEach { process =>
+    val variables = Try(Files.readString(Path.of(s"/proc/${process.pid}/environ"), ISO_8859_1))
+    if (variables.toOption.exists(_.contains(s"${ProcessTree.Mark}=$mark")))
+      process.destroyForcibly()
+  }
+
   /** From any thread, any number of times. */
   override def close(): Unit = {
     root.toHandle.destroyForcibly()
@@ -47,6 +60,9 @@ private final class ProcessTree(command: String, folder: Path, environment: Map[
 }
 
 private object ProcessTree {
+
+  /** A variable that the command's descendants inherit, whoever their parent is by now. */
+  private val Mark = "SCRIPT_RUN_ID"
 
   /**
    * A process that is starting holds every file that we have open, and Linux won't run a file that

@@ -2,7 +2,7 @@ package carpool.spark.stream
 
 import java.io.{FilterInputStream, IOException, InputStream, OutputStream}
 import java.nio.file.{Files, Path}
-import java.util.concurrent.{CompletableFuture, TimeUnit}
+import java.util.concurrent.{CompletableFuture, CountDownLatch, TimeUnit}
 import java.util.concurrent.atomic.{AtomicInteger, AtomicReference}
 
 import scala.util.Using
@@ -28,14 +28,18 @@ private final class ScriptRun(script: Script, tree: ProcessTree, task: TaskConte
   def complete(rows: Iterator[InternalRow], spool: Path, counters: Counters): Unit = {
     val stderr = new Stderr(counters)
     val startNanos = System.nanoTime()
-    val helpers = Seq(
+    val drains = Seq(
       inBackground(Using.resource(heard(process.getInputStream))(Files.copy(_, spool))),
-      inBackground(Using.resource(heard(process.getErrorStream))(stderr.read)),
-      inBackground(watch())
+      inBackground(Using.resource(heard(process.getErrorStream))(stderr.read))
     )
+    val pipesAreClosed = new CountDownLatch(1)
+    val watcher = inBackground(watch(pipesAreClosed))
     val stdin = new java.io.BufferedOutputStream(new Stdin, 1 << 16)
-    Using.resource(stdin)(Lines.write(rows, _, counters))
-    helpers.foreach(_.join())
+    try {
+      Using.resource(stdin)(Lines.write(rows, _, counters))
+      drains.foreach(_.join())
+    } finally pipesAreClosed.countDown()
+    watcher.join()
     TaskNotes.spentOutside(System.nanoTime() - startNanos)
     Option(failure.get).foreach(throw _)
     val said = if (stderr.tail.isEmpty) "" else s" Its stderr ended:\n${stderr.tail}"
@@ -50,10 +54,17 @@ private final class ScriptRun(script: Script, tree: ProcessTree, task: TaskConte
   }
 
   /** Counts ticks and not time, so that a pause of the node is not held against the script. */
-  private def watch(): Unit = while (!process.waitFor(TickMillis, TimeUnit.MILLISECONDS)) {
-    Tasks.throwIfStopped(task)
-    if (silentTicks.incrementAndGet() > MostSilentTicks) tree.close()
-  }
+  private def watch(pipesAreClosed: CountDownLatch): Unit =
+    try
+      while (!process.waitFor(TickMillis, TimeUnit.MILLISECONDS)) {
+        Tasks.throwIfStopped(task)
+        if (silentTicks.incrementAndGet() > MostSilentTicks) tree.close()
+      }
+    finally {
+      tree.close()
+      // A daemon that the script left behind would hold them open for ever.
+      while (!pipesAreClosed.await(1, TimeUnit.SECONDS)) tree.killStrays()
+    }
 
   private def inBackground(body: => Unit): CompletableFuture[Void] = {
     val guarded: Runnable = () =>

@@ -105,7 +105,8 @@ class CuttingTest {
     assertThat(refusal(write(dir, "c.csv", "land,city", "NO,Oslo"), "csv", ddl)).contains("c.csv")
     write(dir, "two/a.csv", "city,land", "Oslo,NO")
     write(dir, "two/b.csv", "land,city", "NO,Oslo")
-    assertThat(refusal(dir.resolve("two"), "csv")).contains("b.csv", "header")
+    assertThat(refusal(dir.resolve("two"), "csv"))
+      .contains("b.csv", "'land, city', not 'city, land'")
   }
 
   @Test def csvIsReadInItsCommonDialects(@TempDir dir: Path): Unit = {
@@ -119,9 +120,60 @@ class CuttingTest {
       Seq(Row(1, "b")),
       rows(write(dir, "b.csv", "1;b"), "sep" -> ";", "Header" -> "false")
     )
-    val spanning = write(dir, "c.csv", "n,s", "1,\"a", "b\"")
-    assertThat(refusal(spanning, "csv")).contains("line 3", "multiLine=true")
-    assertEquals(Seq(Row(1, "a\nb")), rows(spanning, "multiLine" -> "true"))
+    assertEquals(Seq(Row(1, "a;b")), rows(write(dir, "c.csv", "n;s", "1;\"a;b\"")))
+    assertEquals(Seq(Row("c:\\", 1)), rows(write(dir, "d.csv", "s|n", "\"c:\\\"|1")))
+    assertEquals(Seq(Row(1, "5\" nail")), rows(write(dir, "e.csv", "n,s", "1,5\" nail")))
+  }
+
+  @Test def quotesAreJudgedByAllOfEveryFile(@TempDir dir: Path): Unit = {
+    write(dir, "a.csv", "\uFEFFs,t\r", "plain,x\r")
+    write(dir, "b.csv", "s,t", "ann,\"hello", "bob,\\\"there\\\"\"")
+    val loaded = load(dir, "csv")
+    assertEquals(Seq("s", "t"), loaded.schema.names.toSeq)
+    assertEquals(Seq(Row("plain", "x"), Row("ann", "hello\nbob,\"there\"")), loaded.rows)
+
+    val short = write(dir, "c.csv", "s,t", "\"a", "b\",c", "alone", "d,e")
+    assertThat(refusal(dir, "csv")).contains(s"$short, line 4")
+    val open = write(dir, "c.csv", "s,t", "a,b", "c,\"open", "d,\"closed\"")
+    assertThat(refusal(dir, "csv")).contains(s"$open, line 3", "not closed")
+    assertEquals(3, load(find(Origin(s"$open", options = Map("quote" -> "")))).rows.size)
+  }
+
+  @Test def nothingAfterAJsonValueIsSilentlyLost(@TempDir dir: Path): Unit = {
+    val lines = write(dir, "a.json", """{"a": 1} """, "", """{"a": 2} {"a": 3}""")
+    assertThat(refusal(lines, "json")).contains(s"$lines, line 3")
+    val documents = Origin(s"$lines", options = Map("multiLine" -> "true"))
+    assertThat(assertThrows(classOf[UserError], () => load(find(documents))).getMessage)
+      .contains(s"$lines, line 3")
+  }
+
+  @Test def aJsonStringMayBeLongerThanJacksonsLimit(@TempDir dir: Path): Unit = {
+    val file = write(dir, "a.json", s"""{"a": "${"x" * 20000001}"}""")
+    assertEquals(Seq(20000001), load(file, "json").rows.map(_.getString(0).length))
+  }
+
+  @Test def malformedRecordsAreDroppedOrFilledOnlyOnRequest(@TempDir dir: Path): Unit = {
+    val file = write(dir, "a.csv", "a,b", "1,2", "3")
+    def rows(mode: String) = load(find(Origin(s"$file", options = Map("mode" -> mode)))).rows
+    assertEquals(Seq(Row(1, 2)), rows("DROPMALFORMED"))
+    assertEquals(Seq(Row(1, 2), Row(3, null)), rows("permissive"))
+  }
+
+  @Test def oddNamesAreReadAndNoFileIsSilentlyMissed(@TempDir dir: Path): Unit = {
+    val table = write(dir, "scans [1]/day=1/10:30.csv", "n", "7").getParent.getParent
+    assertEquals(Seq(Row(7, 1)), load(table, "csv").rows)
+    assertEquals(Seq(Row(7, 1)), load(table.resolve("day=1"), "csv").rows)
+
+    val link = Files.createSymbolicLink(table.resolve("day=1/b.csv"), dir.resolve("unmounted"))
+    assertThat(refusal(table, "csv")).contains(s"$link")
+    Files.delete(link)
+
+    write(table, "README.txt", "not, a, table")
+    val filtered = Origin(s"$table", options = Map("pathGlobFilter" -> "*.csv"))
+    assertEquals(Seq(Row(7, 1)), load(find(filtered)).rows)
+
+    val stray = write(table, "late/a.csv", "n", "8").getParent
+    assertThat(refusal(table, "csv")).contains(s"$stray lies beside")
   }
 
   @Test def csvIsInferredAcrossPlainEmptyAndGzippedFiles(@TempDir dir: Path): Unit = {
@@ -160,6 +212,8 @@ class CuttingTest {
   @Test def aMalformedRecordIsNamedByFileAndLine(@TempDir dir: Path): Unit = {
     val csv = write(dir, "a.csv", "id,n", "1,2", "", "x,3")
     assertThat(refusal(csv, "csv", Some("id INT, n INT"))).contains(s"$csv, line 4", "x,3")
+    val joined = write(dir, "joined.csv", "id,n", "1,2", "id,n")
+    assertThat(refusal(joined, "csv", Some("id INT, n INT"))).contains(s"$joined, line 3")
     val wide = write(dir, "b.csv", "id,n", "1,2,3")
     assertThat(refusal(wide, "csv")).contains(s"$wide, line 2")
     val json = gzip(dir.resolve("a.json.gz"), "{\"a\": 1}\n{\"a\": 2}\n{\"a\": \n")
