@@ -28,6 +28,8 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [Tables in many pods, and six hundred daemons](pods-store.md)
 - [Writing the output files](output-files.md)
 - [Pods at work: the leader, and executors that nodes share](pods.md)
+- [Files that are out of reach, and programs on a faulty node](out-of-reach.md)
+- [Jobs that kill drivers](deadly-jobs.md)
 - [The planner](planner.md)
 - [Real machines: what broke when the nodes stopped sharing a host](real-machines.md)
 - [How we sit on Spark](running-on-spark.md)

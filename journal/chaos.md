@@ -180,12 +180,11 @@ Each ran once, two at a time, at a load average of 10 to 60. All but the last re
 It is sized for all the pool's tables, and took the greatest size that any recorded: so a small load during a `replace`, even its own append,
 changed its files. Now only the largest table counts, and all 19 of the program's fetched outputs equalled the reference.
 
-**Open: a job whose shipped file is in a paused pod is slow to give up.** A streaming job moved out of that pod, where both copies of its
+**Since mended ([out-of-reach.md](out-of-reach.md)): a job whose shipped file is in a paused pod is slow to give up.** A streaming job moved out of that pod, where both copies of its
 file were. Each task failed after 9 s and was tried again, so it spent 224 s in the next pod, and then began the same in the third. When
 the pause was lifted after 300 s it had not failed, and then it finished correctly. A `replace` waited behind it; other jobs and loads went on.
-A copy of each shipped file in a second pod would cure it.
 
-**Open: a program fails if its driver's disk is full as it starts.** Spark could not write to its scratch folder, and the script ended with
+**Mended there too: a program fails if its driver's disk is full as it starts.** Spark could not write to its scratch folder, and the script ended with
 status 1. That counts as the script's own fault, so it was not run again elsewhere. It said why, and the next run succeeded.
 
 The excuses are wider than the promises, so each excused failure was read. With a pod away, the checker would let a `load`, or SQL on a table

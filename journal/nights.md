@@ -46,5 +46,5 @@ the oldest nights. `cancel` is a client's transaction for the same reason: it ne
 `SELECT size(array_repeat(1, 2000000000))` is folded while it is planned. The driver runs out of memory and exits, and its successor finds the
 same job in the journal. Catching the error is no cure: any other thread may have been the one to fail. Planning in a child process would cost
 every night a JVM's start. So a driver marks the jobs that it is planning, for two small writes a night; a successor plans the marked ones one at
-a time; and the third death fails the job. In `NightFileTest` that took 33 s, and the night's other job completed. A job that kills drivers
-later, while it runs, is not caught by this.
+a time; and the third death fails the job. In `NightFileTest` that took 33 s, and the night's other job completed. [deadly-jobs.md](deadly-jobs.md)
+extends this to jobs that run.

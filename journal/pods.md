@@ -34,12 +34,13 @@ is that of [congestion control](congestion-control.md): by sender, and pods have
 |---|---|
 | Under half of the pod's cores are members | 10 s later |
 | The pod has no driver | After 90 s: a new driver is quicker than that, and keeps the map outputs |
+| A program failed through its driver's node | At once, three times at most: see [out-of-reach.md](out-of-reach.md) |
 | The pod's driver has tried every node that could do a task | At once, to at most three other pods, and then it fails |
 
 A job that moves keeps its partition count, so its bytes are the same. A pod that does not store a table borrows its chunks, uncoded.
 
 A pod on fewer than three machines can't keep an output on two after losing one. Its driver therefore also watches a few *neighbours*,
-nodes of other pods on other machines, which take second copies and do nothing else.
+nodes of other pods on other machines, which take second copies and do nothing else. It chooses again at each change of the pool.
 
 ## Crews
 

@@ -11,7 +11,7 @@ import java.util.concurrent.TimeoutException;
 /** Waiting for other nodes. */
 final class Answers {
   /** Calls notice a silent peer in seconds. This bounds one that is alive but has a stuck disk. */
-  private static final long TIMEOUT_SECONDS = 120;
+  static final long TIMEOUT_SECONDS = 120;
 
   private Answers() {}
 

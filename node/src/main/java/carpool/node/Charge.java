@@ -17,11 +17,13 @@ import java.util.Set;
  * its tables elsewhere, and needs nobody: other pods have them, or see to their safety.
  */
 record Charge(PoolSpec pool, int pod, Set<Integer> live) {
-  /** Outputs come first: they have the fewest copies. */
+  /** Shipped files and outputs come first: they have the fewest copies. */
   List<Repair.Need> needs(Inventory inventory) {
     List<Repair.Need> needs = new ArrayList<>();
+    inventory.shipped().stream()
+        .filter(this::fallsToUs)
+        .forEach(file -> needs.add(Repair.Need.ofShipped(file)));
     inventory.outputs().stream()
-        .flatMap(output -> output.files().stream())
         .filter(this::fallsToUs)
         .forEach(file -> needs.add(new Repair.Need(file, 2, List.of())));
     inventory.tables().stream()

@@ -51,6 +51,10 @@ final class Child {
     patienceMillis.addAndGet(-elapsedMillis);
   }
 
+  long pid() {
+    return process.pid();
+  }
+
   long ageMillis() {
     return ageMillis;
   }

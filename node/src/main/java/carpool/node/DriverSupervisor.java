@@ -1,5 +1,6 @@
 package carpool.node;
 
+import carpool.pool.Marks;
 import carpool.pool.NodeSpec;
 import carpool.pool.PoolSpec;
 import java.io.IOException;
@@ -25,7 +26,16 @@ final class DriverSupervisor {
 
   private static final long DELAY_A_RANK_MILLIS = 700;
 
+  /** Hears of a driver's death that may be a job's doing. It must not block. */
+  interface Coroner {
+    /**
+     * @param strikes as {@link Marks} counts them
+     */
+    void report(long pid, int strikes);
+  }
+
   private final Candidacy candidacy;
+  private final Coroner coroner;
   private final Child.Launcher launcher;
   private boolean standing;
   private long waitMillis;
@@ -33,7 +43,9 @@ final class DriverSupervisor {
   private int failures;
   private Child child;
 
-  DriverSupervisor(Candidacy candidacy, long delayMillis, Child.Launcher launcher) {
+  DriverSupervisor(
+      Candidacy candidacy, long delayMillis, Child.Launcher launcher, Coroner coroner) {
+    this.coroner = coroner;
     this.candidacy = candidacy;
     this.waitMillis = delayMillis;
     this.launcher = launcher;
@@ -95,13 +107,20 @@ final class DriverSupervisor {
   private void watch(long elapsedMillis) {
     child.age(elapsedMillis);
     if (child.hasExited()) {
-      LOG.warn("the driver exited with {}", child.exitStatus());
+      int status = child.exitStatus();
+      LOG.warn("the driver exited with {}", status);
+      if (status != ExitStatus.BLAMELESS && status != ExitStatus.TRY_ELSEWHERE) {
+        coroner.report(child.pid(), ExitStatus.wasKilled(status) ? Marks.KILL : Marks.CRASH);
+      }
       failures = child.ageMillis() >= STEADY_MILLIS ? 1 : failures + 1;
       killDriver();
-      if (failures >= MAX_FAILURES) {
+      if (status == ExitStatus.TRY_ELSEWHERE) {
+        resign("finds this one unfit");
+      } else if (failures >= MAX_FAILURES) {
         resign("keeps failing");
       }
     } else if (child.isHung()) {
+      coroner.report(child.pid(), Marks.KILL);
       resign("is hung");
     }
   }

@@ -28,15 +28,20 @@ final class Fetcher {
   }
 
   /**
-   * Tries the holders in order, and blocks until {@code target} holds the verified, unsynced blob.
-   * Each holder starts from the beginning, so that wrong bytes have one culprit.
+   * Tries the holders in order, passing over those that are slow to answer, and blocks until {@code
+   * target} holds the verified, unsynced blob. Each holder starts from the beginning, so that wrong
+   * bytes have one culprit.
    *
    * @throws RefusedException {@link StoreClient#GONE}, leaving anything in the target
    */
   void fetch(StoredFile file, Path target, Meter meter) throws IOException {
     List<String> failures = new ArrayList<>();
-    for (int holder : file.holders()) {
+    RollCall holders = new RollCall(file.holders(), holder -> window(holder, file, 0, 0, meter));
+    while (holders.hasNext()) {
+      RollCall.Answer answer = holders.next();
+      int holder = answer.holder();
       try (OutputStream out = Files.newOutputStream(target)) {
+        Answers.await(answer.reply());
         if (read(holder, file, out, meter).equals(file.digest())) {
           return;
         }
@@ -64,8 +69,7 @@ final class Fetcher {
     while (asked < file.bytes() || !windows.isEmpty()) {
       while (asked < file.bytes() && windows.size() < WINDOWS_IN_FLIGHT) {
         long length = Math.min(StoreOp.WINDOW_BYTES, file.bytes() - asked);
-        WireWriter request = StoreOp.READ.request().digest(file.digest()).varint(asked);
-        windows.add(calls.call(holder, request.varint(length).toBytes(), meter));
+        windows.add(window(holder, file, asked, length, meter));
         asked += length;
       }
       byte[] window = Answers.await(windows.remove());
@@ -76,5 +80,11 @@ final class Fetcher {
       out.write(window);
     }
     return hasher.finish();
+  }
+
+  private CompletableFuture<byte[]> window(
+      int holder, StoredFile file, long offset, long length, Meter meter) {
+    WireWriter request = StoreOp.READ.request().digest(file.digest()).varint(offset);
+    return calls.call(holder, request.varint(length).toBytes(), meter);
   }
 }

@@ -29,11 +29,25 @@ record Repair(
    *
    * @param lanes of a chunk's layout; none for an output file
    * @param scope a chunk's pod. Holders outside it are sources, and are never struck off.
+   * @param isShipped if so, it is safe only in two pods
    */
-  record Need(StoredFile file, int copies, List<List<Integer>> lanes, Predicate<Integer> scope) {
+  record Need(
+      StoredFile file,
+      int copies,
+      List<List<Integer>> lanes,
+      Predicate<Integer> scope,
+      boolean isShipped) {
+    Need(StoredFile file, int copies, List<List<Integer>> lanes, Predicate<Integer> scope) {
+      this(file, copies, lanes, scope, false);
+    }
+
     /** Anywhere in the pool. */
     Need(StoredFile file, int copies, List<List<Integer>> lanes) {
       this(file, copies, lanes, node -> true);
+    }
+
+    static Need ofShipped(StoredFile file) {
+      return new Need(file, 2, List.of(), node -> true, true);
     }
 
     private boolean isShort(List<Integer> holders) {
@@ -47,7 +61,7 @@ record Repair(
     boolean wanted =
         present.size() < 2
             || present.stream().noneMatch(need.scope())
-            || !placement.isSafe(present) && live.stream().anyMatch(n -> makesSafe(n, present))
+            || !isSafe(need, present) && live.stream().anyMatch(n -> makesSafe(need, n, present))
             || need.isShort(holders)
             || holders.stream().filter(need.scope()).anyMatch(longGone::contains);
     return wanted
@@ -75,7 +89,7 @@ record Repair(
         verified.add(next.get());
       }
     }
-    boolean replaced = !need.isShort(holders) && placement.isSafe(verified);
+    boolean replaced = !need.isShort(holders) && isSafe(need, verified);
     file.holders().stream()
         .filter(node -> gone.contains(node) && !(replaced && need.scope().test(node)))
         .forEach(holders::add);
@@ -92,7 +106,7 @@ record Repair(
     others.removeIf(need.scope());
     Collections.shuffle(others);
     for (int other : others) {
-      if ((verified.isEmpty() || makesSafe(other, verified)) && copy.test(other, source)) {
+      if ((verified.isEmpty() || makesSafe(need, other, verified)) && copy.test(other, source)) {
         verified.add(other);
       }
     }
@@ -102,21 +116,31 @@ record Repair(
   /** Empty if the blob has enough holders, or no candidate would help. */
   private Optional<Integer> nextHolder(Need need, List<Integer> holders, Set<Integer> candidates) {
     boolean tooFew = need.isShort(holders);
-    if (!tooFew && placement.isSafe(holders)) {
+    if (!tooFew && isSafe(need, holders)) {
       return Optional.empty();
     }
     List<Integer> helpful =
         candidates.stream()
-            .filter(node -> tooFew && need.scope().test(node) || makesSafe(node, holders))
+            .filter(node -> tooFew && need.scope().test(node) || makesSafe(need, node, holders))
             .toList();
-    return placement.rank(need.file().digest(), holders, helpful, vacancies(need, holders)).stream()
+    return placementOf(need)
+        .rank(need.file().digest(), holders, helpful, vacancies(need, holders))
+        .stream()
         .findFirst();
   }
 
-  private boolean makesSafe(int node, List<Integer> holders) {
+  private Placement placementOf(Need need) {
+    return need.isShipped() ? placement.acrossPods() : placement;
+  }
+
+  private boolean isSafe(Need need, List<Integer> holders) {
+    return placementOf(need).isSafe(holders);
+  }
+
+  private boolean makesSafe(Need need, int node, List<Integer> holders) {
     return !holders.contains(node)
-        && !placement.isSafe(holders)
-        && placement.isSafe(Stream.concat(holders.stream(), Stream.of(node)).toList());
+        && !isSafe(need, holders)
+        && isSafe(need, Stream.concat(holders.stream(), Stream.of(node)).toList());
   }
 
   /** The nodes of the lanes that have no holder: a chunk with one in each can still be coded. */

@@ -222,7 +222,8 @@ public final class Resettlement {
     for (Holding held : heldBy(leaver)) {
       StoredFile file = held.file();
       List<Integer> others = file.holders().stream().filter(node -> node != leaver).toList();
-      List<Integer> ranked = placement.rank(file.digest(), others, willing, heir.stream().toList());
+      Placement its = held.isShipped() ? placement.acrossPods() : placement;
+      List<Integer> ranked = its.rank(file.digest(), others, willing, heir.stream().toList());
       moves.add(new Move(file, leaver, ranked.stream().findFirst()));
     }
     return mover.carryOut(moves);

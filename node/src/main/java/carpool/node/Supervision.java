@@ -1,12 +1,15 @@
 package carpool.node;
 
 import carpool.exchange.Folders;
+import carpool.link.Threads;
 import carpool.pool.Crew;
 import carpool.pool.DriverAddress;
+import carpool.pool.Marks;
 import carpool.pool.Membership;
 import carpool.pool.NodeSpec;
 import carpool.pool.Pool;
 import carpool.pool.SparkSite;
+import carpool.pool.UnavailableException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,9 +17,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Gives the two supervisors of a node or a crew a thread, a clock, and news of the pool. */
 final class Supervision implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Supervision.class);
   private static final long TICK_MILLIS = 100;
 
   /** A longer tick means that this daemon was paused, and its children with it. */
@@ -74,7 +80,8 @@ final class Supervision implements AutoCloseable {
         new DriverSupervisor(
             candidacy,
             delayMillis,
-            () -> new Child(driverCommand, Jvm.driverTemp(self), driverLog));
+            () -> new Child(driverCommand, Jvm.driverTemp(self), driverLog),
+            (pid, strikes) -> noteDeath(pool, Marks.driver(self, pid), strikes));
     executor =
         new ExecutorSupervisor(
             url ->
@@ -101,6 +108,19 @@ final class Supervision implements AutoCloseable {
     lastTickNanos = now;
     driver.tick(elapsedMillis);
     executor.tick(elapsedMillis, published);
+  }
+
+  /** It is there long before the next driver has started, unless ZooKeeper is away. */
+  private static void noteDeath(Pool pool, String driver, int strikes) {
+    Threads.start(
+        "coroner",
+        () -> {
+          try {
+            pool.journal().marks().noteDeath(driver, strikes);
+          } catch (UnavailableException e) {
+            LOG.warn("the driver's death counts against no job: {}", e.getMessage());
+          }
+        });
   }
 
   private static void deleteOrphans(Path scratch) throws IOException {

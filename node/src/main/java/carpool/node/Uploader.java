@@ -123,6 +123,29 @@ public final class Uploader implements Closeable {
   }
 
   /**
+   * {@link #upload}, for a file that comes with a job: it goes to two pods. While only one pod is
+   * up it stays in that, until a {@link Replicator} finds another.
+   */
+  public StoredFile uploadShipped(String name, byte[] bytes) {
+    Digest digest = Digest.of(bytes);
+    Set<Integer> live = new HashSet<>(pool.membership().live());
+    live.removeIf(this::suspected);
+    List<Integer> holders = new ArrayList<>();
+    for (int copy = 0; copy < 2; copy++) {
+      placement.acrossPods().rank(digest, holders, live, List.of()).stream()
+          .findFirst()
+          .ifPresent(holders::add);
+    }
+    StoredFile file = upload(name, bytes, 0, holders);
+
+    // The substitute for a holder that failed may be in the other's pod.
+    live.removeIf(this::suspected);
+    Repair repair = new Repair(placement, new Peers(stores())::copy, live, Set.of(), Set.of());
+    Repair.Need need = Repair.Need.ofShipped(file);
+    return repair.isDue(need) ? file.withHolders(repair.newHolders(need)) : file;
+  }
+
+  /**
    * Blocks until the bytes are synced on the holders that the results name. One that fails is left
    * out, or replaced if that would leave a blob at the mercy of one node or host. Each node is
    * called about twice, however many of the blobs are for it.

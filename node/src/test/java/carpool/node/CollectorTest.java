@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import carpool.link.Digest;
 import carpool.node.BlobStore.Claimant;
 import carpool.pool.Inventory;
-import carpool.pool.Output;
 import carpool.pool.StoredFile;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -159,6 +158,6 @@ class CollectorTest {
 
   private Inventory inventory() {
     return new Inventory(
-        Set.copyOf(leases), Set.copyOf(jobs), List.of(), List.of(new Output("", committed)));
+        Set.copyOf(leases), Set.copyOf(jobs), List.of(), List.copyOf(committed), List.of());
   }
 }

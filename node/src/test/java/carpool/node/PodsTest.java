@@ -5,13 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import carpool.coding.Layout;
 import carpool.link.Digest;
 import carpool.node.Uploader.Upload;
+import carpool.pool.Job;
+import carpool.pool.Night;
 import carpool.pool.NodeSpec;
 import carpool.pool.Pool;
 import carpool.pool.Segment;
 import carpool.pool.StoredFile;
 import carpool.pool.Table;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -120,6 +125,50 @@ class PodsTest {
       assertThat(latest.holders()).hasSize(3).contains(3, 6).doesNotContain(4, 5);
       assertIntactOn(latest.holders(), latest);
     }
+  }
+
+  @Test
+  void aShippedFileStaysInTwoPodsThroughFailuresAndADrain() throws Exception {
+    nodes = resources.add(new TestPool(dir, EVERY_NODE.size(), 20_000_000, 3, pod -> "host", true));
+    nodes.start(EVERY_NODE.stream().mapToInt(id -> id).toArray());
+    pool = resources.add(Pool.connect(dir));
+    try (Uploader uploader = new Uploader(pool)) {
+      StoredFile file = uploader.uploadShipped("map.py", TestStore.randomBytes(1000, 0));
+      Job job = new Job("j", Job.STREAM, "", Map.of(), List.of(file));
+      pool.journal().submit(new Night("night", List.of(job), 0, true, false, 0));
+    }
+    assertShippedToTwoPods();
+
+    int lost = aHolderThatIsNoKeeper();
+    EVERY_NODE.stream().filter(node -> node != lost).forEach(nodes::elect);
+    nodes.destroy(lost);
+    Eventually.holds(() -> assertThat(shipped().holders()).doesNotContain(lost));
+    assertShippedToTwoPods();
+
+    int leaver = aHolderThatIsNoKeeper();
+    pool.lineup().drain(leaver, Optional.empty());
+    try (Mover mover =
+        new Mover(pool, new StoreClient(resources.add(pool.newCalls(null))), tally -> {})) {
+      assertThat(new Resettlement(pool, mover).vacate(nodes.spec.node(leaver))).isTrue();
+    }
+    assertThat(shipped().holders()).doesNotContain(leaver);
+    assertShippedToTwoPods();
+  }
+
+  private int aHolderThatIsNoKeeper() {
+    return Collections.max(shipped().holders());
+  }
+
+  private StoredFile shipped() {
+    return pool.journal().job("j").orElseThrow().job().files().get(0);
+  }
+
+  private void assertShippedToTwoPods() {
+    StoredFile file = shipped();
+    assertThat(file.holders().stream().map(node -> nodes.spec.node(node).pod()))
+        .hasSize(2)
+        .doesNotHaveDuplicates();
+    assertIntactOn(file.holders(), file);
   }
 
   private void start(boolean multicast) throws Exception {

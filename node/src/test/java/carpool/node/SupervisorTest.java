@@ -3,6 +3,7 @@ package carpool.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import carpool.pool.DriverAddress;
+import carpool.pool.Marks;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,6 +21,7 @@ class SupervisorTest {
 
   @TempDir Path dir;
   private final List<Child> children = new ArrayList<>();
+  private final List<Integer> strikes = new ArrayList<>();
   private final Seat seat = new Seat();
 
   private static final class Seat implements Candidacy {
@@ -50,7 +52,7 @@ class SupervisorTest {
 
   @Test
   void theDriverRunsForOneTermOnly() {
-    DriverSupervisor supervisor = new DriverSupervisor(seat, 500, () -> launch(RUNS));
+    DriverSupervisor supervisor = supervisor(500, RUNS);
     supervisor.tick(499);
     assertThat(seat.standing).isFalse();
     supervisor.tick(1);
@@ -80,6 +82,27 @@ class SupervisorTest {
 
     supervisor.tick(DriverSupervisor.REST_MILLIS);
     assertThat(seat.standing).isTrue();
+  }
+
+  @Test
+  void aCrashCountsAgainstJobsAKillHardlyAndADeposedDriverNotAtAll() {
+    for (String script : List.of(FAILS, "kill -9 $$", "exit " + ExitStatus.BLAMELESS)) {
+      untilItsDriverHasEnded(leading(script));
+    }
+    assertThat(strikes).containsExactly(Marks.CRASH, Marks.KILL);
+  }
+
+  @Test
+  void aDriverCanGiveUpItsSeat() {
+    untilItsDriverHasEnded(leading("exit " + ExitStatus.TRY_ELSEWHERE));
+    assertThat(seat.standing).isFalse();
+    assertThat(strikes).isEmpty();
+  }
+
+  private void untilItsDriverHasEnded(DriverSupervisor supervisor) {
+    supervisor.tick(0);
+    Eventually.holds(() -> assertThat(children).allMatch(Child::hasExited));
+    supervisor.tick(0);
   }
 
   @Test
@@ -133,8 +156,13 @@ class SupervisorTest {
         .isLessThan(2 * LogFile.LIMIT_BYTES + 20_000);
   }
 
+  private DriverSupervisor supervisor(long delayMillis, String script) {
+    return new DriverSupervisor(
+        seat, delayMillis, () -> launch(script), (pid, count) -> strikes.add(count));
+  }
+
   private DriverSupervisor leading(String script) {
-    DriverSupervisor supervisor = new DriverSupervisor(seat, 0, () -> launch(script));
+    DriverSupervisor supervisor = supervisor(0, script);
     supervisor.tick(0);
     seat.term = 1;
     return supervisor;

@@ -17,6 +17,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /** Real nodes in this JVM, without children. Node 0 keeps ZooKeeper. */
@@ -41,6 +42,17 @@ final class TestPool implements AutoCloseable {
 
   /** With pods of consecutive nodes, each on a host of its own. */
   TestPool(Path dir, int size, long diskBytes, int podSize, boolean multicast) throws IOException {
+    this(dir, size, diskBytes, podSize, pod -> "host" + pod, multicast);
+  }
+
+  TestPool(
+      Path dir,
+      int size,
+      long diskBytes,
+      int podSize,
+      IntFunction<String> hostOfPod,
+      boolean multicast)
+      throws IOException {
     ThreadLocalRandom random = ThreadLocalRandom.current();
     String network = random.nextInt(100, 250) + "." + random.nextInt(250) + ".";
     List<NodeSpec> nodes =
@@ -52,7 +64,7 @@ final class TestPool implements AutoCloseable {
                         "n" + id,
                         "small",
                         id / podSize,
-                        "host" + id / podSize,
+                        hostOfPod.apply(id / podSize),
                         "127." + network + (id + 1),
                         21_300,
                         1,

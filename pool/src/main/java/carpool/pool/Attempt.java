@@ -35,6 +35,15 @@ public final class Attempt {
     return epoch != null && epoch.getVersion() == fence.version();
   }
 
+  /**
+   * @throws FencedException unless it {@link #isCurrent}
+   */
+  public void requireCurrent() {
+    if (!isCurrent()) {
+      throw new FencedException(fence.pod(), epoch());
+    }
+  }
+
   public void publishDriver(DriverAddress address) {
     String path = Paths.of(Paths.DRIVERS, fence.pod());
     documents.transact(
@@ -95,8 +104,11 @@ public final class Attempt {
     return new Mandate(fence.pod(), fence.version(), jobName);
   }
 
-  public PlanningMarks planningMarks() {
-    return new PlanningMarks(session, documents, fence);
+  /**
+   * @param driver as {@link Marks#driver} names this process
+   */
+  public Marks.Pen pen(String driver) {
+    return new Marks(session, documents).new Pen(fence, driver);
   }
 
   /** Linearizable. */

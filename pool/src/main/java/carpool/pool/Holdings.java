@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Every file that a table, a job or a job's output refers to, the output that a queued or failed
@@ -45,10 +44,8 @@ public final class Holdings {
         leases,
         unfinished,
         tables.all().stream().map(Document::value).toList(),
-        Stream.concat(
-                outputs.all().stream().map(kept -> kept.value().output()),
-                jobsWithBlobs().stream().map(job -> new Output("", job.blobs())))
-            .toList());
+        outputs.all().stream().flatMap(kept -> kept.value().output().files().stream()).toList(),
+        jobsWithBlobs().stream().flatMap(job -> job.blobs().stream()).toList());
   }
 
   /**
@@ -60,16 +57,18 @@ public final class Holdings {
     Set<String> leases = Set.copyOf(session.children(Paths.LEASES));
     List<JobTag> all = tags();
     List<String> names = all.stream().filter(t -> t.holders().get(node)).map(JobTag::job).toList();
-    List<Output> held = new ArrayList<>();
+    List<StoredFile> written = new ArrayList<>();
+    List<StoredFile> shipped = new ArrayList<>();
     for (JobStore.Entry entry : store.read(names)) {
-      entry.output().optional().ifPresent(kept -> held.add(kept.output()));
-      entry.text().optional().ifPresent(job -> held.add(new Output("", job.blobs())));
+      entry.output().optional().ifPresent(kept -> written.addAll(kept.output().files()));
+      entry.text().optional().ifPresent(job -> shipped.addAll(job.blobs()));
     }
     return new Inventory(
         leases,
         all.stream().filter(tag -> !tag.finished()).map(JobTag::job).collect(Collectors.toSet()),
         tables.all().stream().map(Document::value).toList(),
-        held);
+        written,
+        shipped);
   }
 
   private synchronized List<JobTag> tags() {
@@ -90,14 +89,14 @@ public final class Holdings {
     List<Holding> all = new ArrayList<>();
     for (Document<Table> table : tables.all()) {
       String owner = "table " + table.value().name();
-      table.value().chunks().forEach(chunk -> all.add(new Holding(owner, chunk)));
+      table.value().chunks().forEach(chunk -> all.add(new Holding(owner, chunk, false)));
     }
     for (Document<KeptOutput> kept : outputs.all()) {
       String owner = "job " + Paths.nameOf(kept.path());
-      kept.value().output().files().forEach(file -> all.add(new Holding(owner, file)));
+      kept.value().output().files().forEach(file -> all.add(new Holding(owner, file, false)));
     }
     for (Job job : jobsWithBlobs()) {
-      job.blobs().forEach(file -> all.add(new Holding("job " + job.name(), file)));
+      job.blobs().forEach(file -> all.add(new Holding("job " + job.name(), file, true)));
     }
     return all;
   }

@@ -23,6 +23,7 @@ public final class Journal {
   private final History history;
   private final JobLogs logs;
   private final Claims claims;
+  private final Marks marks;
   private final Folder<JobStore.Head> heads;
   private final Set<String> stepsSeenWhole = new HashSet<>();
 
@@ -34,6 +35,7 @@ public final class Journal {
     history = new History(session, documents, store);
     claims = new Claims(session, documents, watches);
     logs = new JobLogs(session, documents);
+    marks = new Marks(session, documents);
     heads = new Folder<>(session, documents, Paths.JOBS, JobStore.Head.class);
   }
 
@@ -177,6 +179,26 @@ public final class Journal {
     return end(names, record -> true, JobRecord.State.CANCELLED, "someone ran `carpool cancel`");
   }
 
+  /**
+   * Queues a complete job for any pod, because its output is out of reach. It keeps that output
+   * until it has another. Does nothing if the job has changed since it was read.
+   */
+  public void queueAgain(JobRecord seen) {
+    documents.transact(
+        null,
+        transaction -> {
+          JobStore.Entry entry = store.read(seen.job().name());
+          if (seen.equals(entry.record())) {
+            JobRecord queued =
+                seen.withState(JobRecord.State.QUEUED)
+                    .withFigures(seen.figures().wasted())
+                    .withPosting(seen.posting().recalled());
+            store.put(transaction, entry, queued);
+          }
+          return null;
+        });
+  }
+
   /** Fails a job that no pod has, unless it has ended or been submitted again since it was read. */
   public void fail(JobRecord seen, String reason) {
     end(
@@ -246,6 +268,10 @@ public final class Journal {
 
   public History history() {
     return history;
+  }
+
+  public Marks marks() {
+    return marks;
   }
 
   public JobLogs logs() {

@@ -28,8 +28,8 @@ final class Paths {
   /** By job: see {@link JobLogs}. */
   static final String LOGS = "/logs";
 
-  /** By pod: see {@link PlanningMarks}. */
-  static final String PLANNING = "/planning";
+  /** By pod: see {@link Marks}. */
+  static final String MARKS = "/marks";
 
   /** By key: what {@link Attempt#decide} keeps. */
   static final String DECIDED = "/decided";
@@ -84,7 +84,7 @@ final class Paths {
   static final List<String> FOLDERS =
       List.of(
           TABLES, JOBS, TEXTS, OUTPUTS, TAGS, NIGHTS, DECIDED, EPOCHS, DRIVERS, TERMS, LEADERS,
-          LIVE, DRIVING, PARTS, STAGED, RECEIPTS, LEASES, LAST, REPLACED, LOGS, PLANNING, CLAIMS,
+          LIVE, DRIVING, PARTS, STAGED, RECEIPTS, LEASES, LAST, REPLACED, LOGS, MARKS, CLAIMS,
           STAND_INS);
 
   private Paths() {}

@@ -136,6 +136,15 @@ class NightFileTest {
   }
 
   @Test
+  void aJobThatKillsDriversWhileItRunsFailsAlone() {
+    run("""
+        jobs.fatal.sql = "SELECT id FROM parcels WHERE string(id) RLIKE repeat('x', (SELECT int(2e9 + count(*)) FROM parcels))"
+        jobs.bystander.sql = "SELECT parcel, max(id) AS last FROM parcels GROUP BY parcel"
+        """)
+        .failsSaying("1 of 2 jobs failed", "fatal failed: drivers kept ending while they ran it");
+  }
+
+  @Test
   void explainPredictsEachShuffleAndSaysWhyOneIsUncoded() {
     Path job = pool.job("buckets", Parcels.job("parcels"));
     JsonNode shuffles =

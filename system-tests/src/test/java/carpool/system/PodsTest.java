@@ -60,6 +60,35 @@ class PodsTest {
   }
 
   @Test
+  void anOutputThatIsLostWithItsPodIsMadeAgainForTheJobThatNeedsIt() {
+    Path gate = pool.folder().root().resolve("open");
+    pool.folder().write("wait.sh", "until [ -e " + gate + " ]; do sleep 0.2; done; wc -l");
+    Path night =
+        pool.folder()
+            .write(
+                "chain.toml",
+                """
+                jobs.one.sql = "SELECT count(*) AS scans FROM parcels"
+                jobs.gate = { needs = "one", input = "parcels", mapper = "sh wait.sh", files = ["wait.sh"] }
+                jobs.last = { needs = ["one", "gate"], sql = "SELECT scans FROM one" }
+                """);
+    var client = CompletableFuture.supplyAsync(() -> pool.carpool("run", night));
+    Meanwhile.await(
+        "the first job",
+        () -> client.isDone() || pool.carpool("logs", "gate").out().contains("started"));
+    long pod = pool.report().job("one").figure("pod");
+
+    List<TestNode> victims = pool.nodes().stream().filter(node -> node.pod() == pod).toList();
+    victims.forEach(TestNode::pause);
+    victims.forEach(TestNode::kill);
+    pool.folder().write("open", "");
+
+    client.join().succeeds();
+    assertThat(pool.carpool("logs", "one").out()).contains("queued again", "needs it");
+    pool.oracle().assertAnswers(pool.get("last"), "SELECT count(*) FROM parcels");
+  }
+
+  @Test
   void aJobMovesWhenItsWholePodIsKilled() {
     List<TestNode> nodes = pool.nodes();
     Path job = pool.job("moved", SLOW);

@@ -126,6 +126,33 @@ class ProgramsTest {
   }
 
   @Test
+  void aProgramThatIsKilledOrFindsItsDiskFullMovesToAnotherNode() throws Exception {
+    Path tries = Files.createDirectories(pool.folder().root().resolve("tries"));
+
+    pool.carpool("run", PROGRAMS.resolve("unlucky.py"), "--", tries).succeeds();
+
+    assertThat(Files.readString(tries.resolve("1")))
+        .isNotIn(Files.readString(tries.resolve("0")), Files.readString(tries.resolve("2")));
+  }
+
+  @Test
+  void aMissingInterpreterMovesTheDriverOnlyIfAnotherNodeHasIt() {
+    Path script = pool.folder().write("idle.py", "");
+    TestNode first = driver();
+    pool.carpool("run", "--python", "/no/such/python", script).failsSaying("is missing");
+    assertThat(driver().name()).isEqualTo(first.name());
+
+    Path python =
+        pool.folder()
+            .write(
+                "python",
+                "#!/bin/sh\n[ $(ps -o pgid= -p $$) -ne %d ] && exec %s \"$@\""
+                    .formatted(first.pgid(), Python.COMMAND));
+    python.toFile().setExecutable(true);
+    pool.carpool("run", "--python", python, script).succeeds();
+  }
+
+  @Test
   void aNotebookConnectsWithTheTokenAndNotWithout() {
     Path poolDir = pool.folder().root().resolve("pool");
 
@@ -160,6 +187,10 @@ class ProgramsTest {
     Outcome outcome = run.join();
     pool.carpool("up").succeeds();
     return outcome.succeeds();
+  }
+
+  private TestNode driver() {
+    return pool.nodes().stream().filter(TestNode::runsDriver).findFirst().orElseThrow();
   }
 
   private Path jar() {

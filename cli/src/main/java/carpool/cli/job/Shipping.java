@@ -34,9 +34,9 @@ public final class Shipping implements Closeable {
   }
 
   /**
-   * Stores each file on two nodes, under its own name. A folder goes with all that is in it, under
-   * names such as {@code lib/util.py}. They are safe until this is closed, and for good once {@link
-   * #submit} has returned.
+   * Stores each file on two nodes, in two pods if there are several, under its own name. A folder
+   * goes with all that is in it, under names such as {@code lib/util.py}. They are safe until this
+   * is closed, and for good once {@link #submit} has returned.
    *
    * @return by name
    */
@@ -79,7 +79,7 @@ public final class Shipping implements Closeable {
       if (uploader == null) {
         uploader = new Uploader(pool);
       }
-      holders.put(digest, uploader.upload(name, bytes, 0, List.of()).holders());
+      holders.put(digest, uploader.uploadShipped(name, bytes).holders());
     }
     return new StoredFile(name, digest, bytes.length, 0, holders.getOrDefault(digest, List.of()));
   }

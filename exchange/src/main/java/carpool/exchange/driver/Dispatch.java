@@ -61,6 +61,7 @@ final class Dispatch<R> {
 
   private final Map<Task<R>, Attempt> attempts = new LinkedHashMap<>();
   private final Pace pace;
+  private final Drought drought = new Drought();
   private boolean advancing;
   private boolean ticking;
   private boolean stopped;
@@ -225,6 +226,7 @@ final class Dispatch<R> {
     withdraw(task);
     if (failure == null) {
       pod.succeeded(task.node());
+      drought.end();
       for (int i = 0; i < results.size() && !stopped; i++) {
         inputs.get(task.inputs().get(i)).hasResult = true;
         listener.onResult(task.inputs().get(i), task.node(), results.get(i));
@@ -261,6 +263,11 @@ final class Dispatch<R> {
       unplaced.add(index);
       if (failure.blame() == Blame.JOB && input.jobFailures >= MOST_JOB_FAILURES) {
         fail(new StageFailure(Blame.FINAL, failure.getMessage()));
+      } else if (failure.blame() == Blame.GONE
+          && drought.isHopelessAfter(task.node(), pod.loop().nowMillis())) {
+        fail(
+            "the work on %s cannot go on: %s"
+                .formatted(work.describe(index), failure.getMessage()));
       } else if (input.failures >= MOST_FAILURES) {
         fail(
             "%s failed %d times, last on %s: %s"

@@ -97,8 +97,17 @@ public final class Pod {
 
   /** Makes a node a member, unless it is known. Stages that start later give it its share. */
   public void admit(Node node) {
+    begin(node, true);
+  }
+
+  /** Makes a node of another pod a neighbour, unless it is known. */
+  public void befriend(Node node) {
+    begin(node, false);
+  }
+
+  private void begin(Node node, boolean isMember) {
     if (!states.containsKey(node.member.node())) {
-      watch(node, true);
+      watch(node, isMember);
       states.get(node.member.node()).reachability.beat();
     }
   }

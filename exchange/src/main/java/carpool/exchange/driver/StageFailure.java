@@ -13,8 +13,12 @@ public final class StageFailure extends RuntimeException {
     DISK,
     /** The task's input was not intact on the node. It can be collected there again. */
     INPUT,
+    /** No holder of a file that the task reads gave it. That is no fault of the task's node. */
+    GONE,
     /** Accepted output is lost and mapping again gave other rows. All that used it is void. */
     IRREPRODUCIBLE,
+    /** The driver's own node, where a program runs. A driver on another may do. */
+    HOME,
     /** Every node of this pod that could do it has been tried. Another pod may do. */
     POD,
     /** Everything has been tried. */

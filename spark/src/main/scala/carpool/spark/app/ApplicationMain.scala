@@ -1,12 +1,16 @@
 package carpool.spark.app
 
+import java.io.IOException
 import java.lang.reflect.InvocationTargetException
 
 import scala.jdk.CollectionConverters._
 
+import carpool.link.RefusedException
+import carpool.node.ExitStatus
 import carpool.pool.ApplicationSpec.Form
-import carpool.pool.UserError
+import carpool.pool.{UnavailableException, UserError}
 import carpool.spark.Settings
+import carpool.spark.shipped.NodeFault
 
 /** Runs one application, and exits with its status. Its host says which. */
 object ApplicationMain {
@@ -16,6 +20,9 @@ object ApplicationMain {
     val status =
       try run(Application.current)
       catch {
+        // What the program itself throws comes wrapped, so these are ours.
+        case e @ (_: NodeFault | _: IOException | _: RefusedException | _: UnavailableException) =>
+          System.err.println(e.getMessage); ExitStatus.TRY_ELSEWHERE
         case e: UserError => System.err.println(e.getMessage); 1
         case e: InvocationTargetException => e.getCause.printStackTrace(); 1
         case e: Throwable => e.printStackTrace(); 1

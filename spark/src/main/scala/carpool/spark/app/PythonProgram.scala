@@ -1,14 +1,12 @@
 package carpool.spark.app
 
-import java.io.IOException
 import java.lang.ProcessBuilder.Redirect
 
 import scala.io.Source
 import scala.jdk.CollectionConverters._
 import scala.util.Using
 
-import carpool.pool.UserError
-import carpool.spark.shipped.Workspace
+import carpool.spark.shipped.{Interpreter, NodeFault, Workspace}
 import org.apache.spark.SPARK_VERSION_SHORT
 import org.apache.spark.carpool.Internals
 
@@ -31,21 +29,13 @@ private final class PythonProgram(workspace: Workspace) {
     process.exitValue
   }
 
-  /** Another release would fail later, in ways that don't point to the cause. */
-  private def requirePySpark(): Unit = {
-    val release = SPARK_VERSION_SHORT.take(SPARK_VERSION_SHORT.lastIndexOf('.') + 1)
-    val found =
-      try {
-        val probe = python(Seq("-c", "import pyspark; print(pyspark.__version__)"))
-        new String(probe.redirectError(Redirect.DISCARD).start().getInputStream.readAllBytes())
-      } catch { case _: IOException => "" }
-    if (!found.startsWith(release)) {
-      throw new UserError(
-        s"${workspace.python} is missing on the driver's node, or has no PySpark ${release}x. " +
+  private def requirePySpark(): Unit =
+    if (!Interpreter.hasPySpark(workspace.python, Map("PYTHONPATH" -> workspace.pythonPath))) {
+      throw new NodeFault(
+        s"${workspace.python} is missing on the driver's node, or has no PySpark ${Interpreter.Release}x. " +
           s"Run `pip install pyspark==$SPARK_VERSION_SHORT` on every node, or choose with --python."
       )
     }
-  }
 
   private def python(arguments: Seq[String]): ProcessBuilder = {
     val command = new ProcessBuilder((workspace.python +: arguments).asJava)

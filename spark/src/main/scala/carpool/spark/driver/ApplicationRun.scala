@@ -1,5 +1,6 @@
 package carpool.spark.driver
 
+import java.io.IOException
 import java.util.concurrent.Semaphore
 
 import scala.concurrent.{Future, Promise}
@@ -11,7 +12,8 @@ import carpool.exchange.driver.StageFailure.Blame
 import carpool.link.Digest
 import carpool.node.Uploader
 import carpool.pool._
-import carpool.spark.shipped.{ApplicationProcess, Desk, Launch}
+import carpool.spark.Failures
+import carpool.spark.shipped.{ApplicationProcess, Desk, Interpreter, Launch, NodeFault}
 import org.apache.spark.scheduler.carpool.PinnedCluster
 
 /** One try at an application: from the start of its process to an output that is fit to commit. */
@@ -84,9 +86,23 @@ private final class ApplicationRun(
       val process = new ApplicationProcess(job, desk)
       output.failed.foreach(_ => cluster.background(process.kill()))
       process.await()
+    } catch {
+      case fault @ (_: NodeFault | _: IOException) if !result.isCompleted =>
+        throw new StageFailure(
+          if (anotherNodeMayDo) Blame.HOME else Blame.POD,
+          Failures.explain(fault)
+        )
     } finally ApplicationRun.places.release()
     val written = desk.output
     written.withFiles((written.files.asScala ++ store(desk.transcript.standardOutput)).asJava)
+  }
+
+  /** A mistyped interpreter must not cost the pod its driver. */
+  private def anotherNodeMayDo: Boolean = {
+    val spec = ApplicationSpec.of(job)
+    val python = spec.python
+    spec.form != ApplicationSpec.Form.PYTHON ||
+    new Canvass(cluster).mayAny(() => Interpreter.hasPySpark(python))
   }
 
   private def store(printed: Array[Byte]): Option[StoredFile] = Option.when(printed.nonEmpty) {

@@ -1,11 +1,14 @@
 package carpool.spark.driver
 
+import java.io.IOException
+
 import scala.concurrent.{ExecutionContext, Future}
 import scala.jdk.CollectionConverters._
 
 import carpool.exchange.driver.{Loop, Pod}
-import carpool.node.{MulticastCheck, StoreClient}
-import carpool.pool.{Attempt, NodeSpec, Pool, PoolSpec}
+import carpool.node.{ExitStatus, MulticastCheck, StoreClient}
+import carpool.pool._
+import carpool.spark.Failures
 import org.apache.spark.scheduler.carpool.PinnedCluster
 import org.apache.spark.internal.Logging
 import org.apache.spark.sql.SparkSession
@@ -29,7 +32,7 @@ final class Cluster(val driver: Driver, val podId: Int, val attempt: Attempt) {
   val loop: Loop = Loop.onThread(s"pod-$podId")
   val pod = new Pod(
     nodes.map(Cluster.seen).asJava,
-    neighbours.map(Cluster.seen).asJava,
+    Neighbours.of(pool.spec, podId).map(Cluster.seen).asJava,
     attempt.epoch,
     loop,
     driver.calls,
@@ -39,6 +42,7 @@ final class Cluster(val driver: Driver, val podId: Int, val attempt: Attempt) {
   implicit val onLoop: ExecutionContext = ExecutionContext.fromExecutor(loop, Cluster.abandon)
 
   val link = new LinkRate(this)
+  private[driver] val quarantine = new Quarantine(this)
 
   def background[T](body: => T): Future[T] = driver.background(body)
 
@@ -50,17 +54,10 @@ final class Cluster(val driver: Driver, val podId: Int, val attempt: Attempt) {
     nodes.map(_.id).filter(hasExecutor).toSet
   }
 
-  /** A pod on too few machines to keep an output twice after losing one asks others to. */
-  private def neighbours: Seq[NodeSpec] = {
-    val hosts = nodes.map(_.host).toSet
-    val elsewhere = pool.spec.nodes.asScala.toSeq.filterNot(node => hosts(node.host))
-    if (hosts.size >= Cluster.EnoughHosts) Nil
-    else new scala.util.Random(podId).shuffle(elsewhere).distinctBy(_.host).take(Cluster.Neighbours)
-  }
-
   private def follow(spec: PoolSpec): Unit = {
     val now = spec.nodesOf(podId).asScala.toSeq
     now.foreach(node => pod.admit(Cluster.seen(node)))
+    Neighbours.of(spec, podId).foreach(node => pod.befriend(Cluster.seen(node)))
     pod.membersAndNeighbours.forEach { node =>
       if (spec.has(node)) pod.setDraining(node, !spec.takesWork(node)) else pod.retire(node)
     }
@@ -78,14 +75,16 @@ final class Cluster(val driver: Driver, val podId: Int, val attempt: Attempt) {
 
 object Cluster extends Logging {
   val ExecutorPollMillis = 100L
-  private val EnoughHosts = 3
-  private val Neighbours = 6
 
   private def seen(node: NodeSpec) = new Pod.Node(node.member, node.name, node.host)
 
   def abandon(failure: Throwable): Nothing = {
     logError("This driver is ending, and another will carry on", failure)
-    Runtime.getRuntime.halt(1)
+    val isBlameless = Failures.causes(failure).exists {
+      case _: FencedException | _: UnavailableException | _: IOException => true
+      case _ => false
+    }
+    Runtime.getRuntime.halt(if (isBlameless) ExitStatus.BLAMELESS else 1)
     throw failure
   }
 }

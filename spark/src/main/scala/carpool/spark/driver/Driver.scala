@@ -7,8 +7,9 @@ import java.util.concurrent.{Executors, TimeUnit}
 import scala.concurrent.{Await, ExecutionContext, Future}
 import scala.concurrent.duration.Duration
 
-import carpool.node.{MulticastCheck, StoreClient}
+import carpool.node.{ExitStatus, MulticastCheck, StoreClient}
 import carpool.pool._
+import org.apache.spark.internal.Logging
 import org.apache.spark.scheduler.carpool.PinnedCluster
 import org.apache.spark.sql.SparkSession
 
@@ -18,10 +19,11 @@ final class Driver(
     val pool: Pool,
     val site: SparkSite,
     val session: SparkSession
-) {
+) extends Logging {
   private val address = InetAddress.getByName(site.address)
   private val threads = ExecutionContext.fromExecutor(Executors.newCachedThreadPool())
 
+  private[driver] val turns = new Turns
   val calls = pool.newCalls(address)
   val store = new StoreClient(calls)
 
@@ -61,6 +63,12 @@ final class Driver(
       case e: StackOverflowError => throw new IllegalStateException("the query is too deep", e)
     }
   }(threads)
+
+  /** Ends this driver, and has its daemon leave the pod to another node. A crew's has no rival. */
+  def giveUpSeat(reason: String): Unit = home.foreach { node =>
+    logWarning(s"This driver gives up its seat, since ${node.name} cannot run a job: $reason")
+    Runtime.getRuntime.halt(ExitStatus.TRY_ELSEWHERE)
+  }
 
   /** From any thread. Runs `body` on a thread of its own, again and again. */
   def every(millis: Long)(body: => Unit): Unit = {

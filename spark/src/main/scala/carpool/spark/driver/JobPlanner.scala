@@ -3,28 +3,61 @@ package carpool.spark.driver
 import scala.concurrent.Future
 import scala.jdk.CollectionConverters._
 import scala.jdk.FutureConverters._
-import scala.util.Try
+import scala.util.{Failure, Try}
 
+import carpool.planner.Prices
 import carpool.pool.{Decisions, Job, JobRecord, Night, Output, Table}
+import carpool.pool.Marks.Phase
 import carpool.spark.plan.{JobPlan, Snapshot}
+import org.apache.spark.internal.Logging
 
 /** Plans jobs on the tables as they are now, and tells which need not run at all. */
-private final class JobPlanner(cluster: Cluster) {
+private final class JobPlanner(cluster: Cluster) extends Logging {
   import cluster.onLoop
 
   private val journal = cluster.pool.journal
-  private val quarantine = new Quarantine(cluster)
+  private val quarantine = cluster.quarantine
 
   /** A job that can't be planned fails alone. */
   def plan(night: Night, records: Seq[JobRecord]): Future[Seq[Try[JobPlan]]] =
     cluster
       .background(cluster.pool.catalog.tables.asScala.toSeq.map(JobPlanner.asSeenBy(cluster, _)))
       .flatMap { loaded =>
-        quarantine.each(records) { record =>
+        quarantine.each(Phase.PLANNING, records) { record =>
           val tables = journal.tablesOf(record.job, loaded.asJava).asScala.toSeq
           JobPlan(cluster.session, record.job, tables, decide(night, record, _))
         }
       }
+
+  /**
+   * Lays the jobs out together. If that goes wrong they share nothing, and those that can't be laid
+   * out by themselves are left out, and given with their failures by name.
+   */
+  def arrange(
+      night: Night,
+      jobs: Seq[(JobRecord, JobPlan)],
+      prices: Prices
+  ): Future[(NightPlan, Map[String, Throwable])] = {
+    val records = jobs.map(_._1)
+    val plans = jobs.map { case (record, plan) => record.job.name -> plan }
+    def apart(isIn: String => Boolean) =
+      new NightPlan(night, plans.filter(job => isIn(job._1)), prices, mayShare = false)
+    quarantine
+      .all(Phase.ARRANGING, records)(new NightPlan(night, plans, prices, night.share))
+      .map(_ -> Map.empty[String, Throwable])
+      .recoverWith { failure =>
+        logError(s"The jobs of night ${night.id} can't be laid out together", failure)
+        for {
+          tries <- quarantine.each(Phase.ARRANGING, records)(job => apart(_ == job.job.name))
+          failures = plans
+            .map(_._1)
+            .zip(tries)
+            .collect { case (name, Failure(e)) => name -> e }
+            .toMap
+          rest <- cluster.background(apart(!failures.contains(_)))
+        } yield rest -> failures
+      }
+  }
 
   /** Blocks. Nobody knows which tables an application will read, so it is sized for any. */
   def decideForApplication(night: Night, record: JobRecord): Decisions = {
@@ -69,15 +102,19 @@ private final class JobPlanner(cluster: Cluster) {
    * @param loadedToo whether to ask the same of its other tables
    */
   def inputsAreUnchanged(job: Job, decisions: Decisions, loadedToo: Boolean): Boolean =
-    job.needs.values.asScala.forall(journal.job(_).get.state == JobRecord.State.COMPLETE) && {
-      val now = journal.tablesOf(job, cluster.pool.catalog.tables).asScala
+    job.needs.values.asScala.forall(journal.job(_).get.state == JobRecord.State.COMPLETE) &&
       // A program may itself have changed the other tables that it read.
-      def matters(table: String) =
+      tablesAreUnchanged(job, decisions) { table =>
         job.needs.containsKey(table) || loadedToo && job.kind != Job.APPLICATION
-      decisions.tableSegments.asScala.view.filterKeys(matters).forall { case (name, ids) =>
-        now.exists(table => table.name == name && table.segments.asScala.map(_.id) == ids.asScala)
       }
+
+  /** Blocks. Are those of the job's tables that matter as they were when it was planned? */
+  def tablesAreUnchanged(job: Job, decisions: Decisions)(matters: String => Boolean): Boolean = {
+    val now = journal.tablesOf(job, cluster.pool.catalog.tables).asScala
+    decisions.tableSegments.asScala.view.filterKeys(matters).forall { case (name, ids) =>
+      now.exists(table => table.name == name && table.segments.asScala.map(_.id) == ids.asScala)
     }
+  }
 }
 
 private object JobPlanner {

@@ -60,9 +60,18 @@ private final class Leader(cluster: Cluster, ownPods: Set[Int]) {
         val (toPost, posted) = open.partition(job => !job.posting.hasPod || isStranded(job))
         // One night at a time. Posting changes the journal, which brings the next look.
         toPost.headOption.filter(_ => health.liveCores.nonEmpty).fold(Future.unit) { first =>
+          val jobs = toPost.filter(_.night == first.night)
           cluster
             .background(pool.journal.night(first.night).get)
-            .flatMap(spread(_, toPost.filter(_.night == first.night), posted))
+            .flatMap(spread(_, jobs, posted))
+            .recoverWith { failure =>
+              // Ending would not help, for the next leader would meet the same.
+              log.error(
+                s"The jobs of night ${first.night} can't be spread, and go to one pod",
+                failure
+              )
+              postAll(jobs, health.fit.minOption.getOrElse(cluster.podId))
+            }
         }
       }
 
@@ -73,9 +82,9 @@ private final class Leader(cluster: Cluster, ownPods: Set[Int]) {
   private def spread(night: Night, jobs: Seq[JobRecord], posted: Seq[JobRecord]): Future[Unit] =
     for {
       tries <- planner.plan(night, jobs)
-      plans = jobs.map(_.job.name).zip(tries).collect { case (name, Success(plan)) => name -> plan }
+      plans = jobs.zip(tries).collect { case (job, Success(plan)) => job -> plan }
       rate <- cluster.link.bytesPerSecond(NightPlan.scannedBytes(plans.map(_._2)))
-      nightPlan <- cluster.background(new NightPlan(night, plans, new Prices(rate, cluster.cores)))
+      (nightPlan, _) <- planner.arrange(night, plans, new Prices(rate, cluster.cores))
       tables <- cluster.background(pool.catalog.tables.asScala.toSeq)
       lastStages = nightPlan.lastStages.toMap
       storing = tables.map { table =>

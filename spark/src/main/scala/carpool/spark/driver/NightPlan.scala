@@ -8,9 +8,14 @@ import carpool.spark.plan.{JobPlan, SharedScans, Stage}
 import org.slf4j.LoggerFactory
 
 /** How the jobs that were submitted together are run: their stages, in what order, and where. */
-private final class NightPlan(night: Night, jobs: Seq[(String, JobPlan)], prices: Prices) {
+private final class NightPlan(
+    night: Night,
+    jobs: Seq[(String, JobPlan)],
+    prices: Prices,
+    mayShare: Boolean
+) {
   private val shared =
-    try Option.when(night.share)(new SharedScans(jobs.map(_._2)))
+    try Option.when(mayShare)(new SharedScans(jobs.map(_._2)))
     catch {
       case NonFatal(e) =>
         LoggerFactory.getLogger(getClass).error("Sharing failed, so every job runs by itself", e)

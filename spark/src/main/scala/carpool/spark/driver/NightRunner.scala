@@ -10,6 +10,7 @@ import scala.util.{Failure, Success}
 import carpool.link.Digest
 import carpool.planner.{Limits, Prices}
 import carpool.pool.{Job, JobRecord, Night}
+import carpool.pool.Marks.Phase
 import carpool.spark.plan.JobPlan
 
 /**
@@ -18,14 +19,15 @@ import carpool.spark.plan.JobPlan
  */
 final class NightRunner(cluster: Cluster) {
   import NightRunner._
-  import cluster.onLoop
+  import cluster.{onLoop, quarantine}
 
   private val journal = cluster.pool.journal
   private val planner = new JobPlanner(cluster)
+  private val turns = cluster.driver.turns
   private val runs = new StageRuns(cluster)
   private val inCare = mutable.Map.empty[String, Submission]
   private val latestEfforts = mutable.Map.empty[String, Double]
-  private val waiting = mutable.Buffer.empty[Submission]
+  private val waiting = mutable.LinkedHashMap.empty[Submission, Suspicion]
   private val running = mutable.Set.empty[Submission]
   private var isServing = false
   private val reading = new Reading(cluster)(() => read())
@@ -72,10 +74,11 @@ final class NightRunner(cluster: Cluster) {
       cluster.pod.setIdleWhen(() => running.isEmpty)
       startMore()
     }
+    turns.onVacancy(() => cluster.loop.execute(() => startMore()))
     journal.watch(() => reading.request())
     cluster.every(ProgressMillis)(cluster.loop.execute(() => running.foreach(_.showProgress())))
     cluster.every(SweepMillis) {
-      if (!cluster.attempt.isCurrent) sys.error("another driver has taken over")
+      cluster.attempt.requireCurrent()
       reading.request()
     }
   }
@@ -137,18 +140,20 @@ final class NightRunner(cluster: Cluster) {
     fresh.foreach(job => inCare(job.name) = job)
     val started = for {
       tries <- planner.plan(night, all)
-      plans = all.map(_.job.name).zip(tries)
-      sound = plans.collect { case (name, Success(plan)) => name -> plan }
+      sound = all.zip(tries).collect { case (record, Success(plan)) => record -> plan }
       prices <- pricesFor(fresh, NightPlan.scannedBytes(sound.map(_._2)))
-      nightPlan <- cluster.background(new NightPlan(night, sound, prices))
-      toRun <- Future.traverse(fresh)(job => triage(job, plans.toMap.apply(job.name)))
+      ((nightPlan, failures), suspicion) <-
+        planner.arrange(night, sound, prices).zip(quarantine.suspicions(Phase.RUNNING))
+      plans = all.map(_.job.name).zip(tries).toMap ++ failures.view.mapValues(Failure(_))
+      toRun <- Future.traverse(fresh)(job => triage(job, plans(job.name)))
     } yield {
       val byName = toRun.flatten.map { case (job, plan) => job.name -> (job, plan) }.toMap
       for ((name, last) <- nightPlan.lastStages; (job, plan) <- byName.get(name)) {
-        waiting += job
-        val run = new JobRun(cluster, runs, plan, last, nightPlan.tactics)
-        latestEfforts(name) = run.effort
-        until(job, job.follow(run))
+        enqueue(job, suspicion(job.record)) {
+          val run = new JobRun(cluster, runs, plan, last, nightPlan.tactics)
+          latestEfforts(name) = run.effort
+          run
+        }
       }
       startMore()
     }
@@ -161,11 +166,13 @@ final class NightRunner(cluster: Cluster) {
     val started = for {
       decisions <- cluster.background(planner.decideForApplication(night, job.record))
       prices <- pricesFor(Seq(job), bytesToRead = 0)
+      suspicion <- quarantine.suspicions(Phase.RUNNING)
     } yield {
       val priority = NightPlan.firstOfBand(job.priority)
       val tactics = Tactics(priority, seatsBySize = false, night.coding, prices, Seq(job.name))
-      waiting += job
-      until(job, job.follow(new ApplicationRun(cluster, runs, job.record, decisions, tactics)))
+      enqueue(job, suspicion(job.record))(
+        new ApplicationRun(cluster, runs, job.record, decisions, tactics)
+      )
       startMore()
     }
     started.failed.foreach(failure => until(job, job.fail(failure)))
@@ -196,24 +203,40 @@ final class NightRunner(cluster: Cluster) {
       }
   }
 
+  private def enqueue(job: Submission, suspicion: Suspicion)(run: => Run): Unit =
+    if (suspicion == Suspicion.Proven) {
+      until(
+        job,
+        job.fail(Quarantine.deadly(Phase.RUNNING)).map(_ => quarantine.noteEnd(job.record))
+      )
+    } else {
+      waiting(job) = suspicion
+      until(job, job.follow(run))
+    }
+
   private def until(job: Submission, journalled: Future[Unit]): Unit = journalled.onComplete {
     written =>
       written.get
       inCare -= job.name
       waiting -= job
       running -= job
+      if (turns.giveBack(job)) quarantine.noteEnd(job.record)
       startMore()
       reading.request()
   }
 
-  private def startMore(): Unit = while (
-    isServing && running.size < Limits.JOBS_AT_ONCE && waiting.nonEmpty
-  ) {
-    val next = waiting.maxBy(_.priority)
-    waiting -= next
-    running += next
-    next.start()
-  }
+  /** The gravest suspects go first: they must otherwise wait until the driver has nothing else. */
+  private def startMore(): Unit =
+    for {
+      (job, suspicion) <- waiting.toSeq.sortBy { case (job, its) => (-its.crashes, -job.priority) }
+      if isServing && running.size < Limits.JOBS_AT_ONCE
+      if job.isServer || turns.take(job, suspicion)
+    } {
+      waiting -= job
+      running += job
+      if (!job.isServer) quarantine.noteStart(job.record)
+      job.start()
+    }
 }
 
 private object NightRunner {

@@ -4,38 +4,64 @@ import scala.concurrent.{Future, Promise}
 import scala.jdk.CollectionConverters._
 import scala.util.{Failure, Success, Try}
 
-import carpool.pool.{JobRecord, UserError}
+import carpool.pool.{JobRecord, Marks, UserError}
+import carpool.pool.Marks.{Mark, Phase}
 
 /**
- * Keeps one job's planning from stopping the pool. Spark folds constants while it plans, so a job
- * can exhaust the driver's memory, and would do so to every successor. Jobs that a driver died
- * planning are therefore planned one at a time, and one that keeps killing drivers fails.
+ * Keeps one job from stopping the pool. Spark folds constants while it plans, and evaluates
+ * subqueries' results as it runs, so a job can exhaust the driver's memory, and would do so to every
+ * successor. The jobs that a driver died with are therefore kept apart, and one that keeps killing
+ * drivers fails. See journal/deadly-jobs.md.
  */
 private final class Quarantine(cluster: Cluster) {
   import Quarantine._
   import cluster.onLoop
 
-  private val marks = cluster.attempt.planningMarks
+  private val pen =
+    cluster.attempt.pen(Marks.driver(cluster.driver.site, ProcessHandle.current.pid))
+  private var lastNote: Future[Unit] = Future.unit
 
   /** Runs `plan`, which blocks, for each job, and gives the outcomes in their order. */
-  def each[T](jobs: Seq[JobRecord])(plan: JobRecord => T): Future[Seq[Try[T]]] =
-    cluster.background(marks.deaths.asScala.withDefaultValue(Int.box(0))).flatMap { deaths =>
-      val (suspects, others) = jobs.partition(job => deaths(keyOf(job)) > 0)
-      val turns = suspects.filter(job => deaths(keyOf(job)) < MostDeaths).map(Seq(_)) :+ others
+  def each[T](phase: Phase, jobs: Seq[JobRecord])(plan: JobRecord => T): Future[Seq[Try[T]]] =
+    suspicions(phase).flatMap { suspicion =>
+      val (others, suspects) = jobs.partition(suspicion(_) == Suspicion.None)
+      val turns = suspects.filter(suspicion(_) != Suspicion.Proven).map(Seq(_)) :+ others
       val outcomes = turns.foldLeft(Future.successful(Map.empty[String, Try[T]])) { (done, turn) =>
-        done.flatMap(earlier => together(turn, plan).map(earlier ++ _))
+        def attempt(job: JobRecord) = inTime(plan(job)).transform(it => Success(job.job.name -> it))
+        done.flatMap(earlier =>
+          marked(phase, turn)(Future.traverse(turn)(attempt)).map(earlier ++ _)
+        )
       }
-      outcomes.map(byKey => jobs.map(job => byKey.getOrElse(keyOf(job), Failure(deadly))))
+      outcomes.map(byName =>
+        jobs.map(job => byName.getOrElse(job.job.name, Failure(deadly(phase))))
+      )
     }
 
-  private def together[T](jobs: Seq[JobRecord], plan: JobRecord => T) = {
-    val keys = jobs.map(keyOf)
-    for {
-      _ <- cluster.background(marks.begin(keys.toSet.asJava))
-      tries <- Future.traverse(jobs)(job => inTime(plan(job)).transform(Success(_)))
-      _ <- cluster.background(marks.end(keys.toSet.asJava))
-    } yield keys.zip(tries)
-  }
+  /** Runs `plan`, which blocks and is for all the jobs at once. Fails if any is a suspect. */
+  def all[T](phase: Phase, jobs: Seq[JobRecord])(plan: => T): Future[T] =
+    suspicions(phase).flatMap { suspicion =>
+      if (jobs.forall(suspicion(_) == Suspicion.None)) marked(phase, jobs)(inTime(plan))
+      else Future.failed(new IllegalStateException("a driver died of one of these jobs"))
+    }
+
+  def suspicions(phase: Phase): Future[JobRecord => Suspicion] =
+    cluster.background(cluster.pool.journal.marks.strikes).map { strikes => job =>
+      Suspicion.after(strikes.getOrDefault(Mark.of(phase, job), 0))
+    }
+
+  /** The job does not wait for its mark: it will take longer to do any harm. */
+  def noteStart(job: JobRecord): Unit = inOrder(pen.begin(marksOf(Phase.RUNNING, Seq(job))))
+
+  def noteEnd(job: JobRecord): Unit = inOrder(pen.end(marksOf(Phase.RUNNING, Seq(job))))
+
+  private def inOrder(note: => Unit): Unit =
+    lastNote = lastNote.transformWith(_ => cluster.background(note))
+
+  private def marked[T](phase: Phase, jobs: Seq[JobRecord])(step: => Future[T]): Future[T] = for {
+    _ <- cluster.background(pen.begin(marksOf(phase, jobs)))
+    outcome <- step.transform(Success(_))
+    _ <- cluster.background(pen.end(marksOf(phase, jobs)))
+  } yield outcome.get
 
   /** Spark's planner can't be stopped, but the night's other jobs needn't wait for it. */
   private def inTime[T](body: => T): Future[T] = {
@@ -51,18 +77,20 @@ private final class Quarantine(cluster: Cluster) {
 }
 
 private object Quarantine {
-
-  /** The first may be any job's doing, or none's. The next two were with this job alone. */
-  private val MostDeaths = 3
-
   private val MostMinutes = 10L
   private val Timer = java.util.concurrent.Executors.newSingleThreadScheduledExecutor()
 
-  /** A new submission gets a new chance: the driver may have more memory by then. */
-  private def keyOf(job: JobRecord) = s"${job.night} ${job.job.name}"
-
-  private def deadly = new UserError(
-    s"$MostDeaths drivers ended while they planned it, most likely out of memory. " +
-      "Look for a huge constant in it, or give drivers a larger -Xmx in CARPOOL_DRIVER_OPTS"
+  def deadly(phase: Phase) = new UserError(
+    if (phase == Phase.RUNNING)
+      s"drivers kept ending while they ran it, the last with no other job, $Cause. " +
+        s"Look for a huge subquery result or broadcast in it, $Remedy"
+    else
+      s"${Suspicion.MostCrashes} drivers ended while they planned it, $Cause. " +
+        s"Look for a huge constant in it, $Remedy"
   )
+
+  private def Cause = "most likely out of memory"
+  private def Remedy = "or give drivers a larger -Xmx in CARPOOL_DRIVER_OPTS"
+
+  private def marksOf(phase: Phase, jobs: Seq[JobRecord]) = jobs.map(Mark.of(phase, _)).toSet.asJava
 }

@@ -33,6 +33,10 @@ private final class Submission(
 
   def priority: Int = night.priority(name)
 
+  /** A notebooks' server never ends its turn. What it did to a driver, it does not do again. */
+  val isServer: Boolean = record.job.kind == Job.APPLICATION &&
+    ApplicationSpec.of(record.job).form == ApplicationSpec.Form.CONNECT
+
   def cancel(): Unit = {
     cancelled = true
     run.foreach(_.cancel())
@@ -46,7 +50,7 @@ private final class Submission(
     val note = "nothing has changed since its last run, so its output stands (see --again)"
     now
       .withFigures(Accounts.allReused(maps))
-      .withNotes(java.util.List.of(note))
+      .withNotes((note +: Seq(NotRepeatable).filter(_ => !plan.isRepeatable)).asJava)
   }
 
   /** Completes when the journal has the outcome, which may be that the job is queued again. */
@@ -93,6 +97,15 @@ private final class Submission(
       val spent = charged(now)
       spent.withFigures(spent.figures.wasted).withState(State.QUEUED)
     }
+    def recalled(failure: Throwable) = {
+      logWarning(s"job=$name must be posted again", failure)
+      log(Seq(s"it cannot go on here: ${explain(failure)}"))
+      write(now => queuedAgain(now).withPosting(now.posting.recalled))
+    }
+    def failed(failure: Throwable) = {
+      logWarning(s"job=$name failed", failure)
+      write(now => ended(charged(now), decisions, State.FAILED).withError(explain(failure)))
+    }
     outcome match {
       case _ if cancelled => Future.unit
       case Success(output) =>
@@ -104,12 +117,19 @@ private final class Submission(
         val afresh = new Decisions(decisions.partitions, salt, decisions.tableSegments)
         val notes = record.notes.asScala :+ s"started again: ${explain(outcome.failed.get)}"
         write(queuedAgain(_).withDecisions(afresh).withNotes(notes.asJava))
-      case Failure(failure) if anotherPodMayDo(failure) =>
-        logWarning(s"job=$name needs another pod", failure)
-        write(now => queuedAgain(now).withPosting(now.posting.recalled))
-      case Failure(failure) =>
-        logWarning(s"job=$name failed", failure)
-        write(now => ended(charged(now), decisions, State.FAILED).withError(explain(failure)))
+      case Failure(failure) if blameOf(failure).exists(Set(Blame.POD, Blame.HOME)) =>
+        new Supplies(cluster, planner).restore(name).flatMap {
+          case Supplies.Hopeless(reason) => failed(new StageFailure(Blame.FINAL, reason))
+          case Supplies.Coming if moves < MostRedos => recalled(failure)
+          case _ if moves < MostRedos && blameOf(failure).contains(Blame.HOME) =>
+            // A new driver costs the pod's other jobs time, so other pods are tried first.
+            recalled(failure).flatMap { _ =>
+              cluster.background(if (!isAnyPodUntried) cluster.driver.giveUpSeat(explain(failure)))
+            }
+          case _ if moves < mostMoves => recalled(failure)
+          case _ => failed(failure)
+        }
+      case Failure(failure) => failed(failure)
     }
   }
 
@@ -128,8 +148,15 @@ private final class Submission(
     else charged(now).withState(State.QUEUED).withPosting(Posting.NONE)
   }
 
-  private def anotherPodMayDo(failure: Throwable) = known(failure).exists(_.blame == Blame.POD) &&
-    record.posting.formerPods.size < math.min(MostRedos, cluster.pool.spec.pods.size - 1)
+  private def moves = record.posting.formerPods.size
+
+  /** Blocks. */
+  private def isAnyPodUntried =
+    !record.posting.recalled.formerPods.containsAll(cluster.pool.membership.drivenPods)
+
+  /** To each other pod. An output that it needs may also have new holders since it was planned. */
+  private def mostMoves =
+    math.min(MostRedos, cluster.pool.spec.pods.size - 1 + record.job.needs.size.sign)
 
   private def ended(now: JobRecord, decisions: Decisions, state: State) = now
     .withState(state)
@@ -159,14 +186,16 @@ private final class Submission(
 
 private object Submission {
   private val MostRedos = 3
-  private val NotRepeatable =
+  val NotRepeatable =
     "its logic is not deterministic, so its output can't be compared with the reference (P1)"
 
   private def known(failure: Throwable) =
     Failures.causes(failure).collectFirst { case stage: StageFailure => stage }
 
+  private def blameOf(failure: Throwable) = known(failure).map(_.blame)
+
   private def isIrreproducible(outcome: Try[_]) =
-    outcome.failed.toOption.flatMap(known).exists(_.blame == Blame.IRREPRODUCIBLE)
+    outcome.failed.toOption.flatMap(blameOf).contains(Blame.IRREPRODUCIBLE)
 
   private def explain(failure: Throwable) =
     known(failure).fold(Failures.explain(failure))(_.getMessage)

@@ -10,7 +10,7 @@ import scala.util.Try
 import scala.util.control.NonFatal
 
 import carpool.exchange.Folders
-import carpool.node.Jvm
+import carpool.node.{ExitStatus, Jvm}
 import carpool.pool.{ApplicationSpec, Job, UserError}
 import carpool.spark.Failures
 import org.apache.spark.network.util.JavaUtils
@@ -35,20 +35,24 @@ final class ApplicationProcess(job: Job, desk: Desk) {
 
   private val channel = new Channel(process.getInputStream, process.getOutputStream)
 
-  /** Blocks until it has ended. Throws a [[UserError]] with its last words unless it ended well. */
+  /**
+   * Blocks until it has ended. Unless it ended well, throws its last words: as a [[NodeFault]] if
+   * they are not the program's own doing, and otherwise as a [[UserError]].
+   */
   def await(): Unit =
     try {
       val errors = threads.submit((() => readErrors()): Runnable)
       val requests = threads.submit((() => serve()): Runnable)
-      while (!process.waitFor(LogMillis, TimeUnit.MILLISECONDS)) desk.transcript.flushLog()
+      var diskWasFull = isDiskFull
+      while (!process.waitFor(LogMillis, TimeUnit.MILLISECONDS)) {
+        desk.transcript.flushLog()
+        diskWasFull = isDiskFull
+      }
       requests.get()
       // A process that the program left behind may hold this pipe open for ever.
       Try(errors.get(LogMillis, TimeUnit.MILLISECONDS))
       desk.transcript.flushLog()
-      if (process.exitValue != 0) {
-        val words = desk.transcript.lastWords
-        throw new UserError(s"${spec.main} ended with status ${process.exitValue}:\n$words")
-      }
+      if (process.exitValue != 0) throw failure(diskWasFull || isDiskFull)
     } finally {
       kill()
       threads.shutdown()
@@ -61,6 +65,18 @@ final class ApplicationProcess(job: Job, desk: Desk) {
     val descendants = process.descendants.toList
     process.toHandle.destroyForcibly()
     descendants.forEach(_.destroyForcibly())
+  }
+
+  private def isDiskFull = scratch.toFile.getUsableSpace < LeastFreeBytes
+
+  /** Spark words some of a full disk's effects without the cause, so the disk is asked too. */
+  private def failure(diskWasFull: Boolean): Exception = {
+    val (status, words) = (process.exitValue, desk.transcript.lastWords)
+    def fault(what: String) = new NodeFault(s"${spec.main} $what:\n$words")
+    if (ExitStatus.wasKilled(status)) fault(s"was killed, with status $status")
+    else if (status == ExitStatus.TRY_ELSEWHERE) fault("cannot run on the driver's node")
+    else if (diskWasFull || words.contains("No space left")) fault("ran out of disk space")
+    else new UserError(s"${spec.main} ended with status $status:\n$words")
   }
 
   private def serve(): Unit =
@@ -96,6 +112,7 @@ final class ApplicationProcess(job: Job, desk: Desk) {
 object ApplicationProcess {
   private val HeapKey = "spark.driver.memory"
   private val LogMillis = 3000L
+  private val LeastFreeBytes = 1L << 20
 
   val TooLarge: String =
     s"a result of over ${Channel.MostBytes >> 20} MB is too large to collect: write it instead"

@@ -102,6 +102,7 @@ final class LocalNode private (spec: NodeSpec) {
       case e: CompletionException =>
         val blame = e.getCause match {
           case refused: RefusedException if refused.code == DiskBudget.FULL => Blame.DISK
+          case refused: RefusedException if refused.code == StoreClient.GONE => Blame.GONE
           case _ => Blame.NODE
         }
         throw StageFailure.of(e, blame)

@@ -7,7 +7,7 @@ import java.util.stream.Stream;
 
 /** The interpreter that Carpool would choose for a job. .ci/run gives it PySpark. */
 public final class Python {
-  private static final String COMMAND = System.getenv().getOrDefault("PYSPARK_PYTHON", "python3");
+  public static final String COMMAND = System.getenv().getOrDefault("PYSPARK_PYTHON", "python3");
 
   private Python() {}
 

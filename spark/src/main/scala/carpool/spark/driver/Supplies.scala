@@ -1,0 +1,87 @@
+package carpool.spark.driver
+
+import scala.concurrent.Future
+import scala.jdk.CollectionConverters._
+import scala.jdk.FutureConverters._
+
+import carpool.pool.{Job, JobRecord, StoredFile}
+import carpool.pool.JobRecord.State
+
+/**
+ * Looks into a failure that another pod or node might cure. None would if the job's own files, or
+ * the outputs that it needs, are out of reach. See journal/out-of-reach.md.
+ */
+private final class Supplies(cluster: Cluster, planner: JobPlanner) {
+  import Supplies._
+  import cluster.{onLoop, pool}
+
+  /** Has the outputs that are out of reach made again, if that would let the job go on. */
+  def restore(name: String): Future[Verdict] = for {
+    (job, needed) <- cluster.background {
+      val job = pool.journal.job(name).get.job
+      job -> job.needs.values.asScala.toSeq.distinct.sorted.map(pool.journal.job(_).get)
+    }
+    (complete, pending) = needed.partition(_.state == State.COMPLETE)
+    (shipped, outputs) <- missing(job.files)
+      .zip(Future.traverse(complete)(other => missing(other.output.files).map(_.map(other -> _))))
+    verdict <- cluster.background {
+      val lost = outputs.flatten
+      val reasons = shipped.map(file => s"${whereIs(file)}, and it came with the job") ++
+        lost.flatMap { case (other, file) =>
+          obstacle(other).map(why =>
+            s"it needs the output of ${other.job.name}, but ${whereIs(file)}, and $why"
+          )
+        }
+      if (reasons.nonEmpty) Hopeless(s"${reasons.head}. $Remedy")
+      else {
+        lost.foreach { case (other, file) =>
+          makeAgain(other, s"$name needs it, and ${whereIs(file)}")
+        }
+        if (lost.isEmpty && pending.isEmpty) InReach else Coming
+      }
+    }
+  } yield verdict
+
+  /** One of the files of which no holder has an intact copy to show. */
+  private def missing(files: java.util.List[StoredFile]): Future[Option[StoredFile]] = {
+    def isShown(file: StoredFile) = {
+      val answers = file.holders.asScala.toSeq.map(cluster.store.verify(_, file.digest).asScala)
+      Future.find(answers)(_.booleanValue).map(_.nonEmpty)
+    }
+    val blobs = files.asScala.toSeq.filter(_.bytes > 0)
+    Future.traverse(blobs)(isShown).map(blobs.zip(_).collectFirst { case (file, false) => file })
+  }
+
+  /** Blocks. Its output was confirmed, and may have been read, so only the same bytes will do. */
+  private def obstacle(other: JobRecord): Option[String] =
+    if (other.job.kind == Job.APPLICATION) Some("a program is not run twice unasked")
+    else if (other.notes.contains(Submission.NotRepeatable)) Some("another run would differ")
+    else
+      Option.unless(planner.tablesAreUnchanged(other.job, other.decisions)(_ => true))(
+        "its input has changed since"
+      )
+
+  private def makeAgain(other: JobRecord, reason: String): Unit = {
+    pool.journal.queueAgain(other)
+    pool.journal.logs.append(other.job.name, s"queued again: $reason")
+  }
+
+  private def whereIs(file: StoredFile) = {
+    val holders = file.holders.asScala.map(pool.spec.node(_).name).mkString(" or ")
+    s"no intact copy of ${file.name} can be had from $holders"
+  }
+}
+
+private object Supplies {
+  sealed trait Verdict
+
+  /** The failure had another cause. */
+  case object InReach extends Verdict
+
+  /** The job should wait for those that it needs, which are running again. */
+  case object Coming extends Verdict
+
+  final case class Hopeless(reason: String) extends Verdict
+
+  private val Remedy = "Bring one back with `carpool up` if you can, and run the night again."
+}

@@ -1,0 +1,23 @@
+package carpool.spark.driver
+
+import scala.jdk.CollectionConverters._
+
+import carpool.pool.{NodeSpec, PoolSpec}
+import org.assertj.core.api.Assertions.assertThat
+import org.junit.jupiter.api.Test
+
+/** Each letter is a node, and names its host. */
+class NeighboursTest {
+  @Test def aPodAsksOtherHostsOnlyWhileItHasTooFew(): Unit = {
+    assertThat(hostsAsked(own = "abc", others = "de")).isEmpty()
+    assertThat(hostsAsked(own = "abb", others = "adde")).isEqualTo("de")
+  }
+
+  private def hostsAsked(own: String, others: String): String = {
+    val nodes = (own + others).zipWithIndex.map { case (host, id) =>
+      new NodeSpec(id, s"n$id", "", if (id < own.length) 0 else 1, s"$host", "", 0, 1, 1, 1, "")
+    }
+    val pool = new PoolSpec("p", nodes.asJava, java.util.List.of(0), null, "", 0, true)
+    Neighbours.of(pool, 0).map(_.host).sorted.mkString
+  }
+}
