@@ -32,10 +32,15 @@ like any other, and so does the reference.
   input. A reused map output reports nothing, so a stage with accumulators is never reused after a restart. Storing the values in the map
   output would mend that, but a timing accumulator would then make replicas differ.
 - **Writes.** A restart runs the program's writes again. [appends.md](appends.md) says how each then counts once.
+- **Caches.** A cached frame or RDD is one more stage, whose partition p is input p. Spark's own blocks were no option: they are neither
+  verified nor pinned to one version of a random row. Later tasks get a reader of that stage in its place (`CachedFrames`, `CachedRDD`).
+- **Large values** never sit whole in the driver, which other jobs share. Results are read from it in stretches of 32 MB, and a large
+  broadcast goes through it, stretch by stretch, into the nodes' stores.
 - **Python workers.** Spark keeps a daemon for each environment, and workers cache modules and broadcasts. Each program has its own
   `PYTHONPATH`, and so its own daemon, which ends when idle.
 - **Connect** is one more program. Its Python client sends a token without TLS only to `localhost`, so `carpool connect` is a tunnel.
-  The server's jar is 14 MB and is not on the daemons' class path.
+  Nodes keep garbage, and drains wait, for every unfinished job, which a server is for days. So it is not counted among those, keeps no
+  output, and takes a lease for each query. The server's jar is 14 MB and is not on the daemons' class path.
 
 ## What was measured
 
@@ -46,7 +51,7 @@ On a pod of 5 nodes, a window over 1M rows with a Python UDF shuffled 0.64 MB at
 it: each holds four fifths of the table.
 
 A script of 22 uses of the API (UDFs, pandas UDFs, joins, windows, subqueries, RDD joins, writes, tables) printed what stock Spark
-printed, but for `localCheckpoint`, which is refused, and `listTables`, which was then mended.
+printed, but for `localCheckpoint`, and `listTables`, which were then mended.
 
 ## What went wrong
 

@@ -4,9 +4,11 @@ import carpool.link.Digest;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.Function;
 
 /**
@@ -20,7 +22,7 @@ public final class PieceStream extends InputStream {
   private record Window(long offset, int length, Digest digest) {}
 
   private final Path folder;
-  private final Iterator<Piece> pieces;
+  private final Queue<Piece> pieces;
   private final Function<Piece, IOException> onDamage;
   private final OpenFiles files = new OpenFiles();
   private final byte[] buffer;
@@ -31,7 +33,7 @@ public final class PieceStream extends InputStream {
 
   PieceStream(Path folder, List<Piece> pieces, Function<Piece, IOException> onDamage) {
     this.folder = folder;
-    this.pieces = pieces.iterator();
+    this.pieces = new ArrayDeque<>(pieces);
     this.onDamage = onDamage;
     long longest = pieces.stream().mapToLong(Piece::length).max().orElse(0);
     this.buffer = new byte[(int) Math.min(longest, WINDOW_BYTES)];
@@ -73,15 +75,24 @@ public final class PieceStream extends InputStream {
     return count;
   }
 
+  /** Passes over whole pieces unread, so that a partition can be fetched a stretch at a time. */
+  @Override
+  public long skip(long count) throws IOException {
+    boolean isBetweenPieces = position == limit && !windows.hasNext();
+    return isBetweenPieces && !pieces.isEmpty() && pieces.peek().length() <= count
+        ? pieces.remove().length()
+        : super.skip(Math.min(count, Math.max(1, limit - position)));
+  }
+
   private boolean fill() throws IOException {
     if (position < limit) {
       return true;
-    } else if (!windows.hasNext() && !pieces.hasNext()) {
+    } else if (!windows.hasNext() && pieces.isEmpty()) {
       return false;
     }
     try {
       if (!windows.hasNext()) {
-        piece = pieces.next();
+        piece = pieces.remove();
         windows = windows().iterator();
       }
       Window window = windows.next();

@@ -55,10 +55,7 @@ public final class Jvm {
    * so that they replace none of our classes and the class archive still fits.
    */
   public Jvm withHadoop() {
-    Optional<String> settings = Variable.HADOOP_CONF_DIR.valueIn(environment);
-    if (settings.isPresent() && !Files.isDirectory(Path.of(settings.get()))) {
-      throw new UserError("HADOOP_CONF_DIR is " + settings.get() + ", which is not a folder");
-    }
+    Optional<String> settings = HadoopSettings.folder(environment).map(Path::toString);
     Optional<String> jars = Variable.CARPOOL_CLASSPATH.valueIn(environment);
     return new Jvm(home, environment, Stream.concat(settings.stream(), jars.stream()).toList());
   }

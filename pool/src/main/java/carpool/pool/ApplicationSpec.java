@@ -37,6 +37,14 @@ public record ApplicationSpec(
     return Json.fromBytes(job.text().getBytes(StandardCharsets.UTF_8), ApplicationSpec.class);
   }
 
+  /**
+   * A server may run for days, so nodes and drains don't wait for it as they do for other jobs. It
+   * commits no files, and takes a {@link Lease} for each query instead.
+   */
+  public static boolean isServer(Job job) {
+    return job.kind().equals(Job.APPLICATION) && of(job).form() == Form.CONNECT;
+  }
+
   /** What a notebook must show to a Spark Connect server. */
   public static String connectToken(PoolSecret secret) {
     return HexFormat.of().formatHex(secret.derive("spark connect"));

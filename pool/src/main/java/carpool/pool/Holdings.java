@@ -16,7 +16,6 @@ public final class Holdings {
   private final JobStore store;
   private final Folder<Table> tables;
   private final Folder<KeptOutput> outputs;
-  private final Folder<JobStore.Head> jobs;
   private final Folder<Job> texts;
   private List<JobTag> tags;
   private long tagsZxid = -1;
@@ -27,7 +26,6 @@ public final class Holdings {
     this.store = store;
     this.tables = tables;
     outputs = new Folder<>(session, documents, Paths.OUTPUTS, KeptOutput.class);
-    jobs = new Folder<>(session, documents, Paths.JOBS, JobStore.Head.class);
     texts = new Folder<>(session, documents, Paths.TEXTS, Job.class);
   }
 
@@ -35,14 +33,9 @@ public final class Holdings {
   public Inventory inventory() {
     session.barrier();
     Set<String> leases = Set.copyOf(session.children(Paths.LEASES));
-    Set<String> unfinished =
-        jobs.all().stream()
-            .filter(job -> !job.value().record().state().finished())
-            .map(job -> Paths.nameOf(job.path()))
-            .collect(Collectors.toSet());
     return new Inventory(
         leases,
-        unfinished,
+        unfinished(tags()),
         tables.all().stream().map(Document::value).toList(),
         outputs.all().stream().flatMap(kept -> kept.value().output().files().stream()).toList(),
         jobsWithBlobs().stream().flatMap(job -> job.blobs().stream()).toList());
@@ -65,10 +58,17 @@ public final class Holdings {
     }
     return new Inventory(
         leases,
-        all.stream().filter(tag -> !tag.finished()).map(JobTag::job).collect(Collectors.toSet()),
+        unfinished(all),
         tables.all().stream().map(Document::value).toList(),
         written,
         shipped);
+  }
+
+  private static Set<String> unfinished(List<JobTag> tags) {
+    return tags.stream()
+        .filter(tag -> !tag.finished())
+        .map(JobTag::job)
+        .collect(Collectors.toSet());
   }
 
   private synchronized List<JobTag> tags() {

@@ -8,6 +8,7 @@ import java.util.BitSet;
  * All that a node's store must know of a job that has no blob on it. It is spelled out in the name
  * of a ZooKeeper node, so that one short list stands in for the records of all jobs.
  *
+ * @param finished or a server, which never has files to commit
  * @param holders of the job's output and of the files that it brought
  */
 record JobTag(String job, boolean finished, BitSet holders) {
@@ -20,7 +21,8 @@ record JobTag(String job, boolean finished, BitSet holders) {
     if (outputOrNull != null) {
       outputOrNull.files().forEach(file -> file.holders().forEach(holders::set));
     }
-    return new JobTag(record.job().name(), record.state().finished(), holders);
+    boolean finished = record.state().finished() || ApplicationSpec.isServer(record.job());
+    return new JobTag(record.job().name(), finished, holders);
   }
 
   /**

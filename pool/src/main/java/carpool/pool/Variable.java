@@ -16,7 +16,8 @@ public enum Variable {
   CARPOOL_APPLICATION_OPTS("JVM flags for the process of each PySpark or jar job."),
   CARPOOL_CLIENT_OPTS("JVM flags for what a command starts, such as `load` and `reference`."),
   CARPOOL_CLASSPATH("More jars for `load` and `get`, for another Hadoop file system."),
-  HADOOP_CONF_DIR("The folder with `core-site.xml` and `hdfs-site.xml`, for `load` and `get`."),
+  HADOOP_CONF_DIR(
+      "The folder with `core-site.xml` and `hdfs-site.xml`, for `load`, `get` and programs."),
   PYSPARK_PYTHON("The interpreter of PySpark jobs, unless `--python` is given."),
   JAVA_HOME("The Java that the launcher, and so every process, runs on. Default: the `PATH`'s.");
 

@@ -1,15 +1,17 @@
 package carpool.spark
 
+import java.io.OutputStream
 import java.nio.file.{Files, Path}
 import java.nio.file.StandardCopyOption.REPLACE_EXISTING
 
 import scala.jdk.CollectionConverters._
+import scala.util.Using
 
 import carpool.exchange.Folders
 import carpool.link.Digest
 import carpool.pool._
 import carpool.spark.plan.Stage
-import carpool.spark.shipped.{ApplicationProcess, Desk, Host, Launch}
+import carpool.spark.shipped.{ApplicationProcess, Desk, Host, Launch, Request}
 import carpool.spark.task.{BlockSource, PartFormat}
 import org.apache.spark.sql.SparkSession
 
@@ -51,7 +53,18 @@ private final class ApplicationReference(record: JobRecord, reference: Reference
   override def claim(stage: Stage): Unit = ()
   override def release(stage: Stage): Unit = ()
   override def log(lines: String): Unit = ()
-  override def collect(stage: Stage): Array[Byte] = synchronized(reference.fetch(stage))
+
+  override def run(stage: Stage): Long =
+    Using.resource(blocksOf(stage))(_.transferTo(OutputStream.nullOutputStream))
+
+  override def stretch(stage: Stage, from: Long): Array[Byte] = Using.resource(blocksOf(stage)) {
+    in =>
+      in.skipNBytes(from)
+      in.readNBytes(Request.StretchBytes)
+  }
+
+  override def stow(bytes: Array[Byte]): BlockSource =
+    Reference.FileSource(s"${Files.write(Files.createTempFile(scratch, "stowed", ""), bytes)}")
 
   override def publish(stage: Stage): Seq[StoredFile] = synchronized {
     val parts = Files.createTempDirectory(scratch, "parts")
@@ -68,4 +81,6 @@ private final class ApplicationReference(record: JobRecord, reference: Reference
       file
     }
   }
+
+  private def blocksOf(stage: Stage) = synchronized(reference.partition(stage, 0)).open()
 }

@@ -91,6 +91,15 @@ class ProgramsTest {
   }
 
   @Test
+  void whatAProgramCachesIsComputedOnceAndLargeValuesTravelBothWays() {
+    Path checkpoints = pool.folder().root().resolve("checkpoints");
+
+    Outcome run = pool.carpool("run", PROGRAMS.resolve("keeps.py"), "--", checkpoints);
+
+    assertThat(run.succeeds().out()).isEqualTo("done\n");
+  }
+
+  @Test
   void sparksOwnExamplesAndAJarRunUnchangedBesideAScriptThatFails() throws Exception {
     List<String> words = new Random(1).ints(20_000, 0, 5_000).mapToObj(String::valueOf).toList();
     Path text = pool.folder().write("words.txt", String.join("\n", words));

@@ -4,6 +4,7 @@ import carpool.cli.host.Deadline;
 import carpool.cli.text.Progress;
 import carpool.node.Mover;
 import carpool.node.Resettlement;
+import carpool.pool.ApplicationSpec;
 import carpool.pool.Holding;
 import carpool.pool.JobRecord;
 import carpool.pool.NodeSpec;
@@ -126,6 +127,7 @@ final class Drain {
     Set<String> writers = new HashSet<>(pool.catalog().leases());
     pool.journal().jobs().stream()
         .filter(record -> record.state() == JobRecord.State.RUNNING)
+        .filter(record -> !ApplicationSpec.isServer(record.job()))
         .forEach(record -> writers.add(record.job().name() + " " + record.startedAtMillis()));
     return writers;
   }

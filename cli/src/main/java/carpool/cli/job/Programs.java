@@ -1,6 +1,7 @@
 package carpool.cli.job;
 
 import carpool.cli.night.JobOrder;
+import carpool.node.HadoopSettings;
 import carpool.pool.ApplicationSpec;
 import carpool.pool.ApplicationSpec.Form;
 import carpool.pool.UserError;
@@ -9,6 +10,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -42,12 +44,26 @@ public record Programs(
         program.toString().endsWith(".py")
             ? spec(Form.PYTHON, program.getFileName().toString())
             : spec(Form.JAR, mainClass == null ? mainClassOf(program) : mainClass);
-    List<Path> shipped = Stream.concat(Stream.of(program), files.stream()).toList();
+    List<Path> shipped = Stream.concat(Stream.of(program), companions().stream()).toList();
     return new JobOrder(spec.toJob(name, settings), shipped);
   }
 
-  public JobOrder connectServer(String name) {
-    return new JobOrder(spec(Form.CONNECT, "Spark Connect").toJob(name, settings), files);
+  public JobOrder connectServer(String name) throws IOException {
+    return new JobOrder(spec(Form.CONNECT, "Spark Connect").toJob(name, settings), companions());
+  }
+
+  /**
+   * As spark-submit does, it sends this shell's Hadoop settings along, unless the user ships
+   * others.
+   */
+  private List<Path> companions() throws IOException {
+    List<Path> all = new ArrayList<>(files);
+    for (Path file : HadoopSettings.files(System.getenv())) {
+      if (files.stream().noneMatch(own -> own.endsWith(file.getFileName()))) {
+        all.add(file);
+      }
+    }
+    return all;
   }
 
   private ApplicationSpec spec(Form form, String main) {

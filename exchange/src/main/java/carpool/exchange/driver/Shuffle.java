@@ -264,20 +264,23 @@ public final class Shuffle {
     return deliveries.deliver(node, partitions, inputs);
   }
 
-  /** Brings the driver a partition that was delivered to this node. */
-  public CompletableFuture<byte[]> read(int node, int partition) {
-    return read(node, sealed(partition), new ByteArrayOutputStream());
+  /**
+   * Brings the driver a partition that was delivered to this node, from {@code offset} to its end
+   * or to the first window that makes {@code most} bytes.
+   */
+  public CompletableFuture<byte[]> read(int node, int partition, long offset, int most) {
+    return read(node, sealed(partition), offset, most, new ByteArrayOutputStream());
   }
 
   private CompletableFuture<byte[]> read(
-      int node, SealedPartition sealed, ByteArrayOutputStream rows) {
-    return pod.call(node, new Request.Read(sealed, rows.size()), tally.control)
+      int node, SealedPartition sealed, long offset, int most, ByteArrayOutputStream rows) {
+    return pod.call(node, new Request.Read(sealed, offset + rows.size()), tally.control)
         .thenCompose(
             window -> {
               rows.writeBytes(window);
-              return window.length < Request.Read.WINDOW_BYTES
+              return window.length < Request.Read.WINDOW_BYTES || rows.size() >= most
                   ? CompletableFuture.completedFuture(rows.toByteArray())
-                  : read(node, sealed, rows);
+                  : read(node, sealed, offset, most, rows);
             });
   }
 

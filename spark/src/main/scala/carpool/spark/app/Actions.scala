@@ -1,21 +1,24 @@
 package carpool.spark.app
 
-import java.io.ByteArrayInputStream
+import java.io.{ByteArrayInputStream, InputStream, SequenceInputStream}
 import java.util.concurrent.atomic.AtomicLong
 
+import scala.jdk.CollectionConverters._
 import scala.util.Using
 
 import carpool.link.Digest
 import carpool.pool.StoredFile
 import carpool.spark.plan.{Binder, Stage}
 import carpool.spark.shipped.{Done, Records, Request}
-import carpool.spark.task.{BlockSource, KeySampleExec, Router}
+import carpool.spark.task.{BlockSource, KeySampleExec, Router, RowsBroadcast}
 import org.apache.spark.TaskContext
 import org.apache.spark.carpool.Internals
 import org.apache.spark.rdd.RDD
 
 /** Has the host run what the program asks for. Thread-safe. */
-private final class Actions(host: HostLine, shipper: Shipper) extends Internals.Elsewhere {
+private final class Actions(application: Application) extends Internals.Elsewhere {
+  import application.{holdingFiles, host, shipper}
+
   private val count = new AtomicLong
 
   /** The latest queries' shuffles, for later queries that have the same. */
@@ -32,7 +35,7 @@ private final class Actions(host: HostLine, shipper: Shipper) extends Internals.
       function: (TaskContext, Iterator[T]) => U,
       partitions: Seq[Int],
       title: String
-  ): Option[Iterator[U]] = Option.when(partitions.nonEmpty && !Locally.isOn) {
+  ): Option[Iterator[U]] = Option.when(partitions.nonEmpty && !Locally.isOn)(holdingFiles {
     val bound = Stage.Bound(new ResultRDD(rdd, function, partitions), Router.InTurn(1))
     // It may be there for its side effects, so it runs even if the same action ran before.
     val stage = shipper.ship(
@@ -41,18 +44,23 @@ private final class Actions(host: HostLine, shipper: Shipper) extends Internals.
       Records.Schema,
       salt = s"${count.incrementAndGet()}"
     )
-    val blocks = Using.resource(stage)(_ => counted(host(Request.Collect(stage.number))))
-    val results = Using.resource(Records.newDecoder()) {
-      Records.batches(new ByteArrayInputStream(blocks), _).map(_._2).toList
+    Using.resource(stage) { _ =>
+      val blocks = blocksOf(stage, counted(host(Request.Run(stage.number))))
+      ResultRDD.read[U](blocks, Internals.mostResultBytes(rdd.context))
     }
-    results.iterator.map(Internals.deserialise[U])
-  }
+  })
 
   /** Writes a query's rows as Parquet files of the job's output. */
   def publish(last: Stage, name: String): Seq[StoredFile] =
     Using.resource(shipper.ship(s"$last", bind(last), last.schema, last.isDeterministic)) { stage =>
       counted(host(Request.Publish(stage.number, name)))
     }
+
+  /** A stage that holds a query's rows, once something reads it. */
+  def keep(last: Stage): Shipped = {
+    val title = s"$last".replaceFirst("files$", "cache")
+    shipper.keep(title, bind(last).rows, last.schema, last.isDeterministic)
+  }
 
   /** Ships the stages that this one reads, and runs those whose rows its code must contain. */
   def bind(stage: Stage): Stage.Bound = stage.bind(new Binder {
@@ -63,12 +71,15 @@ private final class Actions(host: HostLine, shipper: Shipper) extends Internals.
     override def chunk(file: StoredFile): BlockSource = new Wanted.Chunk(tables(file), file)
 
     override def partition(from: Stage, partition: Int): BlockSource =
-      new Wanted.Partition(s"stage ${earlier(from.id).id} $partition", earlier(from.id), partition)
+      Wanted.partition(earlier(from.id), partition)
 
     override def fetch(from: Stage): Array[Byte] = {
-      val done = host(Request.Collect(shipped(from).number))
+      val stage = shipped(from)
       // A sample's rows are all computed again by the stage that is sampled.
-      counted(done, isRehearsal = from.plan.isInstanceOf[KeySampleExec])
+      val isSample = from.plan.isInstanceOf[KeySampleExec]
+      val bytes = counted(holdingFiles(host(Request.Run(stage.number))), isRehearsal = isSample)
+      RowsBroadcast.requireSmall(bytes)
+      blocksOf(stage, bytes).readAllBytes()
     }
   })
 
@@ -77,6 +88,13 @@ private final class Actions(host: HostLine, shipper: Shipper) extends Internals.
     recent.put(stage.id, fresh)
     fresh
   }
+
+  /** The host holds only a stretch of them at a time. */
+  private def blocksOf(stage: Shipped, bytes: Long): InputStream = new SequenceInputStream(
+    (0L until bytes by Request.StretchBytes).iterator
+      .map(from => new ByteArrayInputStream(host(Request.Stretch(stage.number, from))))
+      .asJavaEnumeration
+  )
 
   private def counted[A](done: Done[A], isRehearsal: Boolean = false): A = {
     (done.earlierUpdates ++ done.updates.filter(_ => !isRehearsal)).foreach(Internals.accumulate)

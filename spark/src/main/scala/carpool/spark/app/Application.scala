@@ -4,6 +4,7 @@ import java.nio.file.{Files, Path}
 import java.nio.file.StandardOpenOption.DELETE_ON_CLOSE
 
 import scala.jdk.CollectionConverters._
+import scala.util.Using
 
 import carpool.node.StoreClient
 import carpool.pool.{ApplicationSpec, Job, Json, Pool, StoredFile}
@@ -24,10 +25,14 @@ private final class Application {
     new Workspace(ShippedFiles(job.files.asScala.toSeq, download), Map.empty, spec.python)
 
   val shipper = new Shipper(host, job)
-  val actions = new Actions(host, shipper)
+  val actions = new Actions(this)
   val tables = new Tables(pool, job, launch)
   val fileTables = new FileTables(this)
   val writes = new Writes(this)
+
+  /** Meanwhile the nodes keep what it reads and stores. For any but a server they do so anyway. */
+  def holdingFiles[T](body: => T): T =
+    if (ApplicationSpec.isServer(job)) Using.resource(pool.catalog.lease())(_ => body) else body
 
   private def download(file: StoredFile): BlockSource = () => {
     val copy = Files.createTempFile("shipped", "")

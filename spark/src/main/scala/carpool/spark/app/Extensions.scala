@@ -16,8 +16,10 @@ final class Extensions extends (SparkSessionExtensions => Unit) {
 
   override def apply(extensions: SparkSessionExtensions): Unit = {
     extensions.injectPostHocResolutionRule(_ => rule(bindTablesAndWrites))
+    extensions.injectOptimizerRule(session => rule(CachedFrames.bypassPlain(session)))
     extensions.injectPreCBORule(session => rule(prepareToPlan(session, _)))
     extensions.injectPlannerStrategy(_ => StoredTable.Strategy)
+    extensions.injectPlannerStrategy(_ => CachedFrames)
     extensions.injectColumnar { _ =>
       new ColumnarRule {
         override def preColumnarTransitions: Rule[SparkPlan] = new Rule[SparkPlan] {

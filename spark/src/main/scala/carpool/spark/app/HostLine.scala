@@ -35,8 +35,8 @@ private final class HostLine {
     if (!channel.send(number, request)) {
       waiting.remove(number)
       throw new UserError(
-        s"a stage may bring ${Channel.MostBytes >> 20} MB of broadcasts and local data at most: " +
-          "put larger data in a table"
+        s"a stage may bring ${Channel.MostBytes >> 20} MB of local data at most: " +
+          "broadcast larger data, or put it in a table"
       )
     }
     reply.get().asInstanceOf[Either[String, A]].fold(why => throw new SparkException(why), identity)

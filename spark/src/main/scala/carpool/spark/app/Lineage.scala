@@ -2,7 +2,7 @@ package carpool.spark.app
 
 import scala.collection.mutable
 
-import carpool.pool.{StoredFile, UserError}
+import carpool.pool.StoredFile
 import carpool.spark.plan.Snapshot
 import carpool.spark.task.BlockPartition
 import org.apache.spark.{NarrowDependency, ShuffleDependency}
@@ -20,10 +20,17 @@ private object Wanted {
   final class Partition(key: String, @transient val stage: Shipped, val partition: Int)
       extends NamedSource(key)
       with Wanted
+
+  def partition(stage: Shipped, index: Int): Partition =
+    new Partition(s"stage ${stage.id} $index", stage, index)
 }
 
-/** What each partition of an RDD reads, back as far as its tables and shuffles. */
-private final class Lineage(rows: RDD[_], stageOf: ShuffleDependency[_, _, _] => Shipped) {
+/** What each partition of an RDD reads, back as far as its tables, shuffles and caches. */
+private final class Lineage(
+    rows: RDD[_],
+    stageOf: ShuffleDependency[_, _, _] => Shipped,
+    cacheOf: RDD[_] => Option[CachedRDD[_]]
+) {
   private val strangers = mutable.LinkedHashSet.empty[String]
 
   val reads: IndexedSeq[Seq[Wanted]] =
@@ -34,7 +41,10 @@ private final class Lineage(rows: RDD[_], stageOf: ShuffleDependency[_, _, _] =>
 
   private def readsOf(rdd: RDD[_], index: Int, seen: mutable.Set[(Int, Int)]): Seq[Wanted] =
     if (!seen.add(rdd.id -> index)) Nil
-    else if (rdd.dependencies.isEmpty) leaf(rdd, index)
+    else cacheOf(rdd).fold(computed(rdd, index, seen))(c => Seq(Wanted.partition(c.stage, index)))
+
+  private def computed(rdd: RDD[_], index: Int, seen: mutable.Set[(Int, Int)]): Seq[Wanted] =
+    if (rdd.dependencies.isEmpty) leaf(rdd, index)
     else
       rdd.dependencies.flatMap {
         case narrow: NarrowDependency[_] =>
@@ -47,8 +57,6 @@ private final class Lineage(rows: RDD[_], stageOf: ShuffleDependency[_, _, _] =>
 
   private def leaf(rdd: RDD[_], index: Int): Seq[Wanted] = rdd.partitions(index) match {
     case BlockPartition(_, wanted: Wanted) => Seq(wanted)
-    case _ if Internals.isLocalCheckpoint(rdd) =>
-      throw new UserError("localCheckpoint() is not supported: remove it, or use saveAsTable()")
     case _ =>
       if (!Internals.isLiteral(rdd)) strangers += rdd.getClass.getSimpleName
       Nil

@@ -69,7 +69,7 @@ private final class Parts(
 
   /** For our loader. */
   def source: Source = Locally(
-    new SourceFinder(session, Origin(s"$filled", Some("parquet"))).find(None)
+    new SourceFinder(session, Origin(s"file:$filled", Some("parquet"))).find(None)
   )
 
   override def close(): Unit = Folders.delete(folder)

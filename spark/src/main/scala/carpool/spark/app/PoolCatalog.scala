@@ -30,7 +30,7 @@ final class PoolCatalog extends StagingTableCatalog {
   override def loadTable(id: Identifier): Table = tables
     .find(id.name)
     .filter(_ => isOurs(id))
-    .fold(throw new NoSuchTableException(id))(table => Stored(new Snapshot(table)))
+    .fold(throw new NoSuchTableException(id))(table => Stored(tables.snapshotOf(table)))
 
   override def dropTable(id: Identifier): Boolean = isOurs(id) && tables.drop(id.name)
 

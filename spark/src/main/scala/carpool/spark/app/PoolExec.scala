@@ -1,6 +1,5 @@
 package carpool.spark.app
 
-import carpool.pool.UserError
 import carpool.spark.plan.{JobPlan, Stage}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
@@ -13,19 +12,23 @@ import org.apache.spark.sql.execution.datasources.v2.V2CommandExec
  * A whole query, which is cut into stages like a SQL job's. Its RDD is that of its last stage, so
  * whatever the program then does with the rows happens in that stage's tasks.
  */
-private final case class PoolExec(@transient query: SparkPlan) extends LeafExecNode {
+private final case class PoolExec(@transient query: SparkPlan) extends SparkPlan {
   override val output: Seq[Attribute] = query.output
+
+  /** Where Spark looks for what `observe()` found. They never run. */
+  @transient override val children: Seq[SparkPlan] = query.collectWithSubqueries {
+    case observer: ObserveExec => Seq(observer.shown)
+    case cached: CachedScanExec => cached.frame.plan.children
+  }.flatten
+
+  override protected def withNewChildrenInternal(others: IndexedSeq[SparkPlan]): SparkPlan = this
 
   override def innerChildren: Seq[SparkPlan] = Seq(query)
 
   override protected def stringArgs: Iterator[Any] = Iterator.empty
 
-  @transient lazy val lastStage: Stage = {
-    if (query.exists(_.isInstanceOf[CollectMetricsExec])) {
-      throw new UserError("observe() is not supported: aggregate in a query of its own")
-    }
+  @transient lazy val lastStage: Stage =
     session.withActive(JobPlan.stagesOf(query, Shipper.settingsOf(session).mkString))
-  }
 
   override protected def doExecute(): RDD[InternalRow] =
     Application.current.actions.bind(lastStage).rows
@@ -37,10 +40,19 @@ private object PoolExec {
     case _: V2CommandExec | _: DataWritingCommandExec => plan.mapChildren(around)
     case _ =>
       // Its subqueries were prepared first, as queries of their own.
-      PoolExec(plan.transformAllExpressions { case subquery: ScalarSubquery =>
+      PoolExec(observing(plan).transformAllExpressions { case subquery: ScalarSubquery =>
         subquery.withNewPlan(subquery.plan.mapChildren(inside).asInstanceOf[BaseSubqueryExec])
       })
   }
+
+  /** Even for local rows, which [[around]] leaves to this process. */
+  def of(plan: SparkPlan): PoolExec = plan match {
+    case whole: PoolExec => whole
+    case rows => rows.session.withActive(PoolExec(rows))
+  }
+
+  private def observing(plan: SparkPlan): SparkPlan =
+    plan.transformUp { case stock: CollectMetricsExec => ObserveExec.of(stock) }
 
   private def inside(plan: SparkPlan): SparkPlan = plan match {
     case PoolExec(query) => query

@@ -1,12 +1,19 @@
 package carpool.spark.app
 
-import org.apache.spark.{NarrowDependency, Partition, TaskContext}
+import java.io.{ByteArrayInputStream, InputStream, SequenceInputStream}
+
+import scala.collection.mutable
+import scala.jdk.CollectionConverters._
+import scala.util.Using
+
+import carpool.spark.shipped.Records
+import org.apache.spark.{NarrowDependency, Partition, SparkException, TaskContext}
 import org.apache.spark.carpool.Internals
 import org.apache.spark.rdd.RDD
 import org.apache.spark.scheduler.carpool.Tasks
 import org.apache.spark.sql.catalyst.InternalRow
 
-/** For each chosen partition of an RDD, one row of `Records.Schema`: what `function` made of it. */
+/** For each chosen partition of an RDD, what `function` made of it, in rows of `Records.Schema`. */
 private final class ResultRDD[T, U](
     source: RDD[T],
     function: (TaskContext, Iterator[T]) => U,
@@ -24,11 +31,39 @@ private final class ResultRDD[T, U](
     val result = Tasks.asPartition(task, part.index, partitionsOfSource, () => ()) { own =>
       Internals.serialise(function(own, source.iterator(part, own)))
     }
-    Iterator(InternalRow(part.index, result))
+    Iterator.range(0, result.length, ResultRDD.RowBytes).map { from =>
+      InternalRow(split.index, result.slice(from, from + ResultRDD.RowBytes))
+    }
   }
 }
 
 private object ResultRDD {
+  private val RowBytes = 1 << 20
+
+  /** The results in a stage's blocks, in order. */
+  def read[U](blocks: InputStream, mostBytes: Long): Iterator[U] =
+    Using.resource(Records.newDecoder()) { decoder =>
+      val results = mutable.LinkedHashMap.empty[Int, Vector[InputStream]]
+      var total = 0L
+      Records.batches(blocks, decoder).foreach { case (index, bytes) =>
+        total += bytes.length
+        if (total > mostBytes) {
+          throw new SparkException(
+            s"the results are bigger than spark.driver.maxResultSize (${mostBytes >> 20} MB): " +
+              "write them instead, or raise that and spark.driver.memory with --conf"
+          )
+        }
+        results(index) = results.getOrElse(index, Vector.empty) :+ new ByteArrayInputStream(bytes)
+      }
+      // Each one's bytes are garbage as soon as it is opened.
+      results.keys.toList.iterator.map { index =>
+        Internals.deserialise[U](
+          new SequenceInputStream(results.remove(index).get.iterator.asJavaEnumeration)
+            .readAllBytes()
+        )
+      }
+    }
+
   private final case class Part(index: Int, of: Partition) extends Partition
 
   private final class Chosen[T](source: RDD[T], chosen: Vector[Int])

@@ -5,20 +5,22 @@ import java.nio.file.{Files, LinkOption, Path}
 import java.util.UUID
 import java.util.concurrent.atomic.AtomicLong
 
+import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 import scala.util.Using
 
 import carpool.exchange.Folders
 import carpool.link.Digest
-import carpool.pool.{Job, Json}
+import carpool.pool.{ApplicationSpec, Job, Json}
 import carpool.spark.plan.Stage
 import carpool.spark.shipped._
 import carpool.spark.task.Router
 import org.apache.spark.{ShuffleDependency, SparkFiles}
-import org.apache.spark.carpool.Packer
+import org.apache.spark.carpool.{Internals, Packer}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.catalyst.expressions.SparkPartitionID
 import org.apache.spark.sql.internal.SQLConf
 import org.apache.spark.sql.types.StructType
 
@@ -26,6 +28,7 @@ import org.apache.spark.sql.types.StructType
 private final class Shipped(
     val number: Long,
     val id: Digest,
+    val partitions: Int,
     val earlier: Seq[Shipped],
     host: HostLine
 ) extends AutoCloseable {
@@ -45,6 +48,11 @@ private object Shipped {
 private final class Shipper(host: HostLine, job: Job) {
   private val numbers = new AtomicLong
   private val shuffles = new java.util.WeakHashMap[ShuffleDependency[_, _, _], Shipped]
+  private val stowed = mutable.Set.empty[Digest]
+  private val caches = new java.util.WeakHashMap[RDD[_], CachedRDD[_]]
+
+  /** Those whose own stage is being shipped, and must compute them. */
+  private val filling = mutable.Set.empty[Int]
 
   /**
    * Its id is a digest of all that its tasks will see, so a later attempt finds its map outputs.
@@ -58,11 +66,11 @@ private final class Shipper(host: HostLine, job: Job) {
       isDeterministic: Boolean = true,
       salt: String = ""
   ): Shipped = {
-    val lineage = new Lineage(bound.rows, shuffle)
+    val lineage = new Lineage(bound.rows, shuffle, cache)
     val wanted = lineage.reads.flatten
     val tables = wanted.collect { case chunk: Wanted.Chunk => chunk.table }.distinct
     val earlier = wanted.collect { case partition: Wanted.Partition => partition.stage }.distinct
-    val pack = new Packer
+    val pack = new Packer(cache)
     val inputs = bound.rows.partitions.toIndexedSeq.lazyZip(lineage.reads).map { (split, reads) =>
       val named = reads.map {
         case c: Wanted.Chunk =>
@@ -86,7 +94,8 @@ private final class Shipper(host: HostLine, job: Job) {
       host(Request.Note(s"the nodes read its $kind from outside the pool, so that was not coded"))
     }
 
-    val shipped = new Shipped(numbers.incrementAndGet(), id.finish(), earlier, host)
+    val shipped =
+      new Shipped(numbers.incrementAndGet(), id.finish(), bound.router.partitions, earlier, host)
     val spec = StageSpec(
       shipped.id,
       title,
@@ -98,12 +107,24 @@ private final class Shipper(host: HostLine, job: Job) {
       inputs,
       tables.map(snapshot => Json.toBytes(snapshot.table)),
       earlier.map(_.number),
-      pack.broadcasts,
+      pack.broadcasts.map(hand),
       added.toMap,
       bound.rows.context.applicationId
     )
     host(Request.Define(shipped.number, spec))
     shipped
+  }
+
+  /** A stage whose partitions are those of `rows`. */
+  def keep(
+      title: String,
+      rows: RDD[InternalRow],
+      schema: StructType,
+      isDeterministic: Boolean = true
+  ): Shipped = {
+    val all = Stage.withAnInput(rows)
+    val router = Router.ByExpression(all.getNumPartitions, SparkPartitionID())
+    ship(title, Stage.Bound(all, router), schema, isDeterministic)
   }
 
   /** Equal only for RDDs that have the same rows. Runs nothing. */
@@ -124,6 +145,29 @@ private final class Shipper(host: HostLine, job: Job) {
     }
   }
 
+  /** Under the same lock as the shuffles, since each may ship the other. */
+  private def cache(rdd: RDD[_]): Option[CachedRDD[_]] = shuffles.synchronized {
+    if (!Internals.isKept(rdd)) caches.remove(rdd)
+    else if (!caches.containsKey(rdd) && filling.add(rdd.id)) {
+      try caches.put(rdd, CachedRDD.of(rdd)(keep(s"cached RDD ${rdd.id}", _, Records.Schema)))
+      finally filling -= rdd.id
+    }
+    Option(caches.get(rdd))
+  }
+
+  /** A large value goes to the nodes' stores, so that the host need not hold it. */
+  private def hand(value: Seq[Array[Byte]]): Value =
+    if (value.head.length <= Shipper.MostEnclosedBytes) Value.Enclosed(value.head)
+    else Value.Stowed(value.map(stow))
+
+  private def stow(stretch: Array[Byte]): Digest = stowed.synchronized {
+    val digest = Digest.of(stretch)
+    if (!stowed(digest)) host(Request.Stow(stretch))
+    // The nodes keep it for a server only while the query lasts.
+    if (!ApplicationSpec.isServer(job)) stowed += digest
+    digest
+  }
+
   /** Those of `addFile` and `addPyFile`. The job's own files are links here. */
   private def addedFiles(): Seq[(String, Array[Byte])] = Folders
     .list(Path.of(SparkFiles.getRootDirectory()))
@@ -135,6 +179,7 @@ private final class Shipper(host: HostLine, job: Job) {
 }
 
 private object Shipper {
+  private val MostEnclosedBytes = 16 << 20
 
   /** Those that could change a task's rows. */
   def settingsOf(session: SparkSession): Seq[(String, String)] =

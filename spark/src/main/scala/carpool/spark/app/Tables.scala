@@ -8,7 +8,9 @@ import scala.util.Using
 
 import carpool.pool.{Job, Pool, Segment, Table, UserError}
 import carpool.spark.load.{LoadRequest, Progress, Source, TableLoad, Workers}
+import carpool.spark.plan.Snapshot
 import carpool.spark.shipped.Launch
+import com.google.common.cache.CacheBuilder
 
 /**
  * The pool's tables as a program sees them: as they are, or for the reference as they were.
@@ -16,12 +18,16 @@ import carpool.spark.shipped.Launch
  */
 private final class Tables(pool: Pool, job: Job, launch: Launch) {
   private val catalog = launch.mandate.fold(pool.catalog)(pool.catalog.under)
+  private val snapshots = CacheBuilder.newBuilder.weakValues.build[Table, Snapshot]()
   private val replayed = ConcurrentHashMap.newKeySet[String]()
 
   def all: Seq[Table] =
     pool.journal.tablesOf(job, catalog.tables).asScala.toSeq.flatMap(visible)
 
   def find(name: String): Option[Table] = all.find(_.name.equalsIgnoreCase(name))
+
+  /** The same object while the table is unchanged, or Spark would not find a query in its cache. */
+  def snapshotOf(table: Table): Snapshot = snapshots.get(table, () => new Snapshot(table))
 
   def segmentIds(name: String): Seq[String] =
     find(name).toSeq.flatMap(_.segments.asScala).map(_.id)

@@ -4,11 +4,13 @@ import scala.collection.mutable
 import scala.util.Using
 
 import carpool.link.Digest
+import carpool.pool.ApplicationSpec
 import carpool.spark.output.ParquetPart
 import carpool.spark.shipped.Request
 import org.apache.spark.sql.{classic, Row, SaveMode, SparkSession}
 import org.apache.spark.sql.catalyst.analysis.TableAlreadyExistsException
 import org.apache.spark.sql.catalyst.plans.logical.{LocalRelation, LogicalPlan}
+import org.apache.spark.sql.execution.SQLExecution
 import org.apache.spark.sql.execution.command.LeafRunnableCommand
 import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationCommand
 
@@ -39,7 +41,7 @@ private final case class CreateAgain(table: String, query: LogicalPlan)
  * in its place: see [[Mark]]. Thread-safe.
  */
 private final class Writes(application: Application) {
-  import application.{launch, tables}
+  import application.{holdingFiles, job, launch, tables}
 
   private val names = mutable.Set.empty[String]
   private val marks = new Marks(launch)
@@ -57,7 +59,7 @@ private final class Writes(application: Application) {
       query: LogicalPlan,
       table: String,
       mode: SaveMode
-  ): Unit = Using.resource(publish(session, query, table)) { parts =>
+  ): Unit = published(session, query, table) { parts =>
     if (launch.isReference) tables.replay(table)
     else {
       val mark = marks.next(table, keyOf(query), parts.digest)
@@ -70,8 +72,8 @@ private final class Writes(application: Application) {
   }
 
   def toFiles(session: classic.SparkSession, write: InsertIntoHadoopFsRelationCommand): Unit =
-    if (launch.isReference || write.options.get(Writes.DeliverOption).contains("false")) {
-      publish(session, write.query, write.outputPath.getName).close()
+    if (launch.isReference || isForTheOutputAlone(write)) {
+      published(session, write.query, write.outputPath.getName)(_ => ())
     } else deliver(session, write)
 
   /** Call when the program has ended well. */
@@ -96,7 +98,7 @@ private final class Writes(application: Application) {
       Some(target.names).filter(_.nonEmpty).exists(_.forall(isMeant))
     if (isInTheWay && !holdsOnly(marks.isEarlier)) refuse()
     else
-      Using.resource(publish(session, write.query, path.getName)) { parts =>
+      published(session, write.query, path.getName) { parts =>
         val mark = marks.next(s"$path", keyOf(write.query), parts.digest)
         if (isInTheWay && !holdsOnly(mark.supersedes)) refuse()
         else {
@@ -108,20 +110,26 @@ private final class Writes(application: Application) {
       }
   }
 
+  /** A server has no output. */
+  private def isForTheOutputAlone(write: InsertIntoHadoopFsRelationCommand): Boolean =
+    write.options.get(Writes.DeliverOption).contains("false") && !ApplicationSpec.isServer(job)
+
   private def keyOf(query: LogicalPlan): Digest =
     new QueryKey(launch.run, application.shipper.idOf).of(query)
 
   private def remember(target: String, names: Seq[String]): Unit =
     synchronized(mixed(target) = names.exists(marks.isEarlier))
 
-  private def publish(session: classic.SparkSession, query: LogicalPlan, name: String): Parts = {
+  private def published(session: classic.SparkSession, query: LogicalPlan, name: String)(
+      deliver: Parts => Unit
+  ): Unit = holdingFiles {
     ParquetPart.check(query.schema)
-    val planned = session.sessionState.executePlan(query).executedPlan match {
-      case whole: PoolExec => whole
-      case rows => session.withActive(PoolExec(rows))
+    val planned = session.sessionState.executePlan(query)
+    // An execution of its own, at whose end Spark hands out what was observed.
+    val files = SQLExecution.withNewExecutionId(planned, Some("save")) {
+      application.actions.publish(PoolExec.of(planned.executedPlan).lastStage, freshName(name))
     }
-    val files = application.actions.publish(planned.lastStage, freshName(name))
-    new Parts(session, query.output, files, application.store)
+    Using.resource(new Parts(session, query.output, files, application.store))(deliver)
   }
 
   private def freshName(wish: String): String = synchronized {

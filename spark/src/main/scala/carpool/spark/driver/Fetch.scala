@@ -11,8 +11,15 @@ import carpool.spark.task.LocalNode
 /**
  * Brings the driver a stage of one partition. Its own node is tried first, because that spares the
  * link; but a job must not depend on that node's disk or daemon, so the others follow in turn.
+ *
+ * @param most so many bytes from `offset` on: whole windows of a read
  */
-private final class Fetch(cluster: Cluster, from: Shuffle) {
+private final class Fetch(
+    cluster: Cluster,
+    from: Shuffle,
+    offset: Long = 0,
+    most: Int = Int.MaxValue
+) {
   import cluster.onLoop
 
   private val home = cluster.driver.home.map(_.id)
@@ -35,10 +42,13 @@ private final class Fetch(cluster: Cluster, from: Shuffle) {
   private def through(node: Int): Future[Array[Byte]] =
     from.deliver(node, java.util.List.of(0)).asScala.flatMap { _ =>
       val partition = from.`sealed`(0)
-      if (!home.contains(node)) from.read(node, 0).asScala
+      if (!home.contains(node)) from.read(node, 0, offset, most).asScala
       else
         cluster.background(
-          Using.resource(LocalNode.of(node).exchange.open(partition))(_.readAllBytes())
+          Using.resource(LocalNode.of(node).exchange.open(partition)) { in =>
+            in.skipNBytes(offset)
+            in.readNBytes(most)
+          }
         )
     }
 

@@ -4,13 +4,15 @@ import scala.collection.mutable
 import scala.concurrent.{Await, Future}
 import scala.concurrent.duration.Duration
 import scala.jdk.CollectionConverters._
+import scala.util.Using
 
 import carpool.exchange.driver.StageFailure
 import carpool.exchange.driver.StageFailure.Blame
 import carpool.link.Digest
+import carpool.node.Uploader
 import carpool.pool._
 import carpool.spark.plan.{JobPlan, Stage}
-import carpool.spark.shipped.{ApplicationProcess, Channel, Host}
+import carpool.spark.shipped.{Host, Request}
 import carpool.spark.task.{BlockSource, ChunkSource}
 
 /**
@@ -37,7 +39,8 @@ private final class PodHost(
 
   override def view(table: Table): Table = JobPlanner.asSeenBy(cluster, table)
 
-  override def source(file: StoredFile): BlockSource = ChunkSource(file)
+  override def source(file: StoredFile): BlockSource =
+    ChunkSource(new Whereabouts(cluster.pool).of(file))
 
   override def log(lines: String): Unit = cluster.pool.journal.logs.append(job, lines)
 
@@ -49,13 +52,13 @@ private final class PodHost(
   override def release(stage: Stage): Unit =
     await(Future.successful(runs.delete(letGo(stage, keepData = false))))
 
-  override def collect(stage: Stage): Array[Byte] = await {
-    val run = runs.run(stage)
-    run.ready.flatMap { done =>
-      if (done.bytes(0) > Channel.MostBytes) throw new UserError(ApplicationProcess.TooLarge)
-      run.blocks
-    }
-  }
+  override def run(stage: Stage): Long = await(runs.run(stage).ready.map(_.bytes(0)))
+
+  override def stretch(stage: Stage, from: Long): Array[Byte] =
+    await(runs.run(stage).ready.flatMap(new Fetch(cluster, _, from, Request.StretchBytes).blocks()))
+
+  override def stow(bytes: Array[Byte]): BlockSource =
+    ChunkSource(Using.resource(new Uploader(cluster.pool))(_.uploadForJob("a broadcast", bytes)))
 
   override def publish(stage: Stage): Seq[StoredFile] = await {
     val plan = JobPlan.ofStage(stage, decisions)

@@ -6,7 +6,7 @@ import scala.jdk.CollectionConverters._
 import carpool.pool.{StoredFile, Table}
 import carpool.spark.task.PartFormat
 import org.apache.spark.sql.catalyst.analysis.MultiInstanceRelation
-import org.apache.spark.sql.catalyst.expressions.{And, Attribute, AttributeSet}
+import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.planning.PhysicalOperation
 import org.apache.spark.sql.catalyst.plans.logical.{LeafNode, LogicalPlan, Statistics}
 import org.apache.spark.sql.catalyst.types.DataTypeUtils
@@ -94,12 +94,19 @@ object StoredTable {
   object Strategy extends SparkStrategy {
     override def apply(plan: LogicalPlan): Seq[SparkPlan] = plan match {
       case PhysicalOperation(projections, filters, StoredTable(snapshot, all)) =>
-        val used = AttributeSet((projections ++ filters).flatMap(_.references))
-        val columns = all.indices.filter(column => used.contains(all(column)))
-        val scan: SparkPlan = ChunkScan(snapshot, columns, columns.map(all))
-        val filtered = filters.reduceOption(And).fold(scan)(FilterExec(_, scan))
-        Seq(if (projections == scan.output) filtered else ProjectExec(projections, filtered))
+        Seq(narrowScan(projections, filters, all)(ChunkScan(snapshot, _, _)))
       case _ => Nil
     }
+  }
+
+  /** @param scan is given the places of the columns that are used, and those columns */
+  def narrowScan(projections: Seq[NamedExpression], filters: Seq[Expression], all: Seq[Attribute])(
+      scan: (Seq[Int], Seq[Attribute]) => SparkPlan
+  ): SparkPlan = {
+    val used = AttributeSet((projections ++ filters).flatMap(_.references))
+    val columns = all.indices.filter(column => used.contains(all(column)))
+    val rows = scan(columns, columns.map(all))
+    val filtered = filters.reduceOption(And).fold(rows)(FilterExec(_, rows))
+    if (projections == rows.output) filtered else ProjectExec(projections, filtered)
   }
 }

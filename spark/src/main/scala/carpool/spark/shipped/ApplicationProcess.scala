@@ -114,8 +114,8 @@ object ApplicationProcess {
   private val LogMillis = 3000L
   private val LeastFreeBytes = 1L << 20
 
-  val TooLarge: String =
-    s"a result of over ${Channel.MostBytes >> 20} MB is too large to collect: write it instead"
+  private val TooLarge: String =
+    s"one action's accumulators hold over ${Channel.MostBytes >> 20} MB: collect that data instead"
 
   /** To descriptors 3 and 4, where nothing that the program or its children print can reach it. */
   private val MoveChannelAside =

@@ -2,6 +2,7 @@ package carpool.spark.shipped
 
 import java.util.concurrent.ConcurrentHashMap
 
+import scala.collection.concurrent.TrieMap
 import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 
@@ -10,6 +11,7 @@ import carpool.pool._
 import carpool.spark.plan.Snapshot
 import carpool.spark.shipped.Request._
 import carpool.spark.stream.ShippedFiles
+import carpool.spark.task.BlockSource
 import com.google.common.cache.CacheBuilder
 import org.apache.spark.carpool.PackedValue
 import org.apache.spark.sql.SparkSession
@@ -18,6 +20,7 @@ import org.apache.spark.sql.SparkSession
 final class Desk(session: SparkSession, host: Host, job: Job, launch: Launch, salt: String) {
   private val sc = session.sparkContext
   private val stages = new ConcurrentHashMap[Long, ShippedStage]
+  private val stowed = TrieMap.empty[Digest, BlockSource]
   private val written = mutable.SortedMap.empty[String, (ShippedStage, Seq[StoredFile])]
   private val said = mutable.LinkedHashSet.empty[String]
   private val read = mutable.Map.empty[String, Seq[String]]
@@ -34,11 +37,13 @@ final class Desk(session: SparkSession, host: Host, job: Job, launch: Launch, sa
       val stage = define(spec)
       stages.put(number, stage)
       host.claim(stage)
-    case Collect(number) => done(stages.get(number))(host.collect)
+    case Run(number) => done(stages.get(number))(host.run)
+    case Stretch(number, from) => host.stretch(stages.get(number), from)
+    case Stow(bytes) => stowed(Digest.of(bytes)) = host.stow(bytes)
     case Publish(number, name) =>
       val stage = stages.get(number)
       val published = done(stage)(host.publish)
-      synchronized(written(name) = stage -> published.value)
+      if (!ApplicationSpec.isServer(job)) synchronized(written(name) = stage -> published.value)
       published
     case Forget(number) => Option(stages.remove(number)).foreach(host.release)
     case Note(text) => synchronized(if (said.size < Desk.MostNotes) said += text)
@@ -81,7 +86,10 @@ final class Desk(session: SparkSession, host: Host, job: Job, launch: Launch, sa
     }
     val others = tables.map(t => t.table.name -> t.segmentIds.filterNot(launch.owns))
     synchronized(read ++= others.filter(_._2.nonEmpty))
-    val values = spec.broadcasts.map(b => once("value", b)(sc.broadcast(new PackedValue(b))))
+    val values = spec.broadcasts.map {
+      case Value.Enclosed(bytes) => once("value", bytes)(sc.broadcast(PackedValue.enclosing(bytes)))
+      case Value.Stowed(all) => once(s"$all")(sc.broadcast(new PackedValue(all.map(stowed))))
+    }
     val added = spec.addedFiles.toSeq.sortBy(_._1)
     val workspace = once(spec.context, added.flatMap(file => Seq(file._1.getBytes, file._2)): _*) {
       val files = ShippedFiles(job.files.asScala.toSeq, host.source)

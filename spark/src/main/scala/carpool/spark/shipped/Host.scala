@@ -17,7 +17,10 @@ trait Host {
   def claim(stage: Stage): Unit
   def release(stage: Stage): Unit
 
-  def collect(stage: Stage): Array[Byte]
+  /** See the [[Request]]s of these names. */
+  def run(stage: Stage): Long
+  def stretch(stage: Stage, from: Long): Array[Byte]
+  def stow(bytes: Array[Byte]): BlockSource
   def publish(stage: Stage): Seq[StoredFile]
 
   /** Some lines for the job's log. */

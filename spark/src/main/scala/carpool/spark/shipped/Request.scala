@@ -11,13 +11,21 @@ import carpool.pool.{ApplicationSpec, JobRecord, Mandate, StoredFile}
 sealed trait Request[A] extends Serializable
 
 object Request {
+  val StretchBytes: Int = 32 << 20
+
   case object Begin extends Request[Launch]
 
   /** Runs nothing yet. The application calls the stage by `number` from then on. */
   final case class Define(number: Long, stage: StageSpec) extends Request[Unit]
 
-  /** Gives the blocks of a stage that has one partition. */
-  final case class Collect(number: Long) extends Request[Done[Array[Byte]]]
+  /** Runs a stage that has one partition, and gives the size of its blocks. */
+  final case class Run(number: Long) extends Request[Done[Long]]
+
+  /** Gives the next [[StretchBytes]] of those blocks, or the rest. */
+  final case class Stretch(number: Long, from: Long) extends Request[Array[Byte]]
+
+  /** Stores a stretch of a large broadcast value. Stages then name it by its digest. */
+  final case class Stow(bytes: Array[Byte]) extends Request[Unit]
 
   /** Makes a stage's rows a part of the job's output, under a name that it has not used before. */
   final case class Publish(number: Long, name: String) extends Request[Done[Seq[StoredFile]]]
@@ -73,7 +81,7 @@ object Launch {
    */
   def nextRun(record: JobRecord, secret: PoolSecret): String = {
     val last =
-      if (ApplicationSpec.of(record.job).form == ApplicationSpec.Form.CONNECT) s"${UUID.randomUUID}"
+      if (ApplicationSpec.isServer(record.job)) s"${UUID.randomUUID}"
       else Option(record.output).fold("")(_.fingerprint)
     val pool = Digest.of(secret.derive("runs")) // Two pools may write to the same folder.
     Digest.of(Seq(pool, last, record.job.name, record.job.text).mkString(" ").getBytes(UTF_8)).hex
@@ -102,13 +110,23 @@ final case class StageSpec(
     inputs: IndexedSeq[InputSpec],
     tables: Seq[Array[Byte]],
     earlier: Seq[Long],
-    broadcasts: Seq[Array[Byte]],
+    broadcasts: Seq[Value],
     addedFiles: Map[String, Array[Byte]],
     context: String
 ) {
 
   /** What a host holds in memory for as long as it knows the stage. */
   def heldBytes: Long = code.length + router.length + inputs.map(_.split.length.toLong).sum
+}
+
+/** A packed broadcast value. */
+sealed trait Value extends Serializable
+
+object Value {
+  final case class Enclosed(bytes: Array[Byte]) extends Value
+
+  /** See [[Request.Stow]]. */
+  final case class Stowed(stretches: Seq[Digest]) extends Value
 }
 
 /**

@@ -2,9 +2,12 @@ package org.apache.spark.carpool
 
 import java.util.Properties
 
+import scala.reflect.ClassTag
+
 import org.apache.spark.{SparkConf, SparkContext, TaskContext}
 import org.apache.spark.api.python.Py4JServer
-import org.apache.spark.rdd.{EmptyRDD, LocalCheckpointRDD, ParallelCollectionRDD, RDD}
+import org.apache.spark.internal.config.MAX_RESULT_SIZE
+import org.apache.spark.rdd.{EmptyRDD, ParallelCollectionRDD, RDD}
 import org.apache.spark.scheduler.{DAGScheduler, JobWaiter}
 import org.apache.spark.util.{AccumulatorContext, AccumulatorV2, CallSite, Utils}
 
@@ -46,13 +49,20 @@ object Internals {
   /** The context's own settings, not a copy. */
   def settingsOf(sc: SparkContext): SparkConf = sc.conf
 
+  /** `spark.driver.maxResultSize`, where 0 means any size. */
+  def mostResultBytes(sc: SparkContext): Long =
+    Some(sc.conf.get(MAX_RESULT_SIZE)).filter(_ > 0).getOrElse(Long.MaxValue)
+
+  def classTagOf[T](rdd: RDD[T]): ClassTag[T] = rdd.elementClassTag
+
   def propertiesOf(task: TaskContext): Properties = task.getLocalProperties
 
   /** Whether the RDD's partitions hold its rows. */
   def isLiteral(rdd: RDD[_]): Boolean =
     rdd.isInstanceOf[ParallelCollectionRDD[_]] || rdd.isInstanceOf[EmptyRDD[_]]
 
-  def isLocalCheckpoint(rdd: RDD[_]): Boolean = rdd.isInstanceOf[LocalCheckpointRDD[_]]
+  /** Whether the program has asked for its records to be kept, in whatever way. */
+  def isKept(rdd: RDD[_]): Boolean = rdd.getStorageLevel.isValid || rdd.checkpointData.nonEmpty
 
   /** Adds an input's [[Unpacker.updates]] to the program's accumulators. */
   def accumulate(updates: Array[Byte]): Unit =

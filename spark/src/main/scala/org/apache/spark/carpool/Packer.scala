@@ -1,6 +1,6 @@
 package org.apache.spark.carpool
 
-import java.io.{ByteArrayOutputStream, ObjectOutputStream}
+import java.io.{ByteArrayInputStream, ByteArrayOutputStream, ObjectOutputStream}
 import java.nio.charset.StandardCharsets.ISO_8859_1
 import java.nio.file.{Files, Path}
 
@@ -10,6 +10,7 @@ import carpool.link.Digest
 import org.apache.spark.QueryContext
 import org.apache.spark.api.python._
 import org.apache.spark.broadcast.TorrentBroadcast
+import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.expressions.ExprId
 import org.apache.spark.sql.execution.SQLExecutionRDD
 import org.apache.spark.sql.execution.metric.SQLMetric
@@ -19,21 +20,23 @@ import org.apache.spark.util.{AccumulatorV2, Utils}
 /**
  * Serialises the objects of one stage for executors of another Spark context, where this one's
  * broadcasts and cached blocks mean nothing. [[Unpacker]] is its other half. For one thread.
+ *
+ * @param standIn may give another RDD to pack in place of one
  */
-final class Packer {
-  private val values = mutable.LinkedHashMap.empty[Long, Array[Byte]]
+final class Packer(standIn: RDD[_] => Option[RDD[_]] = _ => None) {
+  private val values = mutable.LinkedHashMap.empty[Long, Seq[Array[Byte]]]
   private val hasher = Digest.hasher()
   private var counts = false
 
-  /** The values of the broadcasts that it met. */
-  def broadcasts: Seq[Array[Byte]] = values.values.toSeq
+  /** The values of the broadcasts that it met, each in stretches. */
+  def broadcasts: Seq[Seq[Array[Byte]]] = values.values.toSeq
 
   /** Whether it met any of the program's own accumulators. */
   def hasAccumulators: Boolean = counts
 
   /** Of all that was packed, but for what differs between two runs and changes no row. */
   def digest: Digest = {
-    broadcasts.foreach(value => hasher.putDigest(Digest.of(value)))
+    broadcasts.flatten.foreach(stretch => hasher.putDigest(Digest.of(stretch)))
     hasher.finish()
   }
 
@@ -68,13 +71,14 @@ final class Packer {
   }
 
   /** Spark would file a Python broadcast under its id, which other applications use too. */
-  private def pack(value: Any): Array[Byte] = Utils.serialize(value match {
+  private def pack(value: Any): Seq[Array[Byte]] = value match {
     case python: PythonBroadcast =>
-      val pickle = Files.readAllBytes(Path.of(python.path))
-      lookForAccumulators(pickle) // A large function travels as a broadcast.
-      PackedValue.Pickle(pickle)
-    case other => other
-  })
+      val pickle = PackedValue.cut(PackedValue.Pickle, Files.newInputStream(Path.of(python.path)))
+      pickle.foreach(lookForAccumulators) // A large function travels as a broadcast.
+      pickle
+    case other =>
+      PackedValue.cut(PackedValue.Serialised, new ByteArrayInputStream(Utils.serialize(other)))
+  }
 
   /** All of Python's accumulators share one in the JVM, which every function has. */
   private def lookForAccumulators(pickle: Array[Byte]): Unit =
@@ -84,7 +88,10 @@ final class Packer {
     val bytes = new ByteArrayOutputStream
     val out = new ObjectOutputStream(bytes) {
       enableReplaceObject(true)
-      override def replaceObject(part: AnyRef): AnyRef = replace.applyOrElse(part, identity[AnyRef])
+      override def replaceObject(part: AnyRef): AnyRef = {
+        val other = Some(part).collect { case rdd: RDD[_] => rdd }.flatMap(standIn)
+        other.getOrElse(replace.applyOrElse(part, identity[AnyRef]))
+      }
     }
     out.writeObject(value)
     out.flush()

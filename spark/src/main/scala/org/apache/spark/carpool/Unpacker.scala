@@ -1,12 +1,15 @@
 package org.apache.spark.carpool
 
-import java.io.{ByteArrayInputStream, InputStream, ObjectInputStream, ObjectStreamClass}
+import java.io._
 import java.nio.file.Files
+import java.nio.file.StandardCopyOption.REPLACE_EXISTING
 
 import scala.collection.mutable
+import scala.jdk.CollectionConverters._
+import scala.util.Using
 
-import carpool.spark.shipped.Workspace
-import carpool.spark.task.BlockSource
+import carpool.spark.shipped.{Request, Workspace}
+import carpool.spark.task.{BlockSource, RowsBroadcast}
 import org.apache.spark.TaskContext
 import org.apache.spark.api.python.{PythonBroadcast, SimplePythonFunction}
 import org.apache.spark.broadcast.Broadcast
@@ -74,26 +77,43 @@ class NamedSource(val key: String) extends BlockSource {
 }
 
 /** The value of one of an application's broadcasts. Each executor opens it once. */
-final class PackedValue(bytes: Array[Byte]) extends Serializable {
+final class PackedValue(stretches: Seq[BlockSource]) extends Serializable {
 
   /** With the workspace, whose folder may hold the value. */
   @transient private var opened: (Workspace, Any) = _
 
   private[carpool] def open(workspace: Workspace): Any = synchronized {
     if (opened == null || opened._1 != workspace) {
-      opened = workspace -> (Utils.deserialize[Any](bytes, workspace.classLoader) match {
-        case PackedValue.Pickle(pickle) =>
-          val file = Files.write(Files.createTempFile(workspace.folder, ".broadcast", ""), pickle)
-          new PythonBroadcast(file.toString)
-        case other => other
-      })
+      val all = new SequenceInputStream(stretches.iterator.map(_.open()).asJavaEnumeration)
+      opened = workspace -> Using.resource(all)(unpack(_, workspace))
     }
     opened._2
   }
+
+  private def unpack(in: InputStream, workspace: Workspace): Any =
+    if (in.read() == PackedValue.Pickle) {
+      val file = Files.createTempFile(workspace.folder, ".broadcast", "")
+      Files.copy(in, file, REPLACE_EXISTING)
+      new PythonBroadcast(file.toString)
+    } else {
+      RowsBroadcast.requireSmall((stretches.size - 1L) * Request.StretchBytes)
+      Utils.deserialize[Any](in.readAllBytes(), workspace.classLoader)
+    }
 }
 
-private object PackedValue {
-  final case class Pickle(bytes: Array[Byte])
+object PackedValue {
+
+  /** The first byte says which follows: Python's bytes, or an object of the JVM's. */
+  private[carpool] val Pickle: Byte = 0
+  private[carpool] val Serialised: Byte = 1
+
+  private[carpool] def cut(kind: Byte, value: InputStream): Seq[Array[Byte]] =
+    Using.resource(new SequenceInputStream(new ByteArrayInputStream(Array(kind)), value)) { in =>
+      Iterator.continually(in.readNBytes(Request.StretchBytes)).takeWhile(_.nonEmpty).toVector
+    }
+
+  def enclosing(bytes: Array[Byte]): PackedValue =
+    new PackedValue(Seq(() => new ByteArrayInputStream(bytes)))
 }
 
 private final class AttachedBroadcast(id: Long, val index: Int) extends Broadcast[Any](id) {
