@@ -36,6 +36,7 @@ import picocli.CommandLine.Spec;
       "  carpool chaos --faults 200 --seed 7",
       "  carpool chaos --only partition,one_way",
       "  carpool chaos --nodes 6,6,0 --pods 3 --on pod,leading_pod --lasting 100",
+      "  carpool chaos --python /opt/venv/bin/python --jar --changes",
       "  carpool chaos --check chaos-7/history.jsonl"
     })
 final class ChaosCommand implements Callable<Integer> {
@@ -95,11 +96,18 @@ final class ChaosCommand implements Callable<Integer> {
   @Option(
       names = "--python",
       paramLabel = "PATH",
-      description = "An interpreter that has PySpark: a client then runs a program too.")
+      description =
+          "An interpreter that has PySpark: clients then run programs and a notebook too.")
   private String python;
 
-  @Option(names = "--changes", description = "Add, drain and replace nodes meanwhile.")
+  @Option(names = "--jar", description = "A client runs a jar too, which needs a JDK to build.")
+  private boolean jar;
+
+  @Option(names = "--changes", description = "Add, drain and replace nodes meanwhile, keepers too.")
   private boolean changes;
+
+  @Option(names = "--share-executors", description = "As for `up`: one crew serves all pods.")
+  private boolean shareExecutors;
 
   @Option(
       names = "--rows",
@@ -156,6 +164,7 @@ final class ChaosCommand implements Callable<Integer> {
     Files.writeString(file, "");
     System.err.println("Seed " + seed + ". The history and the logs go to " + results + ".");
     roles.removeIf(role -> role.isPod() && pods < FEWEST_PODS_TO_LOSE_ONE);
+    roles.removeIf(role -> role == Role.LEADER && shareExecutors);
     var settings =
         new Chaos.Settings(
             seed,
@@ -168,7 +177,9 @@ final class ChaosCommand implements Callable<Integer> {
             rows,
             !noNightFiles,
             python,
+            jar,
             changes,
+            shareExecutors,
             rate);
     var history = new History(file);
     var chaos = new Chaos(settings, testbed, history, Child.carpool(List.of()));

@@ -60,6 +60,11 @@ public final class Jvm {
     return new Jvm(home, environment, Stream.concat(settings.stream(), jars.stream()).toList());
   }
 
+  /** The folder of Spark's jars, against which a user's jar is compiled. */
+  public Path sparkLib() {
+    return home.resolve("lib/spark");
+  }
+
   /** Sized so that hundreds fit on a host. C2 stays on, for its AES-GCM intrinsics. */
   public List<String> daemon(Path poolDir, NodeSpec node) {
     List<String> flags = new ArrayList<>();
@@ -203,7 +208,7 @@ public final class Jvm {
 
   private List<String> sparkFlags(long heapBytes) {
     List<String> flags = new ArrayList<>();
-    flags.add("@" + home.resolve("lib/spark/jvm.options"));
+    flags.add("@" + sparkLib().resolve("jvm.options"));
     flags.add("-Xmx" + (heapBytes >> 20) + "m");
     flags.add("-XX:+UseParallelGC");
     flags.add("-XX:ReservedCodeCacheSize=384m");

@@ -48,7 +48,7 @@ class StrangerTest {
 
   @BeforeAll
   void runAJob() {
-    pool.carpool("up", "--nodes", "3,0,0").succeeds();
+    pool.carpool("up", "--nodes", "4,0,0").succeeds();
     pool.load(Parcels.table(pool.oracle(), "parcels", 20_000, 0), 2);
     pool.run(2, pool.job("before", Parcels.job("parcels")));
   }
@@ -60,6 +60,7 @@ class StrangerTest {
 
   @Test
   void everyTcpPortDemandsTheSecretAndThePoolWorksOn() throws Exception {
+    assertThat(pool.nodes()).map(TestNode::isKeeper).contains(true, false);
     for (TestNode node : pool.nodes()) {
       Map<InetSocketAddress, Refusal> refusals = new HashMap<>();
       for (InetSocketAddress port : node.listeningPorts("--tcp")) {

@@ -1,6 +1,5 @@
 package carpool.cli.chaos;
 
-import carpool.cli.chaos.Client.Needs;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,7 +10,7 @@ import java.util.Random;
  * lists every n-th, and an SQL job that needs that list. The second's text never changes, so it has
  * the wrong row count if it reads an earlier list or is wrongly kept.
  */
-final class Chain implements Routine {
+final class Chain implements Resumable {
   private static final String FIRST = "listed";
   private static final String SECOND = "counted";
   private static final List<Integer> STEPS = List.of(2, 3);
@@ -22,11 +21,12 @@ final class Chain implements Routine {
       """
       [parameters]
       step = "1"
+      gate = ""
 
       [jobs.%s]
       input = "%s"
       mapper = "cut -f 2,3"
-      reducer = "awk -v step=${step} -f audit.awk"
+      reducer = "test ! -e ${gate} || { touch ${gate}.reached; sleep 3600; }; awk -v step=${step} -f audit.awk"
       files = ["audit.awk"]
 
       [jobs.%s]
@@ -57,11 +57,18 @@ final class Chain implements Routine {
   }
 
   @Override
+  public String job() {
+    return FIRST;
+  }
+
+  @Override
   public boolean prepare(Client client) throws IOException, InterruptedException {
     for (int step : STEPS) {
-      if (!run(client, step, List.of())) {
+      if (!run(client, step, Workload.CALM_OPTIONS)) {
         return false;
       }
+      client.measure(FIRST);
+      client.measure(SECOND);
       client.reference(FIRST, expected(FIRST, step));
       client.reference(SECOND, expected(SECOND, step));
     }
@@ -78,9 +85,23 @@ final class Chain implements Routine {
       client.cancel(random.nextBoolean() ? FIRST : SECOND, MILLIS_AFTER_CANCEL);
     }
     if (run(client, step, options)) {
-      client.get(FIRST, expected(FIRST, step));
-      client.get(SECOND, expected(SECOND, step));
+      collect(client, step);
     }
+  }
+
+  @Override
+  public boolean submit(Client client) throws IOException, InterruptedException {
+    return run(client, STEPS.get(0), List.of("--again", "--detach"));
+  }
+
+  @Override
+  public void collect(Client client) throws IOException, InterruptedException {
+    collect(client, STEPS.get(0));
+  }
+
+  private void collect(Client client, int step) throws IOException, InterruptedException {
+    client.get(FIRST, expected(FIRST, step));
+    client.get(SECOND, expected(SECOND, step));
   }
 
   private boolean run(Client client, int step, List<String> options)
@@ -88,8 +109,9 @@ final class Chain implements Routine {
     client.write("audit.awk", AUDIT);
     String file = client.write("night.toml", NIGHT.formatted(FIRST, table, SECOND));
     List<String> command = new ArrayList<>(List.of("run", file, "--set", "step=" + step));
+    command.addAll(List.of("--set", "gate=" + client.gate().file()));
     command.addAll(options);
-    return client.call(command, Needs.EVERY_POD).isPresent();
+    return client.terminal().call(command, Input.outputOf(FIRST)).isPresent();
   }
 
   private Query expected(String job, int step) {

@@ -5,12 +5,13 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.Lock;
 
 /**
  * An operator who exchanges one node after another for a new one: by {@code replace}, or by {@code
- * add} and {@code drain}. Keepers stay, since one that moves counts as the one node that is away.
+ * add} and {@code drain}. A keeper is always replaced, so that no pod comes to have two.
  */
 final class Changes implements Routine {
   private static final long REST_MILLIS = 10_000;
@@ -18,54 +19,82 @@ final class Changes implements Routine {
 
   private final Testbed testbed;
   private final Observer observer;
+  private final Lock longAbsence;
+  private final Threads threads;
 
-  Changes(Testbed testbed, Observer observer) {
-    this.testbed = testbed;
-    this.observer = observer;
+  Changes(Rig rig, Threads threads) {
+    this.testbed = rig.testbed();
+    this.observer = rig.observer();
+    this.longAbsence = rig.weather().longAbsence();
+    this.threads = threads;
   }
 
   @Override
   public void play(Client client, Random random) throws IOException, InterruptedException {
-    Thread.sleep(REST_MILLIS);
+    client.rest(REST_MILLIS);
     Optional<Integer> port = testbed.freePort();
     if (port.isEmpty()) {
       return;
     }
-    List<Integer> keepers = testbed.spec().keepers();
-    NodeSpec old =
-        Workload.pick(
-            testbed.nodes().stream().filter(node -> !keepers.contains(node.id())).toList(), random);
+    NodeSpec old = Workload.pick(testbed.nodes(), random);
     String name = "new" + port.get();
     String address = "--address=" + Switch.address(port.get());
+    var replace = List.of("replace", old.name(), name, address);
+    var add = List.of("add", name, address, "--class=" + old.nodeClass(), "--pod=" + old.pod());
     boolean gone;
-    if (random.nextBoolean()) {
-      gone = bringIn(client, name, List.of("replace", old.name(), name, address));
+    if (observer.keepers().contains(old.id())) {
+      gone = replaceKeeper(client, old, name, replace);
+    } else if (random.nextBoolean()) {
+      gone = new Arrival(client, name, replace).finish();
     } else {
-      var add = List.of("add", name, address, "--class=" + old.nodeClass(), "--pod=" + old.pod());
-      gone = bringIn(client, name, add) && client.change(List.of("drain", old.name()));
+      gone = new Arrival(client, name, add).finish() && client.change(List.of("drain", old.name()));
     }
     if (gone) {
       testbed.retire(old);
     }
   }
 
-  /** The command waits for the new node, which can start only once the pool lists it. */
-  private boolean bringIn(Client client, String name, List<String> command)
+  private boolean replaceKeeper(Client client, NodeSpec old, String name, List<String> command)
       throws IOException, InterruptedException {
-    var change = new FutureTask<>(() -> client.change(command));
-    new Thread(change, "change").start();
-    while (observer.node(name).isEmpty() && !change.isDone()) {
-      Thread.sleep(POLL_MILLIS);
-    }
-    Optional<NodeSpec> node = observer.node(name);
-    if (node.isPresent()) {
-      testbed.install(node.get());
-      testbed.ensureRunning(List.of(node.get()));
-    }
+    Arrival arrival;
+    longAbsence.lockInterruptibly();
     try {
-      return change.get();
-    } catch (ExecutionException e) {
-      throw new IOException(e.getCause());
+      arrival = new Arrival(client, name, command);
+      while (!arrival.change.isDone() && !observer.hasHandedOver(old)) {
+        Thread.sleep(POLL_MILLIS);
+      }
+    } finally {
+      longAbsence.unlock();
+    }
+    return arrival.finish();
+  }
+
+  /** A command under way that waits for a new node, which can start once the pool lists it. */
+  private final class Arrival {
+    private final AtomicBoolean done = new AtomicBoolean();
+    private final Future<?> change;
+    private final Optional<NodeSpec> node;
+
+    Arrival(Client client, String name, List<String> command)
+        throws IOException, InterruptedException {
+      change = threads.begin(() -> done.set(client.change(command)));
+      while (observer.node(name).isEmpty() && !change.isDone()) {
+        Thread.sleep(POLL_MILLIS);
+      }
+      node = observer.node(name);
+      if (node.isPresent()) {
+        testbed.install(node.get());
+        testbed.ensureRunning(List.of(node.get()));
+      }
+    }
+
+    /** By then the node has its share, which is the past that an old disk takes it back to. */
+    boolean finish() throws IOException, InterruptedException {
+      Threads.await(List.of(change));
+      if (node.isPresent()) {
+        testbed.disk(node.get()).backUp();
+      }
+      return done.get();
     }
   }
 }

@@ -1,5 +1,6 @@
 package carpool.cli.chaos;
 
+import carpool.cli.chaos.Event.Answered;
 import carpool.cli.chaos.Event.Call;
 import carpool.cli.chaos.Event.Cancelled;
 import carpool.cli.chaos.Event.Changed;
@@ -11,6 +12,7 @@ import carpool.cli.chaos.Event.Loaded;
 import carpool.cli.chaos.Event.Measured;
 import carpool.cli.chaos.Event.Reference;
 import carpool.cli.chaos.Event.Resumed;
+import carpool.cli.chaos.Event.Visited;
 import carpool.link.Digest;
 import carpool.pool.JobRecord;
 import java.util.ArrayList;
@@ -45,12 +47,20 @@ public final class Checker {
         sameBytesAsTheReference(),
         outputsSurvive(),
         everyRowOnce(),
+        judge(
+            "P3 programs count once",
+            all(Answered.class),
+            job -> job.given().equals(job.expected())),
         nothingHangs(),
         commandsComplete(),
         judge(
             "P4 work goes on while a fault lasts",
             all(Fault.class).filter(Fault::lasting),
             fault -> !fault.stalled()),
+        judge(
+            "P4 a session outlives all but its driver",
+            all(Visited.class),
+            visit -> visit.lostSessions().isEmpty() || visit.excused()),
         mapsAreReused(),
         shufflesStayNearTheirLoad(),
         tablesAreWholeAndKept(),
@@ -66,6 +76,11 @@ public final class Checker {
   /** The faults that struck. */
   public List<Fault> faults() {
     return all(Fault.class).filter(fault -> fault.evidence() != null).toList();
+  }
+
+  /** The commands that failed, and were allowed to. */
+  public List<Call> excused() {
+    return all(Call.class).filter(call -> call.excuse() != null).toList();
   }
 
   private Verdict sameBytesAsTheReference() {
@@ -87,10 +102,9 @@ public final class Checker {
 
   /** The jobs also audit their own input, and fail with a word that is looked for here. */
   private Verdict everyRowOnce() {
-    Stream<Call> runs = all(Call.class).filter(call -> call.command().get(0).equals("run"));
     return judge(
         "P3 every row once, none stale",
-        Stream.<Event>concat(all(Fetched.class), runs),
+        Stream.<Event>concat(all(Fetched.class), all(Call.class)),
         event ->
             event instanceof Fetched got
                 ? got.rows() == got.expectedRows()
@@ -142,7 +156,7 @@ public final class Checker {
   }
 
   private static boolean isInOrder(Call call) {
-    return call.ending() == Ending.SUCCEEDED || call.excused();
+    return call.ending() == Ending.SUCCEEDED || call.excuse() != null;
   }
 
   private static <T> Verdict judge(String promise, Stream<T> events, Predicate<T> holds) {

@@ -1,13 +1,16 @@
 package carpool.cli.chaos;
 
-import carpool.cli.chaos.Event.Ending;
 import carpool.cli.host.Deadline;
 import carpool.cli.host.Folders;
 import carpool.link.Digest;
+import carpool.pool.ApplicationSpec;
+import carpool.pool.Figures;
 import carpool.pool.Json;
 import carpool.pool.StoredFile;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -16,59 +19,47 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 
-/**
- * A user who types one command after another, each a real process. All that it sees is recorded.
- */
+/** A user who types one command after another. What it learns from each is recorded. */
 final class Client {
-  private static final long HANG_MINUTES = 10;
   private static final Duration CHANGE_PATIENCE = Duration.ofMinutes(8);
   private static final long RETRY_MILLIS = 3_000;
 
-  /** What a command depends on. Only one node's loss is survived by files that are kept twice. */
-  enum Needs {
-    ANY_POD,
-    EVERY_POD,
-    /** It may fail at any time, as long as it succeeds when it is run again. */
-    EVERY_NODE
-  }
-
   private final String name;
-  private final Testbed testbed;
   private final Observer observer;
   private final History history;
-  private final List<String> carpool;
+  private final Terminal terminal;
   private final Path folder;
+  private final Path output;
 
-  private final Excuse ownFault = new Excuse();
-  private final Excuse podAway = new Excuse();
-
-  private volatile Process process;
   private volatile boolean loading;
   private volatile boolean changing;
-  private volatile long lastCallBeganAtMillis;
   private volatile long lastFullNightBeganAtMillis;
 
-  /**
-   * @param carpool the command line, before its arguments
-   */
-  Client(String name, Testbed testbed, Observer observer, History history, List<String> carpool) {
+  Client(String name, Rig rig) throws IOException {
     this.name = name;
-    this.testbed = testbed;
-    this.observer = observer;
-    this.history = history;
-    this.carpool = carpool;
-    this.folder = testbed.folder().resolve(name);
+    this.observer = rig.observer();
+    this.history = rig.history();
+    this.folder = Files.createDirectories(rig.testbed().folder().resolve(name));
+    this.output = folder.resolve("output");
+    this.terminal = new Terminal(name, folder.resolve("printed"), rig);
   }
 
   String name() {
     return name;
   }
 
-  Optional<ProcessHandle> process() {
-    return Optional.ofNullable(process).filter(Process::isAlive).map(Process::toHandle);
+  Terminal terminal() {
+    return terminal;
+  }
+
+  /** Its own, which the nodes can read too. */
+  Path folder() {
+    return folder;
+  }
+
+  Gate gate() {
+    return new Gate(folder.resolve("gate"));
   }
 
   boolean isLoading() {
@@ -77,21 +68,17 @@ final class Client {
 
   /** Whether no command is left from that time, except a change, which may wait for a node. */
   boolean hasGoneOnSince(long millis) {
-    return changing || lastCallBeganAtMillis > millis;
+    return changing || terminal.isIdle() || terminal.lastCallBeganAtMillis() > millis;
   }
 
   long lastFullNightBeganAtMillis() {
     return lastFullNightBeganAtMillis;
   }
 
-  /** This client is killed, paused or cut off. */
-  Excuse ownFault() {
-    return ownFault;
-  }
-
-  /** A whole pod is away, which excuses only the commands that need {@link Needs#EVERY_POD}. */
-  Excuse podAway() {
-    return podAway;
+  /** Until its next command, nobody need wait for it to go on. */
+  void rest(long millis) throws InterruptedException {
+    terminal.idle();
+    Thread.sleep(millis);
   }
 
   boolean load(String table, Ledger rows, boolean append, String coding)
@@ -102,7 +89,7 @@ final class Client {
     command.addAll(append ? List.of("--append") : List.of());
     command.addAll(List.of("--schema", Ledger.SCHEMA, table, source.toString()));
     loading = true;
-    boolean confirmed = call(command, Needs.EVERY_POD).isPresent();
+    boolean confirmed = terminal.call(command, Input.NONE).isPresent();
     loading = false;
     history.add(new Event.Loaded(table, append, rows.rows(), confirmed));
     return confirmed;
@@ -110,7 +97,7 @@ final class Client {
 
   /** Empty if the command failed. */
   Optional<Long> rowsOf(String table) throws IOException, InterruptedException {
-    Optional<String> said = call(List.of("tables", "--json"), Needs.ANY_POD);
+    Optional<String> said = terminal.call(List.of("tables", "--json"), Input.NONE);
     if (said.isEmpty()) {
       return Optional.empty();
     }
@@ -122,28 +109,36 @@ final class Client {
     return Optional.of(rows);
   }
 
-  boolean run(Map<String, Query> jobs, List<String> options, Needs needs)
+  boolean run(Map<String, Query> jobs, List<String> options, Input input)
       throws IOException, InterruptedException {
     List<String> command = new ArrayList<>(List.of("run"));
     command.addAll(options);
     for (var job : jobs.entrySet()) {
       command.add(write(job.getKey() + ".sql", job.getValue().text()));
     }
-    boolean succeeded = call(command, needs).isPresent();
+    boolean succeeded = terminal.call(command, input).isPresent();
     if (succeeded && options.contains("--again")) {
-      lastFullNightBeganAtMillis = lastCallBeganAtMillis;
+      lastFullNightBeganAtMillis = terminal.lastCallBeganAtMillis();
     }
     return succeeded;
   }
 
   /** Returns the path of a file of this client's own. */
   String write(String file, String text) throws IOException {
-    return Files.writeString(Files.createDirectories(folder).resolve(file), text).toString();
+    return Files.writeString(folder.resolve(file), text).toString();
+  }
+
+  /** The same, of a copy of one of this package's resources. */
+  String copy(String resource) throws IOException {
+    try (InputStream in = Client.class.getResourceAsStream(resource)) {
+      return write(resource, new String(in.readAllBytes(), StandardCharsets.UTF_8));
+    }
   }
 
   /** Cancels the job, and looks a while later at whether it has stayed so. */
   void cancel(String job, long watchMillis) throws IOException, InterruptedException {
-    if (call(List.of("cancel", job), Needs.ANY_POD)
+    if (terminal
+        .call(List.of("cancel", job), Input.NONE)
         .filter(said -> said.contains(job))
         .isPresent()) {
       Thread.sleep(watchMillis);
@@ -155,27 +150,34 @@ final class Client {
   boolean change(List<String> command) throws IOException, InterruptedException {
     var deadline = Deadline.after(CHANGE_PATIENCE);
     changing = true;
-    boolean done = call(command, Needs.EVERY_NODE).isPresent();
+    boolean done = terminal.change(command).isPresent();
     while (!done && !deadline.hasPassed()) {
       Thread.sleep(RETRY_MILLIS);
-      done = call(command, Needs.EVERY_NODE).isPresent();
+      done = terminal.change(command).isPresent();
     }
     changing = false;
     history.add(new Event.Changed(command, done));
     return done;
   }
 
-  /** Runs a program that appends this many rows to the table. */
-  boolean append(String table, long rows, List<String> command)
-      throws IOException, InterruptedException {
-    boolean confirmed = call(command, Needs.EVERY_POD).isPresent();
+  /** Notes a program's append. */
+  void appended(String table, long rows, boolean confirmed) throws IOException {
     history.add(new Event.Loaded(table, true, rows, confirmed));
-    return confirmed;
+  }
+
+  void answered(String job, String expected, String given) throws IOException {
+    history.add(new Event.Answered(job, expected, given));
+  }
+
+  /** Notes the bytes of a job that met no fault. */
+  void measure(String job) throws IOException {
+    Figures figures = observer.job(job).figures();
+    history.add(new Event.Measured(job, figures.shuffleBytes(), figures.computedShuffleBytes()));
   }
 
   /** The job must be complete, and nobody may submit it meanwhile. */
-  void get(String job, Query query) throws IOException, InterruptedException {
-    Optional<Digest> files = fetch("get", job);
+  boolean get(String job, Query query) throws IOException, InterruptedException {
+    Optional<Digest> files = fetch("get", job, Input.outputOf(job));
     if (files.isPresent()) {
       List<StoredFile> parts = observer.job(job).output().files();
       long rows = parts.stream().mapToLong(StoredFile::rows).sum();
@@ -183,20 +185,26 @@ final class Client {
           parts.stream().mapToInt(part -> Set.copyOf(part.holders()).size()).min().orElse(0);
       history.add(new Event.Fetched(job, query.name(), files.get(), rows, query.rows(), copies));
     }
+    return files.isPresent();
+  }
+
+  /** What the program printed whose output was fetched last. */
+  String fetchedPrinting() throws IOException {
+    Path printed = output.resolve(ApplicationSpec.PRINTED);
+    return Files.exists(printed) ? Files.readString(printed).strip() : "";
   }
 
   void reference(String job, Query query) throws IOException, InterruptedException {
-    Optional<Digest> files = fetch("reference", job);
+    Optional<Digest> files = fetch("reference", job, Input.NONE);
     if (files.isPresent()) {
       history.add(new Event.Reference(query.name(), files.get()));
     }
   }
 
-  private Optional<Digest> fetch(String command, String job)
+  private Optional<Digest> fetch(String command, String job, Input input)
       throws IOException, InterruptedException {
-    Path output = folder.resolve("output");
     Folders.delete(output);
-    if (call(List.of(command, job, output.toString()), Needs.EVERY_POD).isEmpty()) {
+    if (terminal.call(List.of(command, job, output.toString()), input).isEmpty()) {
       return Optional.empty();
     }
     Digest.Hasher files = Digest.hasher();
@@ -204,42 +212,5 @@ final class Client {
       files.putString(part.getFileName().toString()).putDigest(Digest.of(part));
     }
     return Optional.of(files.finish());
-  }
-
-  /** Returns what the command printed, if it succeeded. */
-  Optional<String> call(List<String> arguments, Needs needs)
-      throws IOException, InterruptedException {
-    Path printed = Files.createDirectories(folder).resolve("printed");
-    var builder =
-        new ProcessBuilder(new ArrayList<>(testbed.network().behind(testbed.clientPort())));
-    builder.command().addAll(carpool);
-    builder.command().addAll(List.of("--dir", testbed.poolDir().toString()));
-    builder.command().addAll(arguments);
-    BooleanSupplier wasStruck = ownFault.watch();
-    BooleanSupplier podWasAway = podAway.watch();
-    long startMillis = System.currentTimeMillis();
-    lastCallBeganAtMillis = startMillis;
-    process = builder.redirectErrorStream(true).redirectOutput(printed.toFile()).start();
-    Ending ending = await(process);
-    boolean excused =
-        wasStruck.getAsBoolean()
-            || needs == Needs.EVERY_NODE
-            || needs == Needs.EVERY_POD && podWasAway.getAsBoolean();
-    String said = Files.readString(printed).strip();
-    long endMillis = System.currentTimeMillis();
-    history.add(new Event.Call(name, arguments, startMillis, endMillis, ending, excused, said));
-    if (ending != Ending.SUCCEEDED && !excused) {
-      System.err.printf("%tT %s's %s %s: %s%n", endMillis, name, arguments.get(0), ending, said);
-    }
-    return ending == Ending.SUCCEEDED ? Optional.of(said) : Optional.empty();
-  }
-
-  private static Ending await(Process process) throws InterruptedException {
-    if (process.waitFor(HANG_MINUTES, TimeUnit.MINUTES)) {
-      return process.exitValue() == 0 ? Ending.SUCCEEDED : Ending.FAILED;
-    }
-    process.descendants().forEach(ProcessHandle::destroyForcibly);
-    process.destroyForcibly();
-    return Ending.HUNG;
   }
 }

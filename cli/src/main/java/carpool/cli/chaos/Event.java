@@ -18,6 +18,8 @@ import java.util.Set;
   @JsonSubTypes.Type(Event.Listed.class),
   @JsonSubTypes.Type(Event.Measured.class),
   @JsonSubTypes.Type(Event.Resumed.class),
+  @JsonSubTypes.Type(Event.Answered.class),
+  @JsonSubTypes.Type(Event.Visited.class),
   @JsonSubTypes.Type(Event.Cancelled.class),
   @JsonSubTypes.Type(Event.Changed.class)
 })
@@ -28,12 +30,20 @@ public sealed interface Event {
     HUNG
   }
 
+  /** The only reasons for which a command may fail. */
+  enum Excuse {
+    /** The client itself was killed, paused or cut off meanwhile. */
+    OWN_FAULT,
+    /** A whole pod was away, with every copy of a file that the command reads. */
+    INPUT_AWAY,
+    /** A fault overlapped a change of nodes, which must then succeed when it is repeated. */
+    CHANGE_STRUCK
+  }
+
   /**
    * A command, and all that it printed.
    *
-   * @param excused the client itself was killed, paused or cut off meanwhile, or a whole pod was
-   *     away that may have had the only copies of something that the command needs, or it changes
-   *     the pool and is judged by {@link Changed}
+   * @param excuse null if it succeeded, or had none
    */
   record Call(
       String client,
@@ -41,7 +51,7 @@ public sealed interface Event {
       long startMillis,
       long endMillis,
       Ending ending,
-      boolean excused,
+      Excuse excuse,
       String said)
       implements Event {}
 
@@ -88,7 +98,22 @@ public sealed interface Event {
   /** A job of a night without faults. */
   record Measured(String job, long shuffleBytes, long computedShuffleBytes) implements Event {}
 
-  /** A job that was run again, after every process was killed while it reduced. */
+  /**
+   * What a program printed, or a notebook was told.
+   *
+   * @param expected known without Spark
+   */
+  record Answered(String job, String expected, String given) implements Event {}
+
+  /**
+   * A notebook that got its answers.
+   *
+   * @param lostSessions the errors after which it made a new session
+   * @param excused meanwhile a driver changed, a pod was away, or the notebook itself was struck
+   */
+  record Visited(List<String> lostSessions, boolean excused) implements Event {}
+
+  /** A job that ran again, after every process was killed when it had mapped. */
   record Resumed(String job, long mapsRun, long mapsReused) implements Event {}
 
   /** An {@code add}, {@code drain} or {@code replace}, which was repeated while it failed. */

@@ -19,6 +19,11 @@ record Ledger(long firstParcel, int parcels) {
     return (long) parcels * ROWS_A_PARCEL;
   }
 
+  /** What the programs print when they have read it. */
+  String census() {
+    return rows() + " rows of " + parcels + " parcels";
+  }
+
   /** Replaces the folder's files of JSON lines. */
   void write(Path folder) throws IOException {
     Files.createDirectories(folder);

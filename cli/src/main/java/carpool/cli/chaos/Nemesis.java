@@ -4,6 +4,7 @@ import carpool.cli.host.Deadline;
 import carpool.pool.UserError;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -23,16 +24,18 @@ final class Nemesis {
 
   private final Testbed testbed;
   private final Observer observer;
+  private final Weather weather;
   private final List<Client> clients;
   private final Victims victims;
   private final History history;
 
-  Nemesis(Testbed testbed, Observer observer, List<Client> clients, History history) {
-    this.testbed = testbed;
-    this.observer = observer;
+  Nemesis(Rig rig, List<Client> clients) {
+    this.testbed = rig.testbed();
+    this.observer = rig.observer();
+    this.weather = rig.weather();
     this.clients = clients;
     this.victims = new Victims(testbed, observer, clients);
-    this.history = history;
+    this.history = rig.history();
   }
 
   /** Thread-safe. Stops early at the deadline, or if the pool does not heal. */
@@ -65,11 +68,23 @@ final class Nemesis {
   }
 
   private Event.Fault strike(Blow blow) throws IOException, InterruptedException {
+    if (!blow.lasting()) {
+      return strikeAnyone(blow);
+    }
+    weather.longAbsence().lockInterruptibly();
+    try {
+      return strikeAnyone(blow);
+    } finally {
+      weather.longAbsence().unlock();
+    }
+  }
+
+  private Event.Fault strikeAnyone(Blow blow) throws IOException, InterruptedException {
     var random = new Random(blow.seed());
     var deadline = Deadline.after(VICTIM_PATIENCE);
     while (!deadline.hasPassed()) {
       // Roles are looked up first, because that takes longer than a phase may last.
-      List<Victim> candidates = victims.in(blow.role());
+      List<Victim> candidates = victims.of(blow);
       if (!candidates.isEmpty()) {
         Victim victim = candidates.get(random.nextInt(candidates.size()));
         Set<Phase> phases = await(blow.phase());
@@ -84,19 +99,25 @@ final class Nemesis {
 
   private Event.Fault strike(Blow blow, Victim victim, Set<Phase> phases)
       throws IOException, InterruptedException {
-    List<Client> excused =
-        clients.stream().filter(client -> excuses(blow, victim, client)).toList();
+    List<Spell> untilLifted =
+        clients.stream()
+            .filter(client -> excuses(blow, victim, client))
+            .map(client -> client.terminal().ownFault())
+            .toList();
+    List<Spell> untilHealed = new ArrayList<>(List.of(weather.anyFault()));
+    if (blow.role().isPod()) {
+      untilHealed.add(weather.podAway(victim.nodes().get(0).pod()));
+    }
     long startMillis = System.currentTimeMillis();
-    List<Client> bereft = blow.role().isPod() ? clients : List.of();
-    excused.forEach(client -> client.ownFault().begin());
-    bereft.forEach(client -> client.podAway().begin());
+    untilLifted.forEach(Spell::begin);
+    untilHealed.forEach(Spell::begin);
     var hold = new Hold(blow, clients);
     Optional<String> evidence = new Strike(testbed, blow, victim, hold).inflict();
-    excused.forEach(client -> client.ownFault().end());
+    untilLifted.forEach(Spell::end);
     victims.release(victim);
     long liftedMillis = System.currentTimeMillis();
     Optional<String> unhealed = blow.isMild() ? Optional.empty() : observer.awaitHealth();
-    bereft.forEach(client -> client.podAway().end());
+    untilHealed.forEach(Spell::end);
     return new Event.Fault(
         blow.kind(),
         blow.role(),

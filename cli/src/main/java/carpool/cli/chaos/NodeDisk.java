@@ -31,6 +31,7 @@ final class NodeDisk {
 
   private final NodeSpec node;
   private final Path oldCopy;
+  private volatile boolean backedUp;
 
   NodeDisk(NodeSpec node, Path oldCopy) throws IOException, InterruptedException {
     this.node = node;
@@ -44,6 +45,12 @@ final class NodeDisk {
   /** Copies the folder as a backup program would: file by file, while the node runs. */
   void backUp() throws IOException, InterruptedException {
     Shell.run("rm -rf \"$2\"; cp -a \"$1\" \"$2\" || true; rm -r \"$2/logs\"", node.dir(), oldCopy);
+    backedUp = !files(oldCopy).isEmpty();
+  }
+
+  /** Whether there is anything to {@link #restore}. */
+  boolean isBackedUp() {
+    return backedUp;
   }
 
   /** Returns how many files it deleted. */

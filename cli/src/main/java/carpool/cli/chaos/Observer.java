@@ -7,6 +7,7 @@ import carpool.pool.Holding;
 import carpool.pool.JobRecord;
 import carpool.pool.NodeSpec;
 import carpool.pool.Pool;
+import carpool.pool.ServerCheck;
 import carpool.pool.StoredFile;
 import carpool.pool.UserError;
 import java.io.File;
@@ -15,6 +16,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -51,6 +54,29 @@ final class Observer {
   /** Empty until the node has been added to the pool. */
   Optional<NodeSpec> node(String name) {
     return pool.spec().nodes().stream().filter(node -> node.name().equals(name)).findAny();
+  }
+
+  List<Integer> keepers() {
+    return pool.spec().keepers();
+  }
+
+  /** Whether three other keepers serve. */
+  boolean hasHandedOver(NodeSpec keeper) {
+    List<Integer> keepers = keepers();
+    return !keepers.contains(keeper.id())
+        && keepers.stream()
+            .allMatch(id -> ServerCheck.ofKeeper(pool.spec().node(id), pool.secret()).serves());
+  }
+
+  /** Whether one of the input's files has all its copies in that pod. */
+  boolean needs(Input input, int pod) {
+    return input.files(pool).stream().anyMatch(file -> file.inPod(pool.spec(), pod).equals(file));
+  }
+
+  /** Of the pods that have a driver. A new driver has a new epoch. */
+  Map<Integer, Long> epochs() {
+    return pool.membership().drivers().entrySet().stream()
+        .collect(Collectors.toMap(Map.Entry::getKey, driver -> driver.getValue().epoch()));
   }
 
   /** The ids of the nodes that run a driver. */
@@ -133,7 +159,7 @@ final class Observer {
         return Optional.of(node.name() + " is no member");
       }
     }
-    return testbed.spec().pods().stream()
+    return testbed.pods().stream()
         .filter(pod -> !isDriven(pod))
         .map(pod -> "no driver of pod " + pod + " is ready")
         .findAny();

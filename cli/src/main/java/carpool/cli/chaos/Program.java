@@ -1,50 +1,94 @@
 package carpool.cli.chaos;
 
+import carpool.cli.host.Folders;
+import carpool.node.Jvm;
+import carpool.pool.UserError;
+import java.io.File;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.spi.ToolProvider;
+import java.util.stream.Collectors;
 
 /**
- * A PySpark program that audits {@link Ledger} rows in Python, and appends its findings to a table.
- * It starts afresh when its driver fails, and must still append once.
+ * A Spark program that audits {@link Ledger} rows, appends its findings to a table, and prints what
+ * it counted. It starts afresh when its driver fails, and must still append and count once. The
+ * sources are among this package's resources.
  */
-final class Program implements Routine {
-  private static final String JOB = "tally";
-  private static final String TALLIES = "tallies";
+final class Program implements Resumable {
   private static final int BUCKETS = 500;
 
-  private static final String SCRIPT =
-      """
-      from pyspark.sql import SparkSession, functions as F
+  /** Puts a program in the client's folder, and returns `run`'s arguments up to its own first. */
+  private interface Installer {
+    List<String> install(Client client) throws IOException;
+  }
 
-      def audited(seals):
-          if len(seals) != %d or sum(seals) != 0:
-              raise ValueError("%s")
-          return max(seals)
-
-      spark = SparkSession.builder.getOrCreate()
-      parcels = spark.table("%s").groupBy("parcel").agg(F.collect_list("seal").alias("seals"))
-      top = F.max(F.udf(audited, "long")("seals")).alias("top")
-      tally = parcels.groupBy((F.col("parcel") %% %d).alias("bucket")).agg(top, F.count("*").alias("n"))
-      tally.write.mode("append").saveAsTable("%s")
-      # More work, so that some faults fall between the append and the job's end.
-      print(spark.table("%3$s").select("parcel").distinct().count())
-      """;
-
+  private final String job;
+  private final String results;
   private final Query query;
-  private final String python;
+  private final Ledger rows;
+  private final Installer installer;
+  private List<String> arguments;
 
-  Program(String table, String python) {
-    String text = SCRIPT.formatted(Ledger.ROWS_A_PARCEL, Query.ALARM, table, BUCKETS, TALLIES);
-    this.query = new Query(JOB, text, BUCKETS);
-    this.python = python;
+  private Program(String job, Ledger rows, Installer installer) {
+    this.job = job;
+    this.results = job + "_results";
+    this.query = new Query(job, "", BUCKETS);
+    this.rows = rows;
+    this.installer = installer;
+  }
+
+  static Program ofDataFrames(String table, Ledger rows, String python) {
+    return new Program(
+        "tally", rows, client -> List.of("--python", python, client.copy("tally.py"), "--", table));
+  }
+
+  static Program ofTextFiles(Ledger rows, String python) {
+    return new Program(
+        "legs",
+        rows,
+        client -> {
+          Path lines = client.folder().resolve("lines");
+          rows.write(lines);
+          return List.of("--python", python, client.copy("legs.py"), "--", lines.toString());
+        });
+  }
+
+  static Program inAJar(String table, Ledger rows) {
+    return new Program(
+        "balances",
+        rows,
+        client -> {
+          String classes = client.folder().resolve("classes").toString();
+          String jar = client.folder().resolve("balances.jar").toString();
+          tool(
+              "javac",
+              "-proc:none",
+              "-cp",
+              sparkJars(),
+              "-d",
+              classes,
+              client.copy("Balances.java"));
+          tool("jar", "--create", "--file", jar, "--main-class", "Balances", "-C", classes, ".");
+          return List.of(jar, "--", table);
+        });
+  }
+
+  @Override
+  public String job() {
+    return job;
   }
 
   @Override
   public boolean prepare(Client client) throws IOException, InterruptedException {
-    boolean ran = run(client);
+    arguments = installer.install(client);
+    boolean ran = run(client, Workload.CALM_OPTIONS);
+    client.appended(results, BUCKETS, ran);
     if (ran) {
-      client.reference(JOB, query);
+      client.measure(job);
+      client.reference(job, query);
     }
     return ran;
   }
@@ -54,14 +98,49 @@ final class Program implements Routine {
    */
   @Override
   public void play(Client client, Random random) throws IOException, InterruptedException {
-    if (run(client)) {
-      client.get(JOB, query);
-      client.rowsOf(TALLIES);
+    if (run(client, Workload.runOptions(random))) {
+      collect(client);
+    } else {
+      client.appended(results, BUCKETS, false);
     }
   }
 
-  private boolean run(Client client) throws IOException, InterruptedException {
-    String file = client.write(JOB + ".py", query.text());
-    return client.append(TALLIES, BUCKETS, List.of("run", "--python", python, file));
+  @Override
+  public boolean submit(Client client) throws IOException, InterruptedException {
+    return run(client, List.of("--again", "--detach"));
+  }
+
+  @Override
+  public void collect(Client client) throws IOException, InterruptedException {
+    client.appended(results, BUCKETS, true);
+    if (client.get(job, query)) {
+      client.answered(job, rows.census(), client.fetchedPrinting());
+    }
+    client.rowsOf(results);
+  }
+
+  private boolean run(Client client, List<String> options)
+      throws IOException, InterruptedException {
+    List<String> command = new ArrayList<>(List.of("run"));
+    command.addAll(options);
+    command.addAll(arguments);
+    command.addAll(List.of(results, "" + BUCKETS, client.gate().file().toString()));
+    return client.terminal().call(command, Input.NONE).isPresent();
+  }
+
+  private static String sparkJars() throws IOException {
+    return Folders.list(Jvm.installed().sparkLib()).stream()
+        .map(Path::toString)
+        .filter(file -> file.endsWith(".jar"))
+        .collect(Collectors.joining(File.pathSeparator));
+  }
+
+  private static void tool(String name, String... arguments) {
+    ToolProvider tool =
+        ToolProvider.findFirst(name)
+            .orElseThrow(() -> new UserError("--jar needs a JDK, and this Java has no " + name));
+    if (tool.run(System.err, System.err, arguments) != 0) {
+      throw new IllegalStateException(name + " failed");
+    }
   }
 }

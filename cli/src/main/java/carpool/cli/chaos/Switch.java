@@ -38,6 +38,11 @@ final class Switch {
     return NETWORK + (port + 1);
   }
 
+  /** Gives this process's own machine a port's address too. */
+  void adopt(int port) throws IOException, InterruptedException {
+    Shell.run("ip address add \"$1/24\" dev hub", address(port));
+  }
+
   void plug(int port) throws IOException, InterruptedException {
     Shell.run(
         """

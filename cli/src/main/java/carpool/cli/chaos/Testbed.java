@@ -2,10 +2,13 @@ package carpool.cli.chaos;
 
 import carpool.cli.host.LinkRate;
 import carpool.cli.host.LocalPool;
-import carpool.cli.host.ProcessStat;
+import carpool.cli.setup.Crews;
 import carpool.cli.setup.PoolRequest;
+import carpool.cli.setup.StandardNodes;
+import carpool.pool.Crew;
 import carpool.pool.NodeSpec;
 import carpool.pool.PoolSpec;
+import carpool.pool.SparkSite;
 import carpool.pool.UserError;
 import java.io.File;
 import java.io.IOException;
@@ -26,6 +29,12 @@ import java.util.stream.Stream;
  * and mount namespaces of its own, so nothing here can touch the host's network or fill its disk.
  */
 final class Testbed {
+  /** That of the address which {@link Crews} chooses. Nodes have the ports before it. */
+  static final int CREW_PORT = 250;
+
+  /** So few that one crew serves all pods. */
+  private static final int CORES_FOR_CREWS = 8;
+
   private final Path folder;
   private final LocalPool local;
   private final PoolSpec spec;
@@ -42,8 +51,8 @@ final class Testbed {
     network = new Switch(folder.resolve("network"), rate);
     local = new LocalPool(folder.resolve("pool"));
     spec = local.create(request.at(Switch::address).toSpec(local.dir(), new Random()));
-    if (spec.nodes().size() > clientPort()) {
-      throw new UserError("chaos takes fewer than " + Switch.MOST_PORTS + " nodes.");
+    if (spec.nodes().size() > CREW_PORT) {
+      throw new UserError("chaos takes at most " + CREW_PORT + " nodes.");
     }
     network.plug(clientPort());
     for (NodeSpec node : spec.nodes()) {
@@ -51,12 +60,17 @@ final class Testbed {
     }
   }
 
+  /** Before the pool starts. The crew is on this process's machine, so it is never cut off. */
+  void shareExecutors() throws IOException, InterruptedException {
+    network.adopt(CREW_PORT);
+    var crews = new Crews(spec, StandardNodes.hostMemoryBytes(), CORES_FOR_CREWS);
+    Crew.write(local.dir(), crews.plan(local.dir()));
+  }
+
   /** Gives the node a port and an empty disk. */
   synchronized void install(NodeSpec node) throws IOException, InterruptedException {
     network.plug(node.id());
-    var disk = new NodeDisk(node, folder.resolve("old-" + node.name()));
-    disk.backUp();
-    disks.put(node.id(), disk);
+    disks.put(node.id(), new NodeDisk(node, folder.resolve("old-" + node.name())));
     nodes.add(node);
   }
 
@@ -74,7 +88,7 @@ final class Testbed {
 
   /** The port of the next node to be added, if there is one left. */
   Optional<Integer> freePort() {
-    return Optional.of(disks.size()).filter(port -> port < clientPort());
+    return Optional.of(disks.size()).filter(port -> port < CREW_PORT);
   }
 
   /** A place for the clients' files. */
@@ -86,9 +100,8 @@ final class Testbed {
     return local.dir();
   }
 
-  /** As the pool began. Its pods and keepers stay so. */
-  PoolSpec spec() {
-    return spec;
+  List<Integer> pods() {
+    return spec.pods();
   }
 
   Switch network() {
@@ -107,14 +120,22 @@ final class Testbed {
     return local.group(node).id().flatMap(ProcessHandle::of);
   }
 
-  /** The daemon's child that runs this class. */
-  Optional<ProcessHandle> child(NodeSpec node, String mainClass) {
-    return daemon(node).stream()
-        .flatMap(ProcessHandle::children)
-        .filter(
-            child ->
-                ProcessStat.of(child.pid()).filter(it -> it.hasArgument(mainClass)).isPresent())
-        .findAny();
+  Optional<ProcessHandle> crewDaemon() {
+    return local.crews().stream()
+        .findAny()
+        .flatMap(crew -> local.group(crew).id())
+        .flatMap(ProcessHandle::of);
+  }
+
+  synchronized void startAll() throws IOException, InterruptedException {
+    ensureRunning(nodes);
+    for (Crew crew : closed ? List.<Crew>of() : local.crews()) {
+      local.start(crew);
+    }
+  }
+
+  void killAll() throws IOException, InterruptedException {
+    local.stop();
   }
 
   /** Does what a service manager would, for the nodes whose daemons have ended. */
@@ -138,8 +159,8 @@ final class Testbed {
     ProcessHandle.current().descendants().forEach(ProcessHandle::destroyForcibly);
     local.stop();
     Files.createDirectories(logs);
-    for (NodeSpec node : Stream.concat(nodes.stream(), retired.stream()).toList()) {
-      Shell.run("cp -rT \"$1\" \"$2\"", node.logs(), logs.resolve(node.name()));
+    for (SparkSite site : Stream.of(nodes, retired, local.crews()).flatMap(List::stream).toList()) {
+      Shell.run("cp -rT \"$1\" \"$2\"", site.logs(), logs.resolve(site.name()));
     }
   }
 }

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * @param nodes none for a client, and several for a pod
+ * @param nodes none for a client or a crew, and several for a pod
  * @param ports on the switch
  * @param roots the processes to strike
  * @param withChildren whether their descendants are struck too
@@ -18,6 +18,10 @@ record Victim(
     boolean withChildren) {
   static Victim client(String name, int port, ProcessHandle process) {
     return new Victim(name, List.of(), List.of(port), List.of(process), true);
+  }
+
+  static Victim crew(ProcessHandle process) {
+    return new Victim("crew", List.of(), List.of(Testbed.CREW_PORT), List.of(process), false);
   }
 
   static Victim on(String name, List<NodeSpec> nodes, List<ProcessHandle> roots, boolean whole) {

@@ -1,7 +1,7 @@
 package carpool.cli.chaos;
 
+import carpool.cli.host.ProcessStat;
 import carpool.pool.NodeSpec;
-import carpool.pool.PoolSpec;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -26,11 +26,20 @@ final class Victims {
     this.clients = clients;
   }
 
-  List<Victim> in(Role role) throws IOException, InterruptedException {
+  List<Victim> of(Blow blow) throws IOException, InterruptedException {
+    return in(blow.role()).stream()
+        .filter(
+            victim ->
+                blow.kind() != Kind.OLD_DISK || testbed.disk(victim.nodes().get(0)).isBackedUp())
+        .toList();
+  }
+
+  private List<Victim> in(Role role) throws IOException, InterruptedException {
     List<Victim> victims = new ArrayList<>();
     if (role == Role.CLIENT) {
       for (Client client : clients) {
         client
+            .terminal()
             .process()
             .map(root -> Victim.client(client.name(), testbed.clientPort(), root))
             .ifPresent(victims::add);
@@ -40,10 +49,20 @@ final class Victims {
     if (role.isPod()) {
       return pods(role == Role.LEADING_POD);
     }
+    if (testbed.crewDaemon().isPresent() && (role == Role.DRIVER || role == Role.EXECUTOR)) {
+      return testbed
+          .crewDaemon()
+          .flatMap(daemon -> process(daemon, role))
+          .map(Victim::crew)
+          .stream()
+          .toList();
+    }
     Set<Integer> leaders = observer.leaders();
     for (NodeSpec node : testbed.nodes()) {
       if (hasRole(node, role, leaders.contains(node.id()))) {
-        process(node, role)
+        testbed
+            .daemon(node)
+            .flatMap(daemon -> process(daemon, role))
             .map(root -> Victim.on(node.name(), List.of(node), List.of(root), role.isNode()))
             .ifPresent(victims::add);
       }
@@ -65,11 +84,10 @@ final class Victims {
   /** On a pool that has healed, the lowest pod leads. */
   private List<Victim> pods(boolean leading) {
     List<Victim> victims = new ArrayList<>();
-    PoolSpec spec = testbed.spec();
-    for (int pod : spec.pods()) {
+    for (int pod : testbed.pods()) {
       List<NodeSpec> nodes = testbed.nodes().stream().filter(node -> node.pod() == pod).toList();
-      long keepers = nodes.stream().filter(node -> spec.keepers().contains(node.id())).count();
-      if (leading == (pod == spec.pods().get(0)) && keepers <= 1) {
+      long keepers = nodes.stream().filter(node -> observer.keepers().contains(node.id())).count();
+      if (leading == (pod == testbed.pods().get(0)) && keepers <= 1) {
         var daemons = nodes.stream().flatMap(node -> testbed.daemon(node).stream()).toList();
         victims.add(Victim.on("pod " + pod, nodes, daemons, true));
       }
@@ -79,7 +97,7 @@ final class Victims {
 
   private boolean hasRole(NodeSpec node, Role role, boolean leads)
       throws IOException, InterruptedException {
-    boolean keeps = testbed.spec().keepers().contains(node.id());
+    boolean keeps = observer.keepers().contains(node.id());
     return switch (role) {
       case CLIENT, POD, LEADING_POD -> false;
       case EXECUTOR, DAEMON -> true;
@@ -90,11 +108,20 @@ final class Victims {
     };
   }
 
-  private Optional<ProcessHandle> process(NodeSpec node, Role role) {
+  private static Optional<ProcessHandle> process(ProcessHandle daemon, Role role) {
     return switch (role) {
-      case DRIVER -> testbed.child(node, DRIVER);
-      case EXECUTOR -> testbed.child(node, EXECUTOR);
-      default -> testbed.daemon(node);
+      case DRIVER -> child(daemon, DRIVER);
+      case EXECUTOR -> child(daemon, EXECUTOR);
+      default -> Optional.of(daemon);
     };
+  }
+
+  private static Optional<ProcessHandle> child(ProcessHandle daemon, String mainClass) {
+    return daemon
+        .children()
+        .filter(
+            child ->
+                ProcessStat.of(child.pid()).filter(it -> it.hasArgument(mainClass)).isPresent())
+        .findAny();
   }
 }

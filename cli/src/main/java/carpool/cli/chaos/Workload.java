@@ -1,8 +1,8 @@
 package carpool.cli.chaos;
 
-import carpool.cli.chaos.Client.Needs;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -11,6 +11,9 @@ import java.util.TreeMap;
 
 /** What the clients do. Each has jobs and tables of its own, so it knows what it must get. */
 final class Workload {
+  /** For P6, a code whose load on these few nodes is still large enough to be judged. */
+  static final List<String> CALM_OPTIONS = List.of("--coding", "2");
+
   private static final String SCANS = "scans";
   private static final String FEED = "feed";
   private static final String ARCHIVED = "archived_";
@@ -26,9 +29,10 @@ final class Workload {
   private final List<Query> editions = List.of(Query.buckets(SCANS, 0), Query.buckets(SCANS, 1));
   private final Map<String, Query> archive = new TreeMap<>();
   private final Map<String, Routine> routines = new TreeMap<>();
+  private final Map<String, Resumable> resumables = new LinkedHashMap<>();
   private long nextFeedParcel;
 
-  Workload(Chaos.Settings settings, Testbed testbed, Observer observer) {
+  Workload(Chaos.Settings settings, Rig rig, Threads threads) {
     scans = new Ledger(0, settings.rows() / Ledger.ROWS_A_PARCEL);
     audit = Query.audit("audit", SCANS, scans.rows());
     pairs = Query.pairs(SCANS, scans.rows());
@@ -43,14 +47,22 @@ final class Workload {
         "joiner", (client, random) -> night(client, random, Map.of("pairs", pairs, "dice", dice)));
     routines.put("loader", this::feed);
     routines.put("reader", this::reread);
-    if (settings.nightFiles()) {
-      routines.put("streamer", new Chain(SCANS, scans.parcels()));
-    }
     if (settings.python() != null) {
-      routines.put("programmer", new Program(SCANS, settings.python()));
+      // Fewer, so that the main table stays the largest, which sizes every program.
+      var lines = new Ledger(0, scans.parcels() / 3);
+      resumables.put("programmer", Program.ofDataFrames(SCANS, scans, settings.python()));
+      resumables.put("parser", Program.ofTextFiles(lines, settings.python()));
+      routines.put("analyst", new Notebook(rig, SCANS, scans, settings.python()));
     }
+    if (settings.jar()) {
+      resumables.put("engineer", Program.inAJar(SCANS, scans));
+    }
+    if (settings.nightFiles()) {
+      resumables.put("streamer", new Chain(SCANS, scans.parcels()));
+    }
+    routines.putAll(resumables);
     if (settings.changes()) {
-      routines.put("changer", new Changes(testbed, observer));
+      routines.put("changer", new Changes(rig, threads));
     }
   }
 
@@ -66,12 +78,17 @@ final class Workload {
 
   boolean prepare(Client client) throws IOException, InterruptedException {
     return client.load(SCANS, scans, false, "3")
-        && client.run(archive, List.of("--coding", "3"), Needs.ANY_POD);
+        && client.run(archive, List.of("--coding", "3"), Input.NONE);
   }
 
   /** By the client's name. */
   Map<String, Routine> routines() {
     return routines;
+  }
+
+  /** The streaming job is last, because at its gate it takes every core. */
+  Map<String, Resumable> resumables() {
+    return resumables;
   }
 
   /** Once the faults are over: is everything that was confirmed still there? */
@@ -96,7 +113,7 @@ final class Workload {
   /** Every pod stores the main table. */
   private static void night(Client client, Random random, Map<String, Query> jobs)
       throws IOException, InterruptedException {
-    if (client.run(jobs, runOptions(random), Needs.ANY_POD)) {
+    if (client.run(jobs, runOptions(random), Input.NONE)) {
       for (var job : jobs.entrySet()) {
         client.get(job.getKey(), job.getValue());
       }
@@ -120,7 +137,7 @@ final class Workload {
             .rowsOf(FEED)
             .filter(rows -> rows > 0)
             .map(rows -> Query.audit(FEED + " up to parcel " + nextFeedParcel, FEED, rows));
-    if (query.isEmpty() || !client.run(Map.of(FEED, query.get()), options, Needs.EVERY_POD)) {
+    if (query.isEmpty() || !client.run(Map.of(FEED, query.get()), options, Input.table(FEED))) {
       return Optional.empty();
     }
     client.get(FEED, query.get());

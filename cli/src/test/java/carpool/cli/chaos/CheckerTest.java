@@ -2,10 +2,12 @@ package carpool.cli.chaos;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import carpool.cli.chaos.Event.Answered;
 import carpool.cli.chaos.Event.Call;
 import carpool.cli.chaos.Event.Cancelled;
 import carpool.cli.chaos.Event.Changed;
 import carpool.cli.chaos.Event.Ending;
+import carpool.cli.chaos.Event.Excuse;
 import carpool.cli.chaos.Event.Fault;
 import carpool.cli.chaos.Event.Fetched;
 import carpool.cli.chaos.Event.Listed;
@@ -13,6 +15,7 @@ import carpool.cli.chaos.Event.Loaded;
 import carpool.cli.chaos.Event.Measured;
 import carpool.cli.chaos.Event.Reference;
 import carpool.cli.chaos.Event.Resumed;
+import carpool.cli.chaos.Event.Visited;
 import carpool.link.Digest;
 import carpool.pool.JobRecord;
 import java.io.IOException;
@@ -37,6 +40,8 @@ class CheckerTest {
           new Measured("job", 3_000_000, 2_000_000),
           new Resumed("job", 0, 12),
           new Cancelled("job", JobRecord.State.CANCELLED),
+          new Answered("job", "8 rows", "8 rows"),
+          new Visited(List.of("session not found"), true),
           new Loaded("t", false, 100, true),
           new Loaded("t", true, 7, false));
 
@@ -58,6 +63,9 @@ class CheckerTest {
     assertThat(brokenBy(call("get", Ending.FAILED, false, ""))).contains("P2");
     assertThat(brokenBy(new Fetched("job", "q", RIGHT, 11, 10, 2))).contains("P3");
     assertThat(brokenBy(call("run", Ending.FAILED, true, Query.ALARM))).contains("P3");
+    assertThat(brokenBy(call("python", Ending.SUCCEEDED, false, Query.ALARM))).contains("P3");
+    assertThat(brokenBy(new Answered("job", "8 rows", "9 rows"))).contains("count once");
+    assertThat(brokenBy(new Visited(List.of("task failed"), false))).contains("session");
     assertThat(brokenBy(call("run", Ending.HUNG, true, ""))).contains("hangs");
     assertThat(brokenBy(call("load", Ending.FAILED, false, ""))).contains("completes");
     assertThat(brokenBy(new Cancelled("job", JobRecord.State.COMPLETE))).contains("cancelled");
@@ -91,6 +99,21 @@ class CheckerTest {
     assertThat(plan.subList(0, kinds.size())).map(Blow::kind).containsAll(kinds);
   }
 
+  @Test
+  void onlyAFaultThatOverlapsACommandCanExcuseIt() {
+    var spell = new Spell();
+    var before = spell.watch();
+    spell.begin();
+    spell.begin();
+    spell.end();
+    var duringTheSecond = spell.watch();
+    spell.end();
+
+    assertThat(before.getAsBoolean()).isTrue();
+    assertThat(duringTheSecond.getAsBoolean()).isTrue();
+    assertThat(spell.watch().getAsBoolean()).isFalse();
+  }
+
   private static String brokenBy(Event... more) {
     return new Checker(Stream.concat(SOUND.stream(), Stream.of(more)).toList())
         .verdicts().stream()
@@ -100,7 +123,8 @@ class CheckerTest {
   }
 
   private static Call call(String command, Ending ending, boolean excused, String said) {
-    return new Call("client", List.of(command), 0, 1, ending, excused, said);
+    return new Call(
+        "client", List.of(command), 0, 1, ending, excused ? Excuse.OWN_FAULT : null, said);
   }
 
   private static Fault fault(String evidence, boolean stalled, String unhealed) {

@@ -1,0 +1,20 @@
+package carpool.cli.chaos;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** A job that finds this file makes another, with ".reached" added, and sleeps until killed. */
+record Gate(Path file) {
+  void close() throws IOException {
+    Files.writeString(file, "");
+  }
+
+  boolean isReached() {
+    return Files.exists(Path.of(file + ".reached"));
+  }
+
+  void open() throws IOException {
+    Files.delete(file);
+  }
+}

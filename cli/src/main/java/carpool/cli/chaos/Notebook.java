@@ -1,0 +1,58 @@
+package carpool.cli.chaos;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Someone who audits {@link Ledger} rows through Spark Connect. A session may be lost with the
+ * server's driver, but a new one at the same address must answer.
+ */
+final class Notebook implements Routine {
+  private static final int QUERIES = 3;
+
+  /** Twice as long as an unused server stays. So some visits find it ending, and drains finish. */
+  private static final int MOST_REST_MILLIS = 30_000;
+
+  private final Rig rig;
+  private final String table;
+  private final Ledger rows;
+  private final String python;
+
+  Notebook(Rig rig, String table, Ledger rows, String python) {
+    this.rig = rig;
+    this.table = table;
+    this.rows = rows;
+    this.python = python;
+  }
+
+  @Override
+  public void play(Client client, Random random) throws IOException, InterruptedException {
+    List<String> command = List.of(python, client.copy("notebook.py"), table, "" + QUERIES);
+    Map<Integer, Long> epochs = rig.observer().epochs();
+    BooleanSupplier wasStruck = client.terminal().ownFault().watch();
+    var podsAway = rig.weather().watchPods();
+    Optional<String> said = client.terminal().script(command);
+    if (said.isPresent()) {
+      for (String answer : linesOf(said.get(), "answer: ")) {
+        client.answered("notebook", rows.census(), answer);
+      }
+      boolean excused =
+          wasStruck.getAsBoolean()
+              || !podsAway.get().isEmpty()
+              || !rig.observer().epochs().equals(epochs);
+      rig.history().add(new Event.Visited(linesOf(said.get(), "lost: "), excused));
+    }
+    client.rest(random.nextInt(MOST_REST_MILLIS));
+  }
+
+  private static List<String> linesOf(String text, String prefix) {
+    return text.lines()
+        .filter(line -> line.startsWith(prefix))
+        .map(line -> line.substring(prefix.length()))
+        .toList();
+  }
+}

@@ -1,0 +1,27 @@
+package carpool.cli.chaos;
+
+import java.util.function.BooleanSupplier;
+
+/** A condition that comes and goes, perhaps for several reasons at once. Thread-safe. */
+final class Spell {
+  private long begun;
+  private long ended;
+
+  synchronized void begin() {
+    begun++;
+  }
+
+  synchronized void end() {
+    ended++;
+  }
+
+  /** Tells, when it is asked, whether the condition held at any time since now. */
+  synchronized BooleanSupplier watch() {
+    long over = ended;
+    return () -> begun() > over;
+  }
+
+  private synchronized long begun() {
+    return begun;
+  }
+}

@@ -1,0 +1,119 @@
+package carpool.cli.chaos;
+
+import carpool.cli.chaos.Event.Ending;
+import carpool.cli.chaos.Event.Excuse;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * Runs one client's commands, each a real process on the clients' machine, and records them. Only
+ * here is a failure excused. Each method returns what the command printed, if it succeeded.
+ */
+final class Terminal {
+  private static final long HANG_MINUTES = 10;
+
+  private final String name;
+  private final Path printed;
+  private final Rig rig;
+  private final Spell ownFault = new Spell();
+  private volatile Process process;
+  private volatile boolean idle;
+  private volatile long lastCallBeganAtMillis;
+
+  Terminal(String name, Path printed, Rig rig) {
+    this.name = name;
+    this.printed = printed;
+    this.rig = rig;
+  }
+
+  Optional<ProcessHandle> process() {
+    return Optional.ofNullable(process).filter(Process::isAlive).map(Process::toHandle);
+  }
+
+  long lastCallBeganAtMillis() {
+    return lastCallBeganAtMillis;
+  }
+
+  /** Holds until the next command. */
+  void idle() {
+    idle = true;
+  }
+
+  boolean isIdle() {
+    return idle;
+  }
+
+  /** This client is killed, paused or cut off. */
+  Spell ownFault() {
+    return ownFault;
+  }
+
+  Optional<String> call(List<String> arguments, Input input)
+      throws IOException, InterruptedException {
+    Supplier<List<Integer>> podsAway = rig.weather().watchPods();
+    return run(
+        arguments,
+        concat(carpool(), arguments),
+        Excuse.INPUT_AWAY,
+        () -> podsAway.get().stream().anyMatch(pod -> rig.observer().needs(input, pod)));
+  }
+
+  /** A command that changes the pool's nodes. */
+  Optional<String> change(List<String> arguments) throws IOException, InterruptedException {
+    BooleanSupplier wasStruck = rig.weather().anyFault().watch();
+    return run(arguments, concat(carpool(), arguments), Excuse.CHANGE_STRUCK, wasStruck);
+  }
+
+  /** A program that calls carpool itself, by the command line that follows its own arguments. */
+  Optional<String> script(List<String> command) throws IOException, InterruptedException {
+    return run(command, concat(command, carpool()), null, () -> false);
+  }
+
+  private Optional<String> run(
+      List<String> command, List<String> line, Excuse plea, BooleanSupplier pleaHolds)
+      throws IOException, InterruptedException {
+    Testbed testbed = rig.testbed();
+    var builder = new ProcessBuilder(concat(testbed.network().behind(testbed.clientPort()), line));
+    BooleanSupplier wasStruck = ownFault.watch();
+    long startMillis = System.currentTimeMillis();
+    lastCallBeganAtMillis = startMillis;
+    idle = false;
+    process = builder.redirectErrorStream(true).redirectOutput(printed.toFile()).start();
+    Ending ending = await(process);
+    long endMillis = System.currentTimeMillis();
+    String said = Files.readString(printed).strip();
+    Excuse excuse = null;
+    if (ending != Ending.SUCCEEDED) {
+      excuse = wasStruck.getAsBoolean() ? Excuse.OWN_FAULT : pleaHolds.getAsBoolean() ? plea : null;
+      if (excuse == null) {
+        System.err.printf("%tT %s's %s %s: %s%n", endMillis, name, command.get(0), ending, said);
+      }
+    }
+    rig.history().add(new Event.Call(name, command, startMillis, endMillis, ending, excuse, said));
+    return ending == Ending.SUCCEEDED ? Optional.of(said) : Optional.empty();
+  }
+
+  private List<String> carpool() {
+    return concat(rig.carpool(), List.of("--dir", rig.testbed().poolDir().toString()));
+  }
+
+  private static Ending await(Process process) throws InterruptedException {
+    if (process.waitFor(HANG_MINUTES, TimeUnit.MINUTES)) {
+      return process.exitValue() == 0 ? Ending.SUCCEEDED : Ending.FAILED;
+    }
+    process.descendants().forEach(ProcessHandle::destroyForcibly);
+    process.destroyForcibly();
+    return Ending.HUNG;
+  }
+
+  private static List<String> concat(List<String> first, List<String> second) {
+    return Stream.concat(first.stream(), second.stream()).toList();
+  }
+}

@@ -1,0 +1,43 @@
+package carpool.cli.chaos;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/** The faults that are in force or have yet to heal, as far as they concern every client. */
+final class Weather {
+  private final Spell anyFault = new Spell();
+  private final Map<Integer, Spell> podAway;
+  private final Lock longAbsence = new ReentrantLock(true);
+
+  Weather(List<Integer> pods) {
+    podAway = pods.stream().collect(Collectors.toMap(pod -> pod, pod -> new Spell()));
+  }
+
+  Spell anyFault() {
+    return anyFault;
+  }
+
+  Spell podAway(int pod) {
+    return podAway.get(pod);
+  }
+
+  /** Tells, when it is asked, which pods were away at any time since now. */
+  Supplier<List<Integer>> watchPods() {
+    var watches =
+        podAway.keySet().stream()
+            .collect(Collectors.toMap(pod -> pod, pod -> podAway(pod).watch()));
+    return () -> watches.keySet().stream().filter(pod -> watches.get(pod).getAsBoolean()).toList();
+  }
+
+  /**
+   * Held during a lasting fault, and while a keeper hands over, which needs the other two. Work is
+   * promised to go on during either, but not both. Brief faults strike regardless.
+   */
+  Lock longAbsence() {
+    return longAbsence;
+  }
+}

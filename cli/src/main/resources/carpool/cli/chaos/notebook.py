@@ -1,0 +1,53 @@
+"""TABLE QUERIES CARPOOL...: audits a ledger through `carpool connect`, several times.
+
+After an error it makes a new session at the same address, as the guide says to.
+"""
+
+import os
+import socket
+import subprocess
+import sys
+import time
+
+from pyspark.sql import SparkSession, functions as F
+
+MOST_SESSIONS = 10
+table, queries, *carpool = sys.argv[1:]
+
+
+def audited(seals):
+    if len(seals) != 4 or sum(seals) != 0:
+        raise ValueError("UNBALANCED_PARCEL")
+    return len(seals)
+
+
+def ask(spark):
+    parcels = spark.table(table).groupBy("parcel").agg(F.collect_list("seal").alias("seals"))
+    legs = parcels.select("parcel", F.udf(audited, "long")("seals").alias("legs")).toPandas()
+    print("answer:", legs["legs"].sum(), "rows of", legs["parcel"].nunique(), "parcels", flush=True)
+
+
+def visit(connect):
+    address = connect.stdout.readline().strip()
+    left = int(queries)
+    for _ in range(MOST_SESSIONS):
+        if not address or connect.poll() is not None:
+            break
+        try:
+            spark = SparkSession.builder.remote(address).create()
+            while left:
+                ask(spark)
+                left -= 1
+            return 0
+        except Exception as error:
+            print("lost:", " ".join(str(error).split())[:2000], flush=True)
+            time.sleep(2)
+    return 1
+
+
+with socket.create_server(("127.0.0.1", 0)) as free:
+    port = str(free.getsockname()[1])
+# It must end with this process, however that ends, or it would keep the server for ever.
+command = ["setpriv", "--pdeathsig", "KILL", *carpool, "connect", "--port", port, "--python", sys.executable]
+# At a normal exit, a lost session would spend ten minutes calling a server that has gone.
+os._exit(visit(subprocess.Popen(command, stdout=subprocess.PIPE, text=True)))
