@@ -1,11 +1,15 @@
 package carpool.cli.chaos;
 
+import carpool.cli.job.ConnectSession;
+import carpool.pool.Posting;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /**
  * Someone who audits {@link Ledger} rows through Spark Connect. A session may be lost with the
@@ -40,10 +44,12 @@ final class Notebook implements Routine {
       for (String answer : linesOf(said.get(), "answer: ")) {
         client.answered("notebook", rows.census(), answer);
       }
+      Posting server = rig.observer().job(ConnectSession.JOB).posting();
+      Map<Integer, Long> now = rig.observer().epochs();
       boolean excused =
           wasStruck.getAsBoolean()
-              || !podsAway.get().isEmpty()
-              || !rig.observer().epochs().equals(epochs);
+              || Stream.concat(server.formerPods().stream(), Stream.of(server.pod()))
+                  .anyMatch(pod -> podsAway.get().contains(pod) || !Objects.equals(epochs.get(pod), now.get(pod)));
       rig.history().add(new Event.Visited(linesOf(said.get(), "lost: "), excused));
     }
     client.rest(random.nextInt(MOST_REST_MILLIS));
