@@ -109,7 +109,8 @@ public sealed interface Event {
    * A notebook that got its answers.
    *
    * @param lostSessions the errors after which it made a new session
-   * @param excused meanwhile the server's pod was away or changed its driver, or the notebook was struck
+   * @param excused meanwhile the server's pod was away or changed its driver, or the notebook was
+   *     struck
    */
   record Visited(List<String> lostSessions, boolean excused) implements Event {}
 

@@ -49,7 +49,10 @@ final class Notebook implements Routine {
       boolean excused =
           wasStruck.getAsBoolean()
               || Stream.concat(server.formerPods().stream(), Stream.of(server.pod()))
-                  .anyMatch(pod -> podsAway.get().contains(pod) || !Objects.equals(epochs.get(pod), now.get(pod)));
+                  .anyMatch(
+                      pod ->
+                          podsAway.get().contains(pod)
+                              || !Objects.equals(epochs.get(pod), now.get(pod)));
       rig.history().add(new Event.Visited(linesOf(said.get(), "lost: "), excused));
     }
     client.rest(random.nextInt(MOST_REST_MILLIS));

@@ -33,14 +33,17 @@ def visit(connect):
     for _ in range(MOST_SESSIONS):
         if not address or connect.poll() is not None:
             break
+        spark = None
         try:
-            spark = SparkSession.builder.remote(address).create()
+            spark = SparkSession.builder.remote(address).getOrCreate()
             while left:
                 ask(spark)
                 left -= 1
             return 0
         except Exception as error:
             print("lost:", " ".join(str(error).split())[:2000], flush=True)
+            if spark:
+                spark.stop()  # Or PySpark would keep it as the default.
             time.sleep(2)
     return 1
 
