@@ -14,6 +14,9 @@ from pyspark.sql import SparkSession, functions as F
 MOST_SESSIONS = 10
 table, queries, *carpool = sys.argv[1:]
 
+# Kept, because PySpark 4.1 can deadlock if it collects an old session during a new one's query.
+lost = []
+
 
 def audited(seals):
     if len(seals) != 4 or sum(seals) != 0:
@@ -44,6 +47,7 @@ def visit(connect):
             print("lost:", " ".join(str(error).split())[:2000], flush=True)
             if spark:
                 spark.stop()  # Or PySpark would keep it as the default.
+                lost.append(spark)
             time.sleep(2)
     return 1
 
