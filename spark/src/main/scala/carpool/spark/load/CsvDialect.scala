@@ -17,25 +17,27 @@ import org.apache.spark.sql.types.StructType
 /**
  * Finds the options that Spark's CSV reader needs and the user has not given.
  *
- * @param first the file whose first line speaks for all
+ * @param all the files, of which the first line speaks for all
  * @param chosen the user's options, with keys in lower case
  */
-private final class CsvDialect(first: Path, chosen: Map[String, String], conf: Configuration) {
+private final class CsvDialect(
+    all: Iterator[Path],
+    chosen: Map[String, String],
+    conf: Configuration
+) {
   import CsvDialect._
 
-  private val firstLine = reading(first) { text =>
-    val comment = chosen.get("comment").filter(_.nonEmpty)
-    val lines = text.lines.iterator.asScala
-    lines.find(line => line.trim.nonEmpty && !comment.exists(line.startsWith)).getOrElse("")
-  }
+  // A gzipped file has bytes even if it has no lines.
+  private val (firstName, firstLine) =
+    all.flatMap(file => firstLineOf(file).map(file.getName -> _)).nextOption().getOrElse("" -> "")
 
   private val separator = Option.unless(chosen.contains("delimiter")) {
-    val isTabbed = first.getName.matches("(?i).*[.]tsv([.][a-z0-9]+)?")
+    val isTabbed = firstName.matches("(?i).*[.]tsv([.][a-z0-9]+)?")
     val unquoted = firstLine.replaceAll("\"[^\"]*\"", "")
     "sep" -> (if (isTabbed) "\t" else Separators.find(unquoted.contains).getOrElse(","))
   }
 
-  private val firstFields = blaming(first) {
+  private val firstFields = blaming(firstName) {
     val fields = new CsvParser(dialect(Doubled).asParserSettings).parseLine(firstLine)
     Option(fields).toSeq.flatten.map(Option(_).getOrElse("").toLowerCase(Locale.ROOT))
   }
@@ -59,12 +61,23 @@ private final class CsvDialect(first: Path, chosen: Map[String, String], conf: C
     else {
       val tried = LazyList(Doubled, Backslash).map(escape => escape -> scan(files, escape))
       val (escape, found) = tried.find(_._2.forall(_.isRegular)).getOrElse {
-        tried.minBy { case (_, all) => (all.count(_.unclosedLine.nonEmpty), all.map(_.strays).sum) }
+        tried.minBy { case (_, each) =>
+          (each.count(_.unclosedLine.nonEmpty), each.map(_.strays).sum)
+        }
       }
       for ((file, quotes) <- files.zip(found); line <- quotes.unclosedLine)
         throw ReadErrors.unclosedQuote(file.toString, line)
       Map("escape" -> escape, "multiline" -> found.exists(_.spansLines).toString)
     }
+
+  private def firstLineOf(file: Path): Option[String] = {
+    val comment = chosen.get("comment").filter(_.nonEmpty)
+    def isRecord(line: String) = line.trim.nonEmpty && !comment.exists(line.startsWith)
+    val first = reading(file)(_.lines.iterator.asScala.find(isRecord))
+    if (first.exists(line => line.startsWith(UnreadUtf16Mark) && line.contains(0.toChar)))
+      throw ReadErrors.utf16(file.toString)
+    first
+  }
 
   private def scan(files: Seq[Path], escape: String): Seq[CsvQuoting] = {
     val settings = dialect(escape)
@@ -74,7 +87,7 @@ private final class CsvDialect(first: Path, chosen: Map[String, String], conf: C
   private def dialect(escape: String) =
     new CSVOptions(Map("escape" -> escape) ++ separator ++ chosen, false, "UTC")
 
-  private def reading[T](file: Path)(read: BufferedReader => T): T = blaming(file) {
+  private def reading[T](file: Path)(read: BufferedReader => T): T = blaming(file.toString) {
     Using.resource(CodecStreams.createInputStream(conf, file)) { in =>
       val encoding = chosen.get("encoding").orElse(chosen.get("charset")).getOrElse("UTF-8")
       val text = new BufferedReader(new InputStreamReader(in, encoding))
@@ -88,6 +101,9 @@ private final class CsvDialect(first: Path, chosen: Map[String, String], conf: C
 private object CsvDialect {
   private val ByteOrderMark = 0xfeff
 
+  /** Its two bytes, read as UTF-8. */
+  private val UnreadUtf16Mark = 0xfffd.toChar.toString * 2
+
   /** The first of these that the first line has. */
   private val Separators = Seq(",", "\t", ";", "|")
 
@@ -97,7 +113,7 @@ private object CsvDialect {
 
   private def names(columns: StructType) = columns.names.toSeq.map(_.toLowerCase(Locale.ROOT))
 
-  private def blaming[T](file: Path)(step: => T): T =
+  private def blaming[T](file: String)(step: => T): T =
     try step
-    catch { case NonFatal(e) => throw ReadErrors.unreadable(file.toString, e) }
+    catch { case NonFatal(e) => throw ReadErrors.unreadable(file, e) }
 }

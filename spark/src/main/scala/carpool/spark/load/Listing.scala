@@ -30,13 +30,15 @@ private final class Listing(name: String, fileGlob: Option[String], conf: Config
   if (matches.isEmpty)
     throw new UserError(s"${ReadErrors.shown(name)} does not exist; check the path")
 
-  /** The first that is not empty, by name. */
-  val firstFile: Option[FileStatus] = matches.iterator.flatMap(filesUnder).find(counts)
+  /** The files that are not empty, by name. Folders are listed only as far as it is read. */
+  def paths: Iterator[Path] = matches.iterator.flatMap(filesUnder).filter(counts).map(_.getPath)
+
+  val firstFile: Option[Path] = paths.nextOption()
 
   /** By the first file's name. */
   def format: String = {
     val endings =
-      firstFile.toSeq.flatMap(_.getPath.getName.toLowerCase(Locale.ROOT).split('.').tail)
+      firstFile.toSeq.flatMap(_.getName.toLowerCase(Locale.ROOT).split('.').tail)
     endings.reverse.take(2).collectFirst(FormatsByEnding).getOrElse("parquet")
   }
 

@@ -58,6 +58,8 @@ object LoadMain {
     // Even local Spark listens on ports, which the host's other users must not be able to use.
     .config("spark.authenticate", true)
     .config("spark.sql.session.timeZone", "UTC")
+    // As pandas writes times. Spark has no such type, and would refuse the whole file.
+    .config("spark.sql.legacy.parquet.nanosAsLong", true)
     .config(FileSystems.Settings.map { case (key, value) => s"spark.hadoop.$key" -> value })
     .getOrCreate()
 }

@@ -27,6 +27,10 @@ private[spark] object ReadErrors {
       "or give --option quote= if quotes mean nothing in this file"
   )
 
+  def utf16(file: String): UserError = new UserError(
+    s"${shown(file)} is in UTF-16; give --option encoding=UTF-16 --option multiLine=true"
+  )
+
   def textAfterRecord(file: String, line: Long): UserError = new UserError(
     s"${shown(file)}, line $line: malformed record, with more after its JSON value; " +
       "put each record on one line of its own"

@@ -40,8 +40,8 @@ final class SourceFinder(spark: SparkSession, origin: Origin) {
     format,
     throw new UserError(s"unknown format '$format'; use parquet, csv, json or text")
   )
-  private val csv = listing.firstFile.filter(_ => format == "csv").map { file =>
-    new CsvDialect(file.getPath, chosen, conf)
+  private val csv = Option.when(format == "csv" && listing.firstFile.nonEmpty) {
+    new CsvDialect(listing.paths, chosen, conf)
   }
 
   /**

@@ -1,13 +1,17 @@
 package carpool.spark.load
 
 import java.io.ByteArrayInputStream
-import java.nio.charset.StandardCharsets.UTF_8
+import java.nio.charset.StandardCharsets.{UTF_16, UTF_8}
 import java.nio.file.{Files, Path}
 import java.util.zip.GZIPOutputStream
 
 import scala.jdk.CollectionConverters._
 import scala.util.{Random, Using}
 
+import org.apache.parquet.example.data.simple.SimpleGroup
+import org.apache.parquet.hadoop.example.ExampleParquetWriter
+import org.apache.parquet.io.LocalOutputFile
+import org.apache.parquet.schema.MessageTypeParser.parseMessageType
 import org.apache.spark.sql.Row
 import org.apache.spark.sql.catalyst.CatalystTypeConverters
 import org.apache.spark.sql.types.StructType
@@ -103,6 +107,8 @@ class CuttingTest {
     assertEquals(row, load(write(dir, "a.csv", "Oslo,NO"), "csv", ddl).rows)
     assertEquals(row, load(write(dir, "b.csv", "City,land", "Oslo,NO"), "csv", ddl).rows)
     assertThat(refusal(write(dir, "c.csv", "land,city", "NO,Oslo"), "csv", ddl)).contains("c.csv")
+    gzip(write(dir, "bare/a.csv.gz"), "")
+    assertEquals(row, load(write(dir, "bare/b.csv", "Oslo,NO").getParent, "csv", ddl).rows)
     write(dir, "two/a.csv", "city,land", "Oslo,NO")
     write(dir, "two/b.csv", "land,city", "NO,Oslo")
     assertThat(refusal(dir.resolve("two"), "csv"))
@@ -123,6 +129,22 @@ class CuttingTest {
     assertEquals(Seq(Row(1, "a;b")), rows(write(dir, "c.csv", "n;s", "1;\"a;b\"")))
     assertEquals(Seq(Row("c:\\", 1)), rows(write(dir, "d.csv", "s|n", "\"c:\\\"|1")))
     assertEquals(Seq(Row(1, "5\" nail")), rows(write(dir, "e.csv", "n,s", "1,5\" nail")))
+  }
+
+  @Test def utf16IsReadOnlyWhenItIsNamed(@TempDir dir: Path): Unit = {
+    val file = Files.writeString(dir.resolve("a.csv"), "n,s\n1,x\n", UTF_16)
+    assertThat(refusal(file, "csv")).contains("--option encoding=UTF-16 --option multiLine=true")
+    val named = Origin(s"$file", options = Map("encoding" -> "UTF-16", "multiLine" -> "true"))
+    assertEquals(Seq(Row(1, "x")), load(find(named)).rows)
+  }
+
+  @Test def timesInNanosecondsAreWholeNumbers(@TempDir dir: Path): Unit = {
+    val columns = parseMessageType("message m { required int64 at (TIMESTAMP(NANOS, false)); }")
+    val writer = ExampleParquetWriter.builder(new LocalOutputFile(dir.resolve("a.parquet")))
+    Using.resource(writer.withType(columns).build())(
+      _.write(new SimpleGroup(columns).append("at", 7L))
+    )
+    assertEquals(Seq(Row(7L)), load(dir, "parquet").rows)
   }
 
   @Test def quotesAreJudgedByAllOfEveryFile(@TempDir dir: Path): Unit = {
