@@ -20,8 +20,9 @@ object GetMain {
     Using.resource(Pool.connect(Path.of(args(0)))) { pool =>
       val output = pool.journal.job(args(1)).orElseThrow().completeOutput
       val scratch = Files.createTempDirectory("carpool-get")
-      try FileSystems.explaining("write to", args(2))(copy(pool, output, scratch, args(2)))
-      finally Folders.delete(scratch)
+      // A hook, because a signal ends this process as surely as its last line does.
+      sys.addShutdownHook(Folders.delete(scratch))
+      FileSystems.explaining("write to", args(2))(copy(pool, output, scratch, args(2)))
     }
   }
 

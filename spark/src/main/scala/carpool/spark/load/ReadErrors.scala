@@ -5,6 +5,7 @@ import scala.jdk.CollectionConverters._
 import org.apache.spark.SparkThrowable
 
 import carpool.pool.UserError
+import carpool.spark.Failures.causes
 
 /** Turns the deep failures of Spark's readers into one line that names the file. */
 private[spark] object ReadErrors {
@@ -56,9 +57,6 @@ private[spark] object ReadErrors {
   /** The innermost message, which is the one that says what is wrong. */
   def reason(failure: Throwable): String =
     causes(failure).flatMap(e => Option(e.getMessage)).lastOption.fold(failure.toString)(brief)
-
-  private def causes(failure: Throwable): Seq[Throwable] =
-    Iterator.iterate(failure)(_.getCause).takeWhile(_ != null).toSeq
 
   /** A local file as the user would write it. */
   def shown(file: String): String = file.replaceFirst("^file:/+", "/")

@@ -34,7 +34,7 @@ private final class SqlScript(session: SparkSession) {
 
   /** Carries out all but the last statement, and returns that one, parsed. */
   def prepare(text: String): LogicalPlan = {
-    val all = statementsOf(text)
+    val all = statementsOf(text.stripPrefix(ByteOrderMark))
     if (all.isEmpty) throw new UserError("it has no query")
     all.init.foreach(carryOut)
     val query = parse(all.last)
@@ -91,8 +91,9 @@ private object SqlScript {
 
   /** By Spark's own lexer, which knows a semicolon from one in a string or a comment. */
   private def statementsOf(text: String): Seq[Statement] = {
-    val chars = CharStreams.fromString(text.stripPrefix(ByteOrderMark))
-    val lexer = new SqlBaseLexer(chars)
+    val chars = CharStreams.fromString(text)
+    // It knows the R of a raw string only in upper case.
+    val lexer = new SqlBaseLexer(CharStreams.fromString(text.replace('r', 'R')))
     lexer.removeErrorListeners()
     val tokens = lexer.getAllTokens.asScala.toList.filter(_.getChannel == Token.DEFAULT_CHANNEL)
     if (lexer.has_unclosed_bracketed_comment) throw new UserError("a /* comment is never closed")

@@ -2,11 +2,11 @@ package carpool.spark.plan
 
 import carpool.planner.Limits.ENOUGH_PARTITIONS
 import carpool.spark.task.KeySampleExec
-import org.apache.spark.sql.catalyst.expressions.{Alias, AttributeReference, AttributeSet}
+import org.apache.spark.sql.catalyst.expressions.{ScalarSubquery => _, _}
 import org.apache.spark.sql.catalyst.plans.physical._
 import org.apache.spark.sql.execution._
 import org.apache.spark.sql.execution.exchange._
-import org.apache.spark.sql.types.DoubleType
+import org.apache.spark.sql.types.{BinaryType, DoubleType, StringType}
 
 /**
  * Cuts a plan into stages at its exchanges.
@@ -46,6 +46,7 @@ private final class StageCutter(salt: String, shortcut: ShuffleExchangeExec => O
 
 private object StageCutter {
   private val SamplesPerRange = 30
+  private val SampledKeyChars = 1024
   private val NarrowRangeBytes = 2L << 20
   private val MostRangesPerPartition = 16
 
@@ -68,12 +69,18 @@ private object StageCutter {
   }
 
   def sample(range: RangePartitioning, plan: SparkPlan): SparkPlan = {
-    val keys = range.ordering.map(order => Alias(order.child, "key")())
+    val keys = range.ordering.map(order => Alias(shortened(order.child), "key")())
     val source = plan match {
       case scan: ChunkScan => scan.only(AttributeSet(keys.flatMap(_.references)))
       case other => other
     }
     val weight = AttributeReference("weight", DoubleType, nullable = false)()
     KeySampleExec(SamplesPerRange * range.numPartitions, weight, ProjectExec(keys, source))
+  }
+
+  /** Any value will do as a bound, and the driver could not hold a sample of keys of several MB. */
+  private def shortened(key: Expression): Expression = key.dataType match {
+    case _: StringType | BinaryType => Substring(key, Literal(1), Literal(SampledKeyChars))
+    case _ => key
   }
 }

@@ -17,6 +17,9 @@ class SqlScriptTest {
   @Test def semicolonsInStringsAndCommentsEndNothing(): Unit =
     assertEquals("a;b", answer("\uFEFF-- it's; one\nselect /* ; */ 'a;b' `;`; -- done\n;"))
 
+  @Test def aRawStringMayEndInABackslash(): Unit =
+    assertEquals("a;\\b;", answer("select r'a;\\' || 'b;'"))
+
   @Test def viewsFunctionsAndVariablesPrepareTheQuery(): Unit = assertEquals(
     "8 ${env:HOME}",
     answer("""SET hivevar:least = 3;
