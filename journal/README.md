@@ -7,6 +7,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [A program's appends, when it runs again](appends.md)
 - [Byte-identical output](byte-identical-output.md)
 - [The order of an RDD's records](rdd-order.md)
+- [Coding and reusing more of a program's stages](program-reuse.md)
 - [A changing pool, and the doctor](changing-pool.md)
 - [Faults on a real pool](chaos.md)
 - [Choosing r, and the order of the night](choosing-r.md)

@@ -1,5 +1,6 @@
-"""GATE OUT: shuffles, appends to a table and to a folder, waits, and reads all three again."""
+"""GATE OUT: shuffles, appends to a table and to a folder, waits, and reads them all again."""
 
+import collections
 import sys
 
 import gate
@@ -9,8 +10,22 @@ held_at, out = sys.argv[1:]
 spark = SparkSession.builder.getOrCreate()
 parcels = spark.table("parcels")
 
-counts = parcels.rdd.map(lambda row: (row.parcel, 1)).reduceByKey(lambda a, b: a + b)
+# Only the first attempt has to load the files.
+spark.read.text(held_at + "/closed").first()
+one = spark.sparkContext.broadcast(1)
+rows = spark.sparkContext.accumulator(0)
+Key = collections.namedtuple("Key", "parcel")
+
+
+def keyed(row):
+    rows.add(1)
+    return Key(row.parcel), one.value
+
+
+counts = parcels.rdd.map(keyed).reduceByKey(lambda a, b: a + b)
 counts.count()
+words = spark.sparkContext.textFile(held_at + "/closed").flatMap(str.split).distinct()
+words.count()
 ten = parcels.where("id < 10").select("id", F.current_timestamp().alias("at"), F.rand().alias("lot"))
 ten.write.saveAsTable("first_ten")
 ten.write.parquet(out + ".once")
@@ -19,3 +34,4 @@ ten.write.mode("append").json(out)
 
 gate.wait(held_at)
 print(counts.values().sum(), spark.table("ledger").count(), spark.read.json(out).count())
+print(rows.value, words.count())

@@ -1,6 +1,7 @@
 package carpool.coding;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -70,20 +71,38 @@ public final class Chunking {
             .boxed()
             .sorted(Comparator.comparing(i -> ranks.get(cuts.get(i).holders())))
             .toList();
-    double rows = cuts.stream().mapToLong(Cut::rows).sum();
-    List<List<Integer>> holders = new ArrayList<>(Collections.nCopies(cuts.size(), null));
+    return deal(layout, cuts.stream().mapToLong(Cut::rows).toArray(), inOrder, seed);
+  }
+
+  /**
+   * Holders for runs of rows that must stay whole. Each batch gets its share to within a run, and
+   * neighbours are scattered. A cut's rows are its run's size.
+   */
+  public static List<Cut> place(Layout layout, long[] sizes, long seed) {
+    List<Integer> scattered = new ArrayList<>(IntStream.range(0, sizes.length).boxed().toList());
+    Collections.shuffle(scattered, new Random(seed));
+    List<List<Integer>> holders = deal(layout, sizes, scattered, seed);
+    return IntStream.range(0, sizes.length)
+        .mapToObj(i -> new Cut(sizes[i], holders.get(i)))
+        .toList();
+  }
+
+  private static List<List<Integer>> deal(
+      Layout layout, long[] sizes, List<Integer> inOrder, long seed) {
+    double rows = Arrays.stream(sizes).sum();
+    List<List<Integer>> holders = new ArrayList<>(Collections.nCopies(sizes.length, null));
     Iterator<Batch> batches = largestFirst(layout, seed).iterator();
     Batch batch = batches.next();
     double batchEnd = batch.share();
     long startRow = 0;
     for (int chunk : inOrder) {
-      double middle = (startRow + cuts.get(chunk).rows() / 2.0) / rows;
+      double middle = (startRow + sizes[chunk] / 2.0) / rows;
       while (batchEnd < middle && batches.hasNext()) {
         batch = batches.next();
         batchEnd += batch.share();
       }
       holders.set(chunk, batch.holders());
-      startRow += cuts.get(chunk).rows();
+      startRow += sizes[chunk];
     }
     return holders;
   }

@@ -3,8 +3,10 @@ package carpool.coding;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -16,6 +18,24 @@ import net.jqwik.api.constraints.LongRange;
 import org.junit.jupiter.api.Test;
 
 class ChunkingTest {
+  @Test
+  void runsThatMustStayWholeFillEachBatchToWithinOneOfThem() {
+    List<Member> members =
+        List.of(new Member(0, 1), new Member(1, 2), new Member(2, 2), new Member(3, 4));
+    Layout layout = Layout.complete(members, 2);
+    long[] sizes = new Random(1).longs(200, 0, 100).toArray();
+    long total = Arrays.stream(sizes).sum();
+
+    List<Cut> cuts = Chunking.place(layout, sizes, 7);
+
+    assertThat(cuts.stream().mapToLong(Cut::rows).toArray()).isEqualTo(sizes);
+    for (Batch batch : layout.batches()) {
+      long held =
+          cuts.stream().filter(c -> c.holders().equals(batch.holders())).mapToLong(Cut::rows).sum();
+      assertThat(Math.abs(held - batch.share() * total)).isLessThan(100);
+    }
+  }
+
   @Test
   void theCountOfChunksIsEstimatedWithoutCutting() {
     List<Member> members = IntStream.range(0, 15).mapToObj(n -> new Member(n, 1 << n % 3)).toList();

@@ -3,6 +3,7 @@ package carpool.exchange;
 import carpool.link.Digest;
 import carpool.link.WireReader;
 import carpool.link.WireWriter;
+import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -38,10 +39,10 @@ public record Holdings(List<MapReport> outputs, List<Received> received, int nex
   }
 
   /** Everything of the inputs from this one on, up to the one that fills the page. */
-  static Holdings page(List<MapOutput> outputs, List<Received> received, int firstInput) {
+  static Holdings page(
+      Path folder, List<MapOutput> outputs, List<Received> received, int firstInput) {
     SortedMap<Integer, Integer> piecesByInput = new TreeMap<>();
-    outputs.forEach(
-        o -> piecesByInput.merge(o.input(), ENTRY_PIECES + o.pieces().size(), Integer::sum));
+    outputs.forEach(o -> piecesByInput.merge(o.input(), piecesOf(o), Integer::sum));
     received.forEach(
         r -> piecesByInput.merge(r.input, ENTRY_PIECES + r.partitions.size(), Integer::sum));
     Set<Integer> inputs = new HashSet<>();
@@ -56,9 +57,17 @@ public record Holdings(List<MapReport> outputs, List<Received> received, int nex
       pieces += input.getValue();
     }
     return new Holdings(
-        outputs.stream().filter(o -> inputs.contains(o.input())).map(MapOutput::report).toList(),
+        outputs.stream()
+            .filter(o -> inputs.contains(o.input()))
+            .flatMap(o -> o.report(folder).stream())
+            .toList(),
         received.stream().filter(r -> inputs.contains(r.input)).toList(),
         nextInput);
+  }
+
+  private static int piecesOf(MapOutput output) {
+    long memoBytes = Math.min(output.memo().length(), Memo.MOST_REUSED_BYTES);
+    return ENTRY_PIECES + output.pieces().size() + (int) memoBytes;
   }
 
   byte[] encode() {

@@ -10,15 +10,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
- * The file that mapping one input gave: its pieces in partition order, a footer of their sizes and
- * digests, and the footer's length. The footer's digest is the root. The root is in the file's
- * name, so a late attempt with other rows can never replace an accepted output.
+ * The file that mapping one input gave: its pieces in partition order, its {@link Memo}, a footer
+ * of their sizes and digests, and the footer's length. The footer's digest is the root. The root is
+ * in the file's name, so a late attempt with other rows can never replace an accepted output.
  *
  * <p>These files are not synced: they can be made again, and every use checks a digest.
  */
-record MapOutput(int input, Digest root, List<Piece> pieces, long fileBytes) {
+record MapOutput(int input, Digest root, List<Piece> pieces, Memo memo, long fileBytes) {
   static final String PREFIX = "map-";
   private static final int MOST_FOOTER_BYTES = 8 << 20;
 
@@ -68,15 +69,19 @@ record MapOutput(int input, Digest root, List<Piece> pieces, long fileBytes) {
       pieces.add(size == 0 ? empty : new Piece(input, root, name, offset, size, in.digest()));
       offset += size;
     }
-    return new MapOutput(input, root, new Pieces(input, root, name, pieces), fileBytes);
+    Memo memo = new Memo(offset, footerEnd - footer.length - offset);
+    return new MapOutput(input, root, new Pieces(input, root, name, pieces), memo, fileBytes);
   }
 
   String fileName() {
     return fileName(input, root);
   }
 
-  MapReport report() {
-    return new MapReport(input, root, pieces.stream().mapToLong(Piece::length).toArray());
+  /** Empty if it can't be reused, for want of its memo. */
+  Optional<MapReport> report(Path folder) {
+    PieceSizes sizes = new PieceSizes(pieces.stream().mapToLong(Piece::length).toArray());
+    return memo.read(folder.resolve(fileName()))
+        .map(read -> new MapReport(input, root, sizes, read));
   }
 
   Piece piece(int partition) {

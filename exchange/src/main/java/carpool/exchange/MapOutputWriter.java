@@ -37,6 +37,7 @@ public final class MapOutputWriter implements Closeable {
   private final List<Block> held = new ArrayList<>();
   private long heldBytes;
   private long spilledBytes;
+  private byte[] memo = Memo.NONE;
 
   MapOutputWriter(Path incoming, long ticket, int partitions) {
     this.ticket = ticket;
@@ -58,6 +59,11 @@ public final class MapOutputWriter implements Closeable {
     if (heldBytes > MOST_HELD_BYTES) {
       spill();
     }
+  }
+
+  /** Any driver that uses the output gets these bytes, as {@link MapReport#memo}. */
+  public void memo(byte[] bytes) {
+    memo = bytes;
   }
 
   long ticket() {
@@ -103,9 +109,10 @@ public final class MapOutputWriter implements Closeable {
         digests[partition] = hasher.finish();
       }
       byte[] footer = MapOutput.footer(sizes, digests);
+      out.write(Memo.encode(memo));
       out.write(footer);
       out.writeInt(footer.length);
-      return new MapReport(input, Digest.of(footer), sizes);
+      return new MapReport(input, Digest.of(footer), new PieceSizes(sizes), memo);
     }
   }
 

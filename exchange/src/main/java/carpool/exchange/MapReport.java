@@ -9,10 +9,11 @@ import java.util.List;
  * What a node tells the driver of one map output.
  *
  * @param root covers every piece's size and digest, so replicas agree exactly when their roots do
+ * @param memo what its task left for the driver, or no bytes. Replicas need not agree on it.
  */
-public record MapReport(int input, Digest root, PieceSizes pieceBytes) {
+public record MapReport(int input, Digest root, PieceSizes pieceBytes, byte[] memo) {
   public MapReport(int input, Digest root, long[] pieceBytes) {
-    this(input, root, new PieceSizes(pieceBytes));
+    this(input, root, new PieceSizes(pieceBytes), Memo.NONE);
   }
 
   public byte[] encode() {
@@ -24,11 +25,12 @@ public record MapReport(int input, Digest root, PieceSizes pieceBytes) {
   }
 
   WireWriter write(WireWriter out) {
-    return PackedSizes.write(out.varint(input).digest(root), pieceBytes.toArray());
+    return PackedSizes.write(out.varint(input).digest(root), pieceBytes.toArray()).bytes(memo);
   }
 
   static MapReport read(WireReader in) {
-    return new MapReport(in.varint32(), in.digest(), PackedSizes.read(in));
+    return new MapReport(
+        in.varint32(), in.digest(), new PieceSizes(PackedSizes.read(in)), in.bytes());
   }
 
   /** The size of the bundle of these partitions' pieces, or 0 if they are all empty. */

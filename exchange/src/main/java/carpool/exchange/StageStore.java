@@ -171,7 +171,7 @@ final class StageStore implements Closeable {
                     bundle.input, Holdings.Received.UNVERIFIED, bundle.partitions));
           }
         });
-    return Holdings.page(allOutputs(), received, firstInput);
+    return Holdings.page(folder, allOutputs(), received, firstInput);
   }
 
   private synchronized List<MapOutput> allOutputs() {

@@ -76,6 +76,23 @@ class NodeExchangeTest {
   }
 
   @Test
+  void aMemoIsOutsideTheRootAndAnOutputIsOfferedForReuseOnlyWithItsMemoIntact() throws IOException {
+    byte[] memo = randomBytes(100, 3);
+    MapReport plain = nodes.get(1).map(0, ROWS);
+    try (MapOutputWriter output = owner.local.newOutput(1)) {
+      output.append(0, ROWS, 0, ROWS.length);
+      output.memo(memo);
+      assertThat(owner.local.keep(TestNode.STAGE, 0, output).root()).isEqualTo(plain.root());
+    }
+    Request survey = new Request.Survey(TestNode.STAGE, 0);
+
+    assertThat(Holdings.decode(owner.ask(survey)).outputs().get(0).memo()).isEqualTo(memo);
+    Path stage = owner.folder.resolve(TestNode.STAGE.hex());
+    flip(stage.resolve(MapOutput.fileName(0, plain.root())), ROWS.length + 50);
+    assertThat(Holdings.decode(owner.ask(survey)).outputs()).isEmpty();
+  }
+
+  @Test
   void aSurveyOfALargeStageTellsOfEveryInputOnceOverSeveralPages() throws IOException {
     byte[][] pieces = new byte[Holdings.PAGE_PIECES / 4][0];
     pieces[7] = ROWS;

@@ -52,6 +52,7 @@ private final class ApplicationReference(record: JobRecord, reference: Reference
   override def source(file: StoredFile): BlockSource = synchronized(reference.chunk(file))
   override def claim(stage: Stage): Unit = ()
   override def release(stage: Stage): Unit = ()
+  override def memos(stage: Stage): Seq[Array[Byte]] = Nil
   override def log(lines: String): Unit = ()
 
   override def run(stage: Stage): Long =

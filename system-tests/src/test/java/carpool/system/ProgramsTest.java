@@ -67,10 +67,12 @@ class ProgramsTest {
   void aProgramThatDiesWithItsDriverMapsNothingAgainAndAppendsOnce() {
     Outcome run = runKilling("restarted", TestNode::runsDriver);
 
-    assertThat(run.out()).isEqualTo(ROWS + " 10 10\n");
-    Report shuffle = stage(pool.report().job("restarted"), "RDD shuffle 0");
-    assertThat(shuffle.figure("maps_run")).isZero();
-    assertThat(shuffle.figure("maps_reused")).isPositive();
+    assertThat(run.out()).isEqualTo(ROWS + " 10 10\n" + ROWS + " 3\n");
+    Report job = pool.report().job("restarted");
+    for (String shuffle : List.of("RDD shuffle 0", "RDD shuffle 1")) {
+      assertThat(stage(job, shuffle).figure("maps_run")).as(shuffle).isZero();
+      assertThat(stage(job, shuffle).figure("maps_reused")).as(shuffle).isPositive();
+    }
   }
 
   @Test
@@ -162,6 +164,17 @@ class ProgramsTest {
   }
 
   @Test
+  void textFilesAreReadFromThePoolAndGiveWhatStockSparkGives() {
+    Path script = PROGRAMS.resolve("lines.py");
+    Path files = pool.folder().root().resolve("lines");
+
+    Outcome run = pool.carpool("run", script, "--", files).succeeds();
+
+    assertThat(run.out()).contains("tightly").isEqualTo(Python.run(script, files).succeeds().out());
+    assertThat(pool.report().job("lines").json().toString()).doesNotContain("outside the pool");
+  }
+
+  @Test
   void aNotebookConnectsWithTheTokenAndNotWithout() {
     Path poolDir = pool.folder().root().resolve("pool");
 
@@ -174,7 +187,7 @@ class ProgramsTest {
   /** Kills a node while the script waits at its gate. The node is back when this returns. */
   private Outcome runKilling(String script, Predicate<TestNode> victim) {
     FileTree folder = pool.folder().resolve(script);
-    Path gate = folder.write("gate/closed", "").getParent();
+    Path gate = folder.write("gate/closed", "closed for\nnow\n").getParent();
     Object[] command = {
       "run",
       "--coding",

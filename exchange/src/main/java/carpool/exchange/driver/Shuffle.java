@@ -220,6 +220,11 @@ public final class Shuffle {
     return inputs.stream().map(input -> outputs.of(input).accepted().root()).toList();
   }
 
+  /** By input: the memo of its accepted output. */
+  public List<byte[]> memos() {
+    return inputs.stream().map(input -> outputs.of(input).accepted().memo()).toList();
+  }
+
   public long bytes(int partition) {
     return partitionBytes[partition];
   }

@@ -8,6 +8,8 @@ import os
 import sys
 import types
 
+import carpool_classes
+from pyspark import SparkContext
 from pyspark.sql import SparkSession
 
 
@@ -16,6 +18,11 @@ class Location(str):
 
     def __reduce__(self):
         return str, (os.path.basename(self),)
+
+
+def text_file(context, name, minPartitions=None, use_unicode=True, stock=SparkContext.textFile):
+    splits = context._jvm.org.apache.spark.carpool.TextSplits
+    return stock(context, name, minPartitions or splits.enough(context._jsc, name), use_unicode)
 
 
 def run(path):
@@ -34,5 +41,7 @@ def run(path):
 # Scripts ask for Hive to see the warehouse's tables. Here those are the pool's.
 SparkSession.Builder.enableHiveSupport = lambda builder: builder
 
+SparkContext.textFile = text_file
+carpool_classes.install(tells_twins_apart=True)
 del sys.argv[0]
 run(sys.argv[0])

@@ -7,6 +7,7 @@ applications, so the daemon ends by itself once it has no workers. Spark starts 
 import os
 import signal
 
+import carpool_classes
 import carpool_spills
 from pyspark import SparkFiles, daemon
 
@@ -27,6 +28,7 @@ def run_task(*streams, stock=daemon.worker_main):
 
 
 os.chdir(FOLDER)
+carpool_classes.install(tells_twins_apart=False)
 daemon.worker_main = run_task
 SparkFiles.getRootDirectory = classmethod(lambda _: FOLDER)
 signal.signal(signal.SIGALRM, end_if_idle)

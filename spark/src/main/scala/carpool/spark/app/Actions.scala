@@ -68,7 +68,8 @@ private final class Actions(application: Application) extends Internals.Elsewher
     private val tables =
       stage.scans.flatMap(s => s.snapshot.chunks.map(_ -> s.snapshot)).toMap
 
-    override def chunk(file: StoredFile): BlockSource = new Wanted.Chunk(tables(file), file)
+    override def chunk(file: StoredFile): BlockSource =
+      new Wanted.Chunk(s"chunk ${file.digest}", tables(file), file)
 
     override def partition(from: Stage, partition: Int): BlockSource =
       Wanted.partition(earlier(from.id), partition)

@@ -24,10 +24,10 @@ private final class Application {
   val workspace =
     new Workspace(ShippedFiles(job.files.asScala.toSeq, download), Map.empty, spec.python)
 
-  val shipper = new Shipper(host, job)
-  val actions = new Actions(this)
   val tables = new Tables(pool, job, launch)
   val fileTables = new FileTables(this)
+  val shipper = new Shipper(host, job, fileTables.storedText)
+  val actions = new Actions(this)
   val writes = new Writes(this)
 
   /** Meanwhile the nodes keep what it reads and stores. For any but a server they do so anyway. */

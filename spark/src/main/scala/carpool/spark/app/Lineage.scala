@@ -13,8 +13,8 @@ import org.apache.spark.rdd.RDD
 private sealed trait Wanted extends NamedSource
 
 private object Wanted {
-  final class Chunk(@transient val table: Snapshot, @transient val file: StoredFile)
-      extends NamedSource(s"chunk ${file.digest}")
+  final class Chunk(key: String, @transient val table: Snapshot, @transient val file: StoredFile)
+      extends NamedSource(key)
       with Wanted
 
   final class Partition(key: String, @transient val stage: Shipped, val partition: Int)
@@ -29,7 +29,8 @@ private object Wanted {
 private final class Lineage(
     rows: RDD[_],
     stageOf: ShuffleDependency[_, _, _] => Shipped,
-    cacheOf: RDD[_] => Option[CachedRDD[_]]
+    cacheOf: RDD[_] => Option[CachedRDD[_]],
+    textOf: RDD[_] => Option[StoredText]
 ) {
   private val strangers = mutable.LinkedHashSet.empty[String]
 
@@ -58,7 +59,9 @@ private final class Lineage(
   private def leaf(rdd: RDD[_], index: Int): Seq[Wanted] = rdd.partitions(index) match {
     case BlockPartition(_, wanted: Wanted) => Seq(wanted)
     case _ =>
-      if (!Internals.isLiteral(rdd)) strangers += rdd.getClass.getSimpleName
-      Nil
+      textOf(rdd).map(_.reads(index)).getOrElse {
+        if (!Internals.isLiteral(rdd)) strangers += rdd.getClass.getSimpleName
+        Nil
+      }
   }
 }

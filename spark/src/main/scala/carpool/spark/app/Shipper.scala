@@ -45,7 +45,7 @@ private object Shipped {
 }
 
 /** Packs stages and hands them to the host, after all those that they read. Thread-safe. */
-private final class Shipper(host: HostLine, job: Job) {
+private final class Shipper(host: HostLine, job: Job, textOf: RDD[_] => Option[StoredText]) {
   private val numbers = new AtomicLong
   private val shuffles = new java.util.WeakHashMap[ShuffleDependency[_, _, _], Shipped]
   private val stowed = mutable.Set.empty[Digest]
@@ -66,11 +66,11 @@ private final class Shipper(host: HostLine, job: Job) {
       isDeterministic: Boolean = true,
       salt: String = ""
   ): Shipped = {
-    val lineage = new Lineage(bound.rows, shuffle, cache)
+    val lineage = new Lineage(bound.rows, shuffle, cache, textOf)
     val wanted = lineage.reads.flatten
     val tables = wanted.collect { case chunk: Wanted.Chunk => chunk.table }.distinct
     val earlier = wanted.collect { case partition: Wanted.Partition => partition.stage }.distinct
-    val pack = new Packer(cache)
+    val pack = new Packer(rdd => cache(rdd).orElse(textOf(rdd).map(_.reader)))
     val inputs = bound.rows.partitions.toIndexedSeq.lazyZip(lineage.reads).map { (split, reads) =>
       val named = reads.map {
         case c: Wanted.Chunk =>
@@ -88,8 +88,8 @@ private final class Shipper(host: HostLine, job: Job) {
     earlier.foreach(stage => id.putDigest(stage.id))
     job.files.forEach(file => id.putString(file.name).putDigest(file.digest))
     added.foreach { case (name, bytes) => id.putString(name).putDigest(Digest.of(bytes)) }
-    // A reused map output would add nothing to accumulators, and outside data may have changed.
-    if (pack.hasAccumulators || lineage.outsideSources.nonEmpty) id.putString(s"${UUID.randomUUID}")
+    // Outside data may have changed.
+    if (lineage.outsideSources.nonEmpty) id.putString(s"${UUID.randomUUID}")
     lineage.outsideSources.foreach { kind =>
       host(Request.Note(s"the nodes read its $kind from outside the pool, so that was not coded"))
     }
@@ -108,6 +108,7 @@ private final class Shipper(host: HostLine, job: Job) {
       tables.map(snapshot => Json.toBytes(snapshot.table)),
       earlier.map(_.number),
       pack.broadcasts.map(hand),
+      pack.accumulators,
       added.toMap,
       bound.rows.context.applicationId
     )

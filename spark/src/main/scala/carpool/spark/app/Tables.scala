@@ -38,21 +38,20 @@ private final class Tables(pool: Pool, job: Job, launch: Launch) {
   def save(name: String, source: Source, append: Boolean, mark: Mark): Unit = {
     if (job.needs.containsKey(name)) throw new UserError(s"table $name is another job's output")
     load(
-      request(name).copy(append = append, segmentPrefix = s"$mark-", replaces = mark.supersedes),
-      source
-    )
+      request(name).copy(append = append, segmentPrefix = s"$mark-", replaces = mark.supersedes)
+    )(_.run(source))
   }
 
   /** Stands for [[save]] in the reference, which from then on sees what the job saved there. */
   def replay(name: String): Unit = replayed.add(name.toLowerCase)
 
-  def load(name: String, source: Source): Unit = load(request(name), source)
+  def load(name: String)(run: TableLoad => Unit): Unit = load(request(name))(run)
 
   private def request(name: String) = LoadRequest(Path.of(launch.poolDir), name, "")
 
-  private def load(request: LoadRequest, source: Source): Unit =
+  private def load(request: LoadRequest)(run: TableLoad => Unit): Unit =
     Using.resource(new Workers(Tables.LoadThreads)) { workers =>
-      new TableLoad(request, pool, catalog, workers, new Progress(None)).run(source)
+      run(new TableLoad(request, pool, catalog, workers, new Progress(None)))
     }
 
   private def visible(table: Table): Option[Table] = {

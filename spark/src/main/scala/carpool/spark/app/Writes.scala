@@ -7,6 +7,7 @@ import carpool.link.Digest
 import carpool.pool.ApplicationSpec
 import carpool.spark.output.ParquetPart
 import carpool.spark.shipped.Request
+import org.apache.spark.carpool.Internals
 import org.apache.spark.sql.{classic, Row, SaveMode, SparkSession}
 import org.apache.spark.sql.catalyst.analysis.TableAlreadyExistsException
 import org.apache.spark.sql.catalyst.plans.logical.{LocalRelation, LogicalPlan}
@@ -60,6 +61,25 @@ private final class Writes(application: Application) {
       table: String,
       mode: SaveMode
   ): Unit = published(session, query, table) { parts =>
+    Internals.withSpareIds(session.sparkContext)(save(parts, query, table, mode))
+  }
+
+  def toFiles(session: classic.SparkSession, write: InsertIntoHadoopFsRelationCommand): Unit =
+    Internals.withSpareIds(session.sparkContext) {
+      if (launch.isReference || isForTheOutputAlone(write)) {
+        published(session, write.query, write.outputPath.getName)(_ => ())
+      } else deliver(session, write)
+    }
+
+  /** Call when the program has ended well. */
+  def noteLeftovers(): Unit = synchronized {
+    mixed.foreach { target =>
+      val note = s"$target keeps what a failed try wrote, as this run did not write the same again"
+      application.host(Request.Note(note))
+    }
+  }
+
+  private def save(parts: Parts, query: LogicalPlan, table: String, mode: SaveMode): Unit =
     if (launch.isReference) tables.replay(table)
     else {
       val mark = marks.next(table, keyOf(query), parts.digest)
@@ -69,20 +89,6 @@ private final class Writes(application: Application) {
       tables.save(table, parts.source, append = mode != SaveMode.Overwrite, mark)
       remember(s"table $table", tables.segmentIds(table))
     }
-  }
-
-  def toFiles(session: classic.SparkSession, write: InsertIntoHadoopFsRelationCommand): Unit =
-    if (launch.isReference || isForTheOutputAlone(write)) {
-      published(session, write.query, write.outputPath.getName)(_ => ())
-    } else deliver(session, write)
-
-  /** Call when the program has ended well. */
-  def noteLeftovers(): Unit = synchronized {
-    mixed.foreach { target =>
-      val note = s"$target keeps what a failed try wrote, as this run did not write the same again"
-      application.host(Request.Note(note))
-    }
-  }
 
   private def deliver(session: classic.SparkSession, write: InsertIntoHadoopFsRelationCommand) = {
     val path = write.outputPath

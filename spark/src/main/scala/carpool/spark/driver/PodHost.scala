@@ -68,6 +68,12 @@ private final class PodHost(
     run.output.map(_.files.asScala.toSeq)
   }
 
+  override def memos(stage: Stage): Seq[Array[Byte]] = await {
+    runs.started(stage).fold(Future.successful(Seq.empty[Array[Byte]])) {
+      _.ready.map(_.memos.asScala.toSeq)
+    }
+  }
+
   def progress: String = s"${stagesDone.toInt} stages done"
 
   /** With a fraction for each that is under way. It ends as the number of its reports. */

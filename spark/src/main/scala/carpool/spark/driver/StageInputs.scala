@@ -69,12 +69,18 @@ private final class StageInputs(
   private def holdersHere(file: StoredFile): Seq[Int] =
     file.holders.asScala.toSeq.map(_.toInt).filter(cluster.pool.spec.node(_).pod == cluster.podId)
 
-  /** The layouts of the inputs that are one chunk of this pod's and nothing else. Only they can be coded. */
+  /** The layouts of the inputs that are chunks of one batch of this pod's and nothing else. Only they can be coded. */
   val layouts: Map[Int, Layout] = reads.zipWithIndex.flatMap {
-    case (Seq(ChunkSource(file)), input) if holdersHere(file).nonEmpty =>
+    case (Seq(ChunkSource(file), rest @ _*), input)
+        if holdersHere(file).nonEmpty && rest.forall(isBeside(file)) =>
       chunks(file).layout.map(input -> _)
     case _ => None
   }.toMap
+
+  private def isBeside(file: StoredFile)(source: BlockSource): Boolean = source match {
+    case ChunkSource(other) => holdersHere(other).toSet == holdersHere(file).toSet
+    case _ => false
+  }
 
   def partitionsOf(input: Int): Seq[(Shuffle, Int)] = reads(input).collect {
     case PartitionSource(read) => shuffles(read.stage) -> read.partition

@@ -16,8 +16,11 @@ final class Chunk(
     val firstRow: Long,
     val rows: Long,
     val bytes: Array[Byte],
-    val holders: JList[Integer]
-)
+    val holders: JList[Integer],
+    namePrefix: String = ""
+) {
+  def name: String = s"${namePrefix}row-$firstRow"
+}
 
 /**
  * Reads a surveyed source and encodes it into chunks, in parallel. Each thread holds one chunk at a
@@ -29,7 +32,7 @@ final class Chunk(
  * @param fullChunkBytes where rows are larger than the survey expected, a cut becomes several
  *   chunks with the same holders, each ending with the block that takes it to this size
  */
-final class Cutter(source: Source, survey: Survey, fullChunkBytes: Int = 48 << 20) {
+final class Cutter(source: Source, survey: Survey, fullChunkBytes: Int = Cutter.FullChunkBytes) {
   private case class Span(firstRow: Long, endRow: Long, holders: JList[Integer])
 
   private val sliceStarts = survey.slices.map(_.firstRow)
@@ -86,4 +89,8 @@ final class Cutter(source: Source, survey: Survey, fullChunkBytes: Int = 48 << 2
     case Found(index) => index
     case InsertionPoint(index) => index - 1
   }
+}
+
+object Cutter {
+  val FullChunkBytes: Int = 48 << 20
 }

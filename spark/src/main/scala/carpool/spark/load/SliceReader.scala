@@ -5,6 +5,7 @@ import scala.util.control.NonFatal
 
 import org.apache.spark.carpool.InlineTask
 import org.apache.spark.sql.catalyst.{InternalRow, ProjectingInternalRow}
+import org.apache.spark.sql.catalyst.expressions.JoinedRow
 import org.apache.spark.sql.catalyst.json.{JSONOptions, JSONOptionsInRead}
 import org.apache.spark.sql.execution.datasources.{
   CodecStreams,
@@ -17,6 +18,7 @@ import org.apache.spark.sql.execution.datasources.csv.CSVFileFormat
 import org.apache.spark.sql.execution.datasources.json.JsonFileFormat
 import org.apache.spark.sql.internal.SQLConf
 import org.apache.spark.sql.types.{StringType, StructField, StructType}
+import org.apache.spark.unsafe.types.UTF8String
 
 /**
  * Reads slices of a [[Source]] with Spark's own readers, but on the caller's threads: a Spark job
@@ -30,6 +32,8 @@ final class SliceReader(relation: HadoopFsRelation, schema: StructType, mode: St
   private val folderColumns = relation.partitionSchema
   private val fileColumns =
     StructType(relation.dataSchema.filterNot(c => folderColumns.exists(sameName(c.name))))
+
+  private val pathColumns = schema.filter(_ == Source.PathColumn)
 
   private val rowReader = readerOf(fileColumns, mode)
 
@@ -51,7 +55,7 @@ final class SliceReader(relation: HadoopFsRelation, schema: StructType, mode: St
 
   /** Hands `consume` the slice's rows, which are reused. It may stop early. */
   def read[T](slice: PartitionedFile)(consume: Iterator[InternalRow] => T): T =
-    open(rowReader, slice)(rows => consume(inTableOrder(rows)))
+    open(rowReader, slice)(rows => consume(inTableOrder(withPath(rows, slice))))
 
   /** Counts the slice's rows. CSV and JSON are checked on the way; Parquet needs only footers. */
   def count(slice: PartitionedFile): Long = open(countReader, slice) { rows =>
@@ -121,9 +125,16 @@ final class SliceReader(relation: HadoopFsRelation, schema: StructType, mode: St
     }
   }
 
+  private def withPath(rows: Iterator[InternalRow], slice: PartitionedFile) =
+    if (pathColumns.isEmpty) rows
+    else {
+      val (joined, path) = (new JoinedRow, InternalRow(UTF8String.fromString(slice.urlEncodedPath)))
+      rows.map(joined(_, path))
+    }
+
   /** Readers put folder columns last, wherever the table has them. */
   private def inTableOrder(rows: Iterator[InternalRow]): Iterator[InternalRow] = {
-    val asRead = fileColumns ++ folderColumns
+    val asRead = fileColumns ++ folderColumns ++ pathColumns
     val ordinals = schema.map(c => asRead.indexWhere(sameName(c.name))).toIndexedSeq
     if (ordinals == asRead.indices) rows
     else {

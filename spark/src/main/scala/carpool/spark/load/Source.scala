@@ -12,7 +12,7 @@ import org.apache.spark.sql.execution.datasources.{
   PartitionDirectory,
   PartitionedFile
 }
-import org.apache.spark.sql.types.StructType
+import org.apache.spark.sql.types.{StringType, StructField, StructType}
 
 import carpool.link.Digest
 import carpool.pool.PartitionFolder
@@ -105,7 +105,16 @@ object Source {
   private val MinSliceBytes = 4L << 20
   private val MaxSliceBytes = 128L << 20
 
+  /** As a source's last column, this has the path of each row's file. */
+  val PathColumn: StructField = StructField("_carpool_file", StringType, nullable = false)
+
   /** Some of the files that Spark has found. */
-  def of(relation: HadoopFsRelation, folders: Seq[PartitionDirectory]): Source =
-    new Source(relation, folders, relation.schema.toNullable)
+  def of(
+      relation: HadoopFsRelation,
+      folders: Seq[PartitionDirectory],
+      withPaths: Boolean = false
+  ): Source = {
+    val columns = relation.schema.toNullable
+    new Source(relation, folders, if (withPaths) columns.add(PathColumn) else columns)
+  }
 }

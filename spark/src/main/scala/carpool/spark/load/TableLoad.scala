@@ -1,6 +1,7 @@
 package carpool.spark.load
 
 import java.util.UUID
+import java.util.concurrent.CompletableFuture
 import java.util.concurrent.atomic.AtomicLong
 
 import scala.jdk.CollectionConverters._
@@ -12,7 +13,7 @@ import org.apache.spark.sql.types.{DataType, StructType}
 import carpool.coding.{Chunking, Cut, LargeTables, Layout, Stripes}
 import carpool.node.{StoreClient, Uploader}
 import carpool.node.Uploader.Upload
-import carpool.pool.{Catalog, Pool, Segment, StoredFile, Table, UserError}
+import carpool.pool.{PartitionFolder, Catalog, Pool, Segment, StoredFile, Table, UserError}
 
 /**
  * One `carpool load`: survey, place, cut, upload, commit. Nothing is visible before the commit, and
@@ -45,9 +46,27 @@ final class TableLoad(
     progress.show(s"${request.table}: counting rows")
     val survey = Survey.of(source, workers)
     val schemaJson = extended.fold(source.schema.json)(TableLoad.schemaForAppend(_, source.schema))
+    val cutter =
+      request.fullChunkBytes.fold(new Cutter(source, survey))(new Cutter(source, survey, _))
+    store(schemaJson, survey.estimatedBytes, survey.folders) { (layouts, uploader) =>
+      val cuts = inAll(layouts, cut(layouts.head, survey))
+      upload(uploader, showStored(survey))(cutter.cut(cuts, workers))
+    }
+  }
+
+  /** Makes a new table, in which [[Splits.of]] finds each split again. */
+  def run(splits: Splits): String =
+    store(splits.schema.json, splits.bytes.sum, Nil) { (layouts, uploader) =>
+      val cuts = inAll(layouts, Chunking.place(layouts.head, splits.bytes.toArray, seed))
+      upload(uploader, _ => ())(splits.cut(cuts, workers))
+    }
+
+  private def store(schemaJson: String, bytes: Long, folders: Seq[PartitionFolder])(
+      uploadFor: (Seq[Layout], Uploader) => Seq[StoredFile]
+  ): String =
     Using.resource(new Uploader(pool)) { uploader =>
-      val (layouts, later) = place(rooms(uploader.stores), survey.estimatedBytes)
-      val uploaded = upload(source, survey, cuts(layouts, survey), uploader)
+      val (layouts, later) = place(rooms(uploader.stores), bytes)
+      val uploaded = uploadFor(layouts, uploader)
       val lease = uploader.lease
       val chunks = uploaded.map(uploader.latest)
       val segment = new Segment(
@@ -55,7 +74,7 @@ final class TableLoad(
         (layouts ++ later).asJava,
         chunks.asJava,
         System.currentTimeMillis(),
-        survey.folders.asJava,
+        folders.asJava,
         pool.spec.nodes.asScala.groupMapReduce(_.pod)(_.cores)(_ + _).values.max
       )
       if (request.append)
@@ -63,7 +82,6 @@ final class TableLoad(
       else catalog.commit(new Table(request.table, schemaJson, List(segment).asJava), lease)
       summary(layouts, later.size, chunks, uploader.wireBytes)
     }
-  }
 
   /** The layouts to store by now, and those of the pods that are to catch up. */
   private def place(rooms: Seq[Room], bytes: Long): (Seq[Layout], Seq[Layout]) = {
@@ -92,46 +110,54 @@ final class TableLoad(
     } yield Room(pool.spec.node(id), stats.freeBytes, stats.volume)
   }
 
-  private def upload(
-      source: Source,
-      survey: Survey,
-      cuts: Seq[Cut],
-      uploader: Uploader
+  /** @param encode hands each chunk to the function that it is given */
+  private def upload(uploader: Uploader, onStored: Seq[Chunk] => Unit)(
+      encode: (Chunk => CompletableFuture[StoredFile]) => Seq[CompletableFuture[StoredFile]]
   ): Seq[StoredFile] = {
-    val storedRows = new AtomicLong()
     def store(chunks: Seq[Chunk]): Seq[StoredFile] = {
-      val uploads = chunks.map(c => new Upload(s"row-${c.firstRow}", c.bytes, c.rows, c.holders))
+      val uploads = chunks.map(c => new Upload(c.name, c.bytes, c.rows, c.holders))
       val files = uploader.uploadAll(uploads.asJava).asScala.toSeq
-      val percent = 100 * storedRows.addAndGet(chunks.map(_.rows).sum) / survey.rows.max(1)
-      progress.show(s"${request.table}: stored $percent% of ${Units.counted(survey.rows, "row")}")
+      onStored(chunks)
       files
     }
-    val cutter =
-      request.fullChunkBytes.fold(new Cutter(source, survey))(new Cutter(source, survey, _))
     Using.resource(new Uploads(store)) { uploads =>
-      val started = cutter.cut(cuts, workers)(uploads.start)
+      val started = encode(uploads.start)
       uploads.flush()
       started.map(uploads.await(_))
     }
   }
 
-  /** Cut for the first layout, each with its holders in all of them. */
-  private def cuts(layouts: Seq[Layout], survey: Survey): Seq[Cut] = {
-    // Tables that are joined should not all have their first rows on the same nodes. Nor should
-    // appends that are too small for every batch all fill the same few, night after night.
-    val last = extended.flatMap(_.segments.asScala.lastOption)
-    val seed = last.fold(request.table)(_.id).hashCode.toLong
+  private def showStored(survey: Survey): Seq[Chunk] => Unit = {
+    val storedRows = new AtomicLong()
+    chunks => {
+      val percent = 100 * storedRows.addAndGet(chunks.map(_.rows).sum) / survey.rows.max(1)
+      progress.show(s"${request.table}: stored $percent% of ${Units.counted(survey.rows, "row")}")
+    }
+  }
+
+  /**
+   * Tables that are joined should not all have their first rows on the same nodes. Nor should
+   * appends that are too small for every batch all fill the same few, night after night.
+   */
+  private def seed: Long =
+    extended.flatMap(_.segments.asScala.lastOption).fold(request.table)(_.id).hashCode.toLong
+
+  private def cut(layout: Layout, survey: Survey): java.util.List[Cut] = {
     val (bytes, folderRows) = (survey.estimatedBytes, survey.folders.map(_.rows).toArray)
-    val cuts = request.chunkBytes match {
+    request.chunkBytes match {
       case Some(size) =>
         // Loads that run at once know of the same last segment, but read other paths.
-        LargeTables.cut(layouts.head, survey.rows, bytes, size, (seed, request.path).hashCode)
-      case _ if folderRows.isEmpty => Chunking.cut(layouts.head, survey.rows, bytes, seed)
-      case _ if extended.isEmpty => Stripes.cut(layouts.head, folderRows, bytes, seed)
-      case _ => Stripes.cutAppended(layouts.head, folderRows, bytes, seed)
+        LargeTables.cut(layout, survey.rows, bytes, size, (seed, request.path).hashCode)
+      case _ if folderRows.isEmpty => Chunking.cut(layout, survey.rows, bytes, seed)
+      case _ if extended.isEmpty => Stripes.cut(layout, folderRows, bytes, seed)
+      case _ => Stripes.cutAppended(layout, folderRows, bytes, seed)
     }
+  }
+
+  /** Gives the cuts for the first layout their holders in all of them. */
+  private def inAll(layouts: Seq[Layout], cuts: java.util.List[Cut]): IndexedSeq[Cut] = {
     val elsewhere = layouts.tail.map(Chunking.holdersIn(_, layouts.head, cuts, seed))
-    cuts.asScala.toSeq.zipWithIndex.map { case (cut, i) =>
+    cuts.asScala.toIndexedSeq.zipWithIndex.map { case (cut, i) =>
       new Cut(cut.rows, (cut.holders +: elsewhere.map(_.get(i))).flatMap(_.asScala).asJava)
     }
   }

@@ -8,7 +8,7 @@ import carpool.spark.task._
 import carpool.spark.window.CompiledWindows
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
-import org.apache.spark.sql.catalyst.expressions.{BindReferences, Literal}
+import org.apache.spark.sql.catalyst.expressions.{BindReferences, InputFileName, Literal}
 import org.apache.spark.sql.catalyst.plans.physical._
 import org.apache.spark.sql.execution._
 import org.apache.spark.sql.types.StructType
@@ -50,7 +50,10 @@ class Stage(
 
   def partitions: Int = partitioning.fold(0)(_.numPartitions)
 
-  def isDeterministic: Boolean = !plan.exists(_.expressions.exists(!_.deterministic))
+  /** Spark calls a row's file name random only so that the optimiser leaves it in its place. */
+  def isDeterministic: Boolean = plan.collect { case step => step.expressions }.flatten.forall {
+    _.transform { case _: InputFileName => Literal("") }.deterministic
+  }
 
   val scans: Seq[ChunkScan] = plan.collect { case scan: ChunkScan => scan }
 

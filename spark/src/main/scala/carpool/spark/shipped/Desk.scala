@@ -76,8 +76,9 @@ final class Desk(session: SparkSession, host: Host, job: Job, launch: Launch, sa
 
   private def done[A](stage: ShippedStage)(run: ShippedStage => A): Done[A] = {
     val value = run(stage)
-    val earlier = stage.lineage.init.collect { case each: ShippedStage => each.takeUpdates() }
-    Done(value, stage.takeUpdates(), earlier.flatten)
+    def updatesOf(each: ShippedStage) = each.takeUpdates(host.memos(each))
+    val earlier = stage.lineage.init.collect { case each: ShippedStage => updatesOf(each) }
+    Done(value, updatesOf(stage), earlier.flatten)
   }
 
   private def define(spec: StageSpec): ShippedStage = {

@@ -23,6 +23,9 @@ trait Host {
   def stow(bytes: Array[Byte]): BlockSource
   def publish(stage: Stage): Seq[StoredFile]
 
+  /** By input, the memos of a stage that has run. None if it left no map outputs. */
+  def memos(stage: Stage): Seq[Array[Byte]]
+
   /** Some lines for the job's log. */
   def log(lines: String): Unit
 }

@@ -41,19 +41,15 @@ object Records {
     }
   }
 
-  def batches(source: BlockSource, task: TaskContext): Iterator[(Int, Array[Byte])] = {
-    val (in, decoder) = (source.open(), newDecoder())
-    task.addTaskCompletionListener[Unit] { _ =>
-      decoder.close()
-      in.close()
-    }
-    batches(in, decoder)
-  }
+  def batches(source: BlockSource, task: TaskContext): Iterator[(Int, Array[Byte])] =
+    source.rows(Schema, task).map(batchOf)
 
   def newDecoder() = new BlockDecoder(Schema, Array(0, 1))
 
   def batches(in: InputStream, decoder: BlockDecoder): Iterator[(Int, Array[Byte])] =
-    decoder.batches(in).flatMap(_.rowIterator.asScala).map(row => row.getInt(0) -> row.getBinary(1))
+    decoder.batches(in).flatMap(_.rowIterator.asScala).map(batchOf)
+
+  private def batchOf(row: InternalRow) = row.getInt(0) -> row.getBinary(1)
 
   private def inRounds[T](input: Iterator[_])(round: => Iterator[T]): Iterator[T] =
     Iterator.continually(()).takeWhile(_ => input.hasNext).flatMap(_ => round)

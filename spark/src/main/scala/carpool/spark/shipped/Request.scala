@@ -41,7 +41,10 @@ object Request {
 }
 
 /** With the updates to accumulators, of the stage and of those before it, that are news. */
-final case class Done[A](value: A, updates: Seq[Array[Byte]], earlierUpdates: Seq[Array[Byte]])
+final case class Done[A](value: A, updates: Seq[Update], earlierUpdates: Seq[Update])
+
+/** What one input added to its stage's accumulators. It calls each by its place among `ids`. */
+final case class Update(ids: IndexedSeq[Long], values: Array[Byte])
 
 /**
  * @param job as JSON
@@ -96,6 +99,7 @@ object Launch {
  * @param tables those that it scans, as JSON
  * @param earlier the numbers of the stages that it reads
  * @param broadcasts the values that its packed objects refer to
+ * @param accumulators the program's ids of those that it may add to
  * @param addedFiles by name, those that the program added while it ran
  * @param context names the Spark context, for each numbers its broadcasts from zero
  */
@@ -111,6 +115,7 @@ final case class StageSpec(
     tables: Seq[Array[Byte]],
     earlier: Seq[Long],
     broadcasts: Seq[Value],
+    accumulators: IndexedSeq[Long],
     addedFiles: Map[String, Array[Byte]],
     context: String
 ) {

@@ -6,7 +6,7 @@ import carpool.exchange.MissingPieceException
 import carpool.exchange.driver.StageFailure
 import carpool.exchange.driver.StageFailure.Blame
 import carpool.spark.Failures
-import carpool.spark.task.{BlockSource, TaskNotes}
+import carpool.spark.task.{BlockSource, RowsWithMemo, TaskNotes}
 import org.apache.spark.{Partition, SparkContext, TaskContext, TaskKilledException}
 import org.apache.spark.broadcast.Broadcast
 import org.apache.spark.carpool.{Internals, PackedValue, Unpacker}
@@ -50,9 +50,11 @@ private final class ShippedRDD(
       Internals.propertiesOf(task).putAll(opened.settings.toMap.asJava)
       opened.rows.iterator(unpack[Partition](input.split), task)
     }
-    new Iterator[InternalRow] {
+    new RowsWithMemo {
+      override lazy val memo: Option[Array[Byte]] = unpack.updates
+
       private lazy val report: Unit = {
-        unpack.updates.foreach(updates => reported.add(input.index -> updates))
+        memo.foreach(updates => reported.add(input.index -> updates))
         // A Python worker's time can't be asked for, but this thread waited that long.
         if (unpack.usesPython) TaskNotes.spentOutside(ShippedRDD.idleNanos - startNanos)
       }

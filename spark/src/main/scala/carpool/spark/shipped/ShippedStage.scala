@@ -32,7 +32,7 @@ final class ShippedStage(
       salt
     ) {
   private val reported = sc.collectionAccumulator[(Int, Array[Byte])]
-  private var told = Set.empty[Int]
+  private var isCounted = false
 
   val heldBytes: Long = spec.heldBytes
 
@@ -55,13 +55,19 @@ final class ShippedStage(
   }
 
   /**
-   * What the inputs added to the program's accumulators. Each input is told of once, however many
+   * What the inputs added to the program's accumulators, once it has run. Each input is told of once, however many
    * holders, trials, retries and twins ran it.
+   *
+   * @param memos by input, of its map outputs. Those may be an earlier attempt's, and then no task ran.
    */
-  def takeUpdates(): Seq[Array[Byte]] = synchronized {
-    val fresh = reported.value.asScala.toSeq.distinctBy(_._1).filterNot(one => told(one._1))
-    told ++= fresh.map(_._1)
-    fresh.sortBy(_._1).map(_._2)
+  def takeUpdates(memos: => Seq[Array[Byte]]): Seq[Update] = synchronized {
+    if (isCounted || spec.accumulators.isEmpty) Nil
+    else {
+      val kept = memos.zipWithIndex.collect { case (memo, input) if memo.nonEmpty => input -> memo }
+      val all = (kept ++ reported.value.asScala).distinctBy(_._1).sortBy(_._1)
+      isCounted = true
+      all.map { case (_, values) => Update(spec.accumulators, values) }
+    }
   }
 }
 

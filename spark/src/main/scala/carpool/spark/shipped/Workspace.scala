@@ -43,8 +43,9 @@ final class Workspace(files: ShippedFiles, added: Map[String, Array[Byte]], val 
 object Workspace {
 
   /** Spark starts the first in place of PySpark's own daemon: see `Settings.Applications`. */
-  private val Modules = Seq("carpool_daemon.py", "carpool_spills.py").map { name =>
-    name -> Using.resource(getClass.getResourceAsStream(name))(_.readAllBytes())
+  private val Modules = Seq("carpool_daemon.py", "carpool_spills.py", "carpool_classes.py").map {
+    name =>
+      name -> Using.resource(getClass.getResourceAsStream(name))(_.readAllBytes())
   }
 
   private val cleaner = Cleaner.create()

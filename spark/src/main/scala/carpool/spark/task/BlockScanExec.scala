@@ -2,6 +2,8 @@ package carpool.spark.task
 
 import java.io.InputStream
 
+import scala.jdk.CollectionConverters._
+
 import carpool.exchange.SealedPartition
 import carpool.pool.StoredFile
 import carpool.spark.columnar.BlockDecoder
@@ -23,6 +25,24 @@ import org.apache.spark.sql.vectorized.ColumnarBatch
 /** Columnar blocks end to end, opened in the task that reads them. */
 trait BlockSource extends Serializable {
   def open(): InputStream
+
+  /** What it opens is closed when the task ends. */
+  final def batches(
+      stored: StructType,
+      columns: Array[Int],
+      task: TaskContext
+  ): Iterator[ColumnarBatch] = {
+    val (in, decoder) = (open(), new BlockDecoder(stored, columns))
+    task.addTaskCompletionListener[Unit] { _ =>
+      decoder.close()
+      in.close()
+    }
+    new InterruptibleIterator(task, decoder.batches(in))
+  }
+
+  /** With all their columns. Each is valid until the next. */
+  final def rows(stored: StructType, task: TaskContext): Iterator[InternalRow] =
+    batches(stored, stored.indices.toArray, task).flatMap(_.rowIterator.asScala)
 }
 
 final case class ChunkSource(file: StoredFile) extends BlockSource {
@@ -78,13 +98,6 @@ private final class BlockRDD(
   override protected def getPartitions: Array[Partition] =
     Array.tabulate(sources.size)(index => BlockPartition(index, sources(index)))
 
-  override def compute(split: Partition, task: TaskContext): Iterator[ColumnarBatch] = {
-    val in = split.asInstanceOf[BlockPartition].source.open()
-    val decoder = new BlockDecoder(stored, columns)
-    task.addTaskCompletionListener[Unit] { _ =>
-      decoder.close()
-      in.close()
-    }
-    new InterruptibleIterator(task, decoder.batches(in))
-  }
+  override def compute(split: Partition, task: TaskContext): Iterator[ColumnarBatch] =
+    split.asInstanceOf[BlockPartition].source.batches(stored, columns, task)
 }

@@ -28,6 +28,13 @@ object InputWriter {
   }
 }
 
+/** An input's rows, which have something for the driver once they are used up. */
+trait RowsWithMemo extends Iterator[InternalRow] {
+
+  /** It is kept with the map output, so a driver that reuses that gets it too. */
+  def memo: Option[Array[Byte]]
+}
+
 /** Turns an input's rows into blocks for their partitions. For one thread. */
 final class RoutedEncoder(schema: StructType, router: Router, sink: BlockSink)
     extends AutoCloseable {
@@ -62,6 +69,10 @@ final case class PieceWriter(stage: Digest, schema: StructType, router: Router)
         Using.resource(node.exchange.newOutput(router.partitions)) { opened =>
           output = opened
           encoder.encode(input, rows)
+          rows match {
+            case telling: RowsWithMemo => telling.memo.foreach(opened.memo)
+            case _ =>
+          }
           node.exchange.keep(stage, input, opened).encode()
         }
 

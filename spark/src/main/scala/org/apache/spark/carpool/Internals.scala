@@ -1,9 +1,12 @@
 package org.apache.spark.carpool
 
 import java.util.Properties
+import java.util.concurrent.atomic.{AtomicInteger, AtomicLong}
 
 import scala.reflect.ClassTag
 
+import carpool.spark.shipped.Update
+import org.apache.commons.lang3.reflect.FieldUtils
 import org.apache.spark.{SparkConf, SparkContext, TaskContext}
 import org.apache.spark.api.python.Py4JServer
 import org.apache.spark.internal.config.MAX_RESULT_SIZE
@@ -13,6 +16,7 @@ import org.apache.spark.util.{AccumulatorContext, AccumulatorV2, CallSite, Utils
 
 /** The rest of what applications need of Spark's internals. */
 object Internals {
+  private val SpareIds = 1000
 
   /** Runs a Spark job somewhere else. */
   trait Elsewhere {
@@ -55,6 +59,24 @@ object Internals {
 
   def classTagOf[T](rdd: RDD[T]): ClassTag[T] = rdd.elementClassTag
 
+  /**
+   * For work that a later attempt, or the reference, may leave out. The RDDs and broadcasts after it
+   * get the same ids either way: they are in stages' digests, and seed a sort's sample.
+   */
+  def withSpareIds[T](sc: SparkContext)(body: => T): T = {
+    val rdds = FieldUtils.readField(sc, "nextRddId", true).asInstanceOf[AtomicInteger]
+    val broadcasts =
+      FieldUtils
+        .readField(sc.env.broadcastManager, "nextBroadcastId", true)
+        .asInstanceOf[AtomicLong]
+    val (rdd, broadcast) = (rdds.get, broadcasts.get)
+    try body
+    finally {
+      rdds.accumulateAndGet(rdd + SpareIds, _ max _)
+      broadcasts.accumulateAndGet(broadcast + SpareIds, _ max _)
+    }
+  }
+
   def propertiesOf(task: TaskContext): Properties = task.getLocalProperties
 
   /** Whether the RDD's partitions hold its rows. */
@@ -65,9 +87,9 @@ object Internals {
   def isKept(rdd: RDD[_]): Boolean = rdd.getStorageLevel.isValid || rdd.checkpointData.nonEmpty
 
   /** Adds an input's [[Unpacker.updates]] to the program's accumulators. */
-  def accumulate(updates: Array[Byte]): Unit =
-    deserialise[Seq[AccumulatorV2[Any, Any]]](updates).foreach { update =>
-      AccumulatorContext.get(update.id).foreach { total =>
+  def accumulate(added: Update): Unit =
+    deserialise[Seq[AccumulatorV2[Any, Any]]](added.values).foreach { update =>
+      AccumulatorContext.get(added.ids(update.id.toInt)).foreach { total =>
         total.synchronized(total.asInstanceOf[AccumulatorV2[Any, Any]].merge(update))
       }
     }

@@ -1,7 +1,6 @@
 package org.apache.spark.carpool
 
 import java.io.{ByteArrayInputStream, ByteArrayOutputStream, ObjectOutputStream}
-import java.nio.charset.StandardCharsets.ISO_8859_1
 import java.nio.file.{Files, Path}
 
 import scala.collection.mutable
@@ -15,7 +14,7 @@ import org.apache.spark.sql.catalyst.expressions.ExprId
 import org.apache.spark.sql.execution.SQLExecutionRDD
 import org.apache.spark.sql.execution.metric.SQLMetric
 import org.apache.spark.storage.StorageLevel
-import org.apache.spark.util.{AccumulatorV2, Utils}
+import org.apache.spark.util.{AccumulatorMetadata, Utils}
 
 /**
  * Serialises the objects of one stage for executors of another Spark context, where this one's
@@ -26,13 +25,16 @@ import org.apache.spark.util.{AccumulatorV2, Utils}
 final class Packer(standIn: RDD[_] => Option[RDD[_]] = _ => None) {
   private val values = mutable.LinkedHashMap.empty[Long, Seq[Array[Byte]]]
   private val hasher = Digest.hasher()
-  private var counts = false
+  private val places = mutable.LinkedHashMap.empty[Long, Long]
 
   /** The values of the broadcasts that it met, each in stretches. */
   def broadcasts: Seq[Seq[Array[Byte]]] = values.values.toSeq
 
-  /** Whether it met any of the program's own accumulators. */
-  def hasAccumulators: Boolean = counts
+  /**
+   * The ids of the accumulators that it met. They differ from one attempt to the next, so what is
+   * packed has each one's place here for its id.
+   */
+  def accumulators: IndexedSeq[Long] = places.keys.toVector
 
   /** Of all that was packed, but for what differs between two runs and changes no row. */
   def digest: Digest = {
@@ -48,22 +50,22 @@ final class Packer(standIn: RDD[_] => Option[RDD[_]] = _ => None) {
       case python: PythonPartitioner => new PythonPartitioner(python.numPartitions, 0)
       // It adds only a copy of every setting, ports and start times among them.
       case query: SQLExecutionRDD => query.sqlRDD
-      case _: QueryContext | _: AccumulatorV2[_, _] | _: StorageLevel => null
+      // It holds the port on which the script listens for updates.
+      case python: PythonAccumulatorV2 => Long.box(placeOf(python.id))
+      case accumulator: AccumulatorMetadata => Long.box(placeOf(accumulator.id))
+      case _: QueryContext | _: SQLMetric | _: StorageLevel => null
       case broadcast: TorrentBroadcast[_] => Int.box(indexOf(broadcast))
     }))
     serialise(value) {
       case _: StorageLevel => StorageLevel.NONE
       case broadcast: TorrentBroadcast[_] => new AttachedBroadcast(broadcast.id, indexOf(broadcast))
-      case seen @ (_: PythonAccumulatorV2 | _: SQLMetric) => seen
-      case accumulator: AccumulatorV2[_, _] =>
-        counts = true
-        accumulator
-      case function: SimplePythonFunction =>
-        lookForAccumulators(function.command.toArray)
-        function
+      case accumulator: AccumulatorMetadata if places.contains(accumulator.id) =>
+        accumulator.copy(id = places(accumulator.id))
       case StableOperators.Replacement(stable) => stable
     }
   }
+
+  private def placeOf(id: Long): Long = places.getOrElseUpdate(id, places.size.toLong)
 
   private def indexOf(broadcast: TorrentBroadcast[_]): Int = {
     values.getOrElseUpdate(broadcast.id, pack(broadcast.value))
@@ -73,16 +75,10 @@ final class Packer(standIn: RDD[_] => Option[RDD[_]] = _ => None) {
   /** Spark would file a Python broadcast under its id, which other applications use too. */
   private def pack(value: Any): Seq[Array[Byte]] = value match {
     case python: PythonBroadcast =>
-      val pickle = PackedValue.cut(PackedValue.Pickle, Files.newInputStream(Path.of(python.path)))
-      pickle.foreach(lookForAccumulators) // A large function travels as a broadcast.
-      pickle
+      PackedValue.cut(PackedValue.Pickle, Files.newInputStream(Path.of(python.path)))
     case other =>
       PackedValue.cut(PackedValue.Serialised, new ByteArrayInputStream(Utils.serialize(other)))
   }
-
-  /** All of Python's accumulators share one in the JVM, which every function has. */
-  private def lookForAccumulators(pickle: Array[Byte]): Unit =
-    counts ||= new String(pickle, ISO_8859_1).contains("_deserialize_accumulator")
 
   private def serialise(value: AnyRef)(replace: PartialFunction[AnyRef, AnyRef]): Array[Byte] = {
     val bytes = new ByteArrayOutputStream

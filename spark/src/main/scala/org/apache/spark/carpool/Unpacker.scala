@@ -49,6 +49,7 @@ final class Unpacker(
 
     override def resolveObject(part: AnyRef): AnyRef = part match {
       case source: NamedSource => sources.getOrElse(source.key, source)
+      case _: InputsSources => new InputsSources(sources)
       case handle: BaseShuffleHandle[_, _, _] => new RecordShuffle.Handle(handle, sources)
       case broadcast: AttachedBroadcast =>
         broadcast.fetch = () => values(broadcast.index).value.open(workspace)
@@ -75,6 +76,9 @@ class NamedSource(val key: String) extends BlockSource {
   override def open(): InputStream =
     throw new IllegalStateException("an RDD read a partition that it does not depend on")
 }
+
+/** Stands for all the blocks of the input that it is unpacked for. */
+private final class InputsSources(val byKey: Map[String, BlockSource]) extends Serializable
 
 /** The value of one of an application's broadcasts. Each executor opens it once. */
 final class PackedValue(stretches: Seq[BlockSource]) extends Serializable {

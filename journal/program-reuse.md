@@ -1,0 +1,41 @@
+# Coding and reusing more of a program's stages
+
+Three common things in a program cost it the coded shuffle or P5: `sc.textFile`, accumulators, and a class of the script's own. Only the
+chosen options were built.
+
+## Text files
+
+| | For | Against |
+|---|---|---|
+| Cut the lines into chunks like any table, and make those the partitions | Fills the code's batches exactly | A jar's `textFile` can't be intercepted, and it has counted its partitions before we see it. Code that drops each file's header would break |
+| **Keep Spark's splits, and store each as a chunk** | Partitions, lines and offsets are Spark's, for its own RDD reads them | Few splits leave batches empty |
+
+`TextSplits` reads the splits, `Chunking.place` deals them to batches, and a reader of chunks takes the RDD's place when a stage is packed.
+A script that names no `minPartitions` gets enough of them. On 5 equal nodes at r=3, a word count of 16M words in 32 splits shuffled
+8.9 MB against 52.6 MB uncoded. So few nodes flatter it.
+
+For `input_file_name()` the table gets a column of paths, and a filter that is always true tells Spark each row's. So the function
+works wherever it stands in the query.
+
+## Accumulators
+
+| | For | Against |
+|---|---|---|
+| In the rows of the map output | Nothing new to store | A timing accumulator would make replicas differ |
+| In the journal, with the roots | Durable | A driver that dies during the map has journalled nothing, and values can be large |
+| **In the map output's file, outside its root** | There exactly when the output is | A few more lines in the exchange |
+
+That is the output's *memo*. A survey offers an output only with its memo intact. Spark numbers accumulators together with its own
+metrics, so a stage calls each by its place in the stage's code instead.
+
+## Classes
+
+cloudpickle gives each class that it pickles by value a random id. Leaving the id out of the stage's digest would be wrong: reused
+records would then be of another class than the script's, and `isinstance` would fail. Naming it after the class would let a pickle
+from another program overwrite it. So the id is a digest of the definition, and the script adds a count for classes that are defined
+alike. Workers do the same without the count, which also makes replicas agree when a function makes a named tuple of its own.
+
+## Ids that drift
+
+Found by reading: loading files makes broadcasts, and delivering a write makes RDDs. A restart need not load, and the reference delivers
+nothing. Later ids would then differ, and they are in digests and seed `sortBy`'s sample. Both steps now use up a fixed number of ids.
