@@ -39,3 +39,6 @@ alike. Workers do the same without the count, which also makes replicas agree wh
 
 Found by reading: loading files makes broadcasts, and delivering a write makes RDDs. A restart need not load, and the reference delivers
 nothing. Later ids would then differ, and they are in digests and seed `sortBy`'s sample. Both steps now use up a fixed number of ids.
+
+`carpool chaos` found one more. Some operators are packed whole, with a number that counts all the plans so far, and a restart that
+appends to a table plans less than the attempt that created it. Comparing the packed bytes of two runs showed it. It is now zeroed.

@@ -31,6 +31,9 @@ ten.write.saveAsTable("first_ten")
 ten.write.parquet(out + ".once")
 ten.write.mode("append").saveAsTable("ledger")
 ten.write.mode("append").json(out)
+# This operator is packed whole, and the second attempt has planned other things before it.
+groups = parcels.groupBy("parcel").agg(F.collect_list("id").alias("ids"))
+groups.groupBy(F.udf(len, "int")("ids").alias("size")).count().collect()
 
 gate.wait(held_at)
 print(counts.values().sum(), spark.table("ledger").count(), spark.read.json(out).count())

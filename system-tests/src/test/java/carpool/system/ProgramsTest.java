@@ -69,7 +69,8 @@ class ProgramsTest {
 
     assertThat(run.out()).isEqualTo(ROWS + " 10 10\n" + ROWS + " 3\n");
     Report job = pool.report().job("restarted");
-    for (String shuffle : List.of("RDD shuffle 0", "RDD shuffle 1")) {
+    for (String shuffle :
+        List.of("RDD shuffle 0", "RDD shuffle 1", "to hash(_groupingexpression)")) {
       assertThat(stage(job, shuffle).figure("maps_run")).as(shuffle).isZero();
       assertThat(stage(job, shuffle).figure("maps_reused")).as(shuffle).isPositive();
     }
@@ -244,7 +245,7 @@ class ProgramsTest {
         .required("stages")
         .valueStream()
         .map(Report::new)
-        .filter(stage -> stage.text("description").startsWith(description))
+        .filter(stage -> stage.text("description").contains(description))
         .findFirst()
         .orElseThrow();
   }

@@ -6,12 +6,13 @@ import java.nio.file.{Files, Path}
 import scala.collection.mutable
 
 import carpool.link.Digest
+import org.apache.commons.lang3.reflect.FieldUtils
 import org.apache.spark.QueryContext
 import org.apache.spark.api.python._
 import org.apache.spark.broadcast.TorrentBroadcast
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.expressions.ExprId
-import org.apache.spark.sql.execution.SQLExecutionRDD
+import org.apache.spark.sql.execution.{SparkPlan, SQLExecutionRDD}
 import org.apache.spark.sql.execution.metric.SQLMetric
 import org.apache.spark.storage.StorageLevel
 import org.apache.spark.util.{AccumulatorMetadata, Utils}
@@ -50,6 +51,10 @@ final class Packer(standIn: RDD[_] => Option[RDD[_]] = _ => None) {
       case python: PythonPartitioner => new PythonPartitioner(python.numPartitions, 0)
       // It adds only a copy of every setting, ports and start times among them.
       case query: SQLExecutionRDD => query.sqlRDD
+      case plan: SparkPlan =>
+        // It counts all plans so far, which a restart changes. Only EXPLAIN reads it.
+        FieldUtils.writeField(plan, "id", 0, true)
+        plan
       // It holds the port on which the script listens for updates.
       case python: PythonAccumulatorV2 => Long.box(placeOf(python.id))
       case accumulator: AccumulatorMetadata => Long.box(placeOf(accumulator.id))
