@@ -244,14 +244,20 @@ public final class Journal {
   public List<Table> tablesOf(Job job, List<Table> loaded) {
     Map<String, Table> tables = new TreeMap<>();
     loaded.forEach(table -> tables.put(table.name(), table));
-    job.needs()
-        .forEach(
-            (name, needed) ->
-                job(needed)
-                    .map(JobRecord::output)
-                    .flatMap(output -> output.asTable(name))
-                    .ifPresent(table -> tables.put(name, table)));
+    outputsFor(job).forEach(table -> tables.put(table.name(), table));
     return List.copyOf(tables.values());
+  }
+
+  /** The latest outputs of the jobs that it needs, as tables. Linearizable. */
+  public List<Table> outputsFor(Job job) {
+    return job.needs().entrySet().stream()
+        .flatMap(
+            need ->
+                job(need.getValue())
+                    .map(JobRecord::output)
+                    .flatMap(output -> output.asTable(need.getKey()))
+                    .stream())
+        .toList();
   }
 
   /** Keeps the link's rate, for clients that predict what a driver would choose. */

@@ -61,6 +61,11 @@ public record Night(
         .toList();
   }
 
+  /** Whether another of its jobs needs that one. */
+  public boolean isNeeded(String job) {
+    return jobs.stream().anyMatch(other -> other.needs().containsValue(job));
+  }
+
   public int priority(String job) {
     return priorities.getOrDefault(job, 0);
   }

@@ -1,5 +1,7 @@
 package carpool.exchange.driver;
 
+import carpool.coding.Member;
+import carpool.coding.Pairs;
 import carpool.exchange.driver.StageFailure.Blame;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -52,19 +54,27 @@ public final class Publication implements Dispatch.Listener<Part> {
   private final Work<Part> work;
   private final Twins twins;
   private final Copier copier;
+  private final boolean isNeeded;
   private final Dispatch<Part> dispatch;
   private final Tally tally = new Tally();
   private final List<Progress> parts = new ArrayList<>();
   private final Map<Integer, Kept> safe = new TreeMap<>();
   private final Map<Integer, Long> copiedBytesByNode = new HashMap<>();
+  private final Pairs pairs = new Pairs();
   private final CompletableFuture<List<Kept>> done = new CompletableFuture<>();
 
-  /** There is at least one input. */
-  public Publication(Pod pod, Work<Part> work, Twinning twinning, Copier copier) {
+  /**
+   * There is at least one input.
+   *
+   * @param isNeeded whether another job will read the output. Second holders are then chosen so
+   *     that its shuffle codes well, and not just to share the work evenly.
+   */
+  public Publication(Pod pod, Work<Part> work, Twinning twinning, Copier copier, boolean isNeeded) {
     this.pod = pod;
     this.work = work;
-    this.twins = new Twins(pod, work, twinning, tally, this, this::secure);
+    this.twins = new Twins(pod, work, twinning, isNeeded, tally, this, this::secure);
     this.copier = copier;
+    this.isNeeded = isNeeded;
     this.dispatch = new Dispatch<>(pod, work, this);
   }
 
@@ -167,6 +177,7 @@ public final class Publication implements Dispatch.Listener<Part> {
             .min(
                 Comparator.comparing(pod::isDraining)
                     .thenComparing(node -> !pod.isAvailable(node))
+                    .thenComparing(node -> isNeeded ? pairingCost(held, node) : 0)
                     .thenComparing(n -> copiedBytesByNode.getOrDefault(n, 0L) / pod.capacity(n)));
     if (choice.isEmpty()) {
       waitForRoom(held.input);
@@ -175,6 +186,7 @@ public final class Publication implements Dispatch.Listener<Part> {
     int target = choice.get();
     Copy copy = new Copy(held.part, pod.outages(target));
     copiedBytesByNode.merge(target, held.part.bytes(), Long::sum);
+    pairs.add(held.holders.get(0), target, held.part.bytes());
     pod.flows()
         .copy(() -> pod.onLoop(copier.copy(target, held.part, held.holders)))
         .handle(
@@ -200,6 +212,11 @@ public final class Publication implements Dispatch.Listener<Part> {
               onFailure(StageFailure.of(mistake, Blame.FINAL));
               return null;
             });
+  }
+
+  private double pairingCost(Kept held, int node) {
+    return pairs.costOf(
+        held.holders.get(0), new Member(node, pod.capacity(node)), held.part.bytes());
   }
 
   private void waitForRoom(int input) {

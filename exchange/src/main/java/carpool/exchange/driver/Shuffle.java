@@ -33,7 +33,7 @@ public final class Shuffle {
    * @param r how many nodes map each input that has a layout
    * @param priority of its frames; lower goes first
    * @param seatsBySize whether owners may be chosen by the partitions' sizes
-   * @param layouts by input, for those that are chunks of a table
+   * @param layouts by input, for those that are chunks of a table, or parts of an output
    */
   public record Plan(
       Digest id,

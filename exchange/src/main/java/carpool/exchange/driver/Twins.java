@@ -1,6 +1,8 @@
 package carpool.exchange.driver;
 
+import carpool.coding.Member;
 import carpool.coding.Ownership;
+import carpool.coding.Pairs;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -19,6 +21,7 @@ final class Twins implements Dispatch.Listener<Part> {
   private final Pod pod;
   private final Work<Part> work;
   private final Twinning twinning;
+  private final boolean isNeeded;
   private final Tally tally;
   private final Dispatch.Listener<Part> publication;
   private final IntConsumer secure;
@@ -34,12 +37,14 @@ final class Twins implements Dispatch.Listener<Part> {
       Pod pod,
       Work<Part> work,
       Twinning twinning,
+      boolean isNeeded,
       Tally tally,
       Dispatch.Listener<Part> publication,
       IntConsumer secure) {
     this.pod = pod;
     this.work = work;
     this.twinning = twinning;
+    this.isNeeded = isNeeded;
     this.tally = tally;
     this.publication = publication;
     this.secure = secure;
@@ -87,9 +92,12 @@ final class Twins implements Dispatch.Listener<Part> {
 
   private List<Integer> choose() {
     int[] owners = IntStream.range(0, work.inputs()).map(i -> work.candidates(i).get(0)).toArray();
-    return Arrays.stream(Ownership.twins(owners, pod.availableMembers(), pod::areApart))
-        .boxed()
-        .toList();
+    List<Member> live = pod.availableMembers();
+    int[] twins =
+        isNeeded
+            ? Pairs.twins(owners, live, pod::areApart)
+            : Ownership.twins(owners, live, pod::areApart);
+    return Arrays.stream(twins).boxed().toList();
   }
 
   private void giveUp() {

@@ -206,7 +206,7 @@ final class Driver {
             return last.offerTo(new Seating(twins)).thenApply(Tally::measuredBytes);
           }
         };
-    return new Publication(pod, engine, twinning, new Copier(world, program))
+    return new Publication(pod, engine, twinning, new Copier(world, program), false)
         .start()
         .thenApply(
             parts -> new Journal.Outcome(last.id(), parts, program.informedUntilMillis(), null));

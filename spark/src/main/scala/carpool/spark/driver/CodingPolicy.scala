@@ -42,7 +42,8 @@ private final class CodingPolicy(cluster: Cluster) {
         (sample.outputBytes * scale, sample.cpuNanos * scale / 1e9)
       }
       val (bytes, cpuSeconds) = (scaled.map(_._1).sum / scaled.size, scaled.map(_._2).min)
-      val coding = rules.cheapest(inputs.layouts.values.maxBy(_.r), bytes, cpuSeconds, prices)
+      val coding =
+        rules.cheapest(stage, inputs.layouts.values.maxBy(_.r), bytes, cpuSeconds, prices)
       log.info(s"r=${coding.r} for $label: ${CodingRules.figures(bytes, cpuSeconds, prices)}")
       coding
     }

@@ -42,9 +42,28 @@ private[spark] final class CodingRules(nodes: Seq[NodeSpec]) {
     else None
   }
 
+  /** By r, the share of a stage's bytes that would cross the link. */
+  def load(stage: Stage, layout: Layout): Int => Double = {
+    val allBytes = stage.scans.map(_.snapshot.bytes).sum.max(1).toDouble
+    val shareOfChunks = 1 - stage.parts.map(_.bytes).sum / allBytes
+    // An output's pairs of holders may be too few for the closed form to hold.
+    val ofParts = new PartCopies(nodes).codedBytes(stage.parts, keyShares) / allBytes
+    r => {
+      val theory = layout.theoryLoad(r, keyShares)
+      if (r == 1) theory else theory * shareOfChunks + ofParts
+    }
+  }
+
   /** The r at which a stage of this size would occupy the link and the cores least. */
-  def cheapest(layout: Layout, bytes: Double, cpuSeconds: Double, prices: Prices): Coding = {
-    val r = prices.cheapestR(layout.r, layout.theoryLoad(_, keyShares), bytes, cpuSeconds)
+  def cheapest(
+      stage: Stage,
+      layout: Layout,
+      bytes: Double,
+      cpuSeconds: Double,
+      prices: Prices
+  ): Coding = {
+    val loadAt = load(stage, layout)
+    val r = prices.cheapestR(layout.r, loadAt(_), bytes, cpuSeconds)
     val why = s"mapping twice would cost more than it saves: ${figures(bytes, cpuSeconds, prices)}"
     Coding(r, Option.when(r == 1)(why))
   }
@@ -58,7 +77,7 @@ private[spark] object CodingRules {
       f"${prices.linkBytesPerSecond * 8e-6}%.0f Mbit/s"
 
   private def whyNoCopies(stage: Stage) =
-    if (stage.scans.exists(_.snapshot.partFormat.nonEmpty)) {
-      "its input is another job's output, which is not placed for coding"
+    if (stage.parts.nonEmpty) {
+      "its input is another job's output, of which this pod has no two copies"
     } else "its input is not a table, so only one node has it"
 }

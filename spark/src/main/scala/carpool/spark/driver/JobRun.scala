@@ -96,7 +96,9 @@ private final class JobRun(
       writing = Some(work)
       printout = Some(inputs.printout)
       val startMillis = cluster.loop.nowMillis
-      publication = Some(new Publication(cluster.pod, work, twinning(inputs), copy))
+      publication = Some(
+        new Publication(cluster.pod, work, twinning(inputs), copy, tactics(last).isNeeded)
+      )
       publication.get.start().asScala.map { parts =>
         seconds = (cluster.loop.nowMillis - startMillis) / 1000.0
         size = Some(work.size(0))

@@ -86,21 +86,32 @@ private final class Leader(cluster: Cluster, ownPods: Set[Int]) {
       rate <- cluster.link.bytesPerSecond(NightPlan.scannedBytes(plans.map(_._2)))
       (nightPlan, _) <- planner.arrange(night, plans, new Prices(rate, cluster.cores))
       tables <- cluster.background(pool.catalog.tables.asScala.toSeq)
+      homes <- cluster.background(jobs.map(homeOf(_, new Prices(rate, cluster.cores))))
       lastStages = nightPlan.lastStages.toMap
       storing = tables.map { table =>
         table.name -> health.liveCores.keySet.filter(table.inPod(pool.spec, _).isPresent)
       }.toMap
-      demands = jobs.map(job => demandOf(job, lastStages.get(job.job.name), storing, rate))
+      demands = jobs.zip(homes).map { case (job, home) =>
+        demandOf(job, lastStages.get(job.job.name), storing, home, rate)
+      }
       podOf = Spread.of(demands.asJava, loads(posted).asJava).asScala
       _ = coreSeconds ++= demands.map(demand => demand.name -> demand.coreSeconds)
       busy = podOf.values.map(_.toInt).toSet ++ posted.map(_.posting.pod)
       _ <- post(jobs.map(job => job -> podOf(job.job.name).toInt), rate / busy.size)
     } yield ()
 
+  /** Blocks. The pod with the outputs that it needs, unless they are too small to go there for. */
+  private def homeOf(job: JobRecord, prices: Prices): Option[Int] = {
+    val outputs = pool.journal.outputsFor(job.job).asScala.toSeq
+    val bytes = outputs.flatMap(_.chunks.asScala).map(_.bytes).sum
+    PartCopies.bestPod(pool.spec, outputs).filterNot(_ => prices.isTooSmallToCode(bytes.toDouble))
+  }
+
   private def demandOf(
       job: JobRecord,
       last: Option[Stage],
       storing: Map[String, Set[Int]],
+      home: Option[Int],
       linkBytesPerSecond: Double
   ): Spread.Job = {
     val stages = last.toSeq.flatMap(_.lineage)
@@ -109,7 +120,10 @@ private final class Leader(cluster: Cluster, ownPods: Set[Int]) {
       if (job.job.kind == Job.APPLICATION) storing.keys.toSeq.sorted // It may read any.
       else stages.flatMap(_.scans).map(_.snapshot.table.name).distinct
     // Each wish is granted unless it would leave no pod.
-    val wishes = Seq(health.fit, health.liveCores.keySet -- tried) ++ tables.flatMap(storing.get)
+    val wishes =
+      Seq(health.fit, health.liveCores.keySet -- tried) ++ tables.flatMap(storing.get) ++ home.map(
+        Set(_)
+      )
     val pods = wishes.foldLeft(health.liveCores.keySet) { (left, wish) =>
       Some(left & wish).filter(_.nonEmpty).getOrElse(left)
     }

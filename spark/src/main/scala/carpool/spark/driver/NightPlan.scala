@@ -52,7 +52,8 @@ private final class NightPlan(
       !joined(stage.id) && stage.sample.isEmpty,
       night.coding,
       prices,
-      users(stage.id)
+      users(stage.id),
+      users(stage.id).exists(night.isNeeded)
     )
 }
 

@@ -169,7 +169,7 @@ final class NightRunner(cluster: Cluster) {
       suspicion <- quarantine.suspicions(Phase.RUNNING)
     } yield {
       val priority = NightPlan.firstOfBand(job.priority)
-      val tactics = Tactics(priority, seatsBySize = false, night.coding, prices, Seq(job.name))
+      val tactics = Tactics(priority, seatsBySize = false, night.coding, prices, Seq(job.name), night.isNeeded(job.name))
       enqueue(job, suspicion(job.record))(
         new ApplicationRun(cluster, runs, job.record, decisions, tactics)
       )

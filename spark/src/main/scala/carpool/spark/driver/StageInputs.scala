@@ -20,13 +20,15 @@ private final class StageInputs(
   import StageInputs._
 
   private val whereabouts = new Whereabouts(cluster.pool)
+  private val partCopies = new PartCopies(cluster.nodes)
 
   /** By the file that the plan has. */
   private val planned = (for {
     scan <- stage.scans
     (before, now) <- segmentsThenAndNow(scan.snapshot.table)
     (file, moved) <- before.chunks.asScala.zip(now.chunks.asScala)
-  } yield file -> Chunk(scan.snapshot.toString, moved, now.layouts.asScala.headOption)).toMap
+    layout = now.layouts.asScala.headOption.orElse(partCopies.layoutOf(moved))
+  } yield file -> Chunk(scan.snapshot.toString, moved, layout)).toMap
   private val chunks = planned.values.map(chunk => chunk.file -> chunk).toMap
 
   /** A job may have been planned hours ago, and all the holders that it knows of have left since. */

@@ -8,13 +8,15 @@ import carpool.planner.Prices
  * @param coding the r that the user forced, or 0
  * @param priority for cores and for the link; lower goes first
  * @param jobs those that need it, for the logs
+ * @param isNeeded whether another job will read the output, if it writes one
  */
 private final case class Tactics(
     priority: Int,
     seatsBySize: Boolean,
     coding: Int,
     prices: Prices,
-    jobs: Seq[String]
+    jobs: Seq[String],
+    isNeeded: Boolean = false
 )
 
 /** The r that a stage runs at, and why if that is 1. */

@@ -5,9 +5,9 @@ import scala.util.control.NonFatal
 
 import carpool.node.MulticastCheck
 import carpool.planner.Prices
-import carpool.pool.{Decisions, Forecast, Job, Pool, UserError}
+import carpool.pool.{Decisions, Forecast, Job, NodeSpec, Pool, UserError}
 import carpool.spark.{Failures, OneProcess}
-import carpool.spark.driver.CodingRules
+import carpool.spark.driver.{CodingRules, PartCopies}
 import carpool.spark.plan.{JobPlan, Snapshot, Stage}
 
 /**
@@ -21,9 +21,7 @@ private final class Forecaster(pool: Pool, process: OneProcess, forced: Int) {
   private val pod =
     pool.spec.pods.asScala.maxBy(pod => stored.count(_.inPod(pool.spec, pod).isPresent))
   private val loaded = stored.map(table => table.inPod(pool.spec, pod).orElse(table))
-  private val nodes = pool.spec.nodesOf(pod).asScala.toSeq
-  private val cores = nodes.map(_.cores).sum
-  private val rules = new CodingRules(nodes)
+  private val cores = pool.spec.nodesOf(pod).asScala.map(_.cores).sum
   private val hasMulticast = MulticastCheck.worksInPods(pool.spec, pool.secret)
 
   /** Until a driver has gauged the link it is taken to be congested, as Carpool is meant for. */
@@ -37,21 +35,37 @@ private final class Forecaster(pool: Pool, process: OneProcess, forced: Int) {
       }
       val tables = pool.journal.tablesOf(job, loaded.asJava).asScala.toSeq
       val plan = JobPlan(process.session, job, tables, decide)
-      new Forecast(job.name, null, plan.stages.lineage.init.map(forecast).asJava)
+      new Forecast(
+        job.name,
+        null,
+        plan.stages.lineage.init.map(forecast(_, nodesFor(job, plan))).asJava
+      )
     } catch { case NonFatal(e) => new Forecast(job.name, Failures.explain(e), java.util.List.of()) }
 
   private def decide(tables: Seq[Snapshot]) =
     new Decisions(Snapshot.partitionsFor(tables, cores), "", JobPlan.segmentsOf(tables))
 
-  private def forecast(stage: Stage): Forecast.Shuffle = {
+  /** A job goes to the outputs that it needs, if that pod has its tables too. */
+  private def nodesFor(job: Job, plan: JobPlan): Seq[NodeSpec] = {
+    val read = plan.decisions.tableSegments.keySet.asScala.diff(job.needs.keySet.asScala)
+    val tables = stored.filter(table => read(table.name))
+    val home = PartCopies
+      .bestPod(pool.spec, pool.journal.outputsFor(job).asScala.toSeq)
+      .filter(home => tables.forall(_.inPod(pool.spec, home).isPresent))
+    pool.spec.nodesOf(home.getOrElse[Int](pod)).asScala.toSeq
+  }
+
+  private def forecast(stage: Stage, nodes: Seq[NodeSpec]): Forecast.Shuffle = {
+    val rules = new CodingRules(nodes)
     val estimate = estimator.of(stage)
     val segments = stage.scans.flatMap(_.snapshot.table.segments.asScala)
-    val layout = segments.flatMap(_.layouts.asScala.headOption).maxByOption(_.r)
+    val ofParts = stage.parts.flatMap(new PartCopies(nodes).layoutOf)
+    val layout = (segments.flatMap(_.layouts.asScala.headOption) ++ ofParts).maxByOption(_.r)
     val tableBytes = stage.scans.map(_.snapshot.bytes).sum
     val coding = rules
       .withoutTrial(stage, layout, tableBytes, forced, hasMulticast, prices)
-      .getOrElse(rules.cheapest(layout.get, estimate.bytes, estimate.cpuSeconds, prices))
-    def load(r: Int) = layout.fold(movedShare)(_.theoryLoad(r, rules.keyShares))
+      .getOrElse(rules.cheapest(stage, layout.get, estimate.bytes, estimate.cpuSeconds, prices))
+    def load(r: Int) = layout.fold(movedShare(rules))(rules.load(stage, _)(r))
     new Forecast.Shuffle(
       stage.shortId,
       s"$stage",
@@ -65,5 +79,6 @@ private final class Forecaster(pool: Pool, process: OneProcess, forced: Int) {
   }
 
   /** Of rows that are made, and are wanted, on each node in proportion to its cores. */
-  private def movedShare = 1 - rules.keyShares.values.asScala.map(share => share * share).sum
+  private def movedShare(rules: CodingRules) =
+    1 - rules.keyShares.values.asScala.map(share => share * share).sum
 }

@@ -57,6 +57,9 @@ class Stage(
 
   val scans: Seq[ChunkScan] = plan.collect { case scan: ChunkScan => scan }
 
+  /** Those of its chunks that are parts of other jobs' outputs. */
+  def parts: Seq[StoredFile] = scans.map(_.snapshot).filter(_.partFormat.nonEmpty).flatMap(_.chunks)
+
   /** The stages whose partitions its tasks read. */
   val inputs: Seq[Stage] = plan.collect { case scan: StageScan => scan.stage }
 
