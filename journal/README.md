@@ -26,6 +26,8 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [Keeping the link to holders of the pool secret](link-security.md)
 - [Loading](load.md)
 - [Night files: dependencies, history, and jobs that kill drivers](nights.md)
+- [Coding a job that reads another's output](needed-outputs.md)
+- [WITH RECURSIVE](recursion.md)
 - [Tables in many pods, and six hundred daemons](pods-store.md)
 - [Writing the output files](output-files.md)
 - [Pods at work: the leader, and executors that nodes share](pods.md)

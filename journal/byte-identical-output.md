@@ -56,5 +56,4 @@ Without Spark's map-side `WindowGroupLimit`, job 23 took 29.5 s instead of 33.8 
 
 - Functions that draw their own random numbers, such as the KLL sketches, and UDFs that do.
 - Under ANSI rules, a sum that overflows half way fails the job in some orders and not in others. It never gives another value.
-- Recursive CTEs run Spark jobs of their own inside one operator, which the rewrite can't see into.
 - Nodes of different processor families, where `sin` and its kin may differ in the last bit. Untested.

@@ -2,13 +2,8 @@
 
 ## One job's output as another's table
 
-| Option | Bytes on the link, for an output of size S |
-|---|---|
-| Load it as a table, r times over | S for the multicast, all columns, and then a coded shuffle of the columns used |
-| **Read the parts where they lie** | An uncoded shuffle of the columns used: under S, and nothing for a filter or a small aggregate |
-
-Placing costs about what one uncoded shuffle of everything does, so it pays only from the second large reader on. This is reasoning; only the
-second option was built. In `night/night.toml` a job that aggregates the 10M rows of `23_dedupe_scans` shuffled 61 kB.
+Its parts are read where they lie, and [coded from their two copies](needed-outputs.md). A filter or a small aggregate then costs the link next to
+nothing: in `night/night.toml` a job that aggregates the 10M rows of `23_dedupe_scans` shuffled 61 kB.
 
 Such a table is named by its files' digests and not by the job's fingerprint. So a job that isn't deterministic can't pass off new rows as old,
 and one that is run again with the same result doesn't rerun its dependents.

@@ -35,6 +35,6 @@ other 113 MB (7%) are task launches and results, each stage's code, broadcasts, 
 - Executor ids must be ints, and the application id must be known before an executor has met the driver, or no block can be fetched.
   That second mistake showed that a node which fails everything burnt through its retries in seconds, with 5,000 Spark jobs.
 - Some operators run Spark jobs of their own: limits, top-k, and nested-loop joins that keep their broadcast side. We thought of the
-  first two. `SqlTest` found the third. All are now spelled out as stages; `WITH RECURSIVE`, which also does, is refused.
+  first two. `SqlTest` found the third. All are now spelled out as stages, and so is [`WITH RECURSIVE`](recursion.md).
 - Hash tables were cached by their rows alone, so on the driver two joins on different keys of one small table would have shared one.
   Found by reading, before any run showed it.

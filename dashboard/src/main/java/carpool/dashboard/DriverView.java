@@ -9,7 +9,8 @@ import java.util.Map;
  * @param troubles by node, in a few words, for those that hold the pod back
  * @param efforts by job, a guess at how much work it is, in any one unit
  * @param progress by unfinished job, the part of its work that is done
- * @param stagesDone by unfinished program, with a fraction for those that are under way
+ * @param stagesDone by unfinished program or recursive query, with a fraction for those that are
+ *     under way
  */
 public record DriverView(
     Map<Integer, String> troubles,

@@ -55,8 +55,9 @@ record NightRecords(Night night, List<JobRecord> jobs, Map<String, Precedent> pr
   private Course course(JobRecord record, DriverView drivers, long nowMillis) {
     String name = record.job().name();
     Precedent precedent = precedents.get(name);
+    boolean plansAsItRuns = record.job().isProgram() || drivers.stagesDone().containsKey(name);
     double progress =
-        record.job().isProgram() && record.state() == State.RUNNING
+        plansAsItRuns && record.state() == State.RUNNING
             ? Course.ofProgram(
                 drivers.stagesDone().getOrDefault(name, 0.0),
                 Math.max(0, nowMillis - record.startedAtMillis()),

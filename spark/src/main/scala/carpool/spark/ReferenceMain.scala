@@ -58,7 +58,7 @@ object ReferenceMain {
 private class Reference(download: (StoredFile, Path) => Unit, scratch: Path) extends Binder {
   private val finished = mutable.Set.empty[String]
 
-  def write(plan: JobPlan, folder: Path): Unit = write(plan.stages, plan.format, folder)
+  def write(plan: JobPlan, folder: Path): Unit = write(plan.unrolled(fetch), plan.format, folder)
 
   def write(last: Stage, format: PartFormat, folder: Path): Unit = {
     val rows = last.bind(this).rows

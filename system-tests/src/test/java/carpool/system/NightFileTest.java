@@ -66,6 +66,30 @@ class NightFileTest {
   }
 
   @Test
+  void aJobThatShufflesAnOutputIsCodedFromItsTwoCopiesAsExplainSays() {
+    Path night =
+        pool.folder()
+            .write(
+                "coded.toml",
+                """
+                jobs.sealed.sql = "SELECT id, parcel, md5(string(id)) AS seal FROM parcels DISTRIBUTE BY id"
+                [jobs.ordered]
+                needs = "sealed"
+                sql = "SELECT id, lag(seal) OVER (PARTITION BY parcel ORDER BY id) AS before FROM sealed"
+                """);
+    pool.carpool("run", "--coding", 2, night).succeeds();
+
+    Report job = pool.report().job("ordered");
+    long measured = job.figure("shuffle_bytes");
+    assertThat(job.figure("uncoded_shuffle_bytes")).isGreaterThan(2 * measured);
+    assertThat(measured).isLessThan(job.figure("computed_shuffle_bytes") * 3 / 2);
+    pool.get("ordered").assertIdenticalTo(pool.reference("ordered"));
+    JsonNode explained = pool.carpool("explain", "--json", "--coding", 2, "ordered").json();
+    assertThat(explained.at("/jobs/0/shuffles/0/predicted_bytes").asLong())
+        .isCloseTo(measured, withinPercentage(20));
+  }
+
+  @Test
   void twoDatesOfOneNightTakeTurnsAndEachGetsItsOwnRows() {
     Path night =
         pool.folder()

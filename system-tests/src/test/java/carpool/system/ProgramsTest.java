@@ -103,6 +103,19 @@ class ProgramsTest {
   }
 
   @Test
+  void aRecursiveQueryRunsLevelByLevel() {
+    String script =
+        """
+        from pyspark.sql import SparkSession
+        levels = "SELECT id, 0 FROM range(200) UNION ALL SELECT n, d + 1 FROM t WHERE d < 2"
+        query = f"WITH RECURSIVE t(n, d) AS ({levels}) SELECT sum(d) FROM t"
+        print(SparkSession.builder.getOrCreate().sql(query).first()[0])
+        """;
+    Outcome run = pool.carpool("run", pool.folder().write("levels.py", script)).succeeds();
+    assertThat(run.out()).isEqualTo("600\n");
+  }
+
+  @Test
   void sparksOwnExamplesAndAJarRunUnchangedBesideAScriptThatFails() throws Exception {
     List<String> words = new Random(1).ints(20_000, 0, 5_000).mapToObj(String::valueOf).toList();
     Path text = pool.folder().write("words.txt", String.join("\n", words));

@@ -90,6 +90,15 @@ class SqlTest {
               "SELECT /*+ SKEW, SHUFFLE_HASH(s) */ o.id, s.shop FROM shops s RIGHT JOIN orders o"
                   + " ON s.shop = nullif(o.shop % 3, 0) WHERE NOT EXISTS (SELECT /*+ MERGE(p) */ 1"
                   + " FROM orders p WHERE p.id = greatest(o.buyer, 9000) AND p.shop < o.shop)"),
+          entry(
+              "recursive_counter",
+              "WITH RECURSIVE t(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM t WHERE n < 90)"
+                  + " SELECT n, (SELECT sum(n) FROM t) AS s FROM t"),
+          entry(
+              "recursive_tree",
+              "WITH RECURSIVE t(id, depth) AS (SELECT id, 0 FROM orders WHERE id = 1 UNION ALL"
+                  + " SELECT o.id, depth + 1 FROM t JOIN orders o ON floor(o.id / 20) = t.id)"
+                  + " SELECT * FROM t"),
           entry("top", "SELECT id, price FROM orders ORDER BY price DESC, id LIMIT 7 OFFSET 3"),
           entry("limit", "SELECT count(*) AS n FROM (SELECT id FROM orders LIMIT 12345)"),
           entry(
@@ -129,7 +138,7 @@ class SqlTest {
 
   /** One of each way to get rows to the driver or into order, for a small host. */
   private static final Set<String> ALWAYS_REFERENCED =
-      Set.of("scalar", "sorted_twice", "rides_paid", "skewed_joins");
+      Set.of("scalar", "sorted_twice", "rides_paid", "skewed_joins", "recursive_tree");
 
   private final TestPool pool = new TestPool("sql");
   private final Map<String, FileTree> outputs = new HashMap<>();

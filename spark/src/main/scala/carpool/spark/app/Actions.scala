@@ -74,15 +74,18 @@ private final class Actions(application: Application) extends Internals.Elsewher
     override def partition(from: Stage, partition: Int): BlockSource =
       Wanted.partition(earlier(from.id), partition)
 
-    override def fetch(from: Stage): Array[Byte] = {
-      val stage = shipped(from)
-      // A sample's rows are all computed again by the stage that is sampled.
-      val isSample = from.plan.isInstanceOf[KeySampleExec]
-      val bytes = counted(holdingFiles(host(Request.Run(stage.number))), isRehearsal = isSample)
-      RowsBroadcast.requireSmall(bytes)
-      blocksOf(stage, bytes).readAllBytes()
-    }
+    override def fetch(from: Stage): Array[Byte] = Actions.this.fetch(from)
   })
+
+  /** Runs a stage of one partition, and gives its blocks. */
+  def fetch(from: Stage): Array[Byte] = {
+    val stage = shipped(from)
+    // A sample's rows are all computed again by the stage that is sampled.
+    val isSample = from.plan.isInstanceOf[KeySampleExec]
+    val bytes = counted(holdingFiles(host(Request.Run(stage.number))), isRehearsal = isSample)
+    RowsBroadcast.requireSmall(bytes)
+    blocksOf(stage, bytes).readAllBytes()
+  }
 
   private def shipped(stage: Stage): Shipped = Option(recent.get(stage.id)).getOrElse {
     val fresh = shipper.ship(s"$stage", bind(stage), stage.schema, stage.isDeterministic)

@@ -1,9 +1,10 @@
 package carpool.spark.app
 
-import carpool.spark.plan.{JobPlan, Stage}
+import carpool.spark.plan.{JobPlan, Recursion, Stage}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.Attribute
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.execution._
 import org.apache.spark.sql.execution.command.{DataWritingCommandExec, ExecutedCommandExec}
 import org.apache.spark.sql.execution.datasources.v2.V2CommandExec
@@ -27,8 +28,13 @@ private final case class PoolExec(@transient query: SparkPlan) extends SparkPlan
 
   override protected def stringArgs: Iterator[Any] = Iterator.empty
 
-  @transient lazy val lastStage: Stage =
-    session.withActive(JobPlan.stagesOf(query, Shipper.settingsOf(session).mkString))
+  @transient lazy val lastStage: Stage = {
+    val salt = Shipper.settingsOf(session).mkString
+    def planOf(level: LogicalPlan) =
+      PoolExec.inside(session.sessionState.executePlan(level).executedPlan)
+    val recursion = new Recursion(salt, planOf, Application.current.actions.fetch)
+    session.withActive(JobPlan.stagesOf(recursion.unroll(query), salt))
+  }
 
   override protected def doExecute(): RDD[InternalRow] =
     Application.current.actions.bind(lastStage).rows

@@ -3,13 +3,11 @@ package carpool.spark.driver
 import java.io.IOException
 import java.util.concurrent.Semaphore
 
-import scala.concurrent.{Future, Promise}
 import scala.jdk.CollectionConverters._
 import scala.util.Using
 
 import carpool.exchange.driver.StageFailure
 import carpool.exchange.driver.StageFailure.Blame
-import carpool.link.Digest
 import carpool.node.Uploader
 import carpool.pool._
 import carpool.spark.Failures
@@ -23,12 +21,10 @@ private final class ApplicationRun(
     record: JobRecord,
     decided: Decisions,
     tactics: Tactics
-) extends Run {
+) extends HostedRun(cluster, runs, record.job.name, decided, tactics) {
   import cluster.onLoop
 
   private val name = record.job.name
-  private val result = Promise[Output]()
-  private val host = new PodHost(cluster, runs, name, decided, tactics, result.tryFailure)
 
   /** With its files where they are when its process starts. From then on a drain waits for it. */
   private lazy val job =
@@ -44,50 +40,27 @@ private final class ApplicationRun(
     Some(cluster.attempt.mandate(job.name))
   )
   private lazy val desk = new Desk(cluster.session, host, job, launch, s"${decided.salt} $name")
-  private var unused = Seq.empty[Digest]
   @volatile private var hasProcess = false
-
-  override def output: Future[Output] = result.future
 
   /** The tables that it reads are known only at its end, and only the reference needs them. */
   override def decisions: Decisions =
     if (!output.value.exists(_.isSuccess)) decided
     else new Decisions(decided.partitions, decided.salt, desk.tableSegments)
 
-  override def start(): Unit = result.completeWith(cluster.background(runProcess()))
-
   override def progress: String = if (hasProcess) host.progress else "behind other applications"
-
-  /** What a program has yet to do is known only to itself. */
-  def stagesDone: Double = host.stagesDone
-
-  override def cancel(): Unit =
-    result.tryFailure(new StageFailure(Blame.FINAL, "the job was replaced"))
-
-  override def takePrinted(): Seq[String] = Nil
-
-  override def isRepeatable: Boolean = host.isRepeatable
 
   override def notes: Seq[String] = desk.notes
 
-  override def close(keepData: Boolean): Seq[StageReport] = {
-    val (reports, released) = host.close(keepData)
-    unused = released
-    reports
-  }
-
-  override def deleteData(): Unit = runs.delete(unused)
-
-  private def runProcess(): Output = {
+  override protected def work(): Output = {
     ApplicationRun.places.acquire()
     try {
-      output.value.foreach(_.get) // It may have been cancelled while it waited.
+      requireWanted() // It may have been cancelled while it waited.
       hasProcess = true
       val process = new ApplicationProcess(job, desk)
       output.failed.foreach(_ => cluster.background(process.kill()))
       process.await()
     } catch {
-      case fault @ (_: NodeFault | _: IOException) if !result.isCompleted =>
+      case fault @ (_: NodeFault | _: IOException) if !output.isCompleted =>
         throw new StageFailure(
           if (anotherNodeMayDo) Blame.HOME else Blame.POD,
           Failures.explain(fault)

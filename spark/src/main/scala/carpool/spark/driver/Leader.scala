@@ -7,7 +7,7 @@ import scala.util.Success
 import carpool.coding.Spread
 import carpool.planner.Prices
 import carpool.pool.{Job, JobRecord, Night, Posting}
-import carpool.spark.plan.Stage
+import carpool.spark.plan.{Recursion, Stage}
 import org.slf4j.LoggerFactory
 
 /**
@@ -116,14 +116,14 @@ private final class Leader(cluster: Cluster, ownPods: Set[Int]) {
   ): Spread.Job = {
     val stages = last.toSeq.flatMap(_.lineage)
     val tried = job.posting.recalled.formerPods.asScala.map(_.toInt).toSet
+    val mayReadAny = job.job.kind == Job.APPLICATION || stages.map(_.plan).exists(Recursion.isIn)
     val tables =
-      if (job.job.kind == Job.APPLICATION) storing.keys.toSeq.sorted // It may read any.
+      if (mayReadAny) storing.keys.toSeq.sorted
       else stages.flatMap(_.scans).map(_.snapshot.table.name).distinct
+    val nearInputs = tables.flatMap(storing.get) ++ home.map(Set(_))
     // Each wish is granted unless it would leave no pod.
     val wishes =
-      Seq(health.fit, health.liveCores.keySet -- tried) ++ tables.flatMap(storing.get) ++ home.map(
-        Set(_)
-      )
+      Seq(health.fit, health.liveCores.keySet -- tried) ++ nearInputs
     val pods = wishes.foldLeft(health.liveCores.keySet) { (left, wish) =>
       Some(left & wish).filter(_.nonEmpty).getOrElse(left)
     }

@@ -150,9 +150,14 @@ final class NightRunner(cluster: Cluster) {
       val byName = toRun.flatten.map { case (job, plan) => job.name -> (job, plan) }.toMap
       for ((name, last) <- nightPlan.lastStages; (job, plan) <- byName.get(name)) {
         enqueue(job, suspicion(job.record)) {
-          val run = new JobRun(cluster, runs, plan, last, nightPlan.tactics)
-          latestEfforts(name) = run.effort
-          run
+          if (plan.isRecursive) {
+            val tactics = nightPlan.tactics(last).copy(seatsBySize = false)
+            new RecursiveRun(cluster, runs, name, plan, tactics)
+          } else {
+            val run = new JobRun(cluster, runs, plan, last, nightPlan.tactics)
+            latestEfforts(name) = run.effort
+            run
+          }
         }
       }
       startMore()
@@ -169,7 +174,14 @@ final class NightRunner(cluster: Cluster) {
       suspicion <- quarantine.suspicions(Phase.RUNNING)
     } yield {
       val priority = NightPlan.firstOfBand(job.priority)
-      val tactics = Tactics(priority, seatsBySize = false, night.coding, prices, Seq(job.name), night.isNeeded(job.name))
+      val tactics = Tactics(
+        priority,
+        seatsBySize = false,
+        night.coding,
+        prices,
+        Seq(job.name),
+        night.isNeeded(job.name)
+      )
       enqueue(job, suspicion(job.record))(
         new ApplicationRun(cluster, runs, job.record, decisions, tactics)
       )

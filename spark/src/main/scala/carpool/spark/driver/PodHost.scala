@@ -16,7 +16,8 @@ import carpool.spark.shipped.{Host, Request}
 import carpool.spark.task.{BlockSource, ChunkSource}
 
 /**
- * Runs one application's stages on the pod. The methods of [[Host]] are for other threads.
+ * Runs the stages of one application, or recursive query, on the pod. The methods of [[Host]] are
+ * for other threads.
  *
  * @param onVoid told of a failure that the program must not catch, for all its work is void
  */
@@ -73,6 +74,9 @@ private final class PodHost(
       _.ready.map(_.memos.asScala.toSeq)
     }
   }
+
+  /** All the blocks of a small stage of one partition. For other threads. */
+  def fetch(stage: Stage): Array[Byte] = await(runs.run(stage).blocks)
 
   def progress: String = s"${stagesDone.toInt} stages done"
 

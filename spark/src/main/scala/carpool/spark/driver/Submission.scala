@@ -78,9 +78,7 @@ private final class Submission(
   /** From 0 to 1, for a job that has a plan. */
   def workDone: Option[Double] = run.collect { case planned: JobRun => planned.workDone }
 
-  def stagesDone: Option[Double] = run.collect { case program: ApplicationRun =>
-    program.stagesDone
-  }
+  def stagesDone: Option[Double] = run.collect { case hosted: HostedRun => hosted.stagesDone }
 
   def showProgress(): Unit = run.filterNot(_.output.isCompleted).foreach { started =>
     log(started.takePrinted())

@@ -35,6 +35,8 @@ private final class Forecaster(pool: Pool, process: OneProcess, forced: Int) {
       }
       val tables = pool.journal.tablesOf(job, loaded.asJava).asScala.toSeq
       val plan = JobPlan(process.session, job, tables, decide)
+      if (plan.isRecursive)
+        throw new UserError("a recursion's shuffles are known only once it has run")
       new Forecast(
         job.name,
         null,

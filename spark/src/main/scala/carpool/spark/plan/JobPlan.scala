@@ -8,7 +8,7 @@ import carpool.spark.output.ParquetPart
 import carpool.spark.stream.StreamPlan
 import carpool.spark.task.PartFormat
 import org.apache.spark.sql.{classic, AnalysisException, Encoders, SparkSession}
-import org.apache.spark.sql.catalyst.plans.logical.{LogicalPlan, UnionLoop}
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.catalyst.trees.TreePattern.{CURRENT_LIKE, EXPRESSION_WITH_RANDOM_SEED}
 import org.apache.spark.sql.execution._
 import org.apache.spark.sql.execution.exchange.ShuffleExchangeExec
@@ -28,6 +28,26 @@ final class JobPlan private (
 
   /** The last of the stages that the job has by itself. Its id names the job's output. */
   val stages: Stage = cut(decisions.salt, _ => None)
+
+  /** Whether [[stages]] can't be run as they are, and say nothing of what the recursion reads. */
+  val isRecursive: Boolean = Recursion.isIn(physical)
+
+  /**
+   * Blocks. The last stage, once its recursions have been run: see [[Recursion]].
+   *
+   * @param beforeLevel may throw, to end it
+   */
+  def unrolled(fetch: Stage => Array[Byte], beforeLevel: () => Unit = () => ()): Stage =
+    if (!isRecursive) stages
+    else
+      physical.session.withActive {
+        def planOf(level: LogicalPlan) = {
+          beforeLevel()
+          physical.session.sessionState.executePlan(level).executedPlan
+        }
+        val whole = new Recursion(decisions.salt, planOf, fetch).unroll(physical)
+        new StageCutter(decisions.salt, _ => None).lastStage(whole)
+      }
 
   def cut(salt: String, shortcut: ShuffleExchangeExec => Option[SparkPlan]): Stage =
     physical.session.withActive(new StageCutter(salt, shortcut).lastStage(physical))
@@ -70,9 +90,6 @@ object JobPlan {
     session.experimental.extraStrategies = Seq(StoredTable.Strategy)
     session.experimental.extraOptimizations = Seq(DistinctsInQueryOrder, PruneFolders)
     val query = analyse(session, job, tables)
-    if (query.analyzed.collectWithSubqueries { case loop: UnionLoop => loop }.nonEmpty) {
-      throw new UserError("WITH RECURSIVE is not supported: unroll it, or use several jobs")
-    }
     ParquetPart.check(ParquetPart.withDistinctNames(query.analyzed.schema))
     val decisions = decide(tablesRead(session, query.analyzed))
     session.conf.set(SQLConf.SHUFFLE_PARTITIONS.key, decisions.partitions.toLong)
@@ -102,10 +119,15 @@ object JobPlan {
   private def noSuchTable(name: String) =
     new UserError(s"there is no table $name: see `carpool tables`, or `carpool load` it")
 
-  /** For a stage that an application has cut for itself, and that writes files. */
+  /** For a stage that was cut while its job ran, and that writes files. */
   def ofStage(last: Stage, decisions: Decisions): JobPlan = {
     val isRepeatable = last.lineage.forall(_.isDeterministic)
-    new JobPlan(last.plan, decisions, isRepeatable, PartFormat.Parquet(last.schema))
+    new JobPlan(
+      last.plan,
+      decisions,
+      isRepeatable,
+      PartFormat.Parquet(ParquetPart.withDistinctNames(last.schema))
+    )
   }
 
   /** The last stage of one of an application's queries. */

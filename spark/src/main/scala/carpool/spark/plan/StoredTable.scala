@@ -90,11 +90,12 @@ object StoredTable {
   def apply(snapshot: Snapshot): StoredTable =
     StoredTable(snapshot, DataTypeUtils.toAttributes(snapshot.schema))
 
-  /** Scans only the columns that are used. */
+  /** Plans our leaves. Of a table it scans only the columns that are used. */
   object Strategy extends SparkStrategy {
     override def apply(plan: LogicalPlan): Seq[SparkPlan] = plan match {
       case PhysicalOperation(projections, filters, StoredTable(snapshot, all)) =>
         Seq(narrowScan(projections, filters, all)(ChunkScan(snapshot, _, _)))
+      case StagedLevel(stage, _, output) => Seq(StageScan(stage, output.indices, output))
       case _ => Nil
     }
   }

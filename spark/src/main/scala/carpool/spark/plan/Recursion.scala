@@ -1,0 +1,140 @@
+package carpool.spark.plan
+
+import scala.collection.mutable
+
+import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.catalyst.analysis.MultiInstanceRelation
+import org.apache.spark.sql.catalyst.expressions.{Attribute, ExpressionWithRandomSeed}
+import org.apache.spark.sql.catalyst.plans.logical.{
+  LeafNode,
+  LocalRelation,
+  LogicalPlan,
+  Statistics,
+  UnionLoopRef
+}
+import org.apache.spark.sql.catalyst.plans.physical.{RoundRobinPartitioning, SinglePartition}
+import org.apache.spark.sql.execution.{LocalTableScanExec, SparkPlan, UnionExec, UnionLoopExec}
+import org.apache.spark.sql.internal.SQLConf
+
+import carpool.pool.UserError
+import carpool.spark.task.{CountExec, RowsBroadcast}
+
+/**
+ * Spells `WITH RECURSIVE` out as stages. Each level is run before the next is planned, for only
+ * then is it known whether there is one. The levels follow from the rows alone, so the reference
+ * and every later attempt come to the same stages. See journal/recursion.md.
+ *
+ * @param planOf has Spark plan a query
+ * @param fetch runs a stage of one partition, and all that it needs, and gives its blocks
+ */
+final class Recursion(
+    salt: String,
+    planOf: LogicalPlan => SparkPlan,
+    fetch: Stage => Array[Byte]
+) {
+  import Recursion._
+
+  /** Blocks. Each loop becomes the union of its levels. The plan's session must be active. */
+  def unroll(plan: SparkPlan): SparkPlan = plan.transformUpWithSubqueries {
+    case loop: UnionLoopExec =>
+      scansOf(levelsOf(loop), loop.output) match {
+        case Seq() => LocalTableScanExec(loop.output, Nil, None)
+        case Seq(only) => only
+        case several => UnionExec(several)
+      }
+  }
+
+  private def levelsOf(loop: UnionLoopExec): Seq[Level] = {
+    val levels = mutable.Buffer.empty[Level]
+    var rows = 0L
+    var next = Option(run(loop.anchor))
+    while (next.exists(_.count > 0)) {
+      levels ++= next
+      rows += levels.last.count
+      requireBounds(loop, levels.size, rows)
+      next = Option.unless(loop.limit.exists(_ <= rows))(run(step(loop, levels.last, levels.size)))
+    }
+    levels.toSeq
+  }
+
+  private def step(loop: UnionLoopExec, before: Level, depth: Int): LogicalPlan =
+    loop.recursion
+      .transformAllExpressionsWithSubqueries { case random: ExpressionWithRandomSeed =>
+        random.withShiftedSeed(depth.toLong)
+      }
+      .transformUpWithSubqueries {
+        case ref: UnionLoopRef if ref.loopId == loop.loopId =>
+          before match {
+            case Few(rows) => LocalRelation(ref.output, rows)
+            case many: Many => StagedLevel(many.stage, many.count, ref.output)
+          }
+      }
+
+  private def run(query: LogicalPlan): Level = unroll(JobPlan.prepare(planOf(query))) match {
+    case local: LocalTableScanExec => Few(local.executeCollect().toSeq)
+    case plan =>
+      val cut = new StageCutter(salt, _ => None).lastStage(plan).plan
+      val inTurn = RoundRobinPartitioning(plan.conf.defaultNumShufflePartitions)
+      val stage = new Stage(cut, Some(inTurn), None, salt)
+      val count = gather(CountExec(StageScan(stage, Nil, Nil))).map(_.getLong(0)).sum
+      if (count > MostRowsOfFew) Many(stage, count)
+      else Few(if (count == 0) Nil else gather(StageScan(stage)))
+  }
+
+  private def gather(plan: SparkPlan): Seq[InternalRow] =
+    RowsBroadcast
+      .decode(fetch(new Stage(plan, Some(SinglePartition), None, salt)), plan.schema)
+      .toSeq
+}
+
+object Recursion {
+
+  /** So many rows go into the plan itself, and Spark may then work out the next level alone. */
+  private val MostRowsOfFew = 100
+
+  def isIn(plan: SparkPlan): Boolean =
+    plan.collectWithSubqueries { case loop: UnionLoopExec => loop }.nonEmpty
+
+  private sealed trait Level { def count: Long }
+  private final case class Few(rows: Seq[InternalRow]) extends Level {
+    override def count: Long = rows.size.toLong
+  }
+  private final case class Many(stage: Stage, count: Long) extends Level
+
+  /** In order. Small levels that follow one another are read as one, and so make few files. */
+  private def scansOf(levels: Seq[Level], output: Seq[Attribute]): Seq[SparkPlan] =
+    Seq.unfold(levels) {
+      case Seq() => None
+      case Many(stage, _) +: rest => Some(StageScan(stage, output.indices, output) -> rest)
+      case some =>
+        val (few, rest) = some.span(_.isInstanceOf[Few])
+        val rows = few.collect { case Few(rows) => rows }.flatten
+        Some(LocalTableScanExec(output, rows, None) -> rest)
+    }
+
+  /** Spark's own, of which -1 is none. */
+  private def requireBounds(loop: UnionLoopExec, levels: Int, rows: Long): Unit = {
+    val mostLevels = loop.maxDepth.getOrElse(loop.conf.getConf(SQLConf.CTE_RECURSION_LEVEL_LIMIT))
+    val mostRows = loop.conf.getConf(SQLConf.CTE_RECURSION_ROW_LIMIT)
+    if (mostLevels >= 0 && levels > mostLevels) {
+      throw new UserError(
+        s"its recursion goes deeper than $mostLevels levels: look for a cycle in the rows, " +
+          "or write MAX RECURSION LEVEL and a higher number before its AS"
+      )
+    }
+    if (mostRows >= 0 && rows > mostRows && !loop.limit.exists(_ <= mostRows)) {
+      throw new UserError(
+        s"its recursion gives over $mostRows rows: look for a cycle in the rows, " +
+          s"or SET a higher ${SQLConf.CTE_RECURSION_ROW_LIMIT.key}"
+      )
+    }
+  }
+}
+
+/** A level of a recursion that has been run, as the next one reads it. */
+private final case class StagedLevel(stage: Stage, rows: Long, output: Seq[Attribute])
+    extends LeafNode
+    with MultiInstanceRelation {
+  override def newInstance(): StagedLevel = copy(output = output.map(_.newInstance()))
+  override def computeStats(): Statistics = Statistics(rows * (8L + schema.defaultSize))
+}
