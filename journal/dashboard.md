@@ -39,14 +39,51 @@ The 40 jobs of `night/` at 10M rows, in two pods of 1,4,1 on 60 Mbit/s at r=3. T
 | Part of the night gone | 10% | 25% | 50% | 75% | 90% |
 |---|---|---|---|---|---|
 | Every job and stage counts the same; pace since submission | none yet | +141% | +32% | +42% | +17% |
-| **Stages weighed by the bytes that their plans suggest; pace since the first job began** | none yet | +6% | -4% | +9% | -3% |
+| Stages weighed by the bytes that their plans suggest; pace since the first job began | none yet | +6% | -4% | +9% | -3% |
 | The same, with `--no-share` | -53% | -31% | +4% | -13% | -5% |
 | Again, once light jobs started first | none yet | +15% | -12% | -2% | -1% |
 | The same, with `--no-share` | -49% | -32% | -18% | -11% | +1% |
 
-Jobs differ too much in size to be counted. Without sharing the estimate errs the dangerous way, probably because a stage counts as
-done when its tasks are, though its frames may still be queued for the link. Earlier nights of the same jobs would be a better guide, and
-are not used yet.
+Jobs differ too much in size to be counted. But weighed, the estimate erred the dangerous way, because a stage counted as done when its tasks
+were, though its frames were still queued for the link.
+
+So twelve nights were recorded, every stage's counts once a second, and replayed under each rule: one pod of 1,4,1 on 25, 60 and 400 Mbit/s;
+`night/jobs` with `--no-share`, and `night/night.toml`; each twice. They took 51 to 178 s. The median error, and its range, where there was an estimate yet:
+
+| A stage counts by | 10% | 25% | 50% | 75% | 90% |
+|---|---|---|---|---|---|
+| Its tasks, as above | -42% (-58 to -30) | -27% (-44 to +8) | -4% (-19 to +5) | -4% (-10 to +3) | -3% (-4 to 0) |
+| No pace: the bytes left, over the link's rate | -42% (-90 to -21) | -16% (-34 to +1) | -8% (-28 to +9) | -7% (-17 to +2) | -3% (-5 to +1) |
+| Its bytes that have crossed the link | +20% (-13 to +62) | +14% (-32 to +69) | +12% (-17 to +27) | +3% (-2 to +13) | +2% (-1 to +7) |
+| Half tasks, half bytes | -16% (-41 to +40) | -14% (-36 to +19) | +2% (-18 to +15) | 0% (-5 to +8) | -1% (-2 to +3) |
+| A quarter tasks, the rest bytes | 0% (-28 to +88) | -3% (-34 to +38) | +6% (-18 to +20) | +2% (-3 to +10) | +1% (-2 to +5) |
+| That, but no sooner than the bytes left allow | 0% (-22 to +88) | -1% (-34 to +38) | +7% (-18 to +20) | +2% (-3 to +10) | +1% (-2 to +5) |
+| **A quarter tasks, and a margin of up to a tenth: a first night** | +8% (-23 to +105) | +2% (-31 to +48) | +9% (-16 to +25) | +2% (-3 to +12) | +1% (-2 to +5) |
+| **That, and the night before: the six second nights** | +10% (-9 to +34) | +3% (-28 to +15) | +8% (-17 to +20) | +2% (-4 to +7) | +1% (-2 to +2) |
+
+A wrong guess: that the bytes left would be the best guide. The link was busy for only 41 to 91% of these nights, and the bytes of a stage that has
+not begun are a guess. As a floor they changed little, so they are left out. The worst error of the last row is a night that took 67 s after one of 51,
+on a shared host.
+
+The constants were chosen on those recordings. `tools/estimate-check` then watched other nights live, on two pods of 1,4,1 at 60 Mbit/s, at a load average of 60 to 95:
+
+| | 10% | 25% | 50% | 75% | 90% |
+|---|---|---|---|---|---|
+| `--no-share`, the first night of a cold pool | none yet | +136% | +12% | +2% | +3% |
+| The same again | +20% | +26% | +8% | -3% | -4% |
+| The night file with a program, a failure and two cancellations | none yet | +9% | +5% | +48% | +78% |
+| The same again | +53% | +45% | +31% | +29% | +17% |
+| **With the program rules below:** the night file, and a program that is new | +8% | +35% | +34% | +9% | +32% |
+| The same again | +8% | +1% | +3% | +4% | +1% |
+
+Nothing says what a program has left. At first a new one was expected to run as long again as it had, and a known one was judged by the slower of its
+stages and the clock. Both erred far on the late side. Now it is half as long again, and the mean of the two.
+
+Not tried: nights of hours, and pods with very unequal work, where the pool's one pace will be too hopeful.
+
+## Which night
+
+It used to be the last one submitted, so one query at two in the morning took the night off the page and out of the alerts. Now it is the running night that is due first.
 
 ## Spark's UI
 

@@ -22,4 +22,7 @@ The first guess for later stages was wrong both ways: an aggregate stops growing
 two samples sees some of both, but not an aggregate that levels off only beyond the sample. Those figures are therefore marked as rough. They
 are a small part of a night's bytes.
 
+A program is not sampled. It makes its stages as it goes, from the results of earlier ones, and what else it does (a write, a mail) can't be held back.
+Its last run stands in, found by name: a night file's dates make it a different job every day, so asking for an equal job found nothing.
+
 Three jobs took 29 s on a busy machine, and all 43 took 140 s before the second sample was added.

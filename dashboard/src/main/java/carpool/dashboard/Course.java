@@ -24,19 +24,21 @@ record Course(
 
   /**
    * What a program has yet to do is known only to itself. It is measured against its precedent, by
-   * the slower of its stages and the clock. Without one, it is never taken to be past the middle.
+   * its stages and the clock alike. Without one, it is never taken to be past the middle.
    */
   static double ofProgram(double stagesDone, long ranMillis, Precedent precedent) {
     if (precedent == null) {
       return stagesDone / (2 * stagesDone + 2);
     }
-    double byStages = precedent.stages() == 0 ? 1 : stagesDone / precedent.stages();
-    return Math.min(byStages, (double) ranMillis / Math.max(1, precedent.runMillis()));
+    double byClock = Math.min(1, (double) ranMillis / Math.max(1, precedent.runMillis()));
+    return precedent.stages() == 0
+        ? byClock
+        : (byClock + Math.min(1, stagesDone / precedent.stages())) / 2;
   }
 
   /**
    * The least time that it will still run for, however idle the pool, or 0 if that is not known. A
-   * program that has outlasted its precedent is expected to do so by as much again.
+   * program that has outlasted its precedent is expected to do so by half as much again.
    */
   double leastMillisLeft(long nowMillis) {
     if (progress == 1) {
@@ -46,6 +48,6 @@ record Course(
     long overrunMillis =
         isProgram && startedMillis != null ? nowMillis - startedMillis - usualMillis : 0;
     return Math.max(
-        overrunMillis, isProgram || !needs.isEmpty() ? (1 - progress) * usualMillis : 0);
+        overrunMillis / 2.0, isProgram || !needs.isEmpty() ? (1 - progress) * usualMillis : 0);
   }
 }

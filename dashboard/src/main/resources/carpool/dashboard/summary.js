@@ -51,7 +51,7 @@ const tile = (label, value, note) => h("div.tile", h("small", label), h("b", val
 
 function tally(items, field, values) {
   const counts = values.map((value) => [items.filter((item) => item[field] === value).length, value]);
-  return counts.filter(([count]) => count).map(([count, value]) => `${count} ${value.toLowerCase()}`).join(", ");
+  return counts.filter(([count]) => count).map(([count, value]) => `${count}\u00a0${value.toLowerCase()}`).join(", ");
 }
 
 function tiles({ night, jobs, link, nodes, pods }) {

@@ -27,7 +27,7 @@ class BrowserTest {
 
     assertThat(shown)
         .contains(
-            "<h1>On time; 1 failed, 1 cancelled</h1>",
+            "<h1>On time; 1&nbsp;failed, 1&nbsp;cancelled</h1>",
             "599 of 600",
             "<b>mid99</b> in pod 19 is down")
         .contains("failed: &lt;/script&gt;&lt;img")

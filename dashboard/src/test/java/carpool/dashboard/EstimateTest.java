@@ -48,9 +48,9 @@ class EstimateTest {
   }
 
   @Test
-  void aProgramIsMeasuredAgainstItsPrecedentByTheSlowerOfItsStagesAndTheClock() {
-    assertThat(Course.ofProgram(1, 60 * MINUTE, TWO_HOURS)).isEqualTo(0.25);
-    assertThat(Course.ofProgram(4, 60 * MINUTE, TWO_HOURS)).isEqualTo(0.5);
+  void aProgramIsMeasuredAgainstItsPrecedentByItsStagesAndTheClock() {
+    assertThat(Course.ofProgram(1, 60 * MINUTE, TWO_HOURS)).isEqualTo(0.375);
+    assertThat(Course.ofProgram(9, 60 * MINUTE, TWO_HOURS)).isEqualTo(0.75);
     assertThat(Course.ofProgram(1000, 60 * MINUTE, null)).isBetween(0.4, 0.5);
   }
 
@@ -58,8 +58,8 @@ class EstimateTest {
   void aProgramThatOutlastsAllThatIsKnownIsNotAboutToEnd() {
     Course rest = course(START, 1000, 1, null);
 
-    assertThat(endsAfter(60, rest, program(0.4, null))).isGreaterThanOrEqualTo(120);
-    assertThat(endsAfter(150, rest, program(Course.MOST_PROGRESS, TWO_HOURS))).isEqualTo(180);
+    assertThat(endsAfter(60, rest, program(0.4, null))).isEqualTo(90);
+    assertThat(endsAfter(150, rest, program(Course.MOST_PROGRESS, TWO_HOURS))).isEqualTo(165);
   }
 
   private static Course program(double progress, Precedent precedent) {

@@ -41,7 +41,7 @@ class NightRecordsTest {
             first.night(), first.jobs(), Map.of("program", new Precedent(60 * MINUTE, 1, 4)));
 
     assertThat(first.views(drivers, NOW).get(0).progress()).isNull();
-    assertThat(again.views(drivers, NOW).get(0).progress()).isEqualTo(0.25);
+    assertThat(again.views(drivers, NOW).get(0).progress()).isEqualTo((1 + 0.25) / 2);
   }
 
   @Test

@@ -69,7 +69,7 @@ record ExplainedJob(Job job, Forecast forecast, PastRun lastRun) {
     return "%nIts last run, submitted %s%s%s:%n%s"
         .formatted(
             PastNights.TIME.format(Instant.ofEpochMilli(lastRun.night().submittedAtMillis())),
-            hasChanged() ? " with other code, arguments or settings" : "",
+            hasChanged() ? " with other code, arguments, settings or working folder" : "",
             hasShared ? ". Of a stage that other jobs used too, this is its share" : "",
             new NightReport(List.of(lastRun.record())).toText(true));
   }
