@@ -104,6 +104,7 @@ final class Chain implements Resumable {
     client.get(SECOND, expected(SECOND, step));
   }
 
+  /** If the first job's output is away with its pod, the pool must make it again. */
   private boolean run(Client client, int step, List<String> options)
       throws IOException, InterruptedException {
     client.write("audit.awk", AUDIT);
@@ -111,7 +112,7 @@ final class Chain implements Resumable {
     List<String> command = new ArrayList<>(List.of("run", file, "--set", "step=" + step));
     command.addAll(List.of("--set", "gate=" + client.gate().file()));
     command.addAll(options);
-    return client.terminal().call(command, Input.outputOf(FIRST)).isPresent();
+    return client.terminal().call(command, Input.NONE).isPresent();
   }
 
   private Query expected(String job, int step) {

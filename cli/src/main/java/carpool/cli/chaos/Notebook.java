@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 final class Notebook implements Routine {
   private static final int QUERIES = 3;
 
-  /** Twice as long as an unused server stays. So some visits find it ending, and drains finish. */
+  /** Twice as long as an unused server stays, so that visits find it running, ending and gone. */
   private static final int MOST_REST_MILLIS = 30_000;
 
   private final Rig rig;
