@@ -176,7 +176,8 @@ class SqlTest {
   void aScriptsSettingsHoldInItsTasksAndInNoOtherJobs() {
     String query =
         """
-        CREATE TEMP VIEW late AS SELECT shop, to_timestamp(shop || ' sharp', 'H') AS at FROM shops;
+        SET kind = shop;
+        CREATE TEMP VIEW late AS SELECT shop, to_timestamp(shop || ' sharp', 'H') AS at FROM ${kind}s;
         SELECT shop, unix_timestamp(at) AS seconds FROM late WHERE shop = 7;""";
     String settings = "SET spark.sql.legacy.timeParserPolicy=LEGACY; SET TIME ZONE '+02:00';\n";
     Path lenient = pool.folder().write("scripts/lenient.sql", settings + query);

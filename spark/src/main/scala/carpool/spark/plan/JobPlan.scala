@@ -139,7 +139,8 @@ object JobPlan {
 
   private def analyse(session: classic.SparkSession, job: Job, tables: Seq[Table]) = {
     val text = job.text.toLowerCase
-    tables.filter(table => text.contains(table.name)).foreach { table =>
+    val buildsNames = text.contains("${") || text.contains("identifier")
+    tables.filter(table => buildsNames || text.contains(table.name)).foreach { table =>
       val relation = StoredTable(new Snapshot(table))
       new classic.Dataset(session, relation, Encoders.row(relation.schema))
         .createTempView(s"`${table.name}`")
