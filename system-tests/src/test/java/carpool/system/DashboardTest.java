@@ -73,6 +73,13 @@ class DashboardTest {
   }
 
   @Test
+  void sparksOwnPagesDoNotGiveAwayItsSecret() {
+    assertThat(get("/spark/0/api/v1/applications/carpool/environment", token).body())
+        .containsPattern("\"spark.authenticate.secret\", \"\\*+\\(redacted\\)\"")
+        .doesNotContainPattern("[0-9a-f]{64}");
+  }
+
+  @Test
   void aFailedTaskIsLoggedWithItsJobNodeAndBatch() {
     assertThat(pool.folder().resolve("pool").files())
         .filteredOn(file -> file.endsWith("driver.log"))
