@@ -2,11 +2,14 @@ package carpool.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import carpool.system.harness.FileTree;
 import carpool.system.harness.Meanwhile;
 import carpool.system.harness.Parcels;
 import carpool.system.harness.Report;
 import carpool.system.harness.TestNode;
 import carpool.system.harness.TestPool;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -86,6 +89,31 @@ class PodsTest {
     client.join().succeeds();
     assertThat(pool.carpool("logs", "one").out()).contains("queued again", "needs it");
     pool.oracle().assertAnswers(pool.get("last"), "SELECT count(*) FROM parcels");
+  }
+
+  @Test
+  void everyPodKeepsSecondCopiesOnAHostThatJoinsOneOfThem() throws IOException {
+    pool.carpool("add", "far", "--class", "small", "--host", "far", "--pod", 2, "--no-move")
+        .succeeds();
+    FileTree far =
+        pool.nodes().stream()
+            .filter(node -> node.name().equals("far"))
+            .findAny()
+            .orElseThrow()
+            .folder();
+    List<String> names = List.of("f0", "f1", "f2");
+    Object[] jobs =
+        names.stream().map(name -> pool.job(name, "SELECT '" + name + "' AS name")).toArray();
+
+    pool.carpool("run", jobs).succeeds();
+
+    assertThat(pool.report().jobs()).anyMatch(job -> job.figure("pod") != 2);
+    for (String name : names) {
+      byte[] part = Files.readAllBytes(pool.get(name).files().get(0));
+      assertThat(far.resolve("blobs").files())
+          .anySatisfy(blob -> assertThat(blob).hasBinaryContent(part));
+    }
+    pool.carpool("drain", "far").succeeds();
   }
 
   @Test

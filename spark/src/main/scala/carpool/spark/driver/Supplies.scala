@@ -17,13 +17,16 @@ private final class Supplies(cluster: Cluster, planner: JobPlanner) {
 
   /** Has the outputs that are out of reach made again, if that would let the job go on. */
   def restore(name: String): Future[Verdict] = for {
-    (job, needed) <- cluster.background {
+    (job, needed, live) <- cluster.background {
       val job = pool.journal.job(name).get.job
-      job -> job.needs.values.asScala.toSeq.distinct.sorted.map(pool.journal.job(_).get)
+      val needed = job.needs.values.asScala.toSeq.distinct.sorted.map(pool.journal.job(_).get)
+      (job, needed, pool.membership.live)
     }
     (complete, pending) = needed.partition(_.state == State.COMPLETE)
-    (shipped, outputs) <- missing(job.files)
-      .zip(Future.traverse(complete)(other => missing(other.output.files).map(_.map(other -> _))))
+    (shipped, outputs) <- missing(job.files, live)
+      .zip(
+        Future.traverse(complete)(other => missing(other.output.files, live).map(_.map(other -> _)))
+      )
     verdict <- cluster.background {
       val lost = outputs.flatten
       val reasons = shipped.map(file => s"${whereIs(file)}, and it came with the job") ++
@@ -42,11 +45,23 @@ private final class Supplies(cluster: Cluster, planner: JobPlanner) {
     }
   } yield verdict
 
-  /** One of the files of which no holder has an intact copy to show. */
-  private def missing(files: java.util.List[StoredFile]): Future[Option[StoredFile]] = {
+  /**
+   * One of the files of which no holder has an intact copy to show. A member that does not answer may
+   * have one, for this driver may be the one that is cut off.
+   */
+  private def missing(
+      files: java.util.List[StoredFile],
+      live: java.util.Set[Integer]
+  ): Future[Option[StoredFile]] = {
     def isShown(file: StoredFile) = {
-      val answers = file.holders.asScala.toSeq.map(cluster.store.verify(_, file.digest).asScala)
-      Future.find(answers)(_.booleanValue).map(_.nonEmpty)
+      val answers = file.holders.asScala.toSeq.map { node =>
+        cluster.store
+          .verify(node, file.digest)
+          .asScala
+          .map(_.booleanValue)
+          .recover(_ => live.contains(node))
+      }
+      Future.find(answers)(identity).map(_.nonEmpty)
     }
     val blobs = files.asScala.toSeq.filter(_.bytes > 0)
     Future.traverse(blobs)(isShown).map(blobs.zip(_).collectFirst { case (file, false) => file })
