@@ -49,3 +49,7 @@ process for each run, and that pausing a node's group doesn't pause its scripts;
 
 A daemon leaves that group but keeps the pipes: `setsid sleep 150 & cat` held its cores for 150 s. If the pipes are still open a second after
 the script has ended, every process that has inherited a variable of that run is killed.
+
+Killing all that at the script's exit was wrong for stdout: `tee >(sort)` lost its last lines, and the job succeeded. Java closes a child's
+pipes when it exits, so a `cat` now stands between, for one more copy of the output. A silent child cannot be told from one that is about to
+write, so after 20 s the job fails and says what to do. Hadoop would wait its ten minutes.

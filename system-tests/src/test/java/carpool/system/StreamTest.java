@@ -125,11 +125,26 @@ class StreamTest {
   @Test
   void aDaemonThatAScriptLeavesBehindIsEndedAndHoldsUpNothing() throws IOException {
     String sleep = "sleep 901." + ProcessHandle.current().pid();
-    String mapper = "setsid " + sleep + " & sleep 0.3; cut -f4";
+    String mapper = "setsid " + sleep + " >/dev/null & sleep 0.3; cut -f4";
     stream("daemon", mapper, "--reducer", "false", "--reducers", 0).succeeds();
 
     assertThat(isRunning(sleep)).isFalse();
     assertThat(lines(pool.get("daemon"))).isEqualTo(shell("cut -f4"));
+  }
+
+  @Test
+  void aChildThatOutlivesItsScriptLosesNoLine() throws IOException {
+    stream("late", "cut -f4 >kept; (sleep 2; cat kept) &").succeeds();
+
+    assertThat(lines(pool.get("late"))).isEqualTo(shell("cut -f4"));
+  }
+
+  @Test
+  void aChildThatKeepsStdoutAndSaysNothingFailsTheJob() {
+    String sleep = "sleep 902." + ProcessHandle.current().pid();
+    stream("lingering", "setsid " + sleep + " &").failsSaying("held its stdout in silence");
+
+    Meanwhile.await("the children to end", () -> !isRunning(sleep));
   }
 
   @Test

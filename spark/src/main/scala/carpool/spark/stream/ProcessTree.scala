@@ -9,17 +9,24 @@ import scala.jdk.CollectionConverters._
 import scala.util.Try
 
 /**
- * A shell command and all that it starts. They end when the command does, when this is closed, or
- * when this process ends, however that happens: a guard kills their group once its stdin closes.
+ * A shell command and all that it starts. They end when the command has ended and none of them holds
+ * its stdout, when this is closed, or when this process ends, however that happens: a guard kills
+ * their group once its stdin closes.
  *
+ * @param folder where it works; a file is left beside it
  * @param environment all that the command gets, but for one variable
  */
 private final class ProcessTree(command: String, folder: Path, environment: Map[String, String])
     extends AutoCloseable {
   private val mark = UUID.randomUUID.toString
 
+  private val ended = folder.resolveSibling("ended")
+
+  /** It ends with the command's status, but not before the command's stdout is closed. */
   val root: Process = ProcessTree.whileNoneStarts {
-    val builder = new ProcessBuilder("setsid", "/bin/sh", "-c", command).directory(folder.toFile)
+    val builder =
+      new ProcessBuilder("setsid", "/bin/sh", "-c", ProcessTree.Relay, command, ended.toString)
+        .directory(folder.toFile)
     builder.environment.clear()
     builder.environment.putAll(environment.asJava)
     builder.environment.put(ProcessTree.Mark, mark)
@@ -44,6 +51,9 @@ private final class ProcessTree(command: String, folder: Path, environment: Map[
   // What it left in the background would keep its pipes open.
   root.onExit.thenRun(() => close())
 
+  /** If so, only what it left in the background keeps `root` running. */
+  def commandHasEnded: Boolean = Files.exists(ended)
+
   /** Kills those that left the group, as a daemon does. It is costly: it looks at every process. */
   def killStrays(): Unit = ProcessHandle.allProcesses.forEach { process =>
     val variables = Try(Files.readString(Path.of(s"/proc/${process.pid}/environ"), ISO_8859_1))
@@ -60,6 +70,18 @@ private final class ProcessTree(command: String, folder: Path, environment: Map[
 }
 
 private object ProcessTree {
+
+  /**
+   * Runs the command in its first argument, and then makes the file in its second. Java closes a
+   * process's pipes when it exits, which would lose the lines of a child that was not waited for, as
+   * in `tee >(sort)`. `cat` reads on for as long as anyone can write. The status goes by descriptor 4.
+   */
+  private val Relay =
+    """exec 3>&1
+      |status=$({
+      |  { /bin/sh -c "$0" 3>&- 4>&-; echo $? >&4; true >"$1"; } | command -p cat >&3
+      |} 4>&1) && exit "${status:-1}"
+      |""".stripMargin
 
   /** A variable that the command's descendants inherit, whoever their parent is by now. */
   private val Mark = "SCRIPT_RUN_ID"

@@ -24,6 +24,9 @@ private final class ScriptRun(script: Script, tree: ProcessTree, task: TaskConte
   private val failure = new AtomicReference[Throwable]
   private val silentTicks = new AtomicInteger
 
+  /** What the script did, if it was stopped for that. */
+  @volatile private var offence = Option.empty[String]
+
   /** Returns once all its lines are in `spool`. Throws [[UserError]] if the script failed. */
   def complete(rows: Iterator[InternalRow], spool: Path, counters: Counters): Unit = {
     val stderr = new Stderr(counters)
@@ -43,9 +46,7 @@ private final class ScriptRun(script: Script, tree: ProcessTree, task: TaskConte
     TaskNotes.spentOutside(System.nanoTime() - startNanos)
     Option(failure.get).foreach(throw _)
     val said = if (stderr.tail.isEmpty) "" else s" Its stderr ended:\n${stderr.tail}"
-    if (silentTicks.get > MostSilentTicks) {
-      throw new UserError(s"$script read and wrote nothing for $MostSilentMinutes minutes.$said")
-    }
+    offence.foreach(what => throw new UserError(s"$script $what.$said"))
     if (process.exitValue != 0) {
       val hint = if (process.exitValue == NotFound) " Is it shipped, with --files?" else ""
       throw new UserError(s"$script ended with status ${process.exitValue}.$hint$said")
@@ -55,12 +56,14 @@ private final class ScriptRun(script: Script, tree: ProcessTree, task: TaskConte
 
   /** Counts ticks and not time, so that a pause of the node is not held against the script. */
   private def watch(pipesAreClosed: CountDownLatch): Unit =
-    try
-      while (!process.waitFor(TickMillis, TimeUnit.MILLISECONDS)) {
+    try {
+      var ticksSinceEnd = 0
+      while (offence.isEmpty && !process.waitFor(TickMillis, TimeUnit.MILLISECONDS)) {
         Tasks.throwIfStopped(task)
-        if (silentTicks.incrementAndGet() > MostSilentTicks) tree.close()
+        if (tree.commandHasEnded) ticksSinceEnd += 1
+        offence = offenceAfter(silentTicks.incrementAndGet(), ticksSinceEnd)
       }
-    finally {
+    } finally {
       tree.close()
       // A daemon that the script left behind would hold them open for ever.
       while (!pipesAreClosed.await(1, TimeUnit.SECONDS)) tree.killStrays()
@@ -109,7 +112,20 @@ private object ScriptRun {
 
   /** As Hadoop's `mapreduce.task.timeout`. */
   private val MostSilentMinutes = 10
-  private val MostSilentTicks = TimeUnit.MINUTES.toMillis(MostSilentMinutes) / TickMillis
+  private val MostLingeringSeconds = 20
+
+  /** A child that lingers may have lines to come, so ending it quietly could lose them. */
+  private def offenceAfter(silentTicks: Int, ticksSinceEnd: Int): Option[String] =
+    if (silentTicks * TickMillis > TimeUnit.MINUTES.toMillis(MostSilentMinutes)) {
+      Some(s"read and wrote nothing for $MostSilentMinutes minutes")
+    } else if (
+      silentTicks.min(ticksSinceEnd) * TickMillis > TimeUnit.SECONDS.toMillis(MostLingeringSeconds)
+    ) {
+      Some(
+        s"ended, but left a process that held its stdout in silence for $MostLingeringSeconds s. " +
+          "If that has lines to write, `wait` for it. If not, start it with `>/dev/null`"
+      )
+    } else None
 
   /** The shell's status for a command that it can't find. */
   private val NotFound = 127
