@@ -6,7 +6,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
@@ -105,24 +104,29 @@ public final class Catalog {
    * @throws UserError if the table has another schema, or has had any of the segment's files
    */
   public void append(String name, String schemaJson, Segment segment) {
-    append(name, schemaJson, segment, id -> false, transaction -> {});
+    append(name, schemaJson, segment, UnaryOperator.identity(), transaction -> {});
   }
 
   /**
    * {@link #append(String, String, Segment)}, only while the lease is held.
    *
-   * @param replaced tells by their ids the segments that are removed in the same step
+   * @param staying gives those of the table's segments that are not removed in the same step. It
+   *     may run several times, or throw.
    */
   public void append(
-      String name, String schemaJson, Segment segment, Predicate<String> replaced, Lease lease) {
-    append(name, schemaJson, segment, replaced, lease::guard);
+      String name,
+      String schemaJson,
+      Segment segment,
+      UnaryOperator<List<Segment>> staying,
+      Lease lease) {
+    append(name, schemaJson, segment, staying, lease::guard);
   }
 
   private void append(
       String name,
       String schemaJson,
       Segment segment,
-      Predicate<String> replaced,
+      UnaryOperator<List<Segment>> staying,
       Consumer<Transaction> guard) {
     session.barrier();
     transact(
@@ -138,8 +142,7 @@ public final class Catalog {
                     + " without --append");
           }
           requireNewFiles(table, segment);
-          List<Segment> segments = new ArrayList<>(table.segments());
-          segments.removeIf(earlier -> replaced.test(earlier.id()));
+          List<Segment> segments = new ArrayList<>(staying.apply(table.segments()));
           segments.add(segment);
           return transaction.put(current, new Table(name, schemaJson, segments));
         });
@@ -169,6 +172,25 @@ public final class Catalog {
               .map(table -> new Table(name, table.schemaJson(), change.apply(table.segments())))
               .filter(changed -> !changed.equals(current.value()))
               .map(changed -> transaction.put(current, changed));
+        });
+  }
+
+  /**
+   * @throws UserError if there is no such table, or one has the new name
+   */
+  public void rename(String from, String to) {
+    session.barrier();
+    transact(
+        transaction -> {
+          Document<Table> old = read(from);
+          Document<Table> vacant = read(to);
+          if (old.value() == null || vacant.value() != null) {
+            throw new UserError(
+                "table %s can't be renamed, as it is gone or %s exists".formatted(from, to));
+          }
+          transaction.remove(old);
+          return transaction.put(
+              vacant, new Table(to, old.value().schemaJson(), old.value().segments()));
         });
   }
 

@@ -93,7 +93,7 @@ class AttemptTest extends OneKeeper {
           List.of(
               () ->
                   catalog.append(
-                      "t", Samples.SCHEMA, Samples.segment("again", 1), id -> false, lease),
+                      "t", Samples.SCHEMA, Samples.segment("again", 1), all -> all, lease),
               () -> catalog.commit(table("t", 3), lease),
               () -> catalog.commit(table("t", 3)),
               () -> catalog.drop("t"));

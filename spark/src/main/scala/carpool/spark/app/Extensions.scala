@@ -3,12 +3,11 @@ package carpool.spark.app
 import carpool.spark.Settings
 import carpool.spark.plan.{DistinctsInQueryOrder, PruneFolders, StoredTable}
 import org.apache.spark.sql.{SparkSession, SparkSessionExtensions}
-import org.apache.spark.sql.catalyst.analysis.ResolvedIdentifier
-import org.apache.spark.sql.catalyst.plans.logical.{CreateTableAsSelect, LogicalPlan}
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.execution.{ColumnarRule, SparkPlan}
-import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationCommand
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation
+import org.apache.spark.sql.internal.SQLConf
 
 /** Makes a session's queries read the pool's tables and run as the pool's stages. */
 final class Extensions extends (SparkSessionExtensions => Unit) {
@@ -16,6 +15,7 @@ final class Extensions extends (SparkSessionExtensions => Unit) {
 
   override def apply(extensions: SparkSessionExtensions): Unit = {
     extensions.injectPostHocResolutionRule(_ => rule(bindTablesAndWrites))
+    extensions.injectPlanNormalizationRule(_ => rule(Application.current.tables.upToDate))
     extensions.injectOptimizerRule(session => rule(CachedFrames.bypassPlain(session)))
     extensions.injectPreCBORule(session => rule(prepareToPlan(session, _)))
     extensions.injectPlannerStrategy(_ => StoredTable.Strategy)
@@ -35,24 +35,18 @@ private object Extensions {
     override def apply(plan: LogicalPlan) = if (Locally.isOn) plan else rewrite(plan)
   }
 
-  private def bindTablesAndWrites(plan: LogicalPlan): LogicalPlan = plan.resolveOperatorsUp {
-    case write: InsertIntoHadoopFsRelationCommand => WriteFiles(write)
-    case create: CreateTableAsSelect if create.resolved && !create.ignoreIfExists =>
-      create.name match {
-        case ResolvedIdentifier(_: PoolCatalog, id)
-            if Application.current.writes.isOfEarlierAttempts(id.name) =>
-          CreateAgain(id.name.toLowerCase, create.query)
-        case _ => create
-      }
-    case relation: DataSourceV2Relation =>
+  private def bindTablesAndWrites(plan: LogicalPlan): LogicalPlan =
+    plan.resolveOperatorsUp(Commands.Replacement.orElse { case relation: DataSourceV2Relation =>
       relation.table match {
-        case PoolCatalog.Stored(snapshot) => StoredTable(snapshot, relation.output)
+        case PoolTable.Stored(snapshot) => StoredTable(snapshot, relation.output)
         case _ => relation
       }
-  }
+    })
 
   private def prepareToPlan(session: SparkSession, plan: LogicalPlan): LogicalPlan = {
-    (Settings.Sql -- Settings.Free).foreach { case (key, value) => session.conf.set(key, value) }
+    (Settings.Sql -- Settings.Free - SQLConf.RUN_SQL_ON_FILES.key).foreach { case (key, value) =>
+      session.conf.set(key, value)
+    }
     val experimental = session.experimental
     if (!experimental.extraOptimizations.contains(DistinctsInQueryOrder)) {
       experimental.extraOptimizations ++= Seq(DistinctsInQueryOrder, PruneFolders)

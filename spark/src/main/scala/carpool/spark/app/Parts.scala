@@ -67,10 +67,11 @@ private final class Parts(
   /** For Spark's own writers, under [[Locally]]. */
   def plan: LogicalPlan = LogicalRDD(columns, rows)(session)
 
-  /** For our loader. */
-  def source: Source = Locally(
-    new SourceFinder(session, Origin(s"file:$filled", Some("parquet"))).find(None)
-  )
+  /** For our loader. The table's columns have the same names, perhaps in another order. */
+  def source(table: StructType): Source =
+    Locally(
+      new SourceFinder(session, Origin(s"file:$filled", Some("parquet"))).find(None).as(table)
+    )
 
   override def close(): Unit = Folders.delete(folder)
 }

@@ -58,6 +58,7 @@ private object Plugin {
       "spark.app.name" -> application.job.name,
       "spark.default.parallelism" -> s"${application.launch.partitions}",
       "spark.sql.shuffle.partitions" -> s"${application.launch.partitions}",
+      "spark.sql.runSQLOnFiles" -> "true",
       "spark.sql.warehouse.dir" -> Files.createTempDirectory("warehouse").toUri.toString
     )
     Settings.Sql ++ defaults ++ application.job.settings.asScala ++ Fixed

@@ -8,6 +8,7 @@ import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.execution._
 import org.apache.spark.sql.execution.command.{DataWritingCommandExec, ExecutedCommandExec}
 import org.apache.spark.sql.execution.datasources.v2.V2CommandExec
+import org.apache.spark.sql.execution.python.EvalPythonUDTFExec
 
 /**
  * A whole query, which is cut into stages like a SQL job's. Its RDD is that of its last stage, so
@@ -46,7 +47,7 @@ private object PoolExec {
     case _: V2CommandExec | _: DataWritingCommandExec => plan.mapChildren(around)
     case _ =>
       // Its subqueries were prepared first, as queries of their own.
-      PoolExec(observing(plan).transformAllExpressions { case subquery: ScalarSubquery =>
+      PoolExec(adapted(plan).transformAllExpressions { case subquery: ScalarSubquery =>
         subquery.withNewPlan(subquery.plan.mapChildren(inside).asInstanceOf[BaseSubqueryExec])
       })
   }
@@ -57,8 +58,11 @@ private object PoolExec {
     case rows => rows.session.withActive(PoolExec(rows))
   }
 
-  private def observing(plan: SparkPlan): SparkPlan =
-    plan.transformUp { case stock: CollectMetricsExec => ObserveExec.of(stock) }
+  private def adapted(plan: SparkPlan): SparkPlan = plan.transformUp {
+    case stock: CollectMetricsExec => ObserveExec.of(stock)
+    case function: EvalPythonUDTFExec if function.udtf.pythonUDTFPartitionColumnIndexes.nonEmpty =>
+      UnlessEmptyExec(function)
+  }
 
   private def inside(plan: SparkPlan): SparkPlan = plan match {
     case PoolExec(query) => query

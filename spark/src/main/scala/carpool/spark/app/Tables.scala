@@ -8,9 +8,10 @@ import scala.util.Using
 
 import carpool.pool.{Job, Pool, Segment, Table, UserError}
 import carpool.spark.load.{LoadRequest, Progress, Source, TableLoad, Workers}
-import carpool.spark.plan.Snapshot
+import carpool.spark.plan.{Snapshot, StoredTable}
 import carpool.spark.shipped.Launch
 import com.google.common.cache.CacheBuilder
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 
 /**
  * The pool's tables as a program sees them: as they are, or for the reference as they were.
@@ -19,6 +20,7 @@ import com.google.common.cache.CacheBuilder
 private final class Tables(pool: Pool, job: Job, launch: Launch) {
   private val catalog = launch.mandate.fold(pool.catalog)(pool.catalog.under)
   private val snapshots = CacheBuilder.newBuilder.weakValues.build[Table, Snapshot]()
+  private val changed = ConcurrentHashMap.newKeySet[String]()
   private val replayed = ConcurrentHashMap.newKeySet[String]()
 
   def all: Seq[Table] =
@@ -34,18 +36,42 @@ private final class Tables(pool: Pool, job: Job, launch: Launch) {
 
   def drop(name: String): Boolean = launch.isReference || catalog.drop(name)
 
-  /** In one step with it, an append removes the segments that its mark supersedes. */
-  def save(name: String, source: Source, append: Boolean, mark: Mark): Unit = {
-    if (job.needs.containsKey(name)) throw new UserError(s"table $name is another job's output")
-    load(
-      request(name).copy(append = append, segmentPrefix = s"$mark-", replaces = mark.supersedes)
-    )(_.run(source))
+  def rename(from: String, to: String): Unit =
+    if (launch.isReference) replay(to) else changing(to)(catalog.rename(from, to))
+
+  def overwrite(name: String, source: Source, mark: Mark): Unit =
+    changing(name)(load(request(name).copy(segmentPrefix = s"$mark-"))(_.run(source)))
+
+  /** In the same step it removes the segments that the mark supersedes, and those of these ids. */
+  def append(name: String, source: Source, mark: Mark, rewritten: Set[String]): Unit = {
+    def staying(segments: Seq[Segment]) = {
+      if (!rewritten.subsetOf(segments.map(_.id).toSet)) {
+        throw new UserError(s"another job has overwritten part of $name meanwhile: run this again")
+      }
+      segments.filterNot(segment => rewritten(segment.id) || mark.supersedes(segment.id))
+    }
+    val wish = request(name).copy(append = true, segmentPrefix = s"$mark-", staying = staying)
+    changing(name)(load(wish)(_.run(source)))
   }
 
-  /** Stands for [[save]] in the reference, which from then on sees what the job saved there. */
+  /** As in Spark, a view or a frame that is older than the program's own writes sees them too. */
+  def upToDate(plan: LogicalPlan): LogicalPlan = plan.transformWithSubqueries {
+    case scan @ StoredTable(old, _)
+        if changed.contains(old.table.name) && (snapshots.getIfPresent(old.table) eq old) =>
+      val now = find(old.table.name).map(snapshotOf)
+      now.filter(_.schema.sql == old.schema.sql).fold(scan)(StoredTable(_, scan.output))
+  }
+
+  /** Stands for a write in the reference, which from then on sees what the job saved there. */
   def replay(name: String): Unit = replayed.add(name.toLowerCase)
 
   def load(name: String)(run: TableLoad => Unit): Unit = load(request(name))(run)
+
+  private def changing(name: String)(change: => Unit): Unit = {
+    if (job.needs.containsKey(name)) throw new UserError(s"table $name is another job's output")
+    changed.add(name)
+    change
+  }
 
   private def request(name: String) = LoadRequest(Path.of(launch.poolDir), name, "")
 

@@ -1,38 +1,21 @@
 package carpool.spark.app
 
+import java.nio.charset.StandardCharsets.UTF_8
+
 import scala.collection.mutable
 import scala.util.Using
 
 import carpool.link.Digest
 import carpool.pool.ApplicationSpec
+import carpool.spark.load.Source
 import carpool.spark.output.ParquetPart
 import carpool.spark.shipped.Request
 import org.apache.spark.carpool.Internals
-import org.apache.spark.sql.{classic, Row, SaveMode, SparkSession}
+import org.apache.spark.sql.{classic, SaveMode, SparkSession}
 import org.apache.spark.sql.catalyst.analysis.TableAlreadyExistsException
 import org.apache.spark.sql.catalyst.plans.logical.{LocalRelation, LogicalPlan}
 import org.apache.spark.sql.execution.SQLExecution
-import org.apache.spark.sql.execution.command.LeafRunnableCommand
 import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationCommand
-
-/** Stands in for `df.write.save(path)` and its like. */
-private final case class WriteFiles(write: InsertIntoHadoopFsRelationCommand)
-    extends LeafRunnableCommand {
-  override def run(session: SparkSession): Seq[Row] = {
-    Application.current.writes.toFiles(session.asInstanceOf[classic.SparkSession], write)
-    Nil
-  }
-}
-
-/** Stands in for the creation of a table that an earlier attempt has made. */
-private final case class CreateAgain(table: String, query: LogicalPlan)
-    extends LeafRunnableCommand {
-  override def run(session: SparkSession): Seq[Row] = {
-    val writes = Application.current.writes
-    writes.toTable(session.asInstanceOf[classic.SparkSession], query, table, SaveMode.ErrorIfExists)
-    Nil
-  }
-}
 
 /**
  * All that a program writes becomes Parquet files of the job's output first, with every promise. This
@@ -55,21 +38,31 @@ private final class Writes(application: Application) {
     ids.nonEmpty && ids.forall(marks.isEarlier)
   }
 
+  /** @param rewritten the segments that these rows replace, beside being appended */
   def toTable(
       session: classic.SparkSession,
       query: LogicalPlan,
-      table: String,
-      mode: SaveMode
-  ): Unit = published(session, query, table) { parts =>
-    Internals.withSpareIds(session.sparkContext)(save(parts, query, table, mode))
+      table: TableShape,
+      mode: SaveMode,
+      rewritten: Set[String] = Set.empty
+  ): Unit = published(session, query, table.name) { parts =>
+    Internals.withSpareIds(session.sparkContext) {
+    save(table.name, mode, rewritten)(parts.source(table.stored), keyOf(query), parts.digest)
+}
+  }
+
+  /** It adds nothing to the job's output. */
+  def withoutRows(table: TableShape, mode: SaveMode): Unit = {
+    val key = Digest.of(table.stored.json.getBytes(UTF_8))
+    save(table.name, mode, Set.empty)(Source.empty(SparkSession.active, table.stored), key, key)
   }
 
   def toFiles(session: classic.SparkSession, write: InsertIntoHadoopFsRelationCommand): Unit =
     Internals.withSpareIds(session.sparkContext) {
-      if (launch.isReference || isForTheOutputAlone(write)) {
-        published(session, write.query, write.outputPath.getName)(_ => ())
-      } else deliver(session, write)
-    }
+    if (launch.isReference || isForTheOutputAlone(write)) {
+      published(session, write.query, write.outputPath.getName)(_ => ())
+    } else deliver(session, write)
+}
 
   /** Call when the program has ended well. */
   def noteLeftovers(): Unit = synchronized {
@@ -79,14 +72,19 @@ private final class Writes(application: Application) {
     }
   }
 
-  private def save(parts: Parts, query: LogicalPlan, table: String, mode: SaveMode): Unit =
+  private def save(table: String, mode: SaveMode, rewritten: Set[String])(
+      source: => Source,
+      query: => Digest,
+      rows: => Digest
+  ): Unit =
     if (launch.isReference) tables.replay(table)
     else {
-      val mark = marks.next(table, keyOf(query), parts.digest)
+      val mark = marks.next(table, query, rows)
       if (mode == SaveMode.ErrorIfExists && !tables.segmentIds(table).forall(mark.supersedes)) {
         throw new TableAlreadyExistsException(table)
       }
-      tables.save(table, parts.source, append = mode != SaveMode.Overwrite, mark)
+      if (mode == SaveMode.Overwrite) tables.overwrite(table, source, mark)
+      else tables.append(table, source, mark, rewritten)
       remember(s"table $table", tables.segmentIds(table))
     }
 
@@ -121,7 +119,7 @@ private final class Writes(application: Application) {
     write.options.get(Writes.DeliverOption).contains("false") && !ApplicationSpec.isServer(job)
 
   private def keyOf(query: LogicalPlan): Digest =
-    new QueryKey(launch.run, application.shipper.idOf).of(query)
+    new QueryKey(launch.run, application.shipper.idOf).of(tables.upToDate(query))
 
   private def remember(target: String, names: Seq[String]): Unit =
     synchronized(mixed(target) = names.exists(marks.isEarlier))

@@ -2,7 +2,7 @@ package carpool.spark.load
 
 import java.nio.file.Path
 
-import carpool.pool.UserError
+import carpool.pool.{Segment, UserError}
 
 /**
  * What `carpool load` was asked to do.
@@ -14,7 +14,7 @@ import carpool.pool.UserError
  * @param pods those to store it in, or `None` for all that have room
  * @param chunkBytes for a large table, or `None` to go by the size of this load
  * @param segmentPrefix lets the caller know the new segment again by its id
- * @param replaces tells by their ids the segments that go as an append is committed
+ * @param staying gives those of the table's segments that an append leaves in it
  */
 final case class LoadRequest(
     poolDir: Path,
@@ -26,7 +26,7 @@ final case class LoadRequest(
     schema: Option[String] = None,
     append: Boolean = false,
     segmentPrefix: String = "",
-    replaces: String => Boolean = LoadRequest.NoSegment,
+    staying: Seq[Segment] => Seq[Segment] = identity,
     pods: Option[Seq[Int]] = None,
     chunkBytes: Option[Int] = None
 ) {
@@ -38,8 +38,6 @@ final case class LoadRequest(
 }
 
 object LoadRequest {
-  private val NoSegment: String => Boolean = _ => false
-
   private val Usage =
     "usage: POOLDIR TABLE PATH [--coding N] [--format F] [--option K=V]... " +
       "[--schema DDL] [--append] [--pods K,L] [--chunk-bytes N]"

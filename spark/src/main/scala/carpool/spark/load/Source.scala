@@ -6,12 +6,10 @@ import scala.jdk.CollectionConverters._
 
 import org.apache.hadoop.fs.Path
 import org.apache.spark.paths.SparkPath
+import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.expressions.InterpretedOrdering
-import org.apache.spark.sql.execution.datasources.{
-  HadoopFsRelation,
-  PartitionDirectory,
-  PartitionedFile
-}
+import org.apache.spark.sql.execution.datasources._
+import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat
 import org.apache.spark.sql.types.{StringType, StructField, StructType}
 
 import carpool.link.Digest
@@ -92,6 +90,13 @@ final class Source private[load] (
     new Source(relation, left, schema, mode)
   }
 
+  /** The same columns, by name, in that order and with that metadata. */
+  def as(columns: StructType): Source = {
+    val own =
+      columns.map(c => schema.find(_.name.equalsIgnoreCase(c.name)).get.copy(metadata = c.metadata))
+    new Source(relation, folders, StructType(own), mode)
+  }
+
   private def pathOf(file: PartitionedFile) = FolderPaths.of(folderColumns, file.partitionValues)
 
   private def stampOf(file: PartitionedFile): Long = {
@@ -107,6 +112,12 @@ object Source {
 
   /** As a source's last column, this has the path of each row's file. */
   val PathColumn: StructField = StructField("_carpool_file", StringType, nullable = false)
+
+  def empty(session: SparkSession, columns: StructType): Source = {
+    val noFiles = new InMemoryFileIndex(session, Nil, Map.empty, Some(columns))
+    val format = new ParquetFileFormat
+    of(HadoopFsRelation(noFiles, new StructType, columns, None, format, Map.empty)(session), Nil)
+  }
 
   /** Some of the files that Spark has found. */
   def of(

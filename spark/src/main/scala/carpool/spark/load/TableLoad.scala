@@ -77,8 +77,9 @@ final class TableLoad(
         folders.asJava,
         pool.spec.nodes.asScala.groupMapReduce(_.pod)(_.cores)(_ + _).values.max
       )
+      def staying(all: java.util.List[Segment]) = request.staying(all.asScala.toSeq).asJava
       if (request.append)
-        catalog.append(request.table, schemaJson, segment, request.replaces(_), lease)
+        catalog.append(request.table, schemaJson, segment, staying, lease)
       else catalog.commit(new Table(request.table, schemaJson, List(segment).asJava), lease)
       summary(layouts, later.size, chunks, uploader.wireBytes)
     }

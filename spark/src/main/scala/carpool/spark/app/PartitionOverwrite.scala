@@ -1,0 +1,60 @@
+package carpool.spark.app
+
+import scala.collection.immutable.BitSet
+import scala.jdk.CollectionConverters._
+
+import carpool.spark.plan.{Snapshot, StoredTable}
+import org.apache.spark.sql.{Encoders, SaveMode}
+import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.plans.logical.{Filter, LogicalPlan, Project, Union}
+import org.apache.spark.sql.classic.{Dataset, SparkSession}
+
+/**
+ * Overwrites some of a table's partitions. Its chunks are not cut by any key, so the segments that
+ * have such rows are written again without them, together with the new rows. A table that grows by a
+ * partition each night has a segment for each, and only that one is touched.
+ */
+private final class PartitionOverwrite(session: SparkSession, table: PoolTable.Stored) {
+  import table.{shape, snapshot}
+
+  /** Those for which the query has a row. */
+  def ofThoseIn(query: LogicalPlan): Unit = {
+    val rows = frame(query).localCheckpoint(eager = false).queryExecution.analyzed
+    val columns = StoredTable(snapshot).output
+    val places = shape.partitionedBy.map(shape.columns.fieldIndex)
+    def keyOf(all: Seq[Attribute]) = CreateStruct(places.map(p => Alias(all(p), s"_$p")()))
+    val key = keyOf(columns)
+    val keys = distinct(keyOf(rows.output), rows).map(Literal.create(_, key.dataType))
+    where(columns, if (places.isEmpty) Literal.TrueLiteral else In(key, keys), rows)
+  }
+
+  /** @param columns the table's, as the condition knows them */
+  def where(columns: Seq[Attribute], condition: Expression, query: LogicalPlan): Unit = {
+    val isDoomed = EqualNullSafe(condition, Literal.TrueLiteral)
+    def scan(places: BitSet) = StoredTable(new Snapshot(snapshot.table, places), columns)
+    // Not a filter, which could leave chunks out and so change their numbers.
+    val place = If(isDoomed, SparkPartitionID(), Literal(-1))
+    val hit = distinct(place, scan(snapshot.places)).toSet
+
+    val segments = snapshot.table.segments.asScala.toSeq
+    val firsts = segments.scanLeft(0)(_ + _.chunks.size)
+    val touched = segments
+      .lazyZip(firsts)
+      .map((s, first) => s.id -> (first until first + s.chunks.size))
+      .filter(_._2.exists(hit))
+    val spared = Filter(Not(isDoomed), scan(touched.flatMap(_._2).to(BitSet)))
+    val rows = if (touched.isEmpty) query else frame(Union(spared, query)).queryExecution.analyzed
+    Application.current.writes.toTable(
+      session,
+      rows,
+      shape,
+      SaveMode.Append,
+      touched.map(_._1).toSet
+    )
+  }
+
+  private def distinct(value: Expression, rows: LogicalPlan): Seq[Any] =
+    frame(Project(Seq(Alias(value, "value")()), rows)).distinct().collect().toSeq.map(_.get(0))
+
+  private def frame(plan: LogicalPlan) = new Dataset(session, plan, Encoders.row(plan.schema))
+}
