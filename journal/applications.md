@@ -52,6 +52,9 @@ it: each holds four fifths of the table.
 A script of 22 uses of the API (UDFs, pandas UDFs, joins, windows, subqueries, RDD joins, writes, tables) printed what stock Spark
 printed, but for `localCheckpoint`, and `listTables`, which were then mended.
 
+A second script, of 32 uses that Hive and notebook users have (caches, `observe`, DDL, partitions, pandas and table functions), differed from
+stock Spark in 17. Five still do: four statements that are refused, and the last digit of a standard deviation.
+
 ## What went wrong
 
 - `collect` compresses rows with the executor's codec and opens them with the program's. The pool used zstd and the program lz4.
@@ -59,4 +62,6 @@ printed, but for `localCheckpoint`, and `listTables`, which were then mended.
 - A restarted script reused no RDD shuffle, as the test that kills the driver showed. A pickled function names its file, which each
   attempt unpacks in another folder, PySpark's partitioner holds a memory address, and `df.rdd` holds the application's
   ports. All are now kept out of the digest.
+- A view went on reading its table as it had been, after the program's own `INSERT`.
+- A table function with `PARTITION BY` fails on an empty partition. Stock Spark hides that by merging partitions adaptively.
 - Found by reading: Spark files a Python broadcast on the executor's disk under its number, so two programs would have swapped values.

@@ -63,11 +63,10 @@ final class ConnectCommand extends PoolCommand {
     }
     try (Pool pool = connect(local);
         var session = new ConnectSession(pool, listen)) {
-      if (!session.hasServer()) {
-        JobOrder server = options.programs(null, List.of()).connectServer(ConnectSession.JOB);
-        submitting.submit(pool, NightOrder.of(List.of(server)), new Progress());
-      }
-      session.serve(token -> System.out.printf("sc://localhost:%d/;token=%s%n", port, token));
+      JobOrder server = options.programs(null, List.of()).connectServer(ConnectSession.JOB);
+      session.serve(
+          () -> submitting.submit(pool, NightOrder.of(List.of(server)), new Progress()),
+          token -> System.out.printf("sc://localhost:%d/;token=%s%n", port, token));
       return ExitCode.OK;
     }
   }

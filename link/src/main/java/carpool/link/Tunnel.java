@@ -13,6 +13,7 @@ import io.netty.channel.epoll.EpollServerDomainSocketChannel;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.ChannelMatchers;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.unix.DomainSocketAddress;
 import io.netty.handler.ssl.SslContext;
@@ -105,6 +106,12 @@ public final class Tunnel implements Closeable {
   /** With the port that the kernel chose, if 0 was asked for. */
   public SocketAddress address() {
     return address;
+  }
+
+  /** Ends the connections that it has now. One to a machine that is paused would never end. */
+  public void hangUp() {
+    // Closing through the group would close all later ones too.
+    channels.stream().filter(ChannelMatchers.isNonServerChannel()::matches).forEach(Channel::close);
   }
 
   @Override

@@ -55,6 +55,24 @@ class TunnelTest {
     }
   }
 
+  @Test
+  void hangingUpFreesACallerOfASilentServerAndAdmitsTheNext() throws Exception {
+    try (var server = new ServerSocket(0, 1, LOOPBACK);
+        var tunnel = Tunnel.plain(ANY_PORT, server.getLocalSocketAddress())) {
+      for (int caller = 0; caller < 2; caller++) {
+        try (var client = new Socket()) {
+          client.connect(tunnel.address());
+          try (Socket silent = server.accept()) {
+            tunnel.hangUp();
+
+            assertThat(client.getInputStream().read()).isEqualTo(-1);
+            assertThat(silent.getInputStream().read()).isEqualTo(-1);
+          }
+        }
+      }
+    }
+  }
+
   private static void sendAndHangUp(ServerSocket server, byte[] bytes) {
     try (Socket caller = server.accept()) {
       caller.getOutputStream().write(bytes);

@@ -116,6 +116,24 @@ class ProgramsTest {
   }
 
   @Test
+  void aHiveScriptHasItsDatabasesPartitionsAndHadoopSettings() {
+    FileTree folder = pool.folder().resolve("warehouse");
+    String settings =
+        """
+        <configuration><property>
+          <name>fs.viewfs.mounttable.warehouse.link./out</name><value>file://%s</value>
+        </property></configuration>
+        """;
+    folder.write("core-site.xml", settings.formatted(folder.root()));
+    pool.export("HADOOP_CONF_DIR", folder.root());
+
+    pool.carpool("run", PROGRAMS.resolve("warehouse.py")).succeeds();
+
+    assertThat(pool.carpool("tables").succeeds().out()).contains("sales__archive");
+    assertThat(folder.root().resolve("counts/_SUCCESS")).exists();
+  }
+
+  @Test
   void sparksOwnExamplesAndAJarRunUnchangedBesideAScriptThatFails() throws Exception {
     List<String> words = new Random(1).ints(20_000, 0, 5_000).mapToObj(String::valueOf).toList();
     Path text = pool.folder().write("words.txt", String.join("\n", words));

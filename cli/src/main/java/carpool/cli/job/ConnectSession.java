@@ -5,13 +5,12 @@ import carpool.pool.ApplicationSpec;
 import carpool.pool.DriverAddress;
 import carpool.pool.JobRecord;
 import carpool.pool.Pool;
+import carpool.pool.UnavailableException;
 import carpool.pool.UserError;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.function.Consumer;
 
 /** A local address that leads to the pool's Spark Connect server, wherever that moves. */
@@ -19,6 +18,11 @@ public final class ConnectSession implements Closeable {
   public static final String JOB = "connect";
 
   private static final long KNOCK_MILLIS = 1500;
+
+  /** Submits the server's job. */
+  public interface Starter {
+    void start() throws IOException, InterruptedException;
+  }
 
   private final Pool pool;
   private final Tunnel entrance;
@@ -31,30 +35,51 @@ public final class ConnectSession implements Closeable {
     entrance = Tunnel.entrance(pool.secret(), listen, () -> exit);
   }
 
-  public boolean hasServer() {
-    return pool.journal().job(JOB).filter(job -> !job.state().finished()).isPresent();
-  }
-
   /**
-   * Keeps knocking at the server, which ends when nobody does.
+   * Keeps knocking at the server, which ends when nobody does. If it has ended so, as when this
+   * machine slept, another is started.
    *
-   * @param onReady is given the token, once the server has answered
-   * @throws UserError when the server has ended all the same
+   * @param onReady is given the token, once a server has answered
+   * @throws UserError when the server has failed or was cancelled
    */
-  public void serve(Consumer<String> onReady) throws IOException, InterruptedException {
+  public void serve(Starter starter, Consumer<String> onReady)
+      throws IOException, InterruptedException {
+    if (pool.journal().job(JOB).filter(job -> !job.state().finished()).isEmpty()) {
+      starter.start();
+    }
     for (boolean wasReady = false; ; Thread.sleep(KNOCK_MILLIS)) {
-      JobRecord job = pool.journal().job(JOB).orElseThrow();
-      if (job.state().finished()) {
-        String why = Objects.requireNonNullElse(job.error(), "it lost touch. Connect again.");
-        throw new UserError("the Spark Connect server has ended: " + why);
+      try {
+        follow(starter);
+      } catch (UnavailableException e) {
+        // The server may well be where it was, and will end unless we knock.
       }
-      Optional<DriverAddress> driver =
-          job.posting().hasPod() ? pool.membership().driver(job.posting().pod()) : Optional.empty();
-      driver.ifPresent(found -> exit = DriverAddress.connectAddress(found.url()));
-      if (driver.isPresent() && Tunnel.knock(pool.secret(), exit) && !wasReady) {
+      if (!Tunnel.knock(pool.secret(), exit)) {
+        // A client that was cut off asks again for what it lacks, or is told that its session is
+        // gone.
+        entrance.hangUp();
+      } else if (!wasReady) {
         wasReady = true;
         onReady.accept(ApplicationSpec.connectToken(pool.secret()));
       }
+    }
+  }
+
+  private void follow(Starter starter) throws IOException, InterruptedException {
+    JobRecord job = pool.journal().job(JOB).orElseThrow();
+    if (job.state() == JobRecord.State.COMPLETE) {
+      starter.start();
+    } else if (job.state().finished()) {
+      throw new UserError("the Spark Connect server has ended: " + job.error());
+    } else if (job.posting().hasPod()) {
+      pool.membership()
+          .driver(job.posting().pod())
+          .map(driver -> DriverAddress.connectAddress(driver.url()))
+          .filter(address -> !address.equals(exit))
+          .ifPresent(
+              moved -> {
+                exit = moved;
+                entrance.hangUp();
+              });
     }
   }
 

@@ -20,10 +20,10 @@ import org.apache.spark.sql.connect.service.{
  * it through a tunnel that only holders of the pool's secret can open.
  */
 private object ConnectServer {
-  private val FirstCallSeconds = 60L
+  private val FirstCallSeconds = 60
 
   /** Each `carpool connect` calls every second or two. */
-  private val SilenceSeconds = 15L
+  private val SilenceSeconds = 15
 
   /** Returns when no `carpool connect` is left. */
   def serve(application: Application): Unit = {
@@ -39,8 +39,11 @@ private object ConnectServer {
     val calls = new Semaphore(0)
     val exit = Tunnel.exit(secret, application.launch.connectAddress, server, () => calls.release())
     Using.resource(exit) { _ =>
+      // Second by second, so that a pause of this process is not taken for the callers' silence.
+      def isCalledWithin(seconds: Int) =
+        (1 to seconds).exists(_ => calls.tryAcquire(1, TimeUnit.SECONDS))
       var patience = FirstCallSeconds
-      while (calls.tryAcquire(patience, TimeUnit.SECONDS)) patience = SilenceSeconds
+      while (isCalledWithin(patience)) patience = SilenceSeconds
     }
   }
 
