@@ -163,7 +163,11 @@ public final class Tunnel implements Closeable {
   }
 
   private static void finish(Channel channel) {
-    channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+    if (channel.isActive()) {
+      channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+    } else {
+      channel.close(); // One that is still being dialled would never flush.
+    }
   }
 
   private static Bootstrap bootstrap(SocketAddress to) {

@@ -44,6 +44,15 @@ class JournalTest extends OneKeeper {
   }
 
   @Test
+  void nodesDoNotWaitForAConnectServerAsTheyDoForOtherJobs() {
+    var spec = new ApplicationSpec(ApplicationSpec.Form.CONNECT, "", List.of(), "python3", "/");
+    pool.journal().submit(night("one", a, spec.toJob("connect", Map.of())));
+
+    assertThat(pool.holdings().inventory().unfinishedJobs()).containsOnly(a.name());
+    assertThat(pool.holdings().inventoryOf(0).unfinishedJobs()).containsOnly(a.name());
+  }
+
+  @Test
   void aNightWaitsForOneWithOtherJobsOfItsNamesOnlyWhileThatIsWanted() {
     Journal journal = pool.journal();
     Night edited = night("edited", job("b", 10));

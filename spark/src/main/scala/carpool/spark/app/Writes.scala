@@ -47,8 +47,8 @@ private final class Writes(application: Application) {
       rewritten: Set[String] = Set.empty
   ): Unit = published(session, query, table.name) { parts =>
     Internals.withSpareIds(session.sparkContext) {
-    save(table.name, mode, rewritten)(parts.source(table.stored), keyOf(query), parts.digest)
-}
+      save(table.name, mode, rewritten)(parts.source(table.stored), keyOf(query), parts.digest)
+    }
   }
 
   /** It adds nothing to the job's output. */
@@ -59,10 +59,10 @@ private final class Writes(application: Application) {
 
   def toFiles(session: classic.SparkSession, write: InsertIntoHadoopFsRelationCommand): Unit =
     Internals.withSpareIds(session.sparkContext) {
-    if (launch.isReference || isForTheOutputAlone(write)) {
-      published(session, write.query, write.outputPath.getName)(_ => ())
-    } else deliver(session, write)
-}
+      if (launch.isReference || isForTheOutputAlone(write)) {
+        published(session, write.query, write.outputPath.getName)(_ => ())
+      } else deliver(session, write)
+    }
 
   /** Call when the program has ended well. */
   def noteLeftovers(): Unit = synchronized {

@@ -1,0 +1,55 @@
+package carpool.spark.app
+
+import scala.jdk.CollectionConverters._
+
+import carpool.pool.{Segment, Table}
+import carpool.spark.plan.{LocalSpark, Snapshot, StoredTable}
+import org.apache.spark.sql.{classic, Encoders}
+import org.apache.spark.sql.types.StructType
+import org.junit.jupiter.api.{AfterAll, Test, TestInstance}
+import org.junit.jupiter.api.Assertions.{assertEquals, assertNotEquals}
+
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class QueryKeyTest {
+  private val spark = new LocalSpark
+  private val run = "a" * 32
+  private val ofThisRun = s"${Mark(run, "1" * 16, "2" * 16, "3" * 16)}-segment"
+
+  @AfterAll def stop(): Unit = spark.close()
+
+  @Test def theClockRandomNumbersAndOthersAppendsMakeNoOtherWork(): Unit = {
+    def stamped(at: String) = s"SELECT n, now(), rand(), uuid(), TIMESTAMP '$at' AS at FROM t"
+    assertEquals(
+      keyOf(stamped("2027-01-04"), "first"),
+      keyOf(stamped("2027-01-05"), "first", "more")
+    )
+  }
+
+  @Test def anotherFilterOrOtherValuesAreOtherWork(): Unit =
+    for (query <- Seq("SELECT n FROM t WHERE n = ?", "VALUES (?)", "SELECT n, ? AS day FROM t")) {
+      assertNotEquals(
+        keyOf(query.replace('?', '1'), "first"),
+        keyOf(query.replace('?', '2'), "first")
+      )
+    }
+
+  @Test def aTableThatWasReplacedOrThatThisRunAddedToIsOtherWork(): Unit =
+    for (query <- Seq("SELECT n FROM t", "SELECT id FROM range(9) WHERE id NOT IN (FROM t)")) {
+      assertEquals(keyOf(query, "first"), keyOf(query, "first"))
+      assertNotEquals(keyOf(query, "first"), keyOf(query, "another"))
+      assertNotEquals(keyOf(query, "first"), keyOf(query, "first", ofThisRun))
+    }
+
+  private def keyOf(query: String, segmentIds: String*) = {
+    val session = spark.session.asInstanceOf[classic.SparkSession]
+    val segments = segmentIds.map(
+      new Segment(_, java.util.List.of(), java.util.List.of(), 0, java.util.List.of(), 0)
+    )
+    val table = StoredTable(
+      new Snapshot(new Table("t", StructType.fromDDL("n INT").json, segments.asJava))
+    )
+    new classic.Dataset(session, table, Encoders.row(table.schema)).createOrReplaceTempView("t")
+    new QueryKey(run, _ => sys.error("it reads no RDD"))
+      .of(session.sql(query).queryExecution.analyzed)
+  }
+}
