@@ -207,3 +207,47 @@ Every edit since 8eb4d25 was read. `tools/planted-bugs` still catches all eleven
 
 A second reader checked the result. `StrangerTest` allows exactly one such port on a keeper and none elsewhere, but its three nodes are all
 keepers, so "none elsewhere" is not tried. `ChaosTest` deals the same faults from the same seed, to the same four clients, with no new excuse in reach.
+
+## Every kind of job, and narrower excuses
+
+Jars, RDDs, notebooks, a keeper that moves and crews had never met a fault, and two excuses were wider than the promises.
+
+| Promise | SQL | Streaming | DataFrame, RDD and jar programs | Notebook |
+|---|---|---|---|---|
+| P1, the reference's bytes | Yes | Yes | Yes; the RDDs fold their records in order | Has no files |
+| P2, two intact copies after each grave fault | Yes | Yes | Yes, and the appended table | |
+| P3, every row once | The audit, and row counts | The same | The same; accumulators; one append a run | The audit, and its sums |
+| P4, it completes, even while a fault lasts | Yes | Yes, and the job that needs it | Yes | A session is lost only with its driver; a new one answers |
+| P5, no map after a blackout | Yes | Held in its reducer | Held at its last line | |
+| P6, without faults | Yes | Yes | Yes | |
+
+A pod's absence now excuses only a `get`, or a job on freshly loaded rows, and only if the journal shows a file with every copy in that pod.
+A change is excused only by a fault that overlapped it. The history names the excuse. An added node is backed up once it has its share, and
+`old_disk` waits for that. `StrangerTest` has a fourth node, which is no keeper. `ChaosTest` has its old seed, faults and clients.
+
+Each ran once, with `--faults 300 --jar`, until its minutes were up, at a load average of 35 to 120. All but 410002 had `--python`, and all but 410006 `--changes`.
+
+| Seed | Pool | Minutes | Faults | Lasting | Commands | Keepers moved | Violations | |
+|---|---|---|---|---|---|---|---|---|
+| 410001 | 1,4,1 | 5 | 56 | 3 | 317 | 2 | **4** | P5 of all three programs; the ending server |
+| 410002 | 3 pods of 2,2,0, one crew | 5 | 63 | 5 | 285 | 2 | **1** | P5 of the jar |
+| 410003 | 3 pods of 2,2,0 | 9 | 30 | 3 | 768 | 1 | **8** | P5 of all three; five from PySpark's deadlock. `--on pod,leading_pod,leader,driver,keeper_leader --lasting 50` |
+| 410004 | 1,4,1 | 8 | 83 | 6 | 399 | 5 | **3** | P5 of all three. No fault on clients |
+| 410005 | 3 pods of 2,2,0 | 9 | 45 | 11 | 683 | 3 | **3** | P5 of all three. `--on pod,leading_pod,leader,driver --lasting 50` |
+| 410006 | 1,4,1 | 3 | 45 | 4 | 317 | | **1** | The ending server. After the cures of P5. `--rows 400000 --on driver,executor,daemon,worker` |
+
+No output was wrong or lost, and every program counted and appended once.
+
+**P5 did not hold for programs, and is mended.** Accumulators, the script's classes and `sc.textFile` were known gaps. But a stage with a plain
+Python UDF was mapped again too, in three of four blackouts: Spark numbers its operators from a counter, and that number was in the stage's id.
+
+**The check of P5 was itself too strict for programs.** A report counts the tasks that give an action its result as maps, so two `count()`s left
+`maps_run` at 2 when every shuffle was reused (410004). They are reducers, and SQL's are not counted. The check now leaves out those stages alone.
+
+**The ending server:** a `carpool connect` that starts just as the last one's server is ending finds that job unfinished, submits none, and fails with
+"it lost touch". No fault is needed.
+
+**PySpark's deadlock is not ours.** After a lost session the notebook hung for ten minutes, and a `replace` and a lasting fault waited for it.
+The server had sent the whole result and was idle. The client's stacks showed the old session's `__del__`, run by the garbage collector in a new
+thread, joining the pool of threads that was starting that very thread. The notebook now keeps its lost sessions. It must also `stop()` them,
+or PySpark keeps a dead one as its default: in 410001 that failed a visit, which a fault on the clients happened to excuse.
