@@ -42,3 +42,8 @@ reports a missing interpreter or a file that it can't fetch. Spark hides some of
 
 Since that costs others time, other pods are tried first. And the executors are asked whether they have the interpreter (`Canvass`), or a mistyped
 `--python` would cost three drivers. The next driver is whichever node wins, so with several unfit nodes the three moves can run out.
+
+## Checked
+
+Build 633b467, three pods of 2,2,0, six minutes of faults each: seed 140188 struck 29 faults and seed 330814 struck 76, with no violation. In the second a program
+again met a full disk as it started, and moved. It first waited 60 s for ZooKeeper, as it did twice in a pool of one pod. So the disk is now looked at before the start too.

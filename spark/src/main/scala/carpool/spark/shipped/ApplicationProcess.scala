@@ -1,6 +1,6 @@
 package carpool.spark.shipped
 
-import java.io.{IOException, InputStreamReader}
+import java.io.{File, IOException, InputStreamReader}
 import java.nio.charset.StandardCharsets.UTF_8
 import java.nio.file.{Files, Path}
 import java.util.concurrent.{Executors, TimeUnit}
@@ -24,6 +24,10 @@ final class ApplicationProcess(job: Job, desk: Desk) {
 
   private val spec = ApplicationSpec.of(job)
   private val heapBytes = JavaUtils.byteStringAsBytes(job.settings.getOrDefault(HeapKey, "1g"))
+
+  // On a full disk the process does not fail at once: it waits a minute for ZooKeeper.
+  if (isDiskFull) throw new NodeFault(s"${spec.main} cannot start: its node's disk is full")
+
   private val scratch = Files.createTempDirectory("application")
   private val threads = Executors.newCachedThreadPool()
 
@@ -67,7 +71,7 @@ final class ApplicationProcess(job: Job, desk: Desk) {
     descendants.forEach(_.destroyForcibly())
   }
 
-  private def isDiskFull = scratch.toFile.getUsableSpace < LeastFreeBytes
+  private def isDiskFull = new File(sys.props("java.io.tmpdir")).getUsableSpace < LeastFreeBytes
 
   /** Spark words some of a full disk's effects without the cause, so the disk is asked too. */
   private def failure(diskWasFull: Boolean): Exception = {
