@@ -13,6 +13,7 @@ folder = pathlib.Path(sys.argv[1])
 (folder / "empty.txt").write_bytes(b"")
 (folder / "more/c d.gz").write_bytes(gzip.compress(b"packed\ntightly\n"))
 (folder / "more/_SUCCESS").write_bytes(b"hidden\n")
+(folder / "ragged.csv").write_bytes(b"1,2\n3\nx,4\n5,6,7\n")
 
 spark = SparkSession.builder.getOrCreate()
 sc = spark.sparkContext
@@ -22,3 +23,5 @@ print(sc.textFile(f"{folder}/a.txt", use_unicode=False).collect())
 print(ascii(sorted(sc.wholeTextFiles(f"{folder}/*.txt").collect())))
 named = spark.read.text([f"{folder}/more", f"{folder}/b.txt"]).withColumn("file", F.input_file_name())
 print(sorted(named.where("value != 'line 7'").groupBy("file").count().collect()))
+ragged = spark.read.csv(f"{folder}/ragged.csv", "a int, b int")
+print(ragged.collect(), ragged.select("b").where("b > 2").collect())

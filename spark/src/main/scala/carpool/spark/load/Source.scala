@@ -7,8 +7,11 @@ import scala.jdk.CollectionConverters._
 import org.apache.hadoop.fs.Path
 import org.apache.spark.paths.SparkPath
 import org.apache.spark.sql.SparkSession
+import org.apache.spark.sql.catalyst.csv.CSVOptions
 import org.apache.spark.sql.catalyst.expressions.InterpretedOrdering
+import org.apache.spark.sql.catalyst.util.PermissiveMode
 import org.apache.spark.sql.execution.datasources._
+import org.apache.spark.sql.execution.datasources.csv.CSVFileFormat
 import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat
 import org.apache.spark.sql.types.{StringType, StructField, StructType}
 
@@ -126,6 +129,17 @@ object Source {
       withPaths: Boolean = false
   ): Source = {
     val columns = relation.schema.toNullable
-    new Source(relation, folders, if (withPaths) columns.add(PathColumn) else columns)
+    val mode = Option.when(makesNullsOfBadFields(relation))(PermissiveMode.name)
+    new Source(relation, folders, if (withPaths) columns.add(PathColumn) else columns, mode)
   }
+
+  /** In any other case, what Spark makes of a malformed record depends on the columns that are read. */
+  private def makesNullsOfBadFields(relation: HadoopFsRelation): Boolean =
+    relation.fileFormat.isInstanceOf[CSVFileFormat] && {
+      val settings = relation.sparkSession.sessionState.conf
+      val options =
+        new CSVOptions(relation.options, true, "UTC", settings.columnNameOfCorruptRecord)
+      options.parseMode == PermissiveMode &&
+      !relation.schema.names.contains(options.columnNameOfCorruptRecord)
+    }
 }
