@@ -32,8 +32,7 @@ ten.write.parquet(out + ".once")
 ten.write.mode("append").saveAsTable("ledger")
 ten.write.mode("append").json(out)
 # This operator is packed whole, and the second attempt has planned other things before it.
-groups = parcels.groupBy("parcel").agg(F.collect_list("id").alias("ids"))
-groups.groupBy(F.udf(len, "int")("ids").alias("size")).count().collect()
+parcels.select("seal").mapInArrow(lambda batches: batches, "seal long").distinct().count()
 
 gate.wait(held_at)
 print(counts.values().sum(), spark.table("ledger").count(), spark.read.json(out).count())

@@ -69,8 +69,7 @@ class ProgramsTest {
 
     assertThat(run.out()).isEqualTo(ROWS + " 10 10\n" + ROWS + " 3\n");
     Report job = pool.report().job("restarted");
-    for (String shuffle :
-        List.of("RDD shuffle 0", "RDD shuffle 1", "to hash(_groupingexpression)")) {
+    for (String shuffle : List.of("RDD shuffle 0", "RDD shuffle 1", "parcels to hash(seal)")) {
       assertThat(stage(job, shuffle).figure("maps_run")).as(shuffle).isZero();
       assertThat(stage(job, shuffle).figure("maps_reused")).as(shuffle).isPositive();
     }
