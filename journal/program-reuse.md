@@ -35,6 +35,10 @@ records would then be of another class than the script's, and `isinstance` would
 from another program overwrite it. So the id is a digest of the definition, and the script adds a count for classes that are defined
 alike. Workers do the same without the count, which also makes replicas agree when a function makes a named tuple of its own.
 
+Wrong guess: that the id was all. The restart test once mapped a chunk again, for its replicas had differed. Each batch of records
+holds its classes, and pickle writes a string once if it is one object, which depends on what that worker had interned before. Workers
+now pickle a class apart, once for each task, with equal strings as one.
+
 ## Ids that drift
 
 Found by reading: loading files makes broadcasts, and delivering a write makes RDDs. A restart need not load, and the reference delivers

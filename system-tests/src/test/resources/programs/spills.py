@@ -1,12 +1,14 @@
 """Sums, groups and sorts in so little memory that each spills, and digests their order."""
 
+import collections
 import hashlib
 
 from pyspark import shuffle
 from pyspark.sql import SparkSession
 
 spark = SparkSession.builder.config("spark.python.worker.memory", "1m").getOrCreate()
-pairs = spark.table("parcels").rdd.map(lambda row: ((row.parcel % 9973, None), 1 / (row.id + 1)))
+Key = collections.namedtuple("Key", "parcel nothing")
+pairs = spark.table("parcels").rdd.map(lambda row: (Key(row.parcel % 9973, None), 1 / (row.id + 1)))
 
 
 def summarise(records):

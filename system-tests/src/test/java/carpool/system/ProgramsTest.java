@@ -164,6 +164,7 @@ class ProgramsTest {
     Outcome run = pool.carpool("run", "--coding", 2, PROGRAMS.resolve("spills.py")).succeeds();
 
     assertThat(run.out().lines()).hasSize(3).allMatch(line -> line.contains(ROWS + " spilled"));
+    assertThat(pool.report().job("spills").json().toString()).doesNotContain("not deterministic");
     pool.get("spills").assertIdenticalTo(pool.reference("spills"));
   }
 

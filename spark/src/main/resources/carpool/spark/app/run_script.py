@@ -42,6 +42,6 @@ def run(path):
 SparkSession.Builder.enableHiveSupport = lambda builder: builder
 
 SparkContext.textFile = text_file
-carpool_classes.install(tells_twins_apart=True)
+carpool_classes.install_in_script()
 del sys.argv[0]
 run(sys.argv[0])

@@ -23,12 +23,13 @@ def end_if_idle(*_):
 
 
 def run_task(*streams, stock=daemon.worker_main):
+    carpool_classes.begin_task()
     carpool_spills.begin_task()
     stock(*streams)
 
 
 os.chdir(FOLDER)
-carpool_classes.install(tells_twins_apart=False)
+carpool_classes.install_in_worker()
 daemon.worker_main = run_task
 SparkFiles.getRootDirectory = classmethod(lambda _: FOLDER)
 signal.signal(signal.SIGALRM, end_if_idle)
