@@ -28,6 +28,7 @@ the job out of the pod, 45 s to give up and ask, and 14 s to run the three jobs.
 
 The lost output was confirmed, and others may have read it. So it is made again only if the bytes would be the same, and it stays in the journal until then.
 A program would also repeat its appends. In those cases the job that needs it fails at once, and tries no other pod.
+A script can be random without our knowing, so the new files' digests are compared as well. If they differ, or the run fails, the old output stands (`Remake`).
 
 ## A program's node
 

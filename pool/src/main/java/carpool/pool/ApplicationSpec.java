@@ -42,7 +42,7 @@ public record ApplicationSpec(
    * commits no files, and takes a {@link Lease} for each query instead.
    */
   public static boolean isServer(Job job) {
-    return job.kind().equals(Job.APPLICATION) && of(job).form() == Form.CONNECT;
+    return job.isProgram() && of(job).form() == Form.CONNECT;
   }
 
   /** What a notebook must show to a Spark Connect server. */

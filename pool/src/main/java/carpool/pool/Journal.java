@@ -179,21 +179,14 @@ public final class Journal {
     return end(names, record -> true, JobRecord.State.CANCELLED, "someone ran `carpool cancel`");
   }
 
-  /**
-   * Queues a complete job for any pod, because its output is out of reach. It keeps that output
-   * until it has another. Does nothing if the job has changed since it was read.
-   */
+  /** Begins a {@link Remake}, in any pod. Does nothing if the job has changed since it was read. */
   public void queueAgain(JobRecord seen) {
     documents.transact(
         null,
         transaction -> {
           JobStore.Entry entry = store.read(seen.job().name());
           if (seen.equals(entry.record())) {
-            JobRecord queued =
-                seen.withState(JobRecord.State.QUEUED)
-                    .withFigures(seen.figures().wasted())
-                    .withPosting(seen.posting().recalled());
-            store.put(transaction, entry, queued);
+            store.put(transaction, entry, Remake.begin(seen));
           }
           return null;
         });

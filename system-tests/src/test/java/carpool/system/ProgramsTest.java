@@ -73,6 +73,7 @@ class ProgramsTest {
       assertThat(stage(job, shuffle).figure("maps_run")).as(shuffle).isZero();
       assertThat(stage(job, shuffle).figure("maps_reused")).as(shuffle).isPositive();
     }
+    assertThat(stage(job, "count at").figure("maps_run")).as("an action's reducers").isZero();
   }
 
   @Test

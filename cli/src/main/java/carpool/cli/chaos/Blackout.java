@@ -1,7 +1,7 @@
 package carpool.cli.chaos;
 
 import carpool.cli.host.Deadline;
-import carpool.pool.JobRecord;
+import carpool.pool.Figures;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -12,10 +12,6 @@ import java.util.concurrent.Future;
 /** For P5: kills every process of an otherwise idle pool when its jobs have mapped. */
 final class Blackout {
   private static final String JOB = "interrupted";
-
-  /** How a report names the last stage of every action in the programs. */
-  private static final String ACTION = "count at ";
-
   private static final Duration GATE_PATIENCE = Duration.ofMinutes(5);
   private static final long GATE_POLL_MILLIS = 200;
 
@@ -84,18 +80,8 @@ final class Blackout {
     }
   }
 
-  /**
-   * The tasks that give an action its result are reducers, which run again like those that write a
-   * file. But a report counts them as maps.
-   */
   private void noteMaps(String job) throws IOException {
-    JobRecord record = rig.observer().job(job);
-    long reducers =
-        record.stages().stream()
-            .filter(stage -> stage.description().startsWith(ACTION))
-            .mapToLong(stage -> stage.figures().mapsRun())
-            .sum();
-    long mapsRun = record.figures().mapsRun() - reducers;
-    rig.history().add(new Event.Resumed(job, mapsRun, record.figures().mapsReused()));
+    Figures figures = rig.observer().job(job).figures();
+    rig.history().add(new Event.Resumed(job, figures.mapsRun(), figures.mapsReused()));
   }
 }

@@ -13,6 +13,7 @@ final class Drought {
 
   private final Set<Integer> deniedNodes = new HashSet<>();
   private long sinceMillis;
+  private long lastMillis;
 
   /** A task has finished, so the stage still gets on. */
   void end() {
@@ -21,9 +22,14 @@ final class Drought {
 
   /**
    * Takes note that no holder gave the node a file, and says whether to give up. One node's word is
-   * not enough, for it may be the one that is cut off.
+   * not enough, for it may be the one that is cut off. Nor are two brief faults that fall, far
+   * apart, within one long task.
    */
   boolean isHopelessAfter(int deniedNode, long nowMillis) {
+    if (nowMillis - lastMillis > MOST_MILLIS) {
+      end();
+    }
+    lastMillis = nowMillis;
     if (deniedNodes.isEmpty()) {
       sinceMillis = nowMillis;
     }

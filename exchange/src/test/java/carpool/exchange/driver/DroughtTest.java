@@ -16,6 +16,12 @@ class DroughtTest {
   }
 
   @Test
+  void twoBriefFaultsWhileTasksAreLongAreNoDrought() {
+    drought.isHopelessAfter(1, 0);
+    assertThat(drought.isHopelessAfter(2, 2 * MOST_MILLIS)).isFalse();
+  }
+
+  @Test
   void aTaskThatFinishesStartsTheWaitAnew() {
     drought.isHopelessAfter(1, 0);
     drought.end();

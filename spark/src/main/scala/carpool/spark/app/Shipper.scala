@@ -102,6 +102,7 @@ private final class Shipper(host: HostLine, job: Job, textOf: RDD[_] => Option[S
       schema.json,
       bound.router.partitions,
       isDeterministic,
+      isAction = bound.rows.isInstanceOf[ResultRDD[_, _]],
       code,
       router,
       inputs,

@@ -20,8 +20,8 @@ private object Accounts {
       tally.pullBytes,
       tally.pulls,
       tally.repairPulls,
-      tally.mapsRun,
-      tally.mapsReused,
+      if (stage.countsAsMaps) tally.mapsRun else 0,
+      if (stage.countsAsMaps) tally.mapsReused else 0,
       if (stage.scans.nonEmpty) millisByClass(tally, nodes) else java.util.Map.of(),
       if (stage.scans.nonEmpty) tally.ranOn else nobody,
       if (stage.inputs.nonEmpty) tally.ranOn else nobody

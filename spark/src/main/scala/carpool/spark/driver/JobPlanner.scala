@@ -105,7 +105,7 @@ private final class JobPlanner(cluster: Cluster) extends Logging {
     job.needs.values.asScala.forall(journal.job(_).get.state == JobRecord.State.COMPLETE) &&
       // A program may itself have changed the other tables that it read.
       tablesAreUnchanged(job, decisions) { table =>
-        job.needs.containsKey(table) || loadedToo && job.kind != Job.APPLICATION
+        job.needs.containsKey(table) || loadedToo && !job.isProgram
       }
 
   /** Blocks. Are those of the job's tables that matter as they were when it was planned? */

@@ -6,7 +6,7 @@ import scala.util.Success
 
 import carpool.coding.Spread
 import carpool.planner.Prices
-import carpool.pool.{Job, JobRecord, Night, Posting}
+import carpool.pool.{JobRecord, Night, Posting}
 import carpool.spark.plan.{Recursion, Stage}
 import org.slf4j.LoggerFactory
 
@@ -116,7 +116,7 @@ private final class Leader(cluster: Cluster, ownPods: Set[Int]) {
   ): Spread.Job = {
     val stages = last.toSeq.flatMap(_.lineage)
     val tried = job.posting.recalled.formerPods.asScala.map(_.toInt).toSet
-    val mayReadAny = job.job.kind == Job.APPLICATION || stages.map(_.plan).exists(Recursion.isIn)
+    val mayReadAny = job.job.isProgram || stages.map(_.plan).exists(Recursion.isIn)
     val tables =
       if (mayReadAny) storing.keys.toSeq.sorted
       else stages.flatMap(_.scans).map(_.snapshot.table.name).distinct

@@ -9,7 +9,7 @@ import scala.util.{Failure, Success}
 
 import carpool.link.Digest
 import carpool.planner.{Limits, Prices}
-import carpool.pool.{Job, JobRecord, Night}
+import carpool.pool.{JobRecord, Night}
 import carpool.pool.Marks.Phase
 import carpool.spark.plan.JobPlan
 
@@ -124,7 +124,7 @@ final class NightRunner(cluster: Cluster) {
             all.filter(record => !record.state.finished && !inCare.contains(record.job.name))
           val (programs, planned) = fresh
             .map(new Submission(cluster, planner, _, night))
-            .partition(_.record.job.kind == Job.APPLICATION)
+            .partition(_.record.job.isProgram)
           programs.foreach(beginApplication(night, _))
           if (planned.nonEmpty) begin(night, all, planned)
         }

@@ -34,8 +34,7 @@ private final class Submission(
   def priority: Int = night.priority(name)
 
   /** A notebooks' server never ends its turn. What it did to a driver, it does not do again. */
-  val isServer: Boolean = record.job.kind == Job.APPLICATION &&
-    ApplicationSpec.of(record.job).form == ApplicationSpec.Form.CONNECT
+  val isServer: Boolean = ApplicationSpec.isServer(record.job)
 
   def cancel(): Unit = {
     cancelled = true
@@ -102,14 +101,24 @@ private final class Submission(
     }
     def failed(failure: Throwable) = {
       logWarning(s"job=$name failed", failure)
-      write(now => ended(charged(now), decisions, State.FAILED).withError(explain(failure)))
+      write { now =>
+        if (!Remake.isUnderWay(now))
+          ended(charged(now), decisions, State.FAILED).withError(explain(failure))
+        else {
+          val note = s"its output could not be made again: ${explain(failure)}"
+          ended(charged(now), decisions, State.COMPLETE).withNotes(java.util.List.of(note))
+        }
+      }
     }
     outcome match {
       case _ if cancelled => Future.unit
       case Success(output) =>
         logInfo(s"job=$name has written its ${output.files.size} files")
         val notes = (Seq(NotRepeatable).filter(_ => !isRepeatable) ++ run.get.notes).asJava
-        commit(decisions, charged)(_.withOutput(output).withNotes(notes))
+        commit(decisions, charged) { now =>
+          if (Remake.differs(now, output)) now.withNotes(java.util.List.of(NotRepeatable))
+          else now.withOutput(output).withNotes(notes)
+        }
       case _ if isIrreproducible(outcome) && record.notes.size < MostRedos =>
         val salt = s"${night.id} ${java.util.UUID.randomUUID()}"
         val afresh = new Decisions(decisions.partitions, salt, decisions.tableSegments)

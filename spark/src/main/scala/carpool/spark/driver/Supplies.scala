@@ -4,7 +4,7 @@ import scala.concurrent.Future
 import scala.jdk.CollectionConverters._
 import scala.jdk.FutureConverters._
 
-import carpool.pool.{Job, JobRecord, StoredFile}
+import carpool.pool.{JobRecord, StoredFile}
 import carpool.pool.JobRecord.State
 
 /**
@@ -69,7 +69,7 @@ private final class Supplies(cluster: Cluster, planner: JobPlanner) {
 
   /** Blocks. Its output was confirmed, and may have been read, so only the same bytes will do. */
   private def obstacle(other: JobRecord): Option[String] =
-    if (other.job.kind == Job.APPLICATION) Some("a program is not run twice unasked")
+    if (other.job.isProgram) Some("a program is not run twice unasked")
     else if (other.notes.contains(Submission.NotRepeatable)) Some("another run would differ")
     else
       Option.unless(planner.tablesAreUnchanged(other.job, other.decisions)(_ => true))(

@@ -89,7 +89,8 @@ object JobPlan {
   ) = {
     session.experimental.extraStrategies = Seq(StoredTable.Strategy)
     session.experimental.extraOptimizations = Seq(DistinctsInQueryOrder, PruneFolders)
-    val query = analyse(session, job, tables)
+    val script = new SqlScript(session)
+    val query = analyse(session, script, job, tables)
     ParquetPart.check(ParquetPart.withDistinctNames(query.analyzed.schema))
     val decisions = decide(tablesRead(session, query.analyzed))
     session.conf.set(SQLConf.SHUFFLE_PARTITIONS.key, decisions.partitions.toLong)
@@ -100,7 +101,7 @@ object JobPlan {
     new JobPlan(
       physical,
       decisions,
-      isRepeatable(query.analyzed),
+      (query.analyzed +: script.declarations).forall(isRepeatable),
       PartFormat.Parquet(ParquetPart.withDistinctNames(physical.schema))
     )
   }
@@ -137,7 +138,12 @@ object JobPlan {
   def segmentsOf(tables: Seq[Snapshot]): java.util.Map[String, java.util.List[String]] =
     tables.map(snapshot => snapshot.table.name -> snapshot.segmentIds.asJava).toMap.asJava
 
-  private def analyse(session: classic.SparkSession, job: Job, tables: Seq[Table]) = {
+  private def analyse(
+      session: classic.SparkSession,
+      script: SqlScript,
+      job: Job,
+      tables: Seq[Table]
+  ) = {
     val text = job.text.toLowerCase
     val buildsNames = text.contains("${") || text.contains("identifier")
     tables.filter(table => buildsNames || text.contains(table.name)).foreach { table =>
@@ -146,7 +152,7 @@ object JobPlan {
         .createTempView(s"`${table.name}`")
     }
     try {
-      val parsed = new SqlScript(session).prepare(job.text)
+      val parsed = script.prepare(job.text)
       val query = session.sessionState.executePlan(parsed, CommandExecutionMode.SKIP)
       query.assertAnalyzed()
       query

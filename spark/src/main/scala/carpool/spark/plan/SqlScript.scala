@@ -27,6 +27,9 @@ private final class SqlScript(session: SparkSession) {
 
   private val variables = mutable.Map.empty[String, String]
 
+  /** The commands that have given variables their values, analysed. A query shows only the values. */
+  val declarations: mutable.Buffer[LogicalPlan] = mutable.Buffer.empty
+
   // Spark's substitution would read the driver's environment, and drop a name that it doesn't know.
   session.conf.set(SQLConf.VARIABLE_SUBSTITUTE_ENABLED.key, value = false)
   // So that a view can take the name of a table that it reads.
@@ -54,7 +57,8 @@ private final class SqlScript(session: SparkSession) {
       val view = s"CREATE TEMP VIEW `${cached.tempViewName}` AS ${cached.originalText}"
       carryOut(statement.copy(text = view))
     case function: CreateSQLFunctionCommand if function.isTemp => run(function)
-    case command @ (_: DropView | _: CreateVariable) => run(command)
+    case variable: CreateVariable => declarations += run(variable)
+    case drop: DropView => run(drop)
     // These change no result.
     case _: CacheTable | _: UncacheTable | _: RefreshTable | _: AnalyzeTable | _: AnalyzeColumn =>
     case _ =>
@@ -69,8 +73,11 @@ private final class SqlScript(session: SparkSession) {
     JobSettings.set(session, key, value)
   }
 
-  private def run(command: LogicalPlan): Unit =
-    session.sessionState.executePlan(command).assertCommandExecuted()
+  private def run(command: LogicalPlan): LogicalPlan = {
+    val execution = session.sessionState.executePlan(command)
+    execution.assertCommandExecuted()
+    execution.analyzed
+  }
 
   private def parse(statement: Statement): LogicalPlan = {
     val filled = Variable.replaceAllIn(

@@ -55,6 +55,9 @@ class Stage(
     _.transform { case _: InputFileName => Literal("") }.deterministic
   }
 
+  /** Whether a report has its tasks among the maps that were run or reused. */
+  def countsAsMaps: Boolean = true
+
   val scans: Seq[ChunkScan] = plan.collect { case scan: ChunkScan => scan }
 
   /** Those of its chunks that are parts of other jobs' outputs. */

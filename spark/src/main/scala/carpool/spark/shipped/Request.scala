@@ -94,6 +94,7 @@ object Launch {
 /**
  * @param id equal only for stages that give the same bytes
  * @param partitions of its output, or 0 if it writes files
+ * @param isAction whether its rows are an action's result
  * @param code a packed [[Code]]
  * @param router a packed `Router`
  * @param tables those that it scans, as JSON
@@ -109,6 +110,7 @@ final case class StageSpec(
     schemaJson: String,
     partitions: Int,
     isDeterministic: Boolean,
+    isAction: Boolean,
     code: Array[Byte],
     router: Array[Byte],
     inputs: IndexedSeq[InputSpec],

@@ -38,6 +38,9 @@ final class ShippedStage(
 
   override def isDeterministic: Boolean = spec.isDeterministic
 
+  /** An action runs again on purpose. Unless it reads a table, it is a reducer that writes no file. */
+  override def countsAsMaps: Boolean = !spec.isAction || scans.nonEmpty
+
   override def toString: String = spec.title
 
   override def bind(binder: Binder): Stage.Bound = {

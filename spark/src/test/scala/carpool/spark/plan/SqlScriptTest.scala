@@ -2,6 +2,7 @@ package carpool.spark.plan
 
 import scala.annotation.nowarn
 
+import carpool.pool.{Decisions, Job}
 import org.apache.spark.sql.classic.SparkSession
 import org.assertj.core.api.Assertions.assertThat
 import org.junit.jupiter.api.{AfterAll, Test, TestInstance}
@@ -41,6 +42,14 @@ class SqlScriptTest {
     val tuning = "SET spark.sql.adaptive.enabled=true; SET spark.executor.memory=8g;"
     assertEquals(id(""), id(tuning))
     assertNotEquals(id(""), id("SET spark.sql.mapKeyDedupPolicy=LAST_WIN;"))
+  }
+
+  @Test def aVariableThatReadsTheClockMakesAJobUnrepeatable(): Unit = {
+    def isRepeatable(value: String) = {
+      val job = new Job("j", Job.SQL, s"DECLARE day = $value; SELECT day")
+      JobPlan(spark.session, job, Nil, _ => new Decisions(2, "", java.util.Map.of())).isRepeatable
+    }
+    assertEquals(Seq(true, false), Seq("DATE '2027-01-04'", "current_date()").map(isRepeatable))
   }
 
   @Test def whatAJobCannotDoIsExplained(): Unit = {
