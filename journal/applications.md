@@ -63,5 +63,7 @@ stock Spark in 17. Five still do: four statements that are refused, and the last
   attempt unpacks in another folder, PySpark's partitioner holds a memory address, and `df.rdd` holds the application's
   ports. All are now kept out of the digest.
 - A view went on reading its table as it had been, after the program's own `INSERT`.
+- Once a dropped table could be freed under an open Connect server, one query of an old view of it ended everyone's sessions.
+- A notebook waited on its connection to a paused node, which never ends. `carpool connect` now hangs up when the server moves or is silent.
 - A table function with `PARTITION BY` fails on an empty partition. Stock Spark hides that by merging partitions adaptively.
 - Found by reading: Spark files a Python broadcast on the executor's disk under its number, so two programs would have swapped values.

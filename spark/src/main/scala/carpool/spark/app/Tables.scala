@@ -6,7 +6,7 @@ import java.util.concurrent.ConcurrentHashMap
 import scala.jdk.CollectionConverters._
 import scala.util.Using
 
-import carpool.pool.{Job, Pool, Segment, Table, UserError}
+import carpool.pool.{ApplicationSpec, Job, Pool, Segment, Table, UserError}
 import carpool.spark.load.{LoadRequest, Progress, Source, TableLoad, Workers}
 import carpool.spark.plan.{Snapshot, StoredTable}
 import carpool.spark.shipped.Launch
@@ -20,6 +20,7 @@ import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 private final class Tables(pool: Pool, job: Job, launch: Launch) {
   private val catalog = launch.mandate.fold(pool.catalog)(pool.catalog.under)
   private val snapshots = CacheBuilder.newBuilder.weakValues.build[Table, Snapshot]()
+  private val isServer = ApplicationSpec.isServer(job)
   private val changed = ConcurrentHashMap.newKeySet[String]()
   private val replayed = ConcurrentHashMap.newKeySet[String]()
 
@@ -54,10 +55,11 @@ private final class Tables(pool: Pool, job: Job, launch: Launch) {
     changing(name)(load(wish)(_.run(source)))
   }
 
-  /** As in Spark, a view or a frame that is older than the program's own writes sees them too. */
+  /** As in Spark, a view or a frame that is older than the program's own writes sees them too. A server's, which may be days old, sees anyone's. */
   def upToDate(plan: LogicalPlan): LogicalPlan = plan.transformWithSubqueries {
     case scan @ StoredTable(old, _)
-        if changed.contains(old.table.name) && (snapshots.getIfPresent(old.table) eq old) =>
+        if (isServer || changed
+          .contains(old.table.name)) && (snapshots.getIfPresent(old.table) eq old) =>
       val now = find(old.table.name).map(snapshotOf)
       now.filter(_.schema.sql == old.schema.sql).fold(scan)(StoredTable(_, scan.output))
   }

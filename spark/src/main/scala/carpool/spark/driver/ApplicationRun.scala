@@ -42,6 +42,10 @@ private final class ApplicationRun(
   private lazy val desk = new Desk(cluster.session, host, job, launch, s"${decided.salt} $name")
   @volatile private var hasProcess = false
 
+  /** Others share a server, and one's query of a table that is gone must not end their sessions. */
+  override protected def abandon(void: StageFailure): Unit =
+    if (void.blame != Blame.POD || !ApplicationSpec.isServer(record.job)) super.abandon(void)
+
   /** The tables that it reads are known only at its end, and only the reference needs them. */
   override def decisions: Decisions =
     if (!output.value.exists(_.isSuccess)) decided

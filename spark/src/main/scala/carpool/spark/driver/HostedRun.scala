@@ -16,7 +16,10 @@ private abstract class HostedRun(
     tactics: Tactics
 ) extends Run {
   private val result = Promise[Output]()
-  protected val host = new PodHost(cluster, runs, name, decided, tactics, result.tryFailure)
+  protected val host = new PodHost(cluster, runs, name, decided, tactics, abandon)
+
+  /** Ends this try, all of whose work is void. */
+  protected def abandon(void: StageFailure): Unit = result.tryFailure(void)
   private var unused = Seq.empty[Digest]
 
   /** Blocks, on a thread of its own, until the whole job is done. */
