@@ -26,7 +26,8 @@ Each write has a `Mark` with two keys, and supersedes an earlier attempt's write
 
 - **Its rows**: the sum of their digests, which no order or number of files changes. That costs one more local pass over the delivered copy.
   It is the only key that holds between submissions, because a snapshot stamped with `current_date()` is the same query every night.
-- **Its query** (`QueryKey`), within one submission: the analysed plan without seeds, and without constant timestamp columns. A table counts
+- **Its query** (`QueryKey`), within one submission: the analysed plan without seeds, and without a column of one time that lies within the
+  attempt. (Leaving out every such column lost a backfill's first hour: the restart skipped it, and its second hour took that for itself.) A table counts
   as its first segment and those of this run. So it may have grown, but a staging table that was emptied is another, and so is a log of
   finished work that the first attempt added to. Files count by name, size and time. A database never matches.
 

@@ -30,6 +30,8 @@ assert calls.value == 200
 calls.value = 0
 labels = few.rdd.map(label).cache()
 assert labels.union(labels).distinct().count() == 100 and labels.count() == calls.value == 100
+assert labels.cache().count() == calls.value == 100
+assert labels.unpersist().cache().count() == 100 and calls.value == 200
 
 seen = Observation()
 observed = few.observe(seen, F.count("*").alias("rows"), F.size(F.collect_set("id")).alias("ids"))

@@ -25,3 +25,5 @@ named = spark.read.text([f"{folder}/more", f"{folder}/b.txt"]).withColumn("file"
 print(sorted(named.where("value != 'line 7'").groupBy("file").count().collect()))
 ragged = spark.read.csv(f"{folder}/ragged.csv", "a int, b int")
 print(ragged.collect(), ragged.select("b").where("b > 2").collect())
+fileless = spark.read.text(f"{folder}/more").union(spark.range(0, 9, 1, 9).select(F.lit("none")))
+print(sorted(fileless.select("value", F.input_file_name()).collect()))

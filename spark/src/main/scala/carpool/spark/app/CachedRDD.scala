@@ -19,6 +19,7 @@ import org.apache.spark.sql.catalyst.InternalRow
 private final class CachedRDD[T: ClassTag] private (
     sc: SparkContext,
     @transient val stage: Shipped,
+    @transient val isUnpersisted: () => Boolean,
     sources: IndexedSeq[BlockSource],
     packing: CachedRDD.Packing,
     override val partitioner: Option[Partitioner]
@@ -41,7 +42,10 @@ private object CachedRDD {
     val packing = new Packing(Vector(SparkEnv.get.serializer, new KryoSerializer(sc.getConf)))
     val stage = keep(rdd.mapPartitions(packing.pack))
     val sources = (0 until stage.partitions).map(Wanted.partition(stage, _))
-    new CachedRDD(sc, stage, sources, packing, rdd.partitioner)(Internals.classTagOf(rdd))
+    val isUnpersisted = Internals.watchForUnpersist(rdd)
+    new CachedRDD(sc, stage, isUnpersisted, sources, packing, rdd.partitioner)(
+      Internals.classTagOf(rdd)
+    )
   }
 
   /**

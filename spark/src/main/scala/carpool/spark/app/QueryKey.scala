@@ -1,7 +1,9 @@
 package carpool.spark.app
 
 import java.io.NotSerializableException
+import java.lang.management.ManagementFactory
 import java.util.UUID
+import java.util.concurrent.TimeUnit.MICROSECONDS
 
 import scala.collection.mutable
 import scala.jdk.CollectionConverters._
@@ -54,8 +56,7 @@ private final class QueryKey(run: String, idOf: RDD[_] => Digest) {
     case view: View => put(view.child)
     case sample: Sample => putFields(sample.copy(seed = 0))
     case random: ExpressionWithRandomSeed => putFields(random.withNewSeed(0))
-    // A column of the time when the program ran.
-    case Alias(Literal(_, TimestampType), name) => put(name)
+    case Alias(Literal(micros: Long, TimestampType), name) if isOfThisAttempt(micros) => put(name)
     case named: NamedExpression =>
       put(named.exprId)
       putFields(named)
@@ -79,6 +80,12 @@ private final class QueryKey(run: String, idOf: RDD[_] => Digest) {
       pack(value)
       hasher.putDigest(pack.digest)
     } catch { case _: NotSerializableException => putUnknown() }
+
+  /** Such a time was read from the clock. Any other may be all that tells two writes apart. */
+  private def isOfThisAttempt(micros: Long): Boolean = {
+    val millis = MICROSECONDS.toMillis(micros)
+    ManagementFactory.getRuntimeMXBean.getStartTime <= millis && millis <= System.currentTimeMillis
+  }
 
   private def putUnknown(): Unit = put(s"${UUID.randomUUID}")
 

@@ -66,6 +66,7 @@ private final class Shipper(host: HostLine, job: Job, textOf: RDD[_] => Option[S
       isDeterministic: Boolean = true,
       salt: String = ""
   ): Shipped = {
+    dropUnpersisted()
     val lineage = new Lineage(bound.rows, shuffle, cache, textOf)
     val wanted = lineage.reads.flatten
     val tables = wanted.collect { case chunk: Wanted.Chunk => chunk.table }.distinct
@@ -149,12 +150,18 @@ private final class Shipper(host: HostLine, job: Job, textOf: RDD[_] => Option[S
 
   /** Under the same lock as the shuffles, since each may ship the other. */
   private def cache(rdd: RDD[_]): Option[CachedRDD[_]] = shuffles.synchronized {
-    if (!Internals.isKept(rdd)) caches.remove(rdd)
-    else if (!caches.containsKey(rdd) && filling.add(rdd.id)) {
+    if (Internals.isKept(rdd) && !caches.containsKey(rdd) && filling.add(rdd.id)) {
       try caches.put(rdd, CachedRDD.of(rdd)(keep(s"cached RDD ${rdd.id}", _, Records.Schema)))
       finally filling -= rdd.id
     }
     Option(caches.get(rdd))
+  }
+
+  /** A checkpoint outlasts `unpersist`. */
+  private def dropUnpersisted(): Unit = shuffles.synchronized {
+    caches.asScala.filterInPlace((rdd, kept) =>
+      Internals.isCheckpoint(rdd) || !kept.isUnpersisted()
+    )
   }
 
   /** A large value goes to the nodes' stores, so that the host need not hold it. */

@@ -9,7 +9,7 @@ import carpool.spark.Failures
 import carpool.spark.task.{BlockSource, RowsWithMemo, TaskNotes}
 import org.apache.spark.{Partition, SparkContext, TaskContext, TaskKilledException}
 import org.apache.spark.broadcast.Broadcast
-import org.apache.spark.carpool.{Internals, PackedValue, Unpacker}
+import org.apache.spark.carpool.{EnterFile, Internals, PackedValue, Unpacker}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.util.CollectionAccumulator
@@ -44,6 +44,7 @@ private final class ShippedRDD(
     val (thread, before) = (Thread.currentThread, Thread.currentThread.getContextClassLoader)
     task.addTaskCompletionListener[Unit](_ => thread.setContextClassLoader(before))
     thread.setContextClassLoader(cargo.workspace.value.classLoader)
+    EnterFile.reset()
     val startNanos = ShippedRDD.idleNanos
     val rows = blamingTheJob {
       val opened = unpack[Code](code)

@@ -1,5 +1,7 @@
 package carpool.spark.app
 
+import java.time.Instant
+
 import scala.jdk.CollectionConverters._
 
 import carpool.pool.{Segment, Table}
@@ -18,11 +20,13 @@ class QueryKeyTest {
   @AfterAll def stop(): Unit = spark.close()
 
   @Test def theClockRandomNumbersAndOthersAppendsMakeNoOtherWork(): Unit = {
-    def stamped(at: String) = s"SELECT n, now(), rand(), uuid(), TIMESTAMP '$at' AS at FROM t"
-    assertEquals(
-      keyOf(stamped("2027-01-04"), "first"),
-      keyOf(stamped("2027-01-05"), "first", "more")
-    )
+    def stamped() = s"SELECT n, now(), rand(), uuid(), TIMESTAMP '${Instant.now}' AS at FROM t"
+    assertEquals(keyOf(stamped(), "first"), keyOf(stamped(), "first", "more"))
+  }
+
+  @Test def aTimeThatIsNotTheClocksIsOtherWork(): Unit = {
+    def backfill(hour: Int) = s"SELECT n, TIMESTAMP '2020-01-04 $hour:00' AS at FROM t"
+    assertNotEquals(keyOf(backfill(1), "first"), keyOf(backfill(2), "first"))
   }
 
   @Test def anotherFilterOrOtherValuesAreOtherWork(): Unit =

@@ -20,4 +20,10 @@ object EnterFile {
     if (InputFileBlockHolder.getInputFilePath != path) InputFileBlockHolder.set(s"$path", 0, -1)
     true
   }
+
+  /** For the start of each input, since several share a task. Python's threads inherit the holder. */
+  def reset(): Unit = {
+    InputFileBlockHolder.unset()
+    InputFileBlockHolder.initialize()
+  }
 }

@@ -7,11 +7,12 @@ import scala.reflect.ClassTag
 
 import carpool.spark.shipped.Update
 import org.apache.commons.lang3.reflect.FieldUtils
-import org.apache.spark.{SparkConf, SparkContext, TaskContext}
+import org.apache.spark.{SparkConf, SparkContext, SparkEnv, TaskContext}
 import org.apache.spark.api.python.Py4JServer
 import org.apache.spark.internal.config.MAX_RESULT_SIZE
 import org.apache.spark.rdd.{EmptyRDD, ParallelCollectionRDD, RDD}
 import org.apache.spark.scheduler.{DAGScheduler, JobWaiter}
+import org.apache.spark.storage.{RDDBlockId, StorageLevel}
 import org.apache.spark.util.{AccumulatorContext, AccumulatorV2, CallSite, Utils}
 
 /** The rest of what applications need of Spark's internals. */
@@ -84,7 +85,19 @@ object Internals {
     rdd.isInstanceOf[ParallelCollectionRDD[_]] || rdd.isInstanceOf[EmptyRDD[_]]
 
   /** Whether the program has asked for its records to be kept, in whatever way. */
-  def isKept(rdd: RDD[_]): Boolean = rdd.getStorageLevel.isValid || rdd.checkpointData.nonEmpty
+  def isKept(rdd: RDD[_]): Boolean = rdd.getStorageLevel.isValid || isCheckpoint(rdd)
+
+  def isCheckpoint(rdd: RDD[_]): Boolean = rdd.checkpointData.nonEmpty
+
+  /**
+   * Gives a test of whether the RDD has been unpersisted since, even if it is now persisted again.
+   * Listeners hear of that too late, but Spark at once forgets the RDD's blocks, so this names one.
+   */
+  def watchForUnpersist(rdd: RDD[_]): () => Boolean = {
+    val (blocks, token) = (SparkEnv.get.blockManager, RDDBlockId(rdd.id, rdd.getNumPartitions))
+    blocks.master.updateBlockInfo(blocks.blockManagerId, token, StorageLevel.DISK_ONLY, 0, 0)
+    () => !blocks.master.contains(token)
+  }
 
   /** Adds an input's [[Unpacker.updates]] to the program's accumulators. */
   def accumulate(added: Update): Unit =
