@@ -32,4 +32,9 @@ Each write has a `Mark` with two keys, and supersedes an earlier attempt's write
   finished work that the first attempt added to. Files count by name, size and time. A database never matches.
 
 A table's segments are exchanged in one transaction. At a path the new files are committed first and the old ones deleted then, so a crash
-between leaves both, until the next attempt replaces both. A write that may not overwrite goes ahead if it supersedes all that is there.
+between leaves both, until the next attempt replaces both. A write that may not overwrite goes ahead if all that is there is of
+earlier attempts, and it supersedes some. At first it had to supersede all, and a program that made a table and then appended to it could
+not be restarted.
+
+Rows that a partition overwrite has moved to a new segment have lost their mark, so their append is not recognised. Keeping it would take
+a new segment for each one that is rewritten.

@@ -12,6 +12,12 @@ rows = spark.table("parcels").where(f"id div 10 = {day}").select("id")
 rows.write.mode("append").saveAsTable("days")
 rows.write.mode("append").json(out)
 
+# Each try makes these, and then appends to them.
+for mode, size in (("error", 1), ("append", 2)):
+    spark.range(size).write.mode(mode).saveAsTable("sizes")
+    spark.range(size).write.mode(mode).json(out + ".sizes")
+assert spark.table("sizes").count() == spark.read.json(out + ".sizes").count() == 3
+
 if (inbox / "broken").exists():
     sys.exit("the mail server is down")
 print(spark.table("days").count(), spark.read.json(out).count())

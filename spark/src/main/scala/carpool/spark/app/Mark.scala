@@ -44,6 +44,15 @@ private final class Marks(launch: Launch) {
   def isEarlier(name: String): Boolean =
     Mark.in(name).exists(mark => mark.run == launch.run && mark.attempt != launch.attempt)
 
+  def areEarlier(names: Seq[String]): Boolean = names.nonEmpty && names.forall(isEarlier)
+
+  /**
+   * May a write that must not overwrite go to a target that holds these? What earlier attempts
+   * appended after making it stays, until those appends are done again too.
+   */
+  def makesAgain(mark: Mark, names: Seq[String]): Boolean =
+    names.isEmpty || areEarlier(names) && names.exists(mark.supersedes)
+
   /** A program may well append the same thing twice. Each time stands for itself. */
   private def numbered(key: String): String = synchronized {
     counts(key) = counts.getOrElse(key, 0) + 1

@@ -33,10 +33,7 @@ private final class Writes(application: Application) {
   /** The targets of its writes that still hold something of an earlier attempt's. */
   private val mixed = mutable.SortedSet.empty[String]
 
-  def isOfEarlierAttempts(table: String): Boolean = {
-    val ids = tables.segmentIds(table)
-    ids.nonEmpty && ids.forall(marks.isEarlier)
-  }
+  def isOfEarlierAttempts(table: String): Boolean = marks.areEarlier(tables.segmentIds(table))
 
   /** @param rewritten the segments that these rows replace, beside being appended */
   def toTable(
@@ -80,7 +77,7 @@ private final class Writes(application: Application) {
     if (launch.isReference) tables.replay(table)
     else {
       val mark = marks.next(table, query, rows)
-      if (mode == SaveMode.ErrorIfExists && !tables.segmentIds(table).forall(mark.supersedes)) {
+      if (mode == SaveMode.ErrorIfExists && !marks.makesAgain(mark, tables.segmentIds(table))) {
         throw new TableAlreadyExistsException(table)
       }
       if (mode == SaveMode.Overwrite) tables.overwrite(table, source, mark)
@@ -98,13 +95,11 @@ private final class Writes(application: Application) {
 
     target.abandon(marks.isEarlier)
     val isInTheWay = Set(SaveMode.ErrorIfExists, SaveMode.Ignore)(write.mode) && target.exists
-    def holdsOnly(isMeant: String => Boolean) =
-      Some(target.names).filter(_.nonEmpty).exists(_.forall(isMeant))
-    if (isInTheWay && !holdsOnly(marks.isEarlier)) refuse()
+    if (isInTheWay && !marks.areEarlier(target.names)) refuse()
     else
       published(session, write.query, path.getName) { parts =>
         val mark = marks.next(s"$path", keyOf(write.query), parts.digest)
-        if (isInTheWay && !holdsOnly(mark.supersedes)) refuse()
+        if (isInTheWay && !marks.makesAgain(mark, target.names)) refuse()
         else {
           val mode = if (isInTheWay) SaveMode.Append else write.mode
           TaggedCommit.mark.withValue(Some(mark))(run(write.copy(query = parts.plan, mode = mode)))
