@@ -55,11 +55,13 @@ private final class Tables(pool: Pool, job: Job, launch: Launch) {
     changing(name)(load(wish)(_.run(source)))
   }
 
-  /** As in Spark, a view or a frame that is older than the program's own writes sees them too. A server's, which may be days old, sees anyone's. */
+  /**
+   * As in Spark, a view or a frame that is older than the program's own writes sees them too. A
+   * server's, which may be days old, sees anyone's.
+   */
   def upToDate(plan: LogicalPlan): LogicalPlan = plan.transformWithSubqueries {
     case scan @ StoredTable(old, _)
-        if (isServer || changed
-          .contains(old.table.name)) && (snapshots.getIfPresent(old.table) eq old) =>
+        if isFollowed(old.table.name) && (snapshots.getIfPresent(old.table) eq old) =>
       val now = find(old.table.name).map(snapshotOf)
       now.filter(_.schema.sql == old.schema.sql).fold(scan)(StoredTable(_, scan.output))
   }
@@ -68,6 +70,8 @@ private final class Tables(pool: Pool, job: Job, launch: Launch) {
   def replay(name: String): Unit = replayed.add(name.toLowerCase)
 
   def load(name: String)(run: TableLoad => Unit): Unit = load(request(name))(run)
+
+  private def isFollowed(name: String): Boolean = isServer || changed.contains(name)
 
   private def changing(name: String)(change: => Unit): Unit = {
     if (job.needs.containsKey(name)) throw new UserError(s"table $name is another job's output")

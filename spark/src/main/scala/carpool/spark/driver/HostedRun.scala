@@ -17,10 +17,10 @@ private abstract class HostedRun(
 ) extends Run {
   private val result = Promise[Output]()
   protected val host = new PodHost(cluster, runs, name, decided, tactics, abandon)
+  private var unused = Seq.empty[Digest]
 
   /** Ends this try, all of whose work is void. */
   protected def abandon(void: StageFailure): Unit = result.tryFailure(void)
-  private var unused = Seq.empty[Digest]
 
   /** Blocks, on a thread of its own, until the whole job is done. */
   protected def work(): Output
