@@ -4,6 +4,7 @@ package carpool.spark
 private object Supervised {
   def begin(): Unit = {
     Settings.neutraliseJvm()
+    ZstdLibrary.load()
     inBackground("alive") {
       while (true) {
         System.out.println("alive")

@@ -9,7 +9,7 @@ import carpool.link.RefusedException
 import carpool.node.ExitStatus
 import carpool.pool.ApplicationSpec.Form
 import carpool.pool.{UnavailableException, UserError}
-import carpool.spark.Settings
+import carpool.spark.{Settings, ZstdLibrary}
 import carpool.spark.shipped.NodeFault
 
 /** Runs one application, and exits with its status. Its host says which. */
@@ -32,6 +32,7 @@ object ApplicationMain {
 
   private def run(application: Application): Int = {
     import application.{spec, workspace}
+    ZstdLibrary.load().foreach(why => throw new NodeFault(why))
     System.setOut(application.host.newStandardOutput())
     Thread.currentThread.setContextClassLoader(workspace.classLoader)
     sys.props ++= Plugin.settings(application)
