@@ -235,6 +235,9 @@ Each ran once, with `--faults 300 --jar`, until its minutes were up, at a load a
 | 410004 | 1,4,1 | 8 | 83 | 6 | 399 | 5 | **3** | P5 of all three. No fault on clients |
 | 410005 | 3 pods of 2,2,0 | 9 | 45 | 11 | 683 | 3 | **3** | P5 of all three. `--on pod,leading_pod,leader,driver --lasting 50` |
 | 410006 | 1,4,1 | 3 | 45 | 4 | 317 | | **1** | The ending server. After the cures of P5. `--rows 400000 --on driver,executor,daemon,worker` |
+| 410007 | 3 pods of 2,2,0 | 10 | 117 | 7 | 836 | 7 | **3** | At 5e505fb. Two from the dead tunnel, one from the host's stall |
+| 410008 | 1,4,1 | | 5 | | | | 0 | Stopped by hand, for a newer build |
+| 410009 | 1,4,1 | 7 | 75 | 5 | 389 | 2 | **1** | At 00c26ea. The leaked lease. Stopped by hand while that `replace` hung, so no blackout |
 
 No output was wrong or lost, and every program counted and appended once.
 
@@ -245,9 +248,24 @@ Python UDF was mapped again too, in three of four blackouts: Spark numbers its o
 `maps_run` at 2 when every shuffle was reused (410004). They are reducers, and SQL's are not counted. The check now leaves out those stages alone.
 
 **The ending server:** a `carpool connect` that starts just as the last one's server is ending finds that job unfinished, submits none, and fails with
-"it lost touch". No fault is needed.
+"it lost touch". No fault is needed. It now starts another server, and 410009 did not meet it.
 
 **PySpark's deadlock is not ours.** After a lost session the notebook hung for ten minutes, and a `replace` and a lasting fault waited for it.
 The server had sent the whole result and was idle. The client's stacks showed the old session's `__del__`, run by the garbage collector in a new
 thread, joining the pool of threads that was starting that very thread. The notebook now keeps its lost sessions. It must also `stop()` them,
 or PySpark keeps a dead one as its default: in 410001 that failed a visit, which a fault on the clients happened to excuse.
+
+**The dead tunnel:** the server's pod was cut off and its job moved, but a notebook waited for ever on its old connection, and a lasting fault
+for the notebook. `carpool connect` has since learnt to hang up when the server moves. No run with a pod away has tried that yet.
+
+**The host's stall:** in 410007 a `load` lost its lease, and said so, in a minute when no command ended for 55 s and the host was short of memory.
+That is evidence, not proof.
+
+**Open: a lease can outlive its use.** In 410009 a `replace` waited over eight minutes for "1 left", on an idle pool that still listed a lease.
+`Lease.close` sends its delete once, and not at all while disconnected. If the session survives, so does the lease. The command had been
+cut off for 3 s, and ZooKeeper's leader for 8 s, as it moved copies.
+
+**Open: a disk that is full for seconds spoils a running Connect server.** In 410007 it could not unpack zstd's native library, and failed
+every later session with "Could not initialize class" until it ended. The checker missed it: both visits overlapped a fault on the clients,
+which excuses a whole visit. So excused failures must still be read. Another was a `run` that printed a stack trace, when its job was
+complete but its machine was cut off before it could fetch what the program printed.
