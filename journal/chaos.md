@@ -262,10 +262,11 @@ for the notebook. `carpool connect` has since learnt to hang up when the server 
 That is evidence, not proof.
 
 **Open: a lease can outlive its use.** In 410009 a `replace` waited over eight minutes for "1 left", on an idle pool that still listed a lease.
-`Lease.close` sends its delete once, and not at all while disconnected. If the session survives, so does the lease. The command had been
-cut off for 3 s, and ZooKeeper's leader for 8 s, as it moved copies.
+`Lease.close` sends its delete once, and not at all while disconnected. If the session survives, so does the lease. This one was taken
+a second before ZooKeeper's leader was cut off for 8 s. Its holder was not identified.
 
-**Open: a disk that is full for seconds spoils a running Connect server.** In 410007 it could not unpack zstd's native library, and failed
-every later session with "Could not initialize class" until it ended. The checker missed it: both visits overlapped a fault on the clients,
+**A disk that was full for seconds spoilt a running Connect server.** In 410007 it could not unpack zstd's native library, and failed
+every later session with "Could not initialize class" until it ended. The library is now loaded at the start, which no run has tried yet.
+The checker missed it: both visits overlapped a fault on the clients,
 which excuses a whole visit. So excused failures must still be read. Another was a `run` that printed a stack trace, when its job was
 complete but its machine was cut off before it could fetch what the program printed.
