@@ -45,4 +45,5 @@ Found by reading: loading files makes broadcasts, and delivering a write makes R
 nothing. Later ids would then differ, and they are in digests and seed `sortBy`'s sample. Both steps now use up a fixed number of ids.
 
 `carpool chaos` found one more. Some operators are packed whole, with a number that counts all the plans so far, and a restart that
-appends to a table plans less than the attempt that created it. Comparing the packed bytes of two runs showed it. It is now zeroed.
+appends to a table plans less than the attempt that created it. Comparing the packed bytes of two runs showed it. It is now zeroed. The restart
+test then found an expression's id beside the function of a `mapInArrow`, as a plain number.

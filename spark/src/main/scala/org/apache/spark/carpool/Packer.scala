@@ -49,6 +49,8 @@ final class Packer(standIn: RDD[_] => Option[RDD[_]] = _ => None) {
       case id: ExprId => Int.box(ids.getOrElseUpdate(id, ids.size))
       // Its other field is a memory address. The function itself is in the pickled command.
       case python: PythonPartitioner => new PythonPartitioner(python.numPartitions, 0)
+      // The number is an expression's id, for Python's profiler.
+      case (functions: ChainedPythonFunctions, _: java.lang.Long) => functions
       // It adds only a copy of every setting, ports and start times among them.
       case query: SQLExecutionRDD => query.sqlRDD
       case plan: SparkPlan =>
