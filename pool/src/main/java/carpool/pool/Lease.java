@@ -1,6 +1,5 @@
 package carpool.pool;
 
-import java.util.List;
 import java.util.UUID;
 
 /**
@@ -27,9 +26,10 @@ public final class Lease implements AutoCloseable {
     return session.stat(path) != null;
   }
 
+  /** Does not wait. It must not fail either: a drain waits for every lease. */
   @Override
   public void close() {
-    session.tryWrite(List.of(session.delete(path, -1)));
+    session.deleteEventually(path);
   }
 
   /** Makes the transaction depend on this lease. */

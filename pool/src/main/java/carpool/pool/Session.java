@@ -106,6 +106,15 @@ final class Session implements Closeable {
     }
   }
 
+  /** Does not wait, and tries again until the node is gone or this is closed. */
+  void deleteEventually(String path) {
+    try {
+      curator.delete().quietly().guaranteed().inBackground().forPath(absolute(path));
+    } catch (Exception e) {
+      LOG.debug("closed before it could delete {}", path, e);
+    }
+  }
+
   /** The id of the current session. Waits for one. */
   long id() {
     return retrying(ZooKeeper::getSessionId);

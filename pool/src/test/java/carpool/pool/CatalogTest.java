@@ -105,6 +105,21 @@ class CatalogTest extends OneKeeper {
   }
 
   @Test
+  void aLeaseEndsThoughItsClosingWasLostAndItsSessionWasNot() throws Exception {
+    Catalog catalog = keepers.connect(wire).catalog();
+    Lease kept = catalog.lease();
+    Lease closed = catalog.lease();
+
+    wire.silence(true);
+    closed.close();
+    wire.cut();
+    wire.silence(false);
+
+    LocalKeepers.await("the lease to end", () -> !closed.isHeld());
+    assertThat(kept.isHeld()).isTrue();
+  }
+
+  @Test
   void aSweepRemovesWhatADeadClientStagedAndDoesNotHarmALiveOne() throws Exception {
     pool.catalog().commit(table("kept", 20_000));
     try (Session session = newSession()) {

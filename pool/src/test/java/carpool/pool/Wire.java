@@ -49,14 +49,19 @@ final class Wire implements AutoCloseable {
     silent = on;
   }
 
+  /** Breaks every connection, and loses what silence was holding back. */
+  void cut() throws IOException {
+    for (Socket socket : sockets) {
+      socket.close();
+    }
+  }
+
   @Override
   public void close() throws IOException {
     silent = false;
     holdWrites = false;
     listener.close();
-    for (Socket socket : sockets) {
-      socket.close();
-    }
+    cut();
   }
 
   private void accept() throws IOException {

@@ -1,11 +1,13 @@
 package carpool.cli.job;
 
+import carpool.link.RefusedException;
 import carpool.node.StoreClient;
 import carpool.pool.ApplicationSpec;
 import carpool.pool.Job;
 import carpool.pool.JobRecord;
 import carpool.pool.Pool;
 import carpool.pool.StoredFile;
+import carpool.pool.UnavailableException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,6 +32,11 @@ public final class Printed {
       new StoreClient(calls).download(printed.get(), copy);
       Files.copy(copy, System.out);
       System.out.flush();
+    } catch (RefusedException e) {
+      throw new UnavailableException(
+          "%s is complete, but what it printed could not be fetched: %s. `carpool get` tries again"
+              .formatted(job.name(), e.getMessage()),
+          e);
     } finally {
       Files.delete(copy);
     }
