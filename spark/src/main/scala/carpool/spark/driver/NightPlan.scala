@@ -2,6 +2,7 @@ package carpool.spark.driver
 
 import scala.util.control.NonFatal
 
+import carpool.link.Digest
 import carpool.planner.Prices
 import carpool.pool.Night
 import carpool.spark.plan.{JobPlan, SharedScans, Stage}
@@ -22,21 +23,24 @@ private final class NightPlan(
         None
     }
 
+  private val lastStageOf = jobs.map { case (name, plan) =>
+    name -> shared.fold(plan.cut(s"${plan.decisions.salt} $name", _ => None))(_.stagesOf(plan))
+  }.toMap
+
+  private val order = new NightOrder(jobs.map { case (name, plan) =>
+    val stages = lastStageOf(name).lineage
+    NightOrder.Job(
+      name,
+      plan.stages.lineage.map(NightPlan.shuffledBytes).sum,
+      stages.map(_.id),
+      stages.filter(_.scans.nonEmpty).map(s => s.id -> NightPlan.shuffledBytes(s)).toMap
+    )
+  })
+
   /** Each job's last stage, in the order that jobs start. */
   val lastStages: Seq[(String, Stage)] =
-    NightPlan.inOrder(jobs).sortBy(job => -night.priority(job._1)).map { case (name, plan) =>
-      name -> shared.fold(plan.cut(s"${plan.decisions.salt} $name", _ => None))(_.stagesOf(plan))
-    }
+    order.starts.map(_.name).sortBy(-night.priority(_)).map(name => name -> lastStageOf(name))
 
-  /** Bands keep the users' priorities in force between jobs that were planned apart. */
-  private val priorities = lastStages
-    .flatMap { case (name, last) => last.lineage.map(_.id -> night.priority(name)) }
-    .distinctBy(_._1)
-    .zipWithIndex
-    .map { case ((id, priority), index) =>
-      id -> (NightPlan.firstOfBand(priority) + index)
-    }
-    .toMap
   private val users = lastStages
     .flatMap { case (job, last) => last.lineage.map(_.id -> job) }
     .groupMap(_._1)(_._2)
@@ -46,9 +50,19 @@ private final class NightPlan(
     .flatMap(_.inputs.map(_.id))
     .toSet
 
+  private val onCores = priorities(order.onCores)
+  private val onLink = priorities(order.onLink)
+
+  /** Bands keep the users' priorities in force between jobs that were planned apart. */
+  private def priorities(stages: Seq[Digest]): Map[Digest, Int] = {
+    def band(id: Digest) = NightPlan.firstOfBand(users(id).map(night.priority).max)
+    stages.sortBy(band).zipWithIndex.map { case (id, index) => id -> (band(id) + index) }.toMap
+  }
+
   def tactics(stage: Stage): Tactics =
     Tactics(
-      priorities(stage.id),
+      onCores(stage.id),
+      onLink(stage.id),
       !joined(stage.id) && stage.sample.isEmpty,
       night.coding,
       prices,
@@ -59,22 +73,6 @@ private final class NightPlan(
 
 private object NightPlan {
   private val StagesInBand = 1000
-
-  /** A job that is guessed to send under this share of the mean job's bytes is light. */
-  private val LightShare = 0.1
-
-  /**
-   * Light jobs go first, since they hold up nobody. Of the rest, those that load the link most
-   * start first, so that it is never left with a backlog when the cores are done. The lightest go
-   * between them, and use the cores meanwhile.
-   */
-  private def inOrder(jobs: Seq[(String, JobPlan)]): Seq[(String, JobPlan)] = {
-    val weighed = jobs.map(job => job -> job._2.stages.lineage.map(shuffledBytes).sum).sortBy(-_._2)
-    val mean = weighed.map(_._2).sum / jobs.size
-    val (rest, light) = weighed.toIndexedSeq.span(_._2 >= mean * LightShare)
-    val inTurn = rest.indices.map(i => rest(if (i % 2 == 0) i / 2 else rest.size - 1 - i / 2))
-    (light.reverse ++ inTurn).map(_._1)
-  }
 
   /** A guess from the plan alone: the columns scanned, far less if few rows are left to travel. */
   def shuffledBytes(stage: Stage): Double = Effort.passedOn(stage, Effort.scanned(stage))

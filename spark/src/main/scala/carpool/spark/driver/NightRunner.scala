@@ -176,6 +176,7 @@ final class NightRunner(cluster: Cluster) {
       val priority = NightPlan.firstOfBand(job.priority)
       val tactics = Tactics(
         priority,
+        priority,
         seatsBySize = false,
         night.coding,
         prices,

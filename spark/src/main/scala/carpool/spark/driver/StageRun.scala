@@ -50,7 +50,7 @@ private final class StageRun(
         id,
         stage.partitions,
         coding.r,
-        tactics.priority,
+        tactics.linkPriority,
         tactics.seatsBySize,
         layouts
       )

@@ -6,12 +6,14 @@ import carpool.planner.Prices
  * How a stage is run. None of it can change the stage's bytes.
  *
  * @param coding the r that the user forced, or 0
- * @param priority for cores and for the link; lower goes first
+ * @param priority for cores; lower goes first
+ * @param linkPriority the same, for its frames
  * @param jobs those that need it, for the logs
  * @param isNeeded whether another job will read the output, if it writes one
  */
 private final case class Tactics(
     priority: Int,
+    linkPriority: Int,
     seatsBySize: Boolean,
     coding: Int,
     prices: Prices,

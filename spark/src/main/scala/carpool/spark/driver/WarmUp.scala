@@ -26,7 +26,14 @@ private final class WarmUp(cluster: Cluster, runs: StageRuns) {
   private val journal = cluster.pool.journal
   private val salt = s"warm-up ${cluster.attempt.epoch}"
   private val tactics =
-    Tactics(Int.MaxValue, seatsBySize = false, 1, new Prices(1, cluster.cores), Seq("warm-up"))
+    Tactics(
+      Int.MaxValue,
+      Int.MaxValue,
+      seatsBySize = false,
+      1,
+      new Prices(1, cluster.cores),
+      Seq("warm-up")
+    )
   private val ended = Promise[String]()
   private var claims = List.empty[Seq[Stage]]
 
