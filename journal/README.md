@@ -11,6 +11,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [A changing pool, and the doctor](changing-pool.md)
 - [Faults on a real pool](chaos.md)
 - [Choosing r, and the order of the night](choosing-r.md)
+- [Where the night's time goes, and the order of its work](night-order.md)
 - [The codes](codes.md)
 - [The block format of chunks and pieces](columnar-encoding.md)
 - [Congestion control for multicast frames](congestion-control.md)

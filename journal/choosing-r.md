@@ -49,11 +49,11 @@ keeps, digests, XORs and encrypts nothing, and its fastest pass runs compiled co
 Only the last was run. It took 52.9 s at 472 Mbit/s against 50.0 before, on another machine, so it is no gain there.
 
 **Still open:** at 118 Mbit/s `auto` took 70.3 and 72.3 s, and r=4 took 63.9, with the same CPU time and 4% fewer bytes. A stage waits for its trial
-before it maps anything. Starting the trials when the night is planned is the next thing to try.
+before it maps anything. With [a later order](night-order.md), one run of each showed no such gap.
 
 ## The order
 
-Twelve jobs run at once. Tasks are started only when their rows have arrived, so no core waits for the link.
+[night-order.md](night-order.md) has what came after this. Twelve jobs run at once. Tasks are started only when their rows have arrived, so no core waits for the link.
 
 In file order, the four light jobs ended last (168 s of 171), and small stages waited a minute behind other jobs' maps. Now jobs start
 heaviest and lightest in turn, by a guess at their bytes, and a stage of under 256 KB a core goes first. In a 75 s night at 10M rows,

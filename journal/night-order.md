@@ -1,0 +1,86 @@
+# Where the night's time goes, and the order of its work
+
+## The problem
+
+The headline night took 118-128 s, with 25 of 32 cores busy and the link 56% busy. So neither was full, and it had not improved for a while.
+
+## The profile
+
+async-profiler, on six mid nodes at 10M rows with `--coding auto` at 40 Mbit/s, on a busy host. Shares of the executors' 773 CPU seconds, start-up included:
+
+| | | | |
+|---|---:|---|---:|
+| JIT compilers | 17% | zstd | 7% |
+| Other generated code | 13% | Parquet, without zstd | 7% |
+| Hash aggregation | 13% | Garbage collection | 6% |
+| Encoding blocks, without zstd | 9% | Janino, and loading classes | 5% |
+| Sorting | 8% | Decoding blocks, without zstd | 3% |
+
+**It is flat.** No method has more than about 3%. Trials take 2%, and digests under 1%. In the headline night itself, by the kernel's count, executors took
+about 2,600 s (C2 280, C1 65, collection 50), daemons 285 (C2 60) and the driver 45.
+
+The larger loss was idle time. Busy cores, and the link's load in percent, every 4 s from the 20th to the 56th:
+
+| | | | | | | | | | |
+|---|---|---|---|---|---|---|---|---|---|
+| Before: cores | 31 | 30 | 30 | 30 | 31 | **16** | **6** | **10** | 30 |
+| link | **16** | 94 | 100 | 100 | 100 | 100 | 100 | 100 | 57 |
+| After: cores | 31 | 31 | 30 | 28 | 25 | 26 | 30 | 29 | 26 |
+| link | 100 | 70 | 100 | 100 | 100 | 100 | 100 | 100 | 100 |
+
+A job's stages all had its priority, on the cores and on the link. So the first jobs' reducers ran ahead of later jobs' maps, while the link had little to carry.
+Then the stage that 16 jobs share crossed behind the heaviest jobs' bytes, while its riders held the twelve places and the cores stood still.
+And the last jobs to start had tables of their own to try, map and send.
+
+## The choice
+
+`NightOrder` has three orders where there was one. Light jobs are first in all, and users' priorities still prevail.
+
+- **Jobs** that have a table to shuffle start first, and those that only ride start last.
+- **Cores** map tables before they reduce anything.
+- **The link** carries first the tables' stages with the fewest bytes for each job that waits for them.
+
+The headline night (30M rows, seed 41, 202 Mbit/s), a fresh pool for each run, all on one idle virtual machine. The outputs of these runs were not fetched.
+
+| | Seconds | CPU seconds | Busy cores | Job 37 ended at |
+|---|---:|---:|---:|---:|
+| The old order | 117.0, 116.0 | 2,972, 2,904 | 25.4, 25.0 | 16, 17 |
+| The new, but mapping the heaviest tables first | 108.4, 104.9 | 2,918, 2,831 | 26.9, 27.0 | 42, 47 |
+| That, with 40 jobs at once | 108.5 | 2,961 | 27.3 | 57 |
+| That, with no lighter jobs started between the heavy | 108.1 | 2,991 | 27.7 | 83 |
+| That, with the cores' order on the link too | 113.8 | 3,106 | 27.3 | 44 |
+| **The new, mapping in the order that jobs start**; on another machine | 123.5 | 3,352 | 27.1 | 31 |
+
+The second row is 8% faster than the first. We took the last, for job 37's sake. **It was run once at this size, on a machine whose cores waited 40 s for their host's,
+and the old order was not run there.** So the evidence for it is only that it keeps as many cores busy. The fifth row does so too, which leaves the link's own order unproven.
+Link bytes were 1.69-1.72 GB in all.
+
+**The price:** job 37, which the guess does not count as light, ends later, and so does the median job: at about 94-97 s against 89-91 (the first two rows).
+
+On that other machine, at 10M rows and 118 Mbit/s, one run each:
+
+| | Seconds | CPU seconds | Busy cores |
+|---|---:|---:|---:|
+| The old order, `auto` | 70.5 | 1,572 | 22.3 |
+| The new, `auto` | 67.8 | 1,713 | 25.3 |
+| The new, r=4 | 69.3 | 1,794 | 25.9 |
+
+So `auto` was no longer behind r=4, by less than the noise. We had [suspected its trials](choosing-r.md#what-a-trial-does-not-see). In the profiled night the first ones took 2-6 s,
+on cold JVMs, and later ones 0.5-2 s. That matters most for jobs that start late, and those now need no trial. The old order's r=4 was not run again.
+
+Not measured: slower or unlimited links, `--no-share`, and other workloads.
+
+## Wrong guesses
+
+- **That twelve jobs at once were too few.** In the old order, 40 took 135.2 s against 148.0, but that machine was settling: its cores waited 103 and 276 s
+  for their host's, and busy cores rose only from 24.8 to 25.8. In the new order 40 gain nothing, and they would need more disk.
+- **That twice the partitions would suit the caches.** The next run there took 105.3 s, but the driver and the daemons were faster by as much as the executors,
+  so it was the machine. It sent 5.7% more bytes.
+- **That forcing C2 to inline Spark's unsafe copies and strings would pay.** They have about 7% of the samples. No share moved.
+
+## What is left
+
+- A fixed, pre-touched young generation of 1.2 GB cut collection from 6% to 2% in the profile. In the headline it is under 2% already, and the old generation
+  would be too small for stages that spill. Not taken.
+- The first 4 s, for planning, and the last 8, use half the cores or less.
+- `Dictionary.sorted` sorts boxed numbers (1.7%), and a table's strings are hashed again for each shuffle though its chunks had dictionaries (2%).
