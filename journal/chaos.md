@@ -245,7 +245,7 @@ No output was wrong or lost, and every program counted and appended once.
 Python UDF was mapped again too, in three of four blackouts: Spark numbers its operators from a counter, and that number was in the stage's id.
 
 **The check of P5 was itself too strict for programs.** A report counts the tasks that give an action its result as maps, so two `count()`s left
-`maps_run` at 2 when every shuffle was reused (410004). They are reducers, and SQL's are not counted. The check now leaves out those stages alone.
+`maps_run` at 2 when every shuffle was reused (410004). They are reducers, and SQL's are not counted. The check left out those stages for a while; now the report does.
 
 **The ending server:** a `carpool connect` that starts just as the last one's server is ending finds that job unfinished, submits none, and fails with
 "it lost touch". No fault is needed. It now starts another server, and 410009 did not meet it.
@@ -270,3 +270,22 @@ every later session with "Could not initialize class" until it ended. The librar
 The checker missed it: both visits overlapped a fault on the clients,
 which excuses a whole visit. So excused failures must still be read. Another was a `run` that printed a stack trace, when its job was
 complete but its machine was cut off before it could fetch what the program printed.
+
+### Were these tests loosened?
+
+A second reader went through every edit since 4fbbbd4.
+
+| Test | Verdict |
+|---|---|
+| `ChaosTest` | Unchanged: the same seed, faults, limits and clients. The blackout still kills every process |
+| The excuses | Stricter: each is a part of an old one. A notebook's is new, as is the notebook |
+| "A cancelled job stays so" | Stricter: `FAILED` passed for any cause, and `CANCELLED` does not |
+| P5 without the stages called "count at" | **Looser**: it went by name, so it would have passed an action that mapped a table. The mistake was the report's, which is mended, and the check has no exception again |
+| `old_disk` waits for a backup; no lasting fault while a keeper hands over | As strict: the first was a miss before, and keepers never moved |
+| `ProgramsTest`, the killed driver | Stricter than at 4fbbbd4. Its third stage was exchanged for one with two copies, which is right, since the killed node may have had the only one. With the operators' numbers put back in the ids, the new stage fails it too (8 maps). But it lacks the old one's aggregates, where the two causes below showed |
+| `StrangerTest`, `CheckerTest`, `SupervisorTest` | Stricter: more cases |
+| The simulation, `CollectorTest`, `AttemptTest` | New signatures. The simulation does not try a needed output's choice of holders |
+
+**P5 still failed for the stage with the UDF** (seed 866554, `--faults 0 --nodes 4,1,0 --rows 200000`: six maps). Three runs of that program packed it in three ways.
+Spark orders the parameters of some generated methods by a hash that differs between processes, and Scala's class tags are one object or two as the
+garbage collector pleases. Neither is in a stage's id now (`PackerTest`), and five runs gave one id.

@@ -4,6 +4,8 @@ import java.io.{ByteArrayInputStream, ByteArrayOutputStream, ObjectOutputStream}
 import java.nio.file.{Files, Path}
 
 import scala.collection.mutable
+import scala.reflect.ClassTag
+import scala.util.matching.Regex
 
 import carpool.link.Digest
 import org.apache.commons.lang3.reflect.FieldUtils
@@ -12,6 +14,7 @@ import org.apache.spark.api.python._
 import org.apache.spark.broadcast.TorrentBroadcast
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.expressions.ExprId
+import org.apache.spark.sql.catalyst.expressions.codegen.CodeAndComment
 import org.apache.spark.sql.execution.{SparkPlan, SQLExecutionRDD}
 import org.apache.spark.sql.execution.metric.SQLMetric
 import org.apache.spark.storage.StorageLevel
@@ -57,6 +60,9 @@ final class Packer(standIn: RDD[_] => Option[RDD[_]] = _ => None) {
         // It counts all plans so far, which a restart changes. Only EXPLAIN reads it.
         FieldUtils.writeField(plan, "id", 0, true)
         plan
+      case code: CodeAndComment => Packer.withSortedArguments(code.body)
+      // They are cached weakly, so the garbage collector decides whether two are one object.
+      case tag: ClassTag[_] => tag.runtimeClass
       // It holds the port on which the script listens for updates.
       case python: PythonAccumulatorV2 => Long.box(placeOf(python.id))
       case accumulator: AccumulatorMetadata => Long.box(placeOf(accumulator.id))
@@ -100,4 +106,20 @@ final class Packer(standIn: RDD[_] => Option[RDD[_]] = _ => None) {
     out.flush()
     bytes.toByteArray
   }
+}
+
+private object Packer {
+  private val SplitMethod = """(_(?:doAggregate|subExpr|switchCaseCode)_\w+)\(([^()]*)\)""".r
+
+  /**
+   * Spark takes the parameters of these generated methods from a set, whose order differs between
+   * processes. Their callers pass variables of the same names, so the order means nothing.
+   */
+  private def withSortedArguments(code: String): String = SplitMethod.replaceAllIn(
+    code,
+    call =>
+      Regex.quoteReplacement(
+        call.group(2).split(", ").sorted.mkString(call.group(1) + "(", ", ", ")")
+      )
+  )
 }
