@@ -26,7 +26,7 @@ Each write has a `Mark` with two keys, and supersedes an earlier attempt's write
 
 - **Its rows**: the sum of their digests, which no order or number of files changes. That costs one more local pass over the delivered copy.
   It is the only key that holds between submissions, because a snapshot stamped with `current_date()` is the same query every night.
-- **Its query** (`QueryKey`), within one submission: the analysed plan without seeds, and without a column of one time that lies within the
+- **Its query** (`QueryKey`), within one submission: the analysed plan without drawn seeds, and without a column of one time that lies within the
   attempt. (Leaving out every such column lost a backfill's first hour: the restart skipped it, and its second hour took that for itself.) A table counts
   as its first segment and those of this run. So it may have grown, but a staging table that was emptied is another, and so is a log of
   finished work that the first attempt added to. Files count by name, size and time. A database never matches.
@@ -36,5 +36,10 @@ between leaves both, until the next attempt replaces both. A write that may not 
 earlier attempts, and it supersedes some. At first it had to supersede all, and a program that made a table and then appended to it could
 not be restarted.
 
-Rows that a partition overwrite has moved to a new segment have lost their mark, so their append is not recognised. Keeping it would take
-a new segment for each one that is rewritten.
+A partition overwrite first put the rows that it spared in one segment with the new ones. They lost their mark, and a restart appended them
+again. Now they get a segment for each mark, all in one commit, which costs a write for each append that is partly overwritten. Failing
+the restart would have been simpler, but would have left the job stuck.
+
+Leaving out every seed let `sample(seed=2)` replace `sample(seed=1)` when the restart skipped the first. PySpark draws its seeds before Spark
+sees them, so a plan does not say whose a seed is. Its size does: a drawn one is under 2⁴⁸ once in 30,000 times, or always for
+`TABLESAMPLE`, and then both writes are kept and reported.

@@ -38,6 +38,14 @@ observed = few.observe(seen, F.count("*").alias("rows"), F.size(F.collect_set("i
 observed.groupBy(F.col("id") % 2).count().toDF("odd", "n").write.saveAsTable("halves")
 assert seen.get == {"rows": 100, "ids": 100}, seen.get
 
+tagged = spark.table("halves").select(F.udf(label).asNondeterministic()("odd").alias("label")).cache()
+assert tagged.distinct().count() == 2
+spark.table("halves").write.mode("append").saveAsTable("halves")
+drawn = sorted(tagged.collect())
+assert len(drawn) == 4 and sorted(tagged.distinct().collect()) == drawn
+assert tagged.storageLevel.useMemory
+assert sorted(tagged.unpersist().distinct().collect()) != drawn
+
 noise = os.urandom(100 << 20)
 shared = sc.broadcast(noise)
 halves = sc.parallelize([0, 1], 2).map(lambda half: shared.value[half::2]).collect()

@@ -15,7 +15,7 @@ final class Extensions extends (SparkSessionExtensions => Unit) {
 
   override def apply(extensions: SparkSessionExtensions): Unit = {
     extensions.injectPostHocResolutionRule(_ => rule(bindTablesAndWrites))
-    extensions.injectPlanNormalizationRule(_ => rule(Application.current.tables.upToDate))
+    extensions.injectPlanNormalizationRule(session => rule(upToDate(session)))
     extensions.injectOptimizerRule(session => rule(CachedFrames.bypassPlain(session)))
     extensions.injectPreCBORule(session => rule(prepareToPlan(session, _)))
     extensions.injectPlannerStrategy(_ => StoredTable.Strategy)
@@ -33,6 +33,13 @@ final class Extensions extends (SparkSessionExtensions => Unit) {
 private object Extensions {
   private def rule(rewrite: LogicalPlan => LogicalPlan) = new Rule[LogicalPlan] {
     override def apply(plan: LogicalPlan) = if (Locally.isOn) plan else rewrite(plan)
+  }
+
+  /** Spark looks in its cache right after this, so that must see the same tables. */
+  private def upToDate(session: SparkSession)(plan: LogicalPlan): LogicalPlan = {
+    val tables = Application.current.tables
+    CacheRenewal(session, tables)
+    tables.upToDate(plan)
   }
 
   private def bindTablesAndWrites(plan: LogicalPlan): LogicalPlan =

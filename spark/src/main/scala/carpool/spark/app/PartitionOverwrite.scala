@@ -6,12 +6,20 @@ import scala.jdk.CollectionConverters._
 import carpool.spark.plan.{Snapshot, StoredTable}
 import org.apache.spark.sql.{Encoders, SaveMode}
 import org.apache.spark.sql.catalyst.expressions._
-import org.apache.spark.sql.catalyst.plans.logical.{Filter, LogicalPlan, Project, Union}
+import org.apache.spark.sql.catalyst.plans.logical.{Filter, LogicalPlan, Project}
 import org.apache.spark.sql.classic.{Dataset, SparkSession}
 
 /**
+ * Segments that a write replaces.
+ *
+ * @param spared their rows that stay, by the mark that they had. They keep it, so that a later
+ *   attempt still finds the append that they came from.
+ */
+private final case class Rewrite(segmentIds: Set[String], spared: List[(Option[Mark], LogicalPlan)])
+
+/**
  * Overwrites some of a table's partitions. Its chunks are not cut by any key, so the segments that
- * have such rows are written again without them, together with the new rows. A table that grows by a
+ * have such rows are written again without them, as the new rows are added. A table that grows by a
  * partition each night has a segment for each, and only that one is touched.
  */
 private final class PartitionOverwrite(session: SparkSession, table: PoolTable.Stored) {
@@ -33,24 +41,24 @@ private final class PartitionOverwrite(session: SparkSession, table: PoolTable.S
     val isDoomed = EqualNullSafe(condition, Literal.TrueLiteral)
     def scan(places: BitSet) = StoredTable(new Snapshot(snapshot.table, places), columns)
     // Not a filter, which could leave chunks out and so change their numbers.
-    val place = If(isDoomed, SparkPartitionID(), Literal(-1))
-    val hit = distinct(place, scan(snapshot.places)).toSet
+    val chunk = SparkPartitionID()
+    val found = distinct(If(isDoomed, chunk, BitwiseNot(chunk)), scan(snapshot.places)).toSet
+    def hasDoomed(place: Int) = found(place)
+    def hasSpared(place: Int) = found(~place)
 
     val segments = snapshot.table.segments.asScala.toSeq
     val firsts = segments.scanLeft(0)(_ + _.chunks.size)
     val touched = segments
       .lazyZip(firsts)
       .map((s, first) => s.id -> (first until first + s.chunks.size))
-      .filter(_._2.exists(hit))
-    val spared = Filter(Not(isDoomed), scan(touched.flatMap(_._2).to(BitSet)))
-    val rows = if (touched.isEmpty) query else frame(Union(spared, query)).queryExecution.analyzed
-    Application.current.writes.toTable(
-      session,
-      rows,
-      shape,
-      SaveMode.Append,
-      touched.map(_._1).toSet
-    )
+      .filter(_._2.exists(hasDoomed))
+    val spared = touched.filter(_._2.exists(hasSpared))
+    val byMark = spared.map(s => Mark.in(s._1)).distinct.toList.map { mark =>
+      val places = spared.filter(s => Mark.in(s._1) == mark).flatMap(_._2)
+      mark -> Filter(Not(isDoomed), scan(places.to(BitSet)))
+    }
+    val rewrite = Rewrite(touched.map(_._1).toSet, byMark)
+    Application.current.writes.toTable(session, query, shape, SaveMode.Append, rewrite)
   }
 
   private def distinct(value: Expression, rows: LogicalPlan): Seq[Any] =

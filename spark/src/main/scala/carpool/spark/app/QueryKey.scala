@@ -23,7 +23,7 @@ import org.apache.spark.sql.types.{DataType, TimestampType}
 
 /**
  * Names the work that a write does. Of two queries with the same key, the later one's rows can stand
- * for the earlier one's. So it leaves out the clock, random seeds and what others have appended to a
+ * for the earlier one's. So it leaves out the clock, drawn seeds and what others have appended to a
  * table. When in doubt the keys differ, for then both writes are kept. For one query.
  *
  * @param run whose own writes may be what tells the program that some work is done
@@ -54,8 +54,9 @@ private final class QueryKey(run: String, idOf: RDD[_] => Digest) {
     case known @ (_: Range | _: OneRowRelation | _: CTERelationRef) => putFields(known)
     case _: LeafNode => putUnknown()
     case view: View => put(view.child)
-    case sample: Sample => putFields(sample.copy(seed = 0))
-    case random: ExpressionWithRandomSeed => putFields(random.withNewSeed(0))
+    case sample: Sample if isDrawn(sample.seed) => putFields(sample.copy(seed = 0))
+    case random: ExpressionWithRandomSeed if hasDrawnSeed(random) =>
+      putFields(random.withNewSeed(0))
     case Alias(Literal(micros: Long, TimestampType), name) if isOfThisAttempt(micros) => put(name)
     case named: NamedExpression =>
       put(named.exprId)
@@ -86,6 +87,18 @@ private final class QueryKey(run: String, idOf: RDD[_] => Digest) {
     val millis = MICROSECONDS.toMillis(micros)
     ManagementFactory.getRuntimeMXBean.getStartTime <= millis && millis <= System.currentTimeMillis
   }
+
+  private def hasDrawnSeed(random: ExpressionWithRandomSeed): Boolean =
+    random.seedExpression match {
+      case Literal(seed: Long, _) => isDrawn(seed)
+      case _ => false
+    }
+
+  /**
+   * Spark draws 63 or 64 bits, often before there is a plan, so only the size shows it. A smaller
+   * seed is the program's, and may be all that tells two writes apart.
+   */
+  private def isDrawn(seed: Long): Boolean = math.abs(seed) >= (1L << 48)
 
   private def putUnknown(): Unit = put(s"${UUID.randomUUID}")
 

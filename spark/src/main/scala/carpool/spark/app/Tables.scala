@@ -43,8 +43,17 @@ private final class Tables(pool: Pool, job: Job, launch: Launch) {
   def overwrite(name: String, source: Source, mark: Mark): Unit =
     changing(name)(load(request(name).copy(segmentPrefix = s"$mark-"))(_.run(source)))
 
-  /** In the same step it removes the segments that the mark supersedes, and those of these ids. */
-  def append(name: String, source: Source, mark: Mark, rewritten: Set[String]): Unit = {
+  /**
+   * In the same step it removes the segments that the mark supersedes and those of the `rewritten`
+   * ids, and adds one for each of the `spared` rows, under the mark that those had.
+   */
+  def append(
+      name: String,
+      source: Source,
+      mark: Mark,
+      rewritten: Set[String],
+      spared: Seq[(Option[Mark], Source)]
+  ): Unit = {
     def staying(segments: Seq[Segment]) = {
       if (!rewritten.subsetOf(segments.map(_.id).toSet)) {
         throw new UserError(s"another job has overwritten part of $name meanwhile: run this again")
@@ -52,7 +61,11 @@ private final class Tables(pool: Pool, job: Job, launch: Launch) {
       segments.filterNot(segment => rewritten(segment.id) || mark.supersedes(segment.id))
     }
     val wish = request(name).copy(append = true, segmentPrefix = s"$mark-", staying = staying)
-    changing(name)(load(wish)(_.run(source)))
+    // By the run in front, the reference knows them as this job's doing.
+    val beside = spared
+      .map { case (old, rows) => (launch.run +: old.toSeq).mkString("", "-", "-") -> rows }
+      .filterNot { case (prefix, _) => mark.supersedes(prefix) }
+    changing(name)(load(wish)(_.run(source, beside)))
   }
 
   /**

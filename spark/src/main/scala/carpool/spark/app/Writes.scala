@@ -35,23 +35,34 @@ private final class Writes(application: Application) {
 
   def isOfEarlierAttempts(table: String): Boolean = marks.areEarlier(tables.segmentIds(table))
 
-  /** @param rewritten the segments that these rows replace, beside being appended */
   def toTable(
       session: classic.SparkSession,
       query: LogicalPlan,
       table: TableShape,
       mode: SaveMode,
-      rewritten: Set[String] = Set.empty
+      rewrite: Rewrite = Rewrite(Set.empty, Nil)
   ): Unit = published(session, query, table.name) { parts =>
-    Internals.withSpareIds(session.sparkContext) {
-      save(table.name, mode, rewritten)(parts.source(table.stored), keyOf(query), parts.digest)
-    }
+    // Each source lasts only while its parts are open.
+    def saveWith(todo: List[(Option[Mark], LogicalPlan)], done: Seq[(Option[Mark], Source)]): Unit =
+      todo match {
+        case (mark, rows) :: rest =>
+          published(session, rows, table.name) { spared =>
+            saveWith(rest, done :+ (mark -> spared.source(table.stored)))
+          }
+        case Nil =>
+          save(table.name, mode, rewrite.segmentIds, done)(
+            parts.source(table.stored),
+            keyOf(query),
+            parts.digest
+          )
+      }
+    Internals.withSpareIds(session.sparkContext)(saveWith(rewrite.spared, Nil))
   }
 
   /** It adds nothing to the job's output. */
   def withoutRows(table: TableShape, mode: SaveMode): Unit = {
     val key = Digest.of(table.stored.json.getBytes(UTF_8))
-    save(table.name, mode, Set.empty)(Source.empty(SparkSession.active, table.stored), key, key)
+    save(table.name, mode)(Source.empty(SparkSession.active, table.stored), key, key)
   }
 
   def toFiles(session: classic.SparkSession, write: InsertIntoHadoopFsRelationCommand): Unit =
@@ -69,7 +80,12 @@ private final class Writes(application: Application) {
     }
   }
 
-  private def save(table: String, mode: SaveMode, rewritten: Set[String])(
+  private def save(
+      table: String,
+      mode: SaveMode,
+      rewritten: Set[String] = Set.empty,
+      spared: Seq[(Option[Mark], Source)] = Nil
+  )(
       source: => Source,
       query: => Digest,
       rows: => Digest
@@ -80,9 +96,20 @@ private final class Writes(application: Application) {
       if (mode == SaveMode.ErrorIfExists && !marks.makesAgain(mark, tables.segmentIds(table))) {
         throw new TableAlreadyExistsException(table)
       }
-      if (mode == SaveMode.Overwrite) tables.overwrite(table, source, mark)
-      else tables.append(table, source, mark, rewritten)
+      if (mode == SaveMode.Overwrite) {
+        warnBeforeOverwriting(table)
+        tables.overwrite(table, source, mark)
+      } else tables.append(table, source, mark, rewritten, spared)
       remember(s"table $table", tables.segmentIds(table))
+      CacheRenewal(SparkSession.active, tables)
+    }
+
+  /** The new rows may be made of the old, and then nothing tells which write they came from. */
+  private def warnBeforeOverwriting(table: String): Unit =
+    if (synchronized(mixed(s"table $table"))) {
+      val note = s"table $table was overwritten after this run had appended beside what a failed " +
+        "try wrote: if it was made from its own rows, it may hold some twice"
+      application.host(Request.Note(note))
     }
 
   private def deliver(session: classic.SparkSession, write: InsertIntoHadoopFsRelationCommand) = {

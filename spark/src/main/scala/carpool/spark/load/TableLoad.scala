@@ -26,6 +26,8 @@ final class TableLoad(
     workers: Workers,
     progress: Progress
 ) {
+  import TableLoad.Draft
+
   private val existing = catalog.table(request.table).toScala
   private val extended = existing.filter(_ => request.append)
   Placement.requireEnoughNodes(request.coding, pool.membership.live.size)
@@ -41,47 +43,60 @@ final class TableLoad(
     else s"${run(fresh)}; passed over $known that it has had already"
   }
 
-  /** Returns a line that says what was done. */
-  def run(source: Source): String = {
-    progress.show(s"${request.table}: counting rows")
-    val survey = Survey.of(source, workers)
+  /**
+   * Returns a line that says what was done.
+   *
+   * @param beside further segments for the same commit, each with the prefix of its id
+   */
+  def run(source: Source, beside: Seq[(String, Source)] = Nil): String = {
     val schemaJson = extended.fold(source.schema.json)(TableLoad.schemaForAppend(_, source.schema))
-    val cutter =
-      request.fullChunkBytes.fold(new Cutter(source, survey))(new Cutter(source, survey, _))
-    store(schemaJson, survey.estimatedBytes, survey.folders) { (layouts, uploader) =>
-      val cuts = inAll(layouts, cut(layouts.head, survey))
-      upload(uploader, showStored(survey))(cutter.cut(cuts, workers))
+    store(schemaJson) { uploader =>
+      (beside :+ (request.segmentPrefix -> source)).map { case (prefix, rows) =>
+        draft(prefix, rows, uploader)
+      }
     }
   }
 
   /** Makes a new table, in which [[Splits.of]] finds each split again. */
-  def run(splits: Splits): String =
-    store(splits.schema.json, splits.bytes.sum, Nil) { (layouts, uploader) =>
-      val cuts = inAll(layouts, Chunking.place(layouts.head, splits.bytes.toArray, seed))
-      upload(uploader, _ => ())(splits.cut(cuts, workers))
-    }
+  def run(splits: Splits): String = store(splits.schema.json) { uploader =>
+    val (layouts, later) = place(rooms(uploader.stores), splits.bytes.sum)
+    val cuts = inAll(layouts, Chunking.place(layouts.head, splits.bytes.toArray, seed))
+    val uploaded = upload(uploader, _ => ())(splits.cut(cuts, workers))
+    Seq(Draft(request.segmentPrefix, layouts, later, uploaded, Nil))
+  }
 
-  private def store(schemaJson: String, bytes: Long, folders: Seq[PartitionFolder])(
-      uploadFor: (Seq[Layout], Uploader) => Seq[StoredFile]
-  ): String =
+  private def draft(prefix: String, source: Source, uploader: Uploader): Draft = {
+    progress.show(s"${request.table}: counting rows")
+    val survey = Survey.of(source, workers)
+    val cutter =
+      request.fullChunkBytes.fold(new Cutter(source, survey))(new Cutter(source, survey, _))
+    val (layouts, later) = place(rooms(uploader.stores), survey.estimatedBytes)
+    val cuts = inAll(layouts, cut(layouts.head, survey))
+    val uploaded = upload(uploader, showStored(survey))(cutter.cut(cuts, workers))
+    Draft(prefix, layouts, later, uploaded, survey.folders)
+  }
+
+  /** Commits all the drafts in one step, and sums up the last. */
+  private def store(schemaJson: String)(uploadWith: Uploader => Seq[Draft]): String =
     Using.resource(new Uploader(pool)) { uploader =>
-      val (layouts, later) = place(rooms(uploader.stores), bytes)
-      val uploaded = uploadFor(layouts, uploader)
+      val drafts = uploadWith(uploader)
       val lease = uploader.lease
-      val chunks = uploaded.map(uploader.latest)
-      val segment = new Segment(
-        request.segmentPrefix + UUID.randomUUID,
-        (layouts ++ later).asJava,
-        chunks.asJava,
-        System.currentTimeMillis(),
-        folders.asJava,
-        pool.spec.nodes.asScala.groupMapReduce(_.pod)(_.cores)(_ + _).values.max
-      )
-      def staying(all: java.util.List[Segment]) = request.staying(all.asScala.toSeq).asJava
-      if (request.append)
-        catalog.append(request.table, schemaJson, segment, staying, lease)
-      else catalog.commit(new Table(request.table, schemaJson, List(segment).asJava), lease)
-      summary(layouts, later.size, chunks, uploader.wireBytes)
+      val segments = drafts.map { draft =>
+        new Segment(
+          draft.prefix + UUID.randomUUID,
+          (draft.layouts ++ draft.later).asJava,
+          draft.uploaded.map(uploader.latest).asJava,
+          System.currentTimeMillis(),
+          draft.folders.asJava,
+          pool.spec.nodes.asScala.groupMapReduce(_.pod)(_.cores)(_ + _).values.max
+        )
+      }
+      def before(all: java.util.List[Segment]) =
+        (request.staying(all.asScala.toSeq) ++ segments.init).asJava
+      if (request.append) catalog.append(request.table, schemaJson, segments.last, before, lease)
+      else catalog.commit(new Table(request.table, schemaJson, segments.asJava), lease)
+      val chunks = segments.last.chunks.asScala.toSeq
+      summary(drafts.last.layouts, drafts.last.later.size, chunks, uploader.wireBytes)
     }
 
   /** The layouts to store by now, and those of the pods that are to catch up. */
@@ -186,6 +201,16 @@ final class TableLoad(
 }
 
 object TableLoad {
+
+  /** A segment that is uploaded but not committed. The pods of `later` are to catch up on it. */
+  private final case class Draft(
+      prefix: String,
+      layouts: Seq[Layout],
+      later: Seq[Layout],
+      uploaded: Seq[StoredFile],
+      folders: Seq[PartitionFolder]
+  )
+
   private def columnsOf(table: Table) = DataType.fromJson(table.schemaJson).asInstanceOf[StructType]
 
   /** The table's own schema, if new rows have its columns. The case of names may differ. */

@@ -29,6 +29,13 @@ class QueryKeyTest {
     assertNotEquals(keyOf(backfill(1), "first"), keyOf(backfill(2), "first"))
   }
 
+  @Test def aSeedThatTheProgramChoseIsOtherWork(): Unit =
+    for (query <- Seq("SELECT rand(?) AS r", "FROM t TABLESAMPLE (9 PERCENT) REPEATABLE (?)")) {
+      def seeded(seed: Char) = keyOf(query.replace('?', seed), "first")
+      assertEquals(seeded('1'), seeded('1'))
+      assertNotEquals(seeded('1'), seeded('2'))
+    }
+
   @Test def anotherFilterOrOtherValuesAreOtherWork(): Unit =
     for (query <- Seq("SELECT n FROM t WHERE n = ?", "VALUES (?)", "SELECT n, ? AS day FROM t")) {
       assertNotEquals(
