@@ -52,3 +52,6 @@ several machines, so the total is a sum. All of them passed.
 | `LinkBytesTest` | 230 | `WarmUpTest`, `StrangerTest` | 77 |
 
 That is 46 minutes. The sum before the commands got cheaper was about the same: the machines differed by more than was saved.
+
+At `96437c3`, with programs, streaming jobs, night files and pods, the parts summed to 59 minutes on eight machines, and all passed: the unit
+tests took 10, `ProgramsTest` 7 and `NightTest` 5. `ChaosTest` was skipped there, for want of nftables, and so was the browser. The demo took 156 s.

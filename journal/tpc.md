@@ -11,7 +11,7 @@ job that is only a `SELECT` has no other way to show its rows, so the second `x`
 leaving those queries out would hide anything. So Spark is asked again for its sort keys, without the limit, and each of our rows must be
 among those that have the key of its place.
 
-**What coding gains here** is less than in the night. In TPC-DS, 156 of the 195 MB sent were in shuffles that can't be coded: broadcasts
+**What coding gains here** is less than in the night. In the first run of TPC-DS, 156 of the 195 MB sent were in shuffles that can't be coded: broadcasts
 of small tables, and stages after the first join. TPC-H's small total is sharing's doing: most of its queries ride two stages.
 
 **What went wrong** was the comparison itself. It ran its queries in a parallel stream and hung with no processor busy, probably because
