@@ -244,8 +244,8 @@ No output was wrong or lost, and every program counted and appended once.
 **P5 did not hold for programs, and is mended.** Accumulators, the script's classes and `sc.textFile` were known gaps. But a stage with a plain
 Python UDF was mapped again too, in three of four blackouts: Spark numbers its operators from a counter, and that number was in the stage's id.
 
-**The check of P5 was itself too strict for programs.** A report counts the tasks that give an action its result as maps, so two `count()`s left
-`maps_run` at 2 when every shuffle was reused (410004). They are reducers, and SQL's are not counted. The check left out those stages for a while; now the report does.
+**The check of P5 was itself too strict for programs.** A report counted the tasks that give an action its result as maps, so two `count()`s left
+`maps_run` at 2 when every shuffle was reused (410004). They are reducers, and SQL's are not counted. The report no longer counts them, and the check has no exception.
 
 **The ending server:** a `carpool connect` that starts just as the last one's server is ending finds that job unfinished, submits none, and fails with
 "it lost touch". No fault is needed. It now starts another server, and 410009 did not meet it.
@@ -256,20 +256,20 @@ thread, joining the pool of threads that was starting that very thread. The note
 or PySpark keeps a dead one as its default: in 410001 that failed a visit, which a fault on the clients happened to excuse.
 
 **The dead tunnel:** the server's pod was cut off and its job moved, but a notebook waited for ever on its old connection, and a lasting fault
-for the notebook. `carpool connect` has since learnt to hang up when the server moves. No run with a pod away has tried that yet.
+for the notebook. `carpool connect` has since learnt to hang up when the server moves.
 
 **The host's stall:** in 410007 a `load` lost its lease, and said so, in a minute when no command ended for 55 s and the host was short of memory.
 That is evidence, not proof.
 
-**Open: a lease can outlive its use.** In 410009 a `replace` waited over eight minutes for "1 left", on an idle pool that still listed a lease.
-`Lease.close` sends its delete once, and not at all while disconnected. If the session survives, so does the lease. This one was taken
-a second before ZooKeeper's leader was cut off for 8 s. Its holder was not identified.
+**A lease could outlive its use, and is mended.** In 410009 a `replace` waited over eight minutes for "1 left", on an idle pool that still listed a lease.
+`Lease.close` sent its delete once, and not at all while disconnected. If the session survived, so did the lease. This one was taken
+a second before ZooKeeper's leader was cut off for 8 s. Its holder was not identified. `Lease.close` now retries, and a case in `CatalogTest` failed before.
 
 **A disk that was full for seconds spoilt a running Connect server.** In 410007 it could not unpack zstd's native library, and failed
-every later session with "Could not initialize class" until it ended. The library is now loaded at the start, which no run has tried yet.
+every later session with "Could not initialize class" until it ended. The library is now loaded at the start.
 The checker missed it: both visits overlapped a fault on the clients,
 which excuses a whole visit. So excused failures must still be read. Another was a `run` that printed a stack trace, when its job was
-complete but its machine was cut off before it could fetch what the program printed.
+complete but its machine was cut off before it could fetch what the program printed. It now says that in a sentence.
 
 ### Were these tests loosened?
 
@@ -289,3 +289,36 @@ A second reader went through every edit since 4fbbbd4.
 **P5 still failed for the stage with the UDF** (seed 866554, `--faults 0 --nodes 4,1,0 --rows 200000`: six maps). Three runs of that program packed it in three ways.
 Spark orders the parameters of some generated methods by a hash that differs between processes, and Scala's class tags are one object or two as the
 garbage collector pleases. Neither is in a stage's id now (`PackerTest`), and five runs gave one id.
+
+### The last check
+
+By someone who wrote neither the product nor the checker, and changed neither. Each ran once, two at a time, at a load average of about 30 to 70,
+with `--python` and `--jar`. Those with faults had `--faults 300 --changes`, until their minutes were up. 96437c3 is the last change to the code.
+
+| Build | Seed | Pool | Minutes | Faults | Lasting | Commands | Keepers moved | Violations | |
+|---|---|---|---|---|---|---|---|---|---|
+| ae4f4bd | 410007 | 3 pods of 2,2,0 | 7 | 51 | 7 | 561 | 5 | **1** | P5. `--on pod,leading_pod,leader,driver,keeper_leader --lasting 40` |
+| ae4f4bd | 410009 | 1,4,1 | 7 | 71 | 4 | 449 | 3 | **1** | P5 |
+| 96437c3 | 866554 | 4,1,0 | | 0 | | 68 | | 0 | `--faults 0 --rows 200000`: only the blackouts |
+| 96437c3 | 410009 | 1,4,1 | | 0 | | 68 | | 0 | The same |
+| **96437c3** | 520318 | 3 pods of 2,2,0 | 10 | **119** | 9 | 790 | 3 | **0** | Every kind and role; seven faults took a whole pod |
+| **96437c3** | 520731 | 1,4,1 | 10 | **116** | 6 | 692 | 7 | **0** | Every kind and role |
+
+**Both violations are the stage with the UDF**, mapped again (6 and 13 maps) by a build from before the cure above. With the cure, no job ran a map after
+any of eight blackouts. In the last two runs, 718 outputs equalled their references, 181 answers of programs and notebooks were right, and nothing hung.
+Shuffles of 1 MB and more measured 1.01 to 1.05 times their load. One whose computed load was nothing measured 2,210 bytes.
+
+All 36 excused failures were read. In 18 the client was killed. Ten `get`s had both copies in an absent pod, and two were cut off themselves. Four `run`s were
+cut off for 8 or 9 s, lost their lease, and said to run again. Two `replace`s gave up while a node or their own machine was out of reach, and succeeded when repeated.
+None printed a stack trace.
+
+| Earlier bug | What these runs show |
+|---|---|
+| The leaked lease | All 53 changes ended, the longest command after 96 s. The race is rare, so the unit test is the better evidence |
+| The dead tunnel | Tried once. The server's pod was unheard for 63 s; the server moved, and the notebook went on 44 s later, while the fault lasted |
+| zstd on a full disk | No log has the error. A server whose node's disk filled 7 s after its start gave two answers before that node was drained |
+
+Draining the node of the Connect server ends its sessions, as losing it does. New ones answered.
+
+**Not explained:** in 410007, as once in an earlier run, a new keeper logged ZooKeeper's "First digest mismatch" within seconds of its first start. Replaying
+transactions over a snapshot that was taken during writes would look like this. In 410007 that keeper later led, and no follower reported a mismatch. That is evidence, not proof.
