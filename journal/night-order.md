@@ -51,8 +51,8 @@ The headline night (30M rows, seed 41, 202 Mbit/s), a fresh pool for each run, a
 | That, with the cores' order on the link too | 113.8 | 3,106 | 27.3 | 44 |
 | **The new, mapping in the order that jobs start**; on another machine | 123.5 | 3,352 | 27.1 | 31 |
 
-The second row is 8% faster than the first. We took the last, for job 37's sake. **It was run once at this size, on a machine whose cores waited 40 s for their host's,
-and the old order was not run there.** So the evidence for it is only that it keeps as many cores busy. The fifth row does so too, which leaves the link's own order unproven.
+The second row is 8% faster than the first. We took the last, for job 37's sake. It was run once, on a machine whose cores waited 40 s for their host's,
+and chosen because it keeps as many cores busy; [it was timed afterwards](#the-two-orders-in-turn). The fifth row does so too, which leaves the link's own order unproven.
 Link bytes were 1.69-1.72 GB in all.
 
 **The price:** job 37, which the guess does not count as light, ends later, and so does the median job: at about 94-97 s against 89-91 (the first two rows).
@@ -68,7 +68,26 @@ On that other machine, at 10M rows and 118 Mbit/s, one run each:
 So `auto` was no longer behind r=4, by less than the noise. We had [suspected its trials](choosing-r.md#what-a-trial-does-not-see). In the profiled night the first ones took 2-6 s,
 on cold JVMs, and later ones 0.5-2 s. That matters most for jobs that start late, and those now need no trial. The old order's r=4 was not run again.
 
-Not measured: slower or unlimited links, `--no-share`, and other workloads.
+## The two orders in turn
+
+Runs alternated, old first, each on a fresh pool; each night had a virtual machine to itself. Every output was fetched and equalled DuckDB's, with the same bytes in both orders.
+The commits differ by more than the order. Stock Spark was not run again.
+
+| Night | Commit | Seconds | CPU seconds | Busy cores | Cores waited for their host's, s | Median job ended at | Job 37 |
+|---|---|---:|---:|---:|---:|---:|---:|
+| The headline | Old, `4fbbbd4` | 126.6, 118.7, 128.0 | 3,143, 2,986, 3,283 | 24.8, 25.2, 25.6 | 117, 9, 87 | 97, 90, 95 | 20, 17, 25 |
+| | New, `96437c3` | 106.0, 115.4, 119.5 | 2,835, 3,085, 3,188 | 26.7, 26.7, 26.7 | 3, 7, 25 | 92, 100, 106 | 37, 28, 31 |
+| 10M rows, seed 57, unlimited link | Old, `4fbbbd4` | 42.8, 37.7, 42.5 | 1,149, 1,014, 1,122 | 26.8, 26.9, 26.4 | 9, 0, 1 | 31, 26, 30 | 12, 10, 9 |
+| | New, `ab04055` | 40.2, 39.8, 45.3 | 1,060, 1,065, 1,189 | 26.4, 26.8, 26.2 | 1, 1, 8 | 32, 32, 36 | 13, 12, 15 |
+
+The waits include set-up, and in each night's first run DuckDB's check.
+
+- **The headline's median fell by 9%, which is within the spread.** The ranges overlap, and the host disturbed two of the old order's runs. Against the third the gain is 3%.
+  The fastest new run also took r=2 for 413 MB, where the other five did for 249, and so mapped less. What held in every run is 4-8% more cores busy.
+- **On an unlimited link the night is no shorter and no longer**, within the spread.
+- **The price showed on both links.** Job 37 and the median job end later. In the headline so do jobs 23 and 24, at 90-95 and 73-82 s against 63-77 and 52-57.
+
+Not measured: slower links, `--no-share`, and other workloads.
 
 ## Wrong guesses
 
