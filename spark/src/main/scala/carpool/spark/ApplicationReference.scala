@@ -32,7 +32,6 @@ private final class ApplicationReference(record: JobRecord, reference: Reference
         Json.toBytes(job),
         decisions.partitions,
         run,
-        record.night,
         null,
         Some(pins),
         None

@@ -64,7 +64,7 @@ class ProgramsTest {
   }
 
   @Test
-  void aProgramThatDiesWithItsDriverMapsNothingAgainAndAppendsOnce() {
+  void aProgramThatDiesWithItsDriverMapsNothingAgain() {
     Outcome run = runKilling("restarted", TestNode::runsDriver);
 
     assertThat(run.out()).isEqualTo(ROWS + " 10 10\n" + ROWS + " 3\n");
@@ -74,23 +74,6 @@ class ProgramsTest {
       assertThat(stage(job, shuffle).figure("maps_reused")).as(shuffle).isPositive();
     }
     assertThat(stage(job, "count at").figure("maps_run")).as("an action's reducers").isZero();
-  }
-
-  @Test
-  void aFailedRunKeepsItsAppendsAndARetryOfTheSameRowsAddsNone() {
-    FileTree folder = pool.folder().resolve("nightly");
-    Path inbox = folder.write("inbox/day", "1").getParent();
-    Object[] run = {
-      "run", PROGRAMS.resolve("nightly.py"), "--", inbox, folder.root().resolve("out")
-    };
-    Path broken = folder.write("inbox/broken", "");
-    pool.carpool(run).failsSaying("the mail server is down");
-    folder.write("inbox/day", "2");
-    pool.carpool(run).failsSaying("the mail server is down");
-    assertThat(broken.toFile().delete()).isTrue();
-
-    assertThat(pool.carpool(run).succeeds().out()).isEqualTo("20 20\n");
-    assertThat(pool.report().job("nightly").json().toString()).contains("table days keeps");
   }
 
   @Test

@@ -42,10 +42,7 @@ object ApplicationMain {
       case Form.JAR => runClass(workspace.classLoader, spec.main, arguments)
       case Form.CONNECT => ConnectServer.serve(application); 0
     }
-    if (status == 0) {
-      application.fileTables.dropUnused()
-      application.writes.noteLeftovers()
-    }
+    if (status == 0) application.fileTables.dropUnused()
     status
   }
 

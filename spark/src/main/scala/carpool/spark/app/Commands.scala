@@ -1,7 +1,7 @@
 package carpool.spark.app
 
-import org.apache.spark.sql.{classic, Row, SaveMode, SparkSession}
-import org.apache.spark.sql.catalyst.analysis.{ResolvedIdentifier, ResolvedTable}
+import org.apache.spark.sql.{classic, Row, SparkSession}
+import org.apache.spark.sql.catalyst.analysis.ResolvedTable
 import org.apache.spark.sql.catalyst.expressions.Literal.TrueLiteral
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.execution.command.LeafRunnableCommand
@@ -27,13 +27,6 @@ private object Commands {
     case write: InsertIntoHadoopFsRelationCommand =>
       InPool(s"write ${write.outputPath}")(writes.toFiles(_, write))
 
-    // A table that an earlier attempt made is not in the way of the statement that made it.
-    case create @ CreateTableAsSelect(Remade(table), partitioning, query, _, _, false, _)
-        if create.resolved =>
-      val shape = TableShape.of(table, query.schema, partitioning).arranged
-      InPool(s"create $table")(writes.toTable(_, query, shape, SaveMode.ErrorIfExists))
-    case create @ CreateTable(Remade(_), _, _, _, false) => create.copy(ignoreIfExists = true)
-
     case write @ OverwritePartitionsDynamic(Ours(table), query, _, _, _) if write.resolved =>
       InPool(s"overwrite ${table.name}")(new PartitionOverwrite(_, table).ofThoseIn(query))
     case write @ OverwriteByExpression(target @ Ours(table), condition, query, _, _, _, _)
@@ -57,11 +50,5 @@ private object Commands {
   private object Ours {
     def unapply(relation: DataSourceV2Relation): Option[PoolTable.Stored] =
       Some(relation.table).collect { case stored: PoolTable.Stored => stored }
-  }
-
-  private object Remade {
-    def unapply(name: LogicalPlan): Option[String] = Some(name)
-      .collect { case ResolvedIdentifier(_: PoolCatalog, id) => PoolCatalog.nameOf(id) }
-      .filter(writes.isOfEarlierAttempts)
   }
 }

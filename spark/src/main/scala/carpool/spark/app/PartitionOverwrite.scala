@@ -12,10 +12,9 @@ import org.apache.spark.sql.classic.{Dataset, SparkSession}
 /**
  * Segments that a write replaces.
  *
- * @param spared their rows that stay, by the mark that they had. They keep it, so that a later
- *   attempt still finds the append that they came from.
+ * @param spared their rows that stay, if any
  */
-private final case class Rewrite(segmentIds: Set[String], spared: List[(Option[Mark], LogicalPlan)])
+private final case class Rewrite(segmentIds: Set[String], spared: Option[LogicalPlan])
 
 /**
  * Overwrites some of a table's partitions. Its chunks are not cut by any key, so the segments that
@@ -52,12 +51,9 @@ private final class PartitionOverwrite(session: SparkSession, table: PoolTable.S
       .lazyZip(firsts)
       .map((s, first) => s.id -> (first until first + s.chunks.size))
       .filter(_._2.exists(hasDoomed))
-    val spared = touched.filter(_._2.exists(hasSpared))
-    val byMark = spared.map(s => Mark.in(s._1)).distinct.toList.map { mark =>
-      val places = spared.filter(s => Mark.in(s._1) == mark).flatMap(_._2)
-      mark -> Filter(Not(isDoomed), scan(places.to(BitSet)))
-    }
-    val rewrite = Rewrite(touched.map(_._1).toSet, byMark)
+    val places = touched.map(_._2).filter(_.exists(hasSpared)).flatten.to(BitSet)
+    val spared = Option.when(places.nonEmpty)(Filter(Not(isDoomed), scan(places)))
+    val rewrite = Rewrite(touched.map(_._1).toSet, spared)
     Application.current.writes.toTable(session, query, shape, SaveMode.Append, rewrite)
   }
 

@@ -3,13 +3,12 @@ package carpool.spark.app
 import java.nio.file.Files
 
 import carpool.exchange.Folders
-import carpool.link.Digest
 import carpool.node.StoreClient
 import carpool.pool.StoredFile
 import carpool.spark.load.{Origin, Source, SourceFinder}
 import org.apache.spark.paths.SparkPath
 import org.apache.spark.sql.catalyst.InternalRow
-import org.apache.spark.sql.catalyst.expressions.{Attribute, UnsafeProjection}
+import org.apache.spark.sql.catalyst.expressions.Attribute
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.catalyst.types.DataTypeUtils
 import org.apache.spark.sql.classic.SparkSession
@@ -52,16 +51,6 @@ private final class Parts(
       )
     }
     new FileScanRDD(session, read, partitions, schema)
-  }
-
-  /** Equal for the same rows, in whatever order and files. */
-  lazy val digest: Digest = {
-    val fields = schema
-    val each = rows.mapPartitions { part =>
-      val unsafe = UnsafeProjection.create(fields)
-      part.map(row => Digest.of(unsafe(row).getBytes))
-    }
-    Locally(each.fold(new Digest(0, 0))((a, b) => new Digest(a.high + b.high, a.low + b.low)))
   }
 
   /** For Spark's own writers, under [[Locally]]. */

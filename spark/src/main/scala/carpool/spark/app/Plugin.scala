@@ -48,8 +48,7 @@ private object Plugin {
     "spark.plugins" -> classOf[Plugin].getName,
     "spark.sql.catalogImplementation" -> "in-memory",
     "spark.sql.catalog.carpool" -> classOf[PoolCatalog].getName,
-    "spark.sql.defaultCatalog" -> "carpool",
-    "spark.sql.sources.commitProtocolClass" -> classOf[TaggedCommit].getName
+    "spark.sql.defaultCatalog" -> "carpool"
   )
 
   /** The system properties from which every `SparkConf` starts. */

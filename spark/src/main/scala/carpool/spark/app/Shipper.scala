@@ -7,7 +7,6 @@ import java.util.concurrent.atomic.AtomicLong
 
 import scala.collection.mutable
 import scala.jdk.CollectionConverters._
-import scala.util.Using
 
 import carpool.exchange.Folders
 import carpool.link.Digest
@@ -128,12 +127,6 @@ private final class Shipper(host: HostLine, job: Job, textOf: RDD[_] => Option[S
     val all = Stage.withAnInput(rows)
     val router = Router.ByExpression(all.getNumPartitions, SparkPartitionID())
     ship(title, Stage.Bound(all, router), schema, isDeterministic)
-  }
-
-  /** Equal only for RDDs that have the same rows. Runs nothing. */
-  def idOf(rdd: RDD[_]): Digest = {
-    val bound = Stage.Bound(rdd.asInstanceOf[RDD[InternalRow]], Router.InTurn(1))
-    Using.resource(ship("", bound, new StructType))(_.id)
   }
 
   /** As in Spark, a shuffle runs once however many actions read it. */

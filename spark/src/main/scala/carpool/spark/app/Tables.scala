@@ -32,40 +32,25 @@ private final class Tables(pool: Pool, job: Job, launch: Launch) {
   /** The same object while the table is unchanged, or Spark would not find a query in its cache. */
   def snapshotOf(table: Table): Snapshot = snapshots.get(table, () => new Snapshot(table))
 
-  def segmentIds(name: String): Seq[String] =
-    find(name).toSeq.flatMap(_.segments.asScala).map(_.id)
-
   def drop(name: String): Boolean = launch.isReference || catalog.drop(name)
 
   def rename(from: String, to: String): Unit =
     if (launch.isReference) replay(to) else changing(to)(catalog.rename(from, to))
 
-  def overwrite(name: String, source: Source, mark: Mark): Unit =
-    changing(name)(load(request(name).copy(segmentPrefix = s"$mark-"))(_.run(source)))
+  def overwrite(name: String, source: Source): Unit =
+    changing(name)(load(request(name).copy(segmentPrefix = launch.segmentPrefix))(_.run(source)))
 
-  /**
-   * In the same step it removes the segments that the mark supersedes and those of the `rewritten`
-   * ids, and adds one for each of the `spared` rows, under the mark that those had.
-   */
-  def append(
-      name: String,
-      source: Source,
-      mark: Mark,
-      rewritten: Set[String],
-      spared: Seq[(Option[Mark], Source)]
-  ): Unit = {
+  /** In the same step it removes the `rewritten` segments, and adds their `spared` rows again. */
+  def append(name: String, source: Source, rewritten: Set[String], spared: Option[Source]): Unit = {
     def staying(segments: Seq[Segment]) = {
       if (!rewritten.subsetOf(segments.map(_.id).toSet)) {
         throw new UserError(s"another job has overwritten part of $name meanwhile: run this again")
       }
-      segments.filterNot(segment => rewritten(segment.id) || mark.supersedes(segment.id))
+      segments.filterNot(segment => rewritten(segment.id))
     }
-    val wish = request(name).copy(append = true, segmentPrefix = s"$mark-", staying = staying)
-    // By the run in front, the reference knows them as this job's doing.
-    val beside = spared
-      .map { case (old, rows) => (launch.run +: old.toSeq).mkString("", "-", "-") -> rows }
-      .filterNot { case (prefix, _) => mark.supersedes(prefix) }
-    changing(name)(load(wish)(_.run(source, beside)))
+    val prefix = launch.segmentPrefix
+    val wish = request(name).copy(append = true, segmentPrefix = prefix, staying = staying)
+    changing(name)(load(wish)(_.run(source, spared.map(prefix -> _).toSeq)))
   }
 
   /**
@@ -105,8 +90,8 @@ private final class Tables(pool: Pool, job: Job, launch: Launch) {
   }
 
   private def isVisible(table: String)(segment: Segment): Boolean = launch.pins.forall { pins =>
-    if (segment.id.startsWith(launch.run) && replayed.contains(table)) true
-    else pins.get(table).fold(!segment.id.startsWith(launch.run))(_.contains(segment.id))
+    if (launch.owns(segment.id) && replayed.contains(table)) true
+    else pins.get(table).fold(!launch.owns(segment.id))(_.contains(segment.id))
   }
 }
 

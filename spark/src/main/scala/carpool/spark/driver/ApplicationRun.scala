@@ -1,6 +1,7 @@
 package carpool.spark.driver
 
 import java.io.IOException
+import java.util.UUID
 import java.util.concurrent.Semaphore
 
 import scala.jdk.CollectionConverters._
@@ -33,8 +34,7 @@ private final class ApplicationRun(
     cluster.driver.poolDir.toString,
     Json.toBytes(job),
     decided.partitions,
-    Launch.nextRun(record, cluster.pool.secret),
-    record.night,
+    UUID.randomUUID.toString.replace("-", ""),
     DriverAddress.connectAddress(PinnedCluster.driverUrl(cluster.session.sparkContext)),
     pins = None,
     Some(cluster.attempt.mandate(job.name))

@@ -1,11 +1,9 @@
 package carpool.spark.shipped
 
 import java.net.InetSocketAddress
-import java.nio.charset.StandardCharsets.UTF_8
-import java.util.UUID
 
-import carpool.link.{Digest, PoolSecret}
-import carpool.pool.{ApplicationSpec, JobRecord, Mandate, StoredFile}
+import carpool.link.Digest
+import carpool.pool.{Mandate, StoredFile}
 
 /** What an application asks of its host. `A` is the answer. */
 sealed trait Request[A] extends Serializable
@@ -48,8 +46,7 @@ final case class Update(ids: IndexedSeq[Long], values: Array[Byte])
 
 /**
  * @param job as JSON
- * @param run the same for every attempt, until the job completes
- * @param night the submission that this attempt belongs to
+ * @param run the id of this try, or for the reference that of the try that completed
  * @param connectAddress where it should listen, if it is a Spark Connect server
  * @param pins for the reference alone: the segments of each table that the job read
  * @param mandate for all but the reference
@@ -59,36 +56,19 @@ final case class Launch(
     job: Array[Byte],
     partitions: Int,
     run: String,
-    night: String,
     connectAddress: InetSocketAddress,
     pins: Option[Map[String, Seq[String]]],
     mandate: Option[Mandate]
 ) {
 
-  /** Sixteen digits that no other attempt has. */
-  val attempt: String = Digest.of(s"${UUID.randomUUID}".getBytes(UTF_8)).hex.take(16)
+  /** Begins the id of each segment that this try saves. The reference knows them by it. */
+  def segmentPrefix: String = s"$run-"
 
-  /** Did this very attempt save that segment? */
-  def owns(segmentId: String): Boolean = segmentId.startsWith(s"$run-$attempt")
+  /** Did this very try save that segment? */
+  def owns(segmentId: String): Boolean = segmentId.startsWith(segmentPrefix)
 
   /** The reference changes no table and no file. */
   def isReference: Boolean = pins.nonEmpty
-}
-
-object Launch {
-
-  /**
-   * An output's fingerprint is its run, so the next one differs as soon as this one is committed. The
-   * files are left out: a script that was mended after a failure takes over what it had written. A
-   * Connect server that starts again repeats nothing, so each of its attempts is a run.
-   */
-  def nextRun(record: JobRecord, secret: PoolSecret): String = {
-    val last =
-      if (ApplicationSpec.isServer(record.job)) s"${UUID.randomUUID}"
-      else Option(record.output).fold("")(_.fingerprint)
-    val pool = Digest.of(secret.derive("runs")) // Two pools may write to the same folder.
-    Digest.of(Seq(pool, last, record.job.name, record.job.text).mkString(" ").getBytes(UTF_8)).hex
-  }
 }
 
 /**
