@@ -58,7 +58,7 @@ final class ChaosCommand implements Callable<Integer> {
       names = "--faults",
       paramLabel = "N",
       description = "Default: ${DEFAULT-VALUE}, which is every kind on every role of one pod.")
-  private int faults = 55;
+  private int faults = 70;
 
   @Option(
       names = "--only",

@@ -23,6 +23,8 @@ class ChaosTest {
               3,
               "--faults",
               10,
+              "--only",
+              "kill,pause,slow,partition,one_way,loss,full_disk,wiped_disk,old_disk,flipped_bits",
               "--rows",
               200_000,
               "--nodes",

@@ -14,7 +14,13 @@ public enum Kind {
   FULL_DISK,
   WIPED_DISK,
   OLD_DISK,
-  FLIPPED_BITS;
+  FLIPPED_BITS,
+  /** It cannot reach some nodes, though they and it can reach the rest. See {@link PartialCut}. */
+  PARTIAL_PARTITION,
+  /** Packets of over 1,200 bytes are lost each way, as behind a switch with too small an MTU. */
+  LARGE_PACKET_LOSS,
+  /** Its port carries 2 Mbit/s each way. */
+  THROTTLE;
 
   /** False for what is over at once, and for a client, whose own commands would have to wait. */
   boolean canLast(Role role) {
@@ -31,7 +37,8 @@ public enum Kind {
     }
     return switch (this) {
       case KILL, PAUSE, SLOW -> true;
-      case PARTITION, ONE_WAY, LOSS -> role.isNode() || role == Role.CLIENT;
+      case PARTITION, ONE_WAY, LOSS, PARTIAL_PARTITION, LARGE_PACKET_LOSS, THROTTLE ->
+          role.isNode() || role == Role.CLIENT;
       case FULL_DISK, WIPED_DISK, OLD_DISK, FLIPPED_BITS -> role.isNode();
     };
   }

@@ -132,11 +132,14 @@ final class Nemesis {
         unhealed.orElse(null));
   }
 
-  /** The clients share a machine, so cutting one off cuts off all. */
+  /**
+   * The clients share a machine, so cutting one off cuts off all. A machine that loses its large
+   * packets is as good as cut off. One that is slow, or that misses a single node, has no excuse.
+   */
   private static boolean excuses(Blow blow, Victim victim, Client client) {
     return blow.role() == Role.CLIENT
         && switch (blow.kind()) {
-          case PARTITION, ONE_WAY -> true;
+          case PARTITION, ONE_WAY, LARGE_PACKET_LOSS -> true;
           case KILL, PAUSE -> client.name().equals(victim.name());
           default -> false;
         };

@@ -1,5 +1,6 @@
 package carpool.cli.chaos;
 
+import carpool.cli.host.LinkRate;
 import carpool.cli.host.ProcessStat;
 import java.io.IOException;
 import java.util.List;
@@ -11,6 +12,8 @@ import java.util.stream.Collectors;
 final class Strike {
   private static final int ALL_PERCENT = 100;
   private static final int LOSS_PERCENT = 5;
+  private static final int MAX_PASSING_PACKET_BYTES = 1_200;
+  private static final LinkRate THROTTLED_RATE = new LinkRate(2);
 
   private final Testbed testbed;
   private final Blow blow;
@@ -38,6 +41,17 @@ final class Strike {
               ? evidence(drop(ALL_PERCENT, 0), "packets from it dropped")
               : evidence(drop(0, ALL_PERCENT), "packets to it dropped");
       case LOSS -> evidence(drop(LOSS_PERCENT, LOSS_PERCENT), "packets dropped");
+      case PARTIAL_PARTITION -> partitionPartly();
+      case LARGE_PACKET_LOSS -> {
+        testbed.network().dropLargerThan(port(), MAX_PASSING_PACKET_BYTES);
+        hold.await();
+        yield evidence(testbed.network().mend(port()), "large packets dropped");
+      }
+      case THROTTLE -> {
+        testbed.network().throttle(port(), THROTTLED_RATE);
+        hold.await();
+        yield evidence(testbed.network().unthrottle(port()), "times a packet had to wait");
+      }
       case FULL_DISK -> {
         boolean full = disk().fill();
         hold.await();
@@ -118,6 +132,17 @@ final class Strike {
       dropped += testbed.network().mend(port);
     }
     return dropped;
+  }
+
+  private Optional<String> partitionPartly() throws IOException, InterruptedException {
+    PartialCut cut = PartialCut.choose(blow.role(), victim.nodes(), testbed.nodes(), random);
+    testbed.network().separate(port(), cut.switchPorts(), cut.sparedTcpPorts(testbed.nodes()));
+    hold.await();
+    return evidence(testbed.network().mend(port()), "packets dropped between it and " + cut);
+  }
+
+  private int port() {
+    return victim.ports().get(0);
   }
 
   private NodeDisk disk() {
