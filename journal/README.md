@@ -27,6 +27,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [Keeping the link to holders of the pool secret](link-security.md)
 - [Loading](load.md)
 - [Night files: dependencies, history, and jobs that kill drivers](nights.md)
+- [Timing a night when clocks disagree](night-clock.md)
 - [Coding a job that reads another's output](needed-outputs.md)
 - [WITH RECURSIVE](recursion.md)
 - [Tables in many pods, and six hundred daemons](pods-store.md)

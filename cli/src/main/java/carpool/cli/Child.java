@@ -6,6 +6,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import picocli.CommandLine.ExitCode;
 
 /** A process that does this command's work, on its terminal, and does not outlive it. */
@@ -54,7 +55,7 @@ final class Child {
 
   private static int runSpark(List<String> command) throws IOException, InterruptedException {
     int status = run(command);
-    if (status != ExitCode.OK && status != ExitCode.SOFTWARE) {
+    if (!Set.of(ExitCode.OK, ExitCode.SOFTWARE, Exit.UNAVAILABLE).contains(status)) {
       // Ended by a signal, or by Spark itself: either way it has said nothing.
       System.err.printf(
           "carpool: Spark's process ended with status %d. Try again; before repeating an --append,"

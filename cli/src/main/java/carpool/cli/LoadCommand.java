@@ -31,6 +31,13 @@ import picocli.CommandLine.Parameters;
       "  carpool load --append scans data/scans/day=2026-03-08",
       "  carpool load --append --chunk-size 256m scans data/scans/day=2026-03-09",
       "  carpool load scans hdfs://namenode:8020/logs/scans"
+    },
+    exitCodeListHeading = "%nExit status:%n",
+    exitCodeList = {
+      "0:The rows are stored.",
+      "1:The files or the request are wrong, or it is not known whether an append took effect.",
+      "2:The command line is wrong.",
+      "3:The pool is down or silent. It is safe to try again."
     })
 final class LoadCommand extends PoolCommand {
   private enum Format {

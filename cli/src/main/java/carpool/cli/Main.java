@@ -4,6 +4,7 @@ import carpool.cli.host.LinkRate;
 import carpool.cli.host.LocalPool;
 import carpool.cli.setup.ChunkSize;
 import carpool.cli.setup.StandardNodes;
+import carpool.node.checkup.Machine;
 import carpool.pool.UnavailableException;
 import carpool.pool.UserError;
 import carpool.pool.Variable;
@@ -86,7 +87,10 @@ public final class Main {
       description = "Show this help.")
   private boolean help;
 
-  @Option(names = "--version", versionHelp = true, description = "Show the version.")
+  @Option(
+      names = "--version",
+      versionHelp = true,
+      description = "Show the version, and a digest of the sources of this build.")
   private boolean version;
 
   public static void main(String[] args) {
@@ -157,8 +161,9 @@ public final class Main {
 
   static final class Version implements IVersionProvider {
     @Override
-    public String[] getVersion() {
-      return new String[] {"carpool " + Main.class.getPackage().getImplementationVersion()};
+    public String[] getVersion() throws IOException {
+      String release = Main.class.getPackage().getImplementationVersion();
+      return new String[] {"carpool %s (build %s)".formatted(release, Machine.ownBuild())};
     }
   }
 }

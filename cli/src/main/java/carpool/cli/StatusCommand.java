@@ -12,7 +12,12 @@ import picocli.CommandLine.Option;
     name = "status",
     description = "Show each node, and which of them run a driver and ZooKeeper.",
     footerHeading = "%nExamples:%n",
-    footer = {"  carpool status", "  carpool status --json | jq .nodes"})
+    footer = {"  carpool status", "  carpool status --json | jq .nodes"},
+    exitCodeListHeading = "%nExit status:%n",
+    exitCodeList = {
+      "0:ZooKeeper has a quorum. Some nodes may still be down.",
+      "3:The pool is down, or ZooKeeper has no quorum. The nodes are shown all the same."
+    })
 final class StatusCommand extends PoolCommand {
   @Option(names = "--json", description = "For programs.")
   private boolean json;
@@ -21,6 +26,6 @@ final class StatusCommand extends PoolCommand {
   int run(LocalPool local) throws IOException, InterruptedException {
     PoolStatus status = PoolStatus.of(local);
     System.out.print(json ? Json.pretty(status) + "\n" : status.toText());
-    return ExitCode.OK;
+    return status.quorum() ? ExitCode.OK : Exit.UNAVAILABLE;
   }
 }

@@ -59,6 +59,7 @@ final class Submitting {
         System.out.println(night.id());
         return ExitCode.OK;
       }
+      pool.journal().clock().follow(night);
       new NightWatch(local, pool, night, progress).await();
       if (night.jobs().size() == 1) {
         Printed.show(pool, night.jobs().get(0));
@@ -67,8 +68,14 @@ final class Submitting {
     }
   }
 
+  /**
+   * The journal and this client must both find the night late. The client may have been paused, and
+   * the journal's times are wrong if a driver took over just after ZooKeeper's clock had jumped.
+   */
   private static int byDeadline(Pool pool, Night night) {
-    double late = new PastNights.Entry(night, pool.journal().history().jobsOf(night)).secondsLate();
+    var recorded = new PastNights.Entry(night, pool.journal().history().jobsOf(night));
+    double seenLate = (pool.journal().clock().nowMillis(night) - night.deadlineMillis()) / 1000.0;
+    double late = Math.min(recorded.secondsLate(), seenLate);
     if (late > 0) {
       System.err.println(
           "carpool: all jobs are complete, " + Units.seconds(late) + " after the deadline.");

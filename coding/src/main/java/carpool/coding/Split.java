@@ -1,5 +1,7 @@
 package carpool.coding;
 
+import java.util.stream.IntStream;
+
 /**
  * The fitted split: how a group serves all its members with the fewest bytes.
  *
@@ -14,8 +16,11 @@ public final class Split {
   /** Member k's stretch is from {@code bounds[k]} to {@code bounds[k + 1]}. */
   private final long[] bounds;
 
-  private Split(long[] bounds) {
+  private final long[] unitBytes;
+
+  private Split(long[] bounds, long[] unitBytes) {
     this.bounds = bounds;
+    this.unitBytes = unitBytes;
   }
 
   /**
@@ -48,12 +53,26 @@ public final class Split {
       long evenPart = ceilDiv(left, members - k);
       bounds[k + 1] = bounds[k] + Math.min(room, Math.max(evenPart, left - roomOfLaterMembers));
     }
-    return new Split(bounds);
+    return new Split(bounds, unitBytes.clone());
   }
 
   /** The tape's length: all that the group sends. */
   public long length() {
     return bounds[bounds.length - 1];
+  }
+
+  /** All that the group sends without multicast, when each receiver gets its own copy. */
+  public long unicastLength() {
+    return IntStream.range(0, unitBytes.length)
+        .mapToLong(sender -> (end(sender) - start(sender)) * receivers(sender).count())
+        .sum();
+  }
+
+  /** The members whose units reach into the stretch that {@code sender} sends. */
+  public IntStream receivers(int sender) {
+    return IntStream.range(0, unitBytes.length)
+        .filter(member -> member != sender && start(sender) < end(sender))
+        .filter(member -> unitOffset(member, start(sender)) < unitBytes[member]);
   }
 
   /** Where the stretch that {@code member} sends begins. */

@@ -29,6 +29,12 @@ class SplitTest {
         .ofMaxSize(7);
   }
 
+  @Example
+  void withoutMulticastEachReceiverGetsItsOwnCopyOfAStretch() {
+    assertThat(Split.fit(new long[] {600, 600, 600, 600}).unicastLength()).isEqualTo(2400);
+    assertThat(Split.fit(new long[] {600, 0, 0}).unicastLength()).isEqualTo(600);
+  }
+
   @Property
   void everyMemberDecodesItsUnit(
       @ForAll("emptyEvenAndSkewedUnits") long[] sizes, @ForAll Random random) {

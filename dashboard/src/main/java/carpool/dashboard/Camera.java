@@ -81,7 +81,7 @@ public final class Camera implements Closeable {
   private Snapshot take(boolean quorum) {
     Records known = records;
     PoolSpec spec = pool.spec();
-    long nowMillis = System.currentTimeMillis();
+    long nowMillis = known.clock().getAsLong();
     Ticks ticks = ticks(known.outlook(DriverView.UNKNOWN, nowMillis), nowMillis);
     Map<Integer, CompletableFuture<Vitals>> vitals = askNodes(spec, ticks);
     DriverView view = askDrivers(known.drivers());

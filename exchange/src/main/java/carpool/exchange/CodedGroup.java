@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 
 /**
  * One member's part in a group. The fitted split lays every unit along one tape. A member sends a
@@ -71,11 +70,7 @@ final class CodedGroup {
 
   /** The members whose units reach into this one's stretch. */
   List<Integer> receivers() {
-    return IntStream.range(0, members.size())
-        .filter(member -> member != self && start() < end())
-        .filter(member -> split.unitOffset(member, start()) < unitBytes[member])
-        .mapToObj(members::get)
-        .toList();
+    return split.receivers(self).mapToObj(members::get).toList();
   }
 
   /** A part of this member's stretch. */

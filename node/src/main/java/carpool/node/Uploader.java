@@ -12,6 +12,7 @@ import carpool.pool.NodeSpec;
 import carpool.pool.Pool;
 import carpool.pool.PoolSpec;
 import carpool.pool.StoredFile;
+import carpool.pool.UnavailableException;
 import carpool.pool.UserError;
 import java.io.Closeable;
 import java.io.IOException;
@@ -346,8 +347,9 @@ public final class Uploader implements Closeable {
                 .formatted(refused.getMessage()));
       }
     }
-    return new UserError(
+    return new UnavailableException(
         "too few nodes could store %s (%s): see `carpool status`, and restart them with `carpool up`"
-            .formatted(name, failures.values().iterator().next().getMessage()));
+            .formatted(name, failures.values().iterator().next().getMessage()),
+        null);
   }
 }

@@ -22,6 +22,7 @@ public final class Journal {
   private final JobStore store;
   private final History history;
   private final JobLogs logs;
+  private final NightClock clock;
   private final Claims claims;
   private final Marks marks;
   private final Folder<JobStore.Head> heads;
@@ -35,6 +36,7 @@ public final class Journal {
     history = new History(session, documents, store);
     claims = new Claims(session, documents, watches);
     logs = new JobLogs(session, documents);
+    clock = new NightClock(session);
     marks = new Marks(session, documents);
     heads = new Folder<>(session, documents, Paths.JOBS, JobStore.Head.class);
   }
@@ -222,12 +224,11 @@ public final class Journal {
   }
 
   private JobRecord ended(JobRecord record, JobRecord.State state, String reason) {
-    long sinceMillis = night(record.night()).orElseThrow().submittedAtMillis();
     return record
         .withState(state)
         .withError(reason)
         .withProgress("")
-        .withSeconds(Math.max(0, System.currentTimeMillis() - sinceMillis) / 1000.0);
+        .withSeconds(clock.secondsSinceSubmission(night(record.night()).orElseThrow()));
   }
 
   /**
@@ -271,6 +272,10 @@ public final class Journal {
 
   public Marks marks() {
     return marks;
+  }
+
+  public NightClock clock() {
+    return clock;
   }
 
   public JobLogs logs() {

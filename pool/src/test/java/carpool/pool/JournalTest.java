@@ -10,6 +10,7 @@ import static carpool.pool.Samples.job;
 import static carpool.pool.Samples.night;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -41,6 +42,16 @@ class JournalTest extends OneKeeper {
     assertThat(journal.lastNight()).contains(night("two", a, b));
     assertThat(client.night("one")).contains(night("one", a, b));
     assertThat(pool.holdings().all()).map(Holding::file).isEqualTo(output.files());
+  }
+
+  @Test
+  void aJobsTimeDoesNotDependOnTheSubmittersClock() {
+    long aDayBehind = System.currentTimeMillis() - Duration.ofDays(1).toMillis();
+    pool.journal().submit(new Night("one", List.of(a), 0, true, false, aDayBehind));
+
+    keepers.connect().journal().cancel(List.of(a.name()));
+
+    assertThat(pool.journal().job(a.name()).orElseThrow().seconds()).isBetween(0.0, 3600.0);
   }
 
   @Test

@@ -2,10 +2,14 @@ package carpool.spark
 
 import scala.jdk.CollectionConverters._
 
-import carpool.pool.UserError
+import carpool.pool.{UnavailableException, UserError}
 
 /** How a Spark process that a user is waiting for ends: one clear line, and an exit status. */
 private[spark] object CommandMain {
+
+  /** The command line's exit status for a pool that is down or silent. */
+  private val UnavailableStatus = 3
+
   def run(body: => Unit): Unit = {
     sys.props ++= Seq("carpool.log" -> "off", "carpool.log.spark" -> "off")
     Settings.neutraliseJvm()
@@ -14,7 +18,7 @@ private[spark] object CommandMain {
     catch {
       case e @ (_: UserError | _: org.apache.spark.SparkThrowable) =>
         System.err.println(s"carpool: ${Failures.explain(e)}")
-        sys.exit(1)
+        sys.exit(if (e.isInstanceOf[UnavailableException]) UnavailableStatus else 1)
     }
     sys.exit(0)
   }

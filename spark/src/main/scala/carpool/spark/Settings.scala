@@ -9,7 +9,7 @@ import carpool.pool.SparkSite
 object Settings {
 
   /** Raise it whenever the same plan could give other bytes: it is part of every fingerprint. */
-  private val FormatVersion = 2
+  private val FormatVersion = 3
 
   val TimeZoneKey = "spark.sql.session.timeZone"
 

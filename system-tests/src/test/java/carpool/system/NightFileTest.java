@@ -2,7 +2,9 @@ package carpool.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import carpool.system.harness.Host;
 import carpool.system.harness.Meanwhile;
 import carpool.system.harness.Outcome;
 import carpool.system.harness.Parcels;
@@ -10,6 +12,7 @@ import carpool.system.harness.Report;
 import carpool.system.harness.TestPool;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -148,6 +151,23 @@ class NightFileTest {
   void aLateNightHasItsOwnStatus() {
     assertThat(run("deadline = '2001-01-01T06:00'\njobs.late.sql = 'SELECT 1 AS one'").status())
         .isEqualTo(4);
+  }
+
+  @Test
+  void aClientWithAWrongClockNeitherMissesNorHidesADeadline() {
+    assumeTrue(Host.FAKES_TIME, "needs faketime");
+    String job = "\njobs.skewed.sql = 'SELECT 1 AS one'";
+    Path easy = pool.folder().write("easy.toml", "deadline = '1h'" + job);
+    Path impossible = pool.folder().write("impossible.toml", "deadline = '0s'" + job);
+
+    assertThat(runWithClock("-5h", easy).status()).isZero();
+    assertThat(pool.report().job("skewed").figure("seconds")).isLessThan(3600);
+    assertThat(runWithClock("+5h", impossible).status()).isEqualTo(4);
+  }
+
+  private Outcome runWithClock(String offset, Path night) {
+    return pool.carpoolUnder(
+        List.of("faketime", "-m", "--exclude-monotonic", "-f", offset), "run", "--again", night);
   }
 
   @Test

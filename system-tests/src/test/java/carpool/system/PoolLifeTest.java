@@ -3,6 +3,7 @@ package carpool.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import carpool.system.harness.FileTree;
+import carpool.system.harness.Outcome;
 import carpool.system.harness.Parcels;
 import carpool.system.harness.TestNode;
 import carpool.system.harness.TestPool;
@@ -84,11 +85,22 @@ class PoolLifeTest {
   }
 
   @Test
-  void statusAnswersWithoutAQuorum() {
+  void withoutAQuorumStatusAnswersAndCommandsSayThatThePoolIsUnavailable() {
     pool.nodes().stream().filter(TestNode::isKeeper).limit(2).forEach(TestNode::kill);
 
     assertThat(pool.nodes()).filteredOn(node -> node.state().equals("down")).hasSize(2);
-    assertThat(pool.carpool("status").succeeds().out()).contains("ZooKeeper does not answer");
+    Outcome status = pool.carpool("status");
+    assertThat(status.out()).contains("ZooKeeper does not answer");
+    assertThat(status.status()).isEqualTo(Outcome.UNAVAILABLE);
+    Outcome load =
+        pool.carpool("load", "cities", pool.folder().write("cities.csv", "name\nOslo\n"));
+    assertThat(load.failsSaying("carpool up").status()).isEqualTo(Outcome.UNAVAILABLE);
+  }
+
+  @Test
+  void theVersionNamesTheBuild() {
+    assertThat(pool.carpool("--version").succeeds().out())
+        .matches("carpool [0-9.]+ \\(build [0-9a-f]{16}\\)\n");
   }
 
   @Test

@@ -25,12 +25,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIf;
 
 /** Users' own Spark programs, with the real PySpark. */
-@EnabledIf(
-    value = "carpool.system.harness.Python#hasPySpark",
-    disabledReason = "needs pyspark[connect] 4.1 in $PYSPARK_PYTHON or python3: see .ci/run")
 class ProgramsTest {
   private static final Path PROGRAMS =
       Host.ROOT.resolve("system-tests/src/test/resources/programs");

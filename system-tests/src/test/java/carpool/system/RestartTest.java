@@ -43,6 +43,8 @@ class RestartTest {
 
     assertThat(rerun.figure("maps_run")).isZero();
     assertThat(rerun.figure("maps_reused")).isPositive();
+    assertThat(pool.carpool("logs", "resumed").succeeds().out())
+        .contains("restarted by a new driver");
     pool.oracle().assertAnswers(pool.get("resumed"), SLOW_REDUCE.formatted("resumed"));
   }
 

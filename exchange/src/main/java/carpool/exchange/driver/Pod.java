@@ -59,6 +59,7 @@ public final class Pod {
   private final Flows flows = new Flows();
   private Integer home;
   private boolean sharesAnExecutor;
+  private boolean hasMulticast = true;
   private BooleanSupplier idle = () -> false;
 
   /** From any thread. */
@@ -234,6 +235,15 @@ public final class Pod {
   /** The link's rate, or the pod's share of it. */
   public void setLink(double bytesPerSecond) {
     flows.setLink(bytesPerSecond, members().size());
+  }
+
+  /** Without multicast, the computed load counts a frame once for each of its receivers. */
+  public void setMulticast(boolean works) {
+    hasMulticast = works;
+  }
+
+  boolean hasMulticast() {
+    return hasMulticast;
   }
 
   Flows flows() {

@@ -170,8 +170,8 @@ final class Waves {
       tally.computedBytes += members.stream().mapToLong(group::unitBytes).sum();
       return;
     }
-    tally.computedBytes +=
-        Split.fit(members.stream().mapToLong(group::unitBytes).toArray()).length();
+    Split split = Split.fit(members.stream().mapToLong(group::unitBytes).toArray());
+    tally.computedBytes += pod.hasMulticast() ? split.length() : split.unicastLength();
     List<List<Integer>> units =
         members.stream()
             .map(member -> group.unit(member).stream().map(Want::input).toList())

@@ -67,6 +67,8 @@ final class Cluster(val driver: Driver, val podId: Int, val attempt: Attempt) {
   pool.lineup.follow(spec => loop.execute(() => follow(spec)))
   loop.execute(() => driver.home.fold(pod.shareAnExecutor())(node => pod.setHome(node.id)))
 
+  every(Cluster.ExecutorPollMillis)(loop.execute(() => pod.setMulticast(multicast.works)))
+
   every(Cluster.ExecutorPollMillis) {
     val present = nodesWithExecutors
     loop.execute(() => nodes.foreach(node => pod.setHasExecutor(node.id, present(node.id))))

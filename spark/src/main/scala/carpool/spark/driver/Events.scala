@@ -21,6 +21,13 @@ private object Events {
     (stages ++ notes ++ state).toSeq
   }
 
+  /** For a job that a new driver found running. Its record does not change. */
+  def restarted(pod: Int): String =
+    s"restarted by a new driver in pod $pod, because the driver that ran it was lost"
+
+  def moved(fromPod: Int, toPod: Int): String =
+    s"moved to pod $toPod to be restarted, because pod $fromPod has failed"
+
   private def describe(stage: StageReport) =
     f"stage ${stage.description}: r=${stage.coding}, ${stage.seconds}%.1f s, " +
       s"${stage.figures.shuffleBytes} bytes shuffled"

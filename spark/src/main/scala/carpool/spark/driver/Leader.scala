@@ -151,7 +151,11 @@ private final class Leader(cluster: Cluster, ownPods: Set[Int]) {
       }
       job -> new Posting(pod, now, linkShare, job.posting.recalled.formerPods)
     }
-    cluster.background(pool.journal.post(postings.toMap.asJava))
+    cluster.background {
+      pool.journal.post(postings.toMap.asJava)
+      for ((job, pod) <- pods if job.posting.hasPod)
+        pool.journal.logs.append(job.job.name, Events.moved(job.posting.pod, pod))
+    }
   }
 }
 

@@ -98,7 +98,9 @@ final class NightRunner(cluster: Cluster) {
     val records = all.filter(_.posting.pod == cluster.podId)
     val open = records.filterNot(_.state.finished).map(_.night).distinct
     val last = Option.when(all.forall(_.state.finished))(journal.lastNight.map(_.id).orElse(""))
-    (records, open.map(journal.night(_).get).sortBy(_.submittedAtMillis), last)
+    val nights = open.map(journal.night(_).get).sortBy(_.submittedAtMillis)
+    nights.foreach(journal.clock.follow)
+    (records, nights, last)
   }
 
   private def admit(

@@ -23,6 +23,7 @@ private final class Submission(
   import Submission._
   import cluster.onLoop
 
+  private val clock = cluster.pool.journal.clock
   private var run = Option.empty[Run]
   private var lastWrite: Future[Any] = Future.unit
   private var lastProgress = ""
@@ -66,8 +67,9 @@ private final class Submission(
   }
 
   def start(): Unit = run.foreach { started =>
+    if (record.state == State.RUNNING) log(Seq(Events.restarted(cluster.podId)))
     write { now =>
-      val since = if (now.startedAtMillis > 0) now.startedAtMillis else System.currentTimeMillis()
+      val since = if (now.startedAtMillis > 0) now.startedAtMillis else clock.nowMillis(night)
       now.withState(State.RUNNING).withDecisions(started.decisions).withStartedAtMillis(since)
     }
     logInfo(s"job=$name started in pod ${cluster.podId}, for night ${night.id}")
@@ -169,7 +171,7 @@ private final class Submission(
     .withState(state)
     .withDecisions(decisions)
     .withProgress("")
-    .withSeconds(math.max(0, System.currentTimeMillis() - night.submittedAtMillis) / 1000.0)
+    .withSeconds(clock.secondsSinceSubmission(night))
 
   /** One that comes after the job's text was replaced changes nothing. */
   private def write(change: JobRecord => JobRecord): Future[Unit] = inOrder {

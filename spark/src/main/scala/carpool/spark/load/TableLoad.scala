@@ -13,7 +13,8 @@ import org.apache.spark.sql.types.{DataType, StructType}
 import carpool.coding.{Chunking, Cut, LargeTables, Layout, Stripes}
 import carpool.node.{StoreClient, Uploader}
 import carpool.node.Uploader.Upload
-import carpool.pool.{PartitionFolder, Catalog, Pool, Segment, StoredFile, Table, UserError}
+import carpool.pool.{PartitionFolder, Catalog, Pool, Segment, StoredFile, Table}
+import carpool.pool.{UnavailableException, UserError}
 
 /**
  * One `carpool load`: survey, place, cut, upload, commit. Nothing is visible before the commit, and
@@ -93,10 +94,23 @@ final class TableLoad(
       }
       def before(all: java.util.List[Segment]) =
         (request.staying(all.asScala.toSeq) ++ segments.init).asJava
-      if (request.append) catalog.append(request.table, schemaJson, segments.last, before, lease)
+      if (request.append)
+        appending(catalog.append(request.table, schemaJson, segments.last, before, lease))
       else catalog.commit(new Table(request.table, schemaJson, segments.asJava), lease)
       val chunks = segments.last.chunks.asScala.toSeq
       summary(drafts.last.layouts, drafts.last.later.size, chunks, uploader.wireBytes)
+    }
+
+  /** An append whose commit got no answer may have taken effect, so it is not safe to repeat. */
+  private def appending(commit: => Unit): Unit =
+    try commit
+    catch {
+      case e: UnavailableException =>
+        throw new UserError(
+          s"it is not known whether the rows were appended: ${e.getMessage}. Before you repeat " +
+            s"the append, look at `carpool tables ${request.table}`.",
+          e
+        )
     }
 
   /** The layouts to store by now, and those of the pods that are to catch up. */

@@ -20,6 +20,9 @@ public final class Host {
       canInNamespace(
           "ip link add hub type bridge && ip link add type veth && nft add table bridge t");
 
+  /** Whether a process can be given a wrong clock. */
+  public static final boolean FAKES_TIME = Outcome.ofShell("command -v faketime").status() == 0;
+
   private Host() {}
 
   private static boolean canInNamespace(String script) {

@@ -12,6 +12,9 @@ import java.util.concurrent.TimeUnit;
 
 /** How a command ended, and what it printed. */
 public record Outcome(List<String> command, int status, String out, String err) {
+  /** The exit status for a pool that is down or silent. */
+  public static final int UNAVAILABLE = 3;
+
   /** Only a hang takes this long, even on two busy cores. */
   private static final long HANG_MINUTES = 30;
 
@@ -55,6 +58,11 @@ public record Outcome(List<String> command, int status, String out, String err) 
   }
 
   public JsonNode json() {
-    return Unchecked.call(() -> new ObjectMapper().readTree(succeeds().out));
+    return succeeds().printedJson();
+  }
+
+  /** Whatever the exit status was. */
+  public JsonNode printedJson() {
+    return Unchecked.call(() -> new ObjectMapper().readTree(out));
   }
 }

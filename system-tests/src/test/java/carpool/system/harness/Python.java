@@ -3,17 +3,22 @@ package carpool.system.harness;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 
-/** The interpreter that Carpool would choose for a job. .ci/run gives it PySpark. */
+/** The interpreter that the tests' programs run with. */
 public final class Python {
-  public static final String COMMAND = System.getenv().getOrDefault("PYSPARK_PYTHON", "python3");
+  /** The one that $PYSPARK_PYTHON names, or else one with a PySpark that the tests fetch. */
+  public static final String COMMAND =
+      Optional.ofNullable(System.getenv("PYSPARK_PYTHON")).orElseGet(Python::fetch);
 
   private Python() {}
 
-  public static boolean hasPySpark() {
-    String check = "import grpc, pandas, pyspark; assert pyspark.__version__.startswith('4.1.')";
-    return run("-c", check).status() == 0;
+  /** Without PySpark the tests of programs fail, but the others can still run. */
+  private static String fetch() {
+    Outcome fetched = Outcome.of(List.of(Host.ROOT + "/tools/fetch-pyspark"), Map.of());
+    System.err.print(fetched.err());
+    return fetched.status() == 0 ? fetched.out().strip() : "python3";
   }
 
   /** One of the examples that come with PySpark. */

@@ -1,5 +1,6 @@
 package carpool.system.harness;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -26,6 +27,7 @@ public final class TestPool implements AutoCloseable {
     this.name = name;
     folder = new FileTree(Unchecked.call(() -> Files.createTempDirectory("carpool-" + name)));
     oracle = new Oracle(folder.root().resolve("data"));
+    export("PYSPARK_PYTHON", Python.COMMAND);
     export("CARPOOL_DIR", folder.root().resolve("pool"));
     Runtime.getRuntime().addShutdownHook(stopOnExit);
     carpool("--version").succeeds(); // Builds, so that no later command's output tells of that.
@@ -42,7 +44,13 @@ public final class TestPool implements AutoCloseable {
 
   /** Runs ./carpool on this pool. An array among the arguments is spread. */
   public Outcome carpool(Object... arguments) {
-    var command = new ArrayList<>(launcher);
+    return carpoolUnder(List.of(), arguments);
+  }
+
+  /** Runs ./carpool through another command, such as {@code faketime}. */
+  public Outcome carpoolUnder(List<String> wrapper, Object... arguments) {
+    var command = new ArrayList<>(wrapper);
+    command.addAll(launcher);
     Arrays.stream(arguments)
         .flatMap(
             argument -> argument instanceof Object[] many ? Stream.of(many) : Stream.of(argument))
@@ -108,12 +116,9 @@ public final class TestPool implements AutoCloseable {
   }
 
   public List<TestNode> nodes() {
-    return carpool("status", "--json")
-        .json()
-        .required("nodes")
-        .valueStream()
-        .map(TestNode::new)
-        .toList();
+    Outcome status = carpool("status", "--json");
+    JsonNode json = status.status() == Outcome.UNAVAILABLE ? status.printedJson() : status.json();
+    return json.required("nodes").valueStream().map(TestNode::new).toList();
   }
 
   public List<String> tables() {
