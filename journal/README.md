@@ -31,6 +31,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [Coding a job that reads another's output](needed-outputs.md)
 - [WITH RECURSIVE](recursion.md)
 - [Tables in many pods, and six hundred daemons](pods-store.md)
+- [A local `get` that is all or nothing](local-get.md)
 - [Writing the output files](output-files.md)
 - [Pods at work: the leader, and executors that nodes share](pods.md)
 - [Files that are out of reach, and programs on a faulty node](out-of-reach.md)

@@ -11,8 +11,10 @@ import carpool.pool.Output;
 import carpool.pool.Pool;
 import carpool.pool.UserError;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
@@ -60,16 +62,20 @@ final class GetCommand extends PoolCommand {
       }
       Output output = record.completeOutput();
       pool.journal().claim(record.night()); // Until the pool is closed.
-      if (Location.isUri(target)) {
+      Optional<Path> localFolder = Location.onThisMachine(target);
+      if (localFolder.isEmpty()) {
         List<String> arguments = List.of(local.dir().toString(), job, target);
         return Child.runWithHadoop("carpool.spark.hadoop.GetMain", arguments);
       }
-      try (var folder = new OutputFolder(Path.of(target));
+      try (var folder = new OutputFolder(localFolder.get());
           var calls = pool.newCalls(null);
           var progress = new Progress()) {
         new Download(
                 pool.spec(), pool.membership().live(), new StoreClient(calls), progress::update)
             .into(folder.draft(), output.files(), file -> {});
+        if (Location.isUri(target)) {
+          Files.createFile(folder.draft().resolve("_SUCCESS")); // As in any Hadoop file system.
+        }
         folder.publish();
       }
       return ExitCode.OK;

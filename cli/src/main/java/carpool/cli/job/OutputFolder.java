@@ -1,8 +1,12 @@
 package carpool.cli.job;
 
 import carpool.cli.host.Folders;
+import carpool.cli.output.FolderExchange;
+import carpool.cli.output.LinkSwitch;
+import carpool.cli.output.Replacement;
+import carpool.cli.output.StagingFolder;
 import carpool.node.PackedText;
-import carpool.pool.ApplicationSpec;
+import carpool.pool.DurableFiles;
 import carpool.pool.UserError;
 import java.io.Closeable;
 import java.io.IOException;
@@ -10,21 +14,21 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.UUID;
+import java.util.stream.Stream;
 
 /**
- * A folder that gets all of a job's part files or none. They are written to a hidden draft, and
- * {@link #publish} puts them in place of any earlier parts. The user's other files there stay.
+ * A folder that gets all of a job's part files or none, even if this process is killed. They are
+ * written to a hidden draft, and {@link #publish} syncs them and puts them in place of any earlier
+ * parts in one step. The user's other files there stay. See journal/local-get.md.
  */
 public final class OutputFolder implements Closeable {
-  private static final String PART_PREFIX = "part-";
-
   private final Path target;
-  private final Path draft;
-  private final Thread onInterrupt = new Thread(this::discardQuietly);
+  private final StagingFolder staging;
+  private boolean isClosed;
 
+  /** If the folder is itself a link, it is followed: the user named it. No link in it is. */
   public OutputFolder(Path folder) throws IOException {
-    target = folder.toAbsolutePath().normalize();
+    target = folder.toFile().getCanonicalFile().toPath();
     Path existing = target;
     while (!Files.exists(existing)) {
       existing = existing.getParent();
@@ -32,48 +36,51 @@ public final class OutputFolder implements Closeable {
     if (!Files.isDirectory(existing)) {
       throw new UserError(existing + " is a file. Name a folder for the output.");
     }
-    // As near the target as exists, so that renaming stays within one file system.
-    draft = Files.createDirectory(existing.resolve(".carpool-" + UUID.randomUUID()));
-    Runtime.getRuntime().addShutdownHook(onInterrupt);
+    boolean fitsBeside = existing.equals(target) && FolderExchange.isPossible(target);
+    staging = new StagingFolder(fitsBeside ? target.getParent() : existing, target);
+    Runtime.getRuntime().addShutdownHook(new Thread(this::discardQuietly));
   }
 
   /** Where to write the parts. */
   public Path draft() {
-    return draft;
+    return staging.draft();
   }
 
+  /** When this returns, the new output survives a power loss. */
   public void publish() throws IOException {
-    for (Path part : Folders.list(draft)) {
+    for (Path part : Folders.list(draft())) {
       unpackIfText(part);
     }
-    if (!Files.exists(target)) {
-      Files.createDirectories(target.getParent());
-      Files.move(draft, target, StandardCopyOption.ATOMIC_MOVE);
-      return;
+    try (Stream<Path> tree = Files.walk(draft())) {
+      for (Path path : tree.toList()) {
+        DurableFiles.sync(path);
+      }
     }
-    replaceParts(draft, target);
+    putInPlace();
   }
 
-  /** A program that wrote several times has a folder for each. */
-  private static void replaceParts(Path from, Path to) throws IOException {
-    for (Path earlier : Folders.list(Files.createDirectories(to))) {
-      String name = earlier.getFileName().toString();
-      if (name.startsWith(PART_PREFIX) || name.equals(ApplicationSpec.PRINTED)) {
-        Files.delete(earlier);
-      }
+  /** Synchronized with {@link #close}, so that a signal waits for these few renames. */
+  private synchronized void putInPlace() throws IOException {
+    if (isClosed) {
+      throw new IOException("interrupted before the output was put in " + target);
     }
-    for (Path part : Folders.list(from)) {
-      if (Files.isDirectory(part)) {
-        replaceParts(part, to.resolve(part.getFileName()));
-      } else {
-        Files.move(part, to.resolve(part.getFileName()), StandardCopyOption.ATOMIC_MOVE);
-      }
+    if (!Files.exists(target)) {
+      DurableFiles.createFolder(target.getParent());
+      Files.move(draft(), target, StandardCopyOption.ATOMIC_MOVE);
+      DurableFiles.sync(target.getParent());
+      return;
+    }
+    LinkSwitch.finishInterrupted(target);
+    var replacement = Replacement.of(draft(), target);
+    if (!FolderExchange.tryTo(replacement, staging)) {
+      LinkSwitch.apply(replacement, staging);
     }
   }
 
   @Override
-  public void close() throws IOException {
-    Folders.delete(draft);
+  public synchronized void close() throws IOException {
+    isClosed = true;
+    staging.close();
   }
 
   private static void unpackIfText(Path part) throws IOException {
@@ -89,7 +96,7 @@ public final class OutputFolder implements Closeable {
     try {
       close();
     } catch (IOException stillBeingWritten) {
-      System.err.println("carpool: could not delete " + draft);
+      System.err.println("carpool: could not delete " + draft());
     }
   }
 }

@@ -1,0 +1,123 @@
+package carpool.cli.job;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Has strace kill a process that replaces an output, at each call that changes a folder in turn.
+ */
+class KilledGetTest {
+  private static final Map<String, String> OLD =
+      Map.of("part-0", "old 0", "part-1", "old 1", "w/part-0", "old w");
+  private static final Map<String, String> NEW =
+      Map.of("part-0", "new 0", "part-2", "new 2", "w/part-0", "new w");
+
+  /** As regular expressions, since processors differ in which of their variants they have. */
+  private static final List<String> CALLS =
+      List.of("/^rename(at)?$", "renameat2", "/^unlink(at)?$");
+
+  @TempDir Path dir;
+
+  @BeforeAll
+  static void requireStrace() throws IOException, InterruptedException {
+    boolean works =
+        new ProcessBuilder("sh", "-c", "strace -o /dev/null true").start().waitFor() == 0;
+    assumeTrue(works, "strace is missing, or may not trace here");
+  }
+
+  public static void main(String[] args) throws IOException {
+    publish(Path.of(args[0]));
+  }
+
+  /** A file of the user's lets the folder be exchanged. A subfolder takes the switch of links. */
+  @ParameterizedTest
+  @ValueSource(strings = {"notes", "keep/notes"})
+  void theFolderAlwaysHasOneWholeOutputAndTheNextGetTidiesUp(String usersFile) throws Exception {
+    List<Map<String, String>> seen = new ArrayList<>();
+    for (int call = 0; call < CALLS.size(); call++) {
+      boolean wasKilled = true;
+      for (int nth = 1; wasKilled; nth++) {
+        Path out = dir.resolve(call + "-" + nth).resolve("out");
+        write(out, OLD);
+        write(out, Map.of(usersFile, "mine"));
+        String kill = "--inject=%s:signal=KILL:when=%d".formatted(CALLS.get(call), nth);
+        wasKilled = traced(out, "--trace=" + CALLS.get(call), kill) != 0;
+        assertThat(parts(out)).as(kill).isIn(OLD, NEW);
+        seen.add(parts(out));
+
+        publish(out);
+        assertThat(parts(out)).isEqualTo(NEW);
+        assertThat(out.resolve(usersFile)).hasContent("mine");
+        assertThat(visible(out)).noneMatch(Files::isSymbolicLink);
+        assertThat(out.resolve(".carpool-switch")).doesNotExist();
+        assertThat(nth).as("it never ran to its end").isLessThan(50);
+      }
+    }
+    assertThat(seen).contains(OLD, NEW);
+  }
+
+  @Test
+  void everyFileAndFolderIsSyncedBeforeTheRenameAndItsParentAfter() throws Exception {
+    assertThat(traced(dir.resolve("out"), "--trace=fsync,/^rename", "--decode-fds=path")).isZero();
+    String calls = Files.readString(dir.resolve("trace"));
+    int rename = calls.indexOf(dir.resolve("out") + "\"");
+    assertThat(calls.substring(0, rename))
+        .contains("/part-0>", "/part-2>", "/w/part-0>", "/w>", "/new>");
+    assertThat(calls.substring(rename)).contains("<" + dir + ">");
+  }
+
+  private int traced(Path out, String... options) throws IOException, InterruptedException {
+    List<String> command = new ArrayList<>(List.of("strace", "-f", "-o", dir + "/trace"));
+    command.addAll(List.of(options));
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(List.of("-XX:TieredStopAtLevel=1", "-XX:-UsePerfData", "-Djna.tmpdir=" + dir));
+    command.addAll(List.of("-cp", System.getProperty("java.class.path")));
+    command.addAll(List.of(getClass().getName(), out.toString()));
+    return new ProcessBuilder(command).redirectErrorStream(true).start().waitFor();
+  }
+
+  private static void publish(Path out) throws IOException {
+    try (var folder = new OutputFolder(out)) {
+      write(folder.draft(), NEW);
+      folder.publish();
+    }
+  }
+
+  private static void write(Path folder, Map<String, String> files) throws IOException {
+    for (var file : new TreeMap<>(files).entrySet()) {
+      Files.createDirectories(folder.resolve(file.getKey()).getParent());
+      Files.writeString(folder.resolve(file.getKey()), file.getValue());
+    }
+  }
+
+  /** Those that a reader can open. */
+  private static Map<String, String> parts(Path out) throws IOException {
+    Map<String, String> parts = new TreeMap<>();
+    for (Path file : visible(out)) {
+      if (file.getFileName().toString().startsWith("part-") && Files.exists(file)) {
+        parts.put(out.relativize(file).toString(), Files.readString(file));
+      }
+    }
+    return parts;
+  }
+
+  private static List<Path> visible(Path out) throws IOException {
+    try (Stream<Path> tree = Files.walk(out)) {
+      return tree.filter(path -> !out.relativize(path).toString().startsWith(".")).toList();
+    }
+  }
+}
