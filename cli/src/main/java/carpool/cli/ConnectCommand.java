@@ -2,11 +2,17 @@ package carpool.cli;
 
 import carpool.cli.host.LocalPool;
 import carpool.cli.job.ConnectSession;
+import carpool.cli.job.Shipping;
 import carpool.cli.night.JobOrder;
 import carpool.cli.night.NightOrder;
 import carpool.cli.text.Progress;
 import carpool.link.Tunnel;
+import carpool.pool.ApplicationSpec;
+import carpool.pool.Job;
+import carpool.pool.JobRecord;
+import carpool.pool.Night;
 import carpool.pool.Pool;
+import carpool.pool.UserError;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -15,6 +21,7 @@ import java.net.UnixDomainSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -34,6 +41,7 @@ import picocli.CommandLine.Option;
 final class ConnectCommand extends PoolCommand {
   @Mixin private Submitting submitting;
   @Mixin private ProgramOptions options;
+  @Mixin private SettingsOption settings;
 
   @Option(
       names = "--port",
@@ -56,6 +64,15 @@ final class ConnectCommand extends PoolCommand {
 
   @Override
   int run(LocalPool local) throws IOException, InterruptedException {
+    for (String option : List.of("--detach", "--replace", "--no-share")) {
+      if (isGiven(option)) {
+        throw new UserError(
+            option + " does not apply to `connect`: its one server runs as long as this command.");
+      }
+    }
+    submitting.requireEnoughNodes(local);
+    JobOrder server = options.programs(null, List.of()).connectServer(ConnectSession.JOB);
+    NightOrder night = settings.applyTo(NightOrder.of(List.of(server)));
     SocketAddress listen = onLoopback();
     if (local.link().isOpen()) {
       Files.deleteIfExists(socket(local));
@@ -63,12 +80,40 @@ final class ConnectCommand extends PoolCommand {
     }
     try (Pool pool = connect(local);
         var session = new ConnectSession(pool, listen)) {
-      JobOrder server = options.programs(null, List.of()).connectServer(ConnectSession.JOB);
+      requireSameOptionsAsRunningServer(pool, night);
       session.serve(
-          () -> submitting.submit(pool, NightOrder.of(List.of(server)), new Progress()),
+          () -> submitting.submit(pool, night, new Progress()),
           token -> System.out.printf("sc://localhost:%d/;token=%s%n", port, token));
       return ExitCode.OK;
     }
+  }
+
+  /** Everyone shares one server, so an option that it was not started with cannot take effect. */
+  private void requireSameOptionsAsRunningServer(Pool pool, NightOrder order) throws IOException {
+    JobRecord running =
+        pool.journal().job(ConnectSession.JOB).filter(job -> !job.state().finished()).orElse(null);
+    if (running == null) {
+      return;
+    }
+    Job wanted = order.jobs().get(0).job();
+    Job actual = running.job();
+    Night night = pool.journal().night(running.night()).orElseThrow();
+    Map<String, Boolean> holds =
+        Map.of(
+            "--conf", actual.settings().entrySet().containsAll(wanted.settings().entrySet()),
+            "--python",
+                ApplicationSpec.of(actual).python().equals(ApplicationSpec.of(wanted).python()),
+            "--files", Shipping.areAmong(order.jobs().get(0).files(), actual.files()),
+            "--coding", night.coding() == submitting.coding().r(),
+            "--again", night.again());
+    holds.forEach(
+        (option, isInForce) -> {
+          if (isGiven(option) && !isInForce) {
+            throw new UserError(
+                "the pool's notebook server is running already, and was started without this %s. Leave it out, or end the server for everyone with `carpool cancel connect`."
+                    .formatted(option));
+          }
+        });
   }
 
   private SocketAddress onLoopback() {

@@ -3,6 +3,7 @@ package carpool.cli;
 import carpool.cli.host.LocalPool;
 import carpool.cli.job.Programs;
 import carpool.cli.job.Shipping;
+import carpool.cli.night.JobOrder;
 import carpool.cli.report.Explanation;
 import carpool.exchange.Folders;
 import carpool.pool.Forecast;
@@ -47,6 +48,7 @@ final class ExplainCommand extends PoolCommand {
   private boolean json;
 
   @Mixin private NightChoice choice;
+  @Mixin private SettingsOption settings;
 
   @Parameters(
       arity = "1..*",
@@ -77,15 +79,16 @@ final class ExplainCommand extends PoolCommand {
   }
 
   private List<Job> jobs(Pool pool, Shipping shipping) throws IOException {
-    List<Job> jobs = new ArrayList<>();
+    List<JobOrder> orders = new ArrayList<>();
     List<Path> files = new ArrayList<>();
     for (Path path : paths) {
-      submitted(pool, path).ifPresentOrElse(jobs::add, () -> files.add(path));
+      submitted(pool, path)
+          .ifPresentOrElse(job -> orders.add(new JobOrder(job, List.of())), () -> files.add(path));
     }
-    if (!files.isEmpty()) {
-      jobs.addAll(shipping.ship(choice.read(files, Programs.PLAIN)));
+    for (Job job : shipping.ship(choice.read(files, Programs.PLAIN))) {
+      orders.add(new JobOrder(job, List.of()));
     }
-    return jobs;
+    return settings.applyTo(orders).stream().map(JobOrder::job).toList();
   }
 
   /** A folder of a job's name is more likely its output than a folder of jobs. */

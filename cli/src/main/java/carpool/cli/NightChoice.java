@@ -2,6 +2,7 @@ package carpool.cli;
 
 import carpool.cli.job.JobFiles;
 import carpool.cli.job.Programs;
+import carpool.cli.night.JobOrder;
 import carpool.cli.night.NightFile;
 import carpool.cli.night.NightOrder;
 import carpool.pool.UserError;
@@ -25,7 +26,14 @@ final class NightChoice {
       if (!parameters.isEmpty()) {
         throw new UserError("--set is for a night file. See docs/nights.md.");
       }
-      return NightOrder.of(JobFiles.read(paths, programs));
+      List<JobOrder> jobs = JobFiles.read(paths, programs);
+      programs.requireUsedBy(jobs);
+      return NightOrder.of(jobs);
+    }
+    if (!programs.equals(Programs.PLAIN)) {
+      throw new UserError(
+          "a night file gives each program its own files, main class, interpreter and arguments."
+              + " Write them there, as `files`, `main`, `python` and `args`.");
     }
     if (paths.size() > 1) {
       throw new UserError("a night file runs alone. Name the other jobs in it, under `include`.");

@@ -32,6 +32,11 @@ abstract class PoolCommand implements Callable<Integer> {
     return Child.run(local.link().entering(Child.carpool(originalArguments())));
   }
 
+  /** Whether the user gave that option, under any of its names. */
+  boolean isGiven(String option) {
+    return command.commandLine().getParseResult().hasMatchedOption(option);
+  }
+
   List<String> originalArguments() {
     return command.root().commandLine().getParseResult().originalArgs();
   }

@@ -4,8 +4,6 @@ import carpool.cli.job.Programs;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import picocli.CommandLine.Option;
 
 /** The options of commands that start a Spark program. They are named as in spark-submit. */
@@ -20,12 +18,6 @@ final class ProgramOptions {
   private List<Path> files = new ArrayList<>();
 
   @Option(
-      names = "--conf",
-      paramLabel = "KEY=VALUE",
-      description = "A Spark setting for a program, such as spark.driver.memory=2g.")
-  private Map<String, String> settings = new TreeMap<>();
-
-  @Option(
       names = "--python",
       paramLabel = "PATH",
       description =
@@ -34,6 +26,6 @@ final class ProgramOptions {
   private String python;
 
   Programs programs(String mainClass, List<String> arguments) {
-    return new Programs(arguments, files, settings, mainClass, python);
+    return new Programs(arguments, files, mainClass, python);
   }
 }

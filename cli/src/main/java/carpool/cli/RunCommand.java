@@ -21,6 +21,7 @@ import picocli.CommandLine.Parameters;
     footer = {
       "  carpool run night/jobs",
       "  carpool run --again --coding 1 dwell.sql billing.sql",
+      "  carpool run --conf spark.sql.session.timeZone=Europe/Oslo daily_volume.sql",
       "  carpool run --py-files rules.py billing.py -- 2027-01-04",
       "  carpool run --class com.larkspur.Routes routes.jar",
       "  carpool run night.toml --set date=2027-01-03"
@@ -37,6 +38,7 @@ final class RunCommand extends PoolCommand {
   @Mixin private NightChoice choice;
   @Mixin private Submitting submitting;
   @Mixin private ProgramOptions options;
+  @Mixin private SettingsOption settings;
 
   @Option(
       names = "--class",
@@ -61,6 +63,6 @@ final class RunCommand extends PoolCommand {
       throw new UserError("name the job before --, and its arguments after.");
     }
     var programs = options.programs(mainClass, arguments);
-    return submitting.run(local, choice.read(paths, programs));
+    return submitting.run(local, settings.applyTo(choice.read(paths, programs)));
   }
 }

@@ -74,10 +74,12 @@ final class StreamCommand extends PoolCommand {
   private Map<String, String> environment = Map.of();
 
   @Mixin private Submitting submitting;
+  @Mixin private SettingsOption settings;
 
   @Override
   int run(LocalPool local) throws IOException, InterruptedException {
     var spec = new StreamSpec(inputs, mapper, combiner, reducer, reducers, environment);
-    return submitting.run(local, NightOrder.of(List.of(new JobOrder(spec.toJob(name), files))));
+    var job = new JobOrder(spec.toJob(name), files);
+    return submitting.run(local, settings.applyTo(NightOrder.of(List.of(job))));
   }
 }

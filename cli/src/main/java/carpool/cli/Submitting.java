@@ -9,6 +9,7 @@ import carpool.cli.night.NightOrder;
 import carpool.cli.report.PastNights;
 import carpool.cli.text.Progress;
 import carpool.cli.text.Units;
+import carpool.pool.Job;
 import carpool.pool.Night;
 import carpool.pool.Pool;
 import carpool.pool.Subscription;
@@ -44,12 +45,7 @@ final class Submitting {
 
   /** Returns the exit status. */
   int run(LocalPool local, NightOrder order) throws IOException, InterruptedException {
-    int nodes = local.spec().nodes().size();
-    if (coding.r() >= nodes) {
-      throw new UserError(
-          "--coding %d needs at least %d nodes, and this pool has %d. Use a lower --coding."
-              .formatted(coding.r(), coding.r() + 1, nodes));
-    }
+    requireEnoughNodes(local);
     try (Pool pool = PoolCommand.connect(local);
         var progress = new Progress()) {
       // After Ctrl-C, the edited job need not wait until ZooKeeper has given this client up.
@@ -61,6 +57,7 @@ final class Submitting {
       }
       pool.journal().clock().follow(night);
       new NightWatch(local, pool, night, progress).await();
+      showNotesOfPrograms(pool, night);
       if (night.jobs().size() == 1) {
         Printed.show(pool, night.jobs().get(0));
       }
@@ -72,6 +69,28 @@ final class Submitting {
    * The journal and this client must both find the night late. The client may have been paused, and
    * the journal's times are wrong if a driver took over just after ZooKeeper's clock had jumped.
    */
+  Coding coding() {
+    return coding;
+  }
+
+  void requireEnoughNodes(LocalPool local) throws IOException {
+    int nodes = local.spec().nodes().size();
+    if (coding.r() >= nodes) {
+      throw new UserError(
+          "--coding %d needs at least %d nodes, and this pool has %d. Use a lower --coding."
+              .formatted(coding.r(), coding.r() + 1, nodes));
+    }
+  }
+
+  /** A program's notes say what did not go as its code asked, such as a setting that it made. */
+  private static void showNotesOfPrograms(Pool pool, Night night) {
+    night.jobs().stream()
+        .filter(Job::isProgram)
+        .flatMap(job -> pool.journal().job(job.name()).stream())
+        .forEach(
+            job -> job.notes().forEach(note -> System.err.println(job.job().name() + ": " + note)));
+  }
+
   private static int byDeadline(Pool pool, Night night) {
     var recorded = new PastNights.Entry(night, pool.journal().history().jobsOf(night));
     double seenLate = (pool.journal().clock().nowMillis(night) - night.deadlineMillis()) / 1000.0;

@@ -33,6 +33,12 @@ object Settings {
   /** A job may change these of [[Sql]]. The others would hide shuffles from us. */
   val Free: Set[String] = Set(TimeZoneKey, "spark.sql.autoBroadcastJoinThreshold")
 
+  /** Why a job cannot give one of [[Sql]] that value, or none if it can. */
+  def reasonIfFixed(key: String, value: String): Option[String] =
+    (Sql -- Free).get(key).filterNot(_.equalsIgnoreCase(value.trim)).map { own =>
+      s"Carpool keeps it at $own, so that a job has the same stages and bytes on every run"
+    }
+
   /** All that shapes a job's bytes besides its plan. */
   val Identity: String =
     s"$FormatVersion ${org.apache.spark.SPARK_VERSION} ${Sql.toSeq.sorted.mkString}"

@@ -4,6 +4,7 @@ import carpool.cli.night.JobOrder;
 import carpool.node.HadoopSettings;
 import carpool.pool.ApplicationSpec;
 import carpool.pool.ApplicationSpec.Form;
+import carpool.pool.Job;
 import carpool.pool.UserError;
 import carpool.pool.Variable;
 import java.io.File;
@@ -23,17 +24,11 @@ import java.util.zip.ZipException;
  * Makes jobs of Spark programs: Python scripts and jars.
  *
  * @param files shipped beside each program
- * @param settings Spark's
  * @param mainClass null for the one that the jar's manifest names
  * @param python null for {@code $PYSPARK_PYTHON}, or else {@code python3}
  */
-public record Programs(
-    List<String> arguments,
-    List<Path> files,
-    Map<String, String> settings,
-    String mainClass,
-    String python) {
-  public static final Programs PLAIN = new Programs(List.of(), List.of(), Map.of(), null, null);
+public record Programs(List<String> arguments, List<Path> files, String mainClass, String python) {
+  public static final Programs PLAIN = new Programs(List.of(), List.of(), null, null);
 
   public static boolean isProgram(Path file) {
     return file.toString().matches(".*\\.(py|jar)") && Files.isRegularFile(file);
@@ -45,11 +40,37 @@ public record Programs(
             ? spec(Form.PYTHON, program.getFileName().toString())
             : spec(Form.JAR, mainClass == null ? mainClassOf(program) : mainClass);
     List<Path> shipped = Stream.concat(Stream.of(program), companions().stream()).toList();
-    return new JobOrder(spec.toJob(name, settings), shipped);
+    return new JobOrder(spec.toJob(name, Map.of()), shipped);
   }
 
   public JobOrder connectServer(String name) throws IOException {
-    return new JobOrder(spec(Form.CONNECT, "Spark Connect").toJob(name, settings), companions());
+    return new JobOrder(spec(Form.CONNECT, "Spark Connect").toJob(name, Map.of()), companions());
+  }
+
+  /**
+   * @throws UserError if one of these options was given, but none of the jobs takes it
+   */
+  public void requireUsedBy(List<JobOrder> jobs) {
+    List<Form> forms =
+        jobs.stream()
+            .map(JobOrder::job)
+            .filter(Job::isProgram)
+            .map(job -> ApplicationSpec.of(job).form())
+            .toList();
+    if (forms.isEmpty() && !arguments.isEmpty()) {
+      throw new UserError(
+          "only a Python script or a jar takes arguments. For other jobs, use a night file's"
+              + " parameters (see docs/nights.md).");
+    }
+    if (forms.isEmpty() && !files.isEmpty()) {
+      throw new UserError("an SQL job cannot use shipped files or jars. Use a program for that.");
+    }
+    if (mainClass != null && !forms.contains(Form.JAR)) {
+      throw new UserError("only a jar takes a main class.");
+    }
+    if (python != null && forms.isEmpty()) {
+      throw new UserError("only a program takes a Python interpreter.");
+    }
   }
 
   /**

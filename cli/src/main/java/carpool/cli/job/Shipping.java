@@ -57,6 +57,18 @@ public final class Shipping implements Closeable {
     return jobs;
   }
 
+  /** Whether each of these files, as it is now, is among those that were shipped. */
+  public static boolean areAmong(List<Path> paths, List<StoredFile> shipped) throws IOException {
+    for (Map.Entry<String, Path> file : byName(paths).entrySet()) {
+      Digest digest = Digest.of(file.getValue());
+      if (shipped.stream()
+          .noneMatch(s -> s.name().equals(file.getKey()) && s.digest().equals(digest))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Returns false, unless {@code replace}, if another night is in its way. */
   public boolean submit(Night night, boolean replace) {
     return pool.journal().submit(night, uploader == null ? null : uploader.lease(), replace);

@@ -33,7 +33,8 @@ record JobEntry(
     @JsonPropertyDescription("Variables for its commands.") Map<String, String> env,
     @JsonPropertyDescription("Shipped with a streaming job or a program.") List<String> files,
     @JsonPropertyDescription("A program's arguments.") List<String> args,
-    @JsonPropertyDescription("A program's Spark settings.") Map<String, String> conf,
+    @JsonPropertyDescription("Its Spark settings. They replace those of the night's `conf`.")
+        Map<String, String> conf,
     @JsonPropertyDescription("A jar's main class. Default: its manifest's.") String main,
     @JsonPropertyDescription("A script's interpreter. Default: as for `run --python`.")
         String python,
@@ -67,6 +68,7 @@ record JobEntry(
   JobOrder toOrder(String name, Path folder, JobOrder included, Parameters parameters)
       throws IOException {
     List<Path> shipped = files.stream().map(folder::resolve).toList();
+    var programs = new Programs(args, mapper == null ? shipped : List.of(), main, python);
     JobOrder order;
     if (mapper != null) {
       Job job = new StreamSpec(input, mapper, combiner, reducer, reducers, env).toJob(name);
@@ -74,13 +76,17 @@ record JobEntry(
     } else if (sql != null) {
       order = new JobOrder(new Job(name, Job.SQL, sql), List.of());
     } else if (file != null) {
-      var programs = new Programs(args, shipped, conf, main, python);
       order = filled(onlyJobAt(folder.resolve(file), programs), name, parameters);
+    } else if (included != null && included.job().isProgram()) {
+      // A program's own file is the first of those that are shipped with it.
+      order = programs.order(name, included.files().get(0));
     } else if (included != null) {
       order = included;
     } else {
       throw new UserError("give it a file, sql or mapper, or include a file of its name.");
     }
+    programs.requireUsedBy(List.of(order));
+    order = JobOrder.withSettings(List.of(order), conf).get(0);
     return new JobOrder(order.job().withNeeds(neededTables()), order.files());
   }
 

@@ -6,6 +6,7 @@ import carpool.cli.job.JobFiles;
 import carpool.cli.job.Programs;
 import carpool.cli.setup.TomlFile;
 import carpool.pool.UserError;
+import carpool.pool.jobs.SparkSettings;
 import com.fasterxml.jackson.annotation.JsonPropertyDescription;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -33,6 +34,8 @@ public final class NightFile {
               "Values for `${name}`, which `run --set` overrides. `today` and `yesterday` are"
                   + " always there.")
           Map<String, String> parameters,
+      @JsonPropertyDescription("Spark settings for all its jobs, which `run --conf` overrides.")
+          Map<String, String> conf,
       @JsonPropertyDescription("Files or folders of jobs, as `run` takes them.")
           List<String> include,
       @JsonPropertyDescription(
@@ -41,6 +44,7 @@ public final class NightFile {
           Map<String, JsonNode> jobs) {
     Contents {
       parameters = requireNonNullElse(parameters, Map.of());
+      conf = requireNonNullElse(conf, Map.of());
       include = requireNonNullElse(include, List.of());
       jobs = requireNonNullElse(jobs, Map.of());
     }
@@ -101,9 +105,22 @@ public final class NightFile {
     String deadline = parameters.fill(contents.deadline());
     return new NightOrder(
         requireNonNullElse(parameters.fill(contents.name()), fileName.replace(SUFFIX, "")),
-        dependencies.inOrder(),
+        withCommonSettings(dependencies.inOrder()),
         deadline == null ? 0 : Deadlines.parse(deadline, now).toEpochMilli(),
         dependencies.priorities(priorities));
+  }
+
+  /** A job's own settings prevail over the night's. */
+  private List<JobOrder> withCommonSettings(List<JobOrder> orders) {
+    Map<String, String> common = new HashMap<>(contents.conf());
+    common.replaceAll((key, value) -> parameters.fill(value));
+    return JobOrder.withSettings(orders, common).stream()
+        .map(
+            order -> {
+              Map<String, String> own = jobs.get(order.job().name()).job().settings();
+              return new JobOrder(SparkSettings.applyTo(order.job(), own), order.files());
+            })
+        .toList();
   }
 
   private void add(String name, JsonNode settings) throws IOException {

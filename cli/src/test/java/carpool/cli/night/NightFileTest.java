@@ -3,6 +3,7 @@ package carpool.cli.night;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import carpool.pool.ApplicationSpec;
 import carpool.pool.UserError;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -50,6 +51,27 @@ class NightFileTest {
     assertThat(night.priorities()).isEqualTo(Map.of("bill", 5, "1_rates", 5));
   }
 
+  @Test
+  void anIncludedProgramTakesItsArgumentsAndEachJobTheSettingsThatApplyToIt() throws IOException {
+    Files.writeString(dir.resolve("a.py"), "");
+    NightOrder night =
+        read(
+            """
+            include = "a.py"
+            conf = { "spark.driver.memory" = "2g", "spark.sql.session.timeZone" = "CET" }
+            jobs.a = { args = ["x"], conf = { "spark.sql.session.timeZone" = "EET" } }
+            jobs.b = { sql = "" }
+            """,
+            Map.of());
+
+    assertThat(ApplicationSpec.of(night.jobs().get(0).job()).arguments()).containsExactly("x");
+    assertThat(night.jobs())
+        .map(job -> job.job().settings())
+        .containsExactly(
+            Map.of("spark.driver.memory", "2g", "spark.sql.session.timeZone", "EET"),
+            Map.of("spark.sql.session.timeZone", "CET"));
+  }
+
   @ParameterizedTest
   @CsvSource({
     "06:00, 2027-01-05T05:00:00Z",
@@ -75,6 +97,12 @@ class NightFileTest {
           jobs.a = { sql = '', priority = 10 }                                    | between -9 and 9
           jobs.a = { mapper = 'cat' }                                             | needs an input
           jobs.a = { priority = 1 }                                               | give it a file
+          jobs.a = { sql = '', args = ['x'] }                                     | takes arguments
+          jobs.a = { sql = '', files = ['x'] }                                    | cannot use shipped files
+          jobs.a = { sql = '', main = 'A' }                                       | only a jar
+          jobs.a = { sql = '', conf = { 'spark.driver.memory' = '2g' } }          | cannot set spark.driver.memory
+          jobs.a = { input = 't', mapper = 'cat', python = 'p' }                  | only a program
+          jobs.a = { input = 't', mapper = 'cat', conf = { 'spark.sql.a' = 1 } }  | a streaming job takes only
           jobs.a = 7                                                              | wrong type
           name = 'empty'                                                          | has no jobs
           [jobs                                                                   | line 1

@@ -9,6 +9,7 @@ import scala.util.Using
 import carpool.link.Digest
 import carpool.pool.StoredFile
 import carpool.spark.plan.{Binder, Stage}
+import carpool.spark.programs.LocalProperties
 import carpool.spark.shipped.{Done, Records, Request}
 import carpool.spark.task.{BlockSource, KeySampleExec, Router, RowsBroadcast}
 import org.apache.spark.TaskContext
@@ -23,8 +24,8 @@ private final class Actions(application: Application) extends Internals.Elsewher
 
   /** The latest queries' shuffles, for later queries that have the same. */
   private val recent = java.util.Collections.synchronizedMap(
-    new java.util.LinkedHashMap[Digest, Shipped](16, 0.75f, true) {
-      override def removeEldestEntry(eldest: java.util.Map.Entry[Digest, Shipped]): Boolean =
+    new java.util.LinkedHashMap[Actions.Key, Shipped](16, 0.75f, true) {
+      override def removeEldestEntry(eldest: java.util.Map.Entry[Actions.Key, Shipped]): Boolean =
         size > Actions.MostRecentStages
     }
   )
@@ -87,10 +88,13 @@ private final class Actions(application: Application) extends Internals.Elsewher
     blocksOf(stage, bytes).readAllBytes()
   }
 
-  private def shipped(stage: Stage): Shipped = Option(recent.get(stage.id)).getOrElse {
-    val fresh = shipper.ship(s"$stage", bind(stage), stage.schema, stage.isDeterministic)
-    recent.put(stage.id, fresh)
-    fresh
+  private def shipped(stage: Stage): Shipped = {
+    val key = (stage.id, LocalProperties.of(stage.plan.session.sparkContext).own)
+    Option(recent.get(key)).getOrElse {
+      val fresh = shipper.ship(s"$stage", bind(stage), stage.schema, stage.isDeterministic)
+      recent.put(key, fresh)
+      fresh
+    }
   }
 
   /** The host holds only a stretch of them at a time. */
@@ -107,6 +111,10 @@ private final class Actions(application: Application) extends Internals.Elsewher
 }
 
 private object Actions {
+
+  /** A stage's id, and the local properties that its tasks are given. */
+  private type Key = (Digest, Seq[(String, String)])
+
   private val MostRecentStages = 32
 
   /** Spark Connect calls an action by its whole request. */

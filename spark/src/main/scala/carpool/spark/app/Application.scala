@@ -8,6 +8,7 @@ import scala.util.Using
 
 import carpool.node.StoreClient
 import carpool.pool.{ApplicationSpec, Job, Json, Pool, StoredFile}
+import carpool.spark.programs.ProgramSettings
 import carpool.spark.shipped.{Launch, Request, Workspace}
 import carpool.spark.stream.ShippedFiles
 import carpool.spark.task.BlockSource
@@ -29,10 +30,21 @@ private final class Application {
   val shipper = new Shipper(host, job, fileTables.storedText)
   val actions = new Actions(this)
   val writes = new Writes(this)
+  val settings = new ProgramSettings(Plugin.Fixed, tell)
+
+  /** What each of its Spark contexts starts from, the operator's system properties included. */
+  lazy val initialSettings: Map[String, String] =
+    sys.props.toMap.filter { case (key, _) => key.startsWith("spark.") } ++ Plugin.settings(this)
 
   /** Meanwhile the nodes keep what it reads and stores. For any but a server they do so anyway. */
   def holdingFiles[T](body: => T): T =
     if (ApplicationSpec.isServer(job)) Using.resource(pool.catalog.lease())(_ => body) else body
+
+  /** In its log at once, and in its report when it is complete. */
+  private def tell(note: String): Unit = {
+    System.err.println(note)
+    host(Request.Note(note))
+  }
 
   private def download(file: StoredFile): BlockSource = () => {
     val copy = Files.createTempFile("shipped", "")

@@ -9,6 +9,7 @@ import carpool.link.RefusedException
 import carpool.node.ExitStatus
 import carpool.pool.ApplicationSpec.Form
 import carpool.pool.{UnavailableException, UserError}
+import carpool.spark.programs.MapReduceRefusal
 import carpool.spark.{Settings, ZstdLibrary}
 import carpool.spark.shipped.NodeFault
 
@@ -35,7 +36,9 @@ object ApplicationMain {
     ZstdLibrary.load().foreach(why => throw new NodeFault(why))
     System.setOut(application.host.newStandardOutput())
     Thread.currentThread.setContextClassLoader(workspace.classLoader)
-    sys.props ++= Plugin.settings(application)
+    application.settings.checkSubmitted(application.job.settings.asScala.toMap)
+    sys.props ++= application.initialSettings
+    MapReduceRefusal.install()
     val arguments = spec.arguments.asScala.toSeq
     val status = spec.form match {
       case Form.PYTHON => new PythonProgram(workspace).run(spec.main, arguments)

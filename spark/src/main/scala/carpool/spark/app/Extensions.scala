@@ -2,12 +2,12 @@ package carpool.spark.app
 
 import carpool.spark.Settings
 import carpool.spark.plan.{DistinctsInQueryOrder, PruneFolders, StoredTable}
+import carpool.spark.programs.ProgramSettings
 import org.apache.spark.sql.{SparkSession, SparkSessionExtensions}
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.execution.{ColumnarRule, SparkPlan}
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation
-import org.apache.spark.sql.internal.SQLConf
 
 /** Makes a session's queries read the pool's tables and run as the pool's stages. */
 final class Extensions extends (SparkSessionExtensions => Unit) {
@@ -51,9 +51,8 @@ private object Extensions {
     })
 
   private def prepareToPlan(session: SparkSession, plan: LogicalPlan): LogicalPlan = {
-    (Settings.Sql -- Settings.Free - SQLConf.RUN_SQL_ON_FILES.key).foreach { case (key, value) =>
-      session.conf.set(key, value)
-    }
+    Application.current.settings.checkSession(key => session.conf.get(key, Settings.Sql(key)))
+    ProgramSettings.SessionKeys.foreach(key => session.conf.set(key, Settings.Sql(key)))
     val experimental = session.experimental
     if (!experimental.extraOptimizations.contains(DistinctsInQueryOrder)) {
       experimental.extraOptimizations ++= Seq(DistinctsInQueryOrder, PruneFolders)

@@ -5,6 +5,7 @@ import java.nio.file.{Files, Path}
 import scala.jdk.CollectionConverters._
 
 import carpool.exchange.Folders
+import carpool.pool.ApplicationSpec
 import carpool.spark.Settings
 import org.apache.spark.{SparkContext, SparkFiles}
 import org.apache.spark.api.plugin.{DriverPlugin, ExecutorPlugin, PluginContext, SparkPlugin}
@@ -20,6 +21,7 @@ final class Plugin extends SparkPlugin {
     /** Before the context has a scheduler: a master that the program names is overruled. */
     override def init(sc: SparkContext, plugins: PluginContext): java.util.Map[String, String] = {
       context = sc
+      Plugin.check(Internals.settingsOf(sc).getAll.toMap, Application.current)
       val settings = Internals.settingsOf(sc).setAll(Plugin.Fixed)
       val theirs = settings.getOption(Plugin.ExtensionsKey)
       settings.set(Plugin.ExtensionsKey, (theirs ++ Seq(classOf[Extensions].getName)).mkString(","))
@@ -39,7 +41,7 @@ final class Plugin extends SparkPlugin {
 private object Plugin {
   private val ExtensionsKey = "spark.sql.extensions"
 
-  private val Fixed = Settings.Engine ++ Map(
+  val Fixed: Map[String, String] = Settings.Engine ++ Map(
     // For what runs in this process: see Locally.
     "spark.master" -> "local[4]",
     "spark.driver.host" -> "127.0.0.1",
@@ -50,6 +52,14 @@ private object Plugin {
     "spark.sql.catalog.carpool" -> classOf[PoolCatalog].getName,
     "spark.sql.defaultCatalog" -> "carpool"
   )
+
+  private def check(settings: Map[String, String], application: Application): Unit =
+    application.settings.checkContext(
+      settings,
+      initial = application.initialSettings,
+      isPython = application.spec.form == ApplicationSpec.Form.PYTHON,
+      shippedFiles = application.job.files.asScala.map(_.name).toSet
+    )
 
   /** The system properties from which every `SparkConf` starts. */
   def settings(application: Application): Map[String, String] = {

@@ -12,6 +12,7 @@ import carpool.exchange.Folders
 import carpool.link.Digest
 import carpool.pool.{ApplicationSpec, Job, Json}
 import carpool.spark.plan.Stage
+import carpool.spark.programs.LocalProperties
 import carpool.spark.shipped._
 import carpool.spark.task.Router
 import org.apache.spark.{ShuffleDependency, SparkFiles}
@@ -80,7 +81,8 @@ private final class Shipper(host: HostLine, job: Job, textOf: RDD[_] => Option[S
       InputSpec(pack(split), named.toMap)
     }
     val settings = SparkSession.getActiveSession.orElse(SparkSession.getDefaultSession)
-    val code = pack(Code(bound.rows, settings.toSeq.flatMap(Shipper.settingsOf)))
+    val properties = LocalProperties.of(bound.rows.context)
+    val code = pack(Code(bound.rows, settings.toSeq.flatMap(Shipper.settingsOf) ++ properties.own))
     val router = pack(bound.router)
     val added = addedFiles()
 
@@ -111,7 +113,8 @@ private final class Shipper(host: HostLine, job: Job, textOf: RDD[_] => Option[S
       pack.broadcasts.map(hand),
       pack.accumulators,
       added.toMap,
-      bound.rows.context.applicationId
+      bound.rows.context.applicationId,
+      properties.labels
     )
     host(Request.Define(shipped.number, spec))
     shipped

@@ -66,7 +66,9 @@ object JobPlan {
     session.withActive {
       job.kind match {
         case Job.SQL => ofSql(session, job, tables, decide)
-        case Job.STREAM => ofStream(new StreamPlan(job), tables, decide)
+        case Job.STREAM =>
+          job.settings.forEach(JobSettings.set(session, _, _))
+          ofStream(new StreamPlan(job), tables, decide)
         case other => throw new UserError(s"this pool can't run a job of the kind '$other'")
       }
     }
@@ -77,7 +79,7 @@ object JobPlan {
       new Snapshot(tables.find(_.name == name).getOrElse(throw noSuchTable(name)))
     }
     val decisions = decide(inputs)
-    val physical = prepare(job.physical(inputs, decisions.partitions))
+    val physical = prepare(job.physical(inputs, partitions(SparkSession.active, decisions)))
     new JobPlan(physical, decisions, isRepeatable = true, PartFormat.Text)
   }
 
@@ -90,12 +92,14 @@ object JobPlan {
     session.experimental.extraStrategies = Seq(StoredTable.Strategy)
     session.experimental.extraOptimizations = Seq(DistinctsInQueryOrder, PruneFolders)
     val script = new SqlScript(session)
+    job.settings.forEach(script.set(_, _))
     val query = analyse(session, script, job, tables)
     ParquetPart.check(ParquetPart.withDistinctNames(query.analyzed.schema))
     val decisions = decide(tablesRead(session, query.analyzed))
-    session.conf.set(SQLConf.SHUFFLE_PARTITIONS.key, decisions.partitions.toLong)
+    val count = partitions(session, decisions)
+    session.conf.set(SQLConf.SHUFFLE_PARTITIONS.key, count.toLong)
     val physical = prepare(
-      if (SkewedJoins.areHinted(job.text)) SkewedJoins.executedPlan(query, decisions.partitions)
+      if (SkewedJoins.areHinted(job.text)) SkewedJoins.executedPlan(query, count)
       else query.executedPlan
     )
     new JobPlan(
@@ -105,6 +109,9 @@ object JobPlan {
       PartFormat.Parquet(ParquetPart.withDistinctNames(physical.schema))
     )
   }
+
+  private def partitions(session: SparkSession, decisions: Decisions): Int =
+    JobSettings.chosenPartitions(session).getOrElse(decisions.partitions)
 
   /** Each once, with only the chunks that pruning leaves: they are what the job's size goes by. */
   private def tablesRead(session: classic.SparkSession, analysed: LogicalPlan): Seq[Snapshot] = {

@@ -1,7 +1,11 @@
 package carpool.spark.plan
 
+import java.util.Locale
+
+import carpool.pool.jobs.SparkSettings
+import carpool.pool.jobs.SparkSettings.Scope
 import carpool.spark.Settings
-import org.apache.spark.{Partition, TaskContext}
+import org.apache.spark.{Partition, SPARK_VERSION_SHORT, TaskContext}
 import org.apache.spark.carpool.Internals
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.SparkSession
@@ -9,7 +13,7 @@ import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.internal.SQLConf
 
 /**
- * What an SQL job has `SET`. Spark reads some settings only as a task runs, so a plan doesn't show
+ * What an SQL or streaming job has `SET`, or was given with `--conf`. Spark reads some settings only as a task runs, so a plan doesn't show
  * them: they are part of each stage's id, and go along with its tasks.
  */
 private final case class JobSettings(values: Map[String, String]) {
@@ -28,15 +32,71 @@ private object JobSettings {
     case (key, value) if key.startsWith(Mark) => key.stripPrefix(Mark) -> value
   })
 
-  /** Passes over those that tune a cluster or its shuffles, which are the pool's business. */
-  def set(session: SparkSession, key: String, value: String): Unit = {
-    val isThePools = (Settings.Sql -- Settings.Free).contains(key) ||
-      key == SQLConf.SHUFFLE_PARTITIONS.key || SQLConf.isStaticConfigKey(key)
-    if (key.startsWith("spark.sql.") && !isThePools) {
+  private val MaxPartitions = 100000
+
+  /** Hadoop's names for the number of reducers, which Spark's `SET` takes too. */
+  private val ReducerKeys = Set("mapred.reduce.tasks", "mapreduce.job.reduces")
+
+  /** Spark knows the settings that start so, but they would have no effect on an SQL job. */
+  private val Ineffective = {
+    val files = "a job's tables were read when they were loaded, and its output is written by " +
+      "Carpool's own Parquet writer, with zstd, as one file for each partition"
+    Seq(
+      "spark.sql.adaptive." -> "Carpool does not use adaptive execution",
+      "spark.sql.files." -> files,
+      "spark.sql.legacy.parquet." -> files,
+      "spark.sql.parquet." -> files,
+      "spark.sql.variable.substitute" -> "a job's variables are always substituted"
+    )
+  }
+
+  /** Values that ask for what Carpool does anyway. */
+  private val InForceAnyway = Set(
+    SQLConf.PARQUET_COMPRESSION.key -> "zstd",
+    SQLConf.VARIABLE_SUBSTITUTE_ENABLED.key -> "true"
+  )
+
+  /**
+   * Puts a setting in force, or throws a `UserError` that says why it cannot take effect. A name
+   * that is not Spark's is only a variable, and is left to the caller.
+   */
+  def set(session: SparkSession, key: String, value: String): Unit =
+    if (ReducerKeys(key)) set(session, SparkSettings.PARTITIONS, value)
+    else if (key.startsWith("spark.")) SparkSettings.ruleFor(key).scope match {
+      case Scope.SQL => setSql(session, key, value)
+      case Scope.USER_DEFINED =>
+      case _ => throw SparkSettings.refusal(key)
+    }
+
+  /** The number of partitions of every shuffle, if the job has chosen it. */
+  def chosenPartitions(session: SparkSession): Option[Int] =
+    session.conf.getOption(Mark + SparkSettings.PARTITIONS).map(_.trim.toInt)
+
+  private def setSql(session: SparkSession, key: String, value: String): Unit = {
+    def refuse(reason: String) = throw SparkSettings.refusal(key, reason)
+    if ((Settings.Sql -- Settings.Free).contains(key))
+      Settings.reasonIfFixed(key, value).foreach(refuse)
+    else if (!InForceAnyway(key -> value.trim.toLowerCase(Locale.ROOT))) {
+      if (SQLConf.isStaticConfigKey(key))
+        refuse(
+          "Spark reads it only as it starts, and SQL jobs share one Spark. A program can set it"
+        )
+      if (!isKnown(session, key))
+        refuse(s"Spark $SPARK_VERSION_SHORT has no such setting. Check its spelling and its case")
+      Ineffective.find { case (start, _) => key.startsWith(start) }.map(_._2).foreach(refuse)
+      if (
+        key == SparkSettings.PARTITIONS && !value.trim.toIntOption
+          .exists(n => n >= 1 && n <= MaxPartitions)
+      )
+        refuse(s"it takes a number from 1 to $MaxPartitions, not '$value'")
       session.conf.set(key, value)
       session.conf.set(Mark + key, value)
     }
   }
+
+  private def isKnown(session: SparkSession, key: String): Boolean =
+    session.conf.isModifiable(key) || SQLConf.deprecatedSQLConfigs.contains(key) ||
+      SQLConf.removedSQLConfigs.contains(key)
 
   private final class InForce(rows: RDD[InternalRow], values: Map[String, String])
       extends RDD[InternalRow](rows) {

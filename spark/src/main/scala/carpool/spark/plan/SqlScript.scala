@@ -68,7 +68,7 @@ private final class SqlScript(session: SparkSession) {
       )
   }
 
-  private def set(key: String, value: String): Unit = {
+  def set(key: String, value: String): Unit = {
     variables(key.replaceFirst(Namespace, "")) = value
     JobSettings.set(session, key, value)
   }

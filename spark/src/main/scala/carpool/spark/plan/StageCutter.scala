@@ -36,8 +36,9 @@ private final class StageCutter(salt: String, shortcut: ShuffleExchangeExec => O
     val plan = cut(exchange.child)
     exchange.outputPartitioning match {
       case range: RangePartitioning =>
-        val ranges =
-          if (exchange.shuffleOrigin == ENSURE_REQUIREMENTS) narrowed(range, plan) else range
+        val isCountOurs = exchange.shuffleOrigin == ENSURE_REQUIREMENTS &&
+          JobSettings.chosenPartitions(exchange.session).isEmpty
+        val ranges = if (isCountOurs) narrowed(range, plan) else range
         new Stage(plan, Some(ranges), Some(gather(sample(ranges, plan))), salt)
       case other => new Stage(plan, Some(other), None, salt)
     }

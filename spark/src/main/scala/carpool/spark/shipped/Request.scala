@@ -83,6 +83,7 @@ final case class Launch(
  * @param accumulators the program's ids of those that it may add to
  * @param addedFiles by name, those that the program added while it ran
  * @param context names the Spark context, for each numbers its broadcasts from zero
+ * @param labels local properties for its tasks that are not part of its id
  */
 final case class StageSpec(
     id: Digest,
@@ -99,7 +100,8 @@ final case class StageSpec(
     broadcasts: Seq[Value],
     accumulators: IndexedSeq[Long],
     addedFiles: Map[String, Array[Byte]],
-    context: String
+    context: String,
+    labels: Map[String, String]
 ) {
 
   /** What a host holds in memory for as long as it knows the stage. */

@@ -14,7 +14,7 @@ import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.util.CollectionAccumulator
 
-/** What a stage computes. `settings` are those that Spark's operators read in a task. */
+/** What a stage computes. `settings` become its tasks' local properties. */
 final case class Code(rows: RDD[InternalRow], settings: Seq[(String, String)])
 
 /** What a stage's packed objects need beside them. Each part reaches an executor once. */
@@ -30,6 +30,7 @@ final case class ShippedInput(index: Int, split: Array[Byte], sources: Map[Strin
 private final class ShippedRDD(
     sc: SparkContext,
     code: Array[Byte],
+    labels: Map[String, String],
     cargo: Cargo,
     reported: CollectionAccumulator[(Int, Array[Byte])],
     @transient private val inputs: Seq[ShippedInput]
@@ -48,7 +49,7 @@ private final class ShippedRDD(
     val startNanos = ShippedRDD.idleNanos
     val rows = blamingTheJob {
       val opened = unpack[Code](code)
-      Internals.propertiesOf(task).putAll(opened.settings.toMap.asJava)
+      Internals.propertiesOf(task).putAll((labels ++ opened.settings).asJava)
       opened.rows.iterator(unpack[Partition](input.split), task)
     }
     new RowsWithMemo {

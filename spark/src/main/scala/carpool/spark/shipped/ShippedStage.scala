@@ -54,7 +54,7 @@ final class ShippedStage(
     }
     val (packedRouter, needed) = (spec.router, cargo)
     val router = Router.Deferred(partitions, () => needed.unpacker(Map.empty)[Router](packedRouter))
-    Stage.Bound(new ShippedRDD(sc, spec.code, cargo, reported, inputs), router)
+    Stage.Bound(new ShippedRDD(sc, spec.code, spec.labels, cargo, reported, inputs), router)
   }
 
   /**

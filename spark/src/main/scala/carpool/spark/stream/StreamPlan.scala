@@ -9,6 +9,7 @@ import org.apache.spark.sql.catalyst.plans.physical.HashPartitioning
 import org.apache.spark.sql.catalyst.types.DataTypeUtils
 import org.apache.spark.sql.execution._
 import org.apache.spark.sql.execution.exchange.ShuffleExchangeExec
+import org.apache.spark.sql.internal.SQLConf
 import org.apache.spark.sql.types.StringType
 
 /** A streaming job as a physical plan, so that it is cut, coded and resumed as any other is. */
@@ -41,7 +42,12 @@ final class StreamPlan(job: Job) {
   private def map(table: Snapshot): SparkPlan = {
     val columns = DataTypeUtils.toAttributes(table.schema)
     val fields = columns.map { column =>
-      Coalesce(Seq(Cast(column, StringType, Some("UTC")), Literal(StreamPlan.Null)))
+      Coalesce(
+        Seq(
+          Cast(column, StringType, Some(SQLConf.get.sessionLocalTimeZone)),
+          Literal(StreamPlan.Null)
+        )
+      )
     }
     val line = Alias(ConcatWs(Literal("\t") +: fields), "key")()
     val rows = ProjectExec(

@@ -1,6 +1,7 @@
 package carpool.spark.plan
 
 import scala.annotation.nowarn
+import scala.jdk.CollectionConverters._
 
 import carpool.pool.{Decisions, Job}
 import org.apache.spark.sql.classic.SparkSession
@@ -39,9 +40,34 @@ class SqlScriptTest {
       val plan = planOf(s"$settings SELECT id FROM range(3)")
       plan.session.withActive(JobPlan.stagesOf(plan, "").id)
     }
-    val tuning = "SET spark.sql.adaptive.enabled=true; SET spark.executor.memory=8g;"
+    val tuning = "SET spark.sql.adaptive.enabled=false; SET spark.larkspur.depot=7;"
     assertEquals(id(""), id(tuning))
     assertNotEquals(id(""), id("SET spark.sql.mapKeyDedupPolicy=LAST_WIN;"))
+  }
+
+  @Test def aSettingThatWouldHaveNoEffectIsRefused(): Unit = Seq(
+    "spark.executor.memory=8g" -> "share the pool's executors",
+    "spark.sql.adaptive.enabled=true" -> "keeps it at false",
+    "spark.sql.adaptive.skewJoin.enabled=true" -> "adaptive execution",
+    "spark.sql.parquet.compression.codec=gzip" -> "zstd",
+    "spark.sql.extensions=a.B" -> "only as it starts",
+    "spark.sql.session.timezone=CET" -> "no such setting",
+    "spark.sql.shuffle.partitions=0" -> "from 1 to"
+  ).foreach { case (setting, reason) =>
+    val refusal = assertThrows(classOf[Exception], () => planOf(s"SET $setting; SELECT 1"))
+    assertThat(refusal.getMessage).contains(setting.takeWhile(_ != '='), reason)
+  }
+
+  @Test def aJobChoosesItsNumberOfPartitions(): Unit = {
+    def partitions(prefix: String, settings: (String, String)*) = {
+      val text = s"$prefix SELECT id FROM range(100) ORDER BY -id"
+      val job = new Job("j", Job.SQL, text, settings.toMap.asJava, java.util.List.of())
+      val plan = JobPlan(spark.session, job, Nil, _ => new Decisions(2, "", java.util.Map.of()))
+      plan.stages.inputs.head.partitions
+    }
+    assertEquals(2, partitions(""))
+    assertEquals(5, partitions("", "spark.sql.shuffle.partitions" -> "5"))
+    assertEquals(7, partitions("SET mapred.reduce.tasks=7;", "spark.sql.shuffle.partitions" -> "5"))
   }
 
   @Test def aVariableThatReadsTheClockMakesAJobUnrepeatable(): Unit = {

@@ -3,6 +3,7 @@ package org.apache.spark.carpool
 import java.util.Properties
 import java.util.concurrent.atomic.{AtomicInteger, AtomicLong}
 
+import scala.jdk.CollectionConverters._
 import scala.reflect.ClassTag
 
 import carpool.spark.shipped.Update
@@ -77,6 +78,10 @@ object Internals {
       broadcasts.accumulateAndGet(broadcast + SpareIds, _ max _)
     }
   }
+
+  /** Those of the calling thread. */
+  def localPropertiesOf(sc: SparkContext): Map[String, String] =
+    sc.getLocalProperties.asScala.toMap
 
   def propertiesOf(task: TaskContext): Properties = task.getLocalProperties
 

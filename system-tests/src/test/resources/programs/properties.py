@@ -1,0 +1,35 @@
+"""Reads local properties in tasks. It fails at its end unless the file that it is given exists."""
+
+import os
+import sys
+import time
+
+from pyspark import TaskContext
+from pyspark.sql import SparkSession, functions as F
+
+spark = (
+    SparkSession.builder.master("yarn")
+    .config("spark.executor.memory", "64g")
+    .config("spark.sql.adaptive.enabled", "true")
+    .getOrCreate()
+)
+sc = spark.sparkContext
+
+
+def seen(key):
+    return TaskContext.get().getLocalProperty(key)
+
+
+sc.setJobGroup("billing", f"started at {time.time()}")
+depots = spark.table("events").groupBy(F.udf(lambda _: seen("depot"))("id").alias("depot"))
+for depot in ["oslo", "bergen"]:
+    sc.setLocalProperty("depot", depot)
+    print(*depots.count().collect()[0])
+
+numbers = sc.parallelize(range(6), 2)
+pairs = numbers.map(lambda _: (seen("depot"), 1)).reduceByKey(lambda a, b: a + b)
+print(pairs.map(lambda pair: (*pair, seen("spark.jobGroup.id"))).collect())
+sc.setLocalProperty("depot", None)
+print(numbers.map(lambda _: seen("depot")).first())
+print(spark.sql("SELECT string(timestamp_seconds(0))").first()[0])
+sys.exit(0 if os.path.exists(sys.argv[1]) else 1)
