@@ -46,12 +46,27 @@ final class CancelCommand extends PoolCommand {
         Stream<JobRecord> known = journal.jobs().stream();
         known.filter(job -> all || job.night().equals(id)).forEach(jobs::add);
       }
-      List<String> cancelled = journal.cancel(jobs.stream().map(job -> job.job().name()).toList());
-      System.out.println(
-          cancelled.isEmpty()
-              ? "nothing was unfinished"
-              : "cancelled " + String.join(", ", cancelled));
+      describe(journal.cancel(jobs.stream().map(job -> job.job().name()).toList()));
       return ExitCode.OK;
+    }
+  }
+
+  private static void describe(List<JobRecord> stopped) {
+    List<String> cancelled = new ArrayList<>();
+    for (JobRecord record : stopped) {
+      if (record.state() == JobRecord.State.CANCELLED) {
+        cancelled.add(record.job().name());
+      } else {
+        System.out.println(
+            "stopped making the lost output of "
+                + record.job().name()
+                + " again; it stays complete");
+      }
+    }
+    if (!cancelled.isEmpty()) {
+      System.out.println("cancelled " + String.join(", ", cancelled));
+    } else if (stopped.isEmpty()) {
+      System.out.println("nothing was unfinished");
     }
   }
 }

@@ -27,7 +27,7 @@ import picocli.CommandLine.Parameters;
     name = "drop",
     description = {
       "Delete a table, or some of its loads. The outputs of jobs that read it stay.",
-      "The disks are freed once the jobs that are unfinished now have ended."
+      "Nights that were submitted earlier still read all of it. The disks are freed when they end."
     },
     footerHeading = "%nExamples:%n",
     footer = {

@@ -1,5 +1,6 @@
 package carpool.node;
 
+import carpool.coding.Layout;
 import carpool.coding.Member;
 import carpool.coding.Reshaping;
 import carpool.coding.Reshaping.Chunk;
@@ -102,7 +103,7 @@ public final class Resettlement {
     Map<Digest, List<StandIn>> byChunk =
         standIns.stream().collect(Collectors.groupingBy(StandIn::chunk));
     List<Move> moves = new ArrayList<>();
-    for (Table table : pool.catalog().tables()) {
+    for (Table table : pool.holdings().tables()) {
       for (StoredFile chunk : table.chunks()) {
         List<Integer> holders = chunk.holders();
         byChunk.getOrDefault(chunk.digest(), List.of()).stream()
@@ -150,15 +151,17 @@ public final class Resettlement {
   private boolean reshape(int pod, Function<Reshaping, Optional<Reshaping>> change)
       throws InterruptedException {
     boolean done = true;
-    for (Table table : pool.catalog().tables()) {
+    Set<Segment> seen = new HashSet<>();
+    for (Table table : pool.holdings().tables()) {
       List<Plan> plans = new ArrayList<>();
-      for (Segment segment : table.segments()) {
+      // A segment that a table shares with its snapshots is moved once, for all of them.
+      for (Segment segment : table.segments().stream().filter(seen::add).toList()) {
         inPod(segment, pod)
             .flatMap(before -> change.apply(before).map(after -> new Plan(segment, before, after)))
             .filter(plan -> !plan.after.equals(plan.before))
             .ifPresent(plans::add);
       }
-      done &= plans.isEmpty() || carryOut(table.name(), plans);
+      done &= plans.isEmpty() || carryOut(plans);
     }
     return done;
   }
@@ -176,7 +179,7 @@ public final class Resettlement {
                         .toList()));
   }
 
-  private boolean carryOut(String table, List<Plan> plans) throws InterruptedException {
+  private boolean carryOut(List<Plan> plans) throws InterruptedException {
     List<Move> moves = new ArrayList<>();
     boolean possible = true;
     for (Plan plan : plans) {
@@ -198,20 +201,16 @@ public final class Resettlement {
     }
     Map<String, Plan> bySegment =
         plans.stream().collect(Collectors.toMap(plan -> plan.segment.id(), plan -> plan));
-    pool.catalog()
-        .changeSegments(
-            table,
-            segments -> segments.stream().map(s -> relaid(s, bySegment.get(s.id()))).toList());
+    pool.holdings().replaceLayouts(segment -> relaid(segment, bySegment.get(segment.id())));
     return true;
   }
 
-  private static Segment relaid(Segment segment, Plan planOrNull) {
+  private static List<Layout> relaid(Segment segment, Plan planOrNull) {
     return planOrNull == null
-        ? segment
-        : segment.withLayouts(
-            segment.layouts().stream()
-                .map(it -> it.equals(planOrNull.before.layout()) ? planOrNull.after.layout() : it)
-                .toList());
+        ? segment.layouts()
+        : segment.layouts().stream()
+            .map(it -> it.equals(planOrNull.before.layout()) ? planOrNull.after.layout() : it)
+            .toList();
   }
 
   /** Outputs, jobs' files, and chunks that are held for another pod's safety follow no code. */

@@ -67,10 +67,11 @@ public final class Attempt {
           if (current == null
               || !current.job().equals(expected)
               || current.state() == JobRecord.State.CANCELLED
+              || current.recomputation() == Recomputation.CANCELLED
               || !mayWrite(current.posting())) {
             return false;
           }
-          JobRecord next = change.apply(current);
+          JobRecord next = Recomputation.applyToRun(current, change);
           if (!next.job().equals(expected)) {
             throw new IllegalArgumentException("only a submission can change a job");
           }

@@ -15,6 +15,7 @@ public final class Catalog {
   private final Documents documents;
   private final Watches watches;
   private final Folder<Table> tables;
+  private final TableSnapshots snapshots;
   private final JobStore jobs;
   private final Mandate mandate;
 
@@ -26,12 +27,14 @@ public final class Catalog {
       Documents documents,
       Watches watches,
       Folder<Table> tables,
+      TableSnapshots snapshots,
       JobStore jobs,
       Mandate mandate) {
     this.session = session;
     this.documents = documents;
     this.watches = watches;
     this.tables = tables;
+    this.snapshots = snapshots;
     this.jobs = jobs;
     this.mandate = mandate;
   }
@@ -41,7 +44,7 @@ public final class Catalog {
    * FencedException} or {@link UserError}, and is not applied.
    */
   public Catalog under(Mandate mandate) {
-    return new Catalog(session, documents, watches, tables, jobs, mandate);
+    return new Catalog(session, documents, watches, tables, snapshots, jobs, mandate);
   }
 
   /** Empty also for a name that no table can have. */
@@ -59,12 +62,16 @@ public final class Catalog {
     return tables.all().stream().map(Document::value).toList();
   }
 
-  /** The listener runs once now, and after changes to the tables or the leases. Never blocks. */
+  /**
+   * The listener runs once now, and after changes to the tables, snapshots or leases. Never blocks.
+   */
   public Subscription watch(Runnable listener) {
     Subscription ofTables = watches.on(Paths.TABLES).subscribe(listener);
+    Subscription ofSnapshots = watches.on(Paths.SNAPSHOTS).subscribe(listener);
     Subscription ofLeases = watches.on(Paths.LEASES).subscribe(listener);
     return () -> {
       ofTables.close();
+      ofSnapshots.close();
       ofLeases.close();
     };
   }
@@ -89,13 +96,13 @@ public final class Catalog {
     transact(
         transaction -> {
           lease.guard(transaction);
-          return transaction.put(read(table.name()), table);
+          return replace(transaction, read(table.name()), table);
         });
   }
 
   /** Creates the table or replaces it. Its chunks must be synced on their holders. */
   public void commit(Table table) {
-    transact(transaction -> transaction.put(read(table.name()), table));
+    transact(transaction -> replace(transaction, read(table.name()), table));
   }
 
   /**
@@ -143,8 +150,10 @@ public final class Catalog {
           }
           requireNewFiles(table, segment);
           List<Segment> segments = new ArrayList<>(staying.apply(table.segments()));
+          boolean isPlainAppend = segments.equals(table.segments());
           segments.add(segment);
-          return transaction.put(current, new Table(name, schemaJson, segments));
+          List<Segment> appended = isPlainAppend ? List.of(segment) : List.of();
+          return write(transaction, current, table.withSegments(segments), appended);
         });
   }
 
@@ -159,7 +168,7 @@ public final class Catalog {
   }
 
   /**
-   * Drops some of a table's segments, or gives them other layouts. Does nothing if it is gone.
+   * Drops some of a table's segments. Does nothing if it is gone.
    *
    * @param change may run several times
    */
@@ -171,7 +180,7 @@ public final class Catalog {
               .optional()
               .map(table -> new Table(name, table.schemaJson(), change.apply(table.segments())))
               .filter(changed -> !changed.equals(current.value()))
-              .map(changed -> transaction.put(current, changed));
+              .map(changed -> replace(transaction, current, changed));
         });
   }
 
@@ -188,9 +197,9 @@ public final class Catalog {
             throw new UserError(
                 "table %s can't be renamed, as it is gone or %s exists".formatted(from, to));
           }
-          transaction.remove(old);
-          return transaction.put(
-              vacant, new Table(to, old.value().schemaJson(), old.value().segments()));
+          replace(transaction, old, null);
+          return replace(
+              transaction, vacant, new Table(to, old.value().schemaJson(), old.value().segments()));
         });
   }
 
@@ -199,9 +208,24 @@ public final class Catalog {
     return transact(
         transaction -> {
           Document<Table> current = read(name);
-          current.optional().ifPresent(table -> transaction.remove(current));
+          // A program may still see a table that someone else has dropped.
+          if (current.value() != null || mandate != null && current.version() >= 0) {
+            replace(transaction, current, null);
+          }
           return current.value() != null;
         });
+  }
+
+  private int replace(Transaction transaction, Document<Table> current, Table nextOrNull) {
+    return write(transaction, current, nextOrNull, List.of());
+  }
+
+  /** Every change to a table goes through here, so that unfinished nights keep their snapshots. */
+  private int write(
+      Transaction transaction, Document<Table> current, Table nextOrNull, List<Segment> appended) {
+    Optional<String> writer = Optional.ofNullable(mandate).map(Mandate::job);
+    snapshots.preserve(transaction, current, nextOrNull, appended, writer);
+    return nextOrNull == null ? transaction.remove(current) : transaction.put(current, nextOrNull);
   }
 
   private <R> R transact(Function<Transaction, R> change) {

@@ -85,6 +85,11 @@ final class Documents {
     }
   }
 
+  /** Frees the memory of a document that has been erased. */
+  void forget(String path) {
+    cache().remove(path);
+  }
+
   /**
    * Runs {@code body} and commits what it put, again and again until nothing that it changed was
    * changed meanwhile by another. Linearizable, also when it puts nothing.

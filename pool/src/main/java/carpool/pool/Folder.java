@@ -54,6 +54,7 @@ final class Folder<T> {
     long zxid = session.stat(path).getMzxid();
     if (zxid != knownZxid) {
       Map<String, Document<T>> current = documents.read(session.children(path), type);
+      known.keySet().stream().filter(old -> !current.containsKey(old)).forEach(documents::forget);
       known.clear();
       known.putAll(current);
       knownZxid = zxid;

@@ -1,30 +1,40 @@
 package carpool.pool;
 
+import carpool.coding.Layout;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /**
- * Every file that a table, a job or a job's output refers to, the output that a queued or failed
- * job kept included. A blob appears once for each reference, each with holders of its own.
+ * Every file that a table, a night's snapshot of one, a job or a job's output refers to, the output
+ * that a queued or failed job kept included. A blob appears once for each reference, each with
+ * holders of its own.
  */
 public final class Holdings {
   private final Session session;
   private final Documents documents;
   private final JobStore store;
   private final Folder<Table> tables;
+  private final TableSnapshots snapshots;
   private final Folder<KeptOutput> outputs;
   private final Folder<Job> texts;
   private List<JobTag> tags;
   private long tagsZxid = -1;
 
-  Holdings(Session session, Documents documents, JobStore store, Folder<Table> tables) {
+  Holdings(
+      Session session,
+      Documents documents,
+      JobStore store,
+      Folder<Table> tables,
+      TableSnapshots snapshots) {
     this.session = session;
     this.documents = documents;
     this.store = store;
     this.tables = tables;
+    this.snapshots = snapshots;
     outputs = new Folder<>(session, documents, Paths.OUTPUTS, KeptOutput.class);
     texts = new Folder<>(session, documents, Paths.TEXTS, Job.class);
   }
@@ -36,7 +46,7 @@ public final class Holdings {
     return new Inventory(
         leases,
         unfinished(tags()),
-        tables.all().stream().map(Document::value).toList(),
+        storedTables(),
         outputs.all().stream().flatMap(kept -> kept.value().output().files().stream()).toList(),
         jobsWithBlobs().stream().flatMap(job -> job.blobs().stream()).toList());
   }
@@ -56,12 +66,20 @@ public final class Holdings {
       entry.output().optional().ifPresent(kept -> written.addAll(kept.output().files()));
       entry.text().optional().ifPresent(job -> shipped.addAll(job.blobs()));
     }
-    return new Inventory(
-        leases,
-        unfinished(all),
-        tables.all().stream().map(Document::value).toList(),
-        written,
-        shipped);
+    return new Inventory(leases, unfinished(all), storedTables(), written, shipped);
+  }
+
+  /** The latest tables, and after them the older versions that nights still read. Linearizable. */
+  public List<Table> tables() {
+    session.barrier();
+    return storedTables();
+  }
+
+  private List<Table> storedTables() {
+    List<Table> all = new ArrayList<>();
+    tables.all().forEach(table -> all.add(table.value()));
+    snapshots.all().forEach(snapshot -> snapshot.value().tables().forEach(all::add));
+    return all;
   }
 
   private static Set<String> unfinished(List<JobTag> tags) {
@@ -90,6 +108,11 @@ public final class Holdings {
     for (Document<Table> table : tables.all()) {
       String owner = "table " + table.value().name();
       table.value().chunks().forEach(chunk -> all.add(new Holding(owner, chunk, false)));
+    }
+    for (Document<TableSnapshot> saved : snapshots.all()) {
+      TableSnapshot snapshot = saved.value();
+      String owner = "table %s as night %s reads it".formatted(snapshot.name(), snapshot.night());
+      chunksOf(snapshot).forEach(chunk -> all.add(new Holding(owner, chunk, false)));
     }
     for (Document<KeptOutput> kept : outputs.all()) {
       String owner = "job " + Paths.nameOf(kept.path());
@@ -129,6 +152,11 @@ public final class Holdings {
         changed += documents.transact(null, t -> changeTable(t, table.path(), change));
       }
     }
+    for (Document<TableSnapshot> saved : snapshots.all()) {
+      if (countChanges(chunksOf(saved.value()), change) > 0) {
+        changed += documents.transact(null, t -> changeSnapshot(t, saved.path(), change));
+      }
+    }
     for (Document<KeptOutput> kept : outputs.all()) {
       if (countChanges(kept.value().output().files(), change) > 0) {
         changed +=
@@ -141,6 +169,35 @@ public final class Holdings {
       }
     }
     return changed;
+  }
+
+  /**
+   * Gives each segment the layouts that {@code change} returns for it, in the tables and in their
+   * snapshots.
+   *
+   * @param change may run several times for a segment
+   */
+  public void replaceLayouts(Function<Segment, List<Layout>> change) {
+    UnaryOperator<Table> relaid =
+        table ->
+            table.withSegments(
+                table.segments().stream().map(it -> it.withLayouts(change.apply(it))).toList());
+    session.barrier();
+    tables.all().forEach(table -> update(table, Table.class, relaid));
+    snapshots
+        .all()
+        .forEach(it -> update(it, TableSnapshot.class, old -> old.withEachTable(relaid)));
+  }
+
+  private <T> void update(Document<T> seen, Class<T> type, UnaryOperator<T> change) {
+    if (!change.apply(seen.value()).equals(seen.value())) {
+      documents.transact(
+          null,
+          transaction -> {
+            Document<T> current = documents.read(seen.path(), type);
+            return current.optional().map(value -> transaction.put(current, change.apply(value)));
+          });
+    }
   }
 
   private List<Job> jobsWithBlobs() {
@@ -163,11 +220,28 @@ public final class Holdings {
     Table table = current.value();
     int changes = table == null ? 0 : countChanges(table.chunks(), change);
     if (changes > 0) {
-      List<Segment> segments =
-          table.segments().stream().map(s -> s.withChunks(apply(s.chunks(), change))).toList();
-      transaction.put(current, new Table(table.name(), table.schemaJson(), segments));
+      transaction.put(current, apply(table, change));
     }
     return changes;
+  }
+
+  private int changeSnapshot(
+      Transaction transaction, String path, Function<StoredFile, List<Integer>> change) {
+    Document<TableSnapshot> current = documents.read(path, TableSnapshot.class);
+    int changes = current.optional().map(it -> countChanges(chunksOf(it), change)).orElse(0);
+    if (changes > 0) {
+      transaction.put(current, current.value().withEachTable(table -> apply(table, change)));
+    }
+    return changes;
+  }
+
+  private static List<StoredFile> chunksOf(TableSnapshot snapshot) {
+    return snapshot.tables().flatMap(table -> table.chunks().stream()).toList();
+  }
+
+  private static Table apply(Table table, Function<StoredFile, List<Integer>> change) {
+    return table.withSegments(
+        table.segments().stream().map(it -> it.withChunks(apply(it.chunks(), change))).toList());
   }
 
   private int changeOutput(

@@ -8,6 +8,7 @@ import java.util.stream.Stream;
  * What the pool must keep, and who may add to it. The leases and jobs are read first: whatever was
  * committed by one that is not listed is among the tables and outputs.
  *
+ * @param tables the latest, and the older versions that unfinished nights read
  * @param outputs their files, those that queued and failed jobs kept from earlier runs included
  * @param shipped the files that came with jobs
  */

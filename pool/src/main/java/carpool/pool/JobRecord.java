@@ -15,6 +15,9 @@ import java.util.function.Consumer;
  *     job's result only when the state is {@link State#COMPLETE}.
  * @param progress a few words for a waiting client, or empty
  * @param startedAtMillis when a driver first began to run it, or 0
+ * @param snapshotNight the night at whose submission it reads the tables. That is {@code night},
+ *     unless that night joined a program that had already started.
+ * @param recomputation of a complete job's output, if that was lost
  */
 public record JobRecord(
     Job job,
@@ -29,7 +32,9 @@ public record JobRecord(
     double seconds,
     String progress,
     Posting posting,
-    long startedAtMillis) {
+    long startedAtMillis,
+    String snapshotNight,
+    Recomputation recomputation) {
 
   public enum State {
     QUEUED,
@@ -59,6 +64,8 @@ public record JobRecord(
     stages = List.copyOf(stages);
     notes = List.copyOf(notes);
     posting = Objects.requireNonNullElse(posting, Posting.NONE);
+    snapshotNight = Objects.requireNonNullElse(snapshotNight, night);
+    recomputation = Objects.requireNonNullElse(recomputation, Recomputation.NONE);
   }
 
   /** A job that has never run. */
@@ -76,7 +83,21 @@ public record JobRecord(
         0,
         "",
         Posting.NONE,
-        0);
+        0,
+        night,
+        Recomputation.NONE);
+  }
+
+  /**
+   * What the scheduler goes by. It is the job's state, except while the job is complete and its
+   * output is being made again.
+   */
+  public State runState() {
+    return switch (recomputation) {
+      case QUEUED -> State.QUEUED;
+      case RUNNING -> State.RUNNING;
+      case NONE, CANCELLED, DIFFERED -> state;
+    };
   }
 
   JobRecord withJob(Job job) {
@@ -100,6 +121,14 @@ public record JobRecord(
 
   public JobRecord withNight(String night) {
     return edited(draft -> draft.night = night);
+  }
+
+  JobRecord withSnapshotNight(String night) {
+    return edited(draft -> draft.snapshotNight = night);
+  }
+
+  JobRecord withRecomputation(Recomputation recomputation) {
+    return edited(draft -> draft.recomputation = recomputation);
   }
 
   public JobRecord withState(State state) {
@@ -166,6 +195,8 @@ public record JobRecord(
     String progress = progress();
     Posting posting = posting();
     long startedAtMillis = startedAtMillis();
+    String snapshotNight = snapshotNight();
+    Recomputation recomputation = recomputation();
 
     JobRecord toRecord() {
       return new JobRecord(
@@ -181,7 +212,9 @@ public record JobRecord(
           seconds,
           progress,
           posting,
-          startedAtMillis);
+          startedAtMillis,
+          snapshotNight,
+          recomputation);
     }
   }
 }

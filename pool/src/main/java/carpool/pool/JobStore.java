@@ -48,6 +48,14 @@ final class JobStore {
     return complete(paths.stream().map(heads::get).toList());
   }
 
+  /** The records of those jobs without their texts and outputs, which may be large. */
+  List<JobRecord> briefRecords(List<String> names) {
+    List<String> paths = names.stream().map(name -> Paths.of(Paths.JOBS, name)).toList();
+    return documents.read(paths, Head.class).values().stream()
+        .flatMap(head -> head.optional().map(Head::record).stream())
+        .toList();
+  }
+
   /** Adds to each head its other documents. A head that has been overtaken is read again. */
   List<Entry> complete(List<Document<Head>> heads) {
     Map<String, Document<Job>> texts = named(heads, Paths.TEXTS, Head::textVersion, Job.class);

@@ -21,7 +21,7 @@ record JobTag(String job, boolean finished, BitSet holders) {
     if (outputOrNull != null) {
       outputOrNull.files().forEach(file -> file.holders().forEach(holders::set));
     }
-    boolean finished = record.state().finished() || ApplicationSpec.isServer(record.job());
+    boolean finished = record.runState().finished() || ApplicationSpec.isServer(record.job());
     return new JobTag(record.job().name(), finished, holders);
   }
 

@@ -122,7 +122,7 @@ public final class Journal {
     }
     names.forEach(upset::remove);
     for (JobStore.Entry orphan : store.read(List.copyOf(upset))) {
-      if (!orphan.record().state().finished()) {
+      if (!orphan.record().runState().finished()) {
         store.put(transaction, orphan, ended(orphan.record(), JobRecord.State.CANCELLED, ORPHANED));
       }
     }
@@ -159,11 +159,13 @@ public final class Journal {
           for (int i = 0; i < seen.size(); i++) {
             JobRecord before = seen.get(i);
             JobRecord now = entries.get(i).record();
-            if (!now.state().finished()
+            if (!now.runState().finished()
                 && now.job().equals(before.job())
                 && now.posting().equals(before.posting())) {
+              Posting posting = postings.get(before);
               JobRecord posted =
-                  now.withState(JobRecord.State.QUEUED).withPosting(postings.get(before));
+                  Recomputation.applyToRun(
+                      now, run -> run.withState(JobRecord.State.QUEUED).withPosting(posting));
               store.put(transaction, entries.get(i), posted);
             }
           }
@@ -173,22 +175,26 @@ public final class Journal {
 
   /**
    * Cancels those of the jobs that are unfinished, at once and whether or not a driver runs.
-   * Nothing that is still under way can commit them.
+   * Nothing that is still under way can commit them. Of a complete job whose output is being made
+   * again, only that run is stopped.
    *
-   * @return their names
+   * @return the records of all that were stopped
    */
-  public List<String> cancel(List<String> names) {
+  public List<JobRecord> cancel(List<String> names) {
     return end(names, record -> true, JobRecord.State.CANCELLED, "someone ran `carpool cancel`");
   }
 
-  /** Begins a {@link Remake}, in any pod. Does nothing if the job has changed since it was read. */
-  public void queueAgain(JobRecord seen) {
+  /**
+   * Begins a {@link Recomputation}, in any pod. Does nothing if the job has changed since it was
+   * read.
+   */
+  public void recompute(JobRecord seen) {
     documents.transact(
         null,
         transaction -> {
           JobStore.Entry entry = store.read(seen.job().name());
           if (seen.equals(entry.record())) {
-            store.put(transaction, entry, Remake.begin(seen));
+            store.put(transaction, entry, Recomputation.begin(seen));
           }
           return null;
         });
@@ -203,32 +209,35 @@ public final class Journal {
         reason);
   }
 
-  private List<String> end(
+  private List<JobRecord> end(
       List<String> names, Predicate<JobRecord> isMeant, JobRecord.State state, String reason) {
-    List<String> ended =
+    List<JobRecord> ended =
         documents.transact(
             null,
             transaction -> {
-              List<String> meant = new ArrayList<>();
+              List<JobRecord> meant = new ArrayList<>();
               for (JobStore.Entry entry : store.read(names.stream().distinct().toList())) {
                 JobRecord record = entry.record();
-                if (record != null && !record.state().finished() && isMeant.test(record)) {
-                  store.put(transaction, entry, ended(record, state, reason));
-                  meant.add(record.job().name());
+                if (record != null && !record.runState().finished() && isMeant.test(record)) {
+                  JobRecord next = ended(record, state, reason);
+                  store.put(transaction, entry, next);
+                  meant.add(next);
                 }
               }
               return meant;
             });
-    ended.forEach(job -> logs.append(job, state.word() + ": " + reason));
+    for (JobRecord record : ended) {
+      String what = record.state() == state ? state.word() : "its output was not made again";
+      logs.append(record.job().name(), what + ": " + reason);
+    }
     return ended;
   }
 
   private JobRecord ended(JobRecord record, JobRecord.State state, String reason) {
-    return record
-        .withState(state)
-        .withError(reason)
-        .withProgress("")
-        .withSeconds(clock.secondsSinceSubmission(night(record.night()).orElseThrow()));
+    double seconds = clock.secondsSinceSubmission(night(record.night()).orElseThrow());
+    return Recomputation.applyToRun(
+        record,
+        run -> run.withState(state).withError(reason).withProgress("").withSeconds(seconds));
   }
 
   /**
@@ -360,7 +369,11 @@ public final class Journal {
       return queued;
     }
     if (!earlier.state().finished() && !isUpset) {
-      return earlier.withNight(night.id());
+      // A planned job is run again if this night's tables differ. A program cannot be.
+      boolean keepsItsTables = job.isProgram() && earlier.startedAtMillis() > 0;
+      return earlier
+          .withNight(night.id())
+          .withSnapshotNight(keepsItsTables ? earlier.snapshotNight() : night.id());
     }
     if (earlier.state().endedShort() && earlier.job().equals(job) && job.needs().isEmpty()) {
       // Its pod has kept its map outputs. One that needs others must wait for them again.

@@ -10,6 +10,9 @@ final class Paths {
   /** By table: a {@link Table}. */
   static final String TABLES = "/tables";
 
+  /** By a random id: a {@link TableSnapshot}. */
+  static final String SNAPSHOTS = "/snapshots";
+
   /** By job: the three documents of {@link JobStore}. */
   static final String JOBS = "/jobs";
 
@@ -85,7 +88,7 @@ final class Paths {
       List.of(
           TABLES, JOBS, TEXTS, OUTPUTS, TAGS, NIGHTS, DECIDED, EPOCHS, DRIVERS, TERMS, LEADERS,
           LIVE, DRIVING, PARTS, STAGED, RECEIPTS, LEASES, LAST, REPLACED, LOGS, MARKS, CLAIMS,
-          STAND_INS);
+          STAND_INS, SNAPSHOTS);
 
   private Paths() {}
 

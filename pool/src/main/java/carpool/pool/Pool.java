@@ -26,6 +26,7 @@ public final class Pool implements Closeable {
   private final Writer writer;
   private final Watches watches;
   private final Catalog catalog;
+  private final TableSnapshots snapshots;
   private final Journal journal;
   private final Membership membership;
   private final Holdings holdings;
@@ -41,12 +42,13 @@ public final class Pool implements Closeable {
     Documents documents = new Documents(session, writer);
     JobStore store = new JobStore(documents);
     Folder<Table> tables = new Folder<>(session, documents, Paths.TABLES, Table.class);
-    catalog = new Catalog(session, documents, watches, tables, store, null);
+    snapshots = new TableSnapshots(session, documents, store, tables);
+    catalog = new Catalog(session, documents, watches, tables, snapshots, store, null);
     journal = new Journal(session, documents, watches, store);
     membership = new Membership(session, documents, watches);
     lineup = new Lineup(session, documents, watches, spec);
     standIns = new StandIns(documents);
-    holdings = new Holdings(session, documents, store, tables);
+    holdings = new Holdings(session, documents, store, tables, snapshots);
   }
 
   /**
@@ -106,6 +108,10 @@ public final class Pool implements Closeable {
 
   public Catalog catalog() {
     return catalog;
+  }
+
+  public TableSnapshots snapshots() {
+    return snapshots;
   }
 
   public Journal journal() {

@@ -10,6 +10,10 @@ public record Table(String name, String schemaJson, List<Segment> segments) {
     segments = List.copyOf(segments);
   }
 
+  public Table withSegments(List<Segment> others) {
+    return new Table(name, schemaJson, others);
+  }
+
   /** In the table's order. */
   public List<StoredFile> chunks() {
     return segments.stream().flatMap(segment -> segment.chunks().stream()).toList();

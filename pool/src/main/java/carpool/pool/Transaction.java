@@ -42,6 +42,11 @@ final class Transaction {
     ops.add(op);
   }
 
+  /** Tells the readers of a {@link Folder} that one of its documents is erased. */
+  void touchFolderOf(String path) {
+    folders.add(Paths.folderOf(path));
+  }
+
   /** Replaces a node that says all by its name. Some document's version must guard the change. */
   void rename(String pathOrNull, String newPath) {
     if (!newPath.equals(pathOrNull)) {

@@ -67,7 +67,9 @@ class HistoryTest extends OneKeeper {
     journal.submit(night("one", job));
     Attempt attempt = journal.takeOver(0);
 
-    assertThat(journal.cancel(List.of("j", "unknown"))).containsExactly("j");
+    assertThat(journal.cancel(List.of("j", "unknown")))
+        .map(job -> job.job().name())
+        .containsExactly("j");
     assertThat(journal.job("j").orElseThrow().state()).isEqualTo(JobRecord.State.CANCELLED);
     assertThat(attempt.update("j", job, r -> completed(r, output))).isFalse();
     journal.submit(night("two", job));

@@ -81,21 +81,6 @@ class JournalTest extends OneKeeper {
   }
 
   @Test
-  void anOutputThatIsMadeAgainMustHaveTheSameBytesUnlessAnotherNightWantsIt() {
-    Journal journal = pool.journal();
-    journal.submit(night("one", b));
-    journal.takeOver(0).update("b", b, record -> completed(record, output));
-    Output other = new Output(output.fingerprint(), List.of());
-
-    journal.queueAgain(journal.job("b").orElseThrow());
-    assertThat(Remake.differs(journal.job("b").orElseThrow(), output)).isFalse();
-    assertThat(Remake.differs(journal.job("b").orElseThrow(), other)).isTrue();
-
-    journal.submit(night("two", b));
-    assertThat(Remake.differs(journal.job("b").orElseThrow(), other)).isFalse();
-  }
-
-  @Test
   void noJobGoesOnWithWhatItReadOfOneThatIsReplaced() {
     Journal journal = pool.journal();
     Job child = job("child", 10).withNeeds(Map.of("t", "b"));

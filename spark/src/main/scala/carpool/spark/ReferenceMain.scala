@@ -9,7 +9,7 @@ import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
 import scala.util.Using
 
-import carpool.pool.{Decisions, Job, Pool, StoredFile, Table, UserError}
+import carpool.pool.{Decisions, Job, JobRecord, Pool, StoredFile, Table, UserError}
 import carpool.spark.columnar.BlockSink
 import carpool.spark.plan.{Binder, JobPlan, Stage}
 import carpool.spark.stream.Counters
@@ -30,7 +30,7 @@ object ReferenceMain {
       }
       Using.resource(new OneProcess(pool)) { process =>
         import process.{scratch, session}
-        val tables = tablesAsDecided(pool, record.job, decisions)
+        val tables = tablesAsDecided(pool, record, decisions)
         val reference = new Reference(process.store.download, scratch)
         val folder = Files.createDirectories(Path.of(args(2)))
         if (record.job.kind == Job.APPLICATION) {
@@ -41,8 +41,8 @@ object ReferenceMain {
     }
   }
 
-  private def tablesAsDecided(pool: Pool, job: Job, decisions: Decisions): Seq[Table] = {
-    val tables = pool.journal.tablesOf(job, pool.catalog.tables).asScala
+  private def tablesAsDecided(pool: Pool, record: JobRecord, decisions: Decisions): Seq[Table] = {
+    val tables = pool.journal.tablesOf(record.job, pool.snapshots.read.tablesFor(record)).asScala
     decisions.tableSegments.asScala.toSeq.map { case (name, ids) =>
       val now = tables.find(_.name == name)
       val segments = now.toSeq.flatMap(_.segments.asScala).filter(s => ids.contains(s.id))

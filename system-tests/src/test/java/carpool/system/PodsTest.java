@@ -87,8 +87,42 @@ class PodsTest {
     pool.folder().write("open", "");
 
     client.join().succeeds();
-    assertThat(pool.carpool("logs", "one").out()).contains("queued again", "needs it");
+    assertThat(pool.carpool("logs", "one").out()).contains("its output was made again", "needs it");
     pool.oracle().assertAnswers(pool.get("last"), "SELECT count(*) FROM parcels");
+  }
+
+  @Test
+  void aJobStaysCompleteWhileItsOutputIsMadeAgainAndWhenThatIsCancelled() {
+    Path root = pool.folder().root();
+    pool.folder().write("first.sh", "[ ! -e %1$s/lost ] || { touch %1$s/again; sleep 3600; }; wc -l".formatted(root));
+    pool.folder().write("later.sh", "until [ -e %s/lost ]; do sleep 0.2; done; wc -l".formatted(root));
+    Path night =
+        pool.folder()
+            .write(
+                "remade.toml",
+                """
+                jobs.first = { input = "parcels", mapper = "sh first.sh", files = ["first.sh"] }
+                jobs.later = { needs = "first", input = "parcels", mapper = "sh later.sh", files = ["later.sh"] }
+                jobs.reader = { needs = ["first", "later"], sql = "SELECT sum(CAST(trim(value) AS INT)) FROM first" }
+                """);
+    var client = CompletableFuture.supplyAsync(() -> pool.carpool("run", night));
+    Meanwhile.await(
+        "the first job",
+        () -> client.isDone() || pool.carpool("logs", "later").out().contains("started"));
+    long pod = pool.report().job("first").figure("pod");
+    List<TestNode> victims = pool.nodes().stream().filter(node -> node.pod() == pod).toList();
+    victims.forEach(TestNode::pause);
+    victims.forEach(TestNode::kill);
+    pool.folder().write("lost", "");
+    Meanwhile.await("the second run", () -> client.isDone() || Files.exists(root.resolve("again")));
+
+    assertThat(pool.report().job("first").text("state")).isEqualTo("complete");
+    pool.carpool("up").succeeds();
+    assertThat(pool.get("first").files()).isNotEmpty();
+    assertThat(pool.carpool("cancel", "first").succeeds().out()).contains("stays complete");
+    assertThat(pool.report().job("first").text("state")).isEqualTo("complete");
+    client.join().succeeds();
+    pool.oracle().assertAnswers(pool.get("reader"), "SELECT count(*) FROM parcels");
   }
 
   @Test

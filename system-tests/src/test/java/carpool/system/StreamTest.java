@@ -107,6 +107,22 @@ class StreamTest {
   }
 
   @Test
+  void aMapperThatFailsTwiceForEachChunkSucceedsHoweverManyNodesMapIt() throws IOException {
+    Path lines = pool.folder().write("few/lines", "a line\n".repeat(200_000)).getParent();
+    pool.carpool("load", "--coding", 2, "--format", "text", "few", lines).succeeds();
+    for (int r = 1; r <= 2; r++) {
+      Path tries = Files.createTempDirectory(pool.folder().root(), "tries");
+      String mapper =
+          "t=%s/$mapreduce_task_partition; if mkdir $t.1 || mkdir $t.2; then exit 1; fi; cat"
+              .formatted(tries);
+      pool.carpool("stream", "flaky", "--coding", r, "--input", "few", "--mapper", mapper, "--reducer", "uniq -c")
+          .succeeds();
+
+      assertThat(lines(pool.get("flaky"))).map(String::strip).containsExactly("200000 a line");
+    }
+  }
+
+  @Test
   void cancellingAJobEndsItsScriptsAndTheirChildren() {
     String sleep = "sleep 900." + ProcessHandle.current().pid();
     stream("stuck", sleep + " & " + sleep, "--detach").succeeds();

@@ -126,7 +126,7 @@ final class Drain {
   private Set<String> writers() {
     Set<String> writers = new HashSet<>(pool.catalog().leases());
     pool.journal().jobs().stream()
-        .filter(record -> record.state() == JobRecord.State.RUNNING)
+        .filter(record -> record.runState() == JobRecord.State.RUNNING)
         .filter(record -> !ApplicationSpec.isServer(record.job()))
         .forEach(record -> writers.add(record.job().name() + " " + record.startedAtMillis()));
     return writers;

@@ -22,7 +22,9 @@ private final case class Rewrite(segmentIds: Set[String], spared: Option[Logical
  * partition each night has a segment for each, and only that one is touched.
  */
 private final class PartitionOverwrite(session: SparkSession, table: PoolTable.Stored) {
-  import table.{shape, snapshot}
+  import table.shape
+
+  private val snapshot = Application.current.tables.latest(table.snapshot)
 
   /** Those for which the query has a row. */
   def ofThoseIn(query: LogicalPlan): Unit = {

@@ -4,6 +4,7 @@ import java.nio.file.Path
 import java.util.concurrent.ConcurrentHashMap
 
 import scala.jdk.CollectionConverters._
+import scala.jdk.OptionConverters._
 import scala.util.Using
 
 import carpool.pool.{ApplicationSpec, Job, Pool, Segment, Table, UserError}
@@ -14,31 +15,49 @@ import com.google.common.cache.CacheBuilder
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 
 /**
- * The pool's tables as a program sees them: as they are, or for the reference as they were.
- * Thread-safe.
+ * The pool's tables as a program sees them: as they were when its night was submitted, with its own
+ * writes and those of the jobs that it needs. A notebook sees the latest. Thread-safe.
  */
 private final class Tables(pool: Pool, job: Job, launch: Launch) {
   private val catalog = launch.mandate.fold(pool.catalog)(pool.catalog.under)
   private val snapshots = CacheBuilder.newBuilder.weakValues.build[Table, Snapshot]()
   private val isServer = ApplicationSpec.isServer(job)
   private val changed = ConcurrentHashMap.newKeySet[String]()
+  private val scanned = ConcurrentHashMap.newKeySet[String]()
   private val replayed = ConcurrentHashMap.newKeySet[String]()
 
-  def all: Seq[Table] =
-    pool.journal.tablesOf(job, catalog.tables).asScala.toSeq.flatMap(visible)
+  def all: Seq[Table] = {
+    val loaded = pool.snapshots.read.tablesFor(pool.journal.job(job.name).get)
+    pool.journal.tablesOf(job, loaded).asScala.toSeq.flatMap(visible)
+  }
 
   def find(name: String): Option[Table] = all.find(_.name.equalsIgnoreCase(name))
 
   /** The same object while the table is unchanged, or Spark would not find a query in its cache. */
   def snapshotOf(table: Table): Snapshot = snapshots.get(table, () => new Snapshot(table))
 
-  def drop(name: String): Boolean = launch.isReference || catalog.drop(name)
+  /** What an overwrite of some partitions applies to: the table with everyone's changes. */
+  def latest(seen: Snapshot): Snapshot =
+    if (launch.isReference) seen
+    else {
+      val name = seen.table.name
+      catalog.table(name).toScala.map(new Snapshot(_)).filter(_.schema == seen.schema).getOrElse {
+        throw new UserError(s"table $name was dropped or replaced meanwhile: run this again")
+      }
+    }
+
+  def drop(name: String): Boolean = launch.isReference || {
+    requireSeen(name)(_ => true)
+    catalog.drop(name)
+  }
 
   def rename(from: String, to: String): Unit =
     if (launch.isReference) replay(to) else changing(to)(catalog.rename(from, to))
 
-  def overwrite(name: String, source: Source): Unit =
+  def overwrite(name: String, source: Source): Unit = {
+    requireSeen(name)(_ => true)
     changing(name)(load(request(name).copy(segmentPrefix = launch.segmentPrefix))(_.run(source)))
+  }
 
   /** In the same step it removes the `rewritten` segments, and adds their `spared` rows again. */
   def append(name: String, source: Source, rewritten: Set[String], spared: Option[Source]): Unit = {
@@ -48,6 +67,7 @@ private final class Tables(pool: Pool, job: Job, launch: Launch) {
       }
       segments.filterNot(segment => rewritten(segment.id))
     }
+    if (rewritten.nonEmpty) requireSeen(name)(rewritten)
     val prefix = launch.segmentPrefix
     val wish = request(name).copy(append = true, segmentPrefix = prefix, staying = staying)
     changing(name)(load(wish)(_.run(source, spared.map(prefix -> _).toSeq)))
@@ -58,9 +78,10 @@ private final class Tables(pool: Pool, job: Job, launch: Launch) {
    * server's, which may be days old, sees anyone's.
    */
   def upToDate(plan: LogicalPlan): LogicalPlan = plan.transformWithSubqueries {
-    case scan @ StoredTable(old, _)
-        if isFollowed(old.table.name) && (snapshots.getIfPresent(old.table) eq old) =>
-      val now = find(old.table.name).map(snapshotOf)
+    case scan @ StoredTable(old, _) if snapshots.getIfPresent(old.table) eq old =>
+      val name = old.table.name
+      scanned.add(name)
+      val now = Option.when(isFollowed(name))(name).flatMap(find).map(snapshotOf)
       now.filter(_.schema.sql == old.schema.sql).fold(scan)(StoredTable(_, scan.output))
   }
 
@@ -68,6 +89,22 @@ private final class Tables(pool: Pool, job: Job, launch: Launch) {
   def replay(name: String): Unit = replayed.add(name.toLowerCase)
 
   def load(name: String)(run: TableLoad => Unit): Unit = load(request(name))(run)
+
+  /**
+   * A program that has read a table may be replacing it with rows made from what it saw. That must
+   * not delete rows which others have added since its night was submitted.
+   */
+  private def requireSeen(name: String)(isDeleted: String => Boolean): Unit =
+    if (scanned.contains(name)) {
+      def idsOf(table: Option[Table]) = table.toSeq.flatMap(_.segments.asScala).map(_.id)
+      val stored = idsOf(catalog.table(name).toScala)
+      if (!isServer && stored.diff(idsOf(find(name))).exists(isDeleted)) {
+        throw new UserError(
+          s"rows were added to $name after this night was submitted. This program read the table " +
+            "without them, so replacing it would lose them: run it again"
+        )
+      }
+    }
 
   private def isFollowed(name: String): Boolean = isServer || changed.contains(name)
 

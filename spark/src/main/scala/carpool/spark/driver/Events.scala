@@ -11,6 +11,8 @@ private object Events {
     val stages = if (after.stages == before.stages) Nil else after.stages.asScala.map(describe)
     val notes = after.notes.asScala.diff(before.notes.asScala)
     val state = Option.when(after.state != before.state)(after.state).map {
+      case State.FAILED if before.recomputation.isUnderWay =>
+        s"its output could not be made again: ${after.error}"
       case State.RUNNING => s"started in pod ${after.posting.pod}, for night ${after.night}"
       case State.QUEUED => "queued again"
       case State.FAILED | State.CANCELLED => s"${after.state.word}: ${after.error}"

@@ -12,7 +12,7 @@ private final class Gate(journal: Journal) {
   def openJobs(): Seq[JobRecord] = {
     val all = journal.jobs.asScala.toSeq
     val byName = all.map(record => record.job.name -> record).toMap
-    all.filterNot(_.state.finished).filter { record =>
+    all.filterNot(_.runState.finished).filter { record =>
       val needed = record.job.needs.asScala.values.toSeq.sorted.map(byName)
       record.posting.hasPod || needed.isEmpty || mayPass(record, needed)
     }
@@ -26,6 +26,6 @@ private final class Gate(journal: Journal) {
     obstacles.headOption.foreach { case (other, fate) =>
       journal.fail(record, s"it needs the output of ${other.job.name}, which $fate")
     }
-    obstacles.isEmpty && needed.forall(_.state == State.COMPLETE)
+    obstacles.isEmpty && needed.forall(_.runState == State.COMPLETE)
   }
 }

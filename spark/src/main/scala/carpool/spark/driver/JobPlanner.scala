@@ -6,12 +6,12 @@ import scala.jdk.FutureConverters._
 import scala.util.{Failure, Try}
 
 import carpool.planner.Prices
-import carpool.pool.{Decisions, Job, JobRecord, Night, Output, Table}
+import carpool.pool.{Decisions, JobRecord, Night, Output, Pool, Table}
 import carpool.pool.Marks.Phase
 import carpool.spark.plan.{JobPlan, Snapshot}
 import org.apache.spark.internal.Logging
 
-/** Plans jobs on the tables as they are now, and tells which need not run at all. */
+/** Plans jobs on the tables as their nights found them, and tells which need not run at all. */
 private final class JobPlanner(cluster: Cluster) extends Logging {
   import cluster.onLoop
 
@@ -21,10 +21,10 @@ private final class JobPlanner(cluster: Cluster) extends Logging {
   /** A job that can't be planned fails alone. */
   def plan(night: Night, records: Seq[JobRecord]): Future[Seq[Try[JobPlan]]] =
     cluster
-      .background(cluster.pool.catalog.tables.asScala.toSeq.map(JobPlanner.asSeenBy(cluster, _)))
+      .background(JobPlanner.tablesOfEach(cluster.pool, records)(JobPlanner.asSeenBy(cluster, _)))
       .flatMap { loaded =>
         quarantine.each(Phase.PLANNING, records) { record =>
-          val tables = journal.tablesOf(record.job, loaded.asJava).asScala.toSeq
+          val tables = journal.tablesOf(record.job, loaded(record.job.name).asJava).asScala.toSeq
           JobPlan(cluster.session, record.job, tables, decide(night, record, _))
         }
       }
@@ -61,7 +61,7 @@ private final class JobPlanner(cluster: Cluster) extends Logging {
 
   /** Blocks. Nobody knows which tables an application will read, so it is sized for any. */
   def decideForApplication(night: Night, record: JobRecord): Decisions = {
-    val all = cluster.pool.catalog.tables.asScala.toSeq.map(new Snapshot(_))
+    val all = cluster.pool.snapshots.read.tablesFor(record).asScala.toSeq.map(new Snapshot(_))
     decide(night, record, java.util.Map.of(), all)
   }
 
@@ -101,16 +101,20 @@ private final class JobPlanner(cluster: Cluster) extends Logging {
    *
    * @param loadedToo whether to ask the same of its other tables
    */
-  def inputsAreUnchanged(job: Job, decisions: Decisions, loadedToo: Boolean): Boolean =
+  def inputsAreUnchanged(record: JobRecord, decisions: Decisions, loadedToo: Boolean): Boolean = {
+    val job = record.job
     job.needs.values.asScala.forall(journal.job(_).get.state == JobRecord.State.COMPLETE) &&
-      // A program may itself have changed the other tables that it read.
-      tablesAreUnchanged(job, decisions) { table =>
-        job.needs.containsKey(table) || loadedToo && !job.isProgram
-      }
+    // A program may itself have changed the other tables that it read.
+    tablesAreUnchanged(record, decisions) { table =>
+      job.needs.containsKey(table) || loadedToo && !job.isProgram
+    }
+  }
 
   /** Blocks. Are those of the job's tables that matter as they were when it was planned? */
-  def tablesAreUnchanged(job: Job, decisions: Decisions)(matters: String => Boolean): Boolean = {
-    val now = journal.tablesOf(job, cluster.pool.catalog.tables).asScala
+  def tablesAreUnchanged(record: JobRecord, decisions: Decisions)(
+      matters: String => Boolean
+  ): Boolean = {
+    val now = journal.tablesOf(record.job, cluster.pool.snapshots.read.tablesFor(record)).asScala
     decisions.tableSegments.asScala.view.filterKeys(matters).forall { case (name, ids) =>
       now.exists(table => table.name == name && table.segments.asScala.map(_.id) == ids.asScala)
     }
@@ -118,6 +122,21 @@ private final class JobPlanner(cluster: Cluster) extends Logging {
 }
 
 private object JobPlanner {
+
+  /**
+   * Blocks. By job, what `convert` makes of the loaded tables that it reads. Most jobs read the same
+   * ones, and each is converted once.
+   */
+  def tablesOfEach[A](pool: Pool, records: Seq[JobRecord])(
+      convert: Table => A
+  ): Map[String, Seq[A]] = {
+    val catalog = pool.snapshots.read
+    val converted = new java.util.IdentityHashMap[Table, A]().asScala
+    records.map { record =>
+      val tables = catalog.tablesFor(record).asScala.toSeq
+      record.job.name -> tables.map(table => converted.getOrElseUpdate(table, convert(table)))
+    }.toMap
+  }
 
   /** Of a table that the pod does not store, its nodes borrow the chunks that they need. */
   def asSeenBy(cluster: Cluster, table: Table): Table =

@@ -41,9 +41,10 @@ private final class Leader(cluster: Cluster, ownPods: Set[Int]) {
   private def look(): Future[Unit] =
     if (!driven.minOption.exists(ownPods)) rest()
     else
-      cluster.background(gate.openJobs()).flatMap { open =>
-        if (open.isEmpty) rest() else examine(open)
-      }
+      cluster
+        .background(gate.openJobs())
+        .flatMap(open => if (open.isEmpty) rest() else examine(open))
+        .flatMap(_ => cluster.background(pool.snapshots.releaseUnused()))
 
   private def rest(): Future[Unit] = {
     health = PodHealth.Unknown
@@ -85,14 +86,14 @@ private final class Leader(cluster: Cluster, ownPods: Set[Int]) {
       plans = jobs.zip(tries).collect { case (job, Success(plan)) => job -> plan }
       rate <- cluster.link.bytesPerSecond(NightPlan.scannedBytes(plans.map(_._2)))
       (nightPlan, _) <- planner.arrange(night, plans, new Prices(rate, cluster.cores))
-      tables <- cluster.background(pool.catalog.tables.asScala.toSeq)
+      pods = health.liveCores.keySet
+      storing <- cluster.background(JobPlanner.tablesOfEach(pool, jobs) { table =>
+        table.name -> pods.filter(table.inPod(pool.spec, _).isPresent)
+      })
       homes <- cluster.background(jobs.map(homeOf(_, new Prices(rate, cluster.cores))))
       lastStages = nightPlan.lastStages.toMap
-      storing = tables.map { table =>
-        table.name -> health.liveCores.keySet.filter(table.inPod(pool.spec, _).isPresent)
-      }.toMap
       demands = jobs.zip(homes).map { case (job, home) =>
-        demandOf(job, lastStages.get(job.job.name), storing, home, rate)
+        demandOf(job, lastStages.get(job.job.name), storing(job.job.name).toMap, home, rate)
       }
       podOf = Spread.of(demands.asJava, loads(posted).asJava).asScala
       _ = coreSeconds ++= demands.map(demand => demand.name -> demand.coreSeconds)

@@ -96,8 +96,8 @@ final class NightRunner(cluster: Cluster) {
   private def readJournal() = {
     val all = journal.jobs.asScala.toSeq
     val records = all.filter(_.posting.pod == cluster.podId)
-    val open = records.filterNot(_.state.finished).map(_.night).distinct
-    val last = Option.when(all.forall(_.state.finished))(journal.lastNight.map(_.id).orElse(""))
+    val open = records.filterNot(_.runState.finished).map(_.night).distinct
+    val last = Option.when(all.forall(_.runState.finished))(journal.lastNight.map(_.id).orElse(""))
     val nights = open.map(journal.night(_).get).sortBy(_.submittedAtMillis)
     nights.foreach(journal.clock.follow)
     (records, nights, last)
@@ -111,7 +111,7 @@ final class NightRunner(cluster: Cluster) {
     val byName = records.map(record => record.job.name -> record).toMap
     inCare.values
       .filterNot(job =>
-        byName.get(job.name).exists(now => now.job == job.record.job && !now.state.finished)
+        byName.get(job.name).exists(now => now.job == job.record.job && !now.runState.finished)
       )
       .foreach(_.cancel())
     nights.foreach { night =>
@@ -123,7 +123,7 @@ final class NightRunner(cluster: Cluster) {
         .values
         .foreach { all =>
           val fresh =
-            all.filter(record => !record.state.finished && !inCare.contains(record.job.name))
+            all.filter(record => !record.runState.finished && !inCare.contains(record.job.name))
           val (programs, planned) = fresh
             .map(new Submission(cluster, planner, _, night))
             .partition(_.record.job.isProgram)

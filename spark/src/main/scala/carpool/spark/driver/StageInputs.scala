@@ -2,7 +2,6 @@ package carpool.spark.driver
 
 import scala.collection.concurrent.TrieMap
 import scala.jdk.CollectionConverters._
-import scala.jdk.OptionConverters._
 
 import carpool.coding.{Layout, Member, Ownership}
 import carpool.exchange.driver.Shuffle
@@ -34,9 +33,11 @@ private final class StageInputs(
   /** A job may have been planned hours ago, and all the holders that it knows of have left since. */
   private def segmentsThenAndNow(table: Table): Seq[(Segment, Segment)] = {
     val spec = cluster.pool.spec
-    lazy val stored = cluster.pool.catalog.table(table.name).toScala.toSeq.flatMap { all =>
-      all.inPod(spec, cluster.podId).orElse(all).segments.asScala
-    }
+    // The latest tables come first, and then the snapshots, which may have what was dropped since.
+    lazy val stored =
+      cluster.pool.holdings.tables.asScala.toSeq.filter(_.name == table.name).flatMap { all =>
+        all.inPod(spec, cluster.podId).orElse(all).segments.asScala
+      }
     table.segments.asScala.toSeq.map { before =>
       if (spec.changes.count == 0) before -> before
       else if (before.layouts.isEmpty) before -> outputNow(before)

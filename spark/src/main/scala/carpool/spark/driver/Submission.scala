@@ -103,25 +103,15 @@ private final class Submission(
     }
     def failed(failure: Throwable) = {
       logWarning(s"job=$name failed", failure)
-      write { now =>
-        if (!Remake.isUnderWay(now))
-          ended(charged(now), decisions, State.FAILED).withError(explain(failure))
-        else {
-          val note = s"its output could not be made again: ${explain(failure)}"
-          ended(charged(now), decisions, State.COMPLETE).withNotes(java.util.List.of(note))
-        }
-      }
+      write(now => ended(charged(now), decisions, State.FAILED).withError(explain(failure)))
     }
     outcome match {
       case _ if cancelled => Future.unit
       case Success(output) =>
         logInfo(s"job=$name has written its ${output.files.size} files")
         val notes = (Seq(NotRepeatable).filter(_ => !isRepeatable) ++ run.get.notes).asJava
-        commit(decisions, charged) { now =>
-          if (Remake.differs(now, output)) now.withNotes(java.util.List.of(NotRepeatable))
-          else now.withOutput(output).withNotes(notes)
-        }
-      case _ if isIrreproducible(outcome) && record.notes.size < MostRedos =>
+        commit(decisions, charged)(_.withOutput(output).withNotes(notes))
+      case _ if isIrreproducible(outcome) && mayStartAfresh =>
         val salt = s"${night.id} ${java.util.UUID.randomUUID()}"
         val afresh = new Decisions(decisions.partitions, salt, decisions.tableSegments)
         val notes = record.notes.asScala :+ s"started again: ${explain(outcome.failed.get)}"
@@ -144,18 +134,21 @@ private final class Submission(
 
   /**
    * Completes the job, unless a later night has taken it or its needs over: that night expects the
-   * tables as they were by then, so the job is queued again.
+   * tables as they were at its own submission, so the job is queued again.
    */
   private def commit(decisions: Decisions, charged: JobRecord => JobRecord)(
       withResult: JobRecord => JobRecord
   ): Future[Unit] = write { now =>
     val isTakenOver = now.night != night.id
     val mayBeStale = isTakenOver || !now.job.needs.isEmpty
-    if (!mayBeStale || planner.inputsAreUnchanged(now.job, decisions, loadedToo = isTakenOver)) {
+    if (!mayBeStale || planner.inputsAreUnchanged(now, decisions, loadedToo = isTakenOver)) {
       withResult(ended(charged(now), decisions, State.COMPLETE))
     } else if (now.job.needs.isEmpty) charged(now).withState(State.QUEUED)
     else charged(now).withState(State.QUEUED).withPosting(Posting.NONE)
   }
+
+  /** An output that is made again must have the same bytes, which a fresh start would not give. */
+  private def mayStartAfresh = record.notes.size < MostRedos && !record.recomputation.isUnderWay
 
   private def moves = record.posting.formerPods.size
 

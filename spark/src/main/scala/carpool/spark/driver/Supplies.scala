@@ -4,7 +4,7 @@ import scala.concurrent.Future
 import scala.jdk.CollectionConverters._
 import scala.jdk.FutureConverters._
 
-import carpool.pool.{JobRecord, StoredFile}
+import carpool.pool.{JobRecord, Recomputation, StoredFile}
 import carpool.pool.JobRecord.State
 
 /**
@@ -22,7 +22,7 @@ private final class Supplies(cluster: Cluster, planner: JobPlanner) {
       val needed = job.needs.values.asScala.toSeq.distinct.sorted.map(pool.journal.job(_).get)
       (job, needed, pool.membership.live)
     }
-    (complete, pending) = needed.partition(_.state == State.COMPLETE)
+    (complete, pending) = needed.partition(_.runState == State.COMPLETE)
     (shipped, outputs) <- missing(job.files, live)
       .zip(
         Future.traverse(complete)(other => missing(other.output.files, live).map(_.map(other -> _)))
@@ -71,14 +71,16 @@ private final class Supplies(cluster: Cluster, planner: JobPlanner) {
   private def obstacle(other: JobRecord): Option[String] =
     if (other.job.isProgram) Some("a program is not run twice unasked")
     else if (other.notes.contains(Submission.NotRepeatable)) Some("another run would differ")
+    else if (other.recomputation == Recomputation.DIFFERED) Some("another run gave other bytes")
+    else if (other.recomputation == Recomputation.CANCELLED) Some("making it again was cancelled")
     else
-      Option.unless(planner.tablesAreUnchanged(other.job, other.decisions)(_ => true))(
+      Option.unless(planner.tablesAreUnchanged(other, other.decisions)(_ => true))(
         "its input has changed since"
       )
 
   private def makeAgain(other: JobRecord, reason: String): Unit = {
-    pool.journal.queueAgain(other)
-    pool.journal.logs.append(other.job.name, s"queued again: $reason")
+    pool.journal.recompute(other)
+    pool.journal.logs.append(other.job.name, s"its output is being made again: $reason")
   }
 
   private def whereIs(file: StoredFile) = {

@@ -51,7 +51,7 @@ private final class WarmUp(cluster: Cluster, runs: StageRuns) {
     }
   }
 
-  private def isIdle: Boolean = journal.jobs.asScala.forall(_.state.finished)
+  private def isIdle: Boolean = journal.jobs.asScala.forall(_.runState.finished)
 
   private def exercise(index: Int): Future[Any] = for {
     plan <- cluster.background(

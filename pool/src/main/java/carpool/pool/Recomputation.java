@@ -1,0 +1,66 @@
+package carpool.pool;
+
+import carpool.link.Digest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/**
+ * Whether a complete job is running again, because another job needs its output and can reach no
+ * copy. That output was confirmed and may have been read. So the job stays complete whatever
+ * becomes of this run, and its files are replaced only by files with the same bytes.
+ */
+public enum Recomputation {
+  NONE,
+  QUEUED,
+  RUNNING,
+  /** The run was cancelled. No other is started until the job is submitted again. */
+  CANCELLED,
+  /** The run gave other bytes, as a script's random numbers would, and they were discarded. */
+  DIFFERED;
+
+  public boolean isUnderWay() {
+    return this == QUEUED || this == RUNNING;
+  }
+
+  static JobRecord begin(JobRecord complete) {
+    return complete.withRecomputation(QUEUED).withPosting(complete.posting().recalled());
+  }
+
+  /**
+   * Applies a change of the scheduler's to a job's record. During a recomputation the change is
+   * given the record of an unfinished job, and only what is safe is taken from its result.
+   */
+  static JobRecord applyToRun(JobRecord record, UnaryOperator<JobRecord> change) {
+    if (!record.recomputation().isUnderWay()) {
+      return change.apply(record);
+    }
+    JobRecord run = change.apply(record.withState(record.runState()).withFigures(Figures.NONE));
+    JobRecord next =
+        record
+            .withPosting(run.posting())
+            .withFigures(record.figures().plus(run.figures().wasted()));
+    return switch (run.state()) {
+      case QUEUED -> next.withRecomputation(QUEUED);
+      case RUNNING -> next.withRecomputation(RUNNING);
+      case FAILED -> ended(next, NONE, "its output could not be made again: " + run.error());
+      case CANCELLED -> ended(next, CANCELLED, "its output was not made again: " + run.error());
+      case COMPLETE ->
+          digestsOf(run.output()).equals(digestsOf(record.output()))
+              ? ended(next.withOutput(run.output()), NONE, "its output was made again")
+              : ended(next, DIFFERED, "another run gave other bytes, so the first output stands");
+    };
+  }
+
+  private static JobRecord ended(JobRecord record, Recomputation outcome, String note) {
+    List<String> notes = new ArrayList<>(record.notes());
+    if (!notes.contains(note)) {
+      notes.add(note);
+    }
+    return record.withRecomputation(outcome).withNotes(notes);
+  }
+
+  private static List<Digest> digestsOf(Output output) {
+    return output.files().stream().map(StoredFile::digest).toList();
+  }
+}

@@ -1,0 +1,118 @@
+package carpool.pool;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Collectors;
+
+/**
+ * Lets the jobs of a night read the tables as they were when the night was submitted.
+ *
+ * <p>Snapshots are copied on write. Submitting a night stores nothing. The first change to a table
+ * afterwards saves the old table for that night, in the same transaction. {@link Holdings} lists
+ * the saved chunks, so they are kept, repaired and moved like any others. See journal/snapshots.md.
+ * Thread-safe.
+ */
+public final class TableSnapshots {
+  private final Session session;
+  private final Documents documents;
+  private final JobStore jobs;
+  private final Folder<Table> tables;
+  private final Folder<TableSnapshot> saved;
+
+  TableSnapshots(Session session, Documents documents, JobStore jobs, Folder<Table> tables) {
+    this.session = session;
+    this.documents = documents;
+    this.jobs = jobs;
+    this.tables = tables;
+    saved = new Folder<>(session, documents, Paths.SNAPSHOTS, TableSnapshot.class);
+  }
+
+  /** Reflects every change that was confirmed before this call. */
+  public CatalogView read() {
+    session.barrier();
+    // In this order: a table that changes in between is then found among the snapshots.
+    List<Table> latest = tables.all().stream().map(Document::value).toList();
+    return new CatalogView(latest, all().stream().map(Document::value).toList(), jobs);
+  }
+
+  /** Deletes the snapshots that no job can read any more, so that their chunks are collected. */
+  public void releaseUnused() {
+    List<Document<TableSnapshot>> all = all();
+    if (all.isEmpty()) {
+      return;
+    }
+    session.barrier();
+    Set<String> inUse = nightsInUse();
+    for (Document<TableSnapshot> snapshot : all) {
+      if (!inUse.contains(snapshot.value().night())) {
+        documents.transact(null, transaction -> erase(transaction, snapshot.path()));
+      }
+    }
+  }
+
+  /** To see all chunks that must be kept, call this after reading the latest tables. */
+  List<Document<TableSnapshot>> all() {
+    return saved.all();
+  }
+
+  /**
+   * Must be part of every transaction that changes which rows a table has.
+   *
+   * @param before the table's document, as that transaction read it
+   * @param after null if the table is dropped
+   * @param appended the segments that are added, or none unless it is a plain append
+   * @param writer the program that changes it, if one does
+   */
+  void preserve(
+      Transaction transaction,
+      Document<Table> before,
+      Table after,
+      List<Segment> appended,
+      Optional<String> writer) {
+    // If a night is submitted from here on, the transaction is repeated and sees it.
+    transaction.add(session.check(Paths.NIGHTS, session.stat(Paths.NIGHTS).getVersion()));
+    String name = Paths.nameOf(before.path());
+    for (String night : nightsInUse()) {
+      Document<TableSnapshot> current = find(night, name);
+      TableSnapshot old =
+          current.optional().orElse(new TableSnapshot(night, name, before.value(), List.of()));
+      TableSnapshot next = writer.map(job -> old.withWrite(job, after, appended)).orElse(old);
+      if (!next.equals(current.value())) {
+        transaction.put(current, next);
+      }
+    }
+  }
+
+  /** A new snapshot gets a path that was never used, as {@link Documents#erase} requires. */
+  private Document<TableSnapshot> find(String night, String name) {
+    return all().stream()
+        .filter(it -> it.value().night().equals(night) && it.value().name().equals(name))
+        .findAny()
+        .orElseGet(() -> Document.absent(Paths.of(Paths.SNAPSHOTS, UUID.randomUUID().toString())));
+  }
+
+  /** A Spark Connect server is tagged as finished, since notebooks read the latest tables. */
+  private Set<String> nightsInUse() {
+    List<String> unfinished =
+        session.children(Paths.TAGS).stream()
+            .map(JobTag::parse)
+            .filter(tag -> !tag.finished())
+            .map(JobTag::job)
+            .toList();
+    return jobs.briefRecords(unfinished).stream()
+        .map(JobRecord::snapshotNight)
+        .collect(Collectors.toSet());
+  }
+
+  private Void erase(Transaction transaction, String path) {
+    int version = documents.read(path, TableSnapshot.class).version();
+    if (version >= 0) {
+      transaction.add(session.check(path, version));
+      documents.erase(transaction, path);
+      transaction.touchFolderOf(path);
+    }
+    return null;
+  }
+}

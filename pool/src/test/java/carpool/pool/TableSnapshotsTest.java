@@ -1,0 +1,191 @@
+package carpool.pool;
+
+import static carpool.pool.JobRecord.State.RUNNING;
+import static carpool.pool.Samples.SCHEMA;
+import static carpool.pool.Samples.completed;
+import static carpool.pool.Samples.job;
+import static carpool.pool.Samples.night;
+import static carpool.pool.Samples.segment;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class TableSnapshotsTest extends OneKeeper {
+  private final Job query = job("query", 10);
+  private Catalog catalog;
+  private Journal journal;
+
+  @BeforeEach
+  void loadATableOfTwoSegments() {
+    catalog = keepers.connect().catalog();
+    journal = pool.journal();
+    catalog.commit(table("t", "a", "b"));
+  }
+
+  @Test
+  void eachNightReadsTheTablesAsTheyWereAtItsSubmission() {
+    catalog.commit(table("old", "o"));
+    journal.submit(night("one", query));
+    catalog.changeSegments("t", all -> all.subList(1, 2));
+    catalog.rename("old", "new");
+    journal.submit(night("two", job("second", 10)));
+    catalog.append("t", SCHEMA, segment("c", 2));
+    journal.submit(night("three", job("third", 10)));
+    catalog.commit(table("t", "d"));
+    catalog.drop("new");
+
+    assertThat(seenBy("query")).isEqualTo("old=o t=ab");
+    assertThat(seenBy("second")).isEqualTo("new=o t=b");
+    assertThat(seenBy("third")).isEqualTo("new=o t=bc");
+    assertThat(describe(catalog.tables())).isEqualTo("t=d");
+  }
+
+  @Test
+  void droppedChunksAreKeptAndMovedUntilTheLastJobOfTheNightHasEnded() {
+    Job other = job("other", 10);
+    journal.submit(night("one", query, other));
+    catalog.drop("t");
+    Holdings holdings = keepers.connect().holdings();
+    assertThat(holdings.inventoryOf(0).files()).isEqualTo(table("t", "a", "b").chunks());
+
+    assertThat(holdings.replaceHolders(file -> List.of(1, 2))).isEqualTo(4);
+    complete(query);
+    pool.snapshots().releaseUnused();
+    assertThat(tablesFor("query").get(0).chunks())
+        .hasSize(4)
+        .allMatch(chunk -> chunk.holders().equals(List.of(1, 2)));
+
+    journal.cancel(List.of("other"));
+    pool.snapshots().releaseUnused();
+    assertThat(holdings.inventoryOf(0).files()).isEmpty();
+    assertThat(holdings.all()).isEmpty();
+  }
+
+  @Test
+  void nothingIsKeptForANightThatHasEndedNorForANotebook() {
+    journal.submit(night("one", query));
+    complete(query);
+    journal.submit(night("two", program("connect", ApplicationSpec.Form.CONNECT)));
+    catalog.drop("t");
+
+    assertThat(pool.holdings().all()).isEmpty();
+    assertThat(seenBy("connect")).isEmpty();
+  }
+
+  @Test
+  void aProgramsWritesAreSeenByItselfAndByTheJobsThatNeedItAndByNoOthers() {
+    Job child = job("child", 10).withNeeds(Map.of("p", "writer"));
+    Job grandchild = job("grandchild", 10).withNeeds(Map.of("c", "child"));
+    catalog.commit(table("gone", "g"));
+    journal.submit(night("one", program("writer"), program("sibling"), child, grandchild, query));
+    Attempt attempt = takeAllJobs();
+    Catalog writer = catalog.under(attempt.mandate("writer"));
+
+    catalog.changeSegments("t", all -> all.subList(0, 1));
+    catalog.under(attempt.mandate("sibling")).append("t", SCHEMA, segment("s", 1));
+    writer.append("t", SCHEMA, segment("w", 1));
+    writer.commit(table("made", "m"));
+    writer.append("made", SCHEMA, segment("n", 1));
+    catalog.drop("made");
+    catalog.drop("gone");
+    writer.drop("gone");
+
+    assertThat(List.of("writer", "child", "grandchild"))
+        .map(this::seenBy)
+        .containsOnly("made=mn t=abw");
+    assertThat(seenBy("sibling")).isEqualTo("gone=g t=abs");
+    assertThat(seenBy("query")).isEqualTo("gone=g t=ab");
+    assertThat(describe(catalog.tables())).isEqualTo("t=asw");
+  }
+
+  @Test
+  void aProgramSeesATableThatWasCreatedSinceSoThatItDoesNotCreateItAgain() {
+    journal.submit(night("one", program("program"), query));
+    catalog.commit(table("later", "l"));
+
+    assertThat(seenBy("program")).isEqualTo("later=l t=ab");
+    assertThat(seenBy("query")).isEqualTo("t=ab");
+  }
+
+  @Test
+  void aRerunGivesItsOwnTablesToEveryJobButAProgramThatHasStarted() {
+    List<Job> jobs = List.of(program("started"), program("waiting"), query);
+    journal.submit(night("one", jobs));
+    takeAllJobs()
+        .update("started", jobs.get(0), it -> it.withState(RUNNING).withStartedAtMillis(1));
+    catalog.commit(table("t", "c"));
+    journal.submit(night("two", jobs));
+    catalog.drop("t");
+    pool.snapshots().releaseUnused();
+
+    assertThat(seenBy("started")).isEqualTo("t=ab");
+    assertThat(seenBy("waiting")).isEqualTo("t=c");
+    assertThat(seenBy("query")).isEqualTo("t=c");
+  }
+
+  @Test
+  void aNightThatIsSubmittedAmongAppendsKeepsOneVersionOfTheTable() {
+    Runnable appends =
+        () -> {
+          for (int i = 0; i < 60; i++) {
+            catalog.append("t", SCHEMA, segment("s" + i, 1));
+          }
+        };
+    var appending = CompletableFuture.runAsync(appends);
+    List<String> seenAtFirst = new ArrayList<>();
+    for (int i = 0; i < 15; i++) {
+      journal.submit(night("night" + i, job("j" + i, 10)));
+      seenAtFirst.add(seenBy("j" + i));
+    }
+    appending.join();
+
+    for (int i = 0; i < seenAtFirst.size(); i++) {
+      assertThat(seenBy("j" + i)).isEqualTo(seenAtFirst.get(i));
+    }
+  }
+
+  private Attempt takeAllJobs() {
+    var posting = new Posting(0, 1, 0, List.of());
+    journal.post(journal.jobs().stream().collect(Collectors.toMap(job -> job, job -> posting)));
+    return journal.takeOver(0);
+  }
+
+  private void complete(Job job) {
+    journal.takeOver(0).update(job.name(), job, it -> completed(it, new Output("f", List.of())));
+  }
+
+  private List<Table> tablesFor(String job) {
+    return pool.snapshots().read().tablesFor(journal.job(job).orElseThrow());
+  }
+
+  private String seenBy(String job) {
+    return describe(tablesFor(job));
+  }
+
+  private static String describe(List<Table> tables) {
+    return tables.stream()
+        .map(
+            it ->
+                it.name() + "=" + String.join("", it.segments().stream().map(Segment::id).toList()))
+        .collect(Collectors.joining(" "));
+  }
+
+  private static Table table(String name, String... segments) {
+    return new Table(name, SCHEMA, Stream.of(segments).map(id -> segment(id, 2)).toList());
+  }
+
+  private static Job program(String name) {
+    return program(name, ApplicationSpec.Form.PYTHON);
+  }
+
+  private static Job program(String name, ApplicationSpec.Form form) {
+    return new ApplicationSpec(form, "", List.of(), "python3", "/").toJob(name, Map.of());
+  }
+}

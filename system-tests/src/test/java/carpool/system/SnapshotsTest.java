@@ -1,0 +1,160 @@
+package carpool.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import carpool.system.harness.Meanwhile;
+import carpool.system.harness.Outcome;
+import carpool.system.harness.Parcels;
+import carpool.system.harness.Python;
+import carpool.system.harness.TestNode;
+import carpool.system.harness.TestPool;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** A night reads the tables as they were when it was submitted, whatever happens to them later. */
+class SnapshotsTest {
+  private static final int ROWS_A_LOAD = 20_000;
+
+  private final TestPool pool = new TestPool("snapshots");
+  private Path rows;
+
+  @BeforeAll
+  void start() {
+    pool.up("--nodes", "4,1,0");
+    rows = Parcels.table(pool.oracle(), "parcels", ROWS_A_LOAD, 10);
+  }
+
+  @AfterAll
+  void stop() {
+    pool.close();
+  }
+
+  @Test
+  void startedAndQueuedJobsKeepTheirRowsThroughDropsANewDriverAndADrain() {
+    List<Path> earlier = blobs();
+    String segment = loadTwice("scans");
+    pool.carpool("load", "--coding", 2, "doomed", rows).succeeds();
+    List<Path> chunks = blobs().stream().filter(blob -> !earlier.contains(blob)).toList();
+    Path gate = pool.folder().root().resolve("gate");
+    pool.folder()
+        .write(
+            "wait.sh",
+            "touch %1$s.reached; until [ -e %1$s ]; do sleep 0.2; done; cat".formatted(gate));
+    Path night =
+        pool.folder()
+            .write(
+                "drops.toml",
+                """
+                jobs.started = { input = "scans", mapper = "sh wait.sh", files = ["wait.sh"] }
+                jobs.queued = { needs = "started", sql = "SELECT (SELECT count(*) FROM started), (SELECT count(*) FROM scans), (SELECT count(*) FROM doomed)" }
+                """);
+    CompletableFuture<Outcome> client = runUntil(gate, night);
+
+    pool.carpool("drop", "scans", "--segment", segment).succeeds();
+    pool.carpool("drop", "doomed").succeeds();
+    TestNode driver = pool.nodes().stream().filter(TestNode::runsDriver).findAny().orElseThrow();
+    driver.kill();
+    Meanwhile.await(
+        "another driver",
+        () ->
+            pool.nodes().stream()
+                .anyMatch(it -> it.runsDriver() && !it.name().equals(driver.name())));
+    pool.carpool("up").succeeds();
+    // A dropped chunk has two copies, so some survive these two nodes only by being moved.
+    pool.nodes().stream()
+        .filter(node -> !node.runsDriver())
+        .limit(2)
+        .forEach(
+            node -> {
+              node.kill();
+              pool.carpool("drain", node.name()).succeeds();
+            });
+    pool.folder().write("gate", "");
+
+    client.join().succeeds();
+    pool.oracle().assertAnswers(pool.get("queued"), "SELECT 40000, 40000, 20000");
+    assertThat(rowsOf("scans")).isEqualTo(ROWS_A_LOAD);
+    pool.carpool("drop", "scans").succeeds();
+    Meanwhile.await(
+        "the dropped chunks to be deleted", () -> blobs().stream().noneMatch(chunks::contains));
+  }
+
+  @Test
+  void aProgramAndTheJobThatNeedsItSeeItsWritesAndNobodyElses() {
+    String segment = loadTwice("events");
+    Path gate = pool.folder().root().resolve("door");
+    pool.folder()
+        .write(
+            "writer.py",
+            """
+            import os, sys, time
+            from pyspark.sql import SparkSession
+            spark = SparkSession.builder.getOrCreate()
+            open(sys.argv[1] + ".reached", "w").close()
+            while not os.path.exists(sys.argv[1]):
+                time.sleep(0.2)
+            print("before", spark.table("events").count())
+            spark.table("events").limit(7).write.mode("append").saveAsTable("events")
+            print("after", spark.table("events").count())
+            try:
+                spark.table("events").distinct().write.mode("overwrite").saveAsTable("events")
+            except Exception as refusal:
+                print("refused:", "would lose them" in str(refusal))
+            """);
+    Path night =
+        pool.folder()
+            .write(
+                "writes.toml",
+                """
+                jobs.writer = { file = "writer.py", args = ["%s"], python = "%s" }
+                jobs.reader = { needs = "writer", sql = "SELECT count(*) FROM events" }
+                """
+                    .formatted(gate, Python.COMMAND));
+    CompletableFuture<Outcome> client = runUntil(gate, night);
+
+    pool.carpool("drop", "events", "--segment", segment).succeeds();
+    pool.carpool("load", "--append", "events", Parcels.table(pool.oracle(), "more", 800, 10))
+        .succeeds();
+    pool.folder().write("door", "");
+
+    client.join().succeeds();
+    assertThat(pool.carpool("logs", "writer").out())
+        .contains("before 40000", "after 40007", "refused: True");
+    pool.oracle().assertAnswers(pool.get("reader"), "SELECT 40007");
+    assertThat(rowsOf("events")).isEqualTo(ROWS_A_LOAD + 800 + 7);
+  }
+
+  /** Returns the id of the first load's segment. */
+  private String loadTwice(String table) {
+    pool.carpool("load", "--coding", 2, table, rows).succeeds();
+    pool.carpool("load", "--coding", 2, "--append", table, rows).succeeds();
+    return pool.carpool("tables", table, "--json").json().at("/segments/0/id").asText();
+  }
+
+  private CompletableFuture<Outcome> runUntil(Path gate, Path night) {
+    var client = CompletableFuture.supplyAsync(() -> pool.carpool("run", night));
+    Meanwhile.await("the gate", () -> client.isDone() || Files.exists(Path.of(gate + ".reached")));
+    return client;
+  }
+
+  private long rowsOf(String table) {
+    return pool.carpool("tables", "--json")
+        .json()
+        .required("tables")
+        .valueStream()
+        .filter(listed -> listed.required("name").asText().equals(table))
+        .mapToLong(listed -> listed.required("rows").asLong())
+        .sum();
+  }
+
+  private List<Path> blobs() {
+    return pool.nodes().stream()
+        .flatMap(node -> node.folder().resolve("blobs").files().stream())
+        .toList();
+  }
+}
