@@ -65,6 +65,9 @@ final class Replicator implements AutoCloseable {
   private final Roster roster;
   private Set<Integer> absentAtLastPass = Set.of();
 
+  /** A node of this pod has been away since a pass last began with all of them up. */
+  private boolean mayBeBehind;
+
   /** A new leader looks soon: its pod may have been down while tables grew. */
   private boolean hasPassed;
 
@@ -91,9 +94,13 @@ final class Replicator implements AutoCloseable {
     }
     roster.refresh();
     Set<Integer> absent = roster.absentFor(patience.lastCopy());
-    // While a node is away, jobs that wrote to it before it went may still commit.
+    boolean isWhole =
+        pool.spec().nodesOf(pod).stream().allMatch(it -> roster.live().contains(it.id()));
+    mayBeBehind |= !isWhole;
+    // While a node is away, jobs that wrote to it before it went may still commit. When it is back,
+    // its pod fetches the rows that were loaded meanwhile.
     Duration period =
-        hasPassed && absent.isEmpty() && !hasRetirees()
+        hasPassed && absent.isEmpty() && !hasRetirees() && !(mayBeBehind && isWhole)
             ? patience.spareCopy()
             : patience.lastCopy();
     if (!absentAtLastPass.containsAll(absent)
@@ -102,6 +109,7 @@ final class Replicator implements AutoCloseable {
       try {
         repairAll(withRetired(absent));
         hasPassed = true;
+        mayBeBehind = !isWhole;
       } finally {
         lastPassNanos = System.nanoTime();
       }

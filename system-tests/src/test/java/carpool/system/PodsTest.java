@@ -87,15 +87,20 @@ class PodsTest {
     pool.folder().write("open", "");
 
     client.join().succeeds();
-    assertThat(pool.carpool("logs", "one").out()).contains("its output was made again", "needs it");
+    assertThat(pool.carpool("logs", "one").out())
+        .contains("its output is being made again", "needs it");
     pool.oracle().assertAnswers(pool.get("last"), "SELECT count(*) FROM parcels");
   }
 
   @Test
   void aJobStaysCompleteWhileItsOutputIsMadeAgainAndWhenThatIsCancelled() {
     Path root = pool.folder().root();
-    pool.folder().write("first.sh", "[ ! -e %1$s/lost ] || { touch %1$s/again; sleep 3600; }; wc -l".formatted(root));
-    pool.folder().write("later.sh", "until [ -e %s/lost ]; do sleep 0.2; done; wc -l".formatted(root));
+    pool.folder()
+        .write(
+            "first.sh",
+            "[ ! -e %1$s/lost ] || { touch %1$s/again; sleep 3600; }; wc -l".formatted(root));
+    pool.folder()
+        .write("later.sh", "until [ -e %s/lost ]; do sleep 0.2; done; wc -l".formatted(root));
     Path night =
         pool.folder()
             .write(
@@ -115,6 +120,7 @@ class PodsTest {
     victims.forEach(TestNode::kill);
     pool.folder().write("lost", "");
     Meanwhile.await("the second run", () -> client.isDone() || Files.exists(root.resolve("again")));
+    assertThat(client.getNow(null)).as("the night, which should still be waiting").isNull();
 
     assertThat(pool.report().job("first").text("state")).isEqualTo("complete");
     pool.carpool("up").succeeds();

@@ -115,7 +115,17 @@ class StreamTest {
       String mapper =
           "t=%s/$mapreduce_task_partition; if mkdir $t.1 || mkdir $t.2; then exit 1; fi; cat"
               .formatted(tries);
-      pool.carpool("stream", "flaky", "--coding", r, "--input", "few", "--mapper", mapper, "--reducer", "uniq -c")
+      pool.carpool(
+              "stream",
+              "flaky",
+              "--coding",
+              r,
+              "--input",
+              "few",
+              "--mapper",
+              mapper,
+              "--reducer",
+              "uniq -c")
           .succeeds();
 
       assertThat(lines(pool.get("flaky"))).map(String::strip).containsExactly("200000 a line");

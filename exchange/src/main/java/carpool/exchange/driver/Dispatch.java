@@ -188,7 +188,10 @@ final class Dispatch<R> {
       return;
     }
     List<Task<R>> tasks = new ArrayList<>();
-    inputsByNode.forEach((node, mine) -> tasks.addAll(TaskCutter.cut(pod, work, node, mine)));
+    inputsByNode.forEach(
+        (node, mine) ->
+            tasks.addAll(
+                TaskCutter.cut(pod, work, node, mine, input -> inputs.get(input).runsAlone)));
     for (Task<R> task : tasks) {
       Attempt attempt = new Attempt();
       for (int input : task.inputs()) {
@@ -251,7 +254,9 @@ final class Dispatch<R> {
       if (failure.blame() == Blame.DISK) {
         input.fullNodes.add(task.node());
       }
-      input.jobFailures += failure.blame() == Blame.JOB ? 1 : 0;
+      if (failure.blame() == Blame.JOB) {
+        input.recordJobFailure(task);
+      }
       if (failure.blame() != Blame.INPUT || input.failures > MOST_FAILURES / 4) {
         input.disappointedBy(task.node(), pod.loop().nowMillis());
       }

@@ -20,6 +20,9 @@ final class InputState<R> {
   int jobFailures;
   Long strandedSinceMillis;
 
+  /** The job's code has failed in a task that had this input, so it now gets tasks of its own. */
+  boolean runsAlone;
+
   /** A node is here once for each time that it failed the input or lost its result. */
   private final List<Integer> disappointments = new ArrayList<>(0);
 
@@ -31,6 +34,18 @@ final class InputState<R> {
   void disappointedBy(int node, long nowMillis) {
     disappointments.add(node);
     disappointedAtMillis = nowMillis;
+  }
+
+  /**
+   * Notes that the job's own code failed in a task, which has been withdrawn. That uses up one of
+   * the input's tries only if no other input of the task can be to blame. Replicas that run side by
+   * side are one try, so a job gets as many at any r.
+   */
+  void recordJobFailure(Task<R> task) {
+    runsAlone = true;
+    if (task.inputs().size() == 1 && awaited == 0) {
+      jobFailures++;
+    }
   }
 
   boolean trusts(int node) {

@@ -1,9 +1,12 @@
 package carpool.exchange.driver;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Cuts a node's inputs into enough tasks to use its cores, of about equal bytes. */
 final class TaskCutter {
@@ -14,7 +17,20 @@ final class TaskCutter {
 
   private TaskCutter() {}
 
-  static <R> List<Task<R>> cut(Pod pod, Work<R> work, int node, List<Integer> inputs) {
+  /**
+   * @param runsAlone tells the inputs that must not share a task
+   */
+  static <R> List<Task<R>> cut(
+      Pod pod, Work<R> work, int node, List<Integer> inputs, Predicate<Integer> runsAlone) {
+    return Stream.concat(
+            inputs.stream().filter(runsAlone).map(List::of),
+            shares(pod, work, node, inputs.stream().filter(runsAlone.negate()).toList()).stream())
+        .map(share -> new Task<R>(node, share, pod.loop()))
+        .toList();
+  }
+
+  private static Collection<List<Integer>> shares(
+      Pod pod, Work<?> work, int node, List<Integer> inputs) {
     long total = inputs.stream().mapToLong(input -> work.bytes(input) + 1).sum();
     long cores = (long) Math.ceil(pod.capacity(node));
     long rounds = (total - 1) / (LARGE_TASK_BYTES * cores) + 1;
@@ -27,6 +43,6 @@ final class TaskCutter {
       shares.computeIfAbsent(share, key -> new ArrayList<>()).add(input);
       before += bytes;
     }
-    return shares.values().stream().map(share -> new Task<R>(node, share, pod.loop())).toList();
+    return shares.values();
   }
 }

@@ -14,6 +14,8 @@ final case class Room(node: NodeSpec, freeBytes: Long, volume: Volume)
 object Placement {
   private val LeastCopies = Setting.LEAST_COPIES
 
+  def hasEnoughNodes(coding: Option[Int], nodes: Int): Boolean = nodes >= leastCopies(coding)
+
   /** Lets a load fail before it has read anything. */
   def requireEnoughNodes(coding: Option[Int], liveNodes: Int): Unit = {
     val needed = leastCopies(coding)

@@ -39,7 +39,7 @@ final class PodChoice(pool: PoolSpec, rooms: Seq[Room], coding: Option[Int], tab
    */
   def catchingUpWith(placed: Seq[Layout]): Seq[Layout] = {
     val present = placed.map(layout => Segment.podOf(pool, layout) -> layout)
-    val absent = pods.filterNot(isMostlyUp).diff(present.map(_._1))
+    val absent = pods.diff(present.map(_._1)).filter(isShortOfNodes)
     val freeShare = rooms.map(room => room.freeBytes.toDouble / room.node.diskBytes).min
     val guessed =
       absent.flatMap(pool.nodesOf(_).asScala).filter(n => pool.takesWork(n.id)).map { node =>
@@ -61,7 +61,7 @@ final class PodChoice(pool: PoolSpec, rooms: Seq[Room], coding: Option[Int], tab
     val segments = table.segments.asScala
     val its = pods.filter(pod => segments.forall(_.layoutIn(pool, pod).isPresent))
     val placed = someOf(if (its.isEmpty) pods else its)
-    val absent = its.filterNot(pod => placed.contains(pod) || isMostlyUp(pod))
+    val absent = its.filter(pod => !placed.contains(pod) && isShortOfNodes(pod))
     val later = absent.flatMap(pod => segments.lastOption.flatMap(_.layoutIn(pool, pod).toScala))
     (commonestFirst(placed.values.toSeq), later)
   }
@@ -115,6 +115,14 @@ final class PodChoice(pool: PoolSpec, rooms: Seq[Room], coding: Option[Int], tab
   private def roomsOf(pod: Int): Seq[Room] = rooms.filter(_.node.pod == pod)
 
   private def isMostlyUp(pod: Int): Boolean = 2 * roomsOf(pod).size >= pool.nodesOf(pod).size
+
+  /**
+   * Whether the pod cannot take the rows now because too few of its nodes are up, rather than for
+   * lack of room. Half of a small pod may be fewer nodes than there are copies.
+   */
+  private def isShortOfNodes(pod: Int): Boolean =
+    !isMostlyUp(pod) || !Placement.hasEnoughNodes(coding, roomsOf(pod).size) ||
+      roomsOf(pod).size < pool.nodesOf(pod).size && place(pod).isLeft
 
   private def hostsOf(layout: Layout): Seq[String] =
     layout.members.asScala.toSeq.map(member => pool.node(member.node).host)

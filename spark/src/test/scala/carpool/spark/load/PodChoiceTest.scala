@@ -56,6 +56,25 @@ class PodChoiceTest {
     assertPods(later, 0)
   }
 
+  @Test def aSmallPodWithFewerNodesUpThanCopiesIsToCatchUp(): Unit =
+    for (size <- 2 to 4) {
+      val small = (0 until 2 * size).map { id =>
+        new NodeSpec(id, s"n$id", "", id / size, "host", "", 0, 1, 1, 10 * TableBytes, "")
+      }
+      val pods = new PoolSpec("p", small.asJava, java.util.List.of(0), null, "", 0, true)
+      def choiceOf(up: Seq[NodeSpec]) = {
+        val rooms = up.map(node => Room(node, node.diskBytes, new Volume(node.id, node.diskBytes)))
+        new PodChoice(pods, rooms, Some(size), TableBytes)
+      }
+      val segment = new Segment("s", choiceOf(small).forTable(None).asJava, java.util.List.of())
+      val oneDown = choiceOf(small.init)
+      val (now, later) = oneDown.forAppend(new Table("t", "", List(segment).asJava))
+
+      assertThat(now.map(Segment.podOf(pods, _)).asJava).containsExactly(0)
+      assertThat(later.map(Segment.podOf(pods, _)).asJava).containsExactly(1)
+      assertThat(oneDown.catchingUpWith(now).map(Segment.podOf(pods, _)).asJava).containsExactly(1)
+    }
+
   @Test def everyPodsNodesGetTheirSharesOfTheSameChunks(): Unit = {
     val layouts = choice().forTable(None)
     val rows = 10_000_000L
