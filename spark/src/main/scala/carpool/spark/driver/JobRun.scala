@@ -43,6 +43,9 @@ private final class JobRun(
 
   override def decisions: Decisions = plan.decisions
 
+  override def plannedChunks: Seq[StoredFile] =
+    plan.stages.lineage.flatMap(_.scans).flatMap(_.snapshot.chunks)
+
   override def output: Future[Output] = result.future
 
   override def start(): Unit = if (!result.isCompleted) {

@@ -2,7 +2,7 @@ package carpool.spark.driver
 
 import scala.concurrent.Future
 
-import carpool.pool.{Decisions, Output, StageReport}
+import carpool.pool.{Decisions, Output, StageReport, StoredFile}
 
 /** One try at a job of any kind, as its [[Submission]] sees it. */
 private trait Run {
@@ -11,6 +11,9 @@ private trait Run {
   def output: Future[Output]
 
   def decisions: Decisions
+
+  /** The chunks that it reads, with the holders that they had when it was planned. */
+  def plannedChunks: Seq[StoredFile] = Nil
 
   def start(): Unit
 

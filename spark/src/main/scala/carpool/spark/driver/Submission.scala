@@ -117,7 +117,7 @@ private final class Submission(
         val notes = record.notes.asScala :+ s"started again: ${explain(outcome.failed.get)}"
         write(queuedAgain(_).withDecisions(afresh).withNotes(notes.asJava))
       case Failure(failure) if blameOf(failure).exists(Set(Blame.POD, Blame.HOME)) =>
-        new Supplies(cluster, planner).restore(name).flatMap {
+        new Supplies(cluster, planner).restore(name, run.toSeq.flatMap(_.plannedChunks)).flatMap {
           case Supplies.Hopeless(reason) => failed(new StageFailure(Blame.FINAL, reason))
           case Supplies.Coming if moves < MostRedos => recalled(failure)
           case _ if moves < MostRedos && blameOf(failure).contains(Blame.HOME) =>

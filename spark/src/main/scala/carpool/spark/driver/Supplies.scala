@@ -16,7 +16,7 @@ private final class Supplies(cluster: Cluster, planner: JobPlanner) {
   import cluster.{onLoop, pool}
 
   /** Has the outputs that are out of reach made again, if that would let the job go on. */
-  def restore(name: String): Future[Verdict] = for {
+  def restore(name: String, plannedChunks: Seq[StoredFile]): Future[Verdict] = for {
     (job, needed, live) <- cluster.background {
       val job = pool.journal.job(name).get.job
       val needed = job.needs.values.asScala.toSeq.distinct.sorted.map(pool.journal.job(_).get)
@@ -40,7 +40,8 @@ private final class Supplies(cluster: Cluster, planner: JobPlanner) {
         lost.foreach { case (other, file) =>
           makeAgain(other, s"$name needs it, and ${whereIs(file)}")
         }
-        if (lost.isEmpty && pending.isEmpty) InReach else Coming
+        if (lost.isEmpty && pending.isEmpty && !anyHasMoved(plannedChunks, live)) InReach
+        else Coming
       }
     }
   } yield verdict
@@ -65,6 +66,14 @@ private final class Supplies(cluster: Cluster, planner: JobPlanner) {
     }
     val blobs = files.asScala.toSeq.filter(_.bytes > 0)
     Future.traverse(blobs)(isShown).map(blobs.zip(_).collectFirst { case (file, false) => file })
+  }
+
+  /** Blocks. Whether a chunk has lost all the holders that the plan knows, but was copied in time. */
+  private def anyHasMoved(chunks: Seq[StoredFile], live: java.util.Set[Integer]): Boolean = {
+    def isHeld(file: StoredFile) = file.holders.asScala.exists(live.contains)
+    val stranded = chunks.filterNot(isHeld).map(_.digest).toSet
+    stranded.nonEmpty &&
+    pool.holdings.all.asScala.map(_.file).exists(file => stranded(file.digest) && isHeld(file))
   }
 
   /** Blocks. Its output was confirmed, and may have been read, so only the same bytes will do. */
@@ -95,7 +104,7 @@ private object Supplies {
   /** The failure had another cause. */
   case object InReach extends Verdict
 
-  /** The job should wait for those that it needs, which are running again. */
+  /** The job should be planned again: its chunks have moved, or jobs that it needs are running again. */
   case object Coming extends Verdict
 
   final case class Hopeless(reason: String) extends Verdict
