@@ -35,6 +35,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [Writing the output files](output-files.md)
 - [Pods at work: the leader, and executors that nodes share](pods.md)
 - [Files that are out of reach, and programs on a faulty node](out-of-reach.md)
+- [A night reads the tables as they were at its submission](snapshots.md)
 - [Jobs that kill drivers](deadly-jobs.md)
 - [The planner](planner.md)
 - [Real machines: what broke when the nodes stopped sharing a host](real-machines.md)

@@ -28,7 +28,12 @@ the job out of the pod, 45 s to give up and ask, and 14 s to run the three jobs.
 
 The lost output was confirmed, and others may have read it. So it is made again only if the bytes would be the same, and it stays in the journal until then.
 A program would also repeat its appends. In those cases the job that needs it fails at once, and tries no other pod.
-A script can be random without our knowing, so the new files' digests are compared as well. If they differ, or the run fails, the old output stands (`Remake`).
+A script can be random without our knowing, so the new files' digests are compared as well. If they differ, or the run fails, the old output stands (`Recomputation`).
+
+At first the job went back to `queued`, and a sentence among its notes marked the run as a repetition. So `get` was refused meanwhile, the night looked
+unfinished and late, and a `cancel` ended a confirmed job for good. Now its state never leaves `complete`. The run has a field of its own, which only
+the scheduler reads (`JobRecord.runState`). The other way round, a flag that every command must remember to look at, fails unsafely when one forgets.
+All the scheduler's writes pass through one function, which keeps the job's decisions, time and files.
 
 ## A program's node
 
