@@ -99,8 +99,7 @@ class PodsTest {
         .write(
             "first.sh",
             "[ ! -e %1$s/lost ] || { touch %1$s/again; sleep 3600; }; wc -l".formatted(root));
-    pool.folder()
-        .write("later.sh", "until [ -e %s/lost ]; do sleep 0.2; done; wc".formatted(root));
+    pool.folder().write("later.sh", "until [ -e %s/lost ]; do sleep 0.2; done; wc".formatted(root));
     Path night =
         pool.folder()
             .write(

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -57,23 +58,9 @@ class SnapshotsTest {
 
     pool.carpool("drop", "scans", "--segment", segment).succeeds();
     pool.carpool("drop", "doomed").succeeds();
-    TestNode driver = pool.nodes().stream().filter(TestNode::runsDriver).findAny().orElseThrow();
-    driver.kill();
-    Meanwhile.await(
-        "another driver",
-        () ->
-            pool.nodes().stream()
-                .anyMatch(it -> it.runsDriver() && !it.name().equals(driver.name())));
-    pool.carpool("up").succeeds();
     // A dropped chunk has two copies, so some survive these two nodes only by being moved.
-    pool.nodes().stream()
-        .filter(node -> !node.runsDriver())
-        .limit(2)
-        .forEach(
-            node -> {
-              node.kill();
-              pool.carpool("drain", node.name()).succeeds();
-            });
+    killAndDrain(node -> !node.runsDriver());
+    killAndDrain(TestNode::runsDriver);
     pool.folder().write("gate", "");
 
     client.join().succeeds();
@@ -127,6 +114,12 @@ class SnapshotsTest {
         .contains("before 40000", "after 40007", "refused: True");
     pool.oracle().assertAnswers(pool.get("reader"), "SELECT 40007");
     assertThat(rowsOf("events")).isEqualTo(ROWS_A_LOAD + 800 + 7);
+  }
+
+  private void killAndDrain(Predicate<TestNode> isWanted) {
+    TestNode node = pool.nodes().stream().filter(isWanted).findFirst().orElseThrow();
+    node.kill();
+    pool.carpool("drain", node.name()).succeeds();
   }
 
   /** Returns the id of the first load's segment. */

@@ -63,9 +63,12 @@ private final class ProcessTree(command: String, folder: Path, environment: Map[
 
   /** From any thread, any number of times. */
   override def close(): Unit = {
+    val isCutShort = root.isAlive
     root.toHandle.destroyForcibly()
     guard.getOutputStream.close()
     guard.waitFor()
+    // A run that is stopped as it starts has its pipes closed at once, so no stray shows itself there.
+    if (isCutShort) killStrays()
   }
 }
 
