@@ -6,6 +6,8 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [Users' own Spark programs](applications.md)
 - [A program's appends, when it runs again](appends.md)
 - [Byte-identical output](byte-identical-output.md)
+- [Range bounds by row number, and a reference with no pool](recorded-plans.md)
+- [Settings that take effect or are refused](spark-settings.md)
 - [The order of an RDD's records](rdd-order.md)
 - [Coding and reusing more of a program's stages](program-reuse.md)
 - [A changing pool, and the doctor](changing-pool.md)

@@ -41,6 +41,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       ExplainCommand.class,
       ShowCommand.class,
       GetCommand.class,
+      GetPlanCommand.class,
       ReferenceCommand.class,
       ReportCommand.class,
       HistoryCommand.class,

@@ -251,6 +251,39 @@ public final class Journal {
     return List.copyOf(tables.values());
   }
 
+  /**
+   * The tables that a planned job reads, by name, without what was appended to them later.
+   *
+   * @throws UserError if one of them has lost rows since
+   */
+  public List<Table> tablesAsDecided(JobRecord record, List<Table> loaded) {
+    List<Table> now = tablesOf(record.job(), loaded);
+    List<Table> decided = new ArrayList<>();
+    new TreeMap<>(record.decisions().tableSegments())
+        .forEach(
+            (name, ids) ->
+                decided.add(
+                    now.stream()
+                        .filter(table -> table.name().equals(name))
+                        .map(
+                            table ->
+                                new Table(
+                                    name,
+                                    table.schemaJson(),
+                                    table.segments().stream()
+                                        .filter(s -> ids.contains(s.id()))
+                                        .toList()))
+                        .filter(table -> table.segments().size() == ids.size())
+                        .findAny()
+                        .orElseThrow(
+                            () ->
+                                new UserError(
+                                    "table '"
+                                        + name
+                                        + "' was replaced after the job ran: run the job again"))));
+    return decided;
+  }
+
   /** The latest outputs of the jobs that it needs, as tables. Linearizable. */
   public List<Table> outputsFor(Job job) {
     return job.needs().entrySet().stream()

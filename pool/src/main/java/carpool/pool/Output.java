@@ -1,6 +1,7 @@
 package carpool.pool;
 
 import carpool.link.Digest;
+import carpool.pool.jobs.PlanChoices;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -10,12 +11,22 @@ import java.util.Optional;
  *
  * @param schemaJson its columns, for jobs that read it as a table, or null if none can
  * @param counters what its scripts counted, by {@code group.counter}
+ * @param choices null for a program's output, and for one that an earlier release wrote
  */
 public record Output(
-    String fingerprint, List<StoredFile> files, String schemaJson, Map<String, Long> counters) {
+    String fingerprint,
+    List<StoredFile> files,
+    String schemaJson,
+    Map<String, Long> counters,
+    PlanChoices choices) {
   public Output {
     files = List.copyOf(files);
     counters = counters == null ? Map.of() : Map.copyOf(counters);
+  }
+
+  public Output(
+      String fingerprint, List<StoredFile> files, String schemaJson, Map<String, Long> counters) {
+    this(fingerprint, files, schemaJson, counters, null);
   }
 
   public Output(String fingerprint, List<StoredFile> files) {
@@ -23,7 +34,7 @@ public record Output(
   }
 
   /** A table whose chunks are these files. It is the same table for as long as they are. */
-  Optional<Table> asTable(String name) {
+  public Optional<Table> asTable(String name) {
     Digest.Hasher id = Digest.hasher();
     List<StoredFile> parts =
         files.stream().filter(file -> !file.name().equals(ApplicationSpec.PRINTED)).toList();
@@ -33,6 +44,6 @@ public record Output(
   }
 
   public Output withFiles(List<StoredFile> files) {
-    return new Output(fingerprint, files, schemaJson, counters);
+    return new Output(fingerprint, files, schemaJson, counters, choices);
   }
 }

@@ -2,6 +2,7 @@ package carpool.pool;
 
 import carpool.coding.Layout;
 import carpool.coding.Member;
+import carpool.pool.catalog.LoadRecord;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -27,7 +28,8 @@ record PackedSegment(
     List<int[][]> places,
     long loadedAtMillis,
     List<PartitionFolder> folders,
-    int cores) {
+    int cores,
+    LoadRecord load) {
   static PackedSegment of(Segment segment) {
     Set<Integer> placed = new HashSet<>();
     List<int[][]> places = new ArrayList<>();
@@ -50,7 +52,8 @@ record PackedSegment(
         places,
         segment.loadedAtMillis(),
         segment.folders(),
-        segment.cores());
+        segment.cores(),
+        segment.load());
   }
 
   /** Jackson reports whatever this throws as malformed input. */
@@ -67,7 +70,13 @@ record PackedSegment(
       whole.add(chunks.get(chunk).withHolders(holders));
     }
     return new Segment(
-        id, layouts, whole, loadedAtMillis, Objects.requireNonNullElse(folders, List.of()), cores);
+        id,
+        layouts,
+        whole,
+        loadedAtMillis,
+        Objects.requireNonNullElse(folders, List.of()),
+        cores,
+        load);
   }
 
   private static int[] places(StoredFile chunk, Map<Integer, Integer> placeOf) {

@@ -1,6 +1,7 @@
 package carpool.pool;
 
 import carpool.coding.Layout;
+import carpool.pool.catalog.LoadRecord;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.List;
@@ -19,6 +20,7 @@ import java.util.stream.Stream;
  * @param folders that all its rows came from, in order; none if the source had no partition folders
  * @param cores of a pod when it was loaded, or 0 if that is not known. Jobs are partitioned by it,
  *     so that their files do not change with the pool.
+ * @param load null unless the loader cut its rows into chunks, and in what an earlier release wrote
  */
 public record Segment(
     String id,
@@ -26,7 +28,8 @@ public record Segment(
     List<StoredFile> chunks,
     long loadedAtMillis,
     List<PartitionFolder> folders,
-    int cores) {
+    int cores,
+    LoadRecord load) {
   public Segment {
     folders = List.copyOf(folders);
     layouts = List.copyOf(layouts);
@@ -34,6 +37,16 @@ public record Segment(
         chunks.stream()
             .map(chunk -> chunk.withHolders(chunk.holders().stream().sorted().toList()))
             .toList();
+  }
+
+  public Segment(
+      String id,
+      List<Layout> layouts,
+      List<StoredFile> chunks,
+      long loadedAtMillis,
+      List<PartitionFolder> folders,
+      int cores) {
+    this(id, layouts, chunks, loadedAtMillis, folders, cores, null);
   }
 
   public Segment(String id, List<Layout> layouts, List<StoredFile> chunks) {
@@ -60,11 +73,15 @@ public record Segment(
   }
 
   public Segment withChunks(List<StoredFile> newChunks) {
-    return new Segment(id, layouts, newChunks, loadedAtMillis, folders, cores);
+    return new Segment(id, layouts, newChunks, loadedAtMillis, folders, cores, load);
+  }
+
+  public Segment withLoad(LoadRecord newLoad) {
+    return new Segment(id, layouts, chunks, loadedAtMillis, folders, cores, newLoad);
   }
 
   public Segment withLayouts(List<Layout> newLayouts) {
-    return new Segment(id, newLayouts, chunks, loadedAtMillis, folders, cores);
+    return new Segment(id, newLayouts, chunks, loadedAtMillis, folders, cores, load);
   }
 
   Stream<Long> fileStamps() {
@@ -82,7 +99,8 @@ public record Segment(
                     chunks.stream().map(c -> c.inPod(pool, pod)).toList(),
                     loadedAtMillis,
                     folders,
-                    cores))
+                    cores,
+                    load))
         .filter(view -> view.chunks.stream().noneMatch(chunk -> chunk.holders().isEmpty()));
   }
 

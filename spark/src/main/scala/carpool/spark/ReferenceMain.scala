@@ -9,7 +9,7 @@ import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
 import scala.util.Using
 
-import carpool.pool.{Decisions, Job, JobRecord, Pool, StoredFile, Table, UserError}
+import carpool.pool.{Job, Pool, StoredFile, UserError}
 import carpool.spark.columnar.BlockSink
 import carpool.spark.plan.{Binder, JobPlan, Stage}
 import carpool.spark.stream.Counters
@@ -30,7 +30,8 @@ object ReferenceMain {
       }
       Using.resource(new OneProcess(pool)) { process =>
         import process.{scratch, session}
-        val tables = tablesAsDecided(pool, record, decisions)
+        val tables =
+          pool.journal.tablesAsDecided(record, pool.snapshots.read.tablesFor(record)).asScala.toSeq
         val reference = new Reference(process.store.download, scratch)
         val folder = Files.createDirectories(Path.of(args(2)))
         if (record.job.kind == Job.APPLICATION) {
@@ -38,18 +39,6 @@ object ReferenceMain {
           application.write(session, Path.of(args(0)), folder)
         } else reference.write(JobPlan(session, record.job, tables, _ => decisions), folder)
       }
-    }
-  }
-
-  private def tablesAsDecided(pool: Pool, record: JobRecord, decisions: Decisions): Seq[Table] = {
-    val tables = pool.journal.tablesOf(record.job, pool.snapshots.read.tablesFor(record)).asScala
-    decisions.tableSegments.asScala.toSeq.map { case (name, ids) =>
-      val now = tables.find(_.name == name)
-      val segments = now.toSeq.flatMap(_.segments.asScala).filter(s => ids.contains(s.id))
-      if (now.isEmpty || segments.size != ids.size) {
-        throw new UserError(s"table '$name' was replaced after the job ran: run the job again")
-      }
-      new Table(name, now.get.schemaJson, segments.asJava)
     }
   }
 }
@@ -61,7 +50,7 @@ private class Reference(download: (StoredFile, Path) => Unit, scratch: Path) ext
   def write(plan: JobPlan, folder: Path): Unit = write(plan.unrolled(fetch), plan.format, folder)
 
   def write(last: Stage, format: PartFormat, folder: Path): Unit = {
-    val rows = last.bind(this).rows
+    val rows = bind(last).rows
     val target = folder.toString
     Reference.inOrder(rows, rows.partitions.indices) { (input, all) =>
       if (format.isWritten(input, all)) {
@@ -84,6 +73,8 @@ private class Reference(download: (StoredFile, Path) => Unit, scratch: Path) ext
   override def fetch(stage: Stage): Array[Byte] =
     Using.resource(partition(stage, 0).open())(_.readAllBytes())
 
+  protected def bind(stage: Stage): Stage.Bound = stage.bind(this)
+
   private def prefixOf(stage: Stage) = scratch.resolve(s"${stage.id}-").toString
 
   /** Maps the inputs whose sources are wanted, and gives those with what each took. */
@@ -91,7 +82,7 @@ private class Reference(download: (StoredFile, Path) => Unit, scratch: Path) ext
       stage: Stage,
       isWanted: Seq[BlockSource] => Boolean
   ): Seq[(Seq[BlockSource], Sample)] = {
-    val bound = stage.bind(this)
+    val bound = bind(stage)
     val (schema, router, prefix) = (stage.schema, bound.router, prefixOf(stage))
     (0 until router.partitions).foreach(p => Files.write(Path.of(prefix + p), Array.emptyByteArray))
     val sources = bound.rows.partitions.indices.map(BlockPartition.sourcesOf(bound.rows, _))

@@ -11,7 +11,7 @@ import carpool.pool.StoredFile
 import carpool.spark.plan.{Binder, Stage}
 import carpool.spark.programs.LocalProperties
 import carpool.spark.shipped.{Done, Records, Request}
-import carpool.spark.task.{BlockSource, KeySampleExec, Router, RowsBroadcast}
+import carpool.spark.task.{BlockSource, Sampler, Router, RowsBroadcast}
 import org.apache.spark.TaskContext
 import org.apache.spark.carpool.Internals
 import org.apache.spark.rdd.RDD
@@ -82,7 +82,7 @@ private final class Actions(application: Application) extends Internals.Elsewher
   def fetch(from: Stage): Array[Byte] = {
     val stage = shipped(from)
     // A sample's rows are all computed again by the stage that is sampled.
-    val isSample = from.plan.isInstanceOf[KeySampleExec]
+    val isSample = from.plan.isInstanceOf[Sampler]
     val bytes = counted(holdingFiles(host(Request.Run(stage.number))), isRehearsal = isSample)
     RowsBroadcast.requireSmall(bytes)
     blocksOf(stage, bytes).readAllBytes()

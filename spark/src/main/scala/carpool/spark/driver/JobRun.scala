@@ -11,7 +11,7 @@ import carpool.exchange.driver.StageFailure.Blame
 import carpool.link.{Digest, RefusedException}
 import carpool.node.StoreClient
 import carpool.pool.{Decisions, Output, StageReport, StageSize, StoredFile}
-import carpool.spark.plan.{JobPlan, Stage}
+import carpool.spark.plan.{Choices, JobPlan, Stage}
 import carpool.spark.task.{PartWriter, Written}
 
 /**
@@ -105,15 +105,17 @@ private final class JobRun(
       publication.get.start().asScala.map { parts =>
         seconds = (cluster.loop.nowMillis - startMillis) / 1000.0
         size = Some(work.size(0))
-        manifest(parts.asScala.toSeq)
+        manifest(parts.asScala.toSeq, inputs.bound)
       }
     }
 
-  private def manifest(parts: Seq[Publication.Kept]): Output = {
+  private def manifest(parts: Seq[Publication.Kept], lastBound: Stage.Bound): Output = {
     val files = parts.map(p => file(plan.format.fileName(p.input), p.part, p.holders))
     val counts = parts.flatMap(p => counted.getOrElse(p.input -> p.part, Nil))
     val totals = counts.groupMapReduce(_._1)(_._2)(_ + _).view.mapValues(Long.box).toMap
-    new Output(plan.stages.id.hex, files.asJava, plan.format.columns.json, totals.asJava)
+    val bound = last.lineage.init.flatMap(s => runs.started(s).flatMap(_.bound).map(s -> _))
+    val choices = Choices.of(plan, bound :+ (last -> lastBound))
+    new Output(plan.stages.id.hex, files.asJava, plan.format.columns.json, totals.asJava, choices)
   }
 
   private def note(written: Written): Part = {

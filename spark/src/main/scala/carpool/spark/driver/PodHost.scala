@@ -61,12 +61,15 @@ private final class PodHost(
   override def stow(bytes: Array[Byte]): BlockSource =
     ChunkSource(Using.resource(new Uploader(cluster.pool))(_.uploadForJob("a broadcast", bytes)))
 
-  override def publish(stage: Stage): Seq[StoredFile] = await {
+  override def publish(stage: Stage): Seq[StoredFile] = outputOf(stage).files.asScala.toSeq
+
+  /** Writes the stage's rows as files. For other threads. */
+  def outputOf(stage: Stage): Output = await {
     val plan = JobPlan.ofStage(stage, decisions)
     val run = new JobRun(cluster, runs, plan, stage, _ => tactics, isClaimed = true)
     publishing(stage) = run
     run.start()
-    run.output.map(_.files.asScala.toSeq)
+    run.output
   }
 
   override def memos(stage: Stage): Seq[Array[Byte]] = await {

@@ -1,7 +1,6 @@
 package carpool.spark.driver
 
 import scala.collection.mutable
-import scala.jdk.CollectionConverters._
 
 import carpool.link.Digest
 import carpool.pool.{Decisions, Output}
@@ -23,8 +22,9 @@ private final class RecursiveRun(
 
   override protected def work(): Output = {
     val last = plan.unrolled(stage => host.fetch(claim(stage)), () => requireWanted())
-    val files = host.publish(claim(last))
-    new Output(last.id.hex, files.asJava, plan.format.columns.json, java.util.Map.of())
+    val written = host.outputOf(claim(last))
+    val columns = plan.format.columns.json
+    new Output(last.id.hex, written.files, columns, java.util.Map.of(), written.choices)
   }
 
   /** Once each, although every level may read the same shuffle of a table. */

@@ -85,6 +85,8 @@ private final class StageRun(
 
   def printout: Option[Printout] = prepared.value.flatMap(_.toOption).map(_._2.printout)
 
+  def bound: Option[Stage.Bound] = prepared.value.flatMap(_.toOption).map(_._2.bound)
+
   def replicasDiffered: Boolean = shuffle.exists(_.replicasDiffered)
 
   def cancel(): Unit = {

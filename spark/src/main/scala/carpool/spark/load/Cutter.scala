@@ -10,6 +10,7 @@ import org.apache.spark.sql.catalyst.InternalRow
 
 import carpool.coding.Cut
 import carpool.pool.UserError
+import org.apache.spark.sql.execution.datasources.PartitionedFile
 
 /** A chunk, encoded and ready to be stored. */
 final class Chunk(
@@ -48,8 +49,22 @@ final class Cutter(source: Source, survey: Survey, fullChunkBytes: Int = Cutter.
     val spans = cuts.toIndexedSeq.zipWithIndex.map { case (cut, i) =>
       Span(bounds(i), bounds(i + 1), cut.holders)
     }
-    val tasks = spans.groupBy(span => sliceOf(span.firstRow)).toIndexedSeq.sortBy(_._1).map(_._2)
-    workers.map(tasks)(encode(_, store)).flatten
+    encodeAll(spans, workers, store)
+  }
+
+  /** Makes only the chunks that have these rows, each given by its first and its end, in order. */
+  def cutOnly[T](rows: Seq[(Long, Long)], workers: Workers)(store: Chunk => T): IndexedSeq[T] =
+    encodeAll(rows.map { case (first, end) => Span(first, end, JList.of()) }, workers, store)
+
+  private def encodeAll[T](spans: Seq[Span], workers: Workers, store: Chunk => T) = {
+    val tasks = ArrayBuffer.empty[IndexedSeq[Span]]
+    for (span <- spans) {
+      val follows = tasks.lastOption.exists { task =>
+        task.last.endRow == span.firstRow && sliceOf(task.head.firstRow) == sliceOf(span.firstRow)
+      }
+      if (follows) tasks(tasks.size - 1) :+= span else tasks += Vector(span)
+    }
+    workers.map(tasks.toIndexedSeq)(encode(_, store)).flatten
   }
 
   private def encode[T](spans: IndexedSeq[Span], store: Chunk => T): Seq[T] =
@@ -81,7 +96,7 @@ final class Cutter(source: Source, survey: Survey, fullChunkBytes: Int = Cutter.
           position += 1
         }
         if (position < stop || (position == slice.endRow && rows.hasNext))
-          throw new UserError(s"${slice.file.toPath} changed while it was read; load it again")
+          throw new Cutter.RowCountChanged(slice.file)
       }
     }
 
@@ -93,4 +108,8 @@ final class Cutter(source: Source, survey: Survey, fullChunkBytes: Int = Cutter.
 
 object Cutter {
   val FullChunkBytes: Int = 48 << 20
+
+  /** A file has more or fewer rows than its survey found. */
+  final class RowCountChanged(val file: PartitionedFile)
+      extends UserError(s"${file.toPath} changed while it was read; load it again")
 }

@@ -22,11 +22,18 @@ object LoadMain {
   private val LargeChunksPerThread = 3
   private val LargeChunksOnTheirWay = 4
 
+  /** The SQL settings under which source files are read. */
+  val ReaderSettings: Map[String, String] = Map(
+    "spark.sql.session.timeZone" -> "UTC",
+    // As pandas writes times. Spark has no such type, and would refuse the whole file.
+    "spark.sql.legacy.parquet.nanosAsLong" -> "true"
+  )
+
   def main(args: Array[String]): Unit = {
     System.setProperty("log4j2.configurationFile", "classpath:carpool/spark/load/log4j2.properties")
     // SLF4J complains on stderr if a second thread logs while the first still sets it up.
     LoggerFactory.getILoggerFactory
-    CommandMain.run(println(load(LoadRequest.parse(args.toList))))
+    CommandMain.run(println(load(LoadRequest.parse(args.toList).copy(recordsSource = true))))
   }
 
   private def load(request: LoadRequest): String = Using.Manager { use =>
@@ -57,9 +64,7 @@ object LoadMain {
     .config("spark.driver.bindAddress", "127.0.0.1")
     // Even local Spark listens on ports, which the host's other users must not be able to use.
     .config("spark.authenticate", true)
-    .config("spark.sql.session.timeZone", "UTC")
-    // As pandas writes times. Spark has no such type, and would refuse the whole file.
-    .config("spark.sql.legacy.parquet.nanosAsLong", true)
+    .config(ReaderSettings)
     .config(FileSystems.Settings.map { case (key, value) => s"spark.hadoop.$key" -> value })
     .getOrCreate()
 }

@@ -13,6 +13,7 @@ import carpool.pool.{Segment, UserError}
  * @param schema columns as DDL, or `None` to take them from the files
  * @param pods those to store it in, or `None` for all that have room
  * @param chunkBytes for a large table, or `None` to go by the size of this load
+ * @param recordsSource whether the files are the user's, which a recorded plan can read again
  * @param segmentPrefix lets the caller know the new segment again by its id
  * @param staying gives those of the table's segments that an append leaves in it
  */
@@ -25,6 +26,7 @@ final case class LoadRequest(
     options: Map[String, String] = Map.empty,
     schema: Option[String] = None,
     append: Boolean = false,
+    recordsSource: Boolean = false,
     segmentPrefix: String = "",
     staying: Seq[Segment] => Seq[Segment] = identity,
     pods: Option[Seq[Int]] = None,

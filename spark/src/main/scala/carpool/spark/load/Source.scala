@@ -4,6 +4,7 @@ import java.nio.charset.StandardCharsets.UTF_8
 
 import scala.jdk.CollectionConverters._
 
+import carpool.pool.catalog.SourceFiles
 import org.apache.hadoop.fs.Path
 import org.apache.spark.paths.SparkPath
 import org.apache.spark.sql.SparkSession
@@ -13,6 +14,7 @@ import org.apache.spark.sql.catalyst.util.PermissiveMode
 import org.apache.spark.sql.execution.datasources._
 import org.apache.spark.sql.execution.datasources.csv.CSVFileFormat
 import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat
+import org.apache.spark.sql.sources.DataSourceRegister
 import org.apache.spark.sql.types.{StringType, StructField, StructType}
 
 import carpool.link.Digest
@@ -58,9 +60,9 @@ final class Source private[load] (
 
   def fileCount: Int = files.size
 
-  /** Ranges of bytes that can be read side by side, in the table's order. */
-  def slices(threads: Int): IndexedSeq[PartitionedFile] = {
-    val even = files.map(_.length).sum / (threads * Source.SlicesPerThread)
+  /** Ranges of bytes that can be read side by side, in the table's order. They are the same on any machine, and so is the size that is estimated from them. */
+  def slices: IndexedSeq[PartitionedFile] = {
+    val even = files.map(_.length).sum / Source.WantedSlices
     val sliceBytes = even.max(Source.MinSliceBytes).min(Source.MaxSliceBytes)
     files.flatMap { file =>
       val splittable =
@@ -83,6 +85,24 @@ final class Source private[load] (
         new PartitionFolder(path, byPath(path).map(_.rows).sum, stamps.asJava)
       }
     }
+
+  /** How to read the files of these slices again, in their order. */
+  def record(slices: Seq[CountedSlice]): SourceFiles = {
+    val byFile = slices.groupBy(_.file.toPath)
+    val listed = slices.map(_.file).distinctBy(_.toPath).map { file =>
+      val rows = byFile(file.toPath).map(_.rows).sum
+      new SourceFiles.Entry(file.toPath.toString, file.fileSize, rows, pathOf(file))
+    }
+    new SourceFiles(
+      relation.fileFormat.asInstanceOf[DataSourceRegister].shortName(),
+      relation.options.iterator.filterNot(o => Source.UnrecordedOption.matches(o._1)).toMap.asJava,
+      mode.orNull,
+      schema.json,
+      relation.dataSchema.json,
+      folderColumns.names.toSeq.asJava,
+      listed.asJava
+    )
+  }
 
   /** Leaves out the files that these partition folders were loaded from, if they are unchanged. */
   def without(loaded: Seq[PartitionFolder]): Source = {
@@ -109,9 +129,15 @@ final class Source private[load] (
 }
 
 object Source {
-  private val SlicesPerThread = 2
+
+  /** Two for each thread of the largest loader. */
+  private val WantedSlices = 16
   private val MinSliceBytes = 4L << 20
   private val MaxSliceBytes = 128L << 20
+
+  /** Options that only helped to find the files, and those that may hold a credential. */
+  private val UnrecordedOption =
+    "(?i)paths?|basepath|__globpaths__|.*(secret|password|token|credential|[.]key|accesskey).*".r
 
   /** As a source's last column, this has the path of each row's file. */
   val PathColumn: StructField = StructField("_carpool_file", StringType, nullable = false)

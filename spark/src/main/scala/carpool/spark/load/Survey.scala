@@ -31,7 +31,7 @@ object Survey {
   private val SampledRows = 8192
 
   def of(source: Source, workers: Workers): Survey = {
-    val files = source.slices(workers.threads)
+    val files = source.slices
     val bounds = workers.map(files)(source.reader.count).scanLeft(0L)(_ + _)
     val slices = files.indices.map(i => CountedSlice(files(i), bounds(i), bounds(i + 1)))
     val filled = slices.filter(_.rows > 0)

@@ -8,6 +8,7 @@ import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
 import scala.util.{Try, Using}
 
+import carpool.pool.catalog.{LoadRecord, SourceFiles}
 import org.apache.spark.sql.types.{DataType, StructType}
 
 import carpool.coding.{Chunking, Cut, LargeTables, Layout, Stripes}
@@ -74,7 +75,16 @@ final class TableLoad(
     val (layouts, later) = place(rooms(uploader.stores), survey.estimatedBytes)
     val cuts = inAll(layouts, cut(layouts.head, survey))
     val uploaded = upload(uploader, showStored(survey))(cutter.cut(cuts, workers))
-    Draft(prefix, layouts, later, uploaded, survey.folders)
+    val isListed = request.recordsSource && source.fileCount <= SourceFiles.MAX_FILES
+    val files = if (isListed) source.record(survey.slices) else null
+    Draft(
+      prefix,
+      layouts,
+      later,
+      uploaded,
+      survey.folders,
+      new LoadRecord(survey.estimatedBytes, files)
+    )
   }
 
   /** Commits all the drafts in one step, and sums up the last. */
@@ -90,7 +100,7 @@ final class TableLoad(
           System.currentTimeMillis(),
           draft.folders.asJava,
           pool.spec.nodes.asScala.groupMapReduce(_.pod)(_.cores)(_ + _).values.max
-        )
+        ).withLoad(draft.load)
       }
       def before(all: java.util.List[Segment]) =
         (request.staying(all.asScala.toSeq) ++ segments.init).asJava
@@ -222,7 +232,8 @@ object TableLoad {
       layouts: Seq[Layout],
       later: Seq[Layout],
       uploaded: Seq[StoredFile],
-      folders: Seq[PartitionFolder]
+      folders: Seq[PartitionFolder],
+      load: LoadRecord = null
   )
 
   private def columnsOf(table: Table) = DataType.fromJson(table.schemaJson).asInstanceOf[StructType]

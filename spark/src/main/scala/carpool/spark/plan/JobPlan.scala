@@ -29,6 +29,9 @@ final class JobPlan private (
   /** The last of the stages that the job has by itself. Its id names the job's output. */
   val stages: Stage = cut(decisions.salt, _ => None)
 
+  /** The number of partitions of its shuffles: the job's own choice, or else the pool's. */
+  def partitions: Int = JobPlan.partitions(physical.session, decisions)
+
   /** Whether [[stages]] can't be run as they are, and say nothing of what the recursion reads. */
   val isRecursive: Boolean = Recursion.isIn(physical)
 
@@ -120,7 +123,11 @@ object JobPlan {
     lazy val pruned = in(session.sessionState.optimizer.execute(analysed.clone()))
     in(analysed).distinct.map { whole =>
       if (!whole.hasFolders) whole
-      else whole.only(pruned.filter(_.table eq whole.table).foldLeft(BitSet.empty)(_ | _.places))
+      else {
+        val uses = pruned.filter(_.table eq whole.table)
+        val rejected = uses.map(_.rejectedFolders).reduceOption(_ & _).getOrElse(Set.empty)
+        whole.only(uses.foldLeft(BitSet.empty)(_ | _.places), rejected)
+      }
     }
   }
 

@@ -22,14 +22,21 @@ object PruneFolders extends Rule[LogicalPlan] with PredicateHelper {
         if snapshot.hasFolders && condition.deterministic =>
       val segments = snapshot.table.segments.asScala.toSeq
       val firstChunks = segments.scanLeft(0)(_ + _.chunks.size)
-      val wanted = segments.zip(firstChunks).flatMap { case (segment, first) =>
-        chunksWanted(segment, condition, output).map(first + _)
-      }
+      val rejected = segments.map(rejectedFolders(_, condition, output))
+      val wanted =
+        segments.lazyZip(firstChunks).lazyZip(rejected).flatMap { (segment, first, paths) =>
+          val chunks =
+            if (paths.isEmpty) 0 until segment.chunks.size else chunksOf(segment)(!paths(_))
+          chunks.map(first + _)
+        }
       // As in Spark, a row of a rejected folder must not reach a test that it could make throw.
       val inFolders = AttributeSet(segments.flatMap(folderColumns(_, output)))
       val (first, rest) =
         splitConjunctivePredicates(condition).partition(_.references.subsetOf(inFolders))
-      val left = snapshot.only(snapshot.places & wanted.to(BitSet))
+      val left = snapshot.only(
+        snapshot.places & wanted.to(BitSet),
+        snapshot.rejectedFolders ++ rejected.flatten
+      )
       Filter((first ++ rest).reduce(And), table.copy(snapshot = left))
   }
 
@@ -38,17 +45,22 @@ object PruneFolders extends Rule[LogicalPlan] with PredicateHelper {
       FolderPaths.columns(folder.path).flatMap(name => output.find(_.name == name))
     }
 
-  private def chunksWanted(segment: Segment, condition: Expression, output: Seq[Attribute]) = {
+  /** The paths of those of the segment's folders in which no row can meet the condition. */
+  private def rejectedFolders(
+      segment: Segment,
+      condition: Expression,
+      output: Seq[Attribute]
+  ): Set[String] = {
     val columns = folderColumns(segment, output)
     val tests = splitConjunctivePredicates(condition)
       .flatMap(extractPredicatesWithinOutputSet(_, AttributeSet(columns)))
       .filter(canBeTestedNow)
-    if (columns.isEmpty || tests.isEmpty) 0 until segment.chunks.size
+    if (columns.isEmpty || tests.isEmpty) Set.empty
     else {
       val test =
         Predicate.createInterpreted(BindReferences.bindReference(tests.reduce(And), columns))
       // If the test throws, it is for the job to say so.
-      chunksOf(segment) { path =>
+      segment.folders.asScala.map(_.path).toSet.filterNot { path =>
         Try(test.eval(InternalRow.fromSeq(FolderPaths.values(path, columns)))).getOrElse(true)
       }
     }

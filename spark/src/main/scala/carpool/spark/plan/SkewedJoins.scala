@@ -95,7 +95,7 @@ private object SkewedJoins {
   private final case class Side(rows: SparkPlan, keys: Seq[Expression]) {
     def keyHash: Expression = HashPartitioning(keys, Int.MaxValue).partitionIdExpression
 
-    def tableBytes: Long = rows.collect { case scan: ChunkScan => scan.snapshot.bytes }.sum
+    def tableBytes: Long = rows.collect { case scan: ChunkScan => scan.snapshot.plannedBytes }.sum
 
     def sourceOfKeys: SparkPlan = cheapest(rows, AttributeSet(keys.flatMap(_.references)))
   }

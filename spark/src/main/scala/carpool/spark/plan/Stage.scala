@@ -114,7 +114,10 @@ class Stage(
     val faster = UtcArithmetic(CompiledWindows(RedundantSteps(bound)))
     val withRows = ApplyColumnarRulesAndInsertTransitions(Nil, outputsColumnar = false)(faster)
     val rows = CollapseCodegenStages()(withRows).execute()
-    Stage.Bound(Stage.withAnInput(settings.around(rows)), router(sample.map(rowsOf)))
+    val hotKeys = fetched.filter(_.plan.exists(_.isInstanceOf[HotKeysExec])).map { stage =>
+      rowsOf(stage).head.getArray(0).toIntArray().toSeq
+    }
+    Stage.Bound(Stage.withAnInput(settings.around(rows)), router(sample.map(rowsOf)), hotKeys)
   }
 
   private def router(samples: Option[Array[InternalRow]]): Router = partitioning match {
@@ -131,8 +134,12 @@ class Stage(
 
 object Stage {
 
-  /** The partitions of `rows` are the stage's inputs. */
-  final case class Bound(rows: RDD[InternalRow], router: Router)
+  /**
+   * The partitions of `rows` are the stage's inputs.
+   *
+   * @param hotKeys for each of its [[SkewedJoins]], the hashes of the keys that are split
+   */
+  final case class Bound(rows: RDD[InternalRow], router: Router, hotKeys: Seq[Seq[Int]] = Nil)
 
   /** A stage needs one, if only to write its empty output. */
   def withAnInput(rows: RDD[InternalRow]): RDD[InternalRow] =

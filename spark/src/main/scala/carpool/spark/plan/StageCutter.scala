@@ -1,12 +1,9 @@
 package carpool.spark.plan
 
 import carpool.planner.Limits.ENOUGH_PARTITIONS
-import carpool.spark.task.KeySampleExec
-import org.apache.spark.sql.catalyst.expressions.{ScalarSubquery => _, _}
 import org.apache.spark.sql.catalyst.plans.physical._
 import org.apache.spark.sql.execution._
 import org.apache.spark.sql.execution.exchange._
-import org.apache.spark.sql.types.{BinaryType, DoubleType, StringType}
 
 /**
  * Cuts a plan into stages at its exchanges.
@@ -39,15 +36,13 @@ private final class StageCutter(salt: String, shortcut: ShuffleExchangeExec => O
         val isCountOurs = exchange.shuffleOrigin == ENSURE_REQUIREMENTS &&
           JobSettings.chosenPartitions(exchange.session).isEmpty
         val ranges = if (isCountOurs) narrowed(range, plan) else range
-        new Stage(plan, Some(ranges), Some(gather(sample(ranges, plan))), salt)
+        new Stage(plan, Some(ranges), Some(gather(RangeSample.plan(ranges, plan, gather))), salt)
       case other => new Stage(plan, Some(other), None, salt)
     }
   }
 }
 
 private object StageCutter {
-  private val SamplesPerRange = 30
-  private val SampledKeyChars = 1024
   private val NarrowRangeBytes = 2L << 20
   private val MostRangesPerPartition = 16
 
@@ -60,28 +55,12 @@ private object StageCutter {
    * unequal to code well. Many narrow ranges, dealt to the owners in turn, even them out.
    */
   def narrowed(range: RangePartitioning, plan: SparkPlan): RangePartitioning = {
-    val bytes = plan.collect { case scan: ChunkScan => scan.snapshot.bytes }.sum
+    val bytes = plan.collect { case scan: ChunkScan => scan.snapshot.plannedBytes }.sum
     def ranges(rangeBytes: Long, most: Int) = (bytes / rangeBytes / range.numPartitions).min(most)
     val factor = ranges(NarrowRangeBytes, MostRangesPerPartition)
       .max(ranges(NarrowestRangeBytes, FewRangesPerPartition))
       .min(ENOUGH_PARTITIONS / range.numPartitions)
       .max(1)
     range.copy(numPartitions = range.numPartitions * factor.toInt)
-  }
-
-  def sample(range: RangePartitioning, plan: SparkPlan): SparkPlan = {
-    val keys = range.ordering.map(order => Alias(shortened(order.child), "key")())
-    val source = plan match {
-      case scan: ChunkScan => scan.only(AttributeSet(keys.flatMap(_.references)))
-      case other => other
-    }
-    val weight = AttributeReference("weight", DoubleType, nullable = false)()
-    KeySampleExec(SamplesPerRange * range.numPartitions, weight, ProjectExec(keys, source))
-  }
-
-  /** Any value will do as a bound, and the driver could not hold a sample of keys of several MB. */
-  private def shortened(key: Expression): Expression = key.dataType match {
-    case _: StringType | BinaryType => Substring(key, Literal(1), Literal(SampledKeyChars))
-    case _ => key
   }
 }

@@ -18,9 +18,14 @@ import org.apache.spark.sql.types.{DataType, StructType}
  * can be long.
  *
  * @param places of the chunks that are read, among all the table's
+ * @param rejectedFolders the paths of the partition folders that the query's filter rejects
  */
-final class Snapshot(val table: Table, val places: BitSet) {
-  def this(table: Table) = this(table, BitSet.fromSpecific(0 until table.chunks.size))
+final class Snapshot(
+    val table: Table,
+    val places: BitSet,
+    val rejectedFolders: Set[String] = Set.empty
+) {
+  def this(table: Table) = this(table, BitSet.fromSpecific(0 until table.chunks.size), Set.empty)
 
   val schema: StructType = DataType.fromJson(table.schemaJson).asInstanceOf[StructType]
 
@@ -31,15 +36,37 @@ final class Snapshot(val table: Table, val places: BitSet) {
 
   val bytes: Long = chunks.map(_.bytes).sum
 
+  private val firstPlaces = table.segments.asScala.scanLeft(0)(_ + _.chunks.size).toSeq
+
+  /**
+   * The bytes and rows that plans go by. Stored bytes vary with where chunks were cut, and so do the
+   * rows of the chunks that a filter leaves. These are the same for any load of the same files.
+   */
+  private val (sizeBytes, sizeRows) = {
+    val sizes = table.segments.asScala.lazyZip(firstPlaces).map { (segment, first) =>
+      val all = segment.chunks.asScala
+      val read = all.indices.filter(index => places(first + index)).map(all)
+      if (segment.load == null || read.isEmpty) (read.map(_.bytes).sum, read.map(_.rows).sum)
+      else {
+        val rows = all.map(_.rows).sum
+        val rejected = segment.folders.asScala.filter(f => rejectedFolders(f.path)).map(_.rows).sum
+        ((segment.load.estimatedBytes * (1 - rejected.toDouble / rows)).round, rows - rejected)
+      }
+    }
+    (sizes.map(_._1).sum, sizes.map(_._2).sum)
+  }
+
+  /** About its [[bytes]], but independent of its chunks. For choices that shape a job's output. */
+  def plannedBytes: Long = sizeBytes
+
   /** Its bytes, or more if it compresses so well that they would hide how many rows it has. */
-  val bulk: Long = math.max(bytes, chunks.map(_.rows).sum * (8 + schema.defaultSize) / 4)
+  val bulk: Long = math.max(sizeBytes, sizeRows * (8 + schema.defaultSize) / 4)
 
   /** All the table's, read or not. */
   val segmentIds: Seq[String] = table.segments.asScala.map(_.id).toSeq
 
   /** Names these rows and no others. An append that adds none of them does not change it. */
   val identity: String = {
-    val firstPlaces = table.segments.asScala.scanLeft(0)(_ + _.chunks.size).toSeq
     val read =
       segmentIds.lazyZip(firstPlaces).lazyZip(firstPlaces.tail).flatMap { (id, from, end) =>
         val own = places.range(from, end).toSeq.map(_ - from)
@@ -51,7 +78,9 @@ final class Snapshot(val table: Table, val places: BitSet) {
 
   def hasFolders: Boolean = table.segments.asScala.exists(!_.folders.isEmpty)
 
-  def only(others: BitSet): Snapshot = if (others == places) this else new Snapshot(table, others)
+  def only(others: BitSet, rejected: Set[String] = rejectedFolders): Snapshot =
+    if (others == places && rejected == rejectedFolders) this
+    else new Snapshot(table, others, rejected)
 
   /** The format of its chunks, if it is a job's output and not a table that was loaded. */
   val partFormat: Option[PartFormat] =

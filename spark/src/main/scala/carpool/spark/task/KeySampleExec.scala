@@ -12,7 +12,8 @@ import org.apache.spark.sql.execution.{SparkPlan, UnaryExecNode}
  * Spark's own sampling, the draw depends on nothing but the rows.
  */
 final case class KeySampleExec(total: Int, weight: Attribute, child: SparkPlan)
-    extends UnaryExecNode {
+    extends UnaryExecNode
+    with Sampler {
   override def output: Seq[Attribute] = child.output :+ weight
 
   override def producedAttributes: AttributeSet = AttributeSet(weight)

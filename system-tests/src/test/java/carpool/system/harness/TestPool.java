@@ -20,6 +20,7 @@ public final class TestPool implements AutoCloseable {
   private final Oracle oracle;
   private final Thread stopOnExit = new Thread(this::tearDown);
   private final Map<String, String> environment = new HashMap<>(Map.of("CARPOOL_WARM_UP", "0"));
+  private boolean isRemoved;
   private List<String> launcher = List.of(Host.ROOT.resolve("carpool").toString());
 
   /** Nothing runs until {@link #up}. */
@@ -139,9 +140,18 @@ public final class TestPool implements AutoCloseable {
     oracle.close();
   }
 
-  private void tearDown() {
+  /** Stops the pool and deletes its own folder. The test's other files stay. */
+  public void remove() {
     carpool("down").succeeds();
     keepLogs();
+    folder.resolve("pool").delete();
+    isRemoved = true;
+  }
+
+  private void tearDown() {
+    if (!isRemoved) {
+      remove();
+    }
     folder.delete();
   }
 

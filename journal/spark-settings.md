@@ -1,0 +1,22 @@
+# Settings that take effect or are refused
+
+`run --conf spark.sql.session.timeZone=Asia/Tokyo job.sql` exited with 0 and answered in UTC, which `SettingsTest` reproduces on the earlier code. An audit of
+the other options found the same flaw in these: every `--conf`, `--files`, `--class`, `--python` and argument beside SQL jobs or a night file; a night file's `conf`, `args`,
+`files`, `main` and `python` on an SQL, streaming or included job; `SET` of a misspelt, static or cluster setting; `connect --detach`, and all of `connect`'s options once a
+server ran; `setLocalProperty`; and `spark.jars.packages`.
+
+## The list
+
+`SparkSettings` gives each prefix a scope and a reason. It is plain Java, so the command line refuses most mistakes before anything is submitted. A name under
+`spark.` that is on no list is taken for the user's own, as Spark takes it. `SparkSettingsTest` asks Spark for all its settings, so that a new release's cannot slip
+through that way. The `spark.sql` ones are checked against Spark's own registry when the job is planned.
+
+| Question | Options | Choice |
+|---|---|---|
+| `.master("yarn")` or `spark.executor.memory` in a program's code | Refuse; ignore; overrule and say so | Overrule and say so. Many real scripts have such a line, none of them can change a row, and programs are meant to run unchanged. In `--conf` or `SET` they are refused. |
+| One `--conf` for SQL jobs and programs together | Refuse unless all take it; give it to those that do | The second, or `spark.driver.memory` could never be given to a mixed night. |
+| `spark.jars.packages` | Resolve with Ivy on the client; refuse | Refuse, and say how to ship the jars. Nothing else needs a network after the build. |
+| Local properties and reuse | All in the stage's id; none; only the program's own | Only its own. Without them a stage would be reused with another value's rows. During a query Spark adds its execution id, call site and ports, and job descriptions often hold the time, so with all of them nothing would be reused. |
+| A MapReduce jar | Look into the jar; catch the submission | Catch it, as a Hadoop `ClientProtocolProvider`. Spark programs use MapReduce's classes too, so a look would guess. |
+
+A program that itself sets `mapreduce.framework.name` to `local` in its code gets the local runner that it asked for.

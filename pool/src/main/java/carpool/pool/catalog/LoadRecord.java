@@ -1,0 +1,10 @@
+package carpool.pool.catalog;
+
+/**
+ * What the loader knew of a segment's rows before it cut them into chunks.
+ *
+ * @param estimatedBytes of one stored copy. Jobs are planned by it, because the true size varies
+ *     with the chunks, and so with r and the pool.
+ * @param source null if a program wrote the rows, or they came from too many files to list
+ */
+public record LoadRecord(long estimatedBytes, SourceFiles source) {}
