@@ -27,6 +27,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [Stages of terabytes](large-stages.md)
 - [The launcher](launcher.md)
 - [Keeping the link to holders of the pool secret](link-security.md)
+- [What other users see, and what a job's text can do](safe-by-default.md)
 - [Loading](load.md)
 - [Night files: dependencies, history, and jobs that kill drivers](nights.md)
 - [Timing a night when clocks disagree](night-clock.md)

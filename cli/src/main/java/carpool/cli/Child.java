@@ -1,8 +1,11 @@
 package carpool.cli;
 
+import carpool.cli.host.Folders;
 import carpool.node.Jvm;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +22,36 @@ final class Child {
   static int await(Process child) throws InterruptedException {
     Runtime.getRuntime().addShutdownHook(new Thread(() -> end(child)));
     return child.waitFor();
+  }
+
+  /** The same for a child that has a temporary folder, which is deleted as this process ends. */
+  private static int run(List<String> command, Path temp) throws IOException, InterruptedException {
+    Process child = new ProcessBuilder(command).inheritIO().start();
+    Runnable tidyUp =
+        () -> {
+          end(child);
+          try {
+            Folders.delete(temp);
+          } catch (IOException | UncheckedIOException e) {
+            System.err.println("carpool: could not delete " + temp);
+          }
+        };
+    Runtime.getRuntime().addShutdownHook(new Thread(tidyUp));
+    return child.waitFor();
+  }
+
+  /**
+   * Runs this build of carpool, with its arguments in a file that other users cannot read.
+   *
+   * @param wrapper a command such as {@code nsenter} that becomes the command after it
+   */
+  static int runCarpool(List<String> wrapper, List<String> arguments)
+      throws IOException, InterruptedException {
+    Path temp = Files.createTempDirectory("carpool-command");
+    Path file = Files.writeString(temp.resolve("arguments"), ArgumentFiles.quote(arguments));
+    List<String> command = new ArrayList<>(wrapper);
+    command.addAll(carpool(List.of("@" + file)));
+    return run(command, temp);
   }
 
   /** Not with {@code onExit}, which after the child's end waits for whoever has its id by then. */
@@ -38,7 +71,7 @@ final class Child {
   /** Runs one of the spark module's programs, whose classes the command line does not load. */
   static int runSpark(String mainClass, List<String> arguments)
       throws IOException, InterruptedException {
-    return runSpark(Jvm.installed().spark(mainClass, SPARK_HEAP_BYTES, arguments));
+    return runSpark(Jvm.installed(), mainClass, SPARK_HEAP_BYTES, arguments);
   }
 
   /** The same, with the user's settings and jars for Hadoop's file systems. */
@@ -50,11 +83,13 @@ final class Child {
   static int runWithHadoop(String mainClass, long extraHeapBytes, List<String> arguments)
       throws IOException, InterruptedException {
     long heapBytes = SPARK_HEAP_BYTES + extraHeapBytes;
-    return runSpark(Jvm.installed().withHadoop().spark(mainClass, heapBytes, arguments));
+    return runSpark(Jvm.installed().withHadoop(), mainClass, heapBytes, arguments);
   }
 
-  private static int runSpark(List<String> command) throws IOException, InterruptedException {
-    int status = run(command);
+  private static int runSpark(Jvm jvm, String mainClass, long heapBytes, List<String> arguments)
+      throws IOException, InterruptedException {
+    Path temp = Files.createTempDirectory("carpool-spark");
+    int status = run(jvm.spark(mainClass, heapBytes, arguments, temp), temp);
     if (!Set.of(ExitCode.OK, ExitCode.SOFTWARE, Exit.UNAVAILABLE).contains(status)) {
       // Ended by a signal, or by Spark itself: either way it has said nothing.
       System.err.printf(

@@ -12,6 +12,7 @@ import carpool.pool.JobRecord;
 import carpool.pool.Json;
 import carpool.pool.PastRun;
 import carpool.pool.Pool;
+import carpool.pool.security.CodeInSql;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,13 +29,13 @@ import picocli.CommandLine.Parameters;
     name = "explain",
     description = {
       "Show each shuffle of a job, its code and predicted bytes, and why any is uncoded.",
-      "It runs the job here, on a few chunks of each table, and submits nothing.",
-      "A program is not run, for it could have effects: its last run's shuffles are shown."
+      "It runs an SQL job here, on a few chunks of each table, and submits nothing.",
+      "It runs no mapper unless you allow that, and never a program: their last run is shown."
     },
     footerHeading = "%nExamples:%n",
     footer = {
       "  carpool explain night/jobs/27_cost_to_serve.sql",
-      "  carpool explain --coding 4 note_terms"
+      "  carpool explain --run-code --coding 4 note_terms"
     })
 final class ExplainCommand extends PoolCommand {
   @Option(
@@ -46,6 +47,13 @@ final class ExplainCommand extends PoolCommand {
 
   @Option(names = "--json", description = "For programs.")
   private boolean json;
+
+  @Option(
+      names = "--run-code",
+      description =
+          "Run the jobs' mappers and reducers, and their SQL's reflect or TRANSFORM, on this machine"
+              + " and as you. Only for jobs that you trust.")
+  private boolean runCode;
 
   @Mixin private NightChoice choice;
   @Mixin private SettingsOption settings;
@@ -61,7 +69,12 @@ final class ExplainCommand extends PoolCommand {
     try (Pool pool = connect(local);
         var shipping = new Shipping(pool)) {
       List<Job> jobs = jobs(pool, shipping);
-      List<Job> planned = jobs.stream().filter(job -> !job.isProgram()).toList();
+      List<Job> planned =
+          jobs.stream()
+              .filter(job -> job.kind().equals(Job.SQL) || runCode && !job.isProgram())
+              // What its submitter allowed a job in the pool does not count on this machine.
+              .map(job -> CodeInSql.allow(job, runCode))
+              .toList();
       Optional<Forecast.Answer> answer =
           planned.isEmpty()
               ? Optional.of(new Forecast.Answer(List.of()))

@@ -96,6 +96,11 @@ final class LoadCommand extends PoolCommand {
       })
   private ChunkSize chunkSize;
 
+  @Option(
+      names = "--follow-links",
+      description = "Also load what symbolic links lead to outside PATH. Default: refuse them.")
+  private boolean followLinks;
+
   @Parameters(index = "0", paramLabel = "TABLE", description = "The name that jobs know it by.")
   private String table;
 
@@ -127,6 +132,9 @@ final class LoadCommand extends PoolCommand {
     }
     if (append) {
       arguments.add("--append");
+    }
+    if (followLinks) {
+      arguments.add("--follow-links");
     }
     if (!where.isEmpty()) {
       arguments.add("--pods");

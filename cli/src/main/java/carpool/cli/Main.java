@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.Function;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -58,6 +59,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       DrainCommand.class,
       ReplaceCommand.class,
       InitCommand.class,
+      RotateSecretCommand.class,
       DoctorCommand.class,
       NodeCommand.class,
       CompletionCommand.class,
@@ -71,7 +73,9 @@ import picocli.CommandLine.UnmatchedArgumentException;
       "  carpool show daily_volume",
       "  carpool get daily_volume out/daily_volume",
       "  carpool report",
-      "  carpool down"
+      "  carpool down",
+      "",
+      "@FILE stands for the arguments in that file, which keeps passwords out of `ps`."
     })
 public final class Main {
   @Option(
@@ -97,7 +101,15 @@ public final class Main {
   public static void main(String[] args) {
     // ZooKeeper's client logs every failed attempt to connect; we say what matters ourselves.
     System.getProperties().putIfAbsent("org.slf4j.simpleLogger.defaultLogLevel", "off");
-    System.exit(commandLine().execute(args));
+    List<String> words;
+    try {
+      words = ArgumentFiles.expand(List.of(args));
+    } catch (UserError e) {
+      System.err.println("carpool: " + e.getMessage());
+      System.exit(ExitCode.USAGE);
+      return;
+    }
+    System.exit(commandLine().execute(words.toArray(String[]::new)));
   }
 
   static CommandLine commandLine() {

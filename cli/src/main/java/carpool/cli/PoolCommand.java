@@ -29,7 +29,7 @@ abstract class PoolCommand implements Callable<Integer> {
       return run(local);
     }
     // A process with threads cannot enter a user namespace, so the command starts afresh in there.
-    return Child.run(local.link().entering(Child.carpool(originalArguments())));
+    return Child.runCarpool(local.link().entering(List.of()), originalArguments());
   }
 
   /** Whether the user gave that option, under any of its names. */

@@ -14,6 +14,7 @@ import carpool.pool.Crew;
 import carpool.pool.Keeper;
 import carpool.pool.PoolSpec;
 import carpool.pool.UserError;
+import carpool.pool.security.SecretRotation;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -70,6 +71,7 @@ final class UpCommand extends PoolCommand {
   @Override
   public Integer call() throws IOException, InterruptedException {
     LocalPool local = main.pool();
+    SecretRotation.requireNoneUnfinished(local.dir());
     checkRequest(local);
     boolean opened = openLink(local);
     try {

@@ -3,12 +3,13 @@ package carpool.node;
 import carpool.dashboard.Dashboard;
 import carpool.dashboard.Sites;
 import carpool.link.Threads;
-import carpool.pool.DurableFiles;
 import carpool.pool.NodeSpec;
 import carpool.pool.Pool;
 import carpool.pool.PoolSpec;
 import carpool.pool.SparkSite;
 import carpool.pool.UserError;
+import carpool.pool.security.PrivateFolders;
+import carpool.pool.security.SecretRotation;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
@@ -54,7 +55,8 @@ public final class Daemon {
     }
     NodeSpec self = spec.node(id);
     Jvm jvm = Jvm.installed();
-    DurableFiles.createFolder(Path.of(self.dir()));
+    SecretRotation.requireNoneUnfinished(poolDir);
+    PrivateFolders.ensure(Path.of(self.dir()));
     logToFile(self);
 
     Node node = resources.add(Node.serve(poolDir, id, Patience.DEFAULT));

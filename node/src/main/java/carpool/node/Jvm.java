@@ -7,7 +7,9 @@ import carpool.pool.SparkSite;
 import carpool.pool.UserError;
 import carpool.pool.Variable;
 import com.sun.management.HotSpotDiagnosticMXBean;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -182,10 +184,28 @@ public final class Jvm {
         List.of());
   }
 
-  /** A client that needs Spark, such as the loader. */
-  public List<String> spark(String mainClass, long heapBytes, List<String> arguments) {
-    return command(
-        sparkFlags(heapBytes), Variable.CARPOOL_CLIENT_OPTS, "spark", mainClass, arguments);
+  /**
+   * A client that needs Spark, such as the loader.
+   *
+   * @param temp a private folder. It gets Spark's spills, and a file with the arguments, since any
+   *     user can read a command line and an option of a load may be a password.
+   */
+  public List<String> spark(String mainClass, long heapBytes, List<String> arguments, Path temp)
+      throws IOException {
+    List<String> flags = sparkFlags(heapBytes);
+    flags.add("-Djava.io.tmpdir=" + temp);
+    flags.add("-Dcarpool.main=" + mainClass); // For whoever looks for it with ps.
+    // Java's launcher expands such a file only up to the main class, so that is in it too.
+    List<String> lines = new ArrayList<>(List.of(mainClass));
+    arguments.forEach(argument -> lines.add(quotedForLauncher(argument)));
+    Charset launchers = Charset.forName(System.getProperty("native.encoding"));
+    Path file = Files.write(temp.resolve("arguments"), lines, launchers);
+    return command(flags, Variable.CARPOOL_CLIENT_OPTS, "spark", "@" + file, List.of());
+  }
+
+  private static String quotedForLauncher(String argument) {
+    String escaped = argument.replace("\\", "\\\\").replace("\"", "\\\"");
+    return '"' + escaped.replace("\n", "\\n").replace("\r", "\\r") + '"';
   }
 
   /** What the node's other processes leave of its memory, the driver included if it runs here. */

@@ -1,5 +1,6 @@
 package carpool.pool;
 
+import carpool.pool.security.Redactor;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -136,7 +137,7 @@ public record JobRecord(
   }
 
   public JobRecord withError(String error) {
-    return edited(draft -> draft.error = error);
+    return edited(draft -> draft.error = Redactor.of(job).redact(error));
   }
 
   public JobRecord withDecisions(Decisions decisions) {
@@ -156,7 +157,8 @@ public record JobRecord(
   }
 
   public JobRecord withNotes(List<String> notes) {
-    return edited(draft -> draft.notes = notes);
+    Redactor redactor = Redactor.of(job);
+    return edited(draft -> draft.notes = notes.stream().map(redactor::redact).toList());
   }
 
   public JobRecord withSeconds(double seconds) {

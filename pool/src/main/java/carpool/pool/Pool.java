@@ -2,6 +2,7 @@ package carpool.pool;
 
 import carpool.link.PoolSecret;
 import carpool.link.TcpCalls;
+import carpool.pool.security.SecretRotation;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -58,6 +59,7 @@ public final class Pool implements Closeable {
    */
   public static Pool open(Path poolDir) {
     KnownSpec spec = new KnownSpec(poolDir);
+    SecretRotation.requireNoneUnfinished(poolDir);
     PoolSecret secret = loadSecret(PoolSpec.secretDir(poolDir));
     Pool pool = new Pool(spec, secret, new Session(Ensemble.of(spec, secret), PATIENCE));
     pool.lineup.follow(latest -> {});

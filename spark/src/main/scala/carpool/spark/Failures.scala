@@ -1,10 +1,11 @@
 package carpool.spark
 
-import org.apache.spark.SparkThrowable
+import org.apache.spark.{SparkException, SparkThrowable}
 
 /** Turns exceptions into words for the job's author. */
 private[spark] object Failures {
   private val MostCauses = 16
+  private val UnreadFile = "FAILED_READ_FILE.NO_HINT"
 
   def causes(failure: Throwable): Seq[Throwable] =
     Iterator.iterate(failure)(_.getCause).takeWhile(_ != null).take(MostCauses).toSeq
@@ -14,6 +15,9 @@ private[spark] object Failures {
       case mistake: carpool.pool.UserError => mistake.getMessage
       case stage: carpool.exchange.driver.StageFailure => stage.getMessage
       case plan: org.apache.spark.sql.catalyst.ExtendedAnalysisException => plan.getSimpleMessage
+      // Spark's message names the file, and only its cause says what is wrong with it.
+      case unread: SparkException if unread.getCondition == UnreadFile && unread.getCause != null =>
+        s"${unread.getMessage}\n${causes(unread).last}"
       case known: SparkThrowable if known.getCondition != null => known.getMessage
     }
     .getOrElse(causes(failure).last.toString)

@@ -73,7 +73,9 @@ class WrongBytesTest {
         SELECT id, row_number() OVER (PARTITION BY clock ORDER BY id) AS position
         FROM (SELECT id, java_method('java.lang.System', 'nanoTime') AS clock FROM parcels WHERE id % 4 = 0)""";
 
-    Report job = pool.run(3, pool.job("clock", sql)).job("clock");
+    String allowCode = "--conf=spark.carpool.sql.allowCode=true";
+    pool.carpool("run", "--coding", 3, allowCode, pool.job("clock", sql)).succeeds();
+    Report job = pool.report().job("clock");
 
     pool.oracle()
         .assertAnswers(

@@ -7,6 +7,7 @@ import carpool.pool.ApplicationSpec;
 import carpool.pool.Figures;
 import carpool.pool.Json;
 import carpool.pool.StoredFile;
+import carpool.pool.security.CodeInSql;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.InputStream;
@@ -111,7 +112,8 @@ final class Client {
 
   boolean run(Map<String, Query> jobs, List<String> options, Input input)
       throws IOException, InterruptedException {
-    List<String> command = new ArrayList<>(List.of("run"));
+    // The query that routes its rows at random calls Java for its dice.
+    List<String> command = new ArrayList<>(List.of("run", "--conf", CodeInSql.SETTING + "=true"));
     command.addAll(options);
     for (var job : jobs.entrySet()) {
       command.add(write(job.getKey() + ".sql", job.getValue().text()));

@@ -37,7 +37,7 @@ final class NodeDisk {
     this.node = node;
     this.oldCopy = oldCopy;
     Shell.run(
-        "mkdir -p \"$1\"; mount -t tmpfs -o size=$2 disk \"$1\"; mkdir \"$1/logs\"",
+        "mkdir -p \"$1\"; mount -t tmpfs -o size=$2,mode=700 disk \"$1\"; mkdir \"$1/logs\"",
         node.dir(),
         node.diskBytes());
   }

@@ -7,6 +7,7 @@ import carpool.node.MulticastCheck;
 import carpool.pool.Crew;
 import carpool.pool.NodeSpec;
 import carpool.pool.PoolSpec;
+import carpool.pool.security.PrivateFolders;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.URI;
@@ -104,7 +105,7 @@ public final class LocalPool {
         onLoopback && !Network.loopbackMulticasts(wanted.multicastGroup())
             ? wanted.withoutMulticast()
             : wanted;
-    Files.createDirectories(dir);
+    PrivateFolders.ensure(dir);
     if (!Files.exists(PoolSpec.secretDir(dir))) {
       PoolSecret.create(PoolSpec.secretDir(dir));
     }
@@ -124,6 +125,7 @@ public final class LocalPool {
 
   /** Waits until no other command is starting nodes, and keeps others waiting until closed. */
   public Closeable lock() throws IOException {
+    PrivateFolders.ensure(dir);
     Path file = Files.createDirectories(ProcessGroup.runDir(dir)).resolve("lock");
     return FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE)
         .lock()

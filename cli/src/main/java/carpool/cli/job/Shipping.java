@@ -105,6 +105,11 @@ public final class Shipping implements Closeable {
       Path root = path.toAbsolutePath().normalize();
       try (Stream<Path> all = Files.walk(root, FileVisitOption.FOLLOW_LINKS)) {
         for (Path file : all.filter(Shipping::isWorthShipping).toList()) {
+          if (!file.toRealPath().startsWith(root.toRealPath())) {
+            throw new UserError(
+                "cannot ship %s: a link leads from it to %s. If that is meant to go along, name it by itself, or copy it into the folder."
+                    .formatted(path, file.toRealPath()));
+          }
           Path other = files.put(root.getParent().relativize(file).toString(), file);
           if (other != null && !other.equals(file)) {
             throw new UserError(other + " and " + file + " would have one name. Rename either.");

@@ -93,7 +93,7 @@ record JobEntry(
   /** A job from a file, under the given name, with the parameters of its SQL filled in. */
   static JobOrder filled(JobOrder order, String name, Parameters parameters) {
     Job job = order.job();
-    String text = job.kind().equals(Job.SQL) ? parameters.fill(job.text()) : job.text();
+    String text = job.kind().equals(Job.SQL) ? parameters.fillSql(job.text()) : job.text();
     return new JobOrder(
         new Job(name, job.kind(), text, job.settings(), job.files()), order.files());
   }

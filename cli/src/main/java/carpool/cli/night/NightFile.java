@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 
 /** A night described in TOML, as docs/nights.md explains. Its paths start at its own folder. */
 public final class NightFile {
@@ -36,6 +37,10 @@ public final class NightFile {
           Map<String, String> parameters,
       @JsonPropertyDescription("Spark settings for all its jobs, which `run --conf` overrides.")
           Map<String, String> conf,
+      @JsonPropertyDescription(
+              "Parameters whose `--set` values are pasted as they are, and so can be SQL or shell"
+                  + " code. Others are quoted or refused.")
+          List<String> verbatim,
       @JsonPropertyDescription("Files or folders of jobs, as `run` takes them.")
           List<String> include,
       @JsonPropertyDescription(
@@ -45,6 +50,7 @@ public final class NightFile {
     Contents {
       parameters = requireNonNullElse(parameters, Map.of());
       conf = requireNonNullElse(conf, Map.of());
+      verbatim = requireNonNullElse(verbatim, List.of());
       include = requireNonNullElse(include, List.of());
       jobs = requireNonNullElse(jobs, Map.of());
     }
@@ -78,7 +84,8 @@ public final class NightFile {
         "a night file (see docs/nights.md)",
         Contents.class,
         contents -> {
-          var parameters = new Parameters(contents.parameters(), given, now.toLocalDate());
+          var parameters =
+              new Parameters(contents.parameters(), contents.verbatim(), given, now.toLocalDate());
           return new NightFile(file, contents, parameters).toOrder(now);
         });
   }
@@ -86,7 +93,7 @@ public final class NightFile {
   private NightOrder toOrder(ZonedDateTime now) throws IOException {
     for (JobOrder job :
         JobFiles.read(
-            contents.include().stream().map(parameters::fill).map(folder::resolve).toList(),
+            contents.include().stream().map(parameters::fillPath).map(folder::resolve).toList(),
             Programs.PLAIN)) {
       String name = job.job().name();
       if (jobs.put(name, JobEntry.filled(job, name, parameters)) != null) {
@@ -125,7 +132,8 @@ public final class NightFile {
 
   private void add(String name, JsonNode settings) throws IOException {
     try {
-      JobEntry entry = TomlFile.convert(filled(settings), JobEntry.class);
+      settings.properties().forEach(s -> s.setValue(filled(s.getValue(), fillerOf(s.getKey()))));
+      JobEntry entry = TomlFile.convert(settings, JobEntry.class);
       jobs.put(name, entry.toOrder(name, folder, jobs.get(name), parameters));
       priorities.put(name, entry.priority());
     } catch (UserError e) {
@@ -133,14 +141,23 @@ public final class NightFile {
     }
   }
 
-  private JsonNode filled(JsonNode node) {
+  private UnaryOperator<String> fillerOf(String key) {
+    return switch (key) {
+      case "sql" -> parameters::fillSql;
+      case "mapper", "combiner", "reducer" -> parameters::fillCommand;
+      case "file", "files", "python" -> parameters::fillPath;
+      default -> parameters::fill;
+    };
+  }
+
+  private static JsonNode filled(JsonNode node, UnaryOperator<String> filler) {
     if (node instanceof ObjectNode table) {
-      table.properties().forEach(setting -> setting.setValue(filled(setting.getValue())));
+      table.properties().forEach(setting -> setting.setValue(filled(setting.getValue(), filler)));
     } else if (node instanceof ArrayNode list) {
       for (int i = 0; i < list.size(); i++) {
-        list.set(i, filled(list.get(i)));
+        list.set(i, filled(list.get(i), filler));
       }
     }
-    return node.isTextual() ? new TextNode(parameters.fill(node.asText())) : node;
+    return node.isTextual() ? new TextNode(filler.apply(node.asText())) : node;
   }
 }

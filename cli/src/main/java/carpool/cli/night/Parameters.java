@@ -2,51 +2,134 @@ package carpool.cli.night;
 
 import carpool.pool.UserError;
 import java.time.LocalDate;
+import java.time.format.DateTimeParseException;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
  * What {@code ${name}} stands for in a night file and its SQL. {@code $${name}} is left as text.
+ *
+ * <p>The file's own values are its author's, and are pasted as they are. A value from {@code --set}
+ * may come from anywhere, so it is quoted for the place where it lands, or refused. It is then
+ * always data, and never changes what the SQL or the command does.
  */
 final class Parameters {
   private static final Pattern REFERENCE = Pattern.compile("(\\$?)\\$\\{([^}]*)}");
+  private static final List<String> DATES = List.of("today", "yesterday");
+
+  /** How a value from {@code --set} is written into one kind of text. */
+  interface Quoting {
+    /**
+     * @param before the text up to the value, with its parameters filled in
+     * @param after the text from the value on
+     * @throws UserError if the value cannot be written safely there
+     */
+    String quote(Value value, String before, String after);
+  }
+
+  /**
+   * @param standsForNumber whether the file's own value is a number
+   */
+  record Value(String name, String text, boolean standsForNumber) {
+    static final String NUMBER = "-?\\d+(?:\\.\\d+)?(?:[eE]-?\\d+)?";
+
+    UserError refusal(String reason) {
+      return new UserError(
+          "cannot --set %s to that value: %s If it is meant to be code, add verbatim = [\"%1$s\"] to the night file."
+              .formatted(name, reason));
+    }
+  }
 
   private final Map<String, String> values = new TreeMap<>();
+  private final Set<String> untrusted = new HashSet<>();
+  private final Set<String> numbers = new HashSet<>();
 
   /**
    * @param declared by the file; they may refer to {@code today} and {@code yesterday}
+   * @param verbatim those that the file lets {@code --set} paste as they are
    * @param given on the command line; they prevail
    */
-  Parameters(Map<String, String> declared, Map<String, String> given, LocalDate today) {
+  Parameters(
+      Map<String, String> declared,
+      List<String> verbatim,
+      Map<String, String> given,
+      LocalDate today) {
     values.put("today", today.toString());
     values.put("yesterday", today.minusDays(1).toString());
-    given.forEach(values::replace);
+    for (String name : DATES) {
+      if (given.containsKey(name)) {
+        values.put(name, requireDate(name, given.get(name)));
+      }
+    }
     Map<String, String> filled = new TreeMap<>();
     declared.forEach((name, value) -> filled.put(name, fill(value)));
     values.putAll(filled);
+    values.keySet().stream().filter(n -> values.get(n).matches(Value.NUMBER)).forEach(numbers::add);
+    verbatim.forEach(this::valueOf);
     given.forEach(
         (name, value) -> {
-          if (values.replace(name, value) == null) {
+          String own = values.replace(name, value);
+          if (own == null) {
             throw new UserError(
                 "cannot --set " + name + ". Its parameters are " + values.keySet() + ".");
+          }
+          if (!verbatim.contains(name) && !value.equals(own)) {
+            untrusted.add(name);
           }
         });
   }
 
-  /** Null for null. */
+  /** For text that nothing interprets, such as a name or a program's argument. Null for null. */
   String fill(String text) {
-    return text == null
-        ? null
-        : REFERENCE
-            .matcher(text)
-            .replaceAll(
-                found ->
-                    Matcher.quoteReplacement(
-                        found.group(1).isEmpty()
-                            ? valueOf(found.group(2))
-                            : found.group().substring(1)));
+    return fill(text, (value, before, after) -> value.text());
+  }
+
+  String fillSql(String sql) {
+    return fill(sql, new SqlQuoting());
+  }
+
+  String fillCommand(String command) {
+    return fill(command, new ShellQuoting());
+  }
+
+  /** For the path of something that is run or shipped, which must stay in its folder. */
+  String fillPath(String path) {
+    return fill(
+        path,
+        (value, before, after) -> {
+          if (List.of(value.text().split("/")).contains("..")) {
+            throw value.refusal("it is part of a path, which it may not leave by '..'.");
+          }
+          return value.text();
+        });
+  }
+
+  private String fill(String text, Quoting quoting) {
+    if (text == null) {
+      return null;
+    }
+    var filled = new StringBuilder();
+    Matcher found = REFERENCE.matcher(text);
+    int at = 0;
+    while (found.find()) {
+      filled.append(text, at, found.start());
+      at = found.end();
+      String name = found.group(2);
+      if (!found.group(1).isEmpty()) {
+        filled.append(found.group().substring(1));
+      } else if (untrusted.contains(name)) {
+        var value = new Value(name, valueOf(name), numbers.contains(name));
+        filled.append(quoting.quote(value, filled.toString(), text.substring(at)));
+      } else {
+        filled.append(valueOf(name));
+      }
+    }
+    return filled.append(text.substring(at)).toString();
   }
 
   private String valueOf(String name) {
@@ -56,5 +139,13 @@ final class Parameters {
               .formatted(name));
     }
     return values.get(name);
+  }
+
+  private static String requireDate(String name, String value) {
+    try {
+      return LocalDate.parse(value).toString();
+    } catch (DateTimeParseException e) {
+      throw new UserError("--set " + name + " takes a date, such as 2027-01-03.");
+    }
   }
 }

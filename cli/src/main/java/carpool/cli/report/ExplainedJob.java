@@ -15,7 +15,7 @@ import java.util.List;
 /**
  * One job's part of an {@link Explanation}.
  *
- * @param forecast null for a program
+ * @param forecast null for a job that was not run here: a program, or by default a streaming job
  * @param lastRun the latest under its name, or null
  */
 record ExplainedJob(Job job, Forecast forecast, PastRun lastRun) {
@@ -23,6 +23,8 @@ record ExplainedJob(Job job, Forecast forecast, PastRun lastRun) {
       Json.MAPPER.copy().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
   private static final String PROGRAM =
       "a program makes its stages as it goes, and running it here could have effects";
+  private static final String STREAMING =
+      "that would run its commands on this machine. If you trust them, give --run-code";
   private static final String NEVER_RAN =
       """
       It has not run yet. A shuffle that starts at a table is coded as a SQL job's is: `explain` its query
@@ -33,15 +35,18 @@ record ExplainedJob(Job job, Forecast forecast, PastRun lastRun) {
     return forecast != null && forecast.error() == null;
   }
 
-  /** An earlier run can stand for a program, but does not excuse a job that can't be planned. */
+  /**
+   * An earlier run can stand for a job that was not run, but does not excuse a job that can't be
+   * planned.
+   */
   boolean isKnown() {
-    return isPredicted() || job.isProgram() && lastRun != null;
+    return isPredicted() || forecast == null && lastRun != null;
   }
 
   ObjectNode toJson() {
     ObjectNode json =
         MAPPER.valueToTree(
-            job.isProgram() ? new Forecast(job.name(), PROGRAM, List.of()) : forecast);
+            forecast == null ? new Forecast(job.name(), whyNotRun(), List.of()) : forecast);
     if (lastRun != null) {
       ObjectNode run = json.putObject("last_run");
       NightReport.put(
@@ -59,9 +64,15 @@ record ExplainedJob(Job job, Forecast forecast, PastRun lastRun) {
 
   private String prediction() {
     if (!isPredicted()) {
-      return " cannot be predicted: " + (job.isProgram() ? PROGRAM + "." : forecast.error()) + "\n";
+      return " cannot be predicted: "
+          + (forecast == null ? whyNotRun() + "." : forecast.error())
+          + "\n";
     }
     return forecast.shuffles().isEmpty() ? " shuffles nothing.\n" : ", by itself:\n" + table();
+  }
+
+  private String whyNotRun() {
+    return job.isProgram() ? PROGRAM : STREAMING;
   }
 
   private String past() {

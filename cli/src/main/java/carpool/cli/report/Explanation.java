@@ -13,7 +13,7 @@ import java.util.stream.Collectors;
 /** What jobs would shuffle, and what they did when they last ran. */
 public record Explanation(List<ExplainedJob> jobs) {
   /**
-   * @param forecasts of all the jobs but the programs
+   * @param forecasts of the jobs that were run on a sample
    * @param lastRuns by name, of those that have run
    */
   public static Explanation of(

@@ -1,4 +1,4 @@
-"""SCRIPT ARGUMENT...: runs the script as Python would, but keeps its folder out of pickles.
+"""SCRIPT ARGUMENT_FILE: runs the script as Python would, but keeps its folder out of pickles.
 
 A pickled function names its file, and a stage is known by its pickles. Each attempt unpacks the
 script in another folder, and would never find the map outputs of the one before.
@@ -43,5 +43,6 @@ SparkSession.Builder.enableHiveSupport = lambda builder: builder
 
 SparkContext.textFile = text_file
 carpool_classes.install_in_script()
-del sys.argv[0]
+with open(sys.argv[2], encoding="utf-8", newline="") as arguments:
+    sys.argv[:] = [sys.argv[1], *arguments.read().split("\0")[:-1]]
 run(sys.argv[0])

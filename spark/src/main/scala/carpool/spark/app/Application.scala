@@ -7,6 +7,7 @@ import scala.jdk.CollectionConverters._
 import scala.util.Using
 
 import carpool.node.StoreClient
+import carpool.pool.security.Redactor
 import carpool.pool.{ApplicationSpec, Job, Json, Pool, StoredFile}
 import carpool.spark.programs.ProgramSettings
 import carpool.spark.shipped.{Launch, Request, Workspace}
@@ -23,7 +24,12 @@ private final class Application {
   val store = new StoreClient(pool.newCalls(null))
 
   val workspace =
-    new Workspace(ShippedFiles(job.files.asScala.toSeq, download), Map.empty, spec.python)
+    new Workspace(
+      ShippedFiles(job.files.asScala.toSeq, download),
+      Map.empty,
+      spec.python,
+      Redactor.of(job)
+    )
 
   val tables = new Tables(pool, job, launch)
   val fileTables = new FileTables(this)

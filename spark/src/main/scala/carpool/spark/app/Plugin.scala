@@ -7,6 +7,7 @@ import scala.jdk.CollectionConverters._
 import carpool.exchange.Folders
 import carpool.pool.ApplicationSpec
 import carpool.spark.Settings
+import carpool.spark.hadoop.RecordLimit
 import org.apache.spark.{SparkContext, SparkFiles}
 import org.apache.spark.api.plugin.{DriverPlugin, ExecutorPlugin, PluginContext, SparkPlugin}
 import org.apache.spark.carpool.Internals
@@ -25,6 +26,7 @@ final class Plugin extends SparkPlugin {
       val settings = Internals.settingsOf(sc).setAll(Plugin.Fixed)
       val theirs = settings.getOption(Plugin.ExtensionsKey)
       settings.set(Plugin.ExtensionsKey, (theirs ++ Seq(classOf[Extensions].getName)).mkString(","))
+      RecordLimit.install(sc.hadoopConfiguration)
       val root = Path.of(SparkFiles.getRootDirectory())
       Folders.list(Application.current.workspace.folder).forEach { file =>
         Files.createSymbolicLink(root.resolve(file.getFileName), file)

@@ -1,6 +1,7 @@
 package carpool.spark.app
 
 import java.lang.ProcessBuilder.Redirect
+import java.nio.file.Files
 
 import scala.io.Source
 import scala.jdk.CollectionConverters._
@@ -16,8 +17,11 @@ private final class PythonProgram(workspace: Workspace) {
   /** Gives its exit status. */
   def run(script: String, arguments: Seq[String]): Int = {
     requirePySpark()
+    // Other users can read a command line, but not this file.
+    val argumentFile = Files.createTempFile("arguments", "")
+    Files.writeString(argumentFile, arguments.map(_ + 0.toChar).mkString)
     val command = python(
-      Seq("-c", PythonProgram.Launcher, s"${workspace.folder.resolve(script)}") ++ arguments
+      Seq("-c", PythonProgram.Launcher, s"${workspace.folder.resolve(script)}", s"$argumentFile")
     )
     command.environment.putAll(Internals.openGateway().asJava)
     val process = command.redirectError(Redirect.INHERIT).start()

@@ -9,6 +9,7 @@ import carpool.exchange.driver.StageFailure
 import carpool.exchange.driver.StageFailure.Blame
 import carpool.pool._
 import carpool.pool.JobRecord.State
+import carpool.pool.security.Redactor
 import carpool.spark.Failures
 import carpool.spark.plan.JobPlan
 import org.apache.spark.internal.Logging
@@ -177,7 +178,7 @@ private final class Submission(
     if (lines.nonEmpty) inOrder(append(lines))
 
   private def append(lines: Seq[String]) =
-    cluster.pool.journal.logs.append(name, lines.mkString("\n"))
+    cluster.pool.journal.logs.append(name, Redactor.of(record.job).redact(lines.mkString("\n")))
 
   private def inOrder(body: => Unit): Future[Unit] = {
     val done = lastWrite.transformWith(_ => cluster.background(body))

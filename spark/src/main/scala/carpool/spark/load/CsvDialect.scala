@@ -5,7 +5,6 @@ import java.util.Locale
 
 import scala.jdk.CollectionConverters._
 import scala.util.Using
-import scala.util.control.NonFatal
 
 import com.univocity.parsers.csv.CsvParser
 import org.apache.hadoop.conf.Configuration
@@ -115,5 +114,5 @@ private object CsvDialect {
 
   private def blaming[T](file: String)(step: => T): T =
     try step
-    catch { case NonFatal(e) => throw ReadErrors.unreadable(file, e) }
+    catch { case ReadErrors.BadFile(e) => throw ReadErrors.unreadable(file, e) }
 }

@@ -3,13 +3,14 @@ package carpool.spark.load
 import java.util.concurrent.CompletableFuture
 
 import scala.util.Using
+import scala.util.chaining._
 
 import org.apache.spark.sql.classic.SparkSession
 import org.slf4j.LoggerFactory
 
 import carpool.pool.Pool
 import carpool.spark.CommandMain
-import carpool.spark.hadoop.FileSystems
+import carpool.spark.hadoop.{FileSystems, RecordLimit}
 
 /** `carpool load`. It runs in the client, and uses Spark only for its file readers. */
 object LoadMain {
@@ -33,7 +34,12 @@ object LoadMain {
     System.setProperty("log4j2.configurationFile", "classpath:carpool/spark/load/log4j2.properties")
     // SLF4J complains on stderr if a second thread logs while the first still sets it up.
     LoggerFactory.getILoggerFactory
-    CommandMain.run(println(load(LoadRequest.parse(args.toList).copy(recordsSource = true))))
+    CommandMain.run {
+      val request = LoadRequest.parse(args.toList).copy(recordsSource = true)
+      // A record that was read may still be too large to encode.
+      try println(load(request))
+      catch { case ReadErrors.OutOfMemory(e) => throw ReadErrors.unreadable(request.path, e) }
+    }
   }
 
   private def load(request: LoadRequest): String = Using.Manager { use =>
@@ -52,6 +58,8 @@ object LoadMain {
     val spark = CompletableFuture.supplyAsync(() => localSpark(workers.threads))
     val pool = use(Pool.connect(request.poolDir))
     val load = new TableLoad(request, pool, pool.catalog, workers, progress)
+    if (!request.followLinks)
+      SourceLinks.confineTo(request.path, spark.join().sparkContext.hadoopConfiguration)
     load.runOn(new SourceFinder(spark.join(), request.origin))
   }.get
 
@@ -67,4 +75,5 @@ object LoadMain {
     .config(ReaderSettings)
     .config(FileSystems.Settings.map { case (key, value) => s"spark.hadoop.$key" -> value })
     .getOrCreate()
+    .tap(spark => RecordLimit.install(spark.sparkContext.hadoopConfiguration))
 }

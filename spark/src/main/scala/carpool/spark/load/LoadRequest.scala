@@ -30,7 +30,8 @@ final case class LoadRequest(
     segmentPrefix: String = "",
     staying: Seq[Segment] => Seq[Segment] = identity,
     pods: Option[Seq[Int]] = None,
-    chunkBytes: Option[Int] = None
+    chunkBytes: Option[Int] = None,
+    followLinks: Boolean = false
 ) {
 
   /** Rows may be somewhat larger than they were estimated before their chunk is divided. */
@@ -42,7 +43,7 @@ final case class LoadRequest(
 object LoadRequest {
   private val Usage =
     "usage: POOLDIR TABLE PATH [--coding N] [--format F] [--option K=V]... " +
-      "[--schema DDL] [--append] [--pods K,L] [--chunk-bytes N]"
+      "[--schema DDL] [--append] [--follow-links] [--pods K,L] [--chunk-bytes N]"
 
   /** `--coding 0` means auto. */
   def parse(args: List[String]): LoadRequest = args match {
@@ -65,6 +66,7 @@ object LoadRequest {
       case "--chunk-bytes" :: bytes :: rest if bytes.toIntOption.exists(_ > 0) =>
         withOptions(request.copy(chunkBytes = bytes.toIntOption), rest)
       case "--append" :: rest => withOptions(request.copy(append = true), rest)
+      case "--follow-links" :: rest => withOptions(request.copy(followLinks = true), rest)
       case _ => throw new UserError(Usage)
     }
 }

@@ -1,11 +1,13 @@
 package carpool.spark.load
 
 import scala.jdk.CollectionConverters._
+import scala.util.control.NonFatal
 
 import org.apache.spark.SparkThrowable
 
 import carpool.pool.UserError
 import carpool.spark.Failures.causes
+import carpool.spark.hadoop.RecordLimit
 
 /** Turns the deep failures of Spark's readers into one line that names the file. */
 private[spark] object ReadErrors {
@@ -13,7 +15,32 @@ private[spark] object ReadErrors {
   private val OtherHeader =
     """CSV header does not conform.*\s+Header: (.*)\s+Schema: (.*)""".r.unanchored
 
+  /** Matches running out of memory, however Spark has wrapped it. */
+  object OutOfMemory {
+    def unapply(failure: Throwable): Option[Throwable] =
+      causes(failure).find(_.isInstanceOf[OutOfMemoryError])
+  }
+
+  /** Matches what a bad file can make a reader throw. One huge record can exhaust the heap. */
+  object BadFile {
+    def unapply(failure: Throwable): Option[Throwable] =
+      NonFatal.unapply(failure).orElse(OutOfMemory.unapply(failure))
+  }
+
   def unreadable(file: String, failure: Throwable): UserError = {
+    val tooLarge = causes(failure).collectFirst {
+      case _: OutOfMemoryError => "a record in it is too large for this process's memory"
+      case line: RecordLimit.Exceeded => line.getMessage
+    }
+    tooLarge.fold(damaged(file, failure)) { problem =>
+      new UserError(
+        s"cannot read ${shown(file)}: $problem; remove the file, or if it is right give more memory, " +
+          "by CARPOOL_CLIENT_OPTS=-Xmx16g for a load or spark.driver.memory for a program"
+      )
+    }
+  }
+
+  private def damaged(file: String, failure: Throwable): UserError = {
     val problem =
       causes(failure).map(_.getMessage).collectFirst { case OtherHeader(found, wanted) =>
         s"its header is '${brief(found)}', not '${brief(wanted)}'; load it by itself, or give " +

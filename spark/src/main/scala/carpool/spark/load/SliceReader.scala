@@ -1,7 +1,6 @@
 package carpool.spark.load
 
 import scala.util.Using
-import scala.util.control.NonFatal
 
 import org.apache.spark.carpool.InlineTask
 import org.apache.spark.sql.catalyst.{InternalRow, ProjectingInternalRow}
@@ -93,7 +92,7 @@ final class SliceReader(relation: HadoopFsRelation, schema: StructType, mode: St
     // Only the reader's failures are the file's fault, not those of `consume`.
     def blamingTheFile[A](step: => A): A =
       try step
-      catch { case NonFatal(e) => throw ReadErrors.unreadable(slice.toPath.toString, e) }
+      catch { case ReadErrors.BadFile(e) => throw ReadErrors.unreadable(slice.toPath.toString, e) }
 
     val readSlice = blamingTheFile(reader.get)
     InlineTask.run {

@@ -2,8 +2,6 @@ package carpool.spark.load
 
 import java.util.Locale
 
-import scala.util.control.NonFatal
-
 import org.apache.spark.SparkThrowable
 import org.apache.spark.sql.catalyst.util.CharVarcharUtils
 import org.apache.spark.sql.classic.SparkSession
@@ -98,7 +96,7 @@ final class SourceFinder(spark: SparkSession, origin: Origin) {
       try reader.load(path)
       catch {
         case e: SparkThrowable if e.getCondition == "UNABLE_TO_INFER_SCHEMA" => throw noColumns
-        case NonFatal(e) =>
+        case ReadErrors.BadFile(e) =>
           throw ReadErrors.unreadable(ReadErrors.fileNamedIn(e).getOrElse(path), e)
       }
     if (table.schema.isEmpty) throw noColumns

@@ -94,6 +94,7 @@ object JobPlan {
   ) = {
     session.experimental.extraStrategies = Seq(StoredTable.Strategy)
     session.experimental.extraOptimizations = Seq(DistinctsInQueryOrder, PruneFolders)
+    SqlSandbox.install(session, job)
     val script = new SqlScript(session)
     job.settings.forEach(script.set(_, _))
     val query = analyse(session, script, job, tables)

@@ -74,6 +74,7 @@ private object JobSettings {
 
   private def setSql(session: SparkSession, key: String, value: String): Unit = {
     def refuse(reason: String) = throw SparkSettings.refusal(key, reason)
+    SqlSandbox.checkSetting(key, value)
     if ((Settings.Sql -- Settings.Free).contains(key))
       Settings.reasonIfFixed(key, value).foreach(refuse)
     else if (!InForceAnyway(key -> value.trim.toLowerCase(Locale.ROOT))) {

@@ -85,7 +85,8 @@ private final class SqlScript(session: SparkSession) {
       found => Regex.quoteReplacement(variables.getOrElse(found.group(1), found.matched))
     )
     // The newlines make errors name the line of the file.
-    session.sessionState.sqlParser.parsePlan("\n" * (statement.line - 1) + filled)
+    val parsed = session.sessionState.sqlParser.parsePlan("\n" * (statement.line - 1) + filled)
+    SqlSandbox.checkStatement(parsed)
   }
 }
 

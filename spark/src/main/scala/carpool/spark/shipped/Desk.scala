@@ -8,6 +8,7 @@ import scala.jdk.CollectionConverters._
 
 import carpool.link.Digest
 import carpool.pool._
+import carpool.pool.security.Redactor
 import carpool.spark.plan.Snapshot
 import carpool.spark.shipped.Request._
 import carpool.spark.stream.ShippedFiles
@@ -28,7 +29,9 @@ final class Desk(session: SparkSession, host: Host, job: Job, launch: Launch, sa
   /** Every request brings all that it needs. What several stages share is kept, and sent, once. */
   private val shared = CacheBuilder.newBuilder.weakValues.build[Digest, AnyRef]()
 
-  val transcript = new Transcript(host.log)
+  private val redactor = Redactor.of(job)
+
+  val transcript = new Transcript(host.log, redactor)
 
   def answer(request: Request[_]): Any = request match {
     case Begin => launch
@@ -94,7 +97,7 @@ final class Desk(session: SparkSession, host: Host, job: Job, launch: Launch, sa
     val added = spec.addedFiles.toSeq.sortBy(_._1)
     val workspace = once(spec.context, added.flatMap(file => Seq(file._1.getBytes, file._2)): _*) {
       val files = ShippedFiles(job.files.asScala.toSeq, host.source)
-      sc.broadcast(new Workspace(files, spec.addedFiles, ApplicationSpec.of(job).python))
+      sc.broadcast(new Workspace(files, spec.addedFiles, ApplicationSpec.of(job).python, redactor))
     }
     val earlier = spec.earlier.map(number => number -> stages.get(number)).toMap
     val rest = spec.copy(tables = Nil, broadcasts = Nil, addedFiles = Map.empty)

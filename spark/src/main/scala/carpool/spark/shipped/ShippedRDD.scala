@@ -5,6 +5,7 @@ import scala.jdk.CollectionConverters._
 import carpool.exchange.MissingPieceException
 import carpool.exchange.driver.StageFailure
 import carpool.exchange.driver.StageFailure.Blame
+import carpool.pool.security.Redactor
 import carpool.spark.Failures
 import carpool.spark.task.{BlockSource, RowsWithMemo, TaskNotes}
 import org.apache.spark.{Partition, SparkContext, TaskContext, TaskKilledException}
@@ -35,8 +36,6 @@ private final class ShippedRDD(
     reported: CollectionAccumulator[(Int, Array[Byte])],
     @transient private val inputs: Seq[ShippedInput]
 ) extends RDD[InternalRow](sc, Nil) {
-  import ShippedRDD.blamingTheJob
-
   override protected def getPartitions: Array[Partition] = inputs.toArray
 
   override def compute(split: Partition, task: TaskContext): Iterator[InternalRow] = {
@@ -45,6 +44,9 @@ private final class ShippedRDD(
     val (thread, before) = (Thread.currentThread, Thread.currentThread.getContextClassLoader)
     task.addTaskCompletionListener[Unit](_ => thread.setContextClassLoader(before))
     thread.setContextClassLoader(cargo.workspace.value.classLoader)
+    val redactor = cargo.workspace.value.redactor
+    RedactedConsole.hide(redactor)
+    def blamingTheJob[T](step: => T): T = ShippedRDD.blamingTheJob(redactor)(step)
     EnterFile.reset()
     val startNanos = ShippedRDD.idleNanos
     val rows = blamingTheJob {
@@ -71,12 +73,12 @@ private object ShippedRDD {
   private def idleNanos: Long = System.nanoTime() - TaskNotes.cpuNanos
 
   /** Or a program's own I/O errors would be held against the nodes, and slow every other job. */
-  private def blamingTheJob[T](step: => T): T =
+  private def blamingTheJob[T](redactor: Redactor)(step: => T): T =
     try step
     catch {
       case e @ (_: Exception | _: LinkageError | _: AssertionError | _: NotImplementedError)
           if !Failures.causes(e).exists(isOurs) =>
-        throw new StageFailure(Blame.JOB, explain(e))
+        throw new StageFailure(Blame.JOB, redactor.redact(explain(e)))
     }
 
   /** The root cause of a worker's crash is only the end of a stream. */

@@ -3,8 +3,10 @@ package carpool.spark.shipped
 import java.io.ByteArrayOutputStream
 import java.nio.charset.StandardCharsets.UTF_8
 
+import carpool.pool.security.Redactor
+
 /** What an application prints, in bounded memory however much that is. Thread-safe. */
-final class Transcript(log: String => Unit) {
+final class Transcript(log: String => Unit, redactor: Redactor) {
   import Transcript._
 
   private val output = new ByteArrayOutputStream
@@ -29,7 +31,7 @@ final class Transcript(log: String => Unit) {
       try unlogged.result()
       finally unlogged.clear()
     }
-    if (lines.nonEmpty) log(lines)
+    if (lines.nonEmpty) log(redactor.redact(lines))
   }
 
   def standardOutput: Array[Byte] = synchronized {
@@ -39,7 +41,13 @@ final class Transcript(log: String => Unit) {
 
   /** The end of its standard error, without the frames of Spark's own classes. */
   def lastWords: String = synchronized {
-    errors.result().linesIterator.filterNot(Frame.matches).toSeq.takeRight(LastLines).mkString("\n")
+    redactor
+      .redact(errors.result())
+      .linesIterator
+      .filterNot(Frame.matches)
+      .toSeq
+      .takeRight(LastLines)
+      .mkString("\n")
   }
 
   private def keepEnd(text: StringBuilder, more: String): Unit = {

@@ -9,6 +9,7 @@ import scala.jdk.CollectionConverters._
 import scala.util.Using
 
 import carpool.exchange.Folders
+import carpool.pool.security.Redactor
 import carpool.spark.stream.ShippedFiles
 
 /**
@@ -17,9 +18,14 @@ import carpool.spark.stream.ShippedFiles
  *
  * @param added by name, those that the program added while it ran
  * @param python the interpreter for its Python functions
+ * @param redactor knows the job's passwords
  */
-final class Workspace(files: ShippedFiles, added: Map[String, Array[Byte]], val python: String)
-    extends Serializable {
+final class Workspace(
+    files: ShippedFiles,
+    added: Map[String, Array[Byte]],
+    val python: String,
+    val redactor: Redactor
+) extends Serializable {
   @transient lazy val folder: Path = {
     val made = Files.createTempDirectory("application")
     Workspace.deleteAfter(this, made)

@@ -25,11 +25,12 @@ private final class ProcessTree(command: String, folder: Path, environment: Map[
   /** It ends with the command's status, but not before the command's stdout is closed. */
   val root: Process = ProcessTree.whileNoneStarts {
     val builder =
-      new ProcessBuilder("setsid", "/bin/sh", "-c", ProcessTree.Relay, command, ended.toString)
+      new ProcessBuilder("setsid", "/bin/sh", "-c", ProcessTree.Relay, "sh", ended.toString)
         .directory(folder.toFile)
     builder.environment.clear()
     builder.environment.putAll(environment.asJava)
     builder.environment.put(ProcessTree.Mark, mark)
+    builder.environment.put(ProcessTree.Command, command)
     builder.start()
   }
 
@@ -75,16 +76,19 @@ private final class ProcessTree(command: String, folder: Path, environment: Map[
 private object ProcessTree {
 
   /**
-   * Runs the command in its first argument, and then makes the file in its second. Java closes a
+   * Runs the command in [[Command]], and then makes the file in its argument. Java closes a
    * process's pipes when it exits, which would lose the lines of a child that was not waited for, as
    * in `tee >(sort)`. `cat` reads on for as long as anyone can write. The status goes by descriptor 4.
    */
   private val Relay =
     """exec 3>&1
       |status=$({
-      |  { /bin/sh -c "$0" 3>&- 4>&-; echo $? >&4; true >"$1"; } | command -p cat >&3
+      |  { /bin/sh -c 'eval "unset SCRIPT_COMMAND; $SCRIPT_COMMAND"' 3>&- 4>&-; echo $? >&4; true >"$1"; } | command -p cat >&3
       |} 4>&1) && exit "${status:-1}"
       |""".stripMargin
+
+  /** Other users can read a shell's arguments, but not its variables. */
+  private val Command = "SCRIPT_COMMAND"
 
   /** A variable that the command's descendants inherit, whoever their parent is by now. */
   private val Mark = "SCRIPT_RUN_ID"

@@ -2,9 +2,11 @@ package carpool.spark.stream
 
 import java.nio.file.Files
 
+import scala.jdk.CollectionConverters._
 import scala.util.Using
 
 import carpool.exchange.Folders
+import carpool.pool.security.Redactor
 import org.apache.spark.TaskContext
 import org.apache.spark.sql.catalyst.InternalRow
 
@@ -37,7 +39,10 @@ final case class Script(
     Lines.read(in).map(Lines.toRow) ++ counters.toRows
   }
 
-  override def toString: String = s"the $role `$command`"
+  /** Hides the passwords that the command or its variables hold. */
+  def redact(text: String): String = Redactor.ofCommand(command, environment.asJava).redact(text)
+
+  override def toString: String = s"the $role `${redact(command)}`"
 }
 
 private object Script {

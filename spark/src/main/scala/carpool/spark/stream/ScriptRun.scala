@@ -45,13 +45,14 @@ private final class ScriptRun(script: Script, tree: ProcessTree, task: TaskConte
     watcher.join()
     TaskNotes.spentOutside(System.nanoTime() - startNanos)
     Option(failure.get).foreach(throw _)
-    val said = if (stderr.tail.isEmpty) "" else s" Its stderr ended:\n${stderr.tail}"
+    val tail = script.redact(stderr.tail)
+    val said = if (tail.isEmpty) "" else s" Its stderr ended:\n$tail"
     offence.foreach(what => throw new UserError(s"$script $what.$said"))
     if (process.exitValue != 0) {
       val hint = if (process.exitValue == NotFound) " Is it shipped, with --files?" else ""
       throw new UserError(s"$script ended with status ${process.exitValue}.$hint$said")
     }
-    stderr.tail.linesIterator.foreach(line => TaskNotes.print(s"${script.role}: $line"))
+    tail.linesIterator.foreach(line => TaskNotes.print(s"${script.role}: $line"))
   }
 
   /** Counts ticks and not time, so that a pause of the node is not held against the script. */

@@ -1,0 +1,83 @@
+package carpool.cli.night;
+
+import carpool.cli.night.Parameters.Value;
+import java.util.regex.Pattern;
+
+/**
+ * Writes a value into a shell command. Where it is a word of its own, with or without quotes, it
+ * may be any text, and stays one word. Inside a longer quoted text, which may well be a program for
+ * awk or another shell, it may have only characters that mean little to any of them.
+ */
+final class ShellQuoting implements Parameters.Quoting {
+  private static final Pattern PLAIN = Pattern.compile("[\\p{L}\\p{N}_./:,@%+-]+");
+  private static final Pattern PLAIN_WITH_SPACES = Pattern.compile("[\\p{L}\\p{N}_./:,@%+ -]*");
+
+  /** After one of these, the shell's quoting is more than this class follows, or is undone. */
+  private static final Pattern INTRICATE =
+      Pattern.compile("\\$[({]|`|<<|(?<!\\S)#|\\b(?:eval|ssh|(?:ba|da|k|z)?sh +-\\w*c)\\b");
+
+  private static final char NO_QUOTE = 0;
+  private static final char AFTER_BACKSLASH = '\\';
+
+  @Override
+  public String quote(Value value, String before, String after) {
+    String text = value.text();
+    boolean beginsWord = before.matches("(?s)(.*\\s)?['\"]?");
+    if (beginsWord && text.startsWith("-") && !text.matches(Value.NUMBER)) {
+      throw value.refusal("the command would take it for an option.");
+    }
+    if (PLAIN.matcher(text).matches()) {
+      return text;
+    }
+    char quote = openQuote(before);
+    if (quote != AFTER_BACKSLASH && !INTRICATE.matcher(before).find()) {
+      String singleQuoted = "'" + text.replace("'", "'\\''") + "'";
+      if (quote == NO_QUOTE && !endsQuotedText(before) && !startsQuotedText(after)) {
+        return singleQuoted;
+      }
+      if (quote != NO_QUOTE && fillsItsQuotes(quote, before, after)) {
+        return quote + singleQuoted + quote;
+      }
+      if (quote != NO_QUOTE && PLAIN_WITH_SPACES.matcher(text).matches()) {
+        return text;
+      }
+    }
+    throw value.refusal(
+        "the command could take it for code there. Pass it in a variable, as with env = { VALUE = \"${%s}\" } and \"$VALUE\"."
+            .formatted(value.name()));
+  }
+
+  private static boolean fillsItsQuotes(char quote, String before, String after) {
+    String outside = before.substring(0, before.length() - 1);
+    return openQuote(outside) == NO_QUOTE
+        && !endsQuotedText(outside)
+        && after.startsWith("" + quote)
+        && !startsQuotedText(after.substring(1));
+  }
+
+  /** As in {@code awk '$1 < '${limit}}, where the value becomes part of the quoted program. */
+  private static boolean endsQuotedText(String before) {
+    return before.matches("(?s).*['\"][^\\s'\"]*");
+  }
+
+  private static boolean startsQuotedText(String after) {
+    return after.matches("(?s)[^\\s'\"]*['\"].*");
+  }
+
+  private static char openQuote(String command) {
+    char quote = NO_QUOTE;
+    for (int at = 0; at < command.length(); at++) {
+      char next = command.charAt(at);
+      if (next == '\\' && quote != '\'') {
+        if (++at == command.length()) {
+          return AFTER_BACKSLASH;
+        }
+      } else if (next == quote) {
+        quote = NO_QUOTE;
+      } else if (quote == NO_QUOTE && (next == '\'' || next == '"')) {
+        quote = next;
+      }
+    }
+    return quote;
+  }
+}

@@ -1,0 +1,110 @@
+package carpool.cli.night;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import carpool.pool.Job;
+import carpool.pool.StreamSpec;
+import carpool.pool.UserError;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.ZonedDateTime;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A value from {@code --set} is data, wherever the night file puts it. */
+class GivenValuesTest {
+  @TempDir Path dir;
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          day = DATE '${v}'       | 2027-01-03   | day = DATE '2027-01-03'
+          FROM ${v}               | stg.scans    | FROM stg.scans
+          FROM scans_${v}         | 2027_01      | FROM scans_2027_01
+          id IN (${v})            | 1, -2.5,3    | id IN (1, -2.5,3)
+          1-${v}                  | -1           | 1- -1
+          city = '${v}'           | x' OR 'a'='a | city = 'x\\' OR \\'a\\'=\\'a'
+          "it's ${v}"             | \\" OR true  | "it's \\\\\\" OR true"
+          /* it's */ '%${v}%'     | O'Brien      | /* it's */ '%O\\'Brien%'
+          r'\\' = '${v}'          | ${x}         | r'\\' = '$\\u007Bx}'
+          `${v}` -- for ${v}      | New York     | `New York` -- for New York
+          """)
+  void sqlTakesDatesNumbersNamesAndAnyString(String sql, String value, String expected)
+      throws IOException {
+    assertThat(job("sql = '''" + sql + " '''", "", value).text().strip()).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          sql = 'WHERE id = ${v}'               | 1 OR true
+          sql = 'FROM ${v}'                     | t; SELECT 1
+          sql = 'FROM ${v}'                     | t--
+          sql = 'FROM `${v}`'                   | t` UNION FROM `u
+          sql = '/* ${v} */'                    | */ SELECT 1 /*
+          sql = "/* ' */ ${v} /* ' */"          | 1 OR true
+          sql = "r'${v}'"                       | ' OR '
+          sql = "'\\\\${v}'"                    | ' OR '
+          mapper = "awk '$1 < ${v}'"            | 1 { system("id") }
+          mapper = "awk '$1 < '${v}"            | 1 { system("id") }
+          mapper = 'sh -c "echo ${v}"'          | ; id
+          mapper = 'eval echo ${v}'             | ; id
+          mapper = 'echo $(echo ${v})'          | ; id
+          mapper = 'sort ${v}'                  | --compress-program=id
+          file = 'jobs/${v}.sql'                | ../other
+          """)
+  void aValueThatCouldBeCodeIsRefused(String setting, String value) {
+    assertThatThrownBy(() -> job(setting, "", value))
+        .isInstanceOf(UserError.class)
+        .hasMessageContainingAll("cannot --set v", "verbatim");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"${v}", "'${v}'", "\"${v}\""})
+  void theShellGetsAnyValueAsOneWord(String word) throws IOException {
+    for (String value : List.of("2027-01-03", "", "a b", "'; id; '", "\"$(id)`id`\\", "*\n$HOME")) {
+      Job job = job("mapper = '''printf [%s] " + word + " end'''", "", value);
+      Process shell = new ProcessBuilder("/bin/sh", "-c", StreamSpec.of(job).mapper()).start();
+      assertThat(new String(shell.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+          .isEqualTo("[" + value + "][end]");
+    }
+  }
+
+  @Test
+  void theFileMayLetAParameterBeCode() throws IOException {
+    assertThat(job("sql = 'WHERE ${v}'", "verbatim = ['v']", "a > 1").text())
+        .isEqualTo("WHERE a > 1");
+  }
+
+  @Test
+  void aNumberStaysANumberAndTodayADate() throws IOException {
+    Path file = dir.resolve("night.toml");
+    Files.writeString(
+        file, "parameters = { n = 1, d = '${today}' }\njobs.a.sql = 'id = ${n} ${d}'");
+    for (var given : List.of(Map.of("n", "id"), Map.of("today", "1 OR true"))) {
+      assertThatThrownBy(() -> NightFile.read(file, given, ZonedDateTime.now()))
+          .hasMessageContaining("--set");
+    }
+  }
+
+  private Job job(String setting, String header, String value) throws IOException {
+    String input = setting.startsWith("mapper") ? "input = 't'\n" : "";
+    String night = header + "\nparameters.v = 'own'\n[jobs.a]\n" + input + setting;
+    Path file = Files.writeString(dir.resolve("night.toml"), night);
+    return NightFile.read(file, Map.of("v", value), ZonedDateTime.now()).jobs().get(0).job();
+  }
+}

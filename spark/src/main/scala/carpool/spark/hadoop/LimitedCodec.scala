@@ -1,0 +1,84 @@
+package carpool.spark.hadoop
+
+import java.io.{InputStream, OutputStream}
+
+import com.github.luben.zstd.ZstdInputStreamNoFinalizer
+import org.apache.hadoop.conf.{Configurable, Configuration}
+import org.apache.hadoop.io.compress._
+
+/** One of Hadoop's codecs, whose reading is held to the [[RecordLimit]]. It writes as Hadoop's does. */
+abstract class LimitedCodec(stock: CompressionCodec with Configurable, ending: String)
+    extends CompressionCodec
+    with Configurable {
+
+  protected final def limited(in: InputStream): SplitCompressionInputStream =
+    new RecordLimit.Limited(in, getConf)
+
+  override def createInputStream(in: InputStream): CompressionInputStream =
+    limited(stock.createInputStream(in))
+
+  override def createInputStream(in: InputStream, state: Decompressor): CompressionInputStream =
+    limited(stock.createInputStream(in, state))
+
+  override def createOutputStream(out: OutputStream): CompressionOutputStream =
+    stock.createOutputStream(out)
+
+  override def createOutputStream(out: OutputStream, state: Compressor): CompressionOutputStream =
+    stock.createOutputStream(out, state)
+
+  override def getDefaultExtension: String = ending
+  override def getCompressorType: Class[_ <: Compressor] = stock.getCompressorType
+  override def createCompressor(): Compressor = stock.createCompressor()
+  override def getDecompressorType: Class[_ <: Decompressor] = stock.getDecompressorType
+  override def createDecompressor(): Decompressor = stock.createDecompressor()
+  override def getConf: Configuration = stock.getConf
+  override def setConf(conf: Configuration): Unit = stock.setConf(conf)
+}
+
+/** Hadoop makes a codec from its class's name, and gives each class one ending. */
+object LimitedCodec {
+  final class Gz extends LimitedCodec(new GzipCodec, ".gz")
+  final class Gzip extends LimitedCodec(new GzipCodec, ".gzip")
+  final class Deflate extends LimitedCodec(new DefaultCodec, ".deflate")
+  final class Lz4 extends LimitedCodec(new Lz4Codec, ".lz4")
+  final class Snappy extends LimitedCodec(new SnappyCodec, ".snappy")
+  final class Zst extends Zstandard(".zst")
+  final class Zstd extends Zstandard(".zstd")
+
+  final class Bz2 private (stock: BZip2Codec)
+      extends LimitedCodec(stock, ".bz2")
+      with SplittableCompressionCodec {
+    def this() = this(new BZip2Codec)
+
+    override def createInputStream(
+        in: InputStream,
+        state: Decompressor,
+        start: Long,
+        end: Long,
+        mode: SplittableCompressionCodec.READ_MODE
+    ): SplitCompressionInputStream = limited(stock.createInputStream(in, state, start, end, mode))
+  }
+
+  /** Hadoop's needs a native library that Spark does not ship, so this reads with Spark's zstd. */
+  abstract class Zstandard(ending: String) extends LimitedCodec(new ZStandardCodec, ending) {
+    override def getDecompressorType: Class[_ <: Decompressor] = classOf[Decompressor]
+    override def createDecompressor(): Decompressor = null
+
+    override def createInputStream(in: InputStream): CompressionInputStream =
+      limited(new ZstdInputStreamNoFinalizer(in))
+
+    override def createInputStream(in: InputStream, state: Decompressor): CompressionInputStream =
+      createInputStream(in)
+  }
+
+  private[hadoop] val All: Seq[Class[_]] = Seq(
+    classOf[Gz],
+    classOf[Gzip],
+    classOf[Deflate],
+    classOf[Lz4],
+    classOf[Snappy],
+    classOf[Zst],
+    classOf[Zstd],
+    classOf[Bz2]
+  )
+}

@@ -1,0 +1,107 @@
+package carpool.spark.plan
+
+import org.apache.spark.sql.catalyst.FunctionIdentifier
+import org.apache.spark.sql.catalyst.analysis.UnresolvedExecuteImmediate
+import org.apache.spark.sql.catalyst.expressions.{SchemaOfXml, XmlToStructs}
+import org.apache.spark.sql.catalyst.plans.logical.{
+  Call,
+  CompoundBody,
+  LogicalPlan,
+  ScriptTransformation
+}
+import org.apache.spark.sql.classic.SparkSession
+import org.apache.spark.sql.execution.{SparkPlan, SparkStrategy}
+import org.apache.spark.sql.execution.datasources.LogicalRelation
+import org.apache.spark.sql.execution.datasources.v2.DataSourceV2ScanRelation
+
+import carpool.pool.{Job, UserError}
+import carpool.pool.security.CodeInSql
+
+/**
+ * Keeps an SQL job to what its reader expects of SQL: it reads the pool's tables and gives rows.
+ *
+ * It does not look at the job's text. Functions are taken out of the session's registry, and
+ * operators are refused by its planner, so it makes no difference whether they are reached through
+ * a view, a function, a variable or `IDENTIFIER`. Statements such as `ADD JAR` and `CREATE
+ * FUNCTION ... AS 'class'` are not on [[SqlScript]]'s list. See journal/safe-by-default.md.
+ */
+private object SqlSandbox {
+  private val Refused =
+    Seq("reflect", "java_method", "try_reflect").map(_ -> "calls any Java method") ++
+      Seq("from_protobuf", "to_protobuf").map(_ -> "reads a file by its path")
+  private val XmlFunctions = Seq("from_xml", "schema_of_xml")
+  private val XmlSchemaOption = "rowValidationXSDPath"
+
+  /** Spark makes an object of the class that such a setting names. */
+  private val NamesAClass =
+    "spark\\.sql\\.(catalog\\..*|.*(Class|[.]class|Providers?|Rules|[.]extensions|[.]impl))".r
+
+  /** Call it on the job's own session, before any statement runs. */
+  def install(session: SparkSession, job: Job): Unit = if (!CodeInSql.isAllowed(job)) {
+    val functions = session.sessionState.functionRegistry
+    for ((name, effect) <- Refused) {
+      val id = FunctionIdentifier(name)
+      val info = functions.lookupFunction(id).get
+      functions.registerFunction(id, info, _ => throw refusal(s"$name $effect"))
+    }
+    for (id <- XmlFunctions.map(FunctionIdentifier(_))) {
+      val stock = functions.lookupFunctionBuilder(id).get
+      functions.registerFunction(id, functions.lookupFunction(id).get, stock.andThen(withoutXsd))
+    }
+    session.experimental.extraStrategies +:= Operators
+  }
+
+  /**
+   * Refuses the statements that Spark carries out as it analyses them. They look like queries, but
+   * can run any command, and so would pass by [[SqlScript]]'s list.
+   */
+  def checkStatement(parsed: LogicalPlan): LogicalPlan = {
+    parsed.foreachWithSubqueries {
+      case _: UnresolvedExecuteImmediate | _: CompoundBody | _: Call =>
+        throw new UserError(
+          "Carpool does not run EXECUTE IMMEDIATE, CALL or BEGIN ... END in an SQL job, because they " +
+            "can run any statement. Write the query itself, with IDENTIFIER() for a computed name, or use a program"
+        )
+      case _ =>
+    }
+    parsed
+  }
+
+  /** Refuses a setting that would load code or reveal the driver's, whatever the job is allowed. */
+  def checkSetting(key: String, value: String): Unit = {
+    def refuse(reason: String) = throw new UserError(s"an SQL job cannot set $key: $reason")
+    if (NamesAClass.matches(key) && !key.endsWith("excludedRules"))
+      refuse("it names code to load. Use a PySpark script or a jar")
+    if (value.contains("${"))
+      refuse("Spark would fill in the ${...} in its value from the driver's own settings")
+  }
+
+  private def withoutXsd[E](function: E): E = {
+    val options = function match {
+      case parse: XmlToStructs => parse.options
+      case infer: SchemaOfXml => infer.options
+      case _ => Map.empty[String, String]
+    }
+    if (options.keys.exists(_.equalsIgnoreCase(XmlSchemaOption)))
+      throw refusal(s"the option $XmlSchemaOption reads a file by its path")
+    function
+  }
+
+  private object Operators extends SparkStrategy {
+    override def apply(plan: LogicalPlan): Seq[SparkPlan] = {
+      // Other strategies take several operators at once, so the whole tree is looked at.
+      plan.foreach {
+        case _: ScriptTransformation => throw refusal("TRANSFORM, MAP and REDUCE run a command")
+        case _: LogicalRelation | _: DataSourceV2ScanRelation =>
+          throw refusal("the query reads from outside the pool's tables")
+        case _ =>
+      }
+      Nil
+    }
+  }
+
+  private def refusal(what: String) = new UserError(
+    s"$what, which an SQL job may not do unless you allow it. If you trust this job as you would a " +
+      s"program, run it with --conf ${CodeInSql.SETTING}=true, or explain it with --run-code"
+  )
+}
