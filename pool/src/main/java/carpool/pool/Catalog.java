@@ -1,13 +1,17 @@
 package carpool.pool;
 
+import carpool.pool.catalog.Databases;
+import carpool.pool.catalog.TableDefinition;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The tables. Names ignore case. Every method is atomic and linearizable. */
 public final class Catalog {
@@ -111,56 +115,56 @@ public final class Catalog {
    * @throws UserError if the table has another schema, or has had any of the segment's files
    */
   public void append(String name, String schemaJson, Segment segment) {
-    append(name, schemaJson, segment, UnaryOperator.identity(), transaction -> {});
+    append(
+        new Table(name, schemaJson, List.of(segment)), UnaryOperator.identity(), transaction -> {});
   }
 
   /**
-   * {@link #append(String, String, Segment)}, only while the lease is held.
+   * Adds the segments of {@code addition} to the table of its name, or creates that table as {@code
+   * addition} defines it. It throws like {@link #append(String, String, Segment)}, and applies only
+   * while the lease is held.
    *
    * @param staying gives those of the table's segments that are not removed in the same step. It
    *     may run several times, or throw.
    */
-  public void append(
-      String name,
-      String schemaJson,
-      Segment segment,
-      UnaryOperator<List<Segment>> staying,
-      Lease lease) {
-    append(name, schemaJson, segment, staying, lease::guard);
+  public void append(Table addition, UnaryOperator<List<Segment>> staying, Lease lease) {
+    append(addition, staying, lease::guard);
   }
 
   private void append(
-      String name,
-      String schemaJson,
-      Segment segment,
-      UnaryOperator<List<Segment>> staying,
-      Consumer<Transaction> guard) {
+      Table addition, UnaryOperator<List<Segment>> staying, Consumer<Transaction> guard) {
     session.barrier();
     transact(
         transaction -> {
           guard.accept(transaction);
-          Document<Table> current = read(name);
-          Table table = current.optional().orElse(new Table(name, schemaJson, List.of()));
-          if (!table.schemaJson().equals(schemaJson)) {
+          Document<Table> current = read(addition.name());
+          Table table = current.optional().orElse(addition.withSegments(List.of()));
+          if (!table.schemaJson().equals(addition.schemaJson())) {
             throw new UserError(
                 "table "
                     + table.name()
                     + " has other columns: append the same ones, or replace it by loading"
                     + " without --append");
           }
-          requireNewFiles(table, segment);
+          requireNewFiles(table, addition);
           List<Segment> segments = new ArrayList<>(staying.apply(table.segments()));
           boolean isPlainAppend = segments.equals(table.segments());
-          segments.add(segment);
-          List<Segment> appended = isPlainAppend ? List.of(segment) : List.of();
+          segments.addAll(addition.segments());
+          List<Segment> appended = isPlainAppend ? addition.segments() : List.of();
           return write(transaction, current, table.withSegments(segments), appended);
         });
   }
 
+  private static Stream<Long> fileStamps(Table table, Function<Segment, List<PartitionFolder>> of) {
+    return table.segments().stream()
+        .flatMap(segment -> of.apply(segment).stream())
+        .flatMap(folder -> folder.fileStamps().stream());
+  }
+
   /** Two loads that overlap have both found that the table lacks their files. */
-  private static void requireNewFiles(Table table, Segment segment) {
-    Set<Long> incoming = segment.fileStamps().collect(Collectors.toSet());
-    if (table.segments().stream().flatMap(Segment::fileStamps).anyMatch(incoming::contains)) {
+  private static void requireNewFiles(Table table, Table addition) {
+    Set<Long> incoming = fileStamps(addition, Segment::folders).collect(Collectors.toSet());
+    if (fileStamps(table, Segment::loadedFolders).anyMatch(incoming::contains)) {
       throw new UserError(
           "another load has just appended some of these files to %s: run this again for the rest"
               .formatted(table.name()));
@@ -178,7 +182,7 @@ public final class Catalog {
           Document<Table> current = read(name);
           return current
               .optional()
-              .map(table -> new Table(name, table.schemaJson(), change.apply(table.segments())))
+              .map(table -> table.withSegments(change.apply(table.segments())))
               .filter(changed -> !changed.equals(current.value()))
               .map(changed -> replace(transaction, current, changed));
         });
@@ -198,8 +202,10 @@ public final class Catalog {
                 "table %s can't be renamed, as it is gone or %s exists".formatted(from, to));
           }
           replace(transaction, old, null);
+          Table table = old.value();
+          TableDefinition definition = LegacyTables.renamed(table.definition());
           return replace(
-              transaction, vacant, new Table(to, old.value().schemaJson(), old.value().segments()));
+              transaction, vacant, new Table(to, table.schemaJson(), definition, table.segments()));
         });
   }
 
@@ -225,7 +231,60 @@ public final class Catalog {
       Transaction transaction, Document<Table> current, Table nextOrNull, List<Segment> appended) {
     Optional<String> writer = Optional.ofNullable(mandate).map(Mandate::job);
     snapshots.preserve(transaction, current, nextOrNull, appended, writer);
-    return nextOrNull == null ? transaction.remove(current) : transaction.put(current, nextOrNull);
+    if (nextOrNull == null) {
+      return transaction.remove(current);
+    }
+    Names.databaseOf(nextOrNull.name())
+        .ifPresent(database -> changeDatabases(transaction, all -> all.with(database, Map.of())));
+    return transaction.put(current, nextOrNull);
+  }
+
+  /** The properties of each database but the default one, by its name. */
+  public Map<String, Map<String, String>> databases() {
+    session.barrier();
+    return readDatabases().optional().orElse(Databases.NONE).properties();
+  }
+
+  /** Does nothing if the database exists. A table that is stored in one creates it too. */
+  public void createDatabase(String name, Map<String, String> properties) {
+    transact(
+        transaction ->
+            changeDatabases(transaction, all -> all.with(Names.database(name), properties)));
+  }
+
+  /**
+   * Drops the database and all its tables in one step.
+   *
+   * @throws UserError if it has tables, unless {@code cascade} is true
+   */
+  public void dropDatabase(String name, boolean cascade) {
+    String database = Names.database(name);
+    transact(
+        transaction -> {
+          // Storing a table in a database writes this document, so none can be added unseen.
+          boolean existed = changeDatabases(transaction, all -> all.without(database));
+          for (Table table : tables()) {
+            if (Names.databaseOf(table.name()).equals(Optional.of(database))) {
+              if (!cascade) {
+                throw new UserError("database " + database + " has tables: add CASCADE");
+              }
+              replace(transaction, read(table.name()), null);
+            }
+          }
+          return existed;
+        });
+  }
+
+  private boolean changeDatabases(Transaction transaction, UnaryOperator<Databases> change) {
+    Document<Databases> current = readDatabases();
+    Databases before = current.optional().orElse(Databases.NONE);
+    Databases after = change.apply(before);
+    transaction.put(current, after);
+    return !after.equals(before);
+  }
+
+  private Document<Databases> readDatabases() {
+    return documents.read(Paths.DATABASES, Databases.class);
   }
 
   private <R> R transact(Function<Transaction, R> change) {

@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
  * @param chunks with only those holders that are in no layout
  * @param places by layout, then by chunk
  * @param folders null in what an earlier release wrote
+ * @param inheritedFolders likewise
  */
 record PackedSegment(
     String id,
@@ -29,7 +30,8 @@ record PackedSegment(
     long loadedAtMillis,
     List<PartitionFolder> folders,
     int cores,
-    LoadRecord load) {
+    LoadRecord load,
+    List<PartitionFolder> inheritedFolders) {
   static PackedSegment of(Segment segment) {
     Set<Integer> placed = new HashSet<>();
     List<int[][]> places = new ArrayList<>();
@@ -53,7 +55,8 @@ record PackedSegment(
         segment.loadedAtMillis(),
         segment.folders(),
         segment.cores(),
-        segment.load());
+        segment.load(),
+        segment.inheritedFolders());
   }
 
   /** Jackson reports whatever this throws as malformed input. */
@@ -76,7 +79,8 @@ record PackedSegment(
         loadedAtMillis,
         Objects.requireNonNullElse(folders, List.of()),
         cores,
-        load);
+        load,
+        Objects.requireNonNullElse(inheritedFolders, List.of()));
   }
 
   private static int[] places(StoredFile chunk, Map<Integer, Integer> placeOf) {

@@ -81,6 +81,9 @@ final class Paths {
   /** The {@link PoolSpec}, once it has changed. */
   static final String LINEUP = LAST + "/lineup";
 
+  /** The {@link carpool.pool.catalog.Databases}. */
+  static final String DATABASES = LAST + "/databases";
+
   /** By node: see {@link StandIns}. */
   static final String STAND_INS = "/stand-ins";
 

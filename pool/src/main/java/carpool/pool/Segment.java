@@ -21,6 +21,8 @@ import java.util.stream.Stream;
  * @param cores of a pod when it was loaded, or 0 if that is not known. Jobs are partitioned by it,
  *     so that their files do not change with the pool.
  * @param load null unless the loader cut its rows into chunks, and in what an earlier release wrote
+ * @param inheritedFolders those of the segments that an overwrite replaced by this one. They say
+ *     nothing about this segment's rows, only that an append must not load their files again.
  */
 public record Segment(
     String id,
@@ -29,8 +31,10 @@ public record Segment(
     long loadedAtMillis,
     List<PartitionFolder> folders,
     int cores,
-    LoadRecord load) {
+    LoadRecord load,
+    List<PartitionFolder> inheritedFolders) {
   public Segment {
+    inheritedFolders = List.copyOf(inheritedFolders);
     folders = List.copyOf(folders);
     layouts = List.copyOf(layouts);
     chunks =
@@ -46,7 +50,7 @@ public record Segment(
       long loadedAtMillis,
       List<PartitionFolder> folders,
       int cores) {
-    this(id, layouts, chunks, loadedAtMillis, folders, cores, null);
+    this(id, layouts, chunks, loadedAtMillis, folders, cores, null, List.of());
   }
 
   public Segment(String id, List<Layout> layouts, List<StoredFile> chunks) {
@@ -73,19 +77,23 @@ public record Segment(
   }
 
   public Segment withChunks(List<StoredFile> newChunks) {
-    return new Segment(id, layouts, newChunks, loadedAtMillis, folders, cores, load);
+    return new Segment(
+        id, layouts, newChunks, loadedAtMillis, folders, cores, load, inheritedFolders);
   }
 
   public Segment withLoad(LoadRecord newLoad) {
-    return new Segment(id, layouts, chunks, loadedAtMillis, folders, cores, newLoad);
+    return new Segment(
+        id, layouts, chunks, loadedAtMillis, folders, cores, newLoad, inheritedFolders);
   }
 
   public Segment withLayouts(List<Layout> newLayouts) {
-    return new Segment(id, newLayouts, chunks, loadedAtMillis, folders, cores, load);
+    return new Segment(
+        id, newLayouts, chunks, loadedAtMillis, folders, cores, load, inheritedFolders);
   }
 
-  Stream<Long> fileStamps() {
-    return folders.stream().flatMap(folder -> folder.fileStamps().stream());
+  /** The folders whose files an append passes over while the table has this segment. */
+  public List<PartitionFolder> loadedFolders() {
+    return Stream.concat(folders.stream(), inheritedFolders.stream()).toList();
   }
 
   /** See {@link Table#inPod}. */
@@ -100,7 +108,8 @@ public record Segment(
                     loadedAtMillis,
                     folders,
                     cores,
-                    load))
+                    load,
+                    inheritedFolders))
         .filter(view -> view.chunks.stream().noneMatch(chunk -> chunk.holders().isEmpty()));
   }
 

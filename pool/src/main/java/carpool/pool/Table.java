@@ -1,17 +1,29 @@
 package carpool.pool;
 
+import carpool.pool.catalog.TableDefinition;
 import java.util.List;
 import java.util.Optional;
 
-/** An ordered list of immutable chunks. The name is kept in lower case. */
-public record Table(String name, String schemaJson, List<Segment> segments) {
+/**
+ * An ordered list of immutable chunks.
+ *
+ * @param name {@code table} or {@code database.table}, kept in lower case
+ */
+public record Table(
+    String name, String schemaJson, TableDefinition definition, List<Segment> segments) {
   public Table {
     name = Names.table(name);
     segments = List.copyOf(segments);
+    definition = definition == null ? LegacyTables.definitionOf(schemaJson, segments) : definition;
   }
 
-  public Table withSegments(List<Segment> others) {
-    return new Table(name, schemaJson, others);
+  /** A new table without partition columns. To change a table, use {@link #withSegments}. */
+  public Table(String name, String schemaJson, List<Segment> segments) {
+    this(name, schemaJson, TableDefinition.PLAIN, segments);
+  }
+
+  public Table withSegments(List<Segment> newSegments) {
+    return new Table(name, schemaJson, definition, newSegments);
   }
 
   /** In the table's order. */
@@ -25,8 +37,6 @@ public record Table(String name, String schemaJson, List<Segment> segments) {
    */
   public Optional<Table> inPod(PoolSpec pool, int pod) {
     List<Segment> views = segments.stream().flatMap(s -> s.inPod(pool, pod).stream()).toList();
-    return views.size() < segments.size()
-        ? Optional.empty()
-        : Optional.of(new Table(name, schemaJson, views));
+    return views.size() < segments.size() ? Optional.empty() : Optional.of(withSegments(views));
   }
 }

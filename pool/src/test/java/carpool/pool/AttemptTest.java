@@ -93,7 +93,9 @@ class AttemptTest extends OneKeeper {
           List.of(
               () ->
                   catalog.append(
-                      "t", Samples.SCHEMA, Samples.segment("again", 1), all -> all, lease),
+                      new Table("t", Samples.SCHEMA, List.of(Samples.segment("again", 1))),
+                      all -> all,
+                      lease),
               () -> catalog.commit(table("t", 3), lease),
               () -> catalog.commit(table("t", 3)),
               () -> catalog.drop("t"));

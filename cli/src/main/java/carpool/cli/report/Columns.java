@@ -25,8 +25,13 @@ final class Columns {
     return struct
         .path("fields")
         .valueStream()
-        .map(field -> new Column(field.path("name").asText(), sql(field.path("type"))))
+        .map(field -> new Column(field.path("name").asText(), declaredType(field)))
         .toList();
+  }
+
+  /** Spark keeps a CHAR or VARCHAR column as a string, with the declared type in its metadata. */
+  private static String declaredType(JsonNode field) {
+    return field.at("/metadata/__CHAR_VARCHAR_TYPE_STRING").asText(sql(field.path("type")));
   }
 
   private static String sql(JsonNode type) {

@@ -23,7 +23,9 @@ import java.util.TreeMap;
  * What {@code carpool tables TABLE} shows: its columns, and a row for each load or append, oldest
  * first.
  */
-public record TableDescription(String table, List<Columns.Column> columns, List<Row> segments) {
+@JsonNaming(SnakeCaseStrategy.class)
+public record TableDescription(
+    String table, List<Columns.Column> columns, List<String> partitionColumns, List<Row> segments) {
   /** The last ones: the segments that one program saved all begin alike. */
   private static final int SHORT_ID_CHARS = 8;
 
@@ -44,7 +46,10 @@ public record TableDescription(String table, List<Columns.Column> columns, List<
 
   public static TableDescription of(Table table, PoolSpec pool) {
     return new TableDescription(
-        table.name(), Columns.of(table), table.segments().stream().map(s -> row(s, pool)).toList());
+        table.name(),
+        Columns.of(table),
+        table.definition().partitionColumns(),
+        table.segments().stream().map(s -> row(s, pool)).toList());
   }
 
   private static Row row(Segment segment, PoolSpec pool) {
@@ -86,7 +91,11 @@ public record TableDescription(String table, List<Columns.Column> columns, List<
           row.code(),
           range(row.folders()));
     }
-    return types + "\n" + text;
+    String partitions =
+        partitionColumns.isEmpty()
+            ? ""
+            : "\nPartitioned by " + String.join(", ", partitionColumns) + "\n";
+    return types + partitions + "\n" + text;
   }
 
   private static String range(List<String> folders) {

@@ -24,7 +24,9 @@ private object CacheRenewal {
     def keep(all: Seq[CachedData]) = FieldUtils.writeField(cache, Entries, all.toIndexedSeq, true)
 
     cache.synchronized {
-      val (current, stale) = byFrame(entries).filterNot(isUnpersisted).partition { frame =>
+      val alive =
+        byFrame(entries).filter(f => !isUnpersisted(f) && tables.lostBy(f.head.plan).isEmpty)
+      val (current, stale) = alive.partition { frame =>
         tables.upToDate(frame.head.plan).fastEquals(frame.head.plan)
       }
       keep(current.flatten)

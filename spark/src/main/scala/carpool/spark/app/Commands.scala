@@ -1,10 +1,19 @@
 package carpool.spark.app
 
+import carpool.pool.UserError
+import carpool.spark.plan.StoredTable
+import carpool.spark.tables.NamedPartition
 import org.apache.spark.sql.{classic, Row, SparkSession}
-import org.apache.spark.sql.catalyst.analysis.ResolvedTable
+import org.apache.spark.sql.catalyst.analysis.{
+  EliminateSubqueryAliases,
+  PersistedView,
+  ResolvedNamespace,
+  ResolvedTable
+}
+import org.apache.spark.sql.catalyst.catalog.{CatalogTable, CatalogTableType}
 import org.apache.spark.sql.catalyst.expressions.Literal.TrueLiteral
 import org.apache.spark.sql.catalyst.plans.logical._
-import org.apache.spark.sql.execution.command.LeafRunnableCommand
+import org.apache.spark.sql.execution.command._
 import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationCommand
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation
 
@@ -23,24 +32,80 @@ private final case class InPool(name: String)(body: classic.SparkSession => Unit
 private object Commands {
   private def writes = Application.current.writes
 
+  /** Spark resolves a statement's table one round before it turns the statement into a write. */
+  val NotingPartitions: PartialFunction[LogicalPlan, LogicalPlan] = {
+    case insert @ InsertIntoStatement(target @ Ours(_), partition, _, _, _, _, _) =>
+      insert.copy(table = NamedPartition.noted(target, partition))
+  }
+
   val Replacement: PartialFunction[LogicalPlan, LogicalPlan] = {
     case write: InsertIntoHadoopFsRelationCommand =>
       InPool(s"write ${write.outputPath}")(writes.toFiles(_, write))
 
-    case write @ OverwritePartitionsDynamic(Ours(table), query, _, _, _) if write.resolved =>
-      InPool(s"overwrite ${table.name}")(new PartitionOverwrite(_, table).ofThoseIn(query))
+    case write @ OverwritePartitionsDynamic(target @ Ours(table), query, _, _, _)
+        if write.resolved =>
+      overwriting(table, target, query, isDynamic = true)
     case write @ OverwriteByExpression(target @ Ours(table), condition, query, _, _, _, _)
-        if write.resolved && condition != TrueLiteral =>
-      InPool(s"overwrite ${table.name}") {
-        new PartitionOverwrite(_, table).where(target.output, condition, query)
-      }
+        if write.resolved =>
+      val isDynamic = table.shape.isAlwaysDynamic
+      if (NamedPartition.of(target).nonEmpty) overwriting(table, target, query, isDynamic)
+      else if (condition != TrueLiteral) {
+        InPool(s"overwrite ${table.name}") {
+          new PartitionOverwrite(_, table).where(target.output, condition, query)
+        }
+      } else if (isDynamic) overwriting(table, target, query, isDynamic)
+      else write
 
-    case create: CreateNamespace => create.copy(ifNotExists = true)
+    case create @ CreateNamespace(ResolvedNamespace(_: PoolCatalog, name, _), _, _) =>
+      PoolCatalog.requireCreatable(name)
+      // The job that the reference repeats has made it.
+      if (Application.current.launch.isReference) create.copy(ifNotExists = true) else create
+
+    case change: SupportsSubquery if changesRowsOfOurs(change) =>
+      throw new UserError(
+        "a table of the pool has no DELETE, UPDATE or MERGE: use INSERT OVERWRITE with a query " +
+          "that gives the rows that it should have"
+      )
+
+    case create: CreateDataSourceTableCommand if isManaged(create.table) => refuseSessionCatalog()
+    case create: CreateDataSourceTableAsSelectCommand if isManaged(create.table) =>
+      refuseSessionCatalog()
+    case _: CreateTableLikeCommand => refuseSessionCatalog()
+    case view: CreateViewCommand if view.viewType == PersistedView => refuseSessionCatalog()
 
     // The pool knows its tables' sizes, and their partitions.
     case upkeep @ (_: AnalyzeTable | _: AnalyzeColumn | _: RepairTable) if isOnOurs(upkeep) =>
       NoopCommand(upkeep.nodeName, Nil)
   }
+
+  /**
+   * As with Spark's own tables, a statement that names a value of every partition column replaces
+   * that partition in either mode, even if its query has no rows.
+   */
+  private def overwriting(
+      table: PoolTable.Stored,
+      target: DataSourceV2Relation,
+      query: LogicalPlan,
+      isDynamic: Boolean
+  ) = InPool(s"overwrite ${table.name}") { session =>
+    val (overwrite, named) = (new PartitionOverwrite(session, table), NamedPartition.of(target))
+    if (named.isEmpty || isDynamic && named.size < table.shape.partitionedBy.size)
+      overwrite.ofThoseIn(query)
+    else overwrite.where(target.output, NamedPartition.condition(target, table.shape), query)
+  }
+
+  private def changesRowsOfOurs(plan: LogicalPlan): Boolean = plan match {
+    case _: DeleteFromTable | _: UpdateTable | _: MergeIntoTable =>
+      EliminateSubqueryAliases(plan.children.head).isInstanceOf[StoredTable]
+    case _ => false
+  }
+
+  private def isManaged(table: CatalogTable) = table.tableType == CatalogTableType.MANAGED
+
+  private def refuseSessionCatalog(): Nothing = throw new UserError(
+    "this would be made in spark_catalog, and be lost when the program ends: use CREATE TABLE " +
+      "without that name and without LIKE, or a temporary view"
+  )
 
   private def isOnOurs(command: LogicalPlan): Boolean = command.children.exists {
     case table: ResolvedTable => table.table.isInstanceOf[PoolTable]

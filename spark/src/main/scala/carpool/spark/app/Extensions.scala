@@ -1,5 +1,6 @@
 package carpool.spark.app
 
+import carpool.pool.UserError
 import carpool.spark.Settings
 import carpool.spark.plan.{DistinctsInQueryOrder, PruneFolders, StoredTable}
 import carpool.spark.programs.ProgramSettings
@@ -14,6 +15,7 @@ final class Extensions extends (SparkSessionExtensions => Unit) {
   import Extensions._
 
   override def apply(extensions: SparkSessionExtensions): Unit = {
+    extensions.injectResolutionRule(_ => rule(_.resolveOperators(Commands.NotingPartitions)))
     extensions.injectPostHocResolutionRule(_ => rule(bindTablesAndWrites))
     extensions.injectPlanNormalizationRule(session => rule(upToDate(session)))
     extensions.injectOptimizerRule(session => rule(CachedFrames.bypassPlain(session)))
@@ -56,6 +58,12 @@ private object Extensions {
     val experimental = session.experimental
     if (!experimental.extraOptimizations.contains(DistinctsInQueryOrder)) {
       experimental.extraOptimizations ++= Seq(DistinctsInQueryOrder, PruneFolders)
+    }
+    Application.current.tables.lostBy(plan).foreach { table =>
+      throw new UserError(
+        s"table $table was dropped, renamed or given other columns after this DataFrame or view " +
+          "was made: make it again"
+      )
     }
     Application.current.fileTables.substitute(plan)
   }

@@ -14,7 +14,11 @@ import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical.{Filter, LogicalPlan, Project}
 import org.apache.spark.sql.catalyst.types.DataTypeUtils
 import org.apache.spark.sql.execution.datasources._
-import org.apache.spark.sql.sources.DataSourceRegister
+import org.apache.spark.sql.execution.datasources.csv.CSVFileFormat
+import org.apache.spark.sql.execution.datasources.json.JsonFileFormat
+import org.apache.spark.sql.execution.datasources.orc.OrcFileFormat
+import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat
+import org.apache.spark.sql.execution.datasources.text.TextFileFormat
 
 /**
  * Loads the files that a query or an RDD reads as a table, so that its first shuffle can be coded and no node
@@ -117,14 +121,24 @@ private final class FileTables(application: Application) extends PredicateHelper
 
 private object FileTables {
   private val Prefix = "_files_"
-  private val Formats = Set("parquet", "orc", "csv", "json", "text")
+
+  /**
+   * Exactly these classes. A table format such as Delta Lake extends one of them, and hides rows
+   * through its own reader or file index.
+   */
+  private val Formats = Set[Class[_]](
+    classOf[ParquetFileFormat],
+    classOf[OrcFileFormat],
+    classOf[CSVFileFormat],
+    classOf[JsonFileFormat],
+    classOf[TextFileFormat]
+  )
+  private val Indexes = Set[Class[_]](classOf[InMemoryFileIndex])
 
   def owns(table: String): Boolean = table.startsWith(Prefix)
 
-  private def isLoadable(files: HadoopFsRelation): Boolean = files.fileFormat match {
-    case format: DataSourceRegister => Formats(format.shortName())
-    case _ => false
-  }
+  private def isLoadable(files: HadoopFsRelation): Boolean =
+    Formats(files.fileFormat.getClass) && Indexes(files.location.getClass)
 
   private def tellingPaths(table: Snapshot, columns: Seq[Attribute]): LogicalPlan = {
     val path = DataTypeUtils.toAttribute(Source.PathColumn)

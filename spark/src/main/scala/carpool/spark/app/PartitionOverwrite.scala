@@ -2,19 +2,40 @@ package carpool.spark.app
 
 import scala.collection.immutable.BitSet
 import scala.jdk.CollectionConverters._
+import scala.util.Try
 
-import carpool.spark.plan.{Snapshot, StoredTable}
+import carpool.pool.PartitionFolder
+import carpool.spark.plan.{FolderPaths, Snapshot, StoredTable}
 import org.apache.spark.sql.{Encoders, SaveMode}
+import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical.{Filter, LogicalPlan, Project}
 import org.apache.spark.sql.classic.{Dataset, SparkSession}
 
 /**
- * Segments that a write replaces.
+ * What a write replaces.
  *
- * @param spared their rows that stay, if any
+ * @param segmentIds the segments that an append removes
+ * @param spared their rows that stay
+ * @param folders the loaded partition folders whose rows it replaces. `load --append` must go on
+ *   passing over their files, so the new segment inherits them.
  */
-private final case class Rewrite(segmentIds: Set[String], spared: Option[LogicalPlan])
+private final case class Rewrite(
+    segmentIds: Set[String],
+    spared: List[SparedRows],
+    folders: Seq[PartitionFolder]
+)
+
+private object Rewrite {
+  val Nothing: Rewrite = Rewrite(Set.empty, Nil, Nil)
+}
+
+/** The rows of one segment that stay, and the loaded folders that they came from. */
+private final case class SparedRows(
+    rows: LogicalPlan,
+    loadedAtMillis: Long,
+    folders: Seq[PartitionFolder]
+)
 
 /**
  * Overwrites some of a table's partitions. Its chunks are not cut by any key, so the segments that
@@ -28,7 +49,7 @@ private final class PartitionOverwrite(session: SparkSession, table: PoolTable.S
 
   /** Those for which the query has a row. */
   def ofThoseIn(query: LogicalPlan): Unit = {
-    val rows = frame(query).localCheckpoint(eager = false).queryExecution.analyzed
+    val rows = frame(shape.asSaved(query)).localCheckpoint(eager = false).queryExecution.analyzed
     val columns = StoredTable(snapshot).output
     val places = shape.partitionedBy.map(shape.columns.fieldIndex)
     def keyOf(all: Seq[Attribute]) = CreateStruct(places.map(p => Alias(all(p), s"_$p")()))
@@ -51,12 +72,30 @@ private final class PartitionOverwrite(session: SparkSession, table: PoolTable.S
     val firsts = segments.scanLeft(0)(_ + _.chunks.size)
     val touched = segments
       .lazyZip(firsts)
-      .map((s, first) => s.id -> (first until first + s.chunks.size))
+      .map((segment, first) => segment -> (first until first + segment.chunks.size))
       .filter(_._2.exists(hasDoomed))
-    val places = touched.map(_._2).filter(_.exists(hasSpared)).flatten.to(BitSet)
-    val spared = Option.when(places.nonEmpty)(Filter(Not(isDoomed), scan(places)))
-    val rewrite = Rewrite(touched.map(_._1).toSet, spared)
+    val (folders, spared) = touched.map { case (segment, places) =>
+      val loaded = segment.loadedFolders.asScala.toSeq
+      if (!places.exists(hasSpared)) (loaded, None)
+      else {
+        val (replaced, left) = loaded.partition(isWholly(isDoomed, columns))
+        val rows = Filter(Not(isDoomed), scan(places.to(BitSet)))
+        (replaced, Some(SparedRows(rows, segment.loadedAtMillis, left)))
+      }
+    }.unzip
+    val rewrite = Rewrite(touched.map(_._1.id).toSet, spared.flatten.toList, folders.flatten)
     Application.current.writes.toTable(session, query, shape, SaveMode.Append, rewrite)
+  }
+
+  /** Whether the folder's own values settle that the test holds for all of its rows. */
+  private def isWholly(test: Expression, columns: Seq[Attribute])(folder: PartitionFolder) = {
+    val known = FolderPaths.columns(folder.path).flatMap(name => columns.find(_.name == name))
+    test.references.subsetOf(AttributeSet(known)) &&
+    // Some expressions can be evaluated only once Spark has optimised them.
+    Try {
+      val values = InternalRow.fromSeq(FolderPaths.values(folder.path, known))
+      Predicate.createInterpreted(BindReferences.bindReference(test, known)).eval(values)
+    }.getOrElse(false)
   }
 
   private def distinct(value: Expression, rows: LogicalPlan): Seq[Any] =

@@ -1,11 +1,13 @@
 package carpool.spark.app
 
 import java.nio.file.Files
+import java.util.Locale
 
 import carpool.exchange.Folders
 import carpool.node.StoreClient
 import carpool.pool.StoredFile
-import carpool.spark.load.{Origin, Source, SourceFinder}
+import carpool.spark.load.Source
+import org.apache.hadoop.fs.Path
 import org.apache.spark.paths.SparkPath
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.Attribute
@@ -15,7 +17,7 @@ import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.LogicalRDD
 import org.apache.spark.sql.execution.datasources._
 import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat
-import org.apache.spark.sql.types.StructType
+import org.apache.spark.sql.types.{DataType, StructType}
 
 /** This process's copy of the part files of one write, from which it delivers. */
 private final class Parts(
@@ -56,11 +58,17 @@ private final class Parts(
   /** For Spark's own writers, under [[Locally]]. */
   def plan: LogicalPlan = LogicalRDD(columns, rows)(session)
 
-  /** For our loader. The table's columns have the same names, perhaps in another order. */
-  def source(table: StructType): Source =
-    Locally(
-      new SourceFinder(session, Origin(s"file:$filled", Some("parquet"))).find(None).as(table)
+  /** For our loader. The table has the same columns, perhaps in another order. */
+  def source(table: StructType): Source = Locally {
+    def byName(fields: StructType) = StructType(fields.sortBy(_.name.toLowerCase(Locale.ROOT)))
+    require(
+      DataType.equalsIgnoreCaseAndNullability(byName(schema), byName(table)),
+      s"the rows have the columns ${schema.toDDL}, but the table has ${table.toDDL}"
     )
+    val source = Source.ofParquet(session, Seq(new Path(s"file:$filled")), table)
+    require(source.fileCount == files.size, s"found ${source.fileCount} of ${files.size} parts")
+    source
+  }
 
   override def close(): Unit = Folders.delete(folder)
 }

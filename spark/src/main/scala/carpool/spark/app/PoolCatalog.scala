@@ -1,17 +1,18 @@
 package carpool.spark.app
 
-import java.util.{Map => JavaMap}
+import java.util.{Locale, Map => JavaMap}
 
-import carpool.pool.{Names, UserError}
+import scala.jdk.OptionConverters._
+import scala.util.Try
+
+import carpool.pool.{LegacyTables, Names, UserError}
+import carpool.spark.tables.TableShape
 import org.apache.spark.sql.SaveMode
-import org.apache.spark.sql.catalyst.analysis.NoSuchTableException
+import org.apache.spark.sql.catalyst.analysis.{NoSuchNamespaceException, NoSuchTableException}
 import org.apache.spark.sql.connector.catalog._
 import org.apache.spark.sql.util.CaseInsensitiveStringMap
 
-/**
- * The pool's tables, as a session's default catalog. A database is only a prefix of names: `sales.t`
- * is the pool's `sales__t`. So every database exists.
- */
+/** The pool's databases and tables, as a session's default catalog. */
 final class PoolCatalog extends StagingTableCatalog with SupportsNamespaces {
   import PoolCatalog._
 
@@ -21,19 +22,29 @@ final class PoolCatalog extends StagingTableCatalog with SupportsNamespaces {
   override def name(): String = "carpool"
   override def defaultNamespace(): Array[String] = Array(Namespace)
 
-  override def listTables(namespace: Array[String]): Array[Identifier] = identifiers
-    .filter(id => prefixOf(id.namespace) == prefixOf(namespace))
-    .map(id => Identifier.of(namespace, id.name))
+  override def listTables(namespace: Array[String]): Array[Identifier] = {
+    requireExisting(namespace)
+    tables.all
+      .map(_.name)
+      .filter(name =>
+        !FileTables.owns(name) && Names.databaseOf(name).toScala == databaseOf(namespace)
+      )
+      .map(name => Identifier.of(namespace, name.split('.').last))
+      .toArray
+  }
 
-  override def loadTable(id: Identifier): Table = tables
-    .find(nameOf(id))
+  override def loadTable(id: Identifier): Table = Try(nameOf(id)).toOption
+    .flatMap(tables.find)
     .fold(throw new NoSuchTableException(id))(table => PoolTable.Stored(tables.snapshotOf(table)))
 
   override def dropTable(id: Identifier): Boolean = tableExists(id) && tables.drop(nameOf(id))
 
+  override def purgeTable(id: Identifier): Boolean = dropTable(id)
+
   override def renameTable(from: Identifier, to: Identifier): Unit = {
     // A new name without a database stays in the old one.
     val namespace = if (to.namespace.isEmpty) from.namespace else to.namespace
+    requireExisting(namespace)
     tables.rename(nameOf(from), nameOf(Identifier.of(namespace, to.name)))
   }
 
@@ -56,38 +67,55 @@ final class PoolCatalog extends StagingTableCatalog with SupportsNamespaces {
     throw new UserError("a table can't be altered: use CREATE OR REPLACE TABLE ... AS SELECT")
 
   override def listNamespaces(): Array[Array[String]] =
-    (Namespace +: identifiers.map(_.namespace.head)).distinct.map(Array(_))
+    (Namespace +: tables.databases.keys.toArray).sorted.map(Array(_))
 
   override def listNamespaces(parent: Array[String]): Array[Array[String]] =
-    if (parent.isEmpty) listNamespaces() else Array.empty
+    if (parent.isEmpty) listNamespaces()
+    else {
+      requireExisting(parent)
+      Array.empty
+    }
 
+  /** The reference repeats a job whose databases may since have been dropped, so it has them all. */
   override def loadNamespaceMetadata(namespace: Array[String]): JavaMap[String, String] =
-    JavaMap.of()
+    databaseOf(namespace)
+      .filter(_ => !Application.current.launch.isReference)
+      .fold(JavaMap.of[String, String]()) { database =>
+        tables.databases.getOrElse(database, throw new NoSuchNamespaceException(namespace))
+      }
 
-  override def createNamespace(namespace: Array[String], facts: JavaMap[String, String]): Unit = ()
-  override def alterNamespace(namespace: Array[String], changes: NamespaceChange*): Unit = ()
+  override def createNamespace(
+      namespace: Array[String],
+      properties: JavaMap[String, String]
+  ): Unit = {
+    if (properties.containsKey(SupportsNamespaces.PROP_LOCATION)) {
+      throw new UserError("a database is kept in the pool, and has no path: leave out LOCATION")
+    }
+    databaseOf(namespace).foreach(tables.createDatabase(_, properties))
+  }
+
+  override def alterNamespace(namespace: Array[String], changes: NamespaceChange*): Unit =
+    throw new UserError("a database can't be altered")
 
   override def dropNamespace(namespace: Array[String], cascade: Boolean): Boolean = {
-    val doomed = listTables(namespace)
-    if (prefixOf(namespace).isEmpty) throw new UserError("the default database can't be dropped")
-    if (doomed.nonEmpty && !cascade) throw new UserError("the database has tables: add CASCADE")
-    doomed.foreach(dropTable)
+    val database =
+      databaseOf(namespace).getOrElse(throw new UserError("the default database can't be dropped"))
+    tables.dropDatabase(database, cascade)
     true
   }
 
-  private def identifiers: Array[Identifier] =
-    tables.all.map(_.name).filterNot(FileTables.owns).toArray.map {
-      case InDatabase(database, table) => Identifier.of(Array(database), table)
-      case table => Identifier.of(Array(Namespace), table)
-    }
+  private def requireExisting(namespace: Array[String]): Unit = loadNamespaceMetadata(namespace)
 
   private def described(id: Identifier, info: TableInfo): TableShape = {
-    if (info.properties.containsKey(TableCatalog.PROP_LOCATION)) {
+    val name = nameOf(id)
+    requireExisting(id.namespace)
+    tables.all.find(LegacyTables.mayBe(name, _)).foreach { old =>
       throw new UserError(
-        "a table is kept in the pool, and has no path: use spark.read and df.write for files"
+        s"an earlier release kept $name under the name ${old.name}, and that table exists. If it " +
+          s"is the same one, run ALTER TABLE default.${old.name} RENAME TO $name; if not, load it anew"
       )
     }
-    TableShape.of(Names.table(nameOf(id)), info.schema, info.partitions.toSeq)
+    TableShape.declared(name, info)
   }
 }
 
@@ -96,10 +124,19 @@ private object PoolCatalog {
   /** Not "default", which `spark.catalog` would look for in Spark's own catalog. */
   private val Namespace = "pool"
 
-  private val InDatabase = "(.+?)__(.+)".r
+  /** `CREATE DATABASE IF NOT EXISTS pool` would seem to succeed, and share the default one's tables. */
+  def requireCreatable(namespace: Seq[String]): Unit =
+    if (Names.database(namespace.mkString(".")) == Namespace) {
+      throw new UserError(s"$Namespace is a name of the default database: choose another")
+    }
 
-  def nameOf(id: Identifier): String = (prefixOf(id.namespace) + id.name).toLowerCase
+  /** The name that the pool keeps the table under. Throws [[UserError]] if it can keep none. */
+  private def nameOf(id: Identifier): String =
+    if (id.name.contains('.')) throw new UserError(s"a table's own name has no dot: ${id.name}")
+    else Names.table((id.namespace :+ id.name).mkString("."))
 
-  private def prefixOf(namespace: Array[String]): String =
-    namespace.map(_.toLowerCase).filterNot(Set(Namespace, "default")).map(_ + "__").mkString
+  /** None for the default database. */
+  private def databaseOf(namespace: Array[String]): Option[String] =
+    Some(namespace.mkString(".").toLowerCase(Locale.ROOT))
+      .filterNot(name => name.isEmpty || Names.DEFAULT_DATABASE.contains(name))
 }

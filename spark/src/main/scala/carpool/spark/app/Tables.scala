@@ -7,10 +7,12 @@ import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
 import scala.util.Using
 
-import carpool.pool.{ApplicationSpec, Job, Pool, Segment, Table, UserError}
+import carpool.pool.{ApplicationSpec, Job, PartitionFolder, Pool, Segment, Table, UserError}
 import carpool.spark.load.{LoadRequest, Progress, Source, TableLoad, Workers}
+import carpool.spark.load.TableLoad.Remainder
 import carpool.spark.plan.{Snapshot, StoredTable}
 import carpool.spark.shipped.Launch
+import carpool.spark.tables.TableShape
 import com.google.common.cache.CacheBuilder
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 
@@ -41,36 +43,54 @@ private final class Tables(pool: Pool, job: Job, launch: Launch) {
     if (launch.isReference) seen
     else {
       val name = seen.table.name
-      catalog.table(name).toScala.map(new Snapshot(_)).filter(_.schema == seen.schema).getOrElse {
+      def isAlike(now: Snapshot) =
+        now.schema == seen.schema && now.table.definition == seen.table.definition
+      catalog.table(name).toScala.map(new Snapshot(_)).filter(isAlike).getOrElse {
         throw new UserError(s"table $name was dropped or replaced meanwhile: run this again")
       }
     }
 
   def drop(name: String): Boolean = launch.isReference || {
     requireSeen(name)(_ => true)
-    catalog.drop(name)
+    changing(name)(catalog.drop(name))
   }
 
   def rename(from: String, to: String): Unit =
-    if (launch.isReference) replay(to) else changing(to)(catalog.rename(from, to))
+    if (launch.isReference) replay(to) else changing(from)(changing(to)(catalog.rename(from, to)))
 
-  def overwrite(name: String, source: Source): Unit = {
-    requireSeen(name)(_ => true)
-    changing(name)(load(request(name).copy(segmentPrefix = launch.segmentPrefix))(_.run(source)))
+  /** The properties of each database but the default one, by its name. */
+  def databases: Map[String, java.util.Map[String, String]] = catalog.databases.asScala.toMap
+
+  def createDatabase(name: String, properties: java.util.Map[String, String]): Unit =
+    if (!launch.isReference) changing(name + ".*")(catalog.createDatabase(name, properties))
+
+  def dropDatabase(name: String, cascade: Boolean): Unit = if (!launch.isReference) {
+    all.map(_.name).filter(_.startsWith(s"$name.")).foreach { table =>
+      requireSeen(table)(_ => true)
+      changed.add(table)
+    }
+    changing(name + ".*")(catalog.dropDatabase(name, cascade))
   }
 
-  /** In the same step it removes the `rewritten` segments, and adds their `spared` rows again. */
-  def append(name: String, source: Source, rewritten: Set[String], spared: Option[Source]): Unit = {
+  /** @param inherited the folders whose files a later `load --append` is still to pass over */
+  def overwrite(table: TableShape, source: Source, inherited: Seq[PartitionFolder]): Unit = {
+    requireSeen(table.name)(_ => true)
+    changing(table.name)(load(writing(table, inherited))(_.run(source)))
+  }
+
+  /** In the same step it removes the rewritten segments, and adds their `spared` rows again. */
+  def append(table: TableShape, source: Source, rewrite: Rewrite, spared: Seq[Remainder]): Unit = {
     def staying(segments: Seq[Segment]) = {
-      if (!rewritten.subsetOf(segments.map(_.id).toSet)) {
-        throw new UserError(s"another job has overwritten part of $name meanwhile: run this again")
+      if (!rewrite.segmentIds.subsetOf(segments.map(_.id).toSet)) {
+        throw new UserError(
+          s"another job has overwritten part of ${table.name} meanwhile: run this again"
+        )
       }
-      segments.filterNot(segment => rewritten(segment.id))
+      segments.filterNot(segment => rewrite.segmentIds(segment.id))
     }
-    if (rewritten.nonEmpty) requireSeen(name)(rewritten)
-    val prefix = launch.segmentPrefix
-    val wish = request(name).copy(append = true, segmentPrefix = prefix, staying = staying)
-    changing(name)(load(wish)(_.run(source, spared.map(prefix -> _).toSeq)))
+    if (rewrite.segmentIds.nonEmpty) requireSeen(table.name)(rewrite.segmentIds)
+    val wish = writing(table, rewrite.folders).copy(append = true, staying = staying)
+    changing(table.name)(load(wish)(_.run(source, spared)))
   }
 
   /**
@@ -79,11 +99,14 @@ private final class Tables(pool: Pool, job: Job, launch: Launch) {
    */
   def upToDate(plan: LogicalPlan): LogicalPlan = plan.transformWithSubqueries {
     case scan @ StoredTable(old, _) if snapshots.getIfPresent(old.table) eq old =>
-      val name = old.table.name
-      scanned.add(name)
-      val now = Option.when(isFollowed(name))(name).flatMap(find).map(snapshotOf)
-      now.filter(_.schema.sql == old.schema.sql).fold(scan)(StoredTable(_, scan.output))
+      scanned.add(old.table.name)
+      Option.when(isFollowed(old))(old).flatMap(successorOf).fold(scan)(StoredTable(_, scan.output))
   }
+
+  /** A table that the plan reads, but that has since been dropped, renamed or given other columns. */
+  def lostBy(plan: LogicalPlan): Option[String] = plan.collectWithSubqueries {
+    case StoredTable(old, _) if isFollowed(old) && successorOf(old).isEmpty => old.table.name
+  }.headOption
 
   /** Stands for a write in the reference, which from then on sees what the job saved there. */
   def replay(name: String): Unit = replayed.add(name.toLowerCase)
@@ -106,9 +129,20 @@ private final class Tables(pool: Pool, job: Job, launch: Launch) {
       }
     }
 
-  private def isFollowed(name: String): Boolean = isServer || changed.contains(name)
+  private def isFollowed(old: Snapshot): Boolean =
+    (isServer || changed.contains(old.table.name)) && (snapshots.getIfPresent(old.table) eq old)
 
-  private def changing(name: String)(change: => Unit): Unit = {
+  private def successorOf(old: Snapshot): Option[Snapshot] =
+    find(old.table.name).map(snapshotOf).filter(_.schema.sql == old.schema.sql)
+
+  private def writing(table: TableShape, inherited: Seq[PartitionFolder]) =
+    request(table.name).copy(
+      segmentPrefix = launch.segmentPrefix,
+      definition = Some(table.definition),
+      inheritedFolders = inherited
+    )
+
+  private def changing[T](name: String)(change: => T): T = {
     if (job.needs.containsKey(name)) throw new UserError(s"table $name is another job's output")
     changed.add(name)
     change
@@ -123,7 +157,7 @@ private final class Tables(pool: Pool, job: Job, launch: Launch) {
 
   private def visible(table: Table): Option[Table] = {
     val segments = table.segments.asScala.filter(isVisible(table.name))
-    Option.when(segments.nonEmpty)(new Table(table.name, table.schemaJson, segments.asJava))
+    Option.when(segments.nonEmpty || table.segments.isEmpty)(table.withSegments(segments.asJava))
   }
 
   private def isVisible(table: String)(segment: Segment): Boolean = launch.pins.forall { pins =>

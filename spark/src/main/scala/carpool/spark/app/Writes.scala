@@ -5,7 +5,9 @@ import scala.util.Using
 
 import carpool.pool.ApplicationSpec
 import carpool.spark.load.Source
+import carpool.spark.load.TableLoad.Remainder
 import carpool.spark.output.ParquetPart
+import carpool.spark.tables.TableShape
 import org.apache.spark.carpool.Internals
 import org.apache.spark.sql.{classic, SaveMode, SparkSession}
 import org.apache.spark.sql.catalyst.plans.logical.{LocalRelation, LogicalPlan}
@@ -26,21 +28,22 @@ private final class Writes(application: Application) {
       query: LogicalPlan,
       table: TableShape,
       mode: SaveMode,
-      rewrite: Rewrite = Rewrite(Set.empty, None)
-  ): Unit = published(session, query, table.name) { parts =>
-    def saveBeside(spared: Option[Source]) =
-      save(table.name, mode, rewrite.segmentIds, spared)(parts.source(table.stored))
-    Internals.withSpareIds(session.sparkContext) {
-      // A source lasts only while its parts are open.
-      rewrite.spared.fold(saveBeside(None)) { rows =>
-        published(session, rows, table.name)(kept => saveBeside(Some(kept.source(table.stored))))
-      }
+      rewrite: Rewrite = Rewrite.Nothing
+  ): Unit = published(session, table.asSaved(query), table.name) { parts =>
+    // Each source lasts only while its parts are open.
+    def saveWith(todo: List[SparedRows], done: Seq[Remainder]): Unit = todo match {
+      case SparedRows(rows, loadedAtMillis, folders) :: rest =>
+        published(session, rows, table.name) { kept =>
+          saveWith(rest, done :+ Remainder(kept.source(table.stored), loadedAtMillis, folders))
+        }
+      case Nil => save(table, mode, rewrite, done)(parts.source(table.stored))
     }
+    Internals.withSpareIds(session.sparkContext)(saveWith(rewrite.spared, Nil))
   }
 
   /** It adds nothing to the job's output. */
   def withoutRows(table: TableShape, mode: SaveMode): Unit =
-    save(table.name, mode)(Source.empty(SparkSession.active, table.stored))
+    save(table, mode, Rewrite.Nothing, Nil)(Source.empty(SparkSession.active, table.stored))
 
   def toFiles(session: classic.SparkSession, write: InsertIntoHadoopFsRelationCommand): Unit =
     Internals.withSpareIds(session.sparkContext) {
@@ -49,16 +52,13 @@ private final class Writes(application: Application) {
       } else deliver(session, write)
     }
 
-  private def save(
-      table: String,
-      mode: SaveMode,
-      rewritten: Set[String] = Set.empty,
-      spared: Option[Source] = None
-  )(source: => Source): Unit =
-    if (launch.isReference) tables.replay(table)
+  private def save(table: TableShape, mode: SaveMode, rewrite: Rewrite, spared: Seq[Remainder])(
+      source: => Source
+  ): Unit =
+    if (launch.isReference) tables.replay(table.name)
     else {
-      if (mode == SaveMode.Overwrite) tables.overwrite(table, source)
-      else tables.append(table, source, rewritten, spared)
+      if (mode == SaveMode.Overwrite) tables.overwrite(table, source, rewrite.folders)
+      else tables.append(table, source, rewrite, spared)
       CacheRenewal(SparkSession.active, tables)
     }
 

@@ -10,6 +10,7 @@ import org.apache.spark.sql.types.StructType
 
 import carpool.pool.UserError
 import carpool.spark.hadoop.FileSystems
+import carpool.spark.tables.TableFormats
 
 /**
  * A first look at a file, a folder or a glob, before Spark lists all of it.
@@ -29,6 +30,7 @@ private final class Listing(name: String, fileGlob: Option[String], conf: Config
   }
   if (matches.isEmpty)
     throw new UserError(s"${ReadErrors.shown(name)} does not exist; check the path")
+  FileSystems.explaining("open", name)(new TableFormats(files, isGlob).requirePlainFiles(matches))
 
   /** The files that are not empty, by name. Folders are listed only as far as it is read. */
   def paths: Iterator[Path] = matches.iterator.flatMap(filesUnder).filter(counts).map(_.getPath)

@@ -2,7 +2,8 @@ package carpool.spark.load
 
 import java.nio.file.Path
 
-import carpool.pool.{Segment, UserError}
+import carpool.pool.{PartitionFolder, Segment, UserError}
+import carpool.pool.catalog.TableDefinition
 
 /**
  * What `carpool load` was asked to do.
@@ -16,6 +17,9 @@ import carpool.pool.{Segment, UserError}
  * @param recordsSource whether the files are the user's, which a recorded plan can read again
  * @param segmentPrefix lets the caller know the new segment again by its id
  * @param staying gives those of the table's segments that an append leaves in it
+ * @param definition for a table that this creates or replaces, or `None` to partition it by the
+ *   source's `key=value` folders
+ * @param inheritedFolders see [[Segment]]
  */
 final case class LoadRequest(
     poolDir: Path,
@@ -31,7 +35,9 @@ final case class LoadRequest(
     staying: Seq[Segment] => Seq[Segment] = identity,
     pods: Option[Seq[Int]] = None,
     chunkBytes: Option[Int] = None,
-    followLinks: Boolean = false
+    followLinks: Boolean = false,
+    definition: Option[TableDefinition] = None,
+    inheritedFolders: Seq[PartitionFolder] = Nil
 ) {
 
   /** Rows may be somewhat larger than they were estimated before their chunk is divided. */

@@ -35,7 +35,8 @@ final class Source private[load] (
 ) {
   val reader = new SliceReader(relation, schema, mode.getOrElse(SliceReader.Refuse))
 
-  private val folderColumns = StructType(relation.partitionSchema.map { column =>
+  /** The columns that come from `key=value` folders, the outermost first. */
+  val folderColumns: StructType = StructType(relation.partitionSchema.map { column =>
     schema.find(_.name.equalsIgnoreCase(column.name)).get
   })
 
@@ -113,13 +114,6 @@ final class Source private[load] (
     new Source(relation, left, schema, mode)
   }
 
-  /** The same columns, by name, in that order and with that metadata. */
-  def as(columns: StructType): Source = {
-    val own =
-      columns.map(c => schema.find(_.name.equalsIgnoreCase(c.name)).get.copy(metadata = c.metadata))
-    new Source(relation, folders, StructType(own), mode)
-  }
-
   private def pathOf(file: PartitionedFile) = FolderPaths.of(folderColumns, file.partitionValues)
 
   private def stampOf(file: PartitionedFile): Long = {
@@ -142,10 +136,15 @@ object Source {
   /** As a source's last column, this has the path of each row's file. */
   val PathColumn: StructField = StructField("_carpool_file", StringType, nullable = false)
 
-  def empty(session: SparkSession, columns: StructType): Source = {
-    val noFiles = new InMemoryFileIndex(session, Nil, Map.empty, Some(columns))
-    val format = new ParquetFileFormat
-    of(HadoopFsRelation(noFiles, new StructType, columns, None, format, Map.empty)(session), Nil)
+  def empty(session: SparkSession, columns: StructType): Source = ofParquet(session, Nil, columns)
+
+  /** The Parquet files in these folders, which are known to have these columns. */
+  def ofParquet(session: SparkSession, folders: Seq[Path], columns: StructType): Source = {
+    val files = new InMemoryFileIndex(session, folders, Map.empty, Some(columns))
+    val (format, nullable) = (new ParquetFileFormat, columns.toNullable)
+    val relation =
+      HadoopFsRelation(files, new StructType, nullable, None, format, Map.empty)(session)
+    of(relation, files.listFiles(Nil, Nil))
   }
 
   /** Some of the files that Spark has found. */

@@ -8,7 +8,7 @@ import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
 import scala.util.{Try, Using}
 
-import carpool.pool.catalog.{LoadRecord, SourceFiles}
+import org.apache.spark.sql.catalyst.util.CharVarcharUtils
 import org.apache.spark.sql.types.{DataType, StructType}
 
 import carpool.coding.{Chunking, Cut, LargeTables, Layout, Stripes}
@@ -16,6 +16,7 @@ import carpool.node.{StoreClient, Uploader}
 import carpool.node.Uploader.Upload
 import carpool.pool.{PartitionFolder, Catalog, Pool, Segment, StoredFile, Table}
 import carpool.pool.{UnavailableException, UserError}
+import carpool.pool.catalog.{LoadRecord, SourceFiles, TableDefinition}
 
 /**
  * One `carpool load`: survey, place, cut, upload, commit. Nothing is visible before the commit, and
@@ -28,7 +29,7 @@ final class TableLoad(
     workers: Workers,
     progress: Progress
 ) {
-  import TableLoad.Draft
+  import TableLoad.{Draft, Remainder}
 
   private val existing = catalog.table(request.table).toScala
   private val extended = existing.filter(_ => request.append)
@@ -36,7 +37,8 @@ final class TableLoad(
 
   /** An append passes over the files that it has had before, so that it can safely be repeated. */
   def runOn(finder: SourceFinder): String = {
-    val loaded = extended.toSeq.flatMap(_.segments.asScala).flatMap(_.folders.asScala)
+    val loaded = extended.toSeq.flatMap(_.segments.asScala).flatMap(_.loadedFolders.asScala)
+    extended.foreach(TableLoad.requireNoLengthLimits)
     val all = finder.find(extended.map(TableLoad.columnsOf), loaded)
     val fresh = all.without(loaded)
     val known = Units.counted(all.fileCount - fresh.fileCount, "file")
@@ -48,26 +50,30 @@ final class TableLoad(
   /**
    * Returns a line that says what was done.
    *
-   * @param beside further segments for the same commit, each with the prefix of its id
+   * @param remainders further segments for the same commit
    */
-  def run(source: Source, beside: Seq[(String, Source)] = Nil): String = {
+  def run(source: Source, remainders: Seq[Remainder] = Nil): String = {
     val schemaJson = extended.fold(source.schema.json)(TableLoad.schemaForAppend(_, source.schema))
-    store(schemaJson) { uploader =>
-      (beside :+ (request.segmentPrefix -> source)).map { case (prefix, rows) =>
-        draft(prefix, rows, uploader)
-      }
+    def byFolders = new TableDefinition(source.folderColumns.names.toSeq.asJava, java.util.Map.of())
+    store(schemaJson, request.definition.getOrElse(byFolders)) { uploader =>
+      remainders.map { case Remainder(rows, loadedAtMillis, folders) =>
+        draft(rows, uploader).copy(
+          inheritedFolders = folders,
+          loadedAtMillis = Some(loadedAtMillis)
+        )
+      } :+ draft(source, uploader).copy(inheritedFolders = request.inheritedFolders)
     }
   }
 
   /** Makes a new table, in which [[Splits.of]] finds each split again. */
-  def run(splits: Splits): String = store(splits.schema.json) { uploader =>
+  def run(splits: Splits): String = store(splits.schema.json, TableDefinition.PLAIN) { uploader =>
     val (layouts, later) = place(rooms(uploader.stores), splits.bytes.sum)
     val cuts = inAll(layouts, Chunking.place(layouts.head, splits.bytes.toArray, seed))
     val uploaded = upload(uploader, _ => ())(splits.cut(cuts, workers))
-    Seq(Draft(request.segmentPrefix, layouts, later, uploaded, Nil))
+    Seq(Draft(layouts, later, uploaded, Nil))
   }
 
-  private def draft(prefix: String, source: Source, uploader: Uploader): Draft = {
+  private def draft(source: Source, uploader: Uploader): Draft = {
     progress.show(s"${request.table}: counting rows")
     val survey = Survey.of(source, workers)
     val cutter =
@@ -78,7 +84,6 @@ final class TableLoad(
     val isListed = request.recordsSource && source.fileCount <= SourceFiles.MAX_FILES
     val files = if (isListed) source.record(survey.slices) else null
     Draft(
-      prefix,
       layouts,
       later,
       uploaded,
@@ -88,25 +93,28 @@ final class TableLoad(
   }
 
   /** Commits all the drafts in one step, and sums up the last. */
-  private def store(schemaJson: String)(uploadWith: Uploader => Seq[Draft]): String =
+  private def store(schemaJson: String, definition: TableDefinition)(
+      uploadWith: Uploader => Seq[Draft]
+  ): String =
     Using.resource(new Uploader(pool)) { uploader =>
       val drafts = uploadWith(uploader)
       val lease = uploader.lease
       val segments = drafts.map { draft =>
         new Segment(
-          draft.prefix + UUID.randomUUID,
+          request.segmentPrefix + UUID.randomUUID,
           (draft.layouts ++ draft.later).asJava,
           draft.uploaded.map(uploader.latest).asJava,
-          System.currentTimeMillis(),
+          draft.loadedAtMillis.getOrElse(System.currentTimeMillis()),
           draft.folders.asJava,
-          pool.spec.nodes.asScala.groupMapReduce(_.pod)(_.cores)(_ + _).values.max
-        ).withLoad(draft.load)
+          pool.spec.nodes.asScala.groupMapReduce(_.pod)(_.cores)(_ + _).values.max,
+          draft.load,
+          draft.inheritedFolders.asJava
+        )
       }
-      def before(all: java.util.List[Segment]) =
-        (request.staying(all.asScala.toSeq) ++ segments.init).asJava
+      val table = new Table(request.table, schemaJson, definition, segments.asJava)
       if (request.append)
-        appending(catalog.append(request.table, schemaJson, segments.last, before, lease))
-      else catalog.commit(new Table(request.table, schemaJson, segments.asJava), lease)
+        appending(catalog.append(table, all => request.staying(all.asScala.toSeq).asJava, lease))
+      else catalog.commit(table, lease)
       val chunks = segments.last.chunks.asScala.toSeq
       summary(drafts.last.layouts, drafts.last.later.size, chunks, uploader.wireBytes)
     }
@@ -228,13 +236,32 @@ object TableLoad {
 
   /** A segment that is uploaded but not committed. The pods of `later` are to catch up on it. */
   private final case class Draft(
-      prefix: String,
       layouts: Seq[Layout],
       later: Seq[Layout],
       uploaded: Seq[StoredFile],
       folders: Seq[PartitionFolder],
-      load: LoadRecord = null
+      load: LoadRecord = null,
+      inheritedFolders: Seq[PartitionFolder] = Nil,
+      loadedAtMillis: Option[Long] = None
   )
+
+  /**
+   * The rows of a segment that an overwrite of some partitions leaves. They become a segment that is
+   * as old as that one, so that `carpool drop --before` still finds them.
+   */
+  final case class Remainder(rows: Source, loadedAtMillis: Long, folders: Seq[PartitionFolder])
+
+  /** The loader neither checks a value's length nor pads it. */
+  private def requireNoLengthLimits(table: Table): Unit =
+    CharVarcharUtils
+      .getRawSchema(columnsOf(table))
+      .find(c => CharVarcharUtils.hasCharVarchar(c.dataType))
+      .foreach { column =>
+        throw new UserError(
+          s"column ${column.name} of ${table.name} is ${column.dataType.sql}, which load cannot " +
+            "enforce; add these files with INSERT INTO in a program, or make the column a STRING"
+        )
+      }
 
   private def columnsOf(table: Table) = DataType.fromJson(table.schemaJson).asInstanceOf[StructType]
 

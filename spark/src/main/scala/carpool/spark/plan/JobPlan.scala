@@ -6,6 +6,7 @@ import scala.jdk.CollectionConverters._
 import carpool.pool.{Decisions, Job, Table, UserError}
 import carpool.spark.output.ParquetPart
 import carpool.spark.stream.StreamPlan
+import carpool.spark.tables.QualifiedNames
 import carpool.spark.task.PartFormat
 import org.apache.spark.sql.{classic, AnalysisException, Encoders, SparkSession}
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
@@ -161,10 +162,11 @@ object JobPlan {
   ) = {
     val text = job.text.toLowerCase
     val buildsNames = text.contains("${") || text.contains("identifier")
-    tables.filter(table => buildsNames || text.contains(table.name)).foreach { table =>
-      val relation = StoredTable(new Snapshot(table))
-      new classic.Dataset(session, relation, Encoders.row(relation.schema))
-        .createTempView(s"`${table.name}`")
+    tables.filter(table => buildsNames || text.contains(table.name.split('.').last)).foreach {
+      table =>
+        val relation = StoredTable(new Snapshot(table))
+        val rows = new classic.Dataset(session, relation, Encoders.row(relation.schema))
+        QualifiedNames.viewsFor(table.name).foreach(name => rows.createTempView(s"`$name`"))
     }
     try {
       val parsed = script.prepare(job.text)

@@ -10,6 +10,7 @@ import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.planning.PhysicalOperation
 import org.apache.spark.sql.catalyst.plans.logical.{LeafNode, LogicalPlan, Statistics}
 import org.apache.spark.sql.catalyst.types.DataTypeUtils
+import org.apache.spark.sql.catalyst.util.CharVarcharUtils
 import org.apache.spark.sql.execution.{FilterExec, ProjectExec, SparkPlan, SparkStrategy}
 import org.apache.spark.sql.types.{DataType, StructType}
 
@@ -27,7 +28,10 @@ final class Snapshot(
 ) {
   def this(table: Table) = this(table, BitSet.fromSpecific(0 until table.chunks.size), Set.empty)
 
-  val schema: StructType = DataType.fromJson(table.schemaJson).asInstanceOf[StructType]
+  /** As in any plan of Spark's, CHAR and VARCHAR columns are strings, with a note in their metadata. */
+  val schema: StructType = CharVarcharUtils.replaceCharVarcharWithStringInSchema(
+    DataType.fromJson(table.schemaJson).asInstanceOf[StructType]
+  )
 
   val chunks: IndexedSeq[StoredFile] = {
     val all = table.chunks

@@ -7,6 +7,7 @@ import carpool.exchange.driver.StageFailure
 import carpool.exchange.driver.StageFailure.Blame
 import carpool.pool.security.Redactor
 import carpool.spark.Failures
+import carpool.spark.programs.SettingsTurns
 import carpool.spark.task.{BlockSource, RowsWithMemo, TaskNotes}
 import org.apache.spark.{Partition, SparkContext, TaskContext, TaskKilledException}
 import org.apache.spark.broadcast.Broadcast
@@ -47,6 +48,8 @@ private final class ShippedRDD(
     val redactor = cargo.workspace.value.redactor
     RedactedConsole.hide(redactor)
     def blamingTheJob[T](step: => T): T = ShippedRDD.blamingTheJob(redactor)(step)
+    task.addTaskCompletionListener[Unit](_ => SettingsTurns.leave(thread))
+    SettingsTurns.enter(cargo.workspace.value.classLoader, thread)
     EnterFile.reset()
     val startNanos = ShippedRDD.idleNanos
     val rows = blamingTheJob {

@@ -2,7 +2,6 @@ package carpool.spark.shipped
 
 import java.io.File
 import java.lang.ref.Cleaner
-import java.net.URLClassLoader
 import java.nio.file.{Files, Path}
 
 import scala.jdk.CollectionConverters._
@@ -10,6 +9,7 @@ import scala.util.Using
 
 import carpool.exchange.Folders
 import carpool.pool.security.Redactor
+import carpool.spark.programs.ProgramClassLoader
 import carpool.spark.stream.ShippedFiles
 
 /**
@@ -36,8 +36,8 @@ final class Workspace(
     made
   }
 
-  @transient lazy val classLoader: ClassLoader =
-    new URLClassLoader(searchPath(".jar").map(_.toUri.toURL).toArray, getClass.getClassLoader)
+  @transient lazy val classLoader: ProgramClassLoader =
+    new ProgramClassLoader(searchPath(".jar").map(_.toUri.toURL), getClass.getClassLoader)
 
   def pythonPath: String =
     (searchPath(".zip", ".egg", ".whl") ++ sys.env.get("PYTHONPATH")).mkString(File.pathSeparator)

@@ -1,0 +1,169 @@
+package carpool.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import carpool.system.harness.Host;
+import carpool.system.harness.Outcome;
+import carpool.system.harness.TestPool;
+import carpool.system.harness.Unchecked;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Statements that change tables, and other table formats. It knows only commands and SQL. */
+class TableChangesTest {
+  private static final Path PROGRAMS =
+      Host.ROOT.resolve("system-tests/src/test/resources/programs");
+  private static final String DAYS =
+      "SELECT range::INT AS id, (range // 100)::INT AS day FROM range(%d, %d)";
+
+  private final TestPool pool = new TestPool("table-changes");
+
+  @BeforeAll
+  void start() {
+    pool.up("--nodes", "0,3,0");
+  }
+
+  @AfterAll
+  void stop() {
+    pool.close();
+  }
+
+  @Test
+  void overwritingPartitionsSparesTheOthersAndAnAppendStillKnowsTheFiles() {
+    Path scans = pool.oracle().addFolders("scans", "day", DAYS.formatted(0, 400));
+    pool.carpool("load", "scans", scans).succeeds();
+    String perDay = "SELECT day, count(*) FROM scans GROUP BY day";
+
+    assertThat(
+            sql(
+                "CREATE TABLE hive (id INT) PARTITIONED BY (day INT) STORED AS PARQUET",
+                "INSERT INTO hive VALUES (1, 1), (2, 2)",
+                "INSERT OVERWRITE hive PARTITION (day) VALUES (3, 2)",
+                "SELECT * FROM hive",
+                "SET spark.sql.sources.partitionOverwriteMode = dynamic",
+                "INSERT OVERWRITE scans SELECT id, 1 FROM range(10)",
+                "INSERT OVERWRITE scans SELECT id, 2 FROM range(10)",
+                "INSERT OVERWRITE hive PARTITION (day = 1) SELECT 1 WHERE false",
+                "SELECT * FROM hive",
+                perDay))
+        .containsExactly("1:1 3:2", "3:2", "0:100 1:10 2:10 3:100");
+
+    pool.oracle().addFolders("scans", "day", DAYS.formatted(400, 500));
+    pool.carpool("load", "--append", "scans", scans).succeeds();
+    assertThat(sql(perDay, "INSERT OVERWRITE scans SELECT * FROM scans WHERE day > 2"))
+        .containsExactly("0:100 1:10 2:10 3:100 4:100");
+
+    pool.carpool("load", "--append", "scans", scans).succeeds();
+    assertJobAnswers("per_day", perDay, "VALUES (3, 100), (4, 100)");
+  }
+
+  @Test
+  void replacingATableByItsColumnsEmptiesIt() {
+    assertThat(
+            sql(
+                "CREATE OR REPLACE TABLE daily (id INT)",
+                "INSERT INTO daily VALUES (1)",
+                "CREATE OR REPLACE TABLE daily (id INT)",
+                "INSERT INTO daily VALUES (2)",
+                "SELECT * FROM daily",
+                "REPLACE TABLE daily (id INT, note STRING)",
+                "SELECT note FROM daily"))
+        .containsExactly("2", "no rows");
+  }
+
+  @Test
+  void aTableInADatabaseIsNotTheOneWithUnderscoresInItsName() {
+    assertThat(
+            sql(
+                "CREATE DATABASE stg",
+                "CREATE DATABASE mart",
+                "CREATE OR REPLACE TABLE stg__orders AS SELECT 1 AS id",
+                "CREATE OR REPLACE TABLE stg.orders AS SELECT 2 AS id",
+                "CREATE TABLE mart.orders AS SELECT * FROM stg.orders",
+                "SELECT * FROM stg__orders",
+                "DROP DATABASE stg CASCADE",
+                "SELECT * FROM stg__orders",
+                "SELECT * FROM stg.orders",
+                "CREATE TABLE stg.orders (id INT)"))
+        .containsExactly("1", "1", "refused", "refused");
+
+    assertJobAnswers(
+        "both",
+        "SELECT a.id, orders.id AS b FROM default.stg__orders a, mart.orders",
+        "VALUES (1, 2)");
+  }
+
+  @Test
+  void lengthLimitedColumnsAreCheckedPaddedAndReadByJobs() {
+    assertThat(
+            sql(
+                "CREATE TABLE hub (name VARCHAR(5), code CHAR(3))",
+                "INSERT INTO hub VALUES ('north', 'n')",
+                "INSERT INTO hub VALUES ('north-east', 'ne')",
+                "SELECT name, length(code) FROM hub WHERE code = 'n'"))
+        .containsExactly("refused", "north:3");
+
+    assertJobAnswers("unrelated", "SELECT 1 AS hub", "VALUES (1)");
+    assertJobAnswers("related", "SELECT * FROM hub WHERE code = 'n'", "VALUES ('north', 'n  ')");
+  }
+
+  @Test
+  void programsWriteDeltaTablesSideBySideAndDoNotReadDeletedRows() {
+    List<Outcome> runs =
+        Stream.of("first", "second")
+            .map(
+                name ->
+                    CompletableFuture.supplyAsync(
+                        () -> writeDelta(name), task -> new Thread(task).start()))
+            .toList()
+            .stream()
+            .map(CompletableFuture::join)
+            .toList();
+    assertThat(runs).allSatisfy(run -> assertThat(run.succeeds().out()).isEqualTo("90\n"));
+
+    pool.carpool("load", "lake", pool.folder().resolve("first").root()).failsSaying("Delta Lake");
+    assertThat(pool.tables()).doesNotContain("lake");
+  }
+
+  @Test
+  void loadRefusesTheFilesOfAnIcebergTable() {
+    Path data = pool.oracle().addFolders("ice_data", "day", DAYS.formatted(0, 200));
+    Path table = pool.folder().write("ice/metadata/v1.metadata.json", "{}").getParent().getParent();
+    assertThat(data.toFile().renameTo(table.resolve("data").toFile())).isTrue();
+
+    pool.carpool("load", "ice", table).failsSaying("Apache Iceberg", "saveAsTable");
+    pool.carpool("load", "ice", table.resolve("data/day=1")).failsSaying("Apache Iceberg");
+    assertThat(pool.tables()).doesNotContain("ice");
+  }
+
+  private Outcome writeDelta(String name) {
+    Path script = pool.folder().root().resolve(name + ".py");
+    Unchecked.call(() -> Files.copy(PROGRAMS.resolve("delta.py"), script));
+    String jars =
+        jarOf("org/apache/spark/sql/delta/DeltaLog") + "," + jarOf("io/delta/storage/LogStore");
+    return pool.carpool("run", "--jars", jars, script, "--", pool.folder().resolve(name).root());
+  }
+
+  private static String jarOf(String className) {
+    String url = ClassLoader.getSystemResource(className + ".class").getPath();
+    return Path.of(URI.create(url.substring(0, url.indexOf('!')))).toString();
+  }
+
+  /** A line for each query, with its rows in order, and one for each statement that is refused. */
+  private List<String> sql(String... statements) {
+    Outcome run = pool.carpool("run", PROGRAMS.resolve("statements.py"), "--", statements);
+    return run.succeeds().out().lines().toList();
+  }
+
+  private void assertJobAnswers(String job, String query, String expected) {
+    pool.carpool("run", pool.job(job, query)).succeeds();
+    pool.oracle().assertAnswers(pool.get(job), expected);
+  }
+}
