@@ -267,9 +267,7 @@ public final class Journal {
                         .filter(table -> table.name().equals(name))
                         .map(
                             table ->
-                                new Table(
-                                    name,
-                                    table.schemaJson(),
+                                table.withSegments(
                                     table.segments().stream()
                                         .filter(s -> ids.contains(s.id()))
                                         .toList()))
