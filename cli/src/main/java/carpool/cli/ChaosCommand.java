@@ -1,6 +1,7 @@
 package carpool.cli;
 
 import carpool.cli.chaos.Chaos;
+import carpool.cli.chaos.Clocks;
 import carpool.cli.chaos.History;
 import carpool.cli.chaos.Kind;
 import carpool.cli.chaos.Role;
@@ -29,7 +30,7 @@ import picocli.CommandLine.Spec;
     description = {
       "Strike a pool with random faults while clients use it, and check every promise.",
       "It makes its own data, pool, network and disks, and keeps only a history and the logs.",
-      "It needs user namespaces, iproute2 and nftables, but no root."
+      "It needs user namespaces, iproute2 and nftables, and libfaketime for clock jumps, but no root."
     },
     footerHeading = "%nExamples:%n",
     footer = {
@@ -58,7 +59,7 @@ final class ChaosCommand implements Callable<Integer> {
       names = "--faults",
       paramLabel = "N",
       description = "Default: ${DEFAULT-VALUE}, which is every kind on every role of one pod.")
-  private int faults = 70;
+  private int faults = 75;
 
   @Option(
       names = "--only",
@@ -169,7 +170,7 @@ final class ChaosCommand implements Callable<Integer> {
         new Chaos.Settings(
             seed,
             faults,
-            kinds == null ? EnumSet.allOf(Kind.class) : kinds,
+            availableKinds(),
             roles,
             lastingPercent,
             Duration.ofMinutes(minutes),
@@ -187,6 +188,18 @@ final class ChaosCommand implements Callable<Integer> {
     Runtime.getRuntime().addShutdownHook(new Thread(() -> close(chaos, results.resolve("logs"))));
     chaos.run();
     return judge(history);
+  }
+
+  private Set<Kind> availableKinds() {
+    Set<Kind> wanted = kinds == null ? EnumSet.allOf(Kind.class) : EnumSet.copyOf(kinds);
+    if (wanted.contains(Kind.CLOCK_JUMP) && Clocks.findLibrary().isEmpty()) {
+      if (kinds != null) {
+        throw new UserError("clock_jump needs libfaketime. Install the package of that name.");
+      }
+      System.err.println("No clock will jump, because libfaketime is not installed.");
+      wanted.remove(Kind.CLOCK_JUMP);
+    }
+    return wanted;
   }
 
   private static int judge(History history) throws IOException {

@@ -57,7 +57,11 @@ record Blow(Kind kind, Role role, Phase phase, long holdMillis, boolean lasting,
   /** Whether it is brief and takes no node or driver away, so that it may overlap any other. */
   boolean isMild() {
     return !lasting
-        && (kind == Kind.SLOW || kind == Kind.LOSS || role == Role.CLIENT || role == Role.EXECUTOR);
+        && (kind == Kind.SLOW
+            || kind == Kind.LOSS
+            || kind == Kind.CLOCK_JUMP
+            || role == Role.CLIENT
+            || role == Role.EXECUTOR);
   }
 
   private static <T> List<T> shuffled(Stream<T> items, Random random) {

@@ -72,7 +72,12 @@ final class Chain implements Resumable {
       client.reference(FIRST, expected(FIRST, step));
       client.reference(SECOND, expected(SECOND, step));
     }
-    return true;
+    // A later cancel may come after the job's end. At the gate this one cannot.
+    client.gate().close();
+    boolean submitted = submit(client);
+    client.cancel(FIRST, MILLIS_AFTER_CANCEL);
+    client.gate().open();
+    return submitted;
   }
 
   /** Some nights are cancelled first, and must then resume. */

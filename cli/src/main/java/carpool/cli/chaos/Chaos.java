@@ -51,7 +51,8 @@ public final class Chaos {
   public Chaos(Settings settings, Path folder, History history, List<String> carpool)
       throws IOException, InterruptedException {
     this.settings = settings;
-    var testbed = new Testbed(folder, settings.nodes(), settings.rate());
+    boolean jumps = settings.kinds().contains(Kind.CLOCK_JUMP);
+    var testbed = new Testbed(folder, settings.nodes(), settings.rate(), jumps);
     if (settings.crew()) {
       testbed.shareExecutors();
     }
@@ -60,6 +61,7 @@ public final class Chaos {
   }
 
   public void run() throws IOException, InterruptedException {
+    rig.history().add(scope());
     step("Starting " + rig.testbed().nodes().size() + " nodes, each as a machine of its own");
     rig.start();
     step("A night without faults, and its references");
@@ -81,6 +83,25 @@ public final class Chaos {
   public void close(Path logs) throws IOException, InterruptedException {
     threads.interrupt();
     rig.testbed().close(logs);
+  }
+
+  private List<Blow> plan() {
+    return Blow.plan(
+        settings.seed(),
+        settings.faults(),
+        settings.kinds(),
+        settings.roles(),
+        settings.lastingPercent());
+  }
+
+  private Event.Scope scope() {
+    return new Event.Scope(
+        settings.faults() > 0,
+        plan().stream().anyMatch(Blow::lasting),
+        settings.nightFiles(),
+        settings.python() != null || settings.jar(),
+        settings.python() != null,
+        settings.changes());
   }
 
   private void calmNight() throws IOException, InterruptedException {
@@ -118,24 +139,15 @@ public final class Chaos {
       work.add(
           threads.begin(
               () -> {
-                while (storming) {
+                do {
                   routine.getValue().play(client, random);
-                }
+                } while (storming);
               }));
     }
     var nemesis = new Nemesis(rig, clients);
     var deadline = Deadline.after(settings.storm());
     Threads.await(
-        Blow.plan(
-                settings.seed(),
-                settings.faults(),
-                settings.kinds(),
-                settings.roles(),
-                settings.lastingPercent())
-            .stream()
-            .collect(Collectors.partitioningBy(Blow::isMild))
-            .values()
-            .stream()
+        plan().stream().collect(Collectors.partitioningBy(Blow::isMild)).values().stream()
             .<Future<?>>map(blows -> threads.begin(() -> nemesis.carryOut(blows, deadline)))
             .toList());
     storming = false;

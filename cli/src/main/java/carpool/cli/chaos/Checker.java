@@ -10,8 +10,10 @@ import carpool.cli.chaos.Event.Fetched;
 import carpool.cli.chaos.Event.Listed;
 import carpool.cli.chaos.Event.Loaded;
 import carpool.cli.chaos.Event.Measured;
+import carpool.cli.chaos.Event.Outlasted;
 import carpool.cli.chaos.Event.Reference;
 import carpool.cli.chaos.Event.Resumed;
+import carpool.cli.chaos.Event.Scope;
 import carpool.cli.chaos.Event.Visited;
 import carpool.link.Digest;
 import carpool.pool.JobRecord;
@@ -34,7 +36,17 @@ public final class Checker {
   /**
    * @param checks how many events bore on it
    */
-  public record Verdict(String promise, int checks, List<String> violations) {}
+  public record Verdict(String promise, int checks, List<String> violations) {
+    private Verdict required() {
+      return requiredIf(true);
+    }
+
+    private Verdict requiredIf(boolean isInScope) {
+      return isInScope && checks == 0
+          ? new Verdict(promise, 0, List.of("it was never checked: run more faults, or for longer"))
+          : this;
+    }
+  }
 
   private final List<Event> events;
 
@@ -42,35 +54,49 @@ public final class Checker {
     this.events = events;
   }
 
+  /** A promise that the run should have checked, and did not, has that as its violation. */
   public List<Verdict> verdicts() {
+    Scope scope = all(Scope.class).findFirst().orElse(Scope.USUAL);
     return List.of(
-        sameBytesAsTheReference(),
-        outputsSurvive(),
-        everyRowOnce(),
+        sameBytesAsTheReference().required(),
+        outputsSurvive().required(),
+        everyRowOnce().required(),
         judge(
-            "P3 programs count once",
-            all(Answered.class),
-            job -> job.given().equals(job.expected())),
-        nothingHangs(),
-        commandsComplete(),
+                "P3 a night keeps its tables",
+                all(Outlasted.class),
+                job -> job.state() == JobRecord.State.COMPLETE || job.excused())
+            .required(),
         judge(
-            "P4 work goes on while a fault lasts",
-            all(Fault.class).filter(Fault::lasting),
-            fault -> !fault.stalled()),
+                "P3 programs count once",
+                all(Answered.class),
+                job -> job.given().equals(job.expected()))
+            .requiredIf(scope.programs()),
+        nothingHangs().required(),
+        commandsComplete().required(),
         judge(
-            "P4 a session outlives all but its driver",
-            all(Visited.class),
-            visit -> visit.lostSessions().isEmpty() || visit.excused()),
-        mapsAreReused(),
-        shufflesStayNearTheirLoad(),
-        tablesAreWholeAndKept(),
+                "P4 work goes on while a fault lasts",
+                all(Fault.class).filter(Fault::lasting),
+                fault -> !fault.stalled())
+            .requiredIf(scope.lastingFaults()),
         judge(
-            "a cancelled job stays so",
-            all(Cancelled.class),
-            job -> job.state() == JobRecord.State.CANCELLED),
-        judge("a change can be finished", all(Changed.class), Changed::done),
-        judge("the pool heals", all(Fault.class), fault -> fault.unhealed() == null),
-        judge("every fault struck", all(Fault.class), fault -> fault.evidence() != null));
+                "P4 a session outlives all but its driver",
+                all(Visited.class),
+                visit -> visit.lostSessions().isEmpty() || visit.excused())
+            .requiredIf(scope.notebook()),
+        mapsAreReused().required(),
+        shufflesStayNearTheirLoad().required(),
+        tablesAreWholeAndKept().required(),
+        judge(
+                "a cancelled job stays so",
+                all(Cancelled.class),
+                job -> job.state() == JobRecord.State.CANCELLED)
+            .requiredIf(scope.nightFiles()),
+        judge("a change can be finished", all(Changed.class), Changed::done)
+            .requiredIf(scope.changes()),
+        judge("the pool heals", all(Fault.class), fault -> fault.unhealed() == null)
+            .requiredIf(scope.faults()),
+        judge("every fault struck", all(Fault.class), fault -> fault.evidence() != null)
+            .requiredIf(scope.faults()));
   }
 
   /** The faults that struck. */
@@ -86,10 +112,13 @@ public final class Checker {
   private Verdict sameBytesAsTheReference() {
     Map<String, Digest> references = new HashMap<>();
     all(Reference.class).forEach(reference -> references.put(reference.query(), reference.files()));
-    return judge(
-        "P1 outputs equal the reference",
-        all(Fetched.class).filter(got -> references.containsKey(got.query())),
-        got -> got.files().equals(references.get(got.query())));
+    List<Fetched> outputs = all(Fetched.class).toList();
+    List<String> violations =
+        outputs.stream()
+            .filter(got -> !got.files().equals(references.get(got.query())))
+            .map(got -> got + (references.containsKey(got.query()) ? "" : " has no reference"))
+            .toList();
+    return new Verdict("P1 outputs equal the reference", outputs.size(), violations);
   }
 
   private Verdict outputsSurvive() {

@@ -96,6 +96,19 @@ final class Client {
     return confirmed;
   }
 
+  boolean drop(String table) throws IOException, InterruptedException {
+    boolean confirmed = terminal.call(List.of("drop", table), Input.NONE).isPresent();
+    history.add(new Event.Loaded(table, false, 0, confirmed));
+    return confirmed;
+  }
+
+  boolean dropSegment(String table, String id, long rows) throws IOException, InterruptedException {
+    boolean confirmed =
+        terminal.call(List.of("drop", table, "--segment", id), Input.NONE).isPresent();
+    history.add(new Event.Loaded(table, true, -rows, confirmed));
+    return confirmed;
+  }
+
   /** Empty if the command failed. */
   Optional<Long> rowsOf(String table) throws IOException, InterruptedException {
     Optional<String> said = terminal.call(List.of("tables", "--json"), Input.NONE);
@@ -197,10 +210,16 @@ final class Client {
   }
 
   void reference(String job, Query query) throws IOException, InterruptedException {
-    Optional<Digest> files = fetch("reference", job, Input.NONE);
+    reference(job, query, Input.NONE);
+  }
+
+  /** False if the command failed. */
+  boolean reference(String job, Query query, Input input) throws IOException, InterruptedException {
+    Optional<Digest> files = fetch("reference", job, input);
     if (files.isPresent()) {
       history.add(new Event.Reference(query.name(), files.get()));
     }
+    return files.isPresent();
   }
 
   private Optional<Digest> fetch(String command, String job, Input input)

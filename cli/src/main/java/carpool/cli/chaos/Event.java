@@ -10,6 +10,8 @@ import java.util.Set;
 /** A line of the history. Times are the wall clock's, as in the nodes' logs. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "event")
 @JsonSubTypes({
+  @JsonSubTypes.Type(Event.Scope.class),
+  @JsonSubTypes.Type(Event.Outlasted.class),
   @JsonSubTypes.Type(Event.Call.class),
   @JsonSubTypes.Type(Event.Fault.class),
   @JsonSubTypes.Type(Event.Reference.class),
@@ -38,6 +40,18 @@ public sealed interface Event {
     INPUT_AWAY,
     /** A fault overlapped a change of nodes, which must then succeed when it is repeated. */
     CHANGE_STRUCK
+  }
+
+  /** What a run sets out to do besides the usual, and therefore which promises it must check. */
+  record Scope(
+      boolean faults,
+      boolean lastingFaults,
+      boolean nightFiles,
+      boolean programs,
+      boolean notebook,
+      boolean changes)
+      implements Event {
+    static final Scope USUAL = new Scope(false, false, false, false, false, false);
   }
 
   /**
@@ -89,7 +103,10 @@ public sealed interface Event {
   record Fetched(String job, String query, Digest files, long rows, long expectedRows, int copies)
       implements Event {}
 
-  /** A load that is not confirmed may take effect or not, but wholly. */
+  /**
+   * A load that is not confirmed may take effect or not, but wholly. Dropping a table counts as a
+   * load of no rows, and dropping a segment as an append of a negative number.
+   */
   record Loaded(String table, boolean append, long rows, boolean confirmed) implements Event {}
 
   /** What {@code tables} showed. A table that is absent has no rows. */
@@ -119,6 +136,16 @@ public sealed interface Event {
 
   /** An {@code add}, {@code drain} or {@code replace}, which was repeated while it failed. */
   record Changed(List<String> command, boolean done) implements Event {}
+
+  /**
+   * A job that was unfinished when its table was dropped, cut, appended to or replaced. Its output
+   * is fetched afterwards, and must be that of the table as it was at the job's submission.
+   *
+   * @param state in which the job ended
+   * @param excused meanwhile a pod was away with every copy of a file that the job reads
+   */
+  record Outlasted(String job, String change, JobRecord.State state, boolean excused)
+      implements Event {}
 
   /** A job some seconds after {@code cancel} said that it had stopped it. */
   record Cancelled(String job, JobRecord.State state) implements Event {}

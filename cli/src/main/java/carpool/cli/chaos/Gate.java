@@ -7,6 +7,7 @@ import java.nio.file.Path;
 /** A job that finds this file makes another, with ".reached" added, and sleeps until killed. */
 record Gate(Path file) {
   void close() throws IOException {
+    Files.deleteIfExists(Path.of(file + ".reached"));
     Files.writeString(file, "");
   }
 

@@ -20,7 +20,9 @@ public enum Kind {
   /** Packets of over 1,200 bytes are lost each way, as behind a switch with too small an MTU. */
   LARGE_PACKET_LOSS,
   /** Its port carries 2 Mbit/s each way. */
-  THROTTLE;
+  THROTTLE,
+  /** Its wall clock is set forwards or back, by a minute to a month, and later set right again. */
+  CLOCK_JUMP;
 
   /** False for what is over at once, and for a client, whose own commands would have to wait. */
   boolean canLast(Role role) {
@@ -37,7 +39,7 @@ public enum Kind {
     }
     return switch (this) {
       case KILL, PAUSE, SLOW -> true;
-      case PARTITION, ONE_WAY, LOSS, PARTIAL_PARTITION, LARGE_PACKET_LOSS, THROTTLE ->
+      case PARTITION, ONE_WAY, LOSS, PARTIAL_PARTITION, LARGE_PACKET_LOSS, THROTTLE, CLOCK_JUMP ->
           role.isNode() || role == Role.CLIENT;
       case FULL_DISK, WIPED_DISK, OLD_DISK, FLIPPED_BITS -> role.isNode();
     };

@@ -9,6 +9,7 @@ import carpool.pool.NodeSpec;
 import carpool.pool.Pool;
 import carpool.pool.ServerCheck;
 import carpool.pool.StoredFile;
+import carpool.pool.Table;
 import carpool.pool.UserError;
 import java.io.File;
 import java.io.IOException;
@@ -49,6 +50,10 @@ final class Observer {
 
   JobRecord job(String name) {
     return pool.journal().job(name).orElseThrow();
+  }
+
+  Table table(String name) {
+    return pool.catalog().table(name).orElseThrow();
   }
 
   /** Empty until the node has been added to the pool. */

@@ -11,6 +11,7 @@ record Query(String name, String text, long rows) {
   static final String ALARM = "UNBALANCED_PARCEL";
 
   private static final int BUCKETS = 500;
+  private static final int HEAVY_ROWS = 600_000;
 
   /** An output as large as the table. */
   static Query audit(String name, String table, long rows) {
@@ -48,6 +49,27 @@ record Query(String name, String text, long rows) {
           FROM (SELECT *, substr(reflect('java.util.UUID', 'randomUUID'), 1, 3) AS die FROM %s))
         WHERE turn > 0 GROUP BY 1 SORT BY bucket""";
     return new Query("dice", text.formatted(BUCKETS, ALARM, table), BUCKETS);
+  }
+
+  /**
+   * A row for each hundred parcels, in one sorted file. Any segment more or less changes the count.
+   */
+  static Query ranges(String table, int parcels) {
+    String text =
+        """
+        SELECT /*+ REPARTITION(1) */ parcel DIV 100 AS hundred, count(*) AS n, max(seal) AS top
+        FROM (%s) GROUP BY 1 SORT BY hundred""";
+    return new Query("ranges", text.formatted(audited(table)), parcels / 100);
+  }
+
+  /** Shuffles some 20 MB however small the table is, which is enough for P6 to be judged. */
+  static Query heavy(String table, long rows) {
+    String text =
+        """
+        SELECT count(*) AS n, max(hash) AS top FROM (
+          SELECT DISTINCT unhex(sha2(concat(id, '/', copy), 256)) AS hash
+          FROM %s LATERAL VIEW explode(sequence(1, %d)) AS copy)""";
+    return new Query("heavy", text.formatted(table, (HEAVY_ROWS - 1) / rows + 1), 1);
   }
 
   private static String audited(String table) {

@@ -3,6 +3,7 @@ package carpool.cli.chaos;
 import carpool.cli.host.LinkRate;
 import carpool.cli.host.ProcessStat;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -14,6 +15,12 @@ final class Strike {
   private static final int LOSS_PERCENT = 5;
   private static final int MAX_PASSING_PACKET_BYTES = 1_200;
   private static final LinkRate THROTTLED_RATE = new LinkRate(2);
+  private static final List<Duration> CLOCK_JUMPS =
+      List.of(
+          Duration.ofMinutes(1), Duration.ofMinutes(20), Duration.ofHours(7), Duration.ofDays(30));
+
+  /** Longer than a process takes to notice that its clock was set. */
+  private static final long MIN_CLOCK_HOLD_MILLIS = 2_000;
 
   private final Testbed testbed;
   private final Blow blow;
@@ -52,6 +59,7 @@ final class Strike {
         hold.await();
         yield evidence(testbed.network().unthrottle(port()), "times a packet had to wait");
       }
+      case CLOCK_JUMP -> jumpClock();
       case FULL_DISK -> {
         boolean full = disk().fill();
         hold.await();
@@ -139,6 +147,21 @@ final class Strike {
     testbed.network().separate(port(), cut.switchPorts(), cut.sparedTcpPorts(testbed.nodes()));
     hold.await();
     return evidence(testbed.network().mend(port()), "packets dropped between it and " + cut);
+  }
+
+  private Optional<String> jumpClock() throws IOException, InterruptedException {
+    Clocks clocks = testbed.clocks();
+    Duration jump = Workload.pick(CLOCK_JUMPS, random).multipliedBy(random.nextBoolean() ? 1 : -1);
+    clocks.set(port(), jump);
+    long governed = victim.processes().stream().filter(it -> clocks.governs(port(), it)).count();
+    Duration measured = clocks.measureOffset(port());
+    Thread.sleep(MIN_CLOCK_HOLD_MILLIS);
+    hold.await();
+    clocks.set(port(), Duration.ZERO);
+    boolean jumped = measured.minus(jump).abs().compareTo(jump.abs().dividedBy(2)) < 0;
+    return evidence(
+        jumped ? governed : 0,
+        "processes on a clock that read %+d s".formatted(measured.toSeconds()));
   }
 
   private int port() {

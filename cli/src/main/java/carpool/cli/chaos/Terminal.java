@@ -80,7 +80,7 @@ final class Terminal {
       List<String> command, List<String> line, Excuse plea, BooleanSupplier pleaHolds)
       throws IOException, InterruptedException {
     Testbed testbed = rig.testbed();
-    var builder = new ProcessBuilder(concat(testbed.network().behind(testbed.clientPort()), line));
+    var builder = new ProcessBuilder(concat(testbed.onMachine(testbed.clientPort()), line));
     BooleanSupplier wasStruck = ownFault.watch();
     long startMillis = System.currentTimeMillis();
     lastCallBeganAtMillis = startMillis;

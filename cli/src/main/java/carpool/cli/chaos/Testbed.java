@@ -14,6 +14,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -39,22 +40,25 @@ final class Testbed {
   private final LocalPool local;
   private final PoolSpec spec;
   private final Switch network;
+  private final Clocks clocks;
   private final Map<Integer, NodeDisk> disks = new ConcurrentHashMap<>();
   private final List<NodeSpec> nodes = new CopyOnWriteArrayList<>();
   private final List<NodeSpec> retired = new ArrayList<>();
   private boolean closed;
 
-  Testbed(Path folder, PoolRequest request, LinkRate rate)
+  Testbed(Path folder, PoolRequest request, LinkRate rate, boolean settableClocks)
       throws IOException, InterruptedException {
     this.folder = folder;
     Shell.run("mount -t tmpfs chaos \"$1\"", folder);
     network = new Switch(folder.resolve("network"), rate);
+    clocks = new Clocks(folder.resolve("clocks"), settableClocks);
     local = new LocalPool(folder.resolve("pool"));
     spec = local.create(request.at(Switch::address).toSpec(local.dir(), new Random()));
     if (spec.nodes().size() > CREW_PORT) {
       throw new UserError("chaos takes at most " + CREW_PORT + " nodes.");
     }
     network.plug(clientPort());
+    clocks.set(clientPort(), Duration.ZERO);
     for (NodeSpec node : spec.nodes()) {
       install(node);
     }
@@ -70,6 +74,7 @@ final class Testbed {
   /** Gives the node a port and an empty disk. */
   synchronized void install(NodeSpec node) throws IOException, InterruptedException {
     network.plug(node.id());
+    clocks.set(node.id(), Duration.ZERO);
     disks.put(node.id(), new NodeDisk(node, folder.resolve("old-" + node.name())));
     nodes.add(node);
   }
@@ -108,6 +113,17 @@ final class Testbed {
     return network;
   }
 
+  Clocks clocks() {
+    return clocks;
+  }
+
+  /**
+   * What to put before a command, for it to have the network and the clock of that port's machine.
+   */
+  List<String> onMachine(int port) {
+    return Stream.concat(network.behind(port).stream(), clocks.wrapper(port).stream()).toList();
+  }
+
   int clientPort() {
     return Switch.MOST_PORTS - 1;
   }
@@ -143,7 +159,7 @@ final class Testbed {
     for (NodeSpec node : wanted) {
       if (!closed && nodes.contains(node) && daemon(node).isEmpty()) {
         File output = node.logs().resolve("daemon.out").toFile();
-        local.start(node, network.behind(node.id()), ProcessBuilder.Redirect.appendTo(output));
+        local.start(node, onMachine(node.id()), ProcessBuilder.Redirect.appendTo(output));
       }
     }
   }

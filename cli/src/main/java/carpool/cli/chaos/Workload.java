@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 
@@ -31,6 +30,7 @@ final class Workload {
   private final Map<String, Routine> routines = new TreeMap<>();
   private final Map<String, Resumable> resumables = new LinkedHashMap<>();
   private long nextFeedParcel;
+  private int feedEditions;
 
   Workload(Chaos.Settings settings, Rig rig, Threads threads) {
     scans = new Ledger(0, settings.rows() / Ledger.ROWS_A_PARCEL);
@@ -47,6 +47,7 @@ final class Workload {
         "joiner", (client, random) -> night(client, random, Map.of("pairs", pairs, "dice", dice)));
     routines.put("loader", this::feed);
     routines.put("reader", this::reread);
+    routines.put("dropper", new Drops(rig));
     if (settings.python() != null) {
       // Fewer, so that the main table stays the largest, which sizes every program.
       var lines = new Ledger(0, scans.parcels() / 3);
@@ -77,8 +78,15 @@ final class Workload {
   }
 
   boolean prepare(Client client) throws IOException, InterruptedException {
-    return client.load(SCANS, scans, false, "3")
-        && client.run(archive, List.of("--coding", "3"), Input.NONE);
+    Query heavy = Query.heavy(SCANS, scans.rows());
+    boolean ran =
+        client.load(SCANS, scans, false, "3")
+            && client.run(archive, List.of("--coding", "3"), Input.NONE)
+            && client.run(Map.of(heavy.name(), heavy), CALM_OPTIONS, Input.NONE);
+    if (ran) {
+      client.measure(heavy.name());
+    }
+    return ran;
   }
 
   /** By the client's name. */
@@ -97,10 +105,7 @@ final class Workload {
     for (var job : archive.entrySet()) {
       client.get(job.getKey(), job.getValue());
     }
-    Optional<Query> feed = auditFeed(client, List.of("--again"));
-    if (feed.isPresent()) {
-      client.reference(FEED, feed.get());
-    }
+    auditFeed(client, List.of("--again"));
   }
 
   static List<String> runOptions(Random random) {
@@ -130,18 +135,16 @@ final class Workload {
     auditFeed(client, List.of("--coding", pick(RUN_CODINGS, random)));
   }
 
-  private Optional<Query> auditFeed(Client client, List<String> options)
+  /** Each load cuts its own chunks, so each output needs a reference of its own. */
+  private void auditFeed(Client client, List<String> options)
       throws IOException, InterruptedException {
-    Optional<Query> query =
-        client
-            .rowsOf(FEED)
-            .filter(rows -> rows > 0)
-            .map(rows -> Query.audit(FEED + " up to parcel " + nextFeedParcel, FEED, rows));
-    if (query.isEmpty() || !client.run(Map.of(FEED, query.get()), options, Input.table(FEED))) {
-      return Optional.empty();
+    long rows = client.rowsOf(FEED).orElse(0L);
+    Query query = Query.audit(FEED + " edition " + ++feedEditions, FEED, rows);
+    if (rows > 0
+        && client.run(Map.of(FEED, query), options, Input.table(FEED))
+        && client.reference(FEED, query, Input.table(FEED))) {
+      client.get(FEED, query);
     }
-    client.get(FEED, query.get());
-    return query;
   }
 
   private void reread(Client client, Random random) throws IOException, InterruptedException {

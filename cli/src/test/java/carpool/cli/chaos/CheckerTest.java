@@ -13,8 +13,10 @@ import carpool.cli.chaos.Event.Fetched;
 import carpool.cli.chaos.Event.Listed;
 import carpool.cli.chaos.Event.Loaded;
 import carpool.cli.chaos.Event.Measured;
+import carpool.cli.chaos.Event.Outlasted;
 import carpool.cli.chaos.Event.Reference;
 import carpool.cli.chaos.Event.Resumed;
+import carpool.cli.chaos.Event.Scope;
 import carpool.cli.chaos.Event.Visited;
 import carpool.link.Digest;
 import carpool.pool.JobRecord;
@@ -42,7 +44,9 @@ class CheckerTest {
           new Cancelled("job", JobRecord.State.CANCELLED),
           new Answered("job", "8 rows", "8 rows"),
           new Visited(List.of("session not found"), true),
+          new Outlasted("job", "DROP", JobRecord.State.COMPLETE, false),
           new Loaded("t", false, 100, true),
+          new Listed("t", 100),
           new Loaded("t", true, 7, false));
 
   @Test
@@ -70,11 +74,32 @@ class CheckerTest {
     assertThat(brokenBy(call("load", Ending.FAILED, false, ""))).contains("completes");
     assertThat(brokenBy(new Cancelled("job", JobRecord.State.COMPLETE))).contains("cancelled");
     assertThat(brokenBy(new Changed(List.of("drain"), false))).contains("change");
+    assertThat(brokenBy(new Outlasted("job", "DROP", JobRecord.State.FAILED, false)))
+        .contains("keeps its tables");
     assertThat(brokenBy(new Resumed("job", 1, 11))).contains("P5");
     assertThat(brokenBy(new Measured("job", 3_000_001, 2_000_000))).contains("P6");
     assertThat(brokenBy(fault("3 processes stopped", true, null))).contains("goes on");
     assertThat(brokenBy(fault(null, false, null))).contains("struck");
     assertThat(brokenBy(fault("1 files damaged", false, "mid1 lacks a chunk"))).contains("heals");
+  }
+
+  @Test
+  void anOutputWithoutAReferenceIsAViolation() {
+    assertThat(brokenBy(new Fetched("job", "unknown", RIGHT, 10, 10, 2))).contains("P1");
+  }
+
+  @Test
+  void aPromiseThatTheRunShouldHaveCheckedAndDidNotIsAViolation() {
+    assertThat(brokenBy(new Scope(true, true, true, true, true, true)))
+        .isEqualTo("a change can be finished");
+    assertThat(new Checker(List.of(new Scope(true, true, true, true, true, true))).verdicts())
+        .allSatisfy(verdict -> assertThat(verdict.violations()).hasSize(1));
+
+    List<Event> onlyTinyShuffles =
+        SOUND.stream()
+            .map(event -> event instanceof Measured ? new Measured("job", 9, 9) : event)
+            .toList();
+    assertThat(Summary.of(onlyTinyShuffles).violations()).isEqualTo(1);
   }
 
   @Test
@@ -90,11 +115,11 @@ class CheckerTest {
   void aSeedFixesThePlanAndEveryKindMeetsEveryRoleItCan() {
     Set<Kind> kinds = EnumSet.allOf(Kind.class);
     Set<Role> roles = EnumSet.range(Role.CLIENT, Role.KEEPER_LEADER);
-    List<Blow> plan = Blow.plan(1, 70, kinds, roles, 20);
+    List<Blow> plan = Blow.plan(1, 75, kinds, roles, 20);
 
     assertThat(plan)
-        .isEqualTo(Blow.plan(1, 70, kinds, roles, 20))
-        .isNotEqualTo(Blow.plan(2, 70, kinds, roles, 20));
+        .isEqualTo(Blow.plan(1, 75, kinds, roles, 20))
+        .isNotEqualTo(Blow.plan(2, 75, kinds, roles, 20));
     assertThat(plan).map(blow -> blow.kind() + " " + blow.role()).doesNotHaveDuplicates();
     assertThat(plan.subList(0, kinds.size())).map(Blow::kind).containsAll(kinds);
   }
