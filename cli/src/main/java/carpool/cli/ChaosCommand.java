@@ -91,7 +91,9 @@ final class ChaosCommand implements Callable<Integer> {
   @Option(names = "--pods", paramLabel = "N", description = "As for `up`. Default: 1.")
   private int pods = 1;
 
-  @Option(names = "--no-night-files", description = "Leave out streaming, dependencies and cancel.")
+  @Option(
+      names = "--no-night-files",
+      description = "Leave out the client that runs and cancels a streaming job.")
   private boolean noNightFiles;
 
   @Option(

@@ -1,6 +1,7 @@
 package carpool.pool;
 
 import java.util.UUID;
+import org.apache.zookeeper.data.Stat;
 
 /**
  * Tells the nodes that a load may yet commit the blobs that it stores. It ends with its holder's
@@ -24,6 +25,12 @@ public final class Lease implements AutoCloseable {
   public boolean isHeld() {
     session.barrier();
     return session.stat(path) != null;
+  }
+
+  /** When it was taken, by ZooKeeper's clock, or 0 if it has been lost. */
+  public long takenAtMillis() {
+    Stat stat = session.stat(path);
+    return stat == null ? 0 : stat.getCtime();
   }
 
   /** Does not wait. It must not fail either: a drain waits for every lease. */

@@ -16,7 +16,8 @@ import java.util.stream.Stream;
  * @param layouts one for each of those pods, over nodes of that pod alone. None only where a job's
  *     output is read as a table: its chunks are then its part files.
  * @param chunks each with its holders in all pods, which are kept sorted
- * @param loadedAtMillis by the loader's clock; 0 if that is not known
+ * @param loadedAtMillis by the loader's clock or ZooKeeper's, whichever is later; 0 if that is not
+ *     known
  * @param folders that all its rows came from, in order; none if the source had no partition folders
  * @param cores of a pod when it was loaded, or 0 if that is not known. Jobs are partitioned by it,
  *     so that their files do not change with the pool.

@@ -12,6 +12,7 @@ import carpool.system.harness.Report;
 import carpool.system.harness.TestPool;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
@@ -163,6 +164,18 @@ class NightFileTest {
     assertThat(runWithClock("-5h", easy).status()).isZero();
     assertThat(pool.report().job("skewed").figure("seconds")).isLessThan(3600);
     assertThat(runWithClock("+5h", impossible).status()).isEqualTo(4);
+  }
+
+  @Test
+  void rowsFromALoaderWhoseClockIsBehindAreNotDroppedAsOld() {
+    assumeTrue(Host.FAKES_TIME, "needs faketime");
+    Path rows = pool.folder().write("fresh.txt", "a line\n");
+    pool.carpoolUnder(
+            List.of("faketime", "-m", "--exclude-monotonic", "-f", "-30d"), "load", "fresh", rows)
+        .succeeds();
+
+    Outcome drop = pool.carpool("drop", "fresh", "--before", LocalDate.now().minusDays(7));
+    assertThat(drop.succeeds().out()).contains("dropped 0 of 1 segments");
   }
 
   private Outcome runWithClock(String offset, Path night) {

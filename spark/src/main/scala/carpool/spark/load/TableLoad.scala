@@ -99,12 +99,14 @@ final class TableLoad(
     Using.resource(new Uploader(pool)) { uploader =>
       val drafts = uploadWith(uploader)
       val lease = uploader.lease
+      // `drop --before` goes by this time, so one clock that is behind must not make new rows old.
+      val loadedAtMillis = math.max(System.currentTimeMillis(), lease.takenAtMillis)
       val segments = drafts.map { draft =>
         new Segment(
           request.segmentPrefix + UUID.randomUUID,
           (draft.layouts ++ draft.later).asJava,
           draft.uploaded.map(uploader.latest).asJava,
-          draft.loadedAtMillis.getOrElse(System.currentTimeMillis()),
+          draft.loadedAtMillis.getOrElse(loadedAtMillis),
           draft.folders.asJava,
           pool.spec.nodes.asScala.groupMapReduce(_.pod)(_.cores)(_ + _).values.max,
           draft.load,
