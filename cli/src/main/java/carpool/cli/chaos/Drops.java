@@ -10,28 +10,32 @@ import java.util.List;
 import java.util.Random;
 
 /**
- * An operator who changes a table while a night reads it. The night has two jobs, of which the
- * second waits for the first, so one is usually running and one queued. Both must give the answer
- * for the table as it was at their submission, whatever faults restart or move them.
+ * An operator who changes a table while a night reads it. A streaming job counts the table's rows,
+ * and one of its mappers waits until the change is made. An SQL job is queued behind it, and reads
+ * both that count and the table. So its output is right only if the job that had started and the
+ * job that had not both read the table as it was at their submission, whatever faults restart or
+ * move them.
  */
 final class Drops implements Routine {
   private static final String TABLE = "recent";
   private static final Ledger OLDER = new Ledger(0, 12_000);
   private static final Ledger NEWER = new Ledger(OLDER.parcels(), 8_000);
   private static final Ledger OTHER = new Ledger(100_000, 3_000);
-  private static final Query QUERY = Query.ranges(TABLE, OLDER.parcels() + NEWER.parcels());
-  private static final List<String> JOBS = List.of("recent_first", "recent_second");
-
+  private static final String STARTED = "recent_count";
+  private static final String QUEUED = "recent_ranges";
+  private static final Query QUERY =
+      Query.ranges(TABLE, OLDER.parcels() + NEWER.parcels(), STARTED);
   private static final Duration JOB_PATIENCE = Duration.ofMinutes(10);
 
   private static final String NIGHT =
       """
-      [jobs.recent_first]
-      file = "ranges.sql"
+      [jobs.%1$s]
+      input = "%3$s"
+      mapper = "while [ $mapreduce_task_partition = 0 ] && [ -e %4$s ]; do sleep 0.2; done; wc -l"
 
-      [jobs.recent_second]
+      [jobs.%2$s]
       file = "ranges.sql"
-      needs = ["recent_first"]
+      needs = ["%1$s"]
       """;
 
   /** Drops are the most dangerous, so they come twice as often as the rest. */
@@ -63,9 +67,7 @@ final class Drops implements Routine {
    */
   @Override
   public boolean prepare(Client client) throws IOException, InterruptedException {
-    return load(client)
-        && run(client, List.of())
-        && client.reference(JOBS.get(0), QUERY, Input.NONE);
+    return load(client) && run(client, List.of()) && client.reference(QUEUED, QUERY, Input.NONE);
   }
 
   @Override
@@ -75,27 +77,22 @@ final class Drops implements Routine {
     }
     Table submitted = rig.observer().table(TABLE);
     var podsAway = rig.weather().watchPods();
-    if (!run(client, List.of("--again", "--detach"))) {
+    Change change = CHANGES.get(nights++ % CHANGES.size());
+    client.gate().close();
+    boolean isSubmitted = run(client, List.of("--again", "--detach"));
+    boolean isChanged = isSubmitted && apply(change, client, submitted, random);
+    client.gate().open();
+    if (!isSubmitted) {
       return;
     }
-    Change change = CHANGES.get(nights++ % CHANGES.size());
-    boolean changed = apply(change, client, submitted, random);
-    List<String> unfinished = JOBS.stream().filter(job -> !stateOf(job).finished()).toList();
-    for (String job : JOBS) {
-      var deadline = Deadline.after(JOB_PATIENCE);
-      while (!stateOf(job).finished() && !deadline.hasPassed()) {
-        client.terminal().call(List.of("logs", job, "--follow"), Input.NONE);
-      }
-      JobRecord.State state = stateOf(job);
-      boolean isComplete = state == JobRecord.State.COMPLETE;
-      if (!isComplete || changed && unfinished.contains(job)) {
-        Input input = pool -> submitted.chunks();
-        boolean excused = podsAway.get().stream().anyMatch(pod -> rig.observer().needs(input, pod));
-        rig.history().add(new Event.Outlasted(job, change.name(), state, excused));
-      }
-      if (isComplete) {
-        client.get(job, QUERY);
-      }
+    JobRecord.State state = awaitEnd(client);
+    if (isChanged || state != JobRecord.State.COMPLETE) {
+      Input input = pool -> submitted.chunks();
+      boolean excused = podsAway.get().stream().anyMatch(pod -> rig.observer().needs(input, pod));
+      rig.history().add(new Event.Outlasted(QUEUED, change.name(), state, excused));
+    }
+    if (state == JobRecord.State.COMPLETE) {
+      client.get(QUEUED, QUERY);
     }
     client.rowsOf(TABLE);
   }
@@ -120,14 +117,19 @@ final class Drops implements Routine {
 
   private static boolean run(Client client, List<String> options)
       throws IOException, InterruptedException {
+    String night = NIGHT.formatted(STARTED, QUEUED, TABLE, client.gate().file());
     client.write("ranges.sql", QUERY.text());
-    List<String> command =
-        new ArrayList<>(List.of("run", client.write("recent.toml", NIGHT), "--no-share"));
+    List<String> command = new ArrayList<>(List.of("run", client.write("recent.toml", night)));
     command.addAll(options);
     return client.terminal().call(command, Input.NONE).isPresent();
   }
 
-  private JobRecord.State stateOf(String job) {
-    return rig.observer().job(job).state();
+  /** It does not run the night again to wait for it, since that would be a new submission. */
+  private JobRecord.State awaitEnd(Client client) throws IOException, InterruptedException {
+    var deadline = Deadline.after(JOB_PATIENCE);
+    while (!rig.observer().job(QUEUED).state().finished() && !deadline.hasPassed()) {
+      client.terminal().call(List.of("logs", QUEUED, "--follow"), Input.NONE);
+    }
+    return rig.observer().job(QUEUED).state();
   }
 }

@@ -4,7 +4,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** A job that finds this file makes another, with ".reached" added, and sleeps until killed. */
+/**
+ * A job that finds this file stops. For a blackout it makes another, with ".reached" added, and
+ * sleeps until it is killed.
+ */
 record Gate(Path file) {
   void close() throws IOException {
     Files.deleteIfExists(Path.of(file + ".reached"));

@@ -53,13 +53,16 @@ record Query(String name, String text, long rows) {
 
   /**
    * A row for each hundred parcels, in one sorted file. Any segment more or less changes the count.
+   *
+   * @param counts a table of text whose numbers are added up in each row
    */
-  static Query ranges(String table, int parcels) {
+  static Query ranges(String table, int parcels, String counts) {
     String text =
         """
-        SELECT /*+ REPARTITION(1) */ parcel DIV 100 AS hundred, count(*) AS n, max(seal) AS top
+        SELECT /*+ REPARTITION(1) */ parcel DIV 100 AS hundred, count(*) AS n, max(seal) AS top,
+          (SELECT sum(CAST(trim(value) AS BIGINT)) FROM %s) AS counted
         FROM (%s) GROUP BY 1 SORT BY hundred""";
-    return new Query("ranges", text.formatted(audited(table)), parcels / 100);
+    return new Query("ranges", text.formatted(counts, audited(table)), parcels / 100);
   }
 
   /** Shuffles some 20 MB however small the table is, which is enough for P6 to be judged. */
