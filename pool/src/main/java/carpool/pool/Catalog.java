@@ -115,24 +115,30 @@ public final class Catalog {
    * @throws UserError if the table has another schema, or has had any of the segment's files
    */
   public void append(String name, String schemaJson, Segment segment) {
-    append(
-        new Table(name, schemaJson, List.of(segment)), UnaryOperator.identity(), transaction -> {});
+    append(new Table(name, schemaJson, List.of(segment)), Optional.empty(), transaction -> {});
   }
 
   /**
    * Adds the segments of {@code addition} to the table of its name, or creates that table as {@code
    * addition} defines it. It throws like {@link #append(String, String, Segment)}, and applies only
    * while the lease is held.
+   */
+  public void append(Table addition, Lease lease) {
+    append(addition, Optional.empty(), lease::guard);
+  }
+
+  /**
+   * An {@link #append(Table, Lease)} of rows that take the place of some of the table's.
    *
    * @param staying gives those of the table's segments that are not removed in the same step. It
    *     may run several times, or throw.
    */
   public void append(Table addition, UnaryOperator<List<Segment>> staying, Lease lease) {
-    append(addition, staying, lease::guard);
+    append(addition, Optional.of(staying), lease::guard);
   }
 
   private void append(
-      Table addition, UnaryOperator<List<Segment>> staying, Consumer<Transaction> guard) {
+      Table addition, Optional<UnaryOperator<List<Segment>>> staying, Consumer<Transaction> guard) {
     session.barrier();
     transact(
         transaction -> {
@@ -147,10 +153,10 @@ public final class Catalog {
                     + " without --append");
           }
           requireNewFiles(table, addition);
-          List<Segment> segments = new ArrayList<>(staying.apply(table.segments()));
-          boolean isPlainAppend = segments.equals(table.segments());
+          List<Segment> segments =
+              new ArrayList<>(staying.orElse(UnaryOperator.identity()).apply(table.segments()));
           segments.addAll(addition.segments());
-          List<Segment> appended = isPlainAppend ? addition.segments() : List.of();
+          List<Segment> appended = staying.isEmpty() ? addition.segments() : List.of();
           return write(transaction, current, table.withSegments(segments), appended);
         });
   }

@@ -106,6 +106,18 @@ class TableSnapshotsTest extends OneKeeper {
   }
 
   @Test
+  void aPartitionThatIsDroppedAndThenOverwrittenIsNotSeenTwice() {
+    journal.submit(night("one", program("writer")));
+    Catalog writer = catalog.under(takeAllJobs().mandate("writer"));
+    catalog.changeSegments("t", all -> all.subList(0, 1));
+    try (Lease lease = writer.lease()) {
+      writer.append(table("t", "B"), all -> all, lease);
+    }
+
+    assertThat(seenBy("writer")).isEqualTo("t=aB");
+  }
+
+  @Test
   void aProgramSeesATableThatWasCreatedSinceSoThatItDoesNotCreateItAgain() {
     journal.submit(night("one", program("program"), query));
     catalog.commit(table("later", "l"));

@@ -19,15 +19,17 @@ import org.apache.spark.sql.classic.{Dataset, SparkSession}
  * @param spared their rows that stay
  * @param folders the loaded partition folders whose rows it replaces. `load --append` must go on
  *   passing over their files, so the new segment inherits them.
+ * @param isOverwrite true also if the latest table happens to have none of the rows to replace
  */
 private final case class Rewrite(
     segmentIds: Set[String],
     spared: List[SparedRows],
-    folders: Seq[PartitionFolder]
+    folders: Seq[PartitionFolder],
+    isOverwrite: Boolean = true
 )
 
 private object Rewrite {
-  val Nothing: Rewrite = Rewrite(Set.empty, Nil, Nil)
+  val Nothing: Rewrite = Rewrite(Set.empty, Nil, Nil, isOverwrite = false)
 }
 
 /** The rows of one segment that stay, and the loaded folders that they came from. */

@@ -89,7 +89,8 @@ private final class Tables(pool: Pool, job: Job, launch: Launch) {
       segments.filterNot(segment => rewrite.segmentIds(segment.id))
     }
     if (rewrite.segmentIds.nonEmpty) requireSeen(table.name)(rewrite.segmentIds)
-    val wish = writing(table, rewrite.folders).copy(append = true, staying = staying)
+    val wish = writing(table, rewrite.folders)
+      .copy(append = true, staying = Option.when(rewrite.isOverwrite)(staying))
     changing(table.name)(load(wish)(_.run(source, spared)))
   }
 

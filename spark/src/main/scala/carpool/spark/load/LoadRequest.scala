@@ -16,7 +16,7 @@ import carpool.pool.catalog.TableDefinition
  * @param chunkBytes for a large table, or `None` to go by the size of this load
  * @param recordsSource whether the files are the user's, which a recorded plan can read again
  * @param segmentPrefix lets the caller know the new segment again by its id
- * @param staying gives those of the table's segments that an append leaves in it
+ * @param staying for an append that replaces some rows, gives the table's segments that are left in it
  * @param definition for a table that this creates or replaces, or `None` to partition it by the
  *   source's `key=value` folders
  * @param inheritedFolders see [[Segment]]
@@ -32,7 +32,7 @@ final case class LoadRequest(
     append: Boolean = false,
     recordsSource: Boolean = false,
     segmentPrefix: String = "",
-    staying: Seq[Segment] => Seq[Segment] = identity,
+    staying: Option[Seq[Segment] => Seq[Segment]] = None,
     pods: Option[Seq[Int]] = None,
     chunkBytes: Option[Int] = None,
     followLinks: Boolean = false,

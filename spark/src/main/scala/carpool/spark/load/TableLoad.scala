@@ -115,7 +115,9 @@ final class TableLoad(
       }
       val table = new Table(request.table, schemaJson, definition, segments.asJava)
       if (request.append)
-        appending(catalog.append(table, all => request.staying(all.asScala.toSeq).asJava, lease))
+        appending(request.staying.fold(catalog.append(table, lease)) { staying =>
+          catalog.append(table, all => staying(all.asScala.toSeq).asJava, lease)
+        })
       else catalog.commit(table, lease)
       val chunks = segments.last.chunks.asScala.toSeq
       summary(drafts.last.layouts, drafts.last.later.size, chunks, uploader.wireBytes)
