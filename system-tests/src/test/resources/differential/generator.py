@@ -16,15 +16,17 @@ OTHERS = dict(
     truncate=1,
     database=4,
     insert=8,
-    overwrite=13,
+    overwrite=10,
     write_frame=6,
+    replace_where=1,
+    insert_twice=1,
     write_files=1,
     read_files=2,
     view=5,
     cache=6,
     frame=3,
     query=15,
-    describe=4,
+    describe=5,
     sql_job=3,
     setting=5,
     unsupported=2,
@@ -69,7 +71,7 @@ class Generator:
         self.in_program = in_program
         self.scratch = f"default.scratch_{prefix}"
         self.sources = []
-        self.opening = ["load"] * (random.random() < 0.7) + ["dynamic"] * (random.random() < 0.6)
+        self.planned = ["load"] * (random.random() < 0.7) + ["dynamic"] * (random.random() < 0.6)
 
     def next(self):
         """Gives the kind of the step, and the step."""
@@ -77,7 +79,7 @@ class Generator:
         weights = OTHERS if self.in_program else COMMANDS | OTHERS
         while True:
             drawn = self.random.choices(list(weights), list(weights.values()))[0]
-            kind = self.opening.pop(0) if self.opening else drawn
+            kind = self.planned.pop(0) if self.planned else drawn
             if step := getattr(self, kind)():
                 return kind, step
 
@@ -260,7 +262,38 @@ class Generator:
         return self._insert("INTO", *self._table())
 
     def overwrite(self):
-        return self._insert("OVERWRITE", *self._table(lambda t: t.partitions or self.random.random() < 0.4))
+        name, table = self._table(lambda t: t.partitions or self.random.random() < 0.4)
+        if table and table.source:
+            # What an overwrite has done to a loaded table's records shows only in the next change.
+            self.planned += self.random.choice([[], ["overwrite"], ["load_append"] * (not self.in_program)])
+        return self._insert("OVERWRITE", name, table)
+
+    def replace_where(self):
+        name, table = self._table()
+        if not table:
+            return None
+        test, query = f"id % 3 = {self.random.randrange(3)}", self.queries.rows_for(table.columns).text
+        ours = self.random.choice(
+            [
+                sql(f"INSERT INTO {self.spell(name)} REPLACE WHERE {test} {query}"),
+                f"{sql(query)}.writeTo({self.spell(name)!r}).overwrite(F.expr({test!r}))",
+            ]
+        )
+        # The built-in catalog has neither.
+        stock = [sql(f"CREATE TABLE {self.scratch} AS SELECT * FROM {name} WHERE NOT {test}")]
+        stock += [sql(f"INSERT INTO {self.scratch} {query}"), sql(f"TRUNCATE TABLE {name}")]
+        stock += [sql(f"INSERT INTO {name} TABLE {self.scratch}"), sql(f"DROP TABLE {self.scratch}")]
+        return Step(ours, stock, True, lambda: self.model.touch(name))
+
+    def insert_twice(self):
+        if len(self.model.tables) < 2:
+            return None
+        names, text = self.random.sample(list(self.model.tables), 2), "FROM range(12)"
+        for name in names:
+            listed = ", ".join(COLUMNS[column].of_id for column in self.model.tables[name].columns)
+            text += f" INSERT {self.random.choice(['INTO', 'OVERWRITE'])} {self.spell(name)}"
+            text += f" SELECT {listed} WHERE id % 4 = {self.random.randrange(4)}"
+        return Step(sql(text), None, True, lambda: [self.model.touch(name) for name in names])
 
     def _insert(self, verb, name, table):
         if not table:
@@ -391,6 +424,8 @@ class Generator:
             rows(f"SHOW DATABASES LIKE '{model.prefix}*'"),
             f"spark.catalog.databaseExists({model.database!r})",
             f"spark.catalog.tableExists({self.spell(any_name)!r})",
+            f"spark.catalog.tableExists({any_name.split('.')[1]!r}, {any_name.split('.')[0]!r})",
+            f"sorted(t.name for t in spark.catalog.listTables('default', '{model.prefix}*'))",
             f"sorted(t.name for t in spark.catalog.listTables(pattern='{model.prefix}*'))",
         ]
         if any_name in model.tables:
@@ -399,6 +434,7 @@ class Generator:
                 f"[(c.name, c.dataType, c.isPartition) for c in spark.catalog.listColumns({name!r})]",
                 rows(f"DESCRIBE TABLE {name}"),
                 rows(f"SHOW COLUMNS IN {name}"),
+                rows(f"SELECT * FROM spark_catalog.{any_name}"),
                 sql(f"ANALYZE TABLE {name} COMPUTE STATISTICS"),
             ]
         return Step(self.random.choice(codes))

@@ -15,6 +15,9 @@ final class Extensions extends (SparkSessionExtensions => Unit) {
   import Extensions._
 
   override def apply(extensions: SparkSessionExtensions): Unit = {
+    extensions.injectHintResolutionRule(_ =>
+      rule(_.resolveOperators(PoolCatalog.Aliases.redirection))
+    )
     extensions.injectResolutionRule(_ => rule(_.resolveOperators(Commands.NotingPartitions)))
     extensions.injectPostHocResolutionRule(_ => rule(bindTablesAndWrites))
     extensions.injectPlanNormalizationRule(session => rule(upToDate(session)))

@@ -6,7 +6,7 @@ import scala.jdk.OptionConverters._
 import scala.util.Try
 
 import carpool.pool.{LegacyTables, Names, UserError}
-import carpool.spark.tables.TableShape
+import carpool.spark.tables.{SessionCatalogNames, TableShape}
 import org.apache.spark.sql.SaveMode
 import org.apache.spark.sql.catalyst.analysis.{NoSuchNamespaceException, NoSuchTableException}
 import org.apache.spark.sql.connector.catalog._
@@ -19,7 +19,7 @@ final class PoolCatalog extends StagingTableCatalog with SupportsNamespaces {
   private def tables = Application.current.tables
 
   override def initialize(name: String, options: CaseInsensitiveStringMap): Unit = ()
-  override def name(): String = "carpool"
+  override def name(): String = Name
   override def defaultNamespace(): Array[String] = Array(Namespace)
 
   override def listTables(namespace: Array[String]): Array[Identifier] = {
@@ -123,6 +123,12 @@ private object PoolCatalog {
 
   /** Not "default", which `spark.catalog` would look for in Spark's own catalog. */
   private val Namespace = "pool"
+  private val Name = "carpool"
+
+  val Aliases = new SessionCatalogNames(
+    Name,
+    (database, table) => new PoolCatalog().tableExists(Identifier.of(Array(database), table))
+  )
 
   /** `CREATE DATABASE IF NOT EXISTS pool` would seem to succeed, and share the default one's tables. */
   def requireCreatable(namespace: Seq[String]): Unit =
