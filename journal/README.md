@@ -29,6 +29,8 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [Keeping the link to holders of the pool secret](link-security.md)
 - [What other users see, and what a job's text can do](safe-by-default.md)
 - [Loading](load.md)
+- [What a table stores about itself, and what we leave to other formats](table-definitions.md)
+- [Comparing tables and statements with stock Spark](differential-test.md)
 - [Night files: dependencies, history, and jobs that kill drivers](nights.md)
 - [Timing a night when clocks disagree](night-clock.md)
 - [Coding a job that reads another's output](needed-outputs.md)

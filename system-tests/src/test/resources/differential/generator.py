@@ -88,7 +88,9 @@ class Generator:
     def load(self):
         name = self.random.choice(self.model.names)
         format = self.random.choice(["parquet", "parquet", "csv", "json"])
-        columns = ["id"] + self._some(PARQUET_COLUMNS if format == "parquet" else TEXT_COLUMNS, 1, 3)
+        columns = ["id"] + self._some(
+            PARQUET_COLUMNS if format == "parquet" else TEXT_COLUMNS, 1, 3
+        )
         partitions = self._some(PARTITION_COLUMNS, *self.random.choice([(0, 0), (1, 1), (1, 2)]))
         source = self._source(format, sorted(columns) if format == "json" else columns, partitions)
         for _ in range(self.random.randint(2, 6)):
@@ -101,7 +103,10 @@ class Generator:
             self.model.has_database |= database != "default"
             self.model.put(name, table)
 
-        stock = [sql(f"CREATE DATABASE IF NOT EXISTS {database}"), sql(f"DROP TABLE IF EXISTS {name}")]
+        stock = [
+            sql(f"CREATE DATABASE IF NOT EXISTS {database}"),
+            sql(f"DROP TABLE IF EXISTS {name}"),
+        ]
         stock += [f"{read}.write.saveAsTable({name!r}, partitionBy={partitions})"]
         return Step(["load", name.removeprefix("default."), source.path], stock, True, accepted)
 
@@ -113,7 +118,9 @@ class Generator:
             inside = [column for column in table.columns if column not in table.partitions]
             table.source = self._source("parquet", inside, table.partitions)
         source = table.source
-        added = [source.add_file(self.random) for _ in range(self.random.randint(not source.files, 2))]
+        added = [
+            source.add_file(self.random) for _ in range(self.random.randint(not source.files, 2))
+        ]
         path = self.random.choice([source.path, source.path] + [file.parent for file in added[:1]])
         named = [file for file in source.files if path in file.parents]
         # Only files in partition folders are remembered.
@@ -126,7 +133,9 @@ class Generator:
                 table.last_append = new
 
         stock = [f"{self._read(name, source, new)}.write.insertInto({name!r})"] if new else []
-        return Step(["load", "--append", name.removeprefix("default."), path], stock, True, accepted)
+        return Step(
+            ["load", "--append", name.removeprefix("default."), path], stock, True, accepted
+        )
 
     def drop_command(self):
         name, table = self._table()
@@ -148,7 +157,10 @@ class Generator:
 
         left = f"spark.table({name!r}).exceptAll({self._read(name, table.source, files)})"
         stock = [f"{left}.write.saveAsTable({self.scratch!r})"] + stock
-        stock += [sql(f"INSERT INTO {name} TABLE {self.scratch}"), sql(f"DROP TABLE {self.scratch}")]
+        stock += [
+            sql(f"INSERT INTO {name} TABLE {self.scratch}"),
+            sql(f"DROP TABLE {self.scratch}"),
+        ]
         return Step(command + ["--segment", "LATEST"], stock, True, accepted)
 
     def sql_job(self):
@@ -177,11 +189,18 @@ class Generator:
             head = head.replace(" IF NOT EXISTS", "")
         # Stock Spark's jars have no Hive, whose tables are always overwritten dynamically.
         dynamic = " USING parquet OPTIONS (partitionOverwriteMode 'dynamic')"
-        formats = [("", ""), (" USING parquet",) * 2, (dynamic,) * 2, (" STORED AS PARQUET", dynamic)]
+        formats = [
+            ("", ""),
+            (" USING parquet",) * 2,
+            (dynamic,) * 2,
+            (" STORED AS PARQUET", dynamic),
+        ]
         ours, stocks = self.random.choices(formats, [3, 3, 1, 1])[0]
         tail = partitioned_by(partitions) + self.random.choice(["", "", " COMMENT 'made'"])
         table = self.model.tables.get(name) or arranged(columns, partitions)
-        return Step(sql(head + ours + tail), [sql(head + stocks + tail)], True, self._putting(name, table))
+        return Step(
+            sql(head + ours + tail), [sql(head + stocks + tail)], True, self._putting(name, table)
+        )
 
     def create_as_select(self):
         name = self._name(new=True)
@@ -189,7 +208,9 @@ class Generator:
             return None
         columns, partitions = self._shape()
         query = self.queries.rows_for(columns).text
-        text = f"CREATE TABLE {self.spell(name)} USING parquet{partitioned_by(partitions)} AS {query}"
+        text = (
+            f"CREATE TABLE {self.spell(name)} USING parquet{partitioned_by(partitions)} AS {query}"
+        )
         return Step(sql(text), None, True, self._putting(name, arranged(columns, partitions)))
 
     def replace(self):
@@ -197,11 +218,16 @@ class Generator:
         if not name:
             return None
         columns, partitions = self._shape(like=self.model.tables.get(name))
-        verb = self.random.choice(["CREATE OR REPLACE"] * 2 + ["REPLACE"] * (name in self.model.tables))
+        verb = self.random.choice(
+            ["CREATE OR REPLACE"] * 2 + ["REPLACE"] * (name in self.model.tables)
+        )
         head, tail = f"{verb} TABLE {self.spell(name)}", partitioned_by(partitions)
         if self.random.random() < 0.5:
             ours = sql(f"{head} ({ddl(columns)}){tail}")
-            stock = [sql(f"DROP TABLE IF EXISTS {name}"), sql(f"CREATE TABLE {name} ({ddl(columns)}){tail}")]
+            stock = [
+                sql(f"DROP TABLE IF EXISTS {name}"),
+                sql(f"CREATE TABLE {name} ({ddl(columns)}){tail}"),
+            ]
         else:
             query = self.queries.rows_for(columns).text
             ours = sql(f"{head}{tail} AS {query}")
@@ -211,7 +237,11 @@ class Generator:
     def rename(self):
         name, table = self._table()
         database = table and name.split(".")[0] + "."
-        free = [n for n in self.model.names if table and n.startswith(database) and n not in self.model.tables]
+        free = [
+            n
+            for n in self.model.names
+            if table and n.startswith(database) and n not in self.model.tables
+        ]
         if not free:
             return None
         new = self.random.choice(free)
@@ -227,12 +257,16 @@ class Generator:
 
     def drop(self):
         name = self._name(new=self.random.random() < 0.2)
-        text = name and f"DROP TABLE IF EXISTS {self.spell(name)}" + self.random.choice(["", " PURGE"])
+        text = name and f"DROP TABLE IF EXISTS {self.spell(name)}" + self.random.choice(
+            ["", " PURGE"]
+        )
         return name and Step(sql(text), None, True, self._putting(name, None))
 
     def truncate(self):
         name, table = self._table()
-        return table and Step(sql(f"TRUNCATE TABLE {self.spell(name)}"), None, True, self._emptying(name))
+        return table and Step(
+            sql(f"TRUNCATE TABLE {self.spell(name)}"), None, True, self._emptying(name)
+        )
 
     def database(self):
         model = self.model
@@ -265,14 +299,19 @@ class Generator:
         name, table = self._table(lambda t: t.partitions or self.random.random() < 0.4)
         if table and table.source:
             # What an overwrite has done to a loaded table's records shows only in the next change.
-            self.planned += self.random.choice([[], ["overwrite"], ["load_append"] * (not self.in_program)])
+            self.planned += self.random.choice(
+                [[], ["overwrite"], ["load_append"] * (not self.in_program)]
+            )
         return self._insert("OVERWRITE", name, table)
 
     def replace_where(self):
         name, table = self._table()
         if not table:
             return None
-        test, query = f"id % 3 = {self.random.randrange(3)}", self.queries.rows_for(table.columns).text
+        test, query = (
+            f"id % 3 = {self.random.randrange(3)}",
+            self.queries.rows_for(table.columns).text,
+        )
         ours = self.random.choice(
             [
                 sql(f"INSERT INTO {self.spell(name)} REPLACE WHERE {test} {query}"),
@@ -282,7 +321,10 @@ class Generator:
         # The built-in catalog has neither.
         stock = [sql(f"CREATE TABLE {self.scratch} AS SELECT * FROM {name} WHERE NOT {test}")]
         stock += [sql(f"INSERT INTO {self.scratch} {query}"), sql(f"TRUNCATE TABLE {name}")]
-        stock += [sql(f"INSERT INTO {name} TABLE {self.scratch}"), sql(f"DROP TABLE {self.scratch}")]
+        stock += [
+            sql(f"INSERT INTO {name} TABLE {self.scratch}"),
+            sql(f"DROP TABLE {self.scratch}"),
+        ]
         return Step(ours, stock, True, lambda: self.model.touch(name))
 
     def insert_twice(self):
@@ -299,8 +341,14 @@ class Generator:
         if not table:
             return None
         static = table.partitions[: self.random.choice([0, 0, 1, 2])]
-        spec = [f"{c} = {self.queries.literal(c)}" if c in static else c for c in table.partitions]
-        clause = f" PARTITION ({', '.join(spec)})" if spec and (static or self.random.random() < 0.3) else ""
+        # Stock Spark crashes on a null that is named for a partition column of numbers.
+        values = {c: self.queries.literal(c, nulls=0 if c == "shift" else 0.1) for c in static}
+        spec = [f"{c} = {values[c]}" if c in static else c for c in table.partitions]
+        clause = (
+            f" PARTITION ({', '.join(spec)})"
+            if spec and (static or self.random.random() < 0.3)
+            else ""
+        )
         columns = [column for column in table.columns if column not in static]
         naming = self.random.choice(["", "", "", "BY NAME", "list"])
         if naming:
@@ -318,7 +366,9 @@ class Generator:
         if not table or self.random.random() < 0.3:
             columns, partitions = self._shape(like=table)
             query = self.queries.rows_for(columns).text
-            mode = self.random.choice(["overwrite", "overwrite", "ignore"] + ["error", "append"] * (not table))
+            mode = self.random.choice(
+                ["overwrite", "overwrite", "ignore"] + ["error", "append"] * (not table)
+            )
             ours = f"{sql(query)}.write.saveAsTable({spelled!r}, mode={mode!r}, partitionBy={partitions})"
             stock = self._replacing(name, partitions, query) if mode == "overwrite" else None
             made = table if table and mode == "ignore" else arranged(columns, partitions)
@@ -332,7 +382,10 @@ class Generator:
             [
                 (insert_into(False), None),
                 (insert_into(True), None),
-                (lambda text: f"{sql(text)}.write.saveAsTable({spelled!r}, mode='append', partitionBy={table.partitions})", None),
+                (
+                    lambda text: f"{sql(text)}.write.saveAsTable({spelled!r}, mode='append', partitionBy={table.partitions})",
+                    None,
+                ),
                 (lambda text: f"{sql(text)}.writeTo({spelled!r}).append()", insert_into(False)),
                 (
                     lambda text: f"{sql(text)}.writeTo({spelled!r}).overwritePartitions()",
@@ -351,7 +404,9 @@ class Generator:
 
     def read_files(self):
         reads = [f"spark.read.parquet(folder + '/{name}')" for name in self.model.written] * 2
-        reads += [f"spark.read.load({str(s.path)!r}, {s.format!r}, header=True)" for s in self.sources]
+        reads += [
+            f"spark.read.load({str(s.path)!r}, {s.format!r}, header=True)" for s in self.sources
+        ]
         return reads and Step(f"rows({self.random.choice(reads)}.where('id % 2 = 0'))")
 
     # Views, caches and queries
@@ -380,10 +435,14 @@ class Generator:
         if not relations:
             return None
         name = self.spell(self.random.choice(relations))
-        verb = self.random.choice(["CACHE", "CACHE", "CACHE LAZY", "UNCACHE", "REFRESH", "query", "as", "all"])
+        verb = self.random.choice(
+            ["CACHE", "CACHE", "CACHE LAZY", "UNCACHE", "REFRESH", "query", "as", "all"]
+        )
         if verb == "query":
             query = self.queries.report()
-            return Step(f"rows({sql(query.text)}.cache())", on_accepted=lambda: model.queries.append(query))
+            return Step(
+                f"rows({sql(query.text)}.cache())", on_accepted=lambda: model.queries.append(query)
+            )
         if verb == "as":
             view, (columns, _) = f"v0_{self.random.randrange(10**6)}", self._shape()
             query = self.queries.rows_for(columns)
@@ -431,7 +490,8 @@ class Generator:
         if any_name in model.tables:
             name = self.spell(any_name)
             codes += 2 * [
-                f"[(c.name, c.dataType, c.isPartition) for c in spark.catalog.listColumns({name!r})]",
+                # Spark lists a CHAR column as a string only for its built-in catalog. DESCRIBE agrees.
+                f"[(c.name, c.isPartition) for c in spark.catalog.listColumns({name!r})]",
                 rows(f"DESCRIBE TABLE {name}"),
                 rows(f"SHOW COLUMNS IN {name}"),
                 rows(f"SELECT * FROM spark_catalog.{any_name}"),
@@ -445,7 +505,9 @@ class Generator:
         if key.endswith("timeZone"):
             # Stock Spark may answer from a cache that was filled in the other zone.
             self.model.queries = []
-        return Step(self.random.choice([sql(f"SET {key} = {value}"), f"spark.conf.set({key!r}, {value!r})"]))
+        return Step(
+            self.random.choice([sql(f"SET {key} = {value}"), f"spark.conf.set({key!r}, {value!r})"])
+        )
 
     def dynamic(self):
         return Step(sql("SET spark.sql.sources.partitionOverwriteMode = dynamic"))
@@ -471,7 +533,10 @@ class Generator:
         ]
         for column in table.partitions[:1]:
             spec = f"PARTITION ({column} = {self.queries.literal(column, 0)})"
-            texts += [f"ALTER TABLE {spelled} DROP IF EXISTS {spec}", f"TRUNCATE TABLE {spelled} {spec}"]
+            texts += [
+                f"ALTER TABLE {spelled} DROP IF EXISTS {spec}",
+                f"TRUNCATE TABLE {spelled} {spec}",
+            ]
         return Step(sql(self.random.choice(texts)), None, True)
 
     def mistake(self):
@@ -564,7 +629,9 @@ class Generator:
     def _replacing(self, name, partitions, query):
         """The built-in catalog has no REPLACE."""
         create = f"CREATE TABLE {name}{partitioned_by(partitions)} AS "
-        return self._through_scratch(query, lambda text: [sql(f"DROP TABLE IF EXISTS {name}"), sql(create + text)])
+        return self._through_scratch(
+            query, lambda text: [sql(f"DROP TABLE IF EXISTS {name}"), sql(create + text)]
+        )
 
     def _through_scratch(self, query, steps):
         """Stock Spark refuses to overwrite a table that the query reads, so it saves the rows first."""

@@ -82,7 +82,9 @@ class Queries:
         column = self.random.choice(columns + partitions * 2)
         tests = [f"id % 3 = {self.random.randrange(3)}", "id < 25", f"{column} IS NULL"]
         if column not in ("tags", "pos"):
-            tests += [f"{column} {test} {self.literal(column, 0)}" for test in ("=", "=", "<>", ">=")]
+            tests += [
+                f"{column} {test} {self.literal(column, 0)}" for test in ("=", "=", "<>", ">=")
+            ]
         return self.random.choice(tests)
 
     def _relations(self):

@@ -83,10 +83,16 @@ def start_servers(stack, carpool, submit, folder):
     port, token = free_port(), secrets.token_hex(16)
     command = submit + ["--driver-memory", "2g", f"--conf=spark.connect.grpc.binding.port={port}"]
     command += ["--conf=spark.connect.grpc.binding.address=127.0.0.1"]
-    command += ["--class", "org.apache.spark.sql.connect.service.SparkConnectServer", "spark-internal"]
+    command += [
+        "--class",
+        "org.apache.spark.sql.connect.service.SparkConnectServer",
+        "spark-internal",
+    ]
     log = stack.enter_context(open(folder / "stock.log", "w"))
     environment = os.environ | {"SPARK_CONNECT_AUTHENTICATE_TOKEN": token}
-    stock = stack.enter_context(running(command, stdout=log, stderr=log, cwd=folder, env=environment))
+    stock = stack.enter_context(
+        running(command, stdout=log, stderr=log, cwd=folder, env=environment)
+    )
 
     command = [carpool, "connect", "--port", str(free_port()), "--python", sys.executable]
     ours = stack.enter_context(running(command, stdout=subprocess.PIPE, text=True))
@@ -100,9 +106,16 @@ def start_servers(stack, carpool, submit, folder):
 
 
 def run_sequence(folder, number):
-    command = [sys.executable, "-B", Path(__file__).with_name("sequence.py"), folder / "settings.json"]
+    command = [
+        sys.executable,
+        "-B",
+        Path(__file__).with_name("sequence.py"),
+        folder / "settings.json",
+    ]
     try:
-        done = subprocess.run([*command, str(number)], capture_output=True, text=True, timeout=HANG_SECONDS)
+        done = subprocess.run(
+            [*command, str(number)], capture_output=True, text=True, timeout=HANG_SECONDS
+        )
         if done.returncode == 0:
             return json.loads((folder / str(number) / "result.json").read_text())
         trouble = f"the sequence broke off:\n{done.stderr[-3000:]}"
@@ -157,13 +170,17 @@ def main():
         submit = stock_submit(arguments.carpool, folder)
         ours, stocks = start_servers(stack, carpool, submit, folder)
         settings = dict(seed=arguments.seed, sequence_steps=SEQUENCE_STEPS, folder=str(folder))
-        settings.update(carpool=[carpool], carpool_address=ours, stock_submit=submit, stock_address=stocks)
+        settings.update(
+            carpool=[carpool], carpool_address=ours, stock_submit=submit, stock_address=stocks
+        )
         (folder / "settings.json").write_text(json.dumps(settings))
 
         numbers = range(arguments.first, arguments.first + -(-arguments.steps // SEQUENCE_STEPS))
         results = []
         with ThreadPoolExecutor(arguments.lanes) as lanes:
-            for number, result in zip(numbers, lanes.map(lambda n: run_sequence(folder, n), numbers)):
+            for number, result in zip(
+                numbers, lanes.map(lambda n: run_sequence(folder, n), numbers)
+            ):
                 results.append(result)
                 if result["difference"]:
                     print_difference(arguments.seed, number, result)

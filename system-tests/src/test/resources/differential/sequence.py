@@ -25,7 +25,9 @@ from session import Session
 
 PROGRAM_EVERY = 4
 # A refusal must give its reason. These are crashes.
-CRASH = re.compile("INTERNAL_ERROR|NullPointer|ClassCast|MatchError|NoSuchElement|requirement failed")
+CRASH = re.compile(
+    "INTERNAL_ERROR|NullPointer|ClassCast|MatchError|NoSuchElement|requirement failed"
+)
 
 
 class Difference(Exception):
@@ -86,7 +88,9 @@ class Sequence:
         draws = random.Random(f"{settings['seed']} {number}")
         self.generator = Generator(draws, self.prefix, self.folder, self.in_program)
         if self.in_program:
-            script = shutil.copy(Path(__file__).with_name("session.py"), self.folder / f"{self.prefix}program.py")
+            script = shutil.copy(
+                Path(__file__).with_name("session.py"), self.folder / f"{self.prefix}program.py"
+            )
             run = [*settings["carpool"], "run", "--python", sys.executable, script, "--"]
             self.carpool = Program(run, self.folder / "carpool")
             self.stock = Program([*settings["stock_submit"], script], self.folder / "stock")
@@ -135,7 +139,11 @@ class Sequence:
     def _compare_tables(self):
         code = f"state({self.prefix!r}, [{self.generator.model.database!r}])"
         (our_status, ours), (their_status, theirs) = self.carpool.run(code), self.stock.run(code)
-        for side, status, message in ("Carpool", our_status, ours), ("stock Spark", their_status, theirs):
+        for side, status, message in ("Carpool", our_status, ours), (
+            "stock Spark",
+            their_status,
+            theirs,
+        ):
             if status == "refused":
                 raise Difference(f"{side} can't read its tables: {message[:3000]}")
         require_equal("the list of tables", sorted(ours), sorted(theirs))

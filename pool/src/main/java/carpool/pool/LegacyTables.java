@@ -10,15 +10,25 @@ import java.util.stream.Stream;
 
 /** Reads the tables of releases that did not store a {@link TableDefinition}. */
 public final class LegacyTables {
-  private static final String PROPERTY = "carpool.legacy";
+  private static final String LEGACY = "carpool.legacy";
+  private static final String RENAMED = "carpool.renamed";
 
   private LegacyTables() {}
 
   /** Those releases kept {@code db.t} under the name {@code db__t}, so this may be that table. */
   public static boolean mayBe(String nameWithDatabase, Table table) {
-    return table.definition().properties().containsKey(PROPERTY)
+    Map<String, String> properties = table.definition().properties();
+    return properties.containsKey(LEGACY)
+        && !properties.containsKey(RENAMED)
         && table.name().equals(nameWithDatabase.replace(".", "__"))
         && !table.name().equals(nameWithDatabase);
+  }
+
+  /**
+   * Those releases forgot a loaded table's partition columns when a program overwrote part of it.
+   */
+  public static boolean mayHaveLostPartitionColumns(TableDefinition definition) {
+    return definition.properties().containsKey(LEGACY) && definition.partitionColumns().isEmpty();
   }
 
   /** They flagged declared partition columns in the schema, and else went by the first folder. */
@@ -40,13 +50,14 @@ public final class LegacyTables {
               .map(name -> URLDecoder.decode(name, StandardCharsets.UTF_8))
               .toList();
     }
-    return new TableDefinition(columns, Map.of(PROPERTY, "true"));
+    return new TableDefinition(columns, Map.of(LEGACY, "true"));
   }
 
   /** The user has settled the table's name by renaming it. */
   static TableDefinition renamed(TableDefinition definition) {
-    return definition.properties().containsKey(PROPERTY)
-        ? new TableDefinition(definition.partitionColumns(), Map.of())
+    return definition.properties().containsKey(LEGACY)
+        ? new TableDefinition(
+            definition.partitionColumns(), Map.of(LEGACY, "true", RENAMED, "true"))
         : definition;
   }
 }

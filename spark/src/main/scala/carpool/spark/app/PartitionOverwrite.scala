@@ -4,7 +4,7 @@ import scala.collection.immutable.BitSet
 import scala.jdk.CollectionConverters._
 import scala.util.Try
 
-import carpool.pool.PartitionFolder
+import carpool.pool.{LegacyTables, PartitionFolder, UserError}
 import carpool.spark.plan.{FolderPaths, Snapshot, StoredTable}
 import org.apache.spark.sql.{Encoders, SaveMode}
 import org.apache.spark.sql.catalyst.InternalRow
@@ -51,6 +51,13 @@ private final class PartitionOverwrite(session: SparkSession, table: PoolTable.S
 
   /** Those for which the query has a row. */
   def ofThoseIn(query: LogicalPlan): Unit = {
+    if (LegacyTables.mayHaveLostPartitionColumns(shape.definition)) {
+      throw new UserError(
+        s"an earlier release made ${shape.name}, and did not record whether it is partitioned, so " +
+          "this could replace all of it. Load it again, or run CREATE OR REPLACE TABLE " +
+          s"${shape.name} [PARTITIONED BY (...)] AS SELECT * FROM ${shape.name}"
+      )
+    }
     val rows = frame(shape.asSaved(query)).localCheckpoint(eager = false).queryExecution.analyzed
     val columns = StoredTable(snapshot).output
     val places = shape.partitionedBy.map(shape.columns.fieldIndex)

@@ -17,6 +17,7 @@ import carpool.node.Uploader.Upload
 import carpool.pool.{PartitionFolder, Catalog, Pool, Segment, StoredFile, Table}
 import carpool.pool.{UnavailableException, UserError}
 import carpool.pool.catalog.{LoadRecord, SourceFiles, TableDefinition}
+import carpool.spark.plan.Snapshot
 
 /**
  * One `carpool load`: survey, place, cut, upload, commit. Nothing is visible before the commit, and
@@ -267,7 +268,7 @@ object TableLoad {
         )
       }
 
-  private def columnsOf(table: Table) = DataType.fromJson(table.schemaJson).asInstanceOf[StructType]
+  private def columnsOf(table: Table) = new Snapshot(table).schema
 
   /** The table's own schema, if new rows have its columns. The case of names may differ. */
   private[load] def schemaForAppend(table: Table, incoming: StructType): String = {

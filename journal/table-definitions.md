@@ -1,0 +1,56 @@
+# What a table stores about itself, and what we leave to other formats
+
+An audit found four ways to lose or gain rows with exit status 0, and two ways for one job to break another. All came from inferring
+something that could have been stored, or from taking over something that only looked like what we knew. Iceberg is to replace this layer,
+so each fix is small, and `TableChangesTest` knows only commands and SQL.
+
+## Partition columns
+
+They were read off the first segment that had `key=value` folders. Overwriting one day rewrote that segment without its folders, so the
+table then looked unpartitioned, and the next dynamic overwrite replaced all of it. The record of loaded files went with the folders, so
+`load --append` loaded them again. We reproduced both, with other row counts than the audit's 10 of 320 and 910 for 410.
+
+| Option | |
+|---|---|
+| A flag in the schema's metadata, as created tables had | It has no order, and Spark copies metadata into every output that selects the column. |
+| Keep the folders of the rewritten segment | They also promise where each folder's rows lie, which a rewrite does not keep. |
+| **A definition in the table's record** | Chosen. It holds the properties too, which were dropped before. |
+
+For the loaded files, one list on the table would be simplest. But `drop --segment` must forget the files of the rows that it drops, or an
+append would silently pass over them. So a segment *inherits* folders: the new rows' segment those that it replaces, and the spared rows'
+segment the rest. Each old segment now leaves a segment of its own, with its old time. That costs a write for each, but before, spared rows
+became new, and `drop --before` missed them. A whole-table `INSERT OVERWRITE` inherits too, since it is how people remove duplicates.
+
+Three siblings also deleted or kept the wrong partitions. A table `STORED AS` a format is always dynamic on Hive, and was static here.
+`PARTITIONED BY (days(t))` was dropped without a word, and is now refused. And in dynamic mode, a named partition with an empty result kept its rows,
+because Spark treats catalogs' tables otherwise than its own; we had assumed that it did not, and [the differential test](differential-test.md) showed it.
+
+## Databases
+
+`db.t` was stored as `db__t`, and every database existed. Refusing two underscores would have broken the names that dbt recommends, and
+escaping them would have made `carpool load` need another name than SQL. Now the stored name is `db.t`, and one record lists the databases.
+The price is that a script must create its database, as on Spark.
+
+An old `db__t` could be either table, so we do not guess: it keeps its name, and creating `db.t` beside it is refused with the `ALTER` that settles it.
+
+## Other table formats
+
+A program's scan was loaded as a table if its format called itself `parquet`. Delta's extends Spark's, and applies deletion vectors in its own reader:
+we got 100 rows for 90. Now the format's class and the file index's must be exactly Spark's own. `load` has no such readers, so it refuses
+the folders of five formats, from above and from inside. It cannot recognise a table whose metadata lies elsewhere.
+
+## CHAR and VARCHAR
+
+The declared type reached the plan, where Spark allows only strings with a note in their metadata. It is now stored in that form, and converted when an
+old table is read.
+
+## Delta's second write
+
+Each program has a class loader of its own in an executor, and Delta declares its settings in Spark's one registry when its classes load. The second
+program failed with `Config entry ... already registered`. It took twelve tasks to reproduce: with one, the second write went to another executor.
+
+| Option | |
+|---|---|
+| Share a loader between programs with the same jars | Fails again for two jobs whose own jars differ, and shares static state between jobs. |
+| Unregister the first program's settings | Spark checks a setting by identity at each lookup, so a program that is still running breaks. |
+| **Keep one program's settings registered at a time** | Chosen. Tasks of such programs take turns in an executor; other programs never wait. |
