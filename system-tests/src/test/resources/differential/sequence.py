@@ -19,9 +19,10 @@ from pathlib import Path
 
 from pyspark.sql import SparkSession
 
-from generator import COMMANDS, Generator, sql
+from generator import COMMANDS, Generator
 from model import Job
 from session import Session
+from steps.base import sql
 
 PROGRAM_EVERY = 4
 # A refusal must give its reason. These are crashes.
