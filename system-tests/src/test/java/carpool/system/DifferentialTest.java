@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
  */
 class DifferentialTest {
   private static final Path RUN =
-      Host.ROOT.resolve("system-tests/src/test/resources/differential/run.py");
+      Path.of("src/test/resources/differential/run.py").toAbsolutePath();
 
   @Test
   void everyStepAgreesWithStockSparkOrIsRefusedAndChangesNothing() {

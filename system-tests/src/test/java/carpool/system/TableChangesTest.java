@@ -2,7 +2,6 @@ package carpool.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import carpool.system.harness.Host;
 import carpool.system.harness.Outcome;
 import carpool.system.harness.TestPool;
 import carpool.system.harness.Unchecked;
@@ -18,8 +17,7 @@ import org.junit.jupiter.api.Test;
 
 /** Statements that change tables, and other table formats. It knows only commands and SQL. */
 class TableChangesTest {
-  private static final Path PROGRAMS =
-      Host.ROOT.resolve("system-tests/src/test/resources/programs");
+  private static final Path PROGRAMS = Path.of("src/test/resources/programs").toAbsolutePath();
   private static final String DAYS =
       "SELECT range::INT AS id, (range // 100)::INT AS day FROM range(%d, %d)";
 
