@@ -1,4 +1,4 @@
-"""Reads local properties in tasks. It fails at its end unless the file that it is given exists."""
+"""Reads its properties in tasks. It fails at its end unless the file that it is given exists."""
 
 import os
 import sys
@@ -11,6 +11,8 @@ spark = (
     SparkSession.builder.master("yarn")
     .config("spark.executor.memory", "64g")
     .config("spark.sql.adaptive.enabled", "true")
+    .config("spark.serializer", "org.apache.spark.serializer.KryoSerializer")
+    .config("spark.executorEnv.REGION", "north")
     .getOrCreate()
 )
 sc = spark.sparkContext
@@ -31,5 +33,6 @@ pairs = numbers.map(lambda _: (seen("depot"), 1)).reduceByKey(lambda a, b: a + b
 print(pairs.map(lambda pair: (*pair, seen("spark.jobGroup.id"))).collect())
 sc.setLocalProperty("depot", None)
 print(numbers.map(lambda _: seen("depot")).first())
+print(spark.range(1).select(F.udf(lambda _: os.environ["REGION"])("id")).first()[0])
 print(spark.sql("SELECT string(timestamp_seconds(0))").first()[0])
 sys.exit(0 if os.path.exists(sys.argv[1]) else 1)

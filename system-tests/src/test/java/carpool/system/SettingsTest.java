@@ -107,7 +107,7 @@ class SettingsTest {
 
     assertThat(second.out())
         .isEqualTo(
-            "oslo 3000\nbergen 3000\n[('bergen', 6, 'billing')]\nNone\n1970-01-01 03:00:00\n");
+            "oslo 3000\nbergen 3000\n[('bergen', 6, 'billing')]\nNone\nnorth\n1970-01-01 03:00:00\n");
     assertThat(pool.report().figure("maps_run")).isZero();
     assertThat(pool.report().figure("maps_reused")).isPositive();
     assertThat(second.err().lines().filter(line -> line.contains("to no effect")))

@@ -54,12 +54,12 @@ public final class PlanRecorder {
 
   private void add(JobRecord record) throws IOException {
     String name = record.job().name();
-    Output output = record.completeOutput();
     if (record.job().isProgram()) {
       throw new UserError(
           "%s is a program, which has no recorded plan: it plans as it runs, and may read anything. Use `carpool reference` with the pool."
               .formatted(name));
     }
+    Output output = record.completeOutput();
     if (output.choices() == null) {
       throw new UserError(
           name + " ran before Carpool recorded plans. Run it with --again, and then get its plan.");

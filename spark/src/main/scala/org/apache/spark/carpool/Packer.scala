@@ -75,6 +75,7 @@ final class Packer(standIn: RDD[_] => Option[RDD[_]] = _ => None) {
       case accumulator: AccumulatorMetadata if places.contains(accumulator.id) =>
         accumulator.copy(id = places(accumulator.id))
       case StableOperators.Replacement(stable) => stable
+      case PackedSlice(packed) => packed
     }
   }
 
