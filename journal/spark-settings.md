@@ -19,4 +19,7 @@ through that way. The `spark.sql` ones are checked against Spark's own registry 
 | Local properties and reuse | All in the stage's id; none; only the program's own | Only its own. Without them a stage would be reused with another value's rows. During a query Spark adds its execution id, call site and ports, and job descriptions often hold the time, so with all of them nothing would be reused. |
 | A MapReduce jar | Look into the jar; catch the submission | Catch it, as a Hadoop `ClientProtocolProvider`. Spark programs use MapReduce's classes too, so a look would guess. |
 
+Trying the listed settings found that `spark.serializer` had never worked with `parallelize` or `range`: Spark writes those partitions with the program's
+serializer and reads them with the executor's. `PackedSlice` now carries the serializer along.
+
 A program that itself sets `mapreduce.framework.name` to `local` in its code gets the local runner that it asked for.

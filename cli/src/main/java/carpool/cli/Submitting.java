@@ -15,6 +15,7 @@ import carpool.pool.Pool;
 import carpool.pool.Subscription;
 import carpool.pool.UserError;
 import java.io.IOException;
+import java.util.List;
 import java.util.UUID;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
@@ -102,6 +103,24 @@ final class Submitting {
     return late > 0 ? Exit.LATE : ExitCode.OK;
   }
 
+  /** The night's jobs that are under way already, in a night whose options are not these. */
+  private static List<String> unfinishedWithOtherOptions(Pool pool, Night night) {
+    return pool.journal().jobs().stream()
+        .filter(record -> !record.state().finished() && night.jobs().contains(record.job()))
+        .filter(
+            record ->
+                pool.journal()
+                    .night(record.night())
+                    .filter(
+                        earlier ->
+                            earlier.coding() != night.coding()
+                                || earlier.share() != night.share()
+                                || night.again() && !earlier.again())
+                    .isPresent())
+        .map(record -> record.job().name())
+        .toList();
+  }
+
   /** Submits it in its turn. From then on it is claimed, until the pool is closed. */
   Night submit(Pool pool, NightOrder order, Progress progress)
       throws IOException, InterruptedException {
@@ -121,7 +140,13 @@ final class Submitting {
                 order.priorities(),
                 detach);
         Subscription claim = pool.journal().claim(night.id());
+        List<String> joined = unfinishedWithOtherOptions(pool, night);
         if (shipping.submit(night, replace)) {
+          if (!joined.isEmpty()) {
+            System.err.printf(
+                "Joining %s, under way since an earlier run. That run's --coding, --no-share and --again stay in force; to change them, use `carpool cancel` first.%n",
+                String.join(", ", joined));
+          }
           return night;
         }
         claim.close();

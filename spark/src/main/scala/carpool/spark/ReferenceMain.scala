@@ -9,7 +9,7 @@ import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
 import scala.util.Using
 
-import carpool.pool.{Job, Pool, StoredFile, UserError}
+import carpool.pool.{Job, JobRecord, Pool, StoredFile, UserError}
 import carpool.spark.columnar.BlockSink
 import carpool.spark.plan.{Binder, JobPlan, Stage}
 import carpool.spark.stream.Counters
@@ -37,9 +37,26 @@ object ReferenceMain {
         if (record.job.kind == Job.APPLICATION) {
           val application = new ApplicationReference(record, reference, scratch)
           application.write(session, Path.of(args(0)), folder)
-        } else reference.write(JobPlan(session, record.job, tables, _ => decisions), folder)
+        } else {
+          val plan = JobPlan(session, record.job, tables, _ => decisions)
+          requireSameSampling(record, plan)
+          reference.write(plan, folder)
+        }
       }
     }
+  }
+
+  /** The releases that recorded no choices drew a sort's sample from each chunk separately. */
+  private def requireSameSampling(record: JobRecord, plan: JobPlan): Unit = {
+    val isFromEarlierRelease =
+      record.state == JobRecord.State.COMPLETE && record.output.choices == null
+    if (
+      isFromEarlierRelease && plan.stages.lineage.exists(s => s.sample.nonEmpty && s.scans.nonEmpty)
+    )
+      throw new UserError(
+        s"job '${record.job.name}' was sorted by an earlier release of Carpool, which put the same " +
+          "rows in other files: run the job again first"
+      )
   }
 }
 

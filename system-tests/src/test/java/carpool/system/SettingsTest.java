@@ -96,6 +96,16 @@ class SettingsTest {
   }
 
   @Test
+  void aRunThatJoinsAJobSaysThatItsOptionsCannotChange() {
+    Object[] stream = {"stream", "--detach", "waits", "--input", "events", "--mapper", "sleep 600"};
+    pool.carpool(stream, "--coding", 1).succeeds();
+    Outcome second = pool.carpool(stream, "--coding", 2).succeeds();
+    pool.carpool("cancel", "waits").succeeds();
+
+    assertThat(second.err()).contains("Joining waits", "--coding");
+  }
+
+  @Test
   void localPropertiesReachTasksAndARerunReusesTheirMaps() {
     Path ready = pool.folder().root().resolve("ready");
     Object[] run = {

@@ -27,7 +27,8 @@ private object PackedSlice {
 
   /** Matches a partition that needs one, and gives it. */
   def unapply(part: AnyRef): Option[PackedSlice] = part match {
-    case p: ParallelCollectionPartition[_] if !SparkEnv.get.serializer.isInstanceOf[JavaSerializer] =>
+    case p: ParallelCollectionPartition[_]
+        if !SparkEnv.get.serializer.isInstanceOf[JavaSerializer] =>
       val serializer = SparkEnv.get.serializer
       val values = JavaUtils.bufferToArray(serializer.newInstance().serialize[Seq[Any]](p.values))
       Some(new PackedSlice(p.rddId, p.slice, serializer, values))
