@@ -13,7 +13,7 @@ import carpool.pool.{Decisions, Job, UserError}
 import carpool.pool.jobs.{PlanChoices, RecordedPlan}
 import carpool.pool.jobs.RecordedPlan.RecordedJob
 import carpool.spark.{CommandMain, OneProcess, Reference}
-import carpool.spark.hadoop.FileSystems
+import carpool.spark.hadoop.{FileSystems, RecordLimit}
 import carpool.spark.load.{LoadMain, Workers}
 import carpool.spark.plan.{Choices, JobPlan, Stage}
 import org.apache.spark.sql.SparkSession
@@ -34,6 +34,7 @@ object RecordedReferenceMain {
     val session = OneProcess.newSession(FileSystems.Settings.map { case (key, value) =>
       s"spark.hadoop.$key" -> value
     })
+    RecordLimit.install(session.sparkContext.hadoopConfiguration)
     val scratch = Files.createTempDirectory("carpool-reference")
     val threads = Runtime.getRuntime.availableProcessors.min(MaxReaderThreads)
     try
