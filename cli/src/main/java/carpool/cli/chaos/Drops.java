@@ -67,14 +67,24 @@ final class Drops implements Routine {
    */
   @Override
   public boolean prepare(Client client) throws IOException, InterruptedException {
-    return load(client) && run(client, List.of()) && client.reference(QUEUED, QUERY, Input.NONE);
+    boolean ran =
+        load(client) && run(client, List.of()) && client.reference(QUEUED, QUERY, Input.NONE);
+    if (ran) {
+      // Later a fault on this client may prevent the check, so it is made once without any.
+      changeDuringANight(client, new Random(0));
+    }
+    return ran;
   }
 
   @Override
   public void play(Client client, Random random) throws IOException, InterruptedException {
-    if (!load(client)) {
-      return;
+    if (load(client)) {
+      changeDuringANight(client, random);
     }
+  }
+
+  private void changeDuringANight(Client client, Random random)
+      throws IOException, InterruptedException {
     Table submitted = rig.observer().table(TABLE);
     var podsAway = rig.weather().watchPods();
     Change change = CHANGES.get(nights++ % CHANGES.size());
