@@ -28,6 +28,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [The launcher](launcher.md)
 - [Keeping the link to holders of the pool secret](link-security.md)
 - [What other users see, and what a job's text can do](safe-by-default.md)
+- [What a connection may do before it has authenticated](unauthenticated-connections.md)
 - [Loading](load.md)
 - [What a table stores about itself, and what we leave to other formats](table-definitions.md)
 - [Comparing tables and statements with stock Spark](differential-test.md)

@@ -6,6 +6,8 @@ import carpool.cli.job.Shipping;
 import carpool.cli.night.JobOrder;
 import carpool.cli.night.NightOrder;
 import carpool.cli.text.Progress;
+import carpool.link.GrpcEntrance;
+import carpool.link.Threads;
 import carpool.link.Tunnel;
 import carpool.pool.ApplicationSpec;
 import carpool.pool.Job;
@@ -14,7 +16,6 @@ import carpool.pool.Night;
 import carpool.pool.Pool;
 import carpool.pool.UserError;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.net.UnixDomainSocketAddress;
@@ -22,6 +23,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -39,6 +43,10 @@ import picocli.CommandLine.Option;
       "  >>> spark = SparkSession.builder.remote(ADDRESS).getOrCreate()"
     })
 final class ConnectCommand extends PoolCommand {
+  private static final String LOOPBACK = "127.0.0.1";
+  private static final String BRIDGED = "--bridged";
+  private static final long PARENT_POLL_NANOS = 200_000_000;
+
   @Mixin private Submitting submitting;
   @Mixin private ProgramOptions options;
   @Mixin private SettingsOption settings;
@@ -50,15 +58,23 @@ final class ConnectCommand extends PoolCommand {
       description = "The port on this machine's loopback address. Default: 15002.")
   private int port;
 
+  @Option(
+      names = BRIDGED,
+      hidden = true,
+      description = "The command that started this one holds the port, and relays it here.")
+  private boolean isBridged;
+
   /** The notebook is on the host's network, so a Unix socket leads from there to the pool's. */
   @Override
   public Integer call() throws IOException, InterruptedException {
     LocalPool local = main.pool();
     if (!local.link().isElsewhere()) {
-      return super.call();
+      return run(local);
     }
+    List<String> arguments =
+        Stream.concat(originalArguments().stream(), Stream.of(BRIDGED)).toList();
     try (var bridge = Tunnel.plain(onLoopback(), UnixDomainSocketAddress.of(socket(local)))) {
-      return super.call();
+      return Child.runCarpool(local.link().entering(List.of()), arguments);
     }
   }
 
@@ -74,16 +90,17 @@ final class ConnectCommand extends PoolCommand {
     JobOrder server = options.programs(null, List.of()).connectServer(ConnectSession.JOB);
     NightOrder night = settings.applyTo(NightOrder.of(List.of(server)));
     SocketAddress listen = onLoopback();
-    if (local.link().isOpen()) {
+    if (isBridged) {
       Files.deleteIfExists(socket(local));
       listen = UnixDomainSocketAddress.of(socket(local));
+      Threads.start("parent", ConnectCommand::endWithParent);
     }
     try (Pool pool = connect(local);
         var session = new ConnectSession(pool, listen)) {
       requireSameOptionsAsRunningServer(pool, night);
       session.serve(
           () -> submitting.submit(pool, night, new Progress()),
-          token -> System.out.printf("sc://localhost:%d/;token=%s%n", port, token));
+          token -> System.out.println(address(token)));
       return ExitCode.OK;
     }
   }
@@ -116,8 +133,26 @@ final class ConnectCommand extends PoolCommand {
         });
   }
 
+  /**
+   * The name localhost would also mean ::1, where another user may listen. Spark's clients insist
+   * on TLS for their own token parameter at any other host, but send other parameters as headers.
+   */
+  private String address(String token) {
+    return "sc://%s:%d/;%s=%s".formatted(LOOPBACK, port, GrpcEntrance.TOKEN_HEADER, token);
+  }
+
+  /** The token must not outlive the user's command, even one that was killed. */
+  private static void endWithParent() {
+    Optional<ProcessHandle> parent = ProcessHandle.current().parent();
+    // An orphan gets a new parent at once, whereas the old one looks alive until it is reaped.
+    while (ProcessHandle.current().parent().equals(parent)) {
+      LockSupport.parkNanos(PARENT_POLL_NANOS);
+    }
+    System.exit(ExitCode.SOFTWARE);
+  }
+
   private SocketAddress onLoopback() {
-    return new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
+    return new InetSocketAddress(LOOPBACK, port);
   }
 
   private Path socket(LocalPool local) {

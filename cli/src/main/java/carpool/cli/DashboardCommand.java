@@ -2,9 +2,12 @@ package carpool.cli;
 
 import carpool.cli.host.LocalPool;
 import carpool.dashboard.Page;
+import carpool.dashboard.Sites;
 import carpool.dashboard.Token;
 import carpool.link.PoolSecret;
+import carpool.pool.NodeSpec;
 import carpool.pool.PoolSpec;
+import carpool.pool.UserError;
 import java.io.IOException;
 import java.net.URI;
 import java.util.List;
@@ -26,6 +29,9 @@ import picocli.CommandLine.ParentCommand;
       "  carpool dashboard --token > /etc/prometheus/carpool.token"
     })
 final class DashboardCommand implements Callable<Integer> {
+  private static final long WAIT_NANOS = 5_000_000_000L;
+  private static final long POLL_MILLIS = 200;
+
   @ParentCommand private Main main;
 
   @Option(names = "--token", description = "Print only the token, for Prometheus.")
@@ -38,24 +44,48 @@ final class DashboardCommand implements Callable<Integer> {
   private boolean grafana;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     if (grafana) {
       System.out.print(Page.grafana());
       return ExitCode.OK;
     }
     LocalPool local = main.pool();
     local.spec(); // Says so if there is no pool.
-    Token token = Token.of(PoolSecret.load(PoolSpec.secretDir(local.dir())));
+    PoolSecret secret = PoolSecret.load(PoolSpec.secretDir(local.dir()));
+    Token token = Token.of(secret);
     if (tokenOnly) {
       System.out.println(token.text());
       return ExitCode.OK;
     }
     PoolCommand.requireRunning(local);
     local.door().open();
-    List<URI> addresses = local.dashboards();
-    addresses.stream()
-        .limit(all ? addresses.size() : 1)
-        .forEach(address -> System.out.println(token.signIn(address)));
+    List<URI> addresses = local.link().isOpen() ? local.dashboards() : ownAddresses(local, secret);
+    if (addresses.isEmpty()) {
+      throw new UserError(
+          "no node serves the dashboard just now. See `carpool status`, and the nodes' logs for a port that is in use.");
+    }
+    addresses.forEach(address -> System.out.println(token.signIn(address)));
     return ExitCode.OK;
+  }
+
+  /**
+   * A link holds the token, so it is printed only for an address that is known to be the pool's.
+   */
+  private List<URI> ownAddresses(LocalPool local, PoolSecret secret)
+      throws IOException, InterruptedException {
+    List<NodeSpec> sites = Sites.of(local.spec());
+    int wanted = all ? sites.size() : 1;
+    // A node opens its dashboard a moment after it has joined the pool.
+    for (long deadline = System.nanoTime() + WAIT_NANOS; ; Thread.sleep(POLL_MILLIS)) {
+      List<URI> own =
+          sites.stream()
+              .filter(site -> Sites.ownsItsAddress(site, secret))
+              .limit(wanted)
+              .map(Sites::address)
+              .toList();
+      if (own.size() == wanted || System.nanoTime() - deadline > 0) {
+        return own;
+      }
+    }
   }
 }

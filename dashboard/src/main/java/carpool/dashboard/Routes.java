@@ -45,7 +45,7 @@ final class Routes {
    */
   Reply answer(HttpRequest request) {
     QueryStringDecoder uri = new QueryStringDecoder(request.uri());
-    if (uri.parameters().getOrDefault("token", List.of()).stream().anyMatch(token::is)) {
+    if (isSignInLink(uri)) {
       // Leaves the token out of the address bar, and so out of screenshots.
       String cookie = cookieName + "=" + token.text() + "; Path=/; HttpOnly; SameSite=Lax";
       return Reply.redirect("/").with("set-cookie", cookie);
@@ -67,6 +67,19 @@ final class Routes {
       case "/metrics" -> Reply.of(200, Metrics.CONTENT_TYPE, Metrics.of(snapshots.get()));
       default -> Reply.text(404, "There is no such page.");
     };
+  }
+
+  /** Does not block. If this is false, neither does {@link #answer}. */
+  boolean hasToken(HttpRequest request) {
+    try {
+      return isSignedIn(request.headers()) || isSignInLink(new QueryStringDecoder(request.uri()));
+    } catch (IllegalArgumentException malformed) {
+      return false;
+    }
+  }
+
+  private boolean isSignInLink(QueryStringDecoder uri) {
+    return uri.parameters().getOrDefault("token", List.of()).stream().anyMatch(token::is);
   }
 
   private List<String> mirrors() {

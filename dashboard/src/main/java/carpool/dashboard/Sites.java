@@ -1,8 +1,14 @@
 package carpool.dashboard;
 
+import carpool.link.PoolSecret;
+import carpool.link.Tunnel;
 import carpool.pool.NodeSpec;
 import carpool.pool.PoolSpec;
+import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.URI;
+import java.net.UnixDomainSocketAddress;
+import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -25,6 +31,23 @@ public final class Sites {
   /** The same site, for this user's processes in any network namespace of its host. */
   public static Path socket(NodeSpec site) {
     return site.localSocket().resolveSibling("web.sock");
+  }
+
+  /**
+   * Whether the site itself listens at its address. If it is down, or came too late, another user's
+   * process may listen there, and must not be shown the token. Blocks for some seconds at most.
+   */
+  public static boolean ownsItsAddress(NodeSpec site, PoolSecret secret) {
+    try {
+      if (needsTls(site)) {
+        return Tunnel.knock(secret, new InetSocketAddress(site.address(), site.dashboardPort()));
+      }
+      // A site opens its Unix socket only once it has its port, and closes both together.
+      SocketChannel.open(UnixDomainSocketAddress.of(socket(site))).close();
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
   }
 
   /** What never leaves the host is not worth a browser's warning about the pool's certificate. */

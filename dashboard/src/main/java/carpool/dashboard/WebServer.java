@@ -1,5 +1,6 @@
 package carpool.dashboard;
 
+import carpool.link.security.PendingConnections;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -42,7 +43,8 @@ import org.slf4j.LoggerFactory;
 final class WebServer implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(WebServer.class);
   private static final int THREADS = 6;
-  private static final int MOST_CONNECTIONS = 200;
+  private static final int MAX_SIGNED_IN = 200;
+  private static final int MAX_PENDING = 256;
   private static final int IDLE_SECONDS = 20;
 
   private final EventLoopGroup loop =
@@ -50,7 +52,8 @@ final class WebServer implements Closeable {
           1, new DefaultThreadFactory("dashboard-io", true), EpollIoHandler.newFactory());
   private final ExecutorService threads =
       Executors.newFixedThreadPool(THREADS, new DefaultThreadFactory("dashboard", true));
-  private final ChannelGroup connections = new DefaultChannelGroup(loop.next());
+  private final PendingConnections pending = new PendingConnections(MAX_PENDING);
+  private final ChannelGroup signedIn = new DefaultChannelGroup(loop.next());
   private final Routes routes;
 
   WebServer(Routes routes) {
@@ -92,11 +95,6 @@ final class WebServer implements Closeable {
   }
 
   private void serve(Channel channel, SslContext tls) {
-    connections.add(channel);
-    if (connections.size() > MOST_CONNECTIONS) {
-      channel.close();
-      return;
-    }
     if (tls != null) {
       channel.pipeline().addLast(tls.newHandler(channel.alloc()));
     }
@@ -107,7 +105,7 @@ final class WebServer implements Closeable {
             new HttpServerCodec(),
             new HttpServerKeepAliveHandler(),
             new HttpContentCompressor(),
-            new Conversation());
+            new Conversation(pending.add(channel)));
   }
 
   private FullHttpResponse respond(HttpRequest request) {
@@ -140,7 +138,12 @@ final class WebServer implements Closeable {
 
   /** One request at a time, which bounds what a stranger can queue. Bodies are dropped unread. */
   private final class Conversation extends SimpleChannelInboundHandler<HttpObject> {
+    private final PendingConnections.Ticket ticket;
     private boolean isAnswering;
+
+    Conversation(PendingConnections.Ticket ticket) {
+      this.ticket = ticket;
+    }
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
@@ -148,7 +151,16 @@ final class WebServer implements Closeable {
         context.close();
       } else if (message instanceof HttpRequest request) {
         isAnswering = true;
-        CompletableFuture.supplyAsync(() -> respond(request), threads)
+        boolean hasToken = routes.hasToken(request);
+        if (hasToken && ticket.release()) {
+          signedIn.add(context.channel());
+          if (signedIn.size() > MAX_SIGNED_IN) {
+            context.close();
+            return;
+          }
+        }
+        // A refusal is made at once, so that strangers take no thread from those who signed in.
+        CompletableFuture.supplyAsync(() -> respond(request), hasToken ? threads : Runnable::run)
             .thenAcceptAsync(
                 response ->
                     context.writeAndFlush(response).addListener(sent -> isAnswering = false),

@@ -3,10 +3,12 @@ package carpool.dashboard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
@@ -59,6 +61,25 @@ class WebServerTest {
 
     assertThat(send(page).body()).isEqualTo("3/jobs/?id=1\n");
     assertThat(send(page.POST(HttpRequest.BodyPublishers.noBody())).statusCode()).isEqualTo(405);
+  }
+
+  @Test
+  void idleConnectionsMakeRoomForThoseWithTheToken() throws Exception {
+    List<Socket> idle = new ArrayList<>();
+    try {
+      while (idle.size() < 600) {
+        idle.add(new Socket(site.address.getHost(), site.address.getPort()));
+      }
+      var metrics = request("metrics").header("Authorization", "Bearer sesame");
+
+      assertThat(send(metrics).statusCode()).isEqualTo(200);
+      idle.get(0).setSoTimeout(1000);
+      assertThat(idle.get(0).getInputStream().read()).isEqualTo(-1);
+    } finally {
+      for (Socket socket : idle) {
+        socket.close();
+      }
+    }
   }
 
   private HttpRequest.Builder request(String path) {

@@ -1,5 +1,6 @@
 package carpool.link;
 
+import carpool.link.security.TlsHandshakeLimit;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
@@ -21,7 +22,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.concurrent.ExecutorService;
-import java.util.function.Consumer;
 
 /** Listens for {@link Calls} and passes them to a handler. */
 public final class CallServer implements Closeable {
@@ -34,18 +34,24 @@ public final class CallServer implements Closeable {
   private CallServer(
       ChannelFactory<ServerChannel> listeners,
       SocketAddress address,
-      Consumer<Channel> secure,
+      SslContext tlsOrNull,
       CallHandler handler)
       throws BindException {
+    ServerBootstrap bootstrap = new ServerBootstrap();
+    if (tlsOrNull != null) {
+      bootstrap.handler(new TlsHandshakeLimit());
+    }
     ChannelFuture bound =
-        new ServerBootstrap()
+        bootstrap
             .group(Sockets.LOOPS)
             .channelFactory(listeners)
             .childHandler(
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    secure.accept(channel);
+                    if (tlsOrNull != null) {
+                      channel.pipeline().addLast(tlsOrNull.newHandler(Sockets.BUFFERS));
+                    }
                     serve(channel, handler);
                   }
                 })
@@ -66,11 +72,7 @@ public final class CallServer implements Closeable {
   public static CallServer tcp(PoolSecret secret, InetSocketAddress address, CallHandler handler)
       throws IOException {
     SslContext tls = Tls.forServer(secret);
-    return new CallServer(
-        EpollServerSocketChannel::new,
-        address,
-        channel -> channel.pipeline().addLast(tls.newHandler(Sockets.BUFFERS)),
-        handler);
+    return new CallServer(EpollServerSocketChannel::new, address, tls, handler);
   }
 
   /** Serves this user's processes on this machine. Replaces a socket that was left behind. */
@@ -80,7 +82,7 @@ public final class CallServer implements Closeable {
         new CallServer(
             EpollServerDomainSocketChannel::new,
             new DomainSocketAddress(socket.toString()),
-            channel -> {},
+            null,
             handler);
     Files.setPosixFilePermissions(socket, PosixFilePermissions.fromString("rw-------"));
     return server;

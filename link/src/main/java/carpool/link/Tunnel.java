@@ -1,5 +1,6 @@
 package carpool.link;
 
+import carpool.link.security.TlsHandshakeLimit;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.Unpooled;
@@ -13,7 +14,6 @@ import io.netty.channel.epoll.EpollServerDomainSocketChannel;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.group.ChannelGroup;
-import io.netty.channel.group.ChannelMatchers;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.unix.DomainSocketAddress;
 import io.netty.handler.ssl.SslContext;
@@ -23,62 +23,40 @@ import java.io.IOException;
 import java.net.BindException;
 import java.net.SocketAddress;
 import java.net.UnixDomainSocketAddress;
-import java.util.function.Supplier;
 
 /**
- * Joins each connection that it accepts to a new one of its own. An {@link #entrance} and an {@link
- * #exit} together carry another program's protocol across the link, for holders of the secret only.
- * Addresses are of TCP or of Unix sockets.
+ * Joins each connection that it accepts to a new one of its own. A {@link GrpcEntrance} and an
+ * {@link #exit} together carry gRPC across the link, for holders of the secret only. Addresses are
+ * of TCP or of Unix sockets.
  */
 public final class Tunnel implements Closeable {
   private final ChannelGroup channels = new DefaultChannelGroup(Sockets.LOOPS.next(), true);
-  private final Supplier<SocketAddress> target;
-  private final SslContext outward;
+  private final SocketAddress target;
   private final SocketAddress address;
 
-  private Tunnel(
-      SocketAddress listen,
-      SslContext inward,
-      Runnable onAdmitted,
-      Supplier<SocketAddress> target,
-      SslContext outward)
+  private Tunnel(SocketAddress listen, SslContext inward, Runnable onAdmitted, SocketAddress target)
       throws BindException {
     this.target = target;
-    this.outward = outward;
-    ChannelFuture bound =
+    ServerBootstrap server =
         new ServerBootstrap()
-            .group(Sockets.LOOPS)
-            .channel(
-                listen instanceof UnixDomainSocketAddress
-                    ? EpollServerDomainSocketChannel.class
-                    : EpollServerSocketChannel.class)
             .childHandler(
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel caller) {
                     admit(caller, inward, onAdmitted);
                   }
-                })
-            .bind(forNetty(listen))
-            .awaitUninterruptibly();
-    if (!bound.isSuccess()) {
-      throw Bind.failure(listen, bound.cause());
+                });
+    if (inward != null) {
+      server.handler(new TlsHandshakeLimit());
     }
-    channels.add(bound.channel());
-    address = bound.channel().localAddress();
+    Channel listener = bind(server, listen);
+    channels.add(listener);
+    address = listener.localAddress();
   }
 
   /** Neither end is protected, so both must be on this machine. */
   public static Tunnel plain(SocketAddress listen, SocketAddress target) throws BindException {
-    return new Tunnel(listen, null, () -> {}, () -> target, null);
-  }
-
-  /**
-   * @param exit asked for each connection, and must not block
-   */
-  public static Tunnel entrance(
-      PoolSecret secret, SocketAddress listen, Supplier<SocketAddress> exit) throws IOException {
-    return new Tunnel(listen, null, () -> {}, exit, Tls.forClient(secret));
+    return new Tunnel(listen, null, () -> {}, target);
   }
 
   /**
@@ -87,7 +65,7 @@ public final class Tunnel implements Closeable {
   public static Tunnel exit(
       PoolSecret secret, SocketAddress listen, SocketAddress target, Runnable onAdmitted)
       throws IOException {
-    return new Tunnel(listen, Tls.forServer(secret), onAdmitted, () -> target, null);
+    return new Tunnel(listen, Tls.forServer(secret), onAdmitted, target);
   }
 
   /** Whether an exit listens there and admits this secret. Blocks for some seconds at most. */
@@ -106,12 +84,6 @@ public final class Tunnel implements Closeable {
   /** With the port that the kernel chose, if 0 was asked for. */
   public SocketAddress address() {
     return address;
-  }
-
-  /** Ends the connections that it has now. One to a machine that is paused would never end. */
-  public void hangUp() {
-    // Closing through the group would close all later ones too.
-    channels.stream().filter(ChannelMatchers.isNonServerChannel()::matches).forEach(Channel::close);
   }
 
   @Override
@@ -142,14 +114,10 @@ public final class Tunnel implements Closeable {
   /** Both connections share an I/O thread, so the pumps need no lock. */
   private void dial(Channel caller, Pump fromCaller) {
     caller.config().setAutoRead(false);
-    SocketAddress to = target.get();
     Pump fromTarget = new Pump();
     ChannelFuture dialled =
-        bootstrap(to).group(caller.eventLoop()).handler(fromTarget).connect(forNetty(to));
+        bootstrap(target).group(caller.eventLoop()).handler(fromTarget).connect(forNetty(target));
     Channel callee = dialled.channel();
-    if (outward != null) {
-      callee.pipeline().addFirst(outward.newHandler(Sockets.BUFFERS));
-    }
     fromTarget.into(caller);
     caller.closeFuture().addListener(closed -> finish(callee));
     callee.closeFuture().addListener(closed -> finish(caller));
@@ -170,7 +138,24 @@ public final class Tunnel implements Closeable {
     }
   }
 
-  private static Bootstrap bootstrap(SocketAddress to) {
+  /** Returns the channel that listens. */
+  static Channel bind(ServerBootstrap server, SocketAddress listen) throws BindException {
+    ChannelFuture bound =
+        server
+            .group(Sockets.LOOPS)
+            .channel(
+                listen instanceof UnixDomainSocketAddress
+                    ? EpollServerDomainSocketChannel.class
+                    : EpollServerSocketChannel.class)
+            .bind(forNetty(listen))
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw Bind.failure(listen, bound.cause());
+    }
+    return bound.channel();
+  }
+
+  static Bootstrap bootstrap(SocketAddress to) {
     return new Bootstrap()
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 5000)
         .channel(

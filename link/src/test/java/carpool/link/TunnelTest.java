@@ -25,15 +25,13 @@ class TunnelTest {
 
   @Test
   void allThatWasSentBeforeTheEndArrives() throws Exception {
-    PoolSecret secret = PoolSecret.create(dir.resolve("ours"));
     byte[] bytes = new byte[20 << 20];
     new Random(1).nextBytes(bytes);
     try (var server = new ServerSocket(0, 1, LOOPBACK);
-        var exit = Tunnel.exit(secret, ANY_PORT, server.getLocalSocketAddress(), () -> {});
-        var entrance = Tunnel.entrance(secret, ANY_PORT, exit::address);
+        var tunnel = Tunnel.plain(ANY_PORT, server.getLocalSocketAddress());
         var client = new Socket()) {
       var served = CompletableFuture.runAsync(() -> sendAndHangUp(server, bytes));
-      client.connect(entrance.address());
+      client.connect(tunnel.address());
 
       assertThat(Digest.of(client.getInputStream().readAllBytes())).isEqualTo(Digest.of(bytes));
       served.get();
@@ -52,24 +50,6 @@ class TunnelTest {
       assertThat(Tunnel.knock(theirs, exit.address())).isFalse();
       assertThat(admitted).hasValue(0);
       assertThat(Tunnel.knock(ours, exit.address())).isTrue();
-    }
-  }
-
-  @Test
-  void hangingUpFreesACallerOfASilentServerAndAdmitsTheNext() throws Exception {
-    try (var server = new ServerSocket(0, 1, LOOPBACK);
-        var tunnel = Tunnel.plain(ANY_PORT, server.getLocalSocketAddress())) {
-      for (int caller = 0; caller < 2; caller++) {
-        try (var client = new Socket()) {
-          client.connect(tunnel.address());
-          try (Socket silent = server.accept()) {
-            tunnel.hangUp();
-
-            assertThat(client.getInputStream().read()).isEqualTo(-1);
-            assertThat(silent.getInputStream().read()).isEqualTo(-1);
-          }
-        }
-      }
     }
   }
 

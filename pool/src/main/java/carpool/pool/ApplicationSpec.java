@@ -1,8 +1,6 @@
 package carpool.pool;
 
-import carpool.link.PoolSecret;
 import java.nio.charset.StandardCharsets;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -43,11 +41,6 @@ public record ApplicationSpec(
    */
   public static boolean isServer(Job job) {
     return job.isProgram() && of(job).form() == Form.CONNECT;
-  }
-
-  /** What a notebook must show to a Spark Connect server. */
-  public static String connectToken(PoolSecret secret) {
-    return HexFormat.of().formatHex(secret.derive("spark connect"));
   }
 
   public Job toJob(String name, Map<String, String> settings) {

@@ -1,17 +1,22 @@
 package carpool.pool;
 
 import carpool.link.PoolSecret;
+import carpool.pool.zookeeper.GuardedPorts;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.zookeeper.common.X509Exception;
 import org.apache.zookeeper.server.NettyServerCnxnFactory;
 import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.ZooKeeperServer;
 import org.apache.zookeeper.server.auth.ProviderRegistry;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Election;
+import org.apache.zookeeper.server.quorum.Leader;
+import org.apache.zookeeper.server.quorum.QuorumCnxManager;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import org.apache.zookeeper.server.quorum.Vote;
@@ -125,6 +130,7 @@ final class Peer extends QuorumPeer {
   void serve() throws IOException {
     ServerCnxnFactory clients = ServerCnxnFactory.createFactory();
     clients.configure(KeeperPort.CLIENT.address(node), 0, -1, true);
+    GuardedPorts.guardClientPort(clients);
     setSecureCnxnFactory(clients);
     start();
   }
@@ -166,6 +172,18 @@ final class Peer extends QuorumPeer {
   public void setCurrentEpoch(long epoch) throws IOException {
     super.setCurrentEpoch(epoch);
     folder.sync();
+  }
+
+  @Override
+  public QuorumCnxManager createCnxnManager() {
+    return GuardedPorts.electionManager(this);
+  }
+
+  @Override
+  protected Leader makeLeader(FileTxnSnapLog logs) throws IOException, X509Exception {
+    Leader made = super.makeLeader(logs);
+    GuardedPorts.guardQuorumPort(made);
+    return made;
   }
 
   @Override

@@ -12,6 +12,8 @@ import java.net.SocketTimeoutException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.KeyStore;
+import java.util.ArrayList;
+import java.util.List;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
@@ -42,6 +44,38 @@ class StrangerTest {
       }
       assertThat(keepers.leader()).isEqualTo(leader.id());
       keepers.connect().catalog().commit(table("t", 1));
+    }
+  }
+
+  /**
+   * Each connection is half way through a TLS record. ZooKeeper alone would give each some seconds,
+   * one after another, and hear no member until it had dropped them all.
+   */
+  @Test
+  void slowConnectionsDoNotStallAnElection(@TempDir Path dir) throws Exception {
+    List<Socket> slow = new ArrayList<>();
+    try (LocalKeepers keepers = new LocalKeepers(dir, 3).startAll()) {
+      int leader = keepers.leader();
+      for (int id : keepers.spec.keepers()) {
+        for (KeeperPort port : KeeperPort.values()) {
+          for (int i = 0; i < 40 && (port != KeeperPort.QUORUM || id == leader); i++) {
+            Socket socket = new Socket();
+            slow.add(socket);
+            socket.connect(port.address(keepers.spec.node(id)));
+            socket.getOutputStream().write(new byte[] {22, 3, 1, 1, 0});
+          }
+        }
+      }
+
+      // The one that returns must be heard on the others' election ports.
+      keepers.stop(leader);
+      keepers.startAll();
+
+      keepers.connect().catalog().commit(table("t", 1));
+    } finally {
+      for (Socket socket : slow) {
+        socket.close();
+      }
     }
   }
 

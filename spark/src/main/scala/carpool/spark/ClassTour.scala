@@ -6,6 +6,7 @@ import scala.util.Using
 
 import carpool.exchange.Folders
 import carpool.spark.plan.Exercises
+import org.apache.spark.carpool.TransportGuard
 import org.apache.spark.sql.SparkSession
 
 /**
@@ -20,12 +21,13 @@ object ClassTour {
       |""".stripMargin
 
   def main(args: Array[String]): Unit = {
+    TransportGuard.install()
     val scratch = Files.createTempDirectory("carpool-tour")
     val builder = SparkSession
       .builder()
       .master("local[2]")
       .config(Settings.Sql ++ Settings.Engine)
-      .config("spark.driver.host", "127.0.0.1")
+      .config(Settings.Local)
       .config("spark.sql.warehouse.dir", scratch.resolve("warehouse").toString)
     try
       Using.resource(builder.getOrCreate()) { session =>

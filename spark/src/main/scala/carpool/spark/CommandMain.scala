@@ -3,6 +3,7 @@ package carpool.spark
 import scala.jdk.CollectionConverters._
 
 import carpool.pool.{UnavailableException, UserError}
+import org.apache.spark.carpool.TransportGuard
 
 /** How a Spark process that a user is waiting for ends: one clear line, and an exit status. */
 private[spark] object CommandMain {
@@ -13,6 +14,7 @@ private[spark] object CommandMain {
   def run(body: => Unit): Unit = {
     sys.props ++= Seq("carpool.log" -> "off", "carpool.log.spark" -> "off")
     Settings.neutraliseJvm()
+    TransportGuard.install()
     sys.addShutdownHook(explainExit())
     try body
     catch {

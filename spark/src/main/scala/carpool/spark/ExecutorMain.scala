@@ -4,6 +4,7 @@ import java.nio.file.Path
 
 import carpool.link.PoolSecret
 import carpool.pool.{Crew, PoolSpec, SparkSite}
+import carpool.spark.security.PrivateSockets
 import carpool.spark.task.LocalNode
 import org.apache.spark.scheduler.carpool.Tasks
 
@@ -17,7 +18,7 @@ object ExecutorMain {
     val node = args(1).toIntOption
     val site = node.fold[SparkSite](Crew.named(poolDir, args(1)).get)(specOf)
     sys.props ++= Settings.security(PoolSecret.load(PoolSpec.secretDir(poolDir)))
-    sys.props ++= Settings.executorAddresses(site)
+    sys.props ++= Settings.executorAddresses(site) ++ PrivateSockets.ForPython
     LocalNode.serve(specOf)
     Tasks.serve(args(2), node, site.address, site.cores)
   }

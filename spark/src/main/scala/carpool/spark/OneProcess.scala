@@ -5,6 +5,7 @@ import java.nio.file.{Files, Path}
 import carpool.exchange.Folders
 import carpool.node.StoreClient
 import carpool.pool.Pool
+import carpool.spark.security.PrivateSockets
 import carpool.spark.tables.QualifiedNames
 import org.apache.spark.sql.SparkSession
 
@@ -24,7 +25,7 @@ private[spark] object OneProcess {
     .withExtensions(QualifiedNames.Extension)
     .master("local[1]")
     .config(Settings.Sql ++ Settings.Engine ++ Settings.Applications)
-    .config("spark.driver.host", "127.0.0.1")
+    .config(Settings.Local ++ PrivateSockets.ForPython)
     .config(settings)
     .getOrCreate()
 }

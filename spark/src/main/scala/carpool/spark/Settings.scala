@@ -86,14 +86,31 @@ object Settings {
   def executorAddresses(site: SparkSite): Map[String, String] =
     Map("spark.blockManager.port" -> site.executorBlocksPort.toString)
 
-  /** Needed before an executor can ask the driver for anything. */
-  def security(secret: PoolSecret): Map[String, String] = Map(
+  /** TransportGuard lets no connection into a server that lacks these. */
+  private val Authentication = Map(
     "spark.authenticate" -> "true",
-    "spark.authenticate.secret" -> HexFormat.of().formatHex(secret.derive("spark")),
     "spark.network.crypto.enabled" -> "true",
     "spark.network.crypto.cipher" -> "AES/GCM/NoPadding",
     "spark.network.crypto.authEngineVersion" -> "2",
     "spark.network.crypto.saslFallback" -> "false"
+  )
+
+  /** Needed before an executor can ask the driver for anything. */
+  def security(secret: PoolSecret): Map[String, String] =
+    Authentication + ("spark.authenticate.secret" -> HexFormat
+      .of()
+      .formatHex(secret.derive("spark")))
+
+  val Loopback = "127.0.0.1"
+
+  /**
+   * For a Spark with a local master. It too listens on ports, which the host's other users must not
+   * be able to use. Spark makes up a secret that stays in the process.
+   */
+  val Local: Map[String, String] = Authentication ++ Map(
+    "spark.driver.host" -> Loopback,
+    "spark.driver.bindAddress" -> Loopback,
+    "spark.ui.enabled" -> "false"
   )
 
   /** A machine's own time zone and language must not reach a job's results. */

@@ -1,5 +1,7 @@
 package carpool.spark
 
+import org.apache.spark.carpool.TransportGuard
+
 /** The duties of a daemon's child: to say that it is alive, and to end with the daemon. */
 private object Supervised {
   def begin(): Unit = {
@@ -15,6 +17,7 @@ private object Supervised {
       System.in.transferTo(java.io.OutputStream.nullOutputStream())
       Runtime.getRuntime.halt(0)
     }
+    TransportGuard.install()
   }
 
   private def inBackground(name: String)(body: => Unit): Unit = {

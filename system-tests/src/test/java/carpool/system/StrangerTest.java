@@ -1,56 +1,77 @@
 package carpool.system;
 
+import static carpool.system.stranger.Survey.Kind.FRAMES;
+import static carpool.system.stranger.Survey.Kind.GRPC;
+import static carpool.system.stranger.Survey.Kind.HTTP;
+import static carpool.system.stranger.Survey.Kind.MUTUAL_TLS;
+import static carpool.system.stranger.Survey.Kind.PRIVATE_UNIX;
+import static carpool.system.stranger.Survey.Kind.PYTHON_GATEWAY;
+import static carpool.system.stranger.Survey.Kind.SPARK;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import carpool.system.harness.FileTree;
+import carpool.system.harness.Host;
+import carpool.system.harness.Jars;
+import carpool.system.harness.Meanwhile;
+import carpool.system.harness.Outcome;
 import carpool.system.harness.Parcels;
+import carpool.system.harness.Python;
 import carpool.system.harness.TestNode;
 import carpool.system.harness.TestPool;
+import carpool.system.harness.Unchecked;
+import carpool.system.stranger.IdleConnections;
+import carpool.system.stranger.ListeningSocket;
+import carpool.system.stranger.Survey;
 import java.io.IOException;
-import java.net.DatagramPacket;
-import java.net.DatagramSocket;
+import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
-import java.net.Socket;
-import java.net.SocketException;
-import java.net.SocketTimeoutException;
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
-import java.security.GeneralSecurityException;
-import java.security.cert.X509Certificate;
-import java.util.HashMap;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLException;
-import javax.net.ssl.SSLSocket;
-import javax.net.ssl.TrustManager;
-import javax.net.ssl.X509TrustManager;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 
 /**
- * A peer without the secret is refused on every port. The kernel says which ports there are, so one
- * that is added later is tried too, and fails the test unless it demands proof in a known way.
+ * Nobody gets in without the secret. The kernel says which sockets there are, so one that is added
+ * later is tried too, and fails the test unless it demands proof in a known way.
+ *
+ * <p>A process that would end before it was tried makes a file in {@code holds}, and waits until
+ * the test has deleted that.
  */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class StrangerTest {
-  private static final int PATIENCE_MILLIS = 30_000;
-  private static final int SPARK_RPC_REQUEST = 3;
+  private static final Path SCRIPTS = Path.of("src/test/resources/stranger").toAbsolutePath();
 
-  private enum Refusal {
-    NO_CERTIFICATE,
-    NO_SPARK_CHALLENGE,
-    NO_TOKEN,
-    NONE
-  }
+  /** More than the dashboard, or a server with a thread for each, keeps pending. */
+  private static final int IDLE_CONNECTIONS = 300;
+
+  private static final List<String> LONG_LIVED = List.of("Daemon", "DriverMain", "ExecutorMain");
 
   private final TestPool pool = new TestPool("stranger");
+  private final Path poolDir = pool.folder().root().resolve("pool");
+  private final FileTree holds = pool.folder().resolve("holds");
+  private Path parcels;
+  private Survey survey;
 
   @BeforeAll
-  void runAJob() {
+  void start() throws Exception {
+    Files.createDirectory(holds.root());
+    Path other = pool.folder().root().resolve("other");
+    pool.carpool("init", "--dir", other, "--pool", Host.ROOT.resolve("deploy/pool.toml"))
+        .succeeds();
     pool.carpool("up", "--nodes", "4,0,0").succeeds();
-    pool.load(Parcels.table(pool.oracle(), "parcels", 20_000, 0), 2);
-    pool.run(2, pool.job("before", Parcels.job("parcels")));
+    parcels = Parcels.table(pool.oracle(), "parcels", 20_000, 0);
+    survey = new Survey(poolDir, other);
   }
 
   @AfterAll
@@ -59,108 +80,215 @@ class StrangerTest {
   }
 
   @Test
-  void everyTcpPortDemandsTheSecretAndThePoolWorksOn() throws Exception {
+  @Order(1)
+  void everySocketOfABusyPoolRefusesStrangers() {
+    List<Long> drivers = pidsOf("DriverMain");
+    pool.export("CARPOOL_CLIENT_OPTS", optionsThatHoldSpark());
+    Path sql = pool.job("sql", Parcels.job("parcels"));
+
+    surveyWhileHeld(() -> pool.load(parcels, 2));
+    Meanwhile.during(() -> pool.run(2, sql), survey::tryNewSockets);
+    surveyWhileHeld(this::stream);
+    surveyWhileHeld(this::runProgram);
+    surveyWhileHeld(this::useNotebook);
+    surveyWhileHeld(() -> pool.carpool("show", "sql").succeeds());
+    surveyWhileHeld(() -> pool.carpool("explain", sql).succeeds());
+    surveyWhileHeld(() -> pool.reference("program"));
+    assertThat(status(dashboards().get(0), "/spark/0/jobs/")).isEqualTo(200);
+    survey.tryNewSockets();
+
+    assertThat(survey.failures()).isEmpty();
+    assertThat(kindsOf("DriverMain")).contains(SPARK, MUTUAL_TLS, HTTP);
+    assertThat(kindsOf("ApplicationMain"))
+        .contains(SPARK, PYTHON_GATEWAY, MUTUAL_TLS, PRIVATE_UNIX);
+    assertThat(kindsOf("python")).containsOnly(PRIVATE_UNIX);
+    assertThat(kindsOf("Main")).contains(GRPC);
+    for (String command : List.of("LoadMain", "ShowMain", "ExplainMain", "ReferenceMain")) {
+      assertThat(kindsOf(command)).as(command).contains(SPARK);
+    }
     assertThat(pool.nodes()).map(TestNode::isKeeper).contains(true, false);
     for (TestNode node : pool.nodes()) {
-      Map<InetSocketAddress, Refusal> refusals = new HashMap<>();
-      for (InetSocketAddress port : node.listeningPorts("--tcp")) {
-        refusals.put(port, refusal(port));
-      }
-      assertThat(refusals)
+      assertThat(kindsOf(socket -> isOn(node, socket)))
           .as(node.name())
-          .containsValues(Refusal.NO_CERTIFICATE, Refusal.NO_SPARK_CHALLENGE)
-          .doesNotContainValue(Refusal.NONE);
-      assertThat(refusals.values())
+          .contains(MUTUAL_TLS, SPARK, FRAMES, PRIVATE_UNIX);
+      assertThat(kindsOf(socket -> isOn(node, socket) && socket.process().equals("Daemon")))
           .as("only a keeper's dashboard may ask for a token instead of the secret")
-          .filteredOn(Refusal.NO_TOKEN::equals)
+          .filteredOn(HTTP::equals)
           .hasSize(node.isKeeper() ? 1 : 0);
     }
+    assertThat(pidsOf("DriverMain")).as("the driver that was tried").isEqualTo(drivers);
+    assertThatThePoolWorks();
+  }
 
+  @Test
+  @Order(2)
+  void aProgramCannotOpenOrWeakenItsPorts() {
+    Path script = SCRIPTS.resolve("overrides.py");
+
+    assertThat(pool.carpool("run", script).succeeds().out().lines())
+        .containsExactly(
+            "a program cannot set spark.ui.enabled",
+            "spark.authenticate must be enabled",
+            "a program cannot set spark.network.crypto.enabled",
+            "a program cannot set spark.driver.host",
+            "a program cannot set spark.connect.grpc.binding.port",
+            "a program cannot set spark.python.unix.domain.socket.enabled",
+            "a program cannot start a Spark Connect server",
+            "a program cannot set spark.ssl.enabled",
+            "a program cannot leave out spark.authenticate",
+            "started",
+            "a program cannot set spark.driver.bindAddress");
+    Outcome withConf =
+        pool.carpool("run", "--again", "--conf", "spark.connect.grpc.binding.port=15002", script);
+    assertThat(withConf.status()).isNotZero();
+    assertThat(withConf.err()).contains("cannot set spark.connect.grpc.binding.port");
+    pool.carpool("run", "--conf", "spark.ui.enabled=true", script).failsSaying("spark.ui.enabled");
+  }
+
+  @Test
+  @Order(3)
+  void idleConnectionsLockNobodyOutAndAreClosed() throws Exception {
+    List<URI> dashboards = dashboards();
+    try (var idle = new IdleConnections()) {
+      for (ListeningSocket socket : survey.listening()) {
+        if (socket.family().equals("tcp") && LONG_LIVED.contains(socket.process())) {
+          idle.open(socket.address(), IDLE_CONNECTIONS);
+          dashboards.forEach(link -> assertThat(status(link, "/metrics")).isEqualTo(200));
+        }
+      }
+      assertThatThePoolWorks();
+      idle.awaitHangUps();
+    }
+  }
+
+  @Test
+  @Order(4)
+  void noLinkLeadsToAnotherProcessOnADashboardsPort() throws Exception {
+    URI first = dashboards().get(0);
+    pool.nodes().stream()
+        .filter(node -> node.json().required("address").asText().equals(first.getHost()))
+        .forEach(TestNode::kill);
+    var port = new InetSocketAddress(first.getHost(), first.getPort());
+    Meanwhile.await("the port to be free", () -> isFree(port));
+
+    try (var squatter = new ServerSocket(port.getPort(), 9, port.getAddress())) {
+      assertThat(pool.carpool("dashboard").succeeds().out())
+          .contains("token=")
+          .doesNotContain(first.getAuthority());
+    }
+  }
+
+  private static boolean isFree(InetSocketAddress port) {
+    try (var socket = new ServerSocket(port.getPort(), 1, port.getAddress())) {
+      return true;
+    } catch (IOException taken) {
+      return false;
+    }
+  }
+
+  private void stream() {
+    String mapper = "f=$(mktemp -p %s); while [ -e $f ]; do sleep 0.05; done; cut -f1";
+    pool.carpool(
+            "stream",
+            "stream",
+            "--input",
+            "parcels",
+            "--mapper",
+            mapper.formatted(holds.root()),
+            "--reducer",
+            "uniq")
+        .succeeds();
+  }
+
+  private void runProgram() {
+    Outcome run =
+        pool.carpool(
+            "run",
+            "--py-files",
+            SCRIPTS.resolve("holds.py"),
+            SCRIPTS.resolve("program.py"),
+            "--",
+            holds.root());
+    assertThat(run.succeeds().out()).isEqualTo("4950 100\n");
+  }
+
+  private void useNotebook() {
+    Path script = SCRIPTS.resolve("notebook.py");
+    Outcome notebook =
+        Python.run("-B", script, Host.ROOT.resolve("carpool"), poolDir, holds.root());
+    assertThat(notebook.succeeds().out().lines())
+        .containsExactly(
+            "host: 127.0.0.1",
+            "characters: 13780000",
+            "squatter was called: False",
+            "opens its own port: True",
+            "opens another's port: False",
+            "opens its port after its end: False");
+  }
+
+  /** Tries each new socket while the work goes on, and then lets those that wait for that go on. */
+  private void surveyWhileHeld(Runnable work) {
+    List<Path> released = new ArrayList<>();
+    Meanwhile.during(
+        work,
+        () -> {
+          List<Path> waiting = holds.files();
+          survey.tryNewSockets();
+          waiting.forEach(hold -> hold.toFile().delete());
+          released.addAll(waiting);
+        });
+    assertThat(survey.failures()).isEmpty();
+    assertThat(released).as("the work's waits for the survey").isNotEmpty();
+  }
+
+  private String optionsThatHoldSpark() {
+    Path jar = Jars.buildAgent(SCRIPTS.resolve("Hold.java"), pool.folder());
+    return "-javaagent:%s=%s -Dspark.extraListeners=Hold -Dspark.shutdown.timeout=10m"
+        .formatted(jar, holds.root());
+  }
+
+  private void assertThatThePoolWorks() {
     pool.carpool("run", "--again", pool.job("after", Parcels.job("parcels"))).succeeds();
     pool.oracle().assertAnswers(pool.get("after"), Parcels.job("parcels"));
   }
 
-  /** That well-formed frames under another secret are not heard is link's UdpFramesTest. */
-  @Test
-  void noUdpPortAnswers() throws IOException {
-    try (var socket = new DatagramSocket()) {
-      for (TestNode node : pool.nodes()) {
-        List<InetSocketAddress> ports = node.listeningPorts("--udp");
-        assertThat(ports).isNotEmpty();
-        for (InetSocketAddress port : ports) {
-          if (!port.getAddress().isMulticastAddress()) {
-            socket.send(new DatagramPacket(new byte[200], 200, port));
-          }
-        }
-      }
-      socket.setSoTimeout(2_000);
-      assertThatThrownBy(() -> socket.receive(new DatagramPacket(new byte[1], 1)))
-          .isInstanceOf(SocketTimeoutException.class);
-    }
+  private List<URI> dashboards() {
+    return pool.carpool("dashboard", "--all").succeeds().out().lines().map(URI::create).toList();
   }
 
-  private static Refusal refusal(InetSocketAddress port) throws Exception {
-    if (answerToSparkRequest(port).contains("Unknown challenge message")) {
-      return Refusal.NO_SPARK_CHALLENGE;
-    }
-    if (speaksTlsAndHangsUp(port)) {
-      return Refusal.NO_CERTIFICATE;
-    }
-    return answerToBrowser(port).startsWith("HTTP/1.1 401") ? Refusal.NO_TOKEN : Refusal.NONE;
+  /** Asks for a page on a new connection, with the token of the link. */
+  private static int status(URI link, String path) {
+    return Unchecked.call(
+        () -> {
+          var request = (HttpURLConnection) link.resolve(path).toURL().openConnection();
+          request.setRequestProperty("Authorization", link.getQuery().replace("token=", "Bearer "));
+          request.setRequestProperty("Connection", "close");
+          return request.getResponseCode();
+        });
   }
 
-  private static String answerToBrowser(InetSocketAddress port) throws IOException {
-    return answer(port, "GET / HTTP/1.0\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
+  private List<Long> pidsOf(String process) {
+    return survey.listening().stream()
+        .filter(socket -> socket.process().equals(process))
+        .map(ListeningSocket::pid)
+        .distinct()
+        .toList();
   }
 
-  private static String answerToSparkRequest(InetSocketAddress port) throws IOException {
-    byte[] body = new byte[16];
-    ByteBuffer frame = ByteBuffer.allocate(8 + 1 + 8 + 4 + body.length);
-    frame.putLong(frame.capacity()).put((byte) SPARK_RPC_REQUEST).putLong(1);
-    return answer(port, frame.putInt(body.length).put(body).array());
+  private static boolean isOn(TestNode node, ListeningSocket socket) {
+    return ProcessHandle.of(node.pgid()).stream()
+        .flatMap(leader -> Stream.concat(Stream.of(leader), leader.descendants()))
+        .anyMatch(process -> process.pid() == socket.pid());
   }
 
-  private static String answer(InetSocketAddress port, byte[] request) throws IOException {
-    try (var socket = new Socket(port.getAddress(), port.getPort())) {
-      socket.setSoTimeout(PATIENCE_MILLIS);
-      socket.getOutputStream().write(request);
-      return new String(socket.getInputStream().readAllBytes(), StandardCharsets.ISO_8859_1);
-    } catch (SocketException reset) {
-      return "";
-    }
+  private List<Survey.Kind> kindsOf(String process) {
+    return kindsOf(socket -> socket.process().equals(process));
   }
 
-  /** In TLS 1.3 a client learns that it was refused only when it next reads. */
-  private static boolean speaksTlsAndHangsUp(InetSocketAddress port)
-      throws IOException, GeneralSecurityException {
-    var trust = new Credulous();
-    SSLContext context = SSLContext.getInstance("TLSv1.3");
-    context.init(null, new TrustManager[] {trust}, null);
-    try (var socket =
-        (SSLSocket) context.getSocketFactory().createSocket(port.getAddress(), port.getPort())) {
-      socket.setSoTimeout(PATIENCE_MILLIS);
-      socket.startHandshake();
-      socket.getInputStream().read();
-      return false;
-    } catch (SSLException | SocketException refused) {
-      return trust.sawServer;
-    }
-  }
-
-  private static final class Credulous implements X509TrustManager {
-    private boolean sawServer;
-
-    @Override
-    public void checkServerTrusted(X509Certificate[] chain, String authType) {
-      sawServer = true;
-    }
-
-    @Override
-    public void checkClientTrusted(X509Certificate[] chain, String authType) {}
-
-    @Override
-    public X509Certificate[] getAcceptedIssuers() {
-      return new X509Certificate[0];
-    }
+  private List<Survey.Kind> kindsOf(Predicate<ListeningSocket> which) {
+    return survey.safe().entrySet().stream()
+        .filter(entry -> which.test(entry.getKey()))
+        .map(Map.Entry::getValue)
+        .toList();
   }
 }

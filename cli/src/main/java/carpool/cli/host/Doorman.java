@@ -1,6 +1,7 @@
 package carpool.cli.host;
 
 import carpool.dashboard.Sites;
+import carpool.link.security.PendingConnections;
 import carpool.pool.NodeSpec;
 import carpool.pool.PoolSpec;
 import java.io.EOFException;
@@ -31,8 +32,11 @@ import java.util.concurrent.TimeoutException;
 public final class Doorman {
   private static final long HEAD_START_MILLIS = 200;
   private static final long PATIENCE_SECONDS = 20;
+  private static final int BACKLOG = 1024;
   private static final byte[] PROBE = "HEAD / HTTP/1.0\r\n\r\n".getBytes(StandardCharsets.US_ASCII);
   private static final ExecutorService THREADS = Executors.newCachedThreadPool();
+  private static final PendingConnections PENDING =
+      new PendingConnections(PendingConnections.MAX_THREADS);
 
   private Doorman() {}
 
@@ -40,24 +44,43 @@ public final class Doorman {
     Path poolDir = Path.of(args[0]);
     try (ServerSocketChannel server = ServerSocketChannel.open()) {
       try {
-        server.bind(new InetSocketAddress("127.0.0.1", Integer.parseInt(args[1])));
+        server.bind(new InetSocketAddress("127.0.0.1", Integer.parseInt(args[1])), BACKLOG);
       } catch (BindException taken) {
-        server.bind(new InetSocketAddress("127.0.0.1", 0));
+        server.bind(new InetSocketAddress("127.0.0.1", 0), BACKLOG);
       }
       System.out.println(server.socket().getLocalPort());
       while (true) {
         SocketChannel browser = server.accept();
-        THREADS.submit(() -> admit(browser, poolDir));
+        var ticket = PENDING.add(browser.getRemoteAddress(), () -> closeQuietly(browser));
+        THREADS.submit(() -> admit(browser, ticket, poolDir));
       }
     }
   }
 
-  private static Void admit(SocketChannel browser, Path poolDir)
+  /** Once the connection is joined to a site, that site's own limits apply to it. */
+  private static Void admit(SocketChannel browser, PendingConnections.Ticket ticket, Path poolDir)
       throws IOException, InterruptedException, ExecutionException, TimeoutException {
-    try (browser;
-        SocketChannel site = SocketChannel.open(answeringSite(poolDir))) {
-      THREADS.submit(() -> pump(browser, site));
-      return pump(site, browser);
+    try (browser) {
+      ByteBuffer first = ByteBuffer.allocate(1);
+      if (browser.read(first) < 0) {
+        return null;
+      }
+      try (SocketChannel site = SocketChannel.open(answeringSite(poolDir))) {
+        ticket.release();
+        site.write(first.flip());
+        THREADS.submit(() -> pump(browser, site));
+        return pump(site, browser);
+      }
+    } finally {
+      ticket.release();
+    }
+  }
+
+  private static void closeQuietly(SocketChannel channel) {
+    try {
+      channel.close();
+    } catch (IOException e) {
+      // It is closed all the same.
     }
   }
 

@@ -1,7 +1,7 @@
 package carpool.cli.job;
 
+import carpool.link.GrpcEntrance;
 import carpool.link.Tunnel;
-import carpool.pool.ApplicationSpec;
 import carpool.pool.DriverAddress;
 import carpool.pool.JobRecord;
 import carpool.pool.Pool;
@@ -25,14 +25,14 @@ public final class ConnectSession implements Closeable {
   }
 
   private final Pool pool;
-  private final Tunnel entrance;
+  private final GrpcEntrance entrance;
 
   /** Until the server is found, a port that refuses. */
   private volatile SocketAddress exit = new InetSocketAddress(0);
 
   public ConnectSession(Pool pool, SocketAddress listen) throws IOException {
     this.pool = pool;
-    entrance = Tunnel.entrance(pool.secret(), listen, () -> exit);
+    entrance = new GrpcEntrance(pool.secret(), listen, () -> exit);
   }
 
   /**
@@ -59,7 +59,7 @@ public final class ConnectSession implements Closeable {
         entrance.hangUp();
       } else if (!wasReady) {
         wasReady = true;
-        onReady.accept(ApplicationSpec.connectToken(pool.secret()));
+        onReady.accept(entrance.token());
       }
     }
   }

@@ -10,14 +10,17 @@ import carpool.node.ExitStatus
 import carpool.pool.ApplicationSpec.Form
 import carpool.pool.{UnavailableException, UserError}
 import carpool.spark.programs.MapReduceRefusal
-import carpool.spark.{Settings, ZstdLibrary}
+import carpool.spark.security.ProgramSecurity
 import carpool.spark.shipped.NodeFault
+import carpool.spark.{Settings, ZstdLibrary}
+import org.apache.spark.carpool.TransportGuard
 
 /** Runs one application, and exits with its status. Its host says which. */
 object ApplicationMain {
   def main(args: Array[String]): Unit = {
     sys.props ++= Seq("carpool.log" -> "error", "carpool.log.spark" -> "error")
     Settings.neutraliseJvm()
+    TransportGuard.install()
     val status =
       try run(Application.current)
       catch {
@@ -36,9 +39,11 @@ object ApplicationMain {
     ZstdLibrary.load().foreach(why => throw new NodeFault(why))
     System.setOut(application.host.newStandardOutput())
     Thread.currentThread.setContextClassLoader(workspace.classLoader)
+    ProgramSecurity.refuseOverrides(application.job.settings.asScala.toMap)
     application.settings.checkSubmitted(application.job.settings.asScala.toMap)
     sys.props ++= application.initialSettings
     MapReduceRefusal.install()
+    ProgramSecurity.enforce()
     val arguments = spec.arguments.asScala.toSeq
     val status = spec.form match {
       case Form.PYTHON => new PythonProgram(workspace).run(spec.main, arguments)

@@ -1,23 +1,18 @@
 package carpool.spark.app
 
-import java.net.{InetAddress, InetSocketAddress}
-import java.util.concurrent.{CompletableFuture, Semaphore, TimeUnit}
+import java.net.UnixDomainSocketAddress
+import java.util.concurrent.{Semaphore, TimeUnit}
 
 import scala.util.Using
 
 import carpool.link.Tunnel
-import carpool.pool.ApplicationSpec
-import org.apache.spark.SparkContext
-import org.apache.spark.scheduler.{SparkListener, SparkListenerEvent}
+import carpool.spark.security.PrivateSockets
 import org.apache.spark.sql.classic.SparkSession
-import org.apache.spark.sql.connect.service.{
-  SparkConnectService,
-  SparkListenerConnectServiceStarted
-}
+import org.apache.spark.sql.connect.carpool.UnixConnectService
 
 /**
- * Spark's own Connect server, on the loopback address and behind a token. `carpool connect` reaches
- * it through a tunnel that only holders of the pool's secret can open.
+ * Spark's own Connect server, on a Unix socket that is this user's alone. `carpool connect` reaches it
+ * through a tunnel that only holders of the pool's secret can open.
  */
 private object ConnectServer {
   private val FirstCallSeconds = 60
@@ -28,14 +23,9 @@ private object ConnectServer {
   /** Returns when no `carpool connect` is left. */
   def serve(application: Application): Unit = {
     val secret = application.pool.secret
-    val loopback = InetAddress.getLoopbackAddress
-    val session = SparkSession
-      .builder()
-      .config("spark.connect.grpc.binding.address", loopback.getHostAddress)
-      .config("spark.connect.grpc.binding.port", 0)
-      .config("spark.connect.authenticate.token", ApplicationSpec.connectToken(secret))
-      .getOrCreate()
-    val server = new InetSocketAddress(loopback, start(session.sparkContext))
+    val socket = PrivateSockets.folder.resolve("connect.sock")
+    UnixConnectService.start(SparkSession.builder().getOrCreate(), socket)
+    val server = UnixDomainSocketAddress.of(socket)
     val calls = new Semaphore(0)
     val exit = Tunnel.exit(secret, application.launch.connectAddress, server, () => calls.release())
     Using.resource(exit) { _ =>
@@ -45,18 +35,5 @@ private object ConnectServer {
       var patience = FirstCallSeconds
       while (isCalledWithin(patience)) patience = SilenceSeconds
     }
-  }
-
-  /** Gives the port that it took. */
-  private def start(sc: SparkContext): Int = {
-    val port = new CompletableFuture[Int]
-    sc.addSparkListener(new SparkListener {
-      override def onOtherEvent(event: SparkListenerEvent): Unit = event match {
-        case started: SparkListenerConnectServiceStarted => port.complete(started.bindingPort)
-        case _ =>
-      }
-    })
-    SparkConnectService.start(sc)
-    port.get()
   }
 }

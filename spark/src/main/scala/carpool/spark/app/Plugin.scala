@@ -6,11 +6,12 @@ import scala.jdk.CollectionConverters._
 
 import carpool.exchange.Folders
 import carpool.pool.ApplicationSpec
+import carpool.spark.security.ProgramSecurity
 import carpool.spark.Settings
 import carpool.spark.hadoop.RecordLimit
-import org.apache.spark.{SparkContext, SparkFiles}
 import org.apache.spark.api.plugin.{DriverPlugin, ExecutorPlugin, PluginContext, SparkPlugin}
 import org.apache.spark.carpool.Internals
+import org.apache.spark.{SparkContext, SparkFiles}
 
 /** Takes over each Spark context that the program makes, however it makes it. */
 final class Plugin extends SparkPlugin {
@@ -43,12 +44,9 @@ final class Plugin extends SparkPlugin {
 private object Plugin {
   private val ExtensionsKey = "spark.sql.extensions"
 
-  val Fixed: Map[String, String] = Settings.Engine ++ Map(
+  val Fixed: Map[String, String] = Settings.Engine ++ ProgramSecurity.Fixed ++ Map(
     // For what runs in this process: see Locally.
     "spark.master" -> "local[4]",
-    "spark.driver.host" -> "127.0.0.1",
-    "spark.driver.bindAddress" -> "127.0.0.1",
-    "spark.authenticate" -> "true",
     "spark.plugins" -> classOf[Plugin].getName,
     "spark.sql.catalogImplementation" -> "in-memory",
     "spark.sql.catalog.carpool" -> classOf[PoolCatalog].getName,

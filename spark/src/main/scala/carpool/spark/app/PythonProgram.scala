@@ -7,9 +7,9 @@ import scala.io.Source
 import scala.jdk.CollectionConverters._
 import scala.util.Using
 
+import carpool.spark.security.PythonGateway
 import carpool.spark.shipped.{Interpreter, NodeFault, Workspace}
 import org.apache.spark.SPARK_VERSION_SHORT
-import org.apache.spark.carpool.Internals
 
 /** Runs a PySpark script against this JVM, as `spark-submit` would. */
 private final class PythonProgram(workspace: Workspace) {
@@ -23,7 +23,7 @@ private final class PythonProgram(workspace: Workspace) {
     val command = python(
       Seq("-c", PythonProgram.Launcher, s"${workspace.folder.resolve(script)}", s"$argumentFile")
     )
-    command.environment.putAll(Internals.openGateway().asJava)
+    command.environment.putAll(PythonGateway.open().asJava)
     val process = command.redirectError(Redirect.INHERIT).start()
     val printing = new Thread(() => process.getInputStream.transferTo(System.out))
     printing.start()

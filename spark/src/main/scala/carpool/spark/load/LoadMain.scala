@@ -5,12 +5,12 @@ import java.util.concurrent.CompletableFuture
 import scala.util.Using
 import scala.util.chaining._
 
-import org.apache.spark.sql.classic.SparkSession
-import org.slf4j.LoggerFactory
-
 import carpool.pool.Pool
 import carpool.spark.CommandMain
 import carpool.spark.hadoop.{FileSystems, RecordLimit}
+import carpool.spark.Settings
+import org.apache.spark.sql.classic.SparkSession
+import org.slf4j.LoggerFactory
 
 /** `carpool load`. It runs in the client, and uses Spark only for its file readers. */
 object LoadMain {
@@ -67,11 +67,7 @@ object LoadMain {
     .builder()
     .master(s"local[$threads]")
     .appName("carpool load")
-    .config("spark.ui.enabled", false)
-    .config("spark.driver.host", "127.0.0.1")
-    .config("spark.driver.bindAddress", "127.0.0.1")
-    // Even local Spark listens on ports, which the host's other users must not be able to use.
-    .config("spark.authenticate", true)
+    .config(Settings.Local)
     .config(ReaderSettings)
     .config(FileSystems.Settings.map { case (key, value) => s"spark.hadoop.$key" -> value })
     .getOrCreate()

@@ -27,6 +27,15 @@ public final class Jars {
     return jar;
   }
 
+  /** The same, for a class that is given to {@code -javaagent}. */
+  public static Path buildAgent(Path source, FileTree folder) {
+    Path jar = build(source, folder);
+    String name = jar.getFileName().toString().replace(".jar", "");
+    Path manifest = folder.write(name + ".manifest", "Premain-Class: " + name + "\n");
+    tool("jar", "--update", "--file", jar, "--manifest", manifest);
+    return jar;
+  }
+
   private static void tool(String name, Object... arguments) {
     String[] words = Stream.of(arguments).map(Object::toString).toArray(String[]::new);
     assertThat(ToolProvider.findFirst(name).orElseThrow().run(System.out, System.err, words))

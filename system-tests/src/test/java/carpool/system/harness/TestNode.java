@@ -1,8 +1,6 @@
 package carpool.system.harness;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.net.InetSocketAddress;
-import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -60,20 +58,6 @@ public record TestNode(JsonNode json) {
         .out()
         .lines()
         .anyMatch(line -> line.strip().matches(pgid() + " +[^Z].*"));
-  }
-
-  /** Of all its processes. The protocol is an option of {@code ss}. */
-  public List<InetSocketAddress> listeningPorts(String protocol) {
-    List<String> pids =
-        Outcome.of(List.of("pgrep", "-g", "" + pgid()), Map.of()).succeeds().out().lines().toList();
-    return Outcome.of(List.of("ss", "-Hlnp", protocol), Map.of())
-        .succeeds()
-        .out()
-        .lines()
-        .filter(line -> pids.stream().anyMatch(pid -> line.contains("pid=" + pid + ",")))
-        .map(line -> URI.create("any://" + line.split(" +")[3].replace("*", "127.0.0.1")))
-        .map(local -> new InetSocketAddress(local.getHost(), local.getPort()))
-        .toList();
   }
 
   private void signal(String signal) {

@@ -1,20 +1,19 @@
 package org.apache.spark.carpool
 
-import java.util.Properties
 import java.util.concurrent.atomic.{AtomicInteger, AtomicLong}
+import java.util.Properties
 
 import scala.jdk.CollectionConverters._
 import scala.reflect.ClassTag
 
 import carpool.spark.shipped.Update
 import org.apache.commons.lang3.reflect.FieldUtils
-import org.apache.spark.{SparkConf, SparkContext, SparkEnv, TaskContext}
-import org.apache.spark.api.python.Py4JServer
 import org.apache.spark.internal.config.MAX_RESULT_SIZE
 import org.apache.spark.rdd.{EmptyRDD, ParallelCollectionRDD, RDD}
 import org.apache.spark.scheduler.{DAGScheduler, JobWaiter}
 import org.apache.spark.storage.{RDDBlockId, StorageLevel}
 import org.apache.spark.util.{AccumulatorContext, AccumulatorV2, CallSite, Utils}
+import org.apache.spark.{SparkConf, SparkContext, SparkEnv, TaskContext}
 
 /** The rest of what applications need of Spark's internals. */
 object Internals {
@@ -116,14 +115,4 @@ object Internals {
 
   def deserialise[T](bytes: Array[Byte]): T =
     Utils.deserialize[T](bytes, Utils.getContextOrSparkClassLoader)
-
-  /** Lets a Python process call this JVM, and gives the environment that tells it how. */
-  def openGateway(): Map[String, String] = {
-    val server = new Py4JServer(new SparkConf)
-    server.start()
-    Map(
-      "PYSPARK_GATEWAY_PORT" -> s"${server.getListeningPort}",
-      "PYSPARK_GATEWAY_SECRET" -> server.secret
-    )
-  }
 }

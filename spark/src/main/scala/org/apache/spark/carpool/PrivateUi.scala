@@ -33,6 +33,7 @@ final class PrivateUi(sc: SparkContext) {
   )
   ui.setAppId(sc.applicationId)
   ui.bind()
+  PrivateUi.connections.watch(ui)
   ui.attachAllHandlers()
 
   /** Asks for a page, whose links are to begin with `prefix`. `path` begins with a slash. */
@@ -53,12 +54,14 @@ object PrivateUi {
   private val PatienceMillis = 15000
   private val KeyHeader = "X-Carpool-Key"
   private val Key = UUID.randomUUID().toString
+  private val connections = new UiConnections
 
   /** The host's other users can reach the port too. */
   final class RequireKey extends Filter {
     override def doFilter(in: ServletRequest, out: ServletResponse, next: FilterChain): Unit = {
       val shown = Option(in.asInstanceOf[HttpServletRequest].getHeader(KeyHeader))
       if (shown.exists(key => MessageDigest.isEqual(key.getBytes, Key.getBytes))) {
+        connections.release(in.getRemoteAddr, in.getRemotePort)
         next.doFilter(in, out)
       } else out.asInstanceOf[HttpServletResponse].sendError(HttpServletResponse.SC_UNAUTHORIZED)
     }

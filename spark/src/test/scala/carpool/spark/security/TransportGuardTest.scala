@@ -1,0 +1,93 @@
+package carpool.spark.security
+
+import java.net.{Socket, SocketException}
+import java.nio.ByteBuffer
+import java.util.concurrent.atomic.AtomicInteger
+
+import scala.jdk.CollectionConverters._
+import scala.util.{Try, Using}
+
+import org.apache.commons.lang3.reflect.FieldUtils
+import org.apache.spark.carpool.TransportGuard
+import org.apache.spark.network.TransportContext
+import org.apache.spark.network.client._
+import org.apache.spark.network.crypto.{AuthClientBootstrap, AuthServerBootstrap}
+import org.apache.spark.network.sasl.SecretKeyHolder
+import org.apache.spark.network.server._
+import org.apache.spark.network.util.{MapConfigProvider, TransportConf}
+import org.assertj.core.api.Assertions.assertThat
+import org.junit.jupiter.api._
+
+/** On Spark's bare transport, with no context or plug-in: the guard needs neither to be in force. */
+@Timeout(120)
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class TransportGuardTest {
+  private val conf = new TransportConf(
+    "rpc",
+    new MapConfigProvider(carpool.spark.Settings.Local.asJava)
+  )
+  private val heard = new AtomicInteger
+  private val context = new TransportContext(
+    conf,
+    new RpcHandler {
+      override def getStreamManager = new OneForOneStreamManager
+      override def receive(from: TransportClient, call: ByteBuffer, reply: RpcResponseCallback) = {
+        heard.incrementAndGet()
+        reply.onSuccess(ByteBuffer.allocate(4).putInt(0, call.remaining))
+      }
+    }
+  )
+  private val keys = new SecretKeyHolder {
+    override def getSaslUser(application: String) = "user"
+    override def getSecretKey(application: String) = "secret"
+  }
+
+  @BeforeAll
+  def install(): Unit = TransportGuard.install()
+
+  /** Other tests in this JVM start Spark without authentication. */
+  @AfterAll
+  def uninstall(): Unit = {
+    val logger = FieldUtils.readStaticField(classOf[TransportContext], "nettyLogger", true)
+    FieldUtils.writeField(logger, "loggingHandler", null, true)
+  }
+
+  @BeforeEach
+  def forget(): Unit = heard.set(0)
+
+  @Test
+  def aMemberMaySendAnythingAfterItsHandshake(): Unit =
+    Using.resource(serve(new AuthServerBootstrap(conf, keys))) { server =>
+      assertThat(call(server, 5 << 20)).isEqualTo(5 << 20)
+    }
+
+  @Test
+  def aServerWithoutAuthenticationHearsNobody(): Unit = Using.resource(serve()) { server =>
+    assertThat(Try(call(server, 1)).isFailure).isTrue
+    assertThat(heard.get).isZero
+  }
+
+  @Test
+  def theOldestOfTooManyIdleConnectionsMakeRoomForAMember(): Unit = Using.Manager { use =>
+    val server = use(serve(new AuthServerBootstrap(conf, keys)))
+    val idle = Seq.fill(1100)(use(new Socket("127.0.0.1", server.getPort)))
+
+    assertThat(call(server, 1)).isEqualTo(1)
+    idle.head.setSoTimeout(1000)
+    try assertThat(idle.head.getInputStream.read()).isEqualTo(-1)
+    catch { case _: SocketException => () }
+  }.get
+
+  private def serve(bootstraps: TransportServerBootstrap*) =
+    context.createServer("127.0.0.1", 0, bootstraps.asJava)
+
+  /** Gives the number of bytes that the server says it got. */
+  private def call(server: TransportServer, bytes: Int): Int = {
+    val bootstrap: TransportClientBootstrap = new AuthClientBootstrap(conf, "application", keys)
+    Using.resource(context.createClientFactory(java.util.List.of(bootstrap))) {
+      _.createClient("127.0.0.1", server.getPort)
+        .sendRpcSync(ByteBuffer.allocate(bytes), 60000)
+        .getInt
+    }
+  }
+}
