@@ -13,6 +13,11 @@ def rows(text):
     return f"rows({sql(text)})"
 
 
+def uncaching(name):
+    """Stock Spark's cached queries on a table break when it is truncated or renamed."""
+    return sql(f"UNCACHE TABLE {name}")
+
+
 def ddl(columns):
     return ", ".join(f"{name} {COLUMNS[name].type}" for name in columns)
 

@@ -2,7 +2,7 @@
 
 from data import LENGTH_LIMITED, PARQUET_COLUMNS, PARTITION_COLUMNS, TEXT_COLUMNS
 from model import Job, Step, Table
-from steps.base import Steps, sql
+from steps.base import Steps, sql, uncaching
 
 
 class Commands(Steps):
@@ -68,7 +68,7 @@ class Commands(Steps):
         if not table:
             return None
         command, files = ["drop", name.removeprefix("default.")], table.last_append
-        stock = [sql(f"TRUNCATE TABLE {name}")]
+        stock = [uncaching(name), sql(f"TRUNCATE TABLE {name}")]
         if not files:
             return Step(command + ["--before", "2999-01-01"], stock, True, self._emptying(name))
 

@@ -1,7 +1,7 @@
 """Steps that make, rename and drop tables and databases."""
 
 from model import Step
-from steps.base import Steps, arranged, ddl, partitioned_by, sql
+from steps.base import Steps, arranged, ddl, partitioned_by, sql, uncaching
 
 
 class Definitions(Steps):
@@ -79,7 +79,7 @@ class Definitions(Steps):
         rename = sql(f"ALTER TABLE {self.spell(name)} RENAME TO {self.spell(new)}")
         # The built-in catalog moves the table's folder, but leaves its partitions at the old path.
         repair = [sql(f"REPAIR TABLE {new} SYNC PARTITIONS")] * bool(table.partitions)
-        return Step(rename, [rename] + repair, True, accepted)
+        return Step(rename, [uncaching(name), rename] + repair, True, accepted)
 
     def drop(self):
         name = self._name(new=self.random.random() < 0.2)
@@ -90,9 +90,10 @@ class Definitions(Steps):
 
     def truncate(self):
         name, table = self._table()
-        return table and Step(
-            sql(f"TRUNCATE TABLE {self.spell(name)}"), None, True, self._emptying(name)
-        )
+        if not table:
+            return None
+        truncate = sql(f"TRUNCATE TABLE {self.spell(name)}")
+        return Step(truncate, [uncaching(name), truncate], True, self._emptying(name))
 
     def database(self):
         model = self.model

@@ -2,7 +2,7 @@
 
 from data import COLUMNS, PARQUET_COLUMNS
 from model import Step
-from steps.base import Steps, arranged, sql
+from steps.base import Steps, arranged, sql, uncaching
 
 
 class Writes(Steps):
@@ -34,7 +34,11 @@ class Writes(Steps):
         )
         # The built-in catalog has neither.
         stock = [sql(f"CREATE TABLE {self.scratch} AS SELECT * FROM {name} WHERE NOT {test}")]
-        stock += [sql(f"INSERT INTO {self.scratch} {query}"), sql(f"TRUNCATE TABLE {name}")]
+        stock += [
+            sql(f"INSERT INTO {self.scratch} {query}"),
+            uncaching(name),
+            sql(f"TRUNCATE TABLE {name}"),
+        ]
         stock += [
             sql(f"INSERT INTO {name} TABLE {self.scratch}"),
             sql(f"DROP TABLE {self.scratch}"),
