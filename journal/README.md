@@ -4,7 +4,7 @@ One file for each design decision: the problem, the options with their numbers, 
 mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the careful ones.
 
 - [Users' own Spark programs](applications.md)
-- [A program's appends, when it runs again](appends.md)
+- [Starting a program again after it has written](restarting-programs.md)
 - [Byte-identical output](byte-identical-output.md)
 - [Range bounds by row number, and a reference with no pool](recorded-plans.md)
 - [Settings that take effect or are refused](spark-settings.md)

@@ -30,7 +30,7 @@ like any other, and so does the reference.
 - **A stage's id is a digest of those bytes**, without expression ids and call sites. It can miss a reuse, but covers all that a task sees.
 - **Accumulators.** Each input gets a fresh copy of the code, and reports its copies' values. The host passes on the first report for each
   input. Those values are also kept with the map output, for a restart ([program-reuse.md](program-reuse.md)).
-- **Writes.** A restart runs the program's writes again. [appends.md](appends.md) says how each then counts once.
+- **Writes.** A restart would repeat the program's writes. [restarting-programs.md](restarting-programs.md) says when it is allowed.
 - **Caches.** A cached frame or RDD is one more stage, whose partition p is input p. Spark's own blocks were no option: they are neither
   verified nor pinned to one version of a random row. Later tasks get a reader of that stage in its place (`CachedFrames`, `CachedRDD`).
 - **Large values** never sit whole in the driver, which other jobs share. Results are read from it in stretches of 32 MB, and a large

@@ -33,6 +33,12 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
+      <!-- In the version that Spark brings. -->
+      <groupId>org.javassist</groupId>
+      <artifactId>javassist</artifactId>
+      <version>3.30.2-GA</version>
+    </dependency>
+    <dependency>
       <groupId>org.duckdb</groupId>
       <artifactId>duckdb_jdbc</artifactId>
       <version>1.5.6.0</version>

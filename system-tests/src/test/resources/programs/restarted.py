@@ -1,4 +1,4 @@
-"""GATE OUT: shuffles, overwrites a table and a folder, waits, and reads them all again."""
+"""GATE OUT: shuffles, appends to a table and to a folder, waits, and reads them all again."""
 
 import collections
 import sys
@@ -27,8 +27,8 @@ counts.count()
 words = spark.sparkContext.textFile(held_at + "/closed").flatMap(str.split).distinct()
 words.count()
 ten = parcels.where("id < 10").select("id", F.current_timestamp().alias("at"), F.rand().alias("lot"))
-ten.write.mode("overwrite").saveAsTable("ledger")
-ten.write.mode("overwrite").json(out)
+ten.write.mode("append").saveAsTable("ledger")
+ten.write.mode("append").json(out)
 # This operator is packed whole, and the second attempt has planned other things before it.
 parcels.select("seal").mapInArrow(lambda batches: batches, "seal long").distinct().count()
 

@@ -31,7 +31,7 @@ import picocli.CommandLine.Parameters;
       "0:Every job is complete.",
       "1:A job failed or was cancelled, or the request is wrong.",
       "2:The command line is wrong.",
-      "3:The pool is down or silent. It is safe to try again.",
+      "3:The pool is down or silent. It is safe to try again, but a program that has completed meanwhile runs anew.",
       "4:Every job is complete, but after the deadline."
     })
 final class RunCommand extends PoolCommand {
@@ -45,6 +45,21 @@ final class RunCommand extends PoolCommand {
       paramLabel = "CLASS",
       description = "A jar's main class. Default: the one in its manifest.")
   private String mainClass;
+
+  @Option(
+      names = "--restartable",
+      description =
+          "The programs are safe to start again from their first line after they have written. The"
+              + " pool then does so if their node fails, and this command does so if an earlier run"
+              + " failed.")
+  private boolean restartable;
+
+  @Option(
+      names = "--forget-writes",
+      description =
+          "Start programs although an earlier run wrote and did not complete, because you have"
+              + " dealt with its writes. This run is not restartable unless you say so too.")
+  private boolean forgetWrites;
 
   @Parameters(
       arity = "1..*",
@@ -63,6 +78,7 @@ final class RunCommand extends PoolCommand {
       throw new UserError("name the job before --, and its arguments after.");
     }
     var programs = options.programs(mainClass, arguments);
-    return submitting.run(local, settings.applyTo(choice.read(paths, programs)));
+    var order = settings.applyTo(choice.read(paths, programs));
+    return submitting.run(local, order.withRestarts(restartable, forgetWrites));
   }
 }

@@ -23,6 +23,10 @@ final class SettingsOption {
 
   NightOrder applyTo(NightOrder night) {
     return new NightOrder(
-        night.name(), applyTo(night.jobs()), night.deadlineMillis(), night.priorities());
+        night.name(),
+        applyTo(night.jobs()),
+        night.deadlineMillis(),
+        night.priorities(),
+        night.restarts());
   }
 }

@@ -17,6 +17,7 @@ import carpool.pool.UserError;
 import java.io.IOException;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
 
@@ -54,6 +55,7 @@ final class Submitting {
       Night night = submit(pool, order, progress);
       if (detach) {
         System.out.println(night.id());
+        requireNoneRefused(pool, night);
         return ExitCode.OK;
       }
       pool.journal().clock().follow(night);
@@ -66,10 +68,6 @@ final class Submitting {
     }
   }
 
-  /**
-   * The journal and this client must both find the night late. The client may have been paused, and
-   * the journal's times are wrong if a driver took over just after ZooKeeper's clock had jumped.
-   */
   Coding coding() {
     return coding;
   }
@@ -92,6 +90,24 @@ final class Submitting {
             job -> job.notes().forEach(note -> System.err.println(job.job().name() + ": " + note)));
   }
 
+  /** Nobody watches a detached night, so this is the only chance to tell its user. */
+  private static void requireNoneRefused(Pool pool, Night night) {
+    String refusals =
+        night.jobs().stream()
+            .filter(Job::isProgram)
+            .flatMap(job -> pool.journal().job(job.name()).stream())
+            .filter(record -> record.night().equals(night.id()) && record.program().refused())
+            .map(record -> record.job().name() + " failed: " + record.error())
+            .collect(Collectors.joining("\n"));
+    if (!refusals.isEmpty()) {
+      throw new UserError(refusals);
+    }
+  }
+
+  /**
+   * The journal and this client must both find the night late. The client may have been paused, and
+   * the journal's times are wrong if a driver took over just after ZooKeeper's clock had jumped.
+   */
   private static int byDeadline(Pool pool, Night night) {
     var recorded = new PastNights.Entry(night, pool.journal().history().jobsOf(night));
     double seenLate = (pool.journal().clock().nowMillis(night) - night.deadlineMillis()) / 1000.0;
@@ -141,7 +157,7 @@ final class Submitting {
                 detach);
         Subscription claim = pool.journal().claim(night.id());
         List<String> joined = unfinishedWithOtherOptions(pool, night);
-        if (shipping.submit(night, replace)) {
+        if (shipping.submit(night, replace, order.restarts())) {
           if (!joined.isEmpty()) {
             System.err.printf(
                 "Joining %s, under way since an earlier run. That run's --coding, --no-share and --again stay in force; to change them, use `carpool cancel` first.%n",

@@ -15,6 +15,7 @@ public final class Attempt {
   private final Documents documents;
   private final JobStore store;
   private final Fence fence;
+  private final long beganAtNanos = System.nanoTime();
 
   Attempt(Session session, Documents documents, JobStore store, Fence fence) {
     this.session = session;
@@ -26,6 +27,11 @@ public final class Attempt {
   /** Higher than that of every earlier attempt of the pod. The first is 1. */
   public long epoch() {
     return fence.epoch();
+  }
+
+  /** How long ago it deposed the pod's earlier attempts. */
+  public long ageNanos() {
+    return System.nanoTime() - beganAtNanos;
   }
 
   /** False is final. True is only a hint, for a takeover may follow at once. */
@@ -100,9 +106,9 @@ public final class Attempt {
         });
   }
 
-  /** For the process that runs the job: see {@link Catalog#under}. */
-  public Mandate mandate(String jobName) {
-    return new Mandate(fence.pod(), fence.version(), jobName);
+  /** For the process that runs the job, once its record names that try: see {@link ProgramTry}. */
+  public Mandate mandate(String jobName, String tryId) {
+    return new Mandate(fence.pod(), fence.version(), jobName, tryId);
   }
 
   /**

@@ -44,8 +44,9 @@ public final class Catalog {
   }
 
   /**
-   * The same tables, for a program. Once its mandate has ended, a change throws {@link
-   * FencedException} or {@link UserError}, and is not applied.
+   * The same tables, for a program. Each change is also entered in the job's log of writes. Once
+   * its mandate has ended, a change throws {@link FencedException} or {@link UserError}, and is not
+   * applied.
    */
   public Catalog under(Mandate mandate) {
     return new Catalog(session, documents, watches, tables, snapshots, jobs, mandate);
@@ -300,8 +301,11 @@ public final class Catalog {
     return documents.transact(
         mandate.fence(),
         transaction -> {
-          mandate.guard(transaction, session, jobs);
-          return change.apply(transaction);
+          session.barrier();
+          R result = change.apply(transaction);
+          new ProgramTry(session, documents, jobs, mandate)
+              .record(transaction, CatalogWrites.of(transaction, documents));
+          return result;
         });
   }
 

@@ -1,5 +1,6 @@
 package carpool.pool;
 
+import carpool.pool.jobs.ProgramState;
 import carpool.pool.security.Redactor;
 import java.util.List;
 import java.util.Locale;
@@ -19,6 +20,7 @@ import java.util.function.Consumer;
  * @param snapshotNight the night at whose submission it reads the tables. That is {@code night},
  *     unless that night joined a program that had already started.
  * @param recomputation of a complete job's output, if that was lost
+ * @param program what it has written, if it is a program, and whether it may be started again
  */
 public record JobRecord(
     Job job,
@@ -35,7 +37,8 @@ public record JobRecord(
     Posting posting,
     long startedAtMillis,
     String snapshotNight,
-    Recomputation recomputation) {
+    Recomputation recomputation,
+    ProgramState program) {
 
   public enum State {
     QUEUED,
@@ -67,6 +70,10 @@ public record JobRecord(
     posting = Objects.requireNonNullElse(posting, Posting.NONE);
     snapshotNight = Objects.requireNonNullElse(snapshotNight, night);
     recomputation = Objects.requireNonNullElse(recomputation, Recomputation.NONE);
+    if (program == null) {
+      boolean mayHaveWritten = job.isProgram() && state == State.RUNNING;
+      program = mayHaveWritten ? ProgramState.UNKNOWN : ProgramState.NONE;
+    }
   }
 
   /** A job that has never run. */
@@ -86,7 +93,8 @@ public record JobRecord(
         Posting.NONE,
         0,
         night,
-        Recomputation.NONE);
+        Recomputation.NONE,
+        ProgramState.NONE);
   }
 
   /**
@@ -177,6 +185,10 @@ public record JobRecord(
     return edited(draft -> draft.startedAtMillis = startedAtMillis);
   }
 
+  public JobRecord withProgram(ProgramState program) {
+    return edited(draft -> draft.program = program);
+  }
+
   private JobRecord edited(Consumer<Draft> change) {
     Draft draft = new Draft();
     change.accept(draft);
@@ -199,6 +211,7 @@ public record JobRecord(
     long startedAtMillis = startedAtMillis();
     String snapshotNight = snapshotNight();
     Recomputation recomputation = recomputation();
+    ProgramState program = program();
 
     JobRecord toRecord() {
       return new JobRecord(
@@ -216,7 +229,8 @@ public record JobRecord(
           posting,
           startedAtMillis,
           snapshotNight,
-          recomputation);
+          recomputation,
+          program);
     }
   }
 }

@@ -1,5 +1,7 @@
 package carpool.pool;
 
+import carpool.pool.jobs.RestartOptions;
+import carpool.pool.jobs.Resubmission;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -48,9 +50,12 @@ public final class Journal {
    *
    * <p>It replaces other jobs of the same names, and in the same step cancels the unfinished jobs
    * that need those, however indirectly: none can read what was meant for another night.
+   *
+   * <p>A program that would repeat the writes of an earlier run fails at once: see {@link
+   * Resubmission}.
    */
   public void submit(Night night) {
-    submit(night, null, true);
+    submit(night, null, true, RestartOptions.NONE);
   }
 
   /**
@@ -60,7 +65,7 @@ public final class Journal {
    * @param replace whether to go ahead even if a night is {@link #inTheWayOf in the way}
    * @return whether it is submitted
    */
-  public boolean submit(Night night, Lease lease, boolean replace) {
+  public boolean submit(Night night, Lease lease, boolean replace, RestartOptions restarts) {
     return documents.transact(
         null,
         transaction -> {
@@ -76,7 +81,7 @@ public final class Journal {
           if (lease != null) {
             lease.guard(transaction);
           }
-          queue(transaction, night);
+          queue(transaction, night, restarts);
           transaction.put(document, night);
           transaction.put(last, night.id());
           return true;
@@ -105,7 +110,7 @@ public final class Journal {
     return ids.distinct().flatMap(id -> readNight(id).optional().stream());
   }
 
-  private void queue(Transaction transaction, Night night) {
+  private void queue(Transaction transaction, Night night, RestartOptions restarts) {
     List<JobRecord> before = jobs();
     Set<String> upset = upsetBy(night, before);
     List<String> names = night.jobs().stream().map(Job::name).toList();
@@ -118,7 +123,14 @@ public final class Journal {
     for (int i = 0; i < names.size(); i++) {
       JobStore.Entry entry = entries.get(i);
       boolean isUpset = upset.contains(names.get(i));
-      store.put(transaction, entry, submitted(entry.record(), night.jobs().get(i), night, isUpset));
+      JobRecord earlier = entry.record();
+      JobRecord next = submitted(earlier, night.jobs().get(i), night, isUpset);
+      store.put(
+          transaction,
+          entry,
+          joins(earlier, isUpset)
+              ? Resubmission.joining(next, restarts)
+              : Resubmission.starting(earlier, next, restarts));
     }
     names.forEach(upset::remove);
     for (JobStore.Entry orphan : store.read(List.copyOf(upset))) {
@@ -235,9 +247,9 @@ public final class Journal {
 
   private JobRecord ended(JobRecord record, JobRecord.State state, String reason) {
     double seconds = clock.secondsSinceSubmission(night(record.night()).orElseThrow());
+    String error = record.program().explain(reason);
     return Recomputation.applyToRun(
-        record,
-        run -> run.withState(state).withError(reason).withProgress("").withSeconds(seconds));
+        record, run -> run.withState(state).withError(error).withProgress("").withSeconds(seconds));
   }
 
   /**
@@ -308,6 +320,11 @@ public final class Journal {
 
   public History history() {
     return history;
+  }
+
+  /** For the process of a program, and for the driver that started it. */
+  public ProgramTry under(Mandate mandate) {
+    return new ProgramTry(session, documents, store, mandate);
   }
 
   public Marks marks() {
@@ -394,12 +411,16 @@ public final class Journal {
     return documents.read(Paths.of(Paths.NIGHTS, id), Night.class);
   }
 
+  private static boolean joins(JobRecord earlier, boolean isUpset) {
+    return earlier != null && !earlier.state().finished() && !isUpset;
+  }
+
   private static JobRecord submitted(JobRecord earlier, Job job, Night night, boolean isUpset) {
     JobRecord queued = JobRecord.queued(job, night.id());
     if (earlier == null) {
       return queued;
     }
-    if (!earlier.state().finished() && !isUpset) {
+    if (joins(earlier, isUpset)) {
       // A planned job is run again if this night's tables differ. A program cannot be.
       boolean keepsItsTables = job.isProgram() && earlier.startedAtMillis() > 0;
       return earlier

@@ -3,22 +3,19 @@ package carpool.pool;
 import java.io.Serializable;
 
 /**
- * A program's right to change tables, which an {@link Attempt} hands to its process. It ends when
- * the attempt is deposed, or the job has ended or left the pod, so that a program that wakes from a
- * pause cannot append again what its successor has appended.
+ * The right of one try of a program to write, which an {@link Attempt} hands to its process. It
+ * ends when the driver is deposed, when the job ends or leaves the pod, and when another try
+ * begins. See {@link ProgramTry}.
  */
-public record Mandate(int pod, int epochVersion, String job) implements Serializable {
+public record Mandate(int pod, int epochVersion, String job, String tryId) implements Serializable {
   Fence fence() {
     return new Fence(pod, epochVersion);
   }
 
-  /** Makes the transaction depend on the job being as it is now, if that is still the pod's. */
-  void guard(Transaction transaction, Session session, JobStore store) {
-    session.barrier();
-    JobStore.Entry entry = store.read(job);
-    if (entry.record().state().finished() || entry.record().posting().pod() != pod) {
-      throw new UserError("job " + job + " has ended or moved, so it may change no table.");
-    }
-    transaction.add(session.check(entry.head().path(), entry.head().version()));
+  /** Whether the record allows this try to write. The {@link #fence} must hold too. */
+  boolean isAllowedBy(JobRecord record) {
+    return !record.state().finished()
+        && record.posting().pod() == pod
+        && tryId.equals(record.program().tryId());
   }
 }

@@ -16,6 +16,9 @@ public final class Names {
   private static final Pattern TABLE = Pattern.compile("(" + WORD + "\\.)?" + WORD);
   private static final Pattern JOB = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9_.+=@-]{0,127}");
 
+  /** Begins the names of the tables that hold a copy of the files that a program reads. */
+  public static final String CACHED_FILES_PREFIX = "_files_";
+
   private Names() {}
 
   /**

@@ -10,6 +10,7 @@ import static carpool.pool.Samples.table;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import carpool.pool.jobs.ProgramState;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -83,7 +84,10 @@ class AttemptTest extends OneKeeper {
   private Catalog catalogOfAProgramIn(int pod) {
     JobRecord record = pool.journal().job("j").orElseThrow();
     pool.journal().post(Map.of(record, new Posting(pod, 1, 0, List.of())));
-    return pool.catalog().under(pool.journal().takeOver(pod).mandate("j"));
+    Attempt attempt = pool.journal().takeOver(pod);
+    var site = new ProgramState.Site(pod, 0);
+    attempt.update("j", job, now -> now.withProgram(now.program().beginTry("try", site)));
+    return pool.catalog().under(attempt.mandate("j", "try"));
   }
 
   private void assertChangesNothing(Catalog catalog, Class<?> refusal) {

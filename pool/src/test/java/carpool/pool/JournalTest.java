@@ -10,6 +10,7 @@ import static carpool.pool.Samples.job;
 import static carpool.pool.Samples.night;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import carpool.pool.jobs.RestartOptions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -69,15 +70,15 @@ class JournalTest extends OneKeeper {
     Night edited = night("edited", job("b", 10));
     Subscription claim = keepers.connect().journal().claim("one");
     journal.submit(night("one", a, b));
-    assertThat(journal.submit(night("same", b), null, false)).isTrue();
-    assertThat(journal.submit(edited, null, false)).isFalse();
+    assertThat(journal.submit(night("same", b), null, false, RestartOptions.NONE)).isTrue();
+    assertThat(journal.submit(edited, null, false, RestartOptions.NONE)).isFalse();
     claim.close();
     await("the claim ends", () -> journal.inTheWayOf(edited).isEmpty());
 
     journal.submit(new Night("detached", List.of(b), 0, true, false, 0, "", 0, Map.of(), true));
-    assertThat(journal.submit(edited, null, false)).isFalse();
+    assertThat(journal.submit(edited, null, false, RestartOptions.NONE)).isFalse();
     journal.takeOver(0).update(b.name(), b, record -> completed(record, output));
-    assertThat(journal.submit(edited, null, false)).isTrue();
+    assertThat(journal.submit(edited, null, false, RestartOptions.NONE)).isTrue();
   }
 
   @Test

@@ -86,10 +86,10 @@ class TableSnapshotsTest extends OneKeeper {
     catalog.commit(table("gone", "g"));
     journal.submit(night("one", program("writer"), program("sibling"), child, grandchild, query));
     Attempt attempt = takeAllJobs();
-    Catalog writer = catalog.under(attempt.mandate("writer"));
+    Catalog writer = catalog.under(beginTry(attempt, "writer"));
 
     catalog.changeSegments("t", all -> all.subList(0, 1));
-    catalog.under(attempt.mandate("sibling")).append("t", SCHEMA, segment("s", 1));
+    catalog.under(beginTry(attempt, "sibling")).append("t", SCHEMA, segment("s", 1));
     writer.append("t", SCHEMA, segment("w", 1));
     writer.commit(table("made", "m"));
     writer.append("made", SCHEMA, segment("n", 1));
@@ -108,7 +108,7 @@ class TableSnapshotsTest extends OneKeeper {
   @Test
   void aPartitionThatIsDroppedAndThenOverwrittenIsNotSeenTwice() {
     journal.submit(night("one", program("writer")));
-    Catalog writer = catalog.under(takeAllJobs().mandate("writer"));
+    Catalog writer = catalog.under(beginTry(takeAllJobs(), "writer"));
     catalog.changeSegments("t", all -> all.subList(0, 1));
     try (Lease lease = writer.lease()) {
       writer.append(table("t", "B"), all -> all, lease);
@@ -161,6 +161,12 @@ class TableSnapshotsTest extends OneKeeper {
     for (int i = 0; i < seenAtFirst.size(); i++) {
       assertThat(seenBy("j" + i)).isEqualTo(seenAtFirst.get(i));
     }
+  }
+
+  private Mandate beginTry(Attempt attempt, String name) {
+    Job job = journal.job(name).orElseThrow().job();
+    attempt.update(name, job, now -> now.withProgram(now.program().beginTry("try", null)));
+    return attempt.mandate(name, "try");
   }
 
   private Attempt takeAllJobs() {

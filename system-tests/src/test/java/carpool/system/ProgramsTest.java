@@ -60,11 +60,12 @@ class ProgramsTest {
   }
 
   @Test
-  void aProgramThatDiesWithItsDriverMapsNothingAgain() {
+  void aRestartableProgramThatDiesWithItsDriverMapsNothingAgainAndLosesNoAppend() {
     Outcome run = runKilling("restarted", TestNode::runsDriver);
 
-    assertThat(run.out()).isEqualTo(ROWS + " 10 10\n" + ROWS + " 3\n");
+    assertThat(run.out()).isEqualTo(ROWS + " 20 20\n" + ROWS + " 3\n");
     Report job = pool.report().job("restarted");
+    assertThat(run.err()).contains("was started again", "confirmed: create table ledger");
     for (String shuffle : List.of("RDD shuffle 0", "RDD shuffle 1", "parcels to hash(seal)")) {
       assertThat(stage(job, shuffle).figure("maps_run")).as(shuffle).isZero();
       assertThat(stage(job, shuffle).figure("maps_reused")).as(shuffle).isPositive();
@@ -108,7 +109,7 @@ class ProgramsTest {
 
     pool.carpool("run", PROGRAMS.resolve("warehouse.py")).succeeds();
 
-    assertThat(pool.carpool("tables").succeeds().out()).contains("sales__archive");
+    assertThat(pool.carpool("tables").succeeds().out()).contains("sales.archive");
     assertThat(folder.root().resolve("counts/_SUCCESS")).exists();
   }
 
@@ -204,6 +205,7 @@ class ProgramsTest {
       "run",
       "--coding",
       2,
+      "--restartable",
       "--py-files",
       PROGRAMS.resolve("gate.py"),
       PROGRAMS.resolve(script + ".py"),

@@ -104,6 +104,18 @@ class TablesTest {
   }
 
   @Test
+  void aProgramsWritesToHdfsAreStagedAndRecorded() throws IOException {
+    Path script = Path.of("src/test/resources/programs/writers.py").toAbsolutePath();
+
+    pool.carpool("run", script, "--", "hdfs://lake/written", "/no/such/fate").succeeds();
+
+    assertThat(hdfs.names("/written")).containsExactly("checkpoints", "days", "open", "pairs");
+    assertThat(pool.report().job("writers").json().required("writes").findValuesAsText("target"))
+        .contains(
+            "hdfs://lake/written/days", "hdfs://lake/written/draft", "hdfs://lake/written/final");
+  }
+
+  @Test
   void nestedJsonWithAHugeValueIsDescribedAndShuffled() {
     String huge = "x".repeat(6_000_000);
     pool.folder().write("events/empty.json", "");

@@ -45,6 +45,7 @@ final class Blackout {
 
   /**
    * Nobody submits these again, since a complete program would run anew: the pool must resume them.
+   * The exception is a program that is not restartable, which must fail instead.
    *
    * @param routines by their clients' names, in the order in which to bring them to their gates
    */
@@ -65,6 +66,7 @@ final class Blackout {
     rig.start();
     rig.awaitIdleness();
     for (var routine : held.entrySet()) {
+      routine.getValue().resume(routine.getKey());
       noteMaps(routine.getValue().job());
       routine.getValue().collect(routine.getKey());
     }

@@ -75,6 +75,10 @@ public final class Chaos {
       step("The same, for the jobs that are not SQL");
       blackout.atTheGates(workload.resumables());
     }
+    if (!workload.unrestartables().isEmpty()) {
+      step("The same, for programs that have written and are not restartable");
+      blackout.atTheGates(workload.unrestartables());
+    }
     step("Fetching all that was confirmed");
     workload.review(new Client("operator", rig));
   }

@@ -11,8 +11,11 @@ import carpool.cli.chaos.Event.Listed;
 import carpool.cli.chaos.Event.Loaded;
 import carpool.cli.chaos.Event.Measured;
 import carpool.cli.chaos.Event.Outlasted;
+import carpool.cli.chaos.Event.Ran;
 import carpool.cli.chaos.Event.Reference;
+import carpool.cli.chaos.Event.Rerun;
 import carpool.cli.chaos.Event.Resumed;
+import carpool.cli.chaos.Event.Saved;
 import carpool.cli.chaos.Event.Scope;
 import carpool.cli.chaos.Event.Visited;
 import carpool.link.Digest;
@@ -71,6 +74,9 @@ public final class Checker {
                 all(Answered.class),
                 job -> job.given().equals(job.expected()))
             .requiredIf(scope.programs()),
+        programsAreNotRepeated().requiredIf(scope.programs()),
+        restartablePrograms().requiredIf(scope.programs()),
+        savedFilesAreWhole().requiredIf(scope.programs()),
         nothingHangs().required(),
         commandsComplete().required(),
         judge(
@@ -138,6 +144,36 @@ public final class Checker {
             event instanceof Fetched got
                 ? got.rows() == got.expectedRows()
                 : !((Call) event).said().contains(Query.ALARM));
+  }
+
+  /** It appends exactly once, since it may fail only after that, and the pool's list says so. */
+  private Verdict programsAreNotRepeated() {
+    return judge(
+        "P4 a program that wrote is not repeated",
+        Stream.<Event>concat(all(Ran.class).filter(run -> !run.restartable()), all(Rerun.class)),
+        event ->
+            event instanceof Ran run
+                ? run.appends() == 1 && run.listedAppends() == 1
+                : ((Rerun) event).refused());
+  }
+
+  /** That no confirmed append is lost is among the checks of tables. */
+  private Verdict restartablePrograms() {
+    return judge(
+        "P4 a restartable program completes",
+        all(Ran.class).filter(Ran::restartable),
+        run ->
+            run.state() == JobRecord.State.COMPLETE
+                && run.appends() >= 1
+                && run.appends() == run.listedAppends());
+  }
+
+  private Verdict savedFilesAreWhole() {
+    return judge(
+        "P4 a try leaves another's files alone",
+        all(Saved.class),
+        files ->
+            files.marked() && files.lines() == files.expectedLines() && files.tries().size() == 1);
   }
 
   private Verdict nothingHangs() {

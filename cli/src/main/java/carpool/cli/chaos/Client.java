@@ -5,6 +5,7 @@ import carpool.cli.host.Folders;
 import carpool.link.Digest;
 import carpool.pool.ApplicationSpec;
 import carpool.pool.Figures;
+import carpool.pool.JobRecord;
 import carpool.pool.Json;
 import carpool.pool.StoredFile;
 import carpool.pool.security.CodeInSql;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 
 /** A user who types one command after another. What it learns from each is recorded. */
 final class Client {
@@ -29,6 +31,7 @@ final class Client {
   private final String name;
   private final Observer observer;
   private final History history;
+  private final Spell anyFault;
   private final Terminal terminal;
   private final Path folder;
   private final Path output;
@@ -41,6 +44,7 @@ final class Client {
     this.name = name;
     this.observer = rig.observer();
     this.history = rig.history();
+    this.anyFault = rig.weather().anyFault();
     this.folder = Files.createDirectories(rig.testbed().folder().resolve(name));
     this.output = folder.resolve("output");
     this.terminal = new Terminal(name, folder.resolve("printed"), rig);
@@ -178,6 +182,19 @@ final class Client {
   /** Notes a program's append. */
   void appended(String table, long rows, boolean confirmed) throws IOException {
     history.add(new Event.Loaded(table, true, rows, confirmed));
+  }
+
+  void note(Event event) throws IOException {
+    history.add(event);
+  }
+
+  JobRecord record(String job) {
+    return observer.job(job);
+  }
+
+  /** Tells, when it is asked, whether any fault was in force since now. */
+  BooleanSupplier watchFaults() {
+    return anyFault.watch();
   }
 
   void answered(String job, String expected, String given) throws IOException {

@@ -21,6 +21,9 @@ import java.util.Set;
   @JsonSubTypes.Type(Event.Measured.class),
   @JsonSubTypes.Type(Event.Resumed.class),
   @JsonSubTypes.Type(Event.Answered.class),
+  @JsonSubTypes.Type(Event.Ran.class),
+  @JsonSubTypes.Type(Event.Rerun.class),
+  @JsonSubTypes.Type(Event.Saved.class),
   @JsonSubTypes.Type(Event.Visited.class),
   @JsonSubTypes.Type(Event.Cancelled.class),
   @JsonSubTypes.Type(Event.Changed.class)
@@ -38,6 +41,10 @@ public sealed interface Event {
     OWN_FAULT,
     /** A whole pod was away, with every copy of a file that the command reads. */
     INPUT_AWAY,
+    /** A fault struck a program that was not restartable, and it said what it had written. */
+    HAD_WRITTEN,
+    /** It was a plain rerun of such a program, and was refused with the same list. */
+    REFUSED,
     /** A fault overlapped a change of nodes, which must then succeed when it is repeated. */
     CHANGE_STRUCK
   }
@@ -121,6 +128,34 @@ public sealed interface Event {
    * @param expected known without Spark
    */
   record Answered(String job, String expected, String given) implements Event {}
+
+  /**
+   * A run of a program, which appends once in each try that gets so far.
+   *
+   * @param tries how many began, by their own traces
+   * @param appends by the growth of the table
+   * @param listedAppends by the pool's list of the program's writes
+   */
+  record Ran(
+      String job,
+      boolean restartable,
+      JobRecord.State state,
+      int tries,
+      long appends,
+      int listedAppends)
+      implements Event {}
+
+  /** A plain {@code run} of a program that had written and then failed. */
+  record Rerun(String job, boolean refused) implements Event {}
+
+  /**
+   * The folder that a complete program saved.
+   *
+   * @param tries the ids of those whose lines it holds
+   * @param marked whether it has {@code _SUCCESS}
+   */
+  record Saved(String job, long lines, long expectedLines, List<String> tries, boolean marked)
+      implements Event {}
 
   /**
    * A notebook that got its answers.

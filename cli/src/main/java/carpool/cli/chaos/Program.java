@@ -1,24 +1,32 @@
 package carpool.cli.chaos;
 
+import carpool.cli.chaos.Event.Excuse;
 import carpool.cli.host.Folders;
 import carpool.node.Jvm;
+import carpool.pool.JobRecord;
 import carpool.pool.UserError;
+import carpool.pool.jobs.WriteLog;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.spi.ToolProvider;
 import java.util.stream.Collectors;
 
 /**
  * A Spark program that audits {@link Ledger} rows, appends its findings to a table, and prints what
- * it counted. It starts afresh when its driver fails, and must still append and count once. The
- * sources are among this package's resources.
+ * it counted. It is run with and without {@code --restartable}. With it, a run must complete, and
+ * lose no append. Without it, a run must append at most once, and may fail only by saying what it
+ * wrote. The sources are among this package's resources.
  */
 final class Program implements Resumable {
   private static final int BUCKETS = 500;
+  private static final String RESTARTABLE = "--restartable";
 
   /** Puts a program in the client's folder, and returns `run`'s arguments up to its own first. */
   private interface Installer {
@@ -30,25 +38,40 @@ final class Program implements Resumable {
   private final Query query;
   private final Ledger rows;
   private final Installer installer;
+  private final boolean savesFiles;
   private List<String> arguments;
 
-  private Program(String job, Ledger rows, Installer installer) {
+  /** The table's rows before the current run. Null if a run's client was lost, with its outcome. */
+  private Long rowsBefore = 0L;
+
+  /** Whether the last run failed after a write. */
+  private boolean hasFailed;
+
+  /** Whether the last run completed, so that its files must still be there. */
+  private boolean isSaved;
+
+  private Program(String job, Ledger rows, boolean savesFiles, Installer installer) {
     this.job = job;
     this.results = job + "_results";
     this.query = new Query(job, "", BUCKETS);
     this.rows = rows;
+    this.savesFiles = savesFiles;
     this.installer = installer;
   }
 
   static Program ofDataFrames(String table, Ledger rows, String python) {
     return new Program(
-        "tally", rows, client -> List.of("--python", python, client.copy("tally.py"), "--", table));
+        "tally",
+        rows,
+        false,
+        client -> List.of("--python", python, client.copy("tally.py"), "--", table));
   }
 
   static Program ofTextFiles(Ledger rows, String python) {
     return new Program(
         "legs",
         rows,
+        true,
         client -> {
           Path lines = client.folder().resolve("lines");
           rows.write(lines);
@@ -60,6 +83,7 @@ final class Program implements Resumable {
     return new Program(
         "balances",
         rows,
+        true,
         client -> {
           String classes = client.folder().resolve("classes").toString();
           String jar = client.folder().resolve("balances.jar").toString();
@@ -84,48 +108,181 @@ final class Program implements Resumable {
   @Override
   public boolean prepare(Client client) throws IOException, InterruptedException {
     arguments = installer.install(client);
-    boolean ran = run(client, Workload.CALM_OPTIONS);
-    client.appended(results, BUCKETS, ran);
+    traces(client).clear();
+    boolean ran = call(client, Workload.CALM_OPTIONS);
     if (ran) {
       client.measure(job);
+      judge(client, false);
       client.reference(job, query);
+      traces(client).clear();
     }
     return ran;
   }
 
-  /**
-   * A run that was not confirmed may yet append, so the table is judged only after one that was.
-   */
   @Override
   public void play(Client client, Random random) throws IOException, InterruptedException {
-    if (run(client, Workload.runOptions(random))) {
-      collect(client);
+    // A run whose client was lost may be under way or have failed. This option joins or repeats it.
+    boolean restartable = random.nextBoolean() || rowsBefore == null;
+    List<String> options = new ArrayList<>(Workload.runOptions(random));
+    options.addAll(modeOptions(client, restartable));
+    if (restartable ? call(client, options) : callUnrestartable(client, options)) {
+      collect(client, restartable);
+    } else if (client.terminal().lastExcuse() == Excuse.HAD_WRITTEN) {
+      judgeFailure(client);
     } else {
-      client.appended(results, BUCKETS, false);
+      rowsBefore = null;
     }
   }
 
   @Override
   public boolean submit(Client client) throws IOException, InterruptedException {
-    return run(client, List.of("--again", "--detach"));
+    return submit(client, true);
   }
 
   @Override
   public void collect(Client client) throws IOException, InterruptedException {
-    client.appended(results, BUCKETS, true);
+    collect(client, true);
+  }
+
+  /** Such a run fails when every process is killed. Its user then starts it again by hand. */
+  @Override
+  public Optional<Resumable> unrestartable() {
+    return Optional.of(
+        new Resumable() {
+          @Override
+          public String job() {
+            return job;
+          }
+
+          @Override
+          public void play(Client client, Random random) throws IOException, InterruptedException {
+            Program.this.play(client, random);
+          }
+
+          @Override
+          public boolean submit(Client client) throws IOException, InterruptedException {
+            return Program.this.submit(client, false);
+          }
+
+          @Override
+          public void resume(Client client) throws IOException, InterruptedException {
+            judgeFailure(client);
+            // The pool's list goes on from the failed run, and so does this count.
+            rowsBefore = rowsBefore == null ? null : rowsBefore - BUCKETS;
+            call(client, List.of(RESTARTABLE));
+          }
+
+          @Override
+          public void collect(Client client) throws IOException, InterruptedException {
+            Program.this.collect(client, true);
+          }
+        });
+  }
+
+  private boolean submit(Client client, boolean restartable)
+      throws IOException, InterruptedException {
+    List<String> options = new ArrayList<>(List.of("--again", "--detach"));
+    options.addAll(modeOptions(client, restartable));
+    return call(client, options);
+  }
+
+  /** Also takes a last look at the files of the run before, which a late try may have harmed. */
+  private List<String> modeOptions(Client client, boolean restartable) throws IOException {
+    noteSavedFiles(client);
+    isSaved = false;
+    List<String> options = new ArrayList<>(restartable ? List.of(RESTARTABLE) : List.of());
+    options.addAll(hasFailed ? List.of("--forget-writes") : List.of());
+    return options;
+  }
+
+  private void collect(Client client, boolean restartable)
+      throws IOException, InterruptedException {
     if (client.get(job, query)) {
       client.answered(job, rows.census(), client.fetchedPrinting());
     }
-    client.rowsOf(results);
+    judge(client, restartable);
   }
 
-  private boolean run(Client client, List<String> options)
+  /** A plain rerun must be refused, and start nothing. */
+  private void judgeFailure(Client client) throws IOException, InterruptedException {
+    judge(client, false);
+    List<String> rerun = command(client, List.of());
+    boolean ran = client.terminal().call(rerun, Excuse.REFUSED, this::isRefusal).isPresent();
+    if (ran || client.terminal().lastExcuse() != Excuse.OWN_FAULT) {
+      client.note(new Event.Rerun(job, !ran && client.record(job).program().refused()));
+    } else {
+      rowsBefore = null;
+    }
+  }
+
+  /** Holds the run that has just ended against the table, its traces and the pool's own list. */
+  private void judge(Client client, boolean restartable) throws IOException, InterruptedException {
+    JobRecord record = client.record(job);
+    Traces traces = traces(client);
+    int started = traces.started();
+    int appended = traces.appended();
+    traces.clear();
+    isSaved = record.state() == JobRecord.State.COMPLETE;
+    hasFailed = !isSaved;
+    noteSavedFiles(client);
+    for (int i = 0; i < started; i++) {
+      client.appended(results, BUCKETS, i < appended);
+    }
+    Long rowsAfter = client.rowsOf(results).orElse(null);
+    if (rowsBefore != null && rowsAfter != null) {
+      int listed =
+          record.program().writes().entries().stream()
+              .filter(entry -> entry.write().target().equals(results))
+              .mapToInt(WriteLog.Entry::confirmed)
+              .sum();
+      long appends = (rowsAfter - rowsBefore) / BUCKETS;
+      client.note(new Event.Ran(job, restartable, record.state(), started, appends, listed));
+    }
+    rowsBefore = rowsAfter;
+  }
+
+  private void noteSavedFiles(Client client) throws IOException {
+    if (savesFiles && isSaved) {
+      client.note(traces(client).saved(job, BUCKETS));
+    }
+  }
+
+  private boolean call(Client client, List<String> options)
       throws IOException, InterruptedException {
+    return client.terminal().call(command(client, options), Input.NONE).isPresent();
+  }
+
+  private boolean callUnrestartable(Client client, List<String> options)
+      throws IOException, InterruptedException {
+    BooleanSupplier wasStruck = client.watchFaults();
+    Predicate<String> isExplicit =
+        said ->
+            wasStruck.getAsBoolean() && said.contains("was not started again") && listsAppend(said);
+    return client
+        .terminal()
+        .call(command(client, options), Excuse.HAD_WRITTEN, isExplicit)
+        .isPresent();
+  }
+
+  private boolean isRefusal(String said) {
+    return said.contains("it was not started, because") && listsAppend(said);
+  }
+
+  /** The append is each program's first write. */
+  private boolean listsAppend(String said) {
+    return said.lines().anyMatch(line -> line.matches(" +confirmed: .* table " + results));
+  }
+
+  private List<String> command(Client client, List<String> options) {
     List<String> command = new ArrayList<>(List.of("run"));
     command.addAll(options);
     command.addAll(arguments);
-    command.addAll(List.of(results, "" + BUCKETS, client.gate().file().toString()));
-    return client.terminal().call(command, Input.NONE).isPresent();
+    command.addAll(List.of(results, "" + BUCKETS, "" + client.gate().file(), "" + client.folder()));
+    return command;
+  }
+
+  private static Traces traces(Client client) {
+    return new Traces(client.folder());
   }
 
   private static String sparkJars() throws IOException {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -25,6 +26,7 @@ final class Terminal {
   private final Spell ownFault = new Spell();
   private volatile Process process;
   private volatile boolean idle;
+  private Excuse lastExcuse;
   private volatile long lastCallBeganAtMillis;
 
   Terminal(String name, Path printed, Rig rig) {
@@ -62,22 +64,37 @@ final class Terminal {
         arguments,
         concat(carpool(), arguments),
         Excuse.INPUT_AWAY,
-        () -> podsAway.get().stream().anyMatch(pod -> rig.observer().needs(input, pod)));
+        said -> podsAway.get().stream().anyMatch(pod -> rig.observer().needs(input, pod)));
+  }
+
+  /** A command that may fail with this excuse, if what it has printed bears that out. */
+  Optional<String> call(List<String> arguments, Excuse plea, Predicate<String> pleaHolds)
+      throws IOException, InterruptedException {
+    return run(arguments, concat(carpool(), arguments), plea, pleaHolds);
+  }
+
+  /** Null if the last command succeeded, or had no excuse. */
+  Excuse lastExcuse() {
+    return lastExcuse;
   }
 
   /** A command that changes the pool's nodes. */
   Optional<String> change(List<String> arguments) throws IOException, InterruptedException {
     BooleanSupplier wasStruck = rig.weather().anyFault().watch();
-    return run(arguments, concat(carpool(), arguments), Excuse.CHANGE_STRUCK, wasStruck);
+    return run(
+        arguments,
+        concat(carpool(), arguments),
+        Excuse.CHANGE_STRUCK,
+        said -> wasStruck.getAsBoolean());
   }
 
   /** A program that calls carpool itself, by the command line that follows its own arguments. */
   Optional<String> script(List<String> command) throws IOException, InterruptedException {
-    return run(command, concat(command, carpool()), null, () -> false);
+    return run(command, concat(command, carpool()), null, said -> false);
   }
 
   private Optional<String> run(
-      List<String> command, List<String> line, Excuse plea, BooleanSupplier pleaHolds)
+      List<String> command, List<String> line, Excuse plea, Predicate<String> pleaHolds)
       throws IOException, InterruptedException {
     Testbed testbed = rig.testbed();
     var builder = new ProcessBuilder(concat(testbed.onMachine(testbed.clientPort()), line));
@@ -91,11 +108,12 @@ final class Terminal {
     String said = Files.readString(printed).strip();
     Excuse excuse = null;
     if (ending != Ending.SUCCEEDED) {
-      excuse = wasStruck.getAsBoolean() ? Excuse.OWN_FAULT : pleaHolds.getAsBoolean() ? plea : null;
+      excuse = wasStruck.getAsBoolean() ? Excuse.OWN_FAULT : pleaHolds.test(said) ? plea : null;
       if (excuse == null) {
         System.err.printf("%tT %s's %s %s: %s%n", endMillis, name, command.get(0), ending, said);
       }
     }
+    lastExcuse = excuse;
     rig.history().add(new Event.Call(name, command, startMillis, endMillis, ending, excuse, said));
     return ending == Ending.SUCCEEDED ? Optional.of(said) : Optional.empty();
   }

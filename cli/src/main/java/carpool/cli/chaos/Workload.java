@@ -99,6 +99,13 @@ final class Workload {
     return resumables;
   }
 
+  /** The programs among those, as they run without {@code --restartable}. */
+  Map<String, Resumable> unrestartables() {
+    Map<String, Resumable> programs = new LinkedHashMap<>();
+    resumables.forEach((name, job) -> job.unrestartable().ifPresent(it -> programs.put(name, it)));
+    return programs;
+  }
+
   /** Once the faults are over: is everything that was confirmed still there? */
   void review(Client client) throws IOException, InterruptedException {
     client.rowsOf(SCANS);

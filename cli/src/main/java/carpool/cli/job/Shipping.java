@@ -9,6 +9,7 @@ import carpool.pool.Night;
 import carpool.pool.Pool;
 import carpool.pool.StoredFile;
 import carpool.pool.UserError;
+import carpool.pool.jobs.RestartOptions;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.FileVisitOption;
@@ -70,8 +71,9 @@ public final class Shipping implements Closeable {
   }
 
   /** Returns false, unless {@code replace}, if another night is in its way. */
-  public boolean submit(Night night, boolean replace) {
-    return pool.journal().submit(night, uploader == null ? null : uploader.lease(), replace);
+  public boolean submit(Night night, boolean replace, RestartOptions restarts) {
+    return pool.journal()
+        .submit(night, uploader == null ? null : uploader.lease(), replace, restarts);
   }
 
   @Override

@@ -39,6 +39,10 @@ record JobEntry(
     @JsonPropertyDescription("A script's interpreter. Default: as for `run --python`.")
         String python,
     @JsonPropertyDescription(
+            "Whether a program may be started again after it has written, as for `run"
+                + " --restartable`. Default: false.")
+        boolean restartable,
+    @JsonPropertyDescription(
             "Jobs whose outputs it reads as tables: a list, or `{ table = \"job\" }` to rename"
                 + " them.")
         JsonNode needs,

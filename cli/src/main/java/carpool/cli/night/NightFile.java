@@ -6,6 +6,7 @@ import carpool.cli.job.JobFiles;
 import carpool.cli.job.Programs;
 import carpool.cli.setup.TomlFile;
 import carpool.pool.UserError;
+import carpool.pool.jobs.RestartOptions;
 import carpool.pool.jobs.SparkSettings;
 import com.fasterxml.jackson.annotation.JsonPropertyDescription;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -16,9 +17,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.ZonedDateTime;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /** A night described in TOML, as docs/nights.md explains. Its paths start at its own folder. */
@@ -62,6 +65,7 @@ public final class NightFile {
   private final Parameters parameters;
   private final Map<String, JobOrder> jobs = new LinkedHashMap<>();
   private final Map<String, Integer> priorities = new HashMap<>();
+  private final Set<String> restartable = new HashSet<>();
 
   private NightFile(Path file, Contents contents, Parameters parameters) {
     this.file = file;
@@ -114,7 +118,8 @@ public final class NightFile {
         requireNonNullElse(parameters.fill(contents.name()), fileName.replace(SUFFIX, "")),
         withCommonSettings(dependencies.inOrder()),
         deadline == null ? 0 : Deadlines.parse(deadline, now).toEpochMilli(),
-        dependencies.priorities(priorities));
+        dependencies.priorities(priorities),
+        new RestartOptions(restartable, false));
   }
 
   /** A job's own settings prevail over the night's. */
@@ -136,6 +141,9 @@ public final class NightFile {
       JobEntry entry = TomlFile.convert(settings, JobEntry.class);
       jobs.put(name, entry.toOrder(name, folder, jobs.get(name), parameters));
       priorities.put(name, entry.priority());
+      if (entry.restartable()) {
+        restartable.add(name);
+      }
     } catch (UserError e) {
       throw new UserError("job " + name + ": " + e.getMessage());
     }

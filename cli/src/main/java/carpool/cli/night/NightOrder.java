@@ -1,7 +1,10 @@
 package carpool.cli.night;
 
+import carpool.pool.jobs.RestartOptions;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * A night as the user described it. See {@link carpool.pool.Night} for the fields.
@@ -9,10 +12,24 @@ import java.util.Map;
  * @param jobs each after those that it needs
  */
 public record NightOrder(
-    String name, List<JobOrder> jobs, long deadlineMillis, Map<String, Integer> priorities) {
+    String name,
+    List<JobOrder> jobs,
+    long deadlineMillis,
+    Map<String, Integer> priorities,
+    RestartOptions restarts) {
 
   /** Of jobs that were simply listed. */
   public static NightOrder of(List<JobOrder> jobs) {
-    return new NightOrder("", jobs, 0, Map.of());
+    return new NightOrder("", jobs, 0, Map.of(), RestartOptions.NONE);
+  }
+
+  /** With the command line's options, which apply to all its jobs. */
+  public NightOrder withRestarts(boolean allRestartable, boolean forgetWrites) {
+    Set<String> restartable =
+        allRestartable
+            ? jobs.stream().map(order -> order.job().name()).collect(Collectors.toSet())
+            : restarts.restartable();
+    return new NightOrder(
+        name, jobs, deadlineMillis, priorities, new RestartOptions(restartable, forgetWrites));
   }
 }

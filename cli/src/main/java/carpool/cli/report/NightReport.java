@@ -7,6 +7,7 @@ import carpool.pool.JobRecord;
 import carpool.pool.Json;
 import carpool.pool.StageReport;
 import carpool.pool.StoredFile;
+import carpool.pool.jobs.WriteLog;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
@@ -92,6 +93,15 @@ public record NightReport(List<JobRecord> jobs) {
     put(json, job.figures()).put("output_bytes", outputBytes(job)).put("error", job.error());
     json.put("pod", job.posting().hasPod() ? job.posting().pod() : null);
     job.notes().forEach(json.putArray("notes")::add);
+    ArrayNode writes = json.putArray("writes");
+    for (WriteLog.Entry entry : job.program().writes().entries()) {
+      writes
+          .addObject()
+          .put("operation", entry.write().operation())
+          .put("target", entry.write().target())
+          .put("confirmed", entry.confirmed())
+          .put("unconfirmed", entry.unconfirmed());
+    }
     counters(job).forEach(json.putObject("counters")::put);
     ArrayNode stages = json.putArray("stages");
     for (StageReport stage : job.stages()) {

@@ -1,12 +1,13 @@
 import java.io.Serializable;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.UUID;
 import org.apache.spark.sql.RowFactory;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.types.StructType;
 import scala.Tuple2;
 
-/** TABLE RESULTS BUCKETS GATE: audits a ledger as an RDD whose values are of the jar's own class. */
+/** TABLE RESULTS BUCKETS GATE TRACES: audits a ledger as an RDD of the jar's own class. */
 public class Balances {
   record Balance(int legs, long sum, long first) implements Serializable {
     Balance plus(Balance other) {
@@ -23,6 +24,8 @@ public class Balances {
 
   public static void main(String[] arguments) throws Exception {
     int buckets = Integer.parseInt(arguments[2]);
+    String thisTry = UUID.randomUUID().toString();
+    Files.writeString(Path.of(arguments[4], "tries", thisTry + ".started"), "");
     SparkSession spark = SparkSession.builder().getOrCreate();
     var rows = spark.sparkContext().longAccumulator();
     var parcels =
@@ -52,6 +55,11 @@ public class Balances {
         .write()
         .mode("append")
         .saveAsTable(arguments[1]);
+    Files.writeString(Path.of(arguments[4], "tries", thisTry + ".appended"), "");
+
+    var saved = new org.apache.hadoop.fs.Path(arguments[4], "saved");
+    saved.getFileSystem(spark.sparkContext().hadoopConfiguration()).delete(saved, true);
+    folds.map(fold -> thisTry).saveAsTextFile(saved.toString());
     System.out.println(counted + " rows of " + parcels.count() + " parcels");
 
     if (Files.exists(Path.of(arguments[3]))) {

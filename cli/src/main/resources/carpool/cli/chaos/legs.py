@@ -1,13 +1,16 @@
-"""FOLDER RESULTS BUCKETS GATE: audits a ledger's lines as an RDD, with an accumulator and a cache."""
+"""FOLDER RESULTS BUCKETS GATE TRACES: audits a ledger's lines as an RDD, with an accumulator and a cache."""
 
 import json
 import os
 import sys
 import time
+import uuid
 
 from pyspark.sql import SparkSession
 
-folder, results, buckets, gate = sys.argv[1:]
+folder, results, buckets, gate, traces = sys.argv[1:]
+this_try = uuid.uuid4().hex
+open(f"{traces}/tries/{this_try}.started", "w").close()
 buckets = int(buckets)
 spark = SparkSession.builder.getOrCreate()
 lines = spark.sparkContext.accumulator(0)
@@ -41,6 +44,11 @@ counted = lines.value  # Now, since a later action may rightly count the lines a
 
 folds = parcels.map(lambda parcel: (parcel[0] % buckets, parcel[1])).reduceByKey(in_order)
 spark.createDataFrame(folds, "bucket long, fold long").write.mode("append").saveAsTable(results)
+open(f"{traces}/tries/{this_try}.appended", "w").close()
+
+saved = spark._jvm.org.apache.hadoop.fs.Path(traces + "/saved")
+saved.getFileSystem(spark._jsc.hadoopConfiguration()).delete(saved, True)
+folds.map(lambda _: this_try).saveAsTextFile(saved.toString())
 print(counted, "rows of", parcels.count(), "parcels")
 
 if os.path.exists(gate):

@@ -14,8 +14,11 @@ import carpool.cli.chaos.Event.Listed;
 import carpool.cli.chaos.Event.Loaded;
 import carpool.cli.chaos.Event.Measured;
 import carpool.cli.chaos.Event.Outlasted;
+import carpool.cli.chaos.Event.Ran;
 import carpool.cli.chaos.Event.Reference;
+import carpool.cli.chaos.Event.Rerun;
 import carpool.cli.chaos.Event.Resumed;
+import carpool.cli.chaos.Event.Saved;
 import carpool.cli.chaos.Event.Scope;
 import carpool.cli.chaos.Event.Visited;
 import carpool.link.Digest;
@@ -43,6 +46,10 @@ class CheckerTest {
           new Resumed("job", 0, 12),
           new Cancelled("job", JobRecord.State.CANCELLED),
           new Answered("job", "8 rows", "8 rows"),
+          new Ran("job", false, JobRecord.State.FAILED, 2, 1, 1),
+          new Ran("job", true, JobRecord.State.COMPLETE, 3, 2, 2),
+          new Rerun("job", true),
+          new Saved("job", 5, 5, List.of("a"), true),
           new Visited(List.of("session not found"), true),
           new Outlasted("job", "DROP", JobRecord.State.COMPLETE, false),
           new Loaded("t", false, 100, true),
@@ -58,6 +65,20 @@ class CheckerTest {
 
     assertThat(history.read()).isEqualTo(SOUND);
     assertThat(brokenBy()).isEmpty();
+  }
+
+  @Test
+  void aProgramThatIsRepeatedOrHarmsItsSuccessorIsFound() {
+    var complete = JobRecord.State.COMPLETE;
+    assertThat(brokenBy(new Ran("job", false, complete, 2, 2, 2))).contains("not repeated");
+    assertThat(brokenBy(new Ran("job", false, complete, 1, 1, 0))).contains("not repeated");
+    assertThat(brokenBy(new Rerun("job", false))).contains("not repeated");
+    assertThat(brokenBy(new Ran("job", true, complete, 2, 2, 1))).contains("restartable");
+    assertThat(brokenBy(new Ran("job", true, JobRecord.State.FAILED, 1, 1, 1)))
+        .contains("restartable");
+    assertThat(brokenBy(new Saved("job", 3, 5, List.of("a"), true))).contains("files alone");
+    assertThat(brokenBy(new Saved("job", 5, 5, List.of("a", "b"), true))).contains("files alone");
+    assertThat(brokenBy(new Saved("job", 5, 5, List.of("a"), false))).contains("files alone");
   }
 
   @Test

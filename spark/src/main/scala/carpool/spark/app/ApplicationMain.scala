@@ -9,7 +9,14 @@ import carpool.link.RefusedException
 import carpool.node.ExitStatus
 import carpool.pool.ApplicationSpec.Form
 import carpool.pool.{UnavailableException, UserError}
-import carpool.spark.programs.MapReduceRefusal
+import carpool.pool.security.Redactor
+import carpool.spark.programs.{
+  HadoopWrites,
+  MapReduceRefusal,
+  ProgramThreads,
+  TryLease,
+  WriteRecorder
+}
 import carpool.spark.security.ProgramSecurity
 import carpool.spark.shipped.NodeFault
 import carpool.spark.{Settings, ZstdLibrary}
@@ -44,6 +51,8 @@ object ApplicationMain {
     sys.props ++= application.initialSettings
     MapReduceRefusal.install()
     ProgramSecurity.enforce()
+    watchWrites(application)
+    ProgramThreads.setDefaultCatalog(Plugin.Fixed("spark.sql.defaultCatalog"), classOf[PoolCatalog])
     val arguments = spec.arguments.asScala.toSeq
     val status = spec.form match {
       case Form.PYTHON => new PythonProgram(workspace).run(spec.main, arguments)
@@ -54,6 +63,25 @@ object ApplicationMain {
     status
   }
 
+  private def watchWrites(application: Application): Unit = {
+    import application.{host, pool}
+    WriteRecorder.current = application.launch.mandate.map { mandate =>
+      val journal = pool.journal.under(mandate)
+      val lease = new TryLease(journal, mandate.job)
+      lease.watch { reason =>
+        System.err.println(reason)
+        host.halt(ExitStatus.TRY_ELSEWHERE)
+      }
+      new WriteRecorder(
+        mandate.tryId,
+        Redactor.of(application.job),
+        change => journal.update(change(_)),
+        () => lease.requireFresh()
+      )
+    }
+    HadoopWrites.install()
+  }
+
   private def runClass(loader: ClassLoader, name: String, arguments: Seq[String]): Int = {
     val main =
       try Class.forName(name, true, loader).getMethod("main", classOf[Array[String]])
@@ -61,7 +89,7 @@ object ApplicationMain {
         case _: ClassNotFoundException | _: NoSuchMethodException =>
           throw new UserError(s"the job's jars have no class $name with a main method: see --class")
       }
-    main.invoke(null, arguments.toArray)
+    ProgramThreads.runToTheirEnd(main.invoke(null, arguments.toArray))
     0
   }
 }

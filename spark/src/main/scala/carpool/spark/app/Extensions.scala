@@ -3,7 +3,7 @@ package carpool.spark.app
 import carpool.pool.UserError
 import carpool.spark.Settings
 import carpool.spark.plan.{DistinctsInQueryOrder, PruneFolders, StoredTable}
-import carpool.spark.programs.ProgramSettings
+import carpool.spark.programs.{ProgramSettings, RecordedCommandExec}
 import org.apache.spark.sql.{SparkSession, SparkSessionExtensions}
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.catalyst.rules.Rule
@@ -28,7 +28,8 @@ final class Extensions extends (SparkSessionExtensions => Unit) {
     extensions.injectColumnar { _ =>
       new ColumnarRule {
         override def preColumnarTransitions: Rule[SparkPlan] = new Rule[SparkPlan] {
-          override def apply(plan: SparkPlan) = if (Locally.isOn) plan else PoolExec.around(plan)
+          override def apply(plan: SparkPlan) =
+            if (Locally.isOn) plan else RecordedCommandExec.around(PoolExec.around(plan), isOurs)
         }
       }
     }
@@ -39,6 +40,9 @@ private object Extensions {
   private def rule(rewrite: LogicalPlan => LogicalPlan) = new Rule[LogicalPlan] {
     override def apply(plan: LogicalPlan) = if (Locally.isOn) plan else rewrite(plan)
   }
+
+  private def isOurs(catalogOrCommand: AnyRef): Boolean =
+    catalogOrCommand.isInstanceOf[PoolCatalog] || catalogOrCommand.isInstanceOf[InPool]
 
   /** Spark looks in its cache right after this, so that must see the same tables. */
   private def upToDate(session: SparkSession)(plan: LogicalPlan): LogicalPlan = {

@@ -3,7 +3,7 @@ package carpool.spark.app
 import scala.collection.mutable
 
 import carpool.link.Digest
-import carpool.pool.UserError
+import carpool.pool.{Names, UserError}
 import carpool.spark.load.{Source, TableLoad}
 import carpool.spark.plan.{Snapshot, StoredTable}
 import carpool.spark.shipped.Request
@@ -120,7 +120,7 @@ private final class FileTables(application: Application) extends PredicateHelper
 }
 
 private object FileTables {
-  private val Prefix = "_files_"
+  private val Prefix = Names.CACHED_FILES_PREFIX
 
   /**
    * Exactly these classes. A table format such as Delta Lake extends one of them, and hides rows

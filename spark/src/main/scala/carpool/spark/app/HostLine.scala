@@ -22,10 +22,13 @@ private final class HostLine {
       Iterator.continually(channel.receive()).takeWhile(_.nonEmpty).flatten.foreach {
         case (number, reply) => waiting.remove(number).complete(reply)
       }
-    finally {
-      ProcessHandle.current.descendants.forEach(_.destroyForcibly())
-      Runtime.getRuntime.halt(1)
-    }
+    finally halt(1)
+  }
+
+  /** Ends this process and its descendants at once. None of the program's own code runs again. */
+  def halt(status: Int): Unit = {
+    ProcessHandle.current.descendants.forEach(_.destroyForcibly())
+    Runtime.getRuntime.halt(status)
   }
 
   /** Blocks. From any thread. */

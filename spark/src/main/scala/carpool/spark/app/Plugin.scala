@@ -9,6 +9,7 @@ import carpool.pool.ApplicationSpec
 import carpool.spark.security.ProgramSecurity
 import carpool.spark.Settings
 import carpool.spark.hadoop.RecordLimit
+import carpool.spark.programs.StagedCommitProtocol
 import org.apache.spark.api.plugin.{DriverPlugin, ExecutorPlugin, PluginContext, SparkPlugin}
 import org.apache.spark.carpool.Internals
 import org.apache.spark.{SparkContext, SparkFiles}
@@ -50,7 +51,8 @@ private object Plugin {
     "spark.plugins" -> classOf[Plugin].getName,
     "spark.sql.catalogImplementation" -> "in-memory",
     "spark.sql.catalog.carpool" -> classOf[PoolCatalog].getName,
-    "spark.sql.defaultCatalog" -> "carpool"
+    "spark.sql.defaultCatalog" -> "carpool",
+    StagedCommitProtocol.Key -> classOf[StagedCommitProtocol].getName
   )
 
   private def check(settings: Map[String, String], application: Application): Unit =

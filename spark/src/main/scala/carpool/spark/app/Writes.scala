@@ -7,6 +7,7 @@ import carpool.pool.ApplicationSpec
 import carpool.spark.load.Source
 import carpool.spark.load.TableLoad.Remainder
 import carpool.spark.output.ParquetPart
+import carpool.spark.programs.StagedCommitProtocol
 import carpool.spark.tables.TableShape
 import org.apache.spark.carpool.Internals
 import org.apache.spark.sql.{classic, SaveMode, SparkSession}
@@ -63,6 +64,7 @@ private final class Writes(application: Application) {
     }
 
   private def deliver(session: classic.SparkSession, write: InsertIntoHadoopFsRelationCommand) = {
+    StagedCommitProtocol.requireChosen(session.sessionState.conf)
     val path = write.outputPath
     val files = path.getFileSystem(session.sessionState.newHadoopConfWithOptions(write.options))
     def run(query: LogicalPlan) =

@@ -11,6 +11,7 @@ import carpool.exchange.driver.StageFailure
 import carpool.exchange.driver.StageFailure.Blame
 import carpool.node.Uploader
 import carpool.pool._
+import carpool.pool.jobs.WriteLog
 import carpool.spark.Failures
 import carpool.spark.shipped.{ApplicationProcess, Desk, Interpreter, Launch, NodeFault}
 import org.apache.spark.scheduler.carpool.PinnedCluster
@@ -26,6 +27,10 @@ private final class ApplicationRun(
   import cluster.onLoop
 
   private val name = record.job.name
+  private val tries = new ProgramTries(cluster)
+  private val tryId = UUID.randomUUID.toString.replace("-", "")
+  private val mandate = cluster.attempt.mandate(name, tryId)
+  @volatile private var earlierWrites = WriteLog.EMPTY
 
   /** With its files where they are when its process starts. From then on a drain waits for it. */
   private lazy val job =
@@ -34,10 +39,10 @@ private final class ApplicationRun(
     cluster.driver.poolDir.toString,
     Json.toBytes(job),
     decided.partitions,
-    UUID.randomUUID.toString.replace("-", ""),
+    tryId,
     DriverAddress.connectAddress(PinnedCluster.driverUrl(cluster.session.sparkContext)),
     pins = None,
-    Some(cluster.attempt.mandate(job.name))
+    Some(mandate)
   )
   private lazy val desk = new Desk(cluster.session, host, job, launch, s"${decided.salt} $name")
   @volatile private var hasProcess = false
@@ -53,16 +58,17 @@ private final class ApplicationRun(
 
   override def progress: String = if (hasProcess) host.progress else "behind other applications"
 
-  override def notes: Seq[String] = desk.notes
+  override def notes: Seq[String] = desk.notes ++ Option.unless(earlierWrites.isEmpty) {
+    s"it was started again, as it is restartable, after it had written:\n${earlierWrites.describe}"
+  }
 
   override protected def work(): Output = {
+    tries.awaitEarlierTry(record)(requireWanted())
     ApplicationRun.places.acquire()
     try {
       requireWanted() // It may have been cancelled while it waited.
       hasProcess = true
-      val process = new ApplicationProcess(job, desk)
-      output.failed.foreach(_ => cluster.background(process.kill()))
-      process.await()
+      runProcess()
     } catch {
       case fault @ (_: NodeFault | _: IOException) if !output.isCompleted =>
         throw new StageFailure(
@@ -72,6 +78,15 @@ private final class ApplicationRun(
     } finally ApplicationRun.places.release()
     val written = desk.output
     written.withFiles((written.files.asScala ++ store(desk.transcript.standardOutput)).asJava)
+  }
+
+  private def runProcess(): Unit = {
+    earlierWrites = tries.begin(record.job, tryId).writes
+    try {
+      val process = new ApplicationProcess(job, desk)
+      output.failed.foreach(_ => cluster.background(process.kill()))
+      process.await()
+    } finally if (!cluster.pool.journal.under(mandate).end()) throw new ProgramTries.Superseded
   }
 
   /** A mistyped interpreter must not cost the pod its driver. */

@@ -127,13 +127,23 @@ final class NightRunner(cluster: Cluster) {
           val (programs, planned) = fresh
             .map(new Submission(cluster, planner, _, night))
             .partition(_.record.job.isProgram)
-          programs.foreach(beginApplication(night, _))
+          programs.foreach { job =>
+            inCare(job.name) = job
+            if (job.record.program.mayStart) beginApplication(night, job)
+            else until(job, job.failUnrestarted())
+          }
           if (planned.nonEmpty) begin(night, all, planned)
         }
     }
     for (last <- lastNight if inCare.isEmpty) {
       val failed = records.filter(r => r.night == last && r.state.endedShort)
-      runs.sweep(failed.flatMap(_.stages.asScala).map(stage => Digest.parse(stage.id)).toSet)
+      val reported = failed.flatMap(_.stages.asScala).map(stage => Digest.parse(stage.id))
+      // A program that was lost with its driver has not reported the stages that were under way.
+      if (
+        !failed.exists(r => ProgramTries.awaitsItsUser(r) && r.stages.isEmpty && !r.program.refused)
+      ) {
+        runs.sweep((reported ++ ProgramTries.retainedStages(records)).toSet)
+      }
     }
   }
 
@@ -169,7 +179,6 @@ final class NightRunner(cluster: Cluster) {
 
   /** It plans itself, as it runs. */
   private def beginApplication(night: Night, job: Submission): Unit = {
-    inCare(job.name) = job
     val started = for {
       decisions <- cluster.background(planner.decideForApplication(night, job.record))
       prices <- pricesFor(Seq(job), bytesToRead = 0)

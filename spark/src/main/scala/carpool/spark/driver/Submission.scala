@@ -45,6 +45,12 @@ private final class Submission(
 
   def fail(failure: Throwable): Future[Unit] = finish(Failure(failure), Nil, record.decisions)
 
+  /** For a program that an earlier driver ran, and that may not be started again. */
+  def failUnrestarted(): Future[Unit] = write { now =>
+    val stages = new ProgramTries(cluster).finishedStages
+    ProgramTries.failed(ended(now, now.decisions, State.FAILED), ProgramTries.NotRestarted, stages)
+  }
+
   /** The earlier output is committed again, as it is in the journal by now. */
   def keepOutput(plan: JobPlan): Future[Unit] = commit(plan.decisions, identity) { now =>
     val maps = plan.stages.lineage.flatMap(_.scans).map(_.snapshot.chunks.size.toLong).sum
@@ -97,17 +103,22 @@ private final class Submission(
       val spent = charged(now)
       spent.withFigures(spent.figures.wasted).withState(State.QUEUED)
     }
+    // A program that has written fails instead, unless it is restartable.
+    def requeue(reason: String)(change: JobRecord => JobRecord)(now: JobRecord) =
+      if (now.program.mayStart) change(now)
+      else failedWith(charged(now), decisions, s"it was not started again after this: $reason")
     def recalled(failure: Throwable) = {
       logWarning(s"job=$name must be posted again", failure)
       log(Seq(s"it cannot go on here: ${explain(failure)}"))
-      write(now => queuedAgain(now).withPosting(now.posting.recalled))
+      write(requeue(explain(failure))(now => queuedAgain(now).withPosting(now.posting.recalled)))
     }
     def failed(failure: Throwable) = {
       logWarning(s"job=$name failed", failure)
-      write(now => ended(charged(now), decisions, State.FAILED).withError(explain(failure)))
+      write(now => failedWith(charged(now), decisions, explain(failure)))
     }
     outcome match {
       case _ if cancelled => Future.unit
+      case Failure(_: ProgramTries.Superseded) => Future.unit
       case Success(output) =>
         logInfo(s"job=$name has written its ${output.files.size} files")
         val notes = (Seq(NotRepeatable).filter(_ => !isRepeatable) ++ run.get.notes).asJava
@@ -116,7 +127,11 @@ private final class Submission(
         val salt = s"${night.id} ${java.util.UUID.randomUUID()}"
         val afresh = new Decisions(decisions.partitions, salt, decisions.tableSegments)
         val notes = record.notes.asScala :+ s"started again: ${explain(outcome.failed.get)}"
-        write(queuedAgain(_).withDecisions(afresh).withNotes(notes.asJava))
+        write(
+          requeue(explain(outcome.failed.get))(
+            queuedAgain(_).withDecisions(afresh).withNotes(notes.asJava)
+          )
+        )
       case Failure(failure) if blameOf(failure).exists(Set(Blame.POD, Blame.HOME)) =>
         new Supplies(cluster, planner).restore(name, run.toSeq.flatMap(_.plannedChunks)).flatMap {
           case Supplies.Hopeless(reason) => failed(new StageFailure(Blame.FINAL, reason))
@@ -124,7 +139,9 @@ private final class Submission(
           case _ if moves < MostRedos && blameOf(failure).contains(Blame.HOME) =>
             // A new driver costs the pod's other jobs time, so other pods are tried first.
             recalled(failure).flatMap { _ =>
-              cluster.background(if (!isAnyPodUntried) cluster.driver.giveUpSeat(explain(failure)))
+              cluster.background(
+                if (isWaitingToMove && !isAnyPodUntried) cluster.driver.giveUpSeat(explain(failure))
+              )
             }
           case _ if moves < mostMoves => recalled(failure)
           case _ => failed(failure)
@@ -144,14 +161,25 @@ private final class Submission(
     val mayBeStale = isTakenOver || !now.job.needs.isEmpty
     if (!mayBeStale || planner.inputsAreUnchanged(now, decisions, loadedToo = isTakenOver)) {
       withResult(ended(charged(now), decisions, State.COMPLETE))
-    } else if (now.job.needs.isEmpty) charged(now).withState(State.QUEUED)
+    } else if (!now.program.mayStart) failedWith(charged(now), decisions, InputChanged)
+    else if (now.job.needs.isEmpty) charged(now).withState(State.QUEUED)
     else charged(now).withState(State.QUEUED).withPosting(Posting.NONE)
   }
 
   /** An output that is made again must have the same bytes, which a fresh start would not give. */
   private def mayStartAfresh = record.notes.size < MostRedos && !record.recomputation.isUnderWay
 
+  private def failedWith(now: JobRecord, decisions: Decisions, reason: String) =
+    ProgramTries.failed(
+      ended(now, decisions, State.FAILED),
+      reason,
+      now.stages.asScala.toSeq.map(_.id)
+    )
+
   private def moves = record.posting.formerPods.size
+
+  /** Blocks. It is not, if it had written and has failed instead. */
+  private def isWaitingToMove = !cluster.pool.journal.job(name).get.state.finished
 
   /** Blocks. */
   private def isAnyPodUntried =
@@ -189,6 +217,8 @@ private final class Submission(
 
 private object Submission {
   private val MostRedos = 3
+  private val InputChanged =
+    "it ran to its end, but a job that it needs has been run again meanwhile."
   val NotRepeatable =
     "its logic is not deterministic, so its output can't be compared with the reference (P1)"
 

@@ -13,11 +13,12 @@ import carpool.exchange.Folders
 import carpool.node.{ExitStatus, Jvm}
 import carpool.pool.{ApplicationSpec, Job, UserError}
 import carpool.spark.Failures
+import carpool.spark.programs.{Interception, ProcessTreeGuard}
 import org.apache.spark.network.util.JavaUtils
 
 /**
- * One run of an application, as a child of its host. The child ends when the host does, because its
- * end of the channel closes.
+ * One run of an application, as a child of its host. The child and all that it has started end
+ * when the host does, however that happens.
  */
 final class ApplicationProcess(job: Job, desk: Desk) {
   import ApplicationProcess._
@@ -31,11 +32,20 @@ final class ApplicationProcess(job: Job, desk: Desk) {
   private val scratch = Files.createTempDirectory("application")
   private val threads = Executors.newCachedThreadPool()
 
-  private val process = {
-    val folder = Some(Path.of(spec.folder)).filter(Files.isDirectory(_)).getOrElse(scratch)
-    val java = Jvm.installed.application(heapBytes, scratch).asScala
-    new ProcessBuilder((MoveChannelAside ++ java).asJava).directory(folder.toFile).start()
-  }
+  private val guard = new ProcessTreeGuard
+
+  private val process =
+    try {
+      val folder = Some(Path.of(spec.folder)).filter(Files.isDirectory(_)).getOrElse(scratch)
+      val java = Jvm.installed.application(heapBytes, scratch).asScala
+      val withAgent = java.toSeq.patch(1, Seq(Interception.jvmOption(scratch)), 0)
+      val command = guard.guarded(MoveChannelAside ++ withAgent)
+      new ProcessBuilder(command.asJava).directory(folder.toFile).start()
+    } catch {
+      case failure: IOException =>
+        guard.close()
+        throw failure
+    }
 
   private val channel = new Channel(process.getInputStream, process.getOutputStream)
 
@@ -52,8 +62,8 @@ final class ApplicationProcess(job: Job, desk: Desk) {
         desk.transcript.flushLog()
         diskWasFull = isDiskFull
       }
+      guard.close() // What the program left behind would hold the pipes open.
       requests.get()
-      // A process that the program left behind may hold this pipe open for ever.
       Try(errors.get(LogMillis, TimeUnit.MILLISECONDS))
       desk.transcript.flushLog()
       if (process.exitValue != 0) throw failure(diskWasFull || isDiskFull)
@@ -69,6 +79,7 @@ final class ApplicationProcess(job: Job, desk: Desk) {
     val descendants = process.descendants.toList
     process.toHandle.destroyForcibly()
     descendants.forEach(_.destroyForcibly())
+    guard.close()
   }
 
   private def isDiskFull = new File(sys.props("java.io.tmpdir")).getUsableSpace < LeastFreeBytes

@@ -51,6 +51,10 @@ public record TestNode(JsonNode json) {
     signal("STOP");
   }
 
+  public void resume() {
+    signal("CONT");
+  }
+
   /** Zombies do not count: a container may have no process that reaps them. */
   public boolean hasProcesses() {
     return Outcome.of(List.of("ps", "-e", "-o", "pgid=,stat="), Map.of())

@@ -94,8 +94,11 @@ class PinnedClusterManager extends ExternalClusterManager {
       override def applicationId(): String = PinnedCluster.Master
     }
 
-  override def initialize(scheduler: TaskScheduler, backend: SchedulerBackend): Unit =
-    scheduler.asInstanceOf[TaskSchedulerImpl].initialize(backend)
+  override def initialize(scheduler: TaskScheduler, backend: SchedulerBackend): Unit = {
+    val tasks = scheduler.asInstanceOf[TaskSchedulerImpl]
+    UncoordinatedCommits.install(tasks.sc.env)
+    tasks.initialize(backend)
+  }
 }
 
 /** `running` counts each node's tasks, of all jobs. */

@@ -1,0 +1,76 @@
+# Starting a program again after it has written
+
+## The problem
+
+A program that loses its node starts again from its first line, and so repeats its writes. We first tried to make that harmless. Each write
+got a mark, made of a digest of its rows and a key of its query, and replaced an earlier try's write that had the same. Audits then found
+wrong results, all with exit status 0:
+
+| What happened | Why |
+|---|---|
+| A program that reads a value, adds one and overwrites it added two | No rule about appends can help: the second try read the first one's result |
+| A rerun joined a running program, the driver crashed, and a table had 20 rows for 10 | The key of a query held the submission's id, which the rerun had changed |
+| A restart deleted a confirmed append | A function read its watermark from `sc.addFile`, so two different writes had one key |
+| A folder had `_SUCCESS` and 240,000 of 400,000 rows | Two tries shared Hadoop's `_temporary` |
+| A try that woke from a pause deleted every data file | Its clean-up took its successor's files for an earlier try's |
+| A script ran on beside its retry | Processes were found through their parents, and the killed JVM was the parent |
+
+Our wrong guess was that a better key would do. The key had been refined several times, each time for one program that broke it. Whether a
+write repeats another depends on what the program means, which we cannot see.
+
+## The options
+
+| After a write, a program that loses its node | |
+|---|---|
+| Starts again, and we replace the writes that look repeated | The failures above |
+| Starts again, and all writes are kept, as on YARN | Silently doubles rows |
+| Starts again, and all its writes are held back until it ends | A program could not read what it wrote, and a database cannot be held back |
+| **Fails and lists what it wrote, unless its user says that it is restartable** | A person must look, and the night may be late. P4 allows that. |
+
+## The record
+
+`ProgramState` is part of the job's record, so one transaction can check that a try is current and note its write. A new try is begun by a
+transaction on the same record, which reads the list. So no write can fall between the decision to restart and the restart.
+
+A change to one of the pool's tables is noted in the transaction that makes it, so it is never in doubt. Any other write is noted before it
+starts and confirmed afterwards. A DataFrame's rows are computed before either, so a mistake in a function leaves nothing on the list.
+
+We had to choose what counts as the same run. By name alone, Monday's failure would block Tuesday. By the whole job, mending the script
+would repeat Monday's append unasked. So it is the name and the arguments. `--forget-writes` is there because `--restartable` alone would
+force someone who has cleaned up by hand to allow automatic restarts too.
+
+## Seeing Hadoop's calls
+
+| Option | |
+|---|---|
+| Wrap each file system, through `fs.SCHEME.impl` | Breaks casts to `DistributedFileSystem`, loses to the program's own settings, and misses `FileContext` |
+| A Java agent that looks at every class as it loads | It would have to read Spark's 20,000 classes from their jars, and not from the class archive |
+| **An agent that changes a few loaded classes** | `FileSystem`'s constructor tells it of each subclass. Only the program's own process is changed. |
+
+RDD saves have no hook either, so the same agent wraps `SparkHadoopWriter.write`. Testing that showed that such saves had never worked with
+more partitions than tasks: Spark's commit coordinator is indexed by task, and a task of ours runs several partitions. The coordinator now
+allows every commit, and for files the program's process commits the one run of each task whose result it got (`IsolatedTasks`).
+
+## Fencing a file system
+
+A check of the journal before a commit is not enough, since a process can be paused between the check and the act. So the file system does
+the fencing (`StagingFolder`). A try changes the target only by renames out of its own folder, or into it in place of a delete. Its successor
+removes that folder first. The renames use a subfolder that is made once, before the check, because a task that is still writing would
+make the staging folder itself again. `StagingFolderTest` pauses a try before each of its steps in turn.
+
+A program's own `delete` or `rename` cannot be turned into such a rename without changing what it means. It is checked against the journal,
+and then against the clock in case the process slept while it waited. That leaves the instant between the last check and the call.
+
+## Stopping the process tree
+
+| Finding the processes by | Misses |
+|---|---|
+| Their parents | Python, once its JVM is killed |
+| A process group of their own | Nothing much, but they would leave their node's group, by which operators pause and kill a node |
+| A variable in their environment | `subprocess.run(..., env={})` |
+| A PID namespace or a cgroup | Hosts that allow neither |
+| **A tag in an unused resource limit** | Only a process that resets that limit |
+
+A shell outside the node's group kills the tagged processes when its pipe from the driver closes. A node that is cut off has a live driver,
+so the program also stops itself after 20 s without ZooKeeper, and a try on another node starts no sooner than 22 s after the takeover. That
+wait is the price of never running two tries at once. A shorter one would let a slow election in ZooKeeper fail healthy programs.

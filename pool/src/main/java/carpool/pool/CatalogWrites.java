@@ -1,0 +1,55 @@
+package carpool.pool;
+
+import carpool.pool.catalog.Databases;
+import carpool.pool.jobs.WriteLog.Write;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Describes what a program's transaction does to the catalog, for the log of its writes. */
+final class CatalogWrites {
+  private CatalogWrites() {}
+
+  /** The copies of files that a program reads are only a cache, so they are left out. */
+  static List<Write> of(Transaction transaction, Documents documents) {
+    List<Write> writes = new ArrayList<>();
+    for (Document<?> next : transaction.written()) {
+      String name = Paths.nameOf(next.path());
+      if (next.value() instanceof Databases after) {
+        Databases before =
+            documents.read(next.path(), Databases.class).optional().orElse(Databases.NONE);
+        onlyIn(after, before).forEach(made -> writes.add(new Write("create database", made)));
+        onlyIn(before, after).forEach(gone -> writes.add(new Write("drop database", gone)));
+      } else if (Paths.folderOf(next.path()).equals(Paths.TABLES)
+          && !name.startsWith(Names.CACHED_FILES_PREFIX)) {
+        Table before = documents.read(next.path(), Table.class).value();
+        if (before != null || next.value() != null) {
+          writes.add(new Write(operation(before, (Table) next.value()), name));
+        }
+      }
+    }
+    return writes;
+  }
+
+  private static Stream<String> onlyIn(Databases these, Databases others) {
+    return these.properties().keySet().stream()
+        .filter(name -> !others.properties().containsKey(name));
+  }
+
+  private static String operation(Table before, Table after) {
+    if (before == null) {
+      return "create table";
+    }
+    if (after == null) {
+      return "drop table";
+    }
+    boolean isAppend =
+        segmentIds(after).size() > segmentIds(before).size()
+            && segmentIds(after).containsAll(segmentIds(before));
+    return isAppend ? "append to table" : "overwrite table";
+  }
+
+  private static List<String> segmentIds(Table table) {
+    return table.segments().stream().map(Segment::id).toList();
+  }
+}

@@ -1,0 +1,96 @@
+package carpool.spark.driver
+
+import scala.concurrent.duration._
+import scala.jdk.CollectionConverters._
+
+import carpool.link.Digest
+import carpool.pool._
+import carpool.pool.JobRecord.State
+import carpool.pool.jobs.ProgramState
+import carpool.spark.programs.TryLease
+
+/**
+ * A driver's side of the rule that a program which has written is not started again, unless its
+ * user allows it. See journal/restarting-programs.md.
+ */
+private final class ProgramTries(cluster: Cluster) {
+  private val here =
+    new ProgramState.Site(cluster.podId, cluster.driver.home.fold(DriverAddress.CREW)(_.id))
+
+  /**
+   * Blocks until an earlier try on another node must have stopped itself. That node may be cut off
+   * rather than dead. One on this node was killed with its driver.
+   */
+  def awaitEarlierTry(record: JobRecord)(requireWanted: => Unit): Unit =
+    for (site <- Option(record.program.runningAt) if site != here) {
+      val deposedFor = if (site.pod == here.pod) cluster.attempt.ageNanos.nanos else Duration.Zero
+      val deadline = (TryLease.StoppedAfter - deposedFor).fromNow
+      while (deadline.hasTimeLeft() && !ApplicationSpec.isServer(record.job)) {
+        requireWanted
+        Thread.sleep(200)
+      }
+    }
+
+  /**
+   * Blocks. Deposes the job's earlier tries, and decides in the same transaction whether it may
+   * start. So no write can slip in between.
+   *
+   * @return the state that it found
+   */
+  def begin(job: Job, tryId: String): ProgramState = {
+    var found = ProgramState.NONE
+    val isOurs = cluster.attempt.update(
+      job.name,
+      job,
+      now => {
+        found = now.program
+        if (now.state.finished) throw new ProgramTries.Superseded
+        if (!found.mayStart) throw new UserError(ProgramTries.NotRestarted)
+        now.withProgram(found.beginTry(tryId, here))
+      }
+    )
+    if (!isOurs) throw new ProgramTries.Superseded
+    found
+  }
+
+  /** Blocks. The stages that are finished in this pod, among which are those of a lost try. */
+  def finishedStages: Seq[String] = {
+    val prefix = StageRun.keyPrefix(cluster)
+    cluster.attempt.decidedKeys.asScala.toSeq
+      .filter(_.startsWith(prefix))
+      .map(_.stripPrefix(prefix))
+  }
+}
+
+private object ProgramTries {
+  val NotRestarted = "its driver or its node was lost, and it was not started again."
+
+  /** Its user needs time to look at what it wrote, and may run other jobs to do so. */
+  private val MapsKeptFor = 1.day
+
+  /** The job was cancelled or submitted anew, so what became of this try no longer matters. */
+  final class Superseded extends Exception
+
+  /** Whether only its user can start it again. */
+  def awaitsItsUser(record: JobRecord): Boolean =
+    record.state.endedShort && !record.program.writes.isEmpty
+
+  /** The stages whose map outputs a rerun of these programs could reuse. */
+  def retainedStages(records: Seq[JobRecord]): Seq[Digest] = records
+    .filter(awaitsItsUser)
+    .filter(_.startedAtMillis > System.currentTimeMillis() - MapsKeptFor.toMillis)
+    .flatMap(r => r.program.retainedStages.asScala ++ r.stages.asScala.map(_.id))
+    .map(Digest.parse)
+
+  /** `record` as it is once it has failed. The error lists what it had written. */
+  def failed(record: JobRecord, reason: String, stages: Seq[String]): JobRecord = {
+    val program = record.program
+    val retained = (program.retainedStages.asScala ++ stages).distinct
+    record
+      .withState(State.FAILED)
+      .withError(program.explain(reason))
+      .withProgram(
+        if (program.writes.isEmpty) program else program.withRetainedStages(retained.asJava)
+      )
+  }
+}

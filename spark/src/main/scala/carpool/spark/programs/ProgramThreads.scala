@@ -1,0 +1,53 @@
+package carpool.spark.programs
+
+import java.util.concurrent.{ExecutionException, FutureTask}
+
+import scala.jdk.CollectionConverters._
+
+import org.apache.spark.sql.internal.SQLConf
+
+/** A program's own threads. As under `spark-submit`, the program lasts until the last of them ends. */
+object ProgramThreads {
+  private val ReportAfterMillis = 10000L
+
+  /**
+   * Runs `main`, and then waits for every thread that was started since and is not a daemon. If
+   * `main` throws, so does this, at once.
+   */
+  def runToTheirEnd(main: => Unit): Unit = {
+    val ours = nonDaemons
+    // On a thread that ends when it returns, because the program's other threads may wait for that.
+    val outcome = new FutureTask[Unit](() => main)
+    new Thread(outcome, "main").start()
+    try outcome.get()
+    catch { case failed: ExecutionException => throw failed.getCause }
+    // A thread may start others before it ends.
+    Iterator.continually(nonDaemons -- ours).takeWhile(_.nonEmpty).foreach(_.foreach(await))
+  }
+
+  /**
+   * On a thread that has no active session, as is so for each new Python thread, Spark takes the
+   * default catalog from blank settings. That thread's tables would then not be the pool's.
+   */
+  def setDefaultCatalog(name: String, plugin: Class[_]): Unit =
+    Interception.around(SQLConf.getClass, Seq(SQLConf.getClass.getMethod("getFallbackConf"))) {
+      call =>
+        val blank = call.proceed().asInstanceOf[SQLConf]
+        blank.setConf(SQLConf.DEFAULT_CATALOG, name)
+        blank.setConfString(s"spark.sql.catalog.$name", plugin.getName)
+        blank
+    }
+
+  private def await(thread: Thread): Unit = {
+    thread.join(ReportAfterMillis)
+    if (thread.isAlive) {
+      System.err.println(
+        s"carpool: main has returned, and the job ends when its thread '${thread.getName}' does"
+      )
+      thread.join()
+    }
+  }
+
+  private def nonDaemons: Set[Thread] =
+    Thread.getAllStackTraces.keySet.asScala.filterNot(_.isDaemon).toSet
+}

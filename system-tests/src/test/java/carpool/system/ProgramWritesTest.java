@@ -1,0 +1,254 @@
+package carpool.system;
+
+import static java.util.concurrent.CompletableFuture.supplyAsync;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import carpool.system.harness.FileTree;
+import carpool.system.harness.Jars;
+import carpool.system.harness.Meanwhile;
+import carpool.system.harness.Outcome;
+import carpool.system.harness.Parcels;
+import carpool.system.harness.TestNode;
+import carpool.system.harness.TestPool;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** What programs write, and what becomes of it when they fail, move or are run again. */
+class ProgramWritesTest {
+  private static final Path PROGRAMS = Path.of("src/test/resources/programs").toAbsolutePath();
+
+  private TestPool pool;
+
+  @BeforeAll
+  void start() {
+    pool = new TestPool("program-writes");
+    pool.up("--nodes", "0,4,0");
+    pool.load(Parcels.table(pool.oracle(), "parcels", 20_000, 0), 2);
+  }
+
+  @AfterAll
+  void stop() {
+    pool.close();
+  }
+
+  @Test
+  void aProgramLastsUntilItsThreadsHaveEnded() throws IOException {
+    Path jar = Jars.build(PROGRAMS.resolve("Latecomer.java"), pool.folder());
+    String script =
+        """
+        import threading
+        from pyspark.sql import SparkSession
+        spark = SparkSession.builder.getOrCreate()
+        def write():
+            threading.main_thread().join()
+            spark.range(7).write.saveAsTable("late_python_rows")
+        threading.Thread(target=write).start()
+        """;
+    FileTree out = pool.folder().resolve("late");
+
+    pool.carpool("run", jar, pool.folder().write("late.py", script), "--", out.root()).succeeds();
+
+    assertThat(linesIn(out)).hasSize(1000);
+    assertThat(pool.tables()).contains("late_rows", "late_python_rows");
+  }
+
+  @Test
+  void aProgramThatHasWrittenFailsWithItsNodeAndRunsAgainOnlyIfItsUserSaysSo() throws IOException {
+    FileTree value = pool.folder().resolve("counter/value");
+    value.write("part-0", "0\n");
+    Object[] run = command("counter", value.root());
+    var first = heldAtTheGate("counter", run);
+
+    driver().kill();
+    open("counter");
+
+    Outcome lost = first.join();
+    pool.carpool("up").succeeds();
+    assertThat(linesIn(value)).containsExactly("1");
+    String written = "confirmed: overwrite files in file:" + value.root();
+    lost.failsSaying("was not started again", written, "--restartable");
+    pool.carpool("run", run).failsSaying("was not started", written);
+    pool.carpool("run", "--again", "--detach", run).failsSaying("was not started", written);
+    pool.run(1, pool.job("meanwhile", "SELECT count(*) FROM parcels"));
+    assertThat(linesIn(value)).containsExactly("1");
+
+    pool.carpool("run", "--restartable", run).succeeds();
+    assertThat(linesIn(value)).containsExactly("2");
+    assertThat(pool.report().job("counter").figure("maps_reused")).isPositive();
+  }
+
+  @Test
+  void aRerunJoinsARunningProgramAndItsWholeProcessTreeDiesWithItsDriver() throws IOException {
+    Object[] run = command("joined");
+    var first = heldAtTheGate("joined", run);
+    List<Long> tree = pidsOf("joined");
+    pool.carpool("run", "--detach", run).succeeds();
+
+    ProcessHandle.of(tree.get(0)).flatMap(ProcessHandle::parent).orElseThrow().destroyForcibly();
+
+    awaitEndOf(tree);
+    open("joined");
+    first.join().failsSaying("was not started again", "confirmed: create table stamps");
+    assertThat(rowsOf("stamps")).isEqualTo(10);
+
+    // Now only the program's own JVM is killed, which leaves its Python without a parent.
+    pool.folder().resolve("joined").delete();
+    var second = heldAtTheGate("joined", "--forget-writes", run);
+    tree = pidsOf("joined");
+    ProcessHandle.of(tree.get(0)).orElseThrow().destroyForcibly();
+
+    awaitEndOf(tree);
+    second.join().failsSaying("was killed", "confirmed: append to table stamps");
+    assertThat(rowsOf("stamps")).isEqualTo(20);
+  }
+
+  @Test
+  void aTryThatWakesFromAPauseLeavesItsSuccessorsFilesAlone() throws IOException {
+    FileTree out = pool.folder().resolve("overtaken/out");
+    var run = heldAtTheGate("overtaken", "--restartable", command("overtaken", out.root()));
+    TestNode paused = driver();
+    List<Long> deposed = programsOn(paused);
+
+    paused.pause();
+    Outcome outcome;
+    try {
+      outcome = run.join();
+    } finally {
+      open("overtaken");
+      paused.resume();
+    }
+
+    assertThat(outcome.succeeds().err()).contains("begun, not confirmed: write files to");
+    awaitEndOf(deposed);
+    for (String folder : List.of("frame", "rdd")) {
+      assertThat(linesIn(out.resolve(folder))).hasSize(1000).containsOnly("second");
+      assertThat(out.root().resolve(folder + "/_SUCCESS")).exists();
+    }
+    pool.carpool("up").succeeds();
+  }
+
+  @Test
+  void aFailedProgramListsWritesOfEveryKindAndTheReferenceRepeatsNone() throws IOException {
+    FileTree out = pool.folder().resolve("writers/out");
+    Path fate = pool.folder().write("writers/fate", "");
+    Object[] run = {PROGRAMS.resolve("writers.py"), "--", out.root(), fate};
+
+    String error = pool.carpool("run", run).failsSaying("The program had written").err();
+
+    String list = error.substring(error.indexOf("The program had written"));
+    assertThat(list.replace("file:" + out.root(), "").lines().filter(line -> line.startsWith("  ")))
+        .map(String::strip)
+        .containsExactly(
+            "confirmed: create table scratch",
+            "confirmed: append to table scratch (2 times)",
+            "confirmed: drop table scratch",
+            "confirmed: write files to /days (2 times)",
+            "confirmed: overwrite partitions in /days",
+            "confirmed: delete /pairs",
+            "confirmed: write files to /pairs",
+            "confirmed: create file /draft",
+            "confirmed: rename /draft to /final",
+            "confirmed: delete /final",
+            "begun, not confirmed: create file /open",
+            "confirmed: AppendData Mail",
+            "begun, not confirmed: write to jdbc invoices");
+    assertThat(out.files().toString()).doesNotContain("staging", "_temporary");
+
+    String script =
+        """
+        import sys
+        from pyspark.sql import SparkSession
+        spark = SparkSession.builder.getOrCreate()
+        path = spark._jvm.org.apache.hadoop.fs.Path(sys.argv[1])
+        path.getFileSystem(spark._jsc.hadoopConfiguration()).delete(path, True)
+        spark.range(5).write.json(sys.argv[1])
+        """;
+    FileTree renewed = out.resolve("renewed");
+    pool.carpool("run", pool.folder().write("renew.py", script), "--", renewed.root()).succeeds();
+    pool.get("renew").assertIdenticalTo(pool.reference("renew"));
+    assertThat(linesIn(renewed)).hasSize(5);
+  }
+
+  /** The arguments of `run` for a script whose own first argument is its gate. */
+  private Object[] command(String script, Object... arguments) {
+    Path gate = PROGRAMS.resolve("gate.py");
+    return Stream.concat(
+            Stream.of("--py-files", gate, PROGRAMS.resolve(script + ".py"), "--", gateOf(script)),
+            Stream.of(arguments))
+        .toArray();
+  }
+
+  private CompletableFuture<Outcome> heldAtTheGate(String script, Object[] command) {
+    return heldAtTheGate(script, "--coding=auto", command);
+  }
+
+  private CompletableFuture<Outcome> heldAtTheGate(String script, String option, Object[] command) {
+    Path reached = pool.folder().write(script + "/gate/closed", "").resolveSibling("reached");
+    var run = supplyAsync(() -> pool.carpool("run", option, command));
+    Meanwhile.await("the gate", () -> Files.exists(reached) || run.isDone());
+    assertThat(run.getNow(null)).as("what ended before the gate").isNull();
+    return run;
+  }
+
+  private void open(String script) {
+    pool.folder().write(script + "/gate/open", "");
+  }
+
+  private Path gateOf(String script) {
+    return pool.folder().root().resolve(script + "/gate");
+  }
+
+  private TestNode driver() {
+    return pool.nodes().stream().filter(TestNode::runsDriver).findFirst().orElseThrow();
+  }
+
+  private long rowsOf(String table) {
+    return pool.carpool("tables", "--json")
+        .json()
+        .required("tables")
+        .valueStream()
+        .filter(each -> each.required("name").asText().equals(table))
+        .findFirst()
+        .orElseThrow()
+        .required("rows")
+        .asLong();
+  }
+
+  /** The program's JVM, its Python, and the process that it has hidden. */
+  private List<Long> pidsOf(String script) throws IOException {
+    String pids = Files.readString(gateOf(script).resolve("pids"));
+    return Stream.of(pids.strip().split(" ")).map(Long::valueOf).toList();
+  }
+
+  private static List<Long> programsOn(TestNode node) {
+    String command = "pgrep -g %d -f 'Application[M]ain'".formatted(node.pgid());
+    return Outcome.ofShell(command).succeeds().out().lines().map(Long::valueOf).toList();
+  }
+
+  /** Zombies do not count: a container may have no process that reaps them. */
+  private static void awaitEndOf(List<Long> pids) {
+    for (long pid : pids) {
+      Meanwhile.await(
+          "the end of process " + pid,
+          () -> Outcome.ofShell("ps -o stat= -p " + pid).out().strip().matches("(Z.*)?"));
+    }
+  }
+
+  private static List<String> linesIn(FileTree folder) throws IOException {
+    List<String> lines = new ArrayList<>();
+    for (Path file : folder.files()) {
+      if (file.getFileName().toString().startsWith("part-")) {
+        lines.addAll(Files.readAllLines(file));
+      }
+    }
+    return lines;
+  }
+}

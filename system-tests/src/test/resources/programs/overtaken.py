@@ -1,0 +1,21 @@
+"""GATE OUT: overwrites a folder and saves an RDD. The first try waits in the middle of that save."""
+
+import os
+import sys
+
+import gate
+from pyspark.sql import SparkSession, functions as F
+
+held_at, out = sys.argv[1:]
+spark = SparkSession.builder.getOrCreate()
+name = "second" if os.path.exists(held_at + "/reached") else "first"
+spark.range(1000).select(F.lit(name)).write.mode("overwrite").text(out + "/frame")
+
+
+def lines(partition, numbers):
+    if name == "first" and partition == 0:
+        gate.wait(held_at)
+    return (name for _ in numbers)
+
+
+spark.sparkContext.range(1000, numSlices=4).mapPartitionsWithIndex(lines).saveAsTextFile(out + "/rdd")
