@@ -40,7 +40,9 @@ final class GetPlanCommand extends PoolCommand {
       RecordedPlan plan = PlanRecorder.planOf(new Lookup(pool.journal()).job(job), pool);
       Path file = target.toAbsolutePath();
       DurableFiles.createFolder(file.getParent());
-      DurableFiles.replace(file, (Json.pretty(plan) + "\n").getBytes(StandardCharsets.UTF_8));
+      // A plan has its jobs' settings and variables, and so their passwords.
+      DurableFiles.replacePrivately(
+          file, (Json.pretty(plan) + "\n").getBytes(StandardCharsets.UTF_8));
       return ExitCode.OK;
     }
   }

@@ -14,7 +14,15 @@ public final class DurableFiles {
 
   /** A reader sees the old content or the new, never a mixture. */
   public static void replace(Path file, byte[] content) throws IOException {
-    Path temporary = file.resolveSibling(file.getFileName() + ".new");
+    replace(file, content, file.resolveSibling(file.getFileName() + ".new"));
+  }
+
+  /** The same, and only its owner can read the new file. */
+  public static void replacePrivately(Path file, byte[] content) throws IOException {
+    replace(file, content, Files.createTempFile(file.toAbsolutePath().getParent(), ".carpool", ""));
+  }
+
+  private static void replace(Path file, byte[] content, Path temporary) throws IOException {
     Files.write(temporary, content);
     sync(temporary);
     Files.move(temporary, file, ATOMIC_MOVE);
