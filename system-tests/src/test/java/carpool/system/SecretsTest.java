@@ -167,7 +167,8 @@ class SecretsTest {
   void aSmallFileWithAHugeRecordGivesAClearError() throws IOException {
     Path line = bomb("line.txt.gz", "a");
     pool.carpool("load", "bomb", line).failsSaying("line.txt.gz", "expands to a line of over");
-    pool.carpool("load", "--option", "wholetext=true", "bomb", bomb("lines.txt.gz", "\n"))
+    Path lines = bomb("lines.txt.gz", "\n");
+    pool.carpool("load", "--option", "wholetext=true", "bomb", lines)
         .failsSaying("lines.txt.gz", "too large");
 
     String script =
@@ -180,9 +181,13 @@ class SecretsTest {
                 read(path).take(1)
             except Exception as failure:
                 print("expands to a line of over" in str(failure) or failure)
+        spark.sparkContext.wholeTextFiles(sys.argv[2]).count()
         """;
-    Outcome run = pool.carpool("run", pool.folder().write("bomb.py", script), "--", line);
-    assertThat(run.succeeds().out().lines()).containsExactly("True", "True", "True", "True");
+    Outcome run = pool.carpool("run", pool.folder().write("bomb.py", script), "--", line, lines);
+    run.failsSaying("ran out of its 1024 MB", "huge record");
+    assertThat(pool.carpool("logs", "bomb").out().lines())
+        .filteredOn(it -> it.endsWith(" True"))
+        .hasSize(4);
   }
 
   @Test

@@ -68,6 +68,8 @@ object LoadMain {
     .master(s"local[$threads]")
     .appName("carpool load")
     .config(Settings.Local)
+    // A task that infers columns may meet a huge record. That must fail the task, not the process.
+    .config("spark.executor.killOnFatalError.depth", 0)
     .config(ReaderSettings)
     .config(FileSystems.Settings.map { case (key, value) => s"spark.hadoop.$key" -> value })
     .getOrCreate()

@@ -91,7 +91,7 @@ final class ApplicationProcess(job: Job, desk: Desk) {
     if (ExitStatus.wasKilled(status)) fault(s"was killed, with status $status")
     else if (status == ExitStatus.TRY_ELSEWHERE) fault("cannot run on the driver's node")
     else if (diskWasFull || words.contains("No space left")) fault("ran out of disk space")
-    else if (words.contains("Terminating due to java.lang.OutOfMemoryError"))
+    else if (desk.transcript.ranOutOfMemory)
       new UserError(
         s"${spec.main} ran out of its ${heapBytes >> 20} MB of memory. Either it collects too much, or " +
           s"a file that it reads expands to a huge record. If neither is a mistake, raise $HeapKey"

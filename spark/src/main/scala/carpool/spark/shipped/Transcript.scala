@@ -50,6 +50,10 @@ final class Transcript(log: String => Unit, redactor: Redactor) {
       .mkString("\n")
   }
 
+  /** Whether its JVM ended for that. A script then prints much more, about the lost connection. */
+  def ranOutOfMemory: Boolean =
+    synchronized(errors.indexOf("Terminating due to java.lang.OutOfMemoryError") >= 0)
+
   private def keepEnd(text: StringBuilder, more: String): Unit = {
     text ++= more
     if (text.length > 2 * TailChars) text.delete(0, text.length - TailChars)
