@@ -17,7 +17,8 @@ final class SqlQuoting implements Parameters.Quoting {
   private enum Place {
     CODE,
     STRING,
-    /** A raw string, a quoted name or a comment, or just after a backslash. */
+    COMMENT,
+    /** A raw string or a quoted name, or just after a backslash. */
     WITHOUT_ESCAPES
   }
 
@@ -31,10 +32,11 @@ final class SqlQuoting implements Parameters.Quoting {
               .replace("\"", "\\\"")
               // Or it could name one of the job's own variables, which are filled in later.
               .replace("{", "\\u007B");
+      case COMMENT -> HARMLESS.matcher(text).matches() ? text : "...";
       case WITHOUT_ESCAPES -> {
         if (!HARMLESS.matcher(text).matches() || text.isEmpty() && before.endsWith("\\")) {
           throw value.refusal(
-              "it lands in a comment, a quoted name or a raw string, where it cannot be escaped.");
+              "it lands in a quoted name or a raw string, where it cannot be escaped.");
         }
         yield text;
       }
@@ -78,7 +80,7 @@ final class SqlQuoting implements Parameters.Quoting {
         at = endOfBracketedComment(sql, at);
       }
       if (at < 0) {
-        return Place.WITHOUT_ESCAPES;
+        return isQuote || next == '`' ? Place.WITHOUT_ESCAPES : Place.COMMENT;
       }
       at++;
     }

@@ -38,6 +38,7 @@ class GivenValuesTest {
           "it's ${v}"             | \\" OR true  | "it's \\\\\\" OR true"
           /* it's */ '%${v}%'     | O'Brien      | /* it's */ '%O\\'Brien%'
           r'\\' = '${v}'          | ${x}         | r'\\' = '$\\u007Bx}'
+          /* ${v} */ '${v}'       | */ 1 /*      | /* ... */ '*/ 1 /*'
           `${v}` -- for ${v}      | New York     | `New York` -- for New York
           """)
   void sqlTakesDatesNumbersNamesAndAnyString(String sql, String value, String expected)
@@ -55,7 +56,6 @@ class GivenValuesTest {
           sql = 'FROM ${v}'                     | t; SELECT 1
           sql = 'FROM ${v}'                     | t--
           sql = 'FROM `${v}`'                   | t` UNION FROM `u
-          sql = '/* ${v} */'                    | */ SELECT 1 /*
           sql = "/* ' */ ${v} /* ' */"          | 1 OR true
           sql = "r'${v}'"                       | ' OR '
           sql = "'\\\\${v}'"                    | ' OR '
