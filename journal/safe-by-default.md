@@ -55,3 +55,12 @@ value may be a whole word, and only plain characters may be part of a longer quo
 Changing it while the pool runs would need every port to accept two secrets for a while, and would send the new one over channels that the old one opens.
 So the pool stops. Nothing stored depends on the secret but an external ZooKeeper's ACLs. They are rewritten from the root down with both logins, which can
 be repeated from any point, and the new secret is on disk before the first of them changes.
+
+## What was reproduced
+
+On 0.1.0, the user `nobody` could read 39 files of a pool of three nodes, and none once this version had started the same pool. All nine cases of `SecretsTest`
+fail there. `rotate-secret` was killed with `strace` at each of its renames and at its deletions, and the next run finished each time. `tools/deploy-check` passed
+with its own ZooKeeper servers and with external ones.
+
+The first limit on records left two unclear errors, which hand-made files showed. Spark's executor ends the loader's process when a task that infers columns
+runs out of memory, unless it is told not to. And a script's traceback about its lost JVM pushed the JVM's own last line out of the job's error.
