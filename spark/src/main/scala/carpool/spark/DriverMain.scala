@@ -6,7 +6,6 @@ import scala.jdk.CollectionConverters._
 
 import carpool.pool.{Crew, Pool}
 import carpool.spark.driver.{Cluster, Driver}
-import carpool.spark.tables.QualifiedNames
 import carpool.spark.task.LocalNode
 import org.apache.spark.scheduler.carpool.PinnedCluster
 import org.apache.spark.sql.SparkSession
@@ -31,7 +30,6 @@ object DriverMain {
     LocalNode.serve(id => pool.spec.node(id))
     val session = SparkSession
       .builder()
-      .withExtensions(QualifiedNames.Extension)
       .appName("carpool")
       .master(PinnedCluster.Master)
       .config(Settings.Sql ++ Settings.Engine ++ Settings.Cluster ++ Settings.security(pool.secret))

@@ -6,7 +6,6 @@ import carpool.exchange.Folders
 import carpool.node.StoreClient
 import carpool.pool.Pool
 import carpool.spark.security.PrivateSockets
-import carpool.spark.tables.QualifiedNames
 import org.apache.spark.sql.SparkSession
 
 /** What a command needs to run a pool's job by itself, one task at a time. */
@@ -22,7 +21,6 @@ private[spark] final class OneProcess(pool: Pool) extends AutoCloseable {
 private[spark] object OneProcess {
   def newSession(settings: Map[String, String]): SparkSession = SparkSession
     .builder()
-    .withExtensions(QualifiedNames.Extension)
     .master("local[1]")
     .config(Settings.Sql ++ Settings.Engine ++ Settings.Applications)
     .config(Settings.Local ++ PrivateSockets.ForPython)

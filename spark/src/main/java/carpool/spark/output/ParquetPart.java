@@ -9,6 +9,7 @@ import java.util.Set;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat;
 import org.apache.spark.sql.internal.SQLConf;
+import org.apache.spark.sql.types.IndeterminateStringType$;
 import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
 import scala.collection.Iterator;
@@ -63,6 +64,11 @@ public final class ParquetPart {
         throw new UserError(
             "Parquet cannot hold column `%s` of type %s: cast it to another type"
                 .formatted(name, field.dataType().sql()));
+      }
+      if (field.dataType().existsRecursively(type -> type == IndeterminateStringType$.MODULE$)) {
+        throw new UserError(
+            "Parquet cannot hold column `%s`, which mixes collations: choose one with COLLATE"
+                .formatted(name));
       }
     }
   }

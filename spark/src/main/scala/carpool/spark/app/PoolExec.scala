@@ -47,7 +47,7 @@ private object PoolExec {
     case _: V2CommandExec | _: DataWritingCommandExec => plan.mapChildren(around)
     case _ =>
       // Its subqueries were prepared first, as queries of their own.
-      PoolExec(adapted(plan).transformAllExpressions { case subquery: ScalarSubquery =>
+      PoolExec(adapted(plan).transformAllExpressions { case subquery: ExecSubqueryExpression =>
         subquery.withNewPlan(subquery.plan.mapChildren(inside).asInstanceOf[BaseSubqueryExec])
       })
   }

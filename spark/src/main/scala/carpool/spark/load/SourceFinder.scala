@@ -100,8 +100,9 @@ final class SourceFinder(spark: SparkSession, origin: Origin) {
           throw ReadErrors.unreadable(ReadErrors.fileNamedIn(e).getOrElse(path), e)
       }
     if (table.schema.isEmpty) throw noColumns
-    val scan = table.queryExecution.analyzed.asInstanceOf[LogicalRelation]
-    scan.relation.asInstanceOf[HadoopFsRelation]
+    // If a column was written as CHAR, Spark puts a projection that pads it above the scan.
+    val scan = table.queryExecution.analyzed.collectFirst { case scan: LogicalRelation => scan }
+    scan.get.relation.asInstanceOf[HadoopFsRelation]
   }
 
   private def noColumns = new UserError(

@@ -6,9 +6,9 @@ import scala.jdk.CollectionConverters._
 import carpool.pool.{Decisions, Job, Table, UserError}
 import carpool.spark.output.ParquetPart
 import carpool.spark.stream.StreamPlan
-import carpool.spark.tables.QualifiedNames
 import carpool.spark.task.PartFormat
-import org.apache.spark.sql.{classic, AnalysisException, Encoders, SparkSession}
+import org.apache.spark.sql.{classic, AnalysisException, SparkSession}
+import org.apache.spark.sql.catalyst.expressions.Alias
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.catalyst.trees.TreePattern.{CURRENT_LIKE, EXPRESSION_WITH_RANDOM_SEED}
 import org.apache.spark.sql.execution._
@@ -93,38 +93,54 @@ object JobPlan {
       tables: Seq[Table],
       decide: Seq[Snapshot] => Decisions
   ) = {
-    session.experimental.extraStrategies = Seq(StoredTable.Strategy)
+    session.experimental.extraStrategies = Seq(StoredTable.Strategy, CachedTables.Strategy)
     session.experimental.extraOptimizations = Seq(DistinctsInQueryOrder, PruneFolders)
     SqlSandbox.install(session, job)
-    val script = new SqlScript(session)
+    val script = new SqlScript(session, tables)
     job.settings.forEach(script.set(_, _))
-    val query = analyse(session, script, job, tables)
+    val query = analyse(session, script, job)
     ParquetPart.check(ParquetPart.withDistinctNames(query.analyzed.schema))
-    val decisions = decide(tablesRead(session, query.analyzed))
+    val decisions = decide(tablesRead(session, query.analyzed, script.tablesNamed))
     val count = partitions(session, decisions)
     session.conf.set(SQLConf.SHUFFLE_PARTITIONS.key, count.toLong)
-    val physical = prepare(
+    val executed =
       if (SkewedJoins.areHinted(job.text)) SkewedJoins.executedPlan(query, count)
       else query.executedPlan
-    )
+    val physical = named(prepare(executed), query.analyzed.output.map(_.name))
     new JobPlan(
       physical,
       decisions,
-      (query.analyzed +: script.declarations).forall(isRepeatable),
+      script.sources.forall(isRepeatable),
       PartFormat.Parquet(ParquetPart.withDistinctNames(physical.schema))
     )
   }
 
+  /** The optimiser drops a projection that only changes the case of names, as `SELECT ID` does. */
+  private def named(plan: SparkPlan, names: Seq[String]): SparkPlan =
+    if (plan.output.map(_.name) == names) plan
+    else ProjectExec(plan.output.lazyZip(names).map(Alias(_, _)()), plan)
+
   private def partitions(session: SparkSession, decisions: Decisions): Int =
     JobSettings.chosenPartitions(session).getOrElse(decisions.partitions)
 
-  /** Each once, with only the chunks that pruning leaves: they are what the job's size goes by. */
-  private def tablesRead(session: classic.SparkSession, analysed: LogicalPlan): Seq[Snapshot] = {
-    def in(plan: LogicalPlan) = plan.collectWithSubqueries { case t: StoredTable => t.snapshot }
+  /**
+   * Each with only the chunks that pruning leaves: they are what the job's size goes by. A table that
+   * only an unused view names has none, but is listed, since the script cannot be planned without it.
+   */
+  private def tablesRead(
+      session: classic.SparkSession,
+      analysed: LogicalPlan,
+      named: Seq[Snapshot]
+  ): Seq[Snapshot] = {
+    def in(plan: LogicalPlan) = CachedTables.withCachedPlans(plan).flatMap {
+      _.collectWithSubqueries { case t: StoredTable => t.snapshot }
+    }
     // On a copy, because the query itself must not be optimised before it has its decisions.
     lazy val pruned = in(session.sessionState.optimizer.execute(analysed.clone()))
-    in(analysed).distinct.map { whole =>
-      if (!whole.hasFolders) whole
+    val read = in(analysed).map(_.table.name).toSet
+    named.map { whole =>
+      if (!read(whole.table.name)) whole.only(BitSet.empty)
+      else if (!whole.hasFolders) whole
       else {
         val uses = pruned.filter(_.table eq whole.table)
         val rejected = uses.map(_.rejectedFolders).reduceOption(_ & _).getOrElse(Set.empty)
@@ -154,30 +170,16 @@ object JobPlan {
   def segmentsOf(tables: Seq[Snapshot]): java.util.Map[String, java.util.List[String]] =
     tables.map(snapshot => snapshot.table.name -> snapshot.segmentIds.asJava).toMap.asJava
 
-  private def analyse(
-      session: classic.SparkSession,
-      script: SqlScript,
-      job: Job,
-      tables: Seq[Table]
-  ) = {
-    val text = job.text.toLowerCase
-    val buildsNames = text.contains("${") || text.contains("identifier")
-    tables.filter(table => buildsNames || text.contains(table.name.split('.').last)).foreach {
-      table =>
-        val relation = StoredTable(new Snapshot(table))
-        val rows = new classic.Dataset(session, relation, Encoders.row(relation.schema))
-        QualifiedNames.viewsFor(table.name).foreach(name => rows.createTempView(s"`$name`"))
-    }
+  private def analyse(session: classic.SparkSession, script: SqlScript, job: Job) =
     try {
-      val parsed = script.prepare(job.text)
-      val query = session.sessionState.executePlan(parsed, CommandExecutionMode.SKIP)
+      val query =
+        session.sessionState.executePlan(script.prepare(job.text), CommandExecutionMode.SKIP)
       query.assertAnalyzed()
       query
     } catch {
       case e: AnalysisException if e.getCondition == "TABLE_OR_VIEW_NOT_FOUND" =>
         throw noSuchTable(e.getMessageParameters.get("relationName"))
     }
-  }
 
   private def isRepeatable(plan: LogicalPlan): Boolean =
     plan.deterministic && !plan.containsAnyPattern(CURRENT_LIKE, EXPRESSION_WITH_RANDOM_SEED)

@@ -13,7 +13,13 @@ import org.apache.spark.sql.catalyst.plans.logical.{
   UnionLoopRef
 }
 import org.apache.spark.sql.catalyst.plans.physical.{RoundRobinPartitioning, SinglePartition}
-import org.apache.spark.sql.execution.{LocalTableScanExec, SparkPlan, UnionExec, UnionLoopExec}
+import org.apache.spark.sql.execution.{
+  LocalLimitExec,
+  LocalTableScanExec,
+  SparkPlan,
+  UnionExec,
+  UnionLoopExec
+}
 import org.apache.spark.sql.internal.SQLConf
 
 import carpool.pool.UserError
@@ -47,20 +53,26 @@ final class Recursion(
   private def levelsOf(loop: UnionLoopExec): Seq[Level] = {
     val levels = mutable.Buffer.empty[Level]
     var rows = 0L
-    var next = Option(run(loop.anchor))
+    // LIMIT ALL is a limit of -1.
+    def rowsWanted = loop.limit.filter(_ >= 0).map(_ - rows)
+    var next = Option(run(loop.anchor, rowsWanted))
     while (next.exists(_.count > 0)) {
       levels ++= next
       rows += levels.last.count
       requireBounds(loop, levels.size, rows)
-      next = Option.unless(loop.limit.exists(_ <= rows))(run(step(loop, levels.last, levels.size)))
+      next = Option.unless(rowsWanted.exists(_ <= 0))(
+        run(step(loop, levels.last, levels.size), rowsWanted)
+      )
     }
     levels.toSeq
   }
 
+  /** As in Spark, the first step has the query's own seeds, and each later one adds 1 to them. */
   private def step(loop: UnionLoopExec, before: Level, depth: Int): LogicalPlan =
     loop.recursion
-      .transformAllExpressionsWithSubqueries { case random: ExpressionWithRandomSeed =>
-        random.withShiftedSeed(depth.toLong)
+      .transformAllExpressionsWithSubqueries {
+        case random: ExpressionWithRandomSeed if depth > 1 =>
+          random.withShiftedSeed(depth - 1L)
       }
       .transformUpWithSubqueries {
         case ref: UnionLoopRef if ref.loopId == loop.loopId =>
@@ -70,10 +82,13 @@ final class Recursion(
           }
       }
 
-  private def run(query: LogicalPlan): Level = unroll(JobPlan.prepare(planOf(query))) match {
+  private def run(query: LogicalPlan, rowsWanted: Option[Long]): Level = unroll(
+    JobPlan.prepare(planOf(query))
+  ) match {
     case local: LocalTableScanExec => Few(local.executeCollect().toSeq)
     case plan =>
-      val cut = new StageCutter(salt, _ => None).lastStage(plan).plan
+      val limited = rowsWanted.fold(plan)(rows => LocalLimitExec(rows.toInt, plan))
+      val cut = new StageCutter(salt, _ => None).lastStage(limited).plan
       val inTurn = RoundRobinPartitioning(plan.conf.defaultNumShufflePartitions)
       val stage = new Stage(cut, Some(inTurn), None, salt)
       val count = gather(CountExec(StageScan(stage, Nil, Nil))).map(_.getLong(0)).sum
@@ -112,7 +127,7 @@ object Recursion {
         Some(LocalTableScanExec(output, rows, None) -> rest)
     }
 
-  /** Spark's own, of which -1 is none. */
+  /** Spark's own, of which -1 is none. Any LIMIT on the query, even LIMIT ALL, lifts that on rows. */
   private def requireBounds(loop: UnionLoopExec, levels: Int, rows: Long): Unit = {
     val mostLevels = loop.maxDepth.getOrElse(loop.conf.getConf(SQLConf.CTE_RECURSION_LEVEL_LIMIT))
     val mostRows = loop.conf.getConf(SQLConf.CTE_RECURSION_ROW_LIMIT)
@@ -122,9 +137,9 @@ object Recursion {
           "or write MAX RECURSION LEVEL and a higher number before its AS"
       )
     }
-    if (mostRows >= 0 && rows > mostRows && !loop.limit.exists(_ <= mostRows)) {
+    if (mostRows >= 0 && rows >= mostRows && loop.limit.isEmpty) {
       throw new UserError(
-        s"its recursion gives over $mostRows rows: look for a cycle in the rows, " +
+        s"its recursion gives $mostRows rows or more: look for a cycle in the rows, " +
           s"or SET a higher ${SQLConf.CTE_RECURSION_ROW_LIMIT.key}"
       )
     }

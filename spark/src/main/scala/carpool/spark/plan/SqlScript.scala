@@ -4,16 +4,26 @@ import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 import scala.util.matching.Regex
 
-import carpool.pool.UserError
+import carpool.pool.{Table, UserError}
 import org.antlr.v4.runtime.{CharStreams, Token}
 import org.antlr.v4.runtime.misc.Interval
-import org.apache.spark.sql.catalyst.analysis.LocalTempView
+import org.apache.spark.sql.catalyst.{InternalRow, TableIdentifier}
+import org.apache.spark.sql.catalyst.analysis.{
+  LocalTempView,
+  PlanWithUnresolvedIdentifier,
+  UnresolvedRelation
+}
 import org.apache.spark.sql.catalyst.parser.SqlBaseLexer
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.classic.SparkSession
+import org.apache.spark.sql.execution.CommandExecutionMode
 import org.apache.spark.sql.execution.command.{
+  ClearCacheCommand,
   CreateSQLFunctionCommand,
   CreateViewCommand,
+  DropFunctionCommand,
+  DropTableCommand,
+  DropTempViewCommand,
   SetCommand
 }
 import org.apache.spark.sql.internal.SQLConf
@@ -22,55 +32,114 @@ import org.apache.spark.sql.internal.SQLConf
  * The statements of an SQL job. The last is its query. Those before it only prepare the job's own
  * session: none reads a row, so they can be repeated wherever the job is planned.
  */
-private final class SqlScript(session: SparkSession) {
+private final class SqlScript(session: SparkSession, tables: Seq[Table]) {
   import SqlScript._
 
   private val variables = mutable.Map.empty[String, String]
 
-  /** The commands that have given variables their values, analysed. A query shows only the values. */
-  val declarations: mutable.Buffer[LogicalPlan] = mutable.Buffer.empty
+  private val cached = new CachedTables(session)
+
+  /**
+   * The analysed plans that the job's rows depend on. Besides the query, those are the commands that
+   * gave variables their values, since the query shows only the values.
+   */
+  val sources: mutable.Buffer[LogicalPlan] = mutable.Buffer.empty
 
   // Spark's substitution would read the driver's environment, and drop a name that it doesn't know.
   session.conf.set(SQLConf.VARIABLE_SUBSTITUTE_ENABLED.key, value = false)
-  // So that a view can take the name of a table that it reads.
-  session.conf.set(SQLConf.STORE_ANALYZED_PLAN_FOR_VIEW.key, value = true)
+  private val catalog = JobCatalog.install(session, tables)
 
-  /** Carries out all but the last statement, and returns that one, parsed. */
+  /** Every table that a statement has named, even if the query does not read it. */
+  def tablesNamed: Seq[Snapshot] = catalog.tablesNamed
+
+  /** Carries out all but the last statement, and returns that one, analysed. */
   def prepare(text: String): LogicalPlan = {
     val all = statementsOf(text.stripPrefix(ByteOrderMark))
     if (all.isEmpty) throw new UserError("it has no query")
-    all.init.foreach(carryOut)
+    all.init.foreach(statement => carryOut(parse(statement), statement.line))
     val query = parse(all.last)
-    if (query.exists(node => node.isInstanceOf[Command] || node.isInstanceOf[ParsedStatement])) {
+    requireQuery(query)
+    sources += analyse(query)
+    // A command whose table is named by IDENTIFIER(...) shows what it is only once it is analysed.
+    requireQuery(sources.last)
+    cached.substitute(sources.last)
+  }
+
+  private def requireQuery(plan: LogicalPlan): Unit =
+    if (plan.exists(node => node.isInstanceOf[Command] || node.isInstanceOf[ParsedStatement])) {
       throw new UserError(
         "a job must end in a SELECT, whose result is its output. Leave out any INSERT or " +
           "CREATE TABLE: `carpool get` fetches the output, and a job that `needs` it reads it as a table"
       )
     }
-    query
-  }
 
-  private def carryOut(statement: Statement): Unit = parse(statement) match {
+  private def carryOut(command: LogicalPlan, line: Int): Unit = command match {
+    case named: PlanWithUnresolvedIdentifier => carryOut(analysedCommand(named), line)
     case SetCommand(Some((key, Some(value)))) => set(key, value)
-    case view: CreateViewCommand if view.viewType == LocalTempView => run(view.copy(replace = true))
-    case cached: CacheTableAsSelect =>
-      val view = s"CREATE TEMP VIEW `${cached.tempViewName}` AS ${cached.originalText}"
-      carryOut(statement.copy(text = view))
+    case view: CreateViewCommand if view.viewType == LocalTempView => run(view)
     case function: CreateSQLFunctionCommand if function.isTemp => run(function)
-    case variable: CreateVariable => declarations += run(variable)
-    case drop: DropView => run(drop)
-    // These change no result.
-    case _: CacheTable | _: UncacheTable | _: RefreshTable | _: AnalyzeTable | _: AnalyzeColumn =>
+    case function: DropFunctionCommand if function.isTemp => run(function)
+    case variable: CreateVariable => sources += run(variable)
+    case assignment: SetVariable => assign(assignment, line)
+    case drop: DropView => carryOut(analysedCommand(drop), line)
+    case drop: DropTableCommand if drop.isView =>
+      if (catalog.find(drop.tableName.database.toSeq, drop.tableName.table).nonEmpty) {
+        throw new UserError(
+          s"line $line: ${drop.tableName.table} is a table, not a view: see `carpool drop`"
+        )
+      }
+      run(drop)
+    case _: DropTempViewCommand | _: DropVariable => run(command)
+    case cache: CacheTableAsSelect =>
+      run(viewOf(cache))
+      cached.add(cache.tempViewName, analyse(UnresolvedRelation(Seq(cache.tempViewName))))
+    case cache: CacheTable =>
+      cached.add(cache.multipartIdentifier.mkString("."), analyse(cache.table))
+    case uncache: UncacheTable =>
+      analysedCommand(uncache) match {
+        case found: UncacheTable => cached.remove(JobCatalog.withStoredTables(found.table))
+        case _ => // IF EXISTS, and it does not.
+      }
+    case ClearCacheCommand => cached.clear()
+    // Tables are always up to date and have their sizes. These only need their table to exist.
+    case _: RefreshTable | _: AnalyzeTable | _: AnalyzeColumn => analysedCommand(command)
     case _ =>
       throw new UserError(
-        s"line ${statement.line}: before its one SELECT a job can only have SET, DECLARE and " +
-          "temporary views and functions. Make another SELECT a job of its own"
+        s"line $line: Carpool does not run this statement in an SQL job. Before its one SELECT a " +
+          "job can only have SET, DECLARE, CACHE TABLE and temporary views and functions. " +
+          "Make another SELECT a job of its own, or use a program"
       )
   }
 
+  /** Only a value that Spark's optimiser can work out, since no task may run while a job is planned. */
+  private def assign(parsed: SetVariable, line: Int): Unit = {
+    def optimised(plan: LogicalPlan) = session.sessionState.executePlan(plan).optimizedPlan
+    val assignment = analyse(parsed).asInstanceOf[SetVariable]
+    val withLocalRow = optimised(assignment.sourceQuery).transform { case _: OneRowRelation =>
+      LocalRelation(Nil, Seq(InternalRow.empty))
+    }
+    optimised(withLocalRow) match {
+      case values: LocalRelation =>
+        sources += assignment.sourceQuery
+        run(assignment.copy(sourceQuery = values))
+      case _ =>
+        throw new UserError(
+          s"line $line: Carpool does not run a SET VAR whose value takes a query of its own. " +
+            "Put that query in the job's SELECT as a subquery, or in a temporary view"
+        )
+    }
+  }
+
+  private def analyse(query: LogicalPlan): LogicalPlan =
+    JobCatalog.withStoredTables(analysedCommand(query))
+
+  private def analysedCommand(parsed: LogicalPlan): LogicalPlan =
+    session.sessionState.executePlan(parsed, CommandExecutionMode.SKIP).analyzed
+
   def set(key: String, value: String): Unit = {
-    variables(key.replaceFirst(Namespace, "")) = value
-    JobSettings.set(session, key, value)
+    val name = key.stripPrefix("hivevar:")
+    variables(name) = value
+    JobSettings.set(session, name, value)
   }
 
   private def run(command: LogicalPlan): LogicalPlan = {
@@ -84,6 +153,14 @@ private final class SqlScript(session: SparkSession) {
       statement.text,
       found => Regex.quoteReplacement(variables.getOrElse(found.group(1), found.matched))
     )
+    // Elsewhere than in quotes it is part of a comment, or a syntax error.
+    unfilledIn(filled).foreach { name =>
+      throw new UserError(
+        s"line ${statement.line}: Carpool does not run a statement with $name, which the job has " +
+          "not SET. Spark would put nothing there, or a value from its driver. SET it, or write " +
+          "'$' || '{...}' for the text itself"
+      )
+    }
     // The newlines make errors name the line of the file.
     val parsed = session.sessionState.sqlParser.parsePlan("\n" * (statement.line - 1) + filled)
     SqlSandbox.checkStatement(parsed)
@@ -93,18 +170,50 @@ private final class SqlScript(session: SparkSession) {
 private object SqlScript {
   private final case class Statement(text: String, line: Int)
 
-  private val Namespace = "^(?:hivevar|hiveconf|spark):"
-  private val Variable = s"""\\$$\\{(?:${Namespace.tail})?([^}]+)}""".r
+  private val Variable = """\$\{(?:(?:hivevar|hiveconf|spark|sparkconf):)?([^}]+)}""".r
+
+  /** What Spark's substitution would replace. It leaves a name with a prefix that it does not know. */
+  private val Unfilled =
+    """(?i)\$\{(?:(?:hivevar|hiveconf|spark|sparkconf|env|system):|(?!\w+:))\S+?}""".r
   private val ByteOrderMark = 0xfeff.toChar.toString
 
-  /** By Spark's own lexer, which knows a semicolon from one in a string or a comment. */
-  private def statementsOf(text: String): Seq[Statement] = {
-    val chars = CharStreams.fromString(text)
+  /** As Spark makes it for `CACHE TABLE name AS query`. */
+  private def viewOf(cache: CacheTableAsSelect) = CreateViewCommand(
+    TableIdentifier(cache.tempViewName),
+    userSpecifiedColumns = Nil,
+    comment = None,
+    collation = None,
+    properties = Map.empty,
+    originalText = Some(cache.originalText),
+    cache.plan,
+    allowExisting = false,
+    replace = false,
+    LocalTempView,
+    isAnalyzed = cache.isAnalyzed,
+    referredTempFunctions = cache.referredTempFunctions
+  )
+
+  /** All but comments and spaces, by Spark's own lexer. Take their text from `text`, by their places. */
+  private def wordsOf(text: String): List[Token] = {
     // It knows the R of a raw string only in upper case.
     val lexer = new SqlBaseLexer(CharStreams.fromString(text.replace('r', 'R')))
     lexer.removeErrorListeners()
     val tokens = lexer.getAllTokens.asScala.toList.filter(_.getChannel == Token.DEFAULT_CHANNEL)
     if (lexer.has_unclosed_bracketed_comment) throw new UserError("a /* comment is never closed")
+    tokens
+  }
+
+  private def unfilledIn(text: String): Option[String] = {
+    val chars = CharStreams.fromString(text)
+    val words =
+      wordsOf(text).map(word => chars.getText(Interval.of(word.getStartIndex, word.getStopIndex)))
+    words.flatMap(Unfilled.findFirstIn).headOption
+  }
+
+  /** A semicolon in a string or a comment ends no statement. */
+  private def statementsOf(text: String): Seq[Statement] = {
+    val chars = CharStreams.fromString(text)
+    val tokens = wordsOf(text)
     val statements = List.unfold(tokens) { left =>
       val (statement, rest) = left.span(_.getType != SqlBaseLexer.SEMICOLON)
       Option.when(left.nonEmpty)(statement -> rest.drop(1))

@@ -69,8 +69,7 @@ class Stage(
   /** The stages whose rows the driver needs before this one can start. */
   val fetched: Seq[Stage] =
     plan.collect { case broadcast: StageBroadcast => broadcast.stage } ++
-      plan.flatMap(_.subqueries).flatMap(_.collect { case scan: StageScan => scan.stage }) ++
-      sample
+      Subqueries.stagesIn(plan, partitioning) ++ sample
 
   /** This stage and all that it needs, each once, those needed first. */
   lazy val lineage: Seq[Stage] =
@@ -89,11 +88,10 @@ class Stage(
   /** Generates the stage's code. It may take seconds, and it runs no task. */
   def bind(binder: Binder): Stage.Bound = plan.session.withActive {
     def rowsOf(stage: Stage) = RowsBroadcast.decode(binder.fetch(stage), stage.schema)
-    val withValues = plan.transformAllExpressions { case subquery: ScalarSubquery =>
-      val rows = rowsOf(subquery.plan.collectFirst { case scan: StageScan => scan.stage }.get)
-      if (rows.length > 1) throw new UserError("a subquery used as a value gave more than one row")
-      Literal(rows.headOption.map(_.get(0, subquery.dataType)).orNull, subquery.dataType)
-    }
+    val values = Subqueries.withValues(rowsOf)
+    val withValues = Subqueries.withJoinKeysInBroadcasts(plan.transformUp { case operator =>
+      operator.transformExpressionsUp(values)
+    })
     val bound = withValues.transformUp {
       case ChunkScan(snapshot, columns, output) =>
         val chunks = snapshot.chunks.map(binder.chunk)
@@ -117,19 +115,22 @@ class Stage(
     val hotKeys = fetched.filter(_.plan.exists(_.isInstanceOf[HotKeysExec])).map { stage =>
       rowsOf(stage).head.getArray(0).toIntArray().toSeq
     }
-    Stage.Bound(Stage.withAnInput(settings.around(rows)), router(sample.map(rowsOf)), hotKeys)
+    val keys = partitioning.map(Subqueries.inKeys(_)(values))
+    val route = router(keys, sample.map(rowsOf))
+    Stage.Bound(Stage.withAnInput(settings.around(rows)), route, hotKeys)
   }
 
-  private def router(samples: Option[Array[InternalRow]]): Router = partitioning match {
-    case Some(hash: HashPartitioning) =>
-      val id = BindReferences.bindReference(hash.partitionIdExpression, plan.output)
-      Router.ByExpression(partitions, id)
-    case Some(range: RangePartitioning) =>
-      val order = BindReferences.bindReferences(range.ordering, plan.output)
-      Router.byRange(partitions, order, samples.get)
-    case Some(SinglePartition | _: RoundRobinPartitioning) | None => Router.InTurn(partitions)
-    case Some(other) => throw new UserError(s"Carpool can't shuffle by $other")
-  }
+  private def router(keys: Option[Partitioning], samples: Option[Array[InternalRow]]): Router =
+    keys match {
+      case Some(hash: HashPartitioning) =>
+        val id = BindReferences.bindReference(hash.partitionIdExpression, plan.output)
+        Router.ByExpression(partitions, id)
+      case Some(range: RangePartitioning) =>
+        val order = BindReferences.bindReferences(range.ordering, plan.output)
+        Router.byRange(partitions, order, samples.get)
+      case Some(SinglePartition | _: RoundRobinPartitioning) | None => Router.InTurn(partitions)
+      case Some(other) => throw new UserError(s"Carpool can't shuffle by $other")
+    }
 }
 
 object Stage {

@@ -1,6 +1,9 @@
 package carpool.spark.plan
 
 import carpool.planner.Limits.ENOUGH_PARTITIONS
+import carpool.pool.UserError
+import org.apache.spark.carpool.EnterFile
+import org.apache.spark.sql.catalyst.expressions.{ScalarSubquery => _, _}
 import org.apache.spark.sql.catalyst.plans.physical._
 import org.apache.spark.sql.execution._
 import org.apache.spark.sql.execution.exchange._
@@ -15,23 +18,27 @@ private final class StageCutter(salt: String, shortcut: ShuffleExchangeExec => O
 
   def lastStage(plan: SparkPlan): Stage = new Stage(cut(plan), None, None, salt)
 
-  private def cut(plan: SparkPlan): SparkPlan = plan
-    .transformDown {
+  private def cut(plan: SparkPlan): SparkPlan = {
+    val own = plan.transformDown {
       case exchange: ShuffleExchangeExec =>
         shortcut(exchange).getOrElse(StageScan(shuffle(exchange)))
       case BroadcastExchangeExec(mode, child) =>
         StageBroadcast(gather(cut(child)), mode, child.output)
     }
-    .transformAllExpressions { case subquery: ScalarSubquery =>
-      val value = StageScan(gather(cut(JobPlan.prepare(subquery.plan.child))))
-      subquery.withNewPlan(SubqueryExec("value", value))
-    }
+    own.foreach(requireKnownFiles)
+    own.transformAllExpressions(cutSubquery)
+  }
+
+  private val cutSubquery: Subqueries.Rewrite = { case subquery: ExecSubqueryExpression =>
+    val rows = StageScan(gather(cut(JobPlan.prepare(subquery.plan.child))))
+    subquery.withNewPlan(SubqueryExec("value", rows))
+  }
 
   private def gather(plan: SparkPlan): Stage = new Stage(plan, Some(SinglePartition), None, salt)
 
   private def shuffle(exchange: ShuffleExchangeExec): Stage = {
     val plan = cut(exchange.child)
-    exchange.outputPartitioning match {
+    Subqueries.inKeys(exchange.outputPartitioning)(cutSubquery) match {
       case range: RangePartitioning =>
         val isCountOurs = exchange.shuffleOrigin == ENSURE_REQUIREMENTS &&
           JobSettings.chosenPartitions(exchange.session).isEmpty
@@ -49,6 +56,29 @@ private object StageCutter {
   /** The first few ranges gain the most, and so are worth smaller files. */
   private val FewRangesPerPartition = 4
   private val NarrowestRangeBytes = 256L << 10
+
+  /**
+   * A chunk does not say which file a row was loaded from, unless a program had the paths stored with
+   * it. Past a shuffle Spark does not know a row's file either, so only one stage matters.
+   */
+  def requireKnownFiles(operator: SparkPlan): Unit = {
+    def find(plan: SparkPlan)(kind: PartialFunction[Expression, Expression]) =
+      plan.expressions.flatMap(_.collectFirst(kind)).headOption
+    def readsChunksWithoutPaths(plan: SparkPlan): Boolean = plan.isInstanceOf[ChunkScan] ||
+      find(plan) { case path: EnterFile => path }.isEmpty && plan.children.exists(
+        readsChunksWithoutPaths
+      )
+    val call = find(operator) {
+      case call @ (_: InputFileName | _: InputFileBlockStart | _: InputFileBlockLength) => call
+    }
+    if (call.nonEmpty && readsChunksWithoutPaths(operator)) {
+      throw new UserError(
+        s"Carpool does not run ${call.get.prettyName}() on a table, because a table does not keep " +
+          "the file that each row was loaded from. Use a column of its partition folders, or read " +
+          "the files by their path in a program"
+      )
+    }
+  }
 
   /**
    * Where the key follows the table's order, a chunk's rows fall in a few ranges and units are too

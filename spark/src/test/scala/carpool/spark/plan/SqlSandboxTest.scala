@@ -70,7 +70,7 @@ class SqlSandboxTest {
 
   @Test def theDriversSettingsCannotBeRead(): Unit = {
     val text = "SET spark.sql.variable.substitute=true; SELECT '${spark.own.secret}' AS x"
-    assertThat(answer(text)).doesNotContain("hunter2")
+    assertThat(refusal(text)).contains("not SET").doesNotContain("hunter2")
   }
 
   @Test def theSubmitterCanAllowCodeForOneJob(): Unit = {

@@ -23,16 +23,16 @@ class SqlScriptTest {
     assertEquals("a;\\b;", answer("select r'a;\\' || 'b;'"))
 
   @Test def viewsFunctionsAndVariablesPrepareTheQuery(): Unit = assertEquals(
-    "8 ${env:HOME}",
+    "8 ${other:HOME}",
     answer("""SET hivevar:least = 3;
       |DECLARE factor = 2;
       |CREATE TEMPORARY FUNCTION scaled(n BIGINT, k INT) RETURNS BIGINT RETURN n * k;
       |DROP VIEW IF EXISTS numbers;
-      |CREATE TEMP VIEW numbers(n) AS SELECT id FROM range(5);
-      |CREATE OR REPLACE TEMP VIEW numbers AS SELECT n FROM numbers WHERE n > ${least};
+      |CREATE TEMP VIEW five(n) AS SELECT id FROM range(5);
+      |CREATE OR REPLACE TEMP VIEW numbers AS SELECT n FROM five WHERE n > ${least};
       |CACHE TABLE large AS SELECT * FROM numbers;
       |CACHE TABLE numbers;
-      |SELECT concat(scaled(n, factor), ' ${env:HOME}') FROM large""".stripMargin)
+      |SELECT concat(scaled(n, factor), ' ${other:HOME}') FROM large""".stripMargin)
   )
 
   @Test def onlySettingsThatShapeAnswersNameAStage(): Unit = {
@@ -80,6 +80,7 @@ class SqlScriptTest {
 
   @Test def whatAJobCannotDoIsExplained(): Unit = {
     def refusal(text: String) = assertThrows(classOf[Exception], () => planOf(text)).getMessage
+    assertThat(refusal("SELECT '${env:HOME}'")).contains("${env:HOME}", "not SET")
     assertThat(refusal("-- nothing")).contains("no query")
     assertThat(refusal("SELECT 1 /* ; SELECT 2")).contains("never closed")
     assertThat(refusal("\nSELECT 1; SELECT 2")).contains("line 2")
@@ -90,8 +91,9 @@ class SqlScriptTest {
 
   private def planOf(text: String) = {
     val session = spark.session.newSession().asInstanceOf[SparkSession]
+    session.experimental.extraStrategies = Seq(CachedTables.Strategy)
     session.withActive {
-      session.sessionState.executePlan(new SqlScript(session).prepare(text)).executedPlan
+      session.sessionState.executePlan(new SqlScript(session, Nil).prepare(text)).executedPlan
     }
   }
 

@@ -7,15 +7,16 @@ import carpool.system.harness.Unchecked;
 import carpool.system.sqltests.stock.Judge;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 
-/** Runs a folder's jobs on a pool, with every stage coded that can be, and has stock Spark judge them. */
+/**
+ * Runs a folder's jobs on a pool, with every stage coded that can be, and has stock Spark judge
+ * them.
+ */
 public final class Comparison {
   private static final int JOBS_PER_NIGHT = 200;
   private static final int COMMANDS_AT_ONCE =
@@ -25,26 +26,23 @@ public final class Comparison {
 
   /** The pool must be up, with at least three nodes. */
   public static List<Verdict> of(TestPool pool, JobFolder folder) throws Exception {
-    List<Verdict> verdicts = Collections.synchronizedList(new ArrayList<>());
     inParallel(
         folder.tableNames(),
         table -> {
           Outcome load = pool.carpool("load", "--coding", 3, table, folder.tables().resolve(table));
-          if (load.status() != 0) {
-            verdicts.add(new Verdict(table, Verdict.Kind.FAILED, "a table was not loaded", load.err()));
-          }
+          System.err.print(load.status() == 0 ? "" : load.err()); // Its jobs will fail.
         });
     List<String> jobs = folder.jobNames();
     for (int first = 0; first < jobs.size(); first += JOBS_PER_NIGHT) {
       runNight(pool, folder, jobs.subList(first, Math.min(first + JOBS_PER_NIGHT, jobs.size())));
     }
     StockProcess.run(Judge.class, folder, List.of());
-    verdicts.addAll(folder.readVerdicts(Judge.VERDICTS));
-    return verdicts;
+    return folder.readVerdicts(Judge.VERDICTS);
   }
 
   /** Some jobs are meant to fail, so the report counts and the exit status does not. */
-  private static void runNight(TestPool pool, JobFolder folder, List<String> jobs) throws Exception {
+  private static void runNight(TestPool pool, JobFolder folder, List<String> jobs)
+      throws Exception {
     pool.carpool("run", "--coding", 2, jobs.stream().map(folder::script).toArray());
     Report night = pool.report();
     inParallel(

@@ -31,6 +31,11 @@ public record JobFolder(Path root) {
     return root.resolve("errors").resolve(job);
   }
 
+  /** The jobs from one of Spark's test files have names that start so, and end in a number. */
+  public static String jobPrefix(String file) {
+    return file.replaceFirst("\\.sql$", "").replaceAll("[^A-Za-z0-9]", "_");
+  }
+
   public Path script(String job) {
     return jobs().resolve(job + ".sql");
   }
@@ -44,7 +49,8 @@ public record JobFolder(Path root) {
   }
 
   public void writeVerdicts(String name, List<Verdict> verdicts) throws IOException {
-    JSON.writerWithDefaultPrettyPrinter().writeValue(root.resolve(name + ".json").toFile(), verdicts);
+    JSON.writerWithDefaultPrettyPrinter()
+        .writeValue(root.resolve(name + ".json").toFile(), verdicts);
   }
 
   public List<Verdict> readVerdicts(String name) throws IOException {

@@ -33,25 +33,22 @@ public final class SparkQueryTests {
       files = shard(Integer.parseInt(shard[0]), Integer.parseInt(shard[1]));
     }
     var folder = new JobFolder(Files.createDirectories(Path.of(args[0]).toAbsolutePath()));
-    List<Verdict> verdicts;
+    var verdicts = new ArrayList<>(writeJobs(folder, files));
     try (var pool = new TestPool("spark-sql-tests")) {
       pool.up("--nodes", "1,3,0");
-      verdicts = run(pool, folder, files);
+      verdicts.addAll(Comparison.of(pool, folder));
     }
     Files.writeString(folder.root().resolve("summary.txt"), summary(verdicts));
     verdicts.stream().filter(Verdict::showsABug).forEach(System.out::println);
     System.exit(verdicts.stream().anyMatch(Verdict::showsABug) ? 1 : 0);
   }
 
-  /** Gives a verdict for each statement of the files that is not just part of their set-up. */
-  public static List<Verdict> run(TestPool pool, JobFolder folder, List<String> files)
-      throws Exception {
+  /** Puts the files' jobs and tables in the folder, and gives the statements that it skipped. */
+  public static List<Verdict> writeJobs(JobFolder folder, List<String> files) throws Exception {
     var arguments = new ArrayList<>(List.of(jar().toString()));
     arguments.addAll(files);
     StockProcess.run(JobExtractor.class, folder, arguments);
-    var verdicts = new ArrayList<>(folder.readVerdicts(JobExtractor.SKIPPED));
-    verdicts.addAll(Comparison.of(pool, folder));
-    return verdicts;
+    return folder.readVerdicts(JobExtractor.SKIPPED);
   }
 
   /** One line for each kind and reason: the count, a tab, and those. */
@@ -63,7 +60,10 @@ public final class SparkQueryTests {
         .collect(Collectors.joining());
   }
 
-  /** The files are dealt to the shards, from 1 to {@code shards}, in the order of their results' size. */
+  /**
+   * The files are dealt to the shards, from 1 to {@code shards}, in the order of their results'
+   * size.
+   */
   private static List<String> shard(int shard, int shards) throws Exception {
     try (FileSystem jar = FileSystems.newFileSystem(jar());
         Stream<Path> entries = Files.walk(jar.getPath(INPUTS))) {
@@ -90,7 +90,8 @@ public final class SparkQueryTests {
   }
 
   private static Path jar() throws Exception {
-    var file = (JarURLConnection) ClassLoader.getSystemResource(INPUTS + "/limit.sql").openConnection();
+    var file =
+        (JarURLConnection) ClassLoader.getSystemResource(INPUTS + "/limit.sql").openConnection();
     return Path.of(file.getJarFileURL().toURI());
   }
 }

@@ -9,6 +9,7 @@ package carpool.system.sqltests;
 public record Verdict(String job, Kind kind, String reason, String detail) {
   public enum Kind {
     SAME,
+    BOTH_FAIL,
     /** Stock Spark has no one answer, so only the columns were compared. */
     UNDETERMINED,
     /** Carpool said that it does not run such a job, and why. */

@@ -51,7 +51,8 @@ record Answer(List<String> names, List<String> types, List<String> rows) {
   }
 
   /**
-   * Whether both have the same rows in the same order, apart from the order within each run of ties.
+   * Whether both have the same rows in the same order, apart from the order within each run of
+   * ties.
    *
    * @param ties the lengths of those runs
    */
@@ -73,7 +74,11 @@ record Answer(List<String> names, List<String> types, List<String> rows) {
     if (value instanceof InternalRow row) {
       StructField[] fields = ((StructType) type).fields();
       return IntStream.range(0, fields.length)
-          .mapToObj(i -> row.isNullAt(i) ? "null" : text(row.get(i, fields[i].dataType()), fields[i].dataType()))
+          .mapToObj(
+              i ->
+                  row.isNullAt(i)
+                      ? "null"
+                      : text(row.get(i, fields[i].dataType()), fields[i].dataType()))
           .toList()
           .toString();
     } else if (value instanceof ArrayData array) {

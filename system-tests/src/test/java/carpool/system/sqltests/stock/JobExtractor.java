@@ -23,6 +23,7 @@ public final class JobExtractor {
     var folder = new JobFolder(Path.of(args[0]));
     var skipped = new ArrayList<Verdict>();
     Files.createDirectories(folder.jobs());
+    Files.createDirectories(folder.tables());
     try (FileSystem jar = FileSystems.newFileSystem(Path.of(args[1]));
         SparkSession spark = StockSession.start()) {
       SharedTables.create(spark, jar);
@@ -30,8 +31,7 @@ public final class JobExtractor {
         var file = new QueryFile(jar.getPath("sql-tests/inputs"), name);
         SparkSession session = spark.newSession();
         SparkSession.setActiveSession(session);
-        String prefix = name.replaceFirst("\\.sql$", "").replaceAll("[^A-Za-z0-9]", "_");
-        skipped.addAll(new Replay(session, file, folder).writeJobs(prefix));
+        skipped.addAll(new Replay(session, file, folder).writeJobs(JobFolder.jobPrefix(name)));
         SparkSession.setActiveSession(spark);
         dropLeftovers(spark);
       }

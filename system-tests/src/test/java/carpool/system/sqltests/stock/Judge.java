@@ -10,27 +10,20 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
-import org.apache.spark.sql.AnalysisException;
 import org.apache.spark.sql.classic.Dataset;
 import org.apache.spark.sql.classic.SparkSession;
 
-/** {@code FOLDER}: runs each job's script on stock Spark, and compares that with what the pool gave. */
+/**
+ * {@code FOLDER}: runs each job's script on stock Spark, and compares that with what the pool gave.
+ */
 public final class Judge {
   /** The name of the list that it writes. */
   public static final String VERDICTS = "verdicts";
-
-  /** Carpool's refusals, by words of their messages. Any other error is a failure. */
-  private static final Map<String, String> REFUSALS =
-      Map.of(
-          "Parquet cannot hold column", "the result has a type that Spark cannot write to Parquet either",
-          "the result has no columns", "the result has no columns",
-          "Carpool does not run", "Carpool does not run such a statement or function");
 
   private static final int ROWS_SHOWN = 12;
 
@@ -69,18 +62,10 @@ public final class Judge {
       query = layouts.asLoaded(script);
       expected = Answer.of(query);
     } catch (Exception | StackOverflowError | AssertionError failure) {
-      String detail = "Spark: " + failure + "\nCarpool: " + error;
-      String reason = failure instanceof AnalysisException ? "both reject the job" : "both fail as it runs";
-      return error == null
-          ? new Verdict(job, Kind.DIFFERENT, "only stock Spark fails", detail)
-          : new Verdict(job, Kind.SAME, reason, detail);
+      return Errors.whenSparkFails(job, failure, error);
     }
     if (error != null) {
-      return REFUSALS.entrySet().stream()
-          .filter(refusal -> error.contains(refusal.getKey()))
-          .map(refusal -> new Verdict(job, Kind.REFUSED, refusal.getValue(), error))
-          .findAny()
-          .orElse(new Verdict(job, Kind.FAILED, "only Carpool fails", error));
+      return Errors.whenOnlyCarpoolFails(job, error);
     }
     try {
       return compare(job, script, expected, Ties.of(query, expected.rows().size()));
@@ -93,7 +78,8 @@ public final class Judge {
       throws IOException {
     Answer actual = readOutput(job);
     String detail = "Spark: " + shown(expected) + "\nCarpool: " + shown(actual);
-    if (!actual.names().equals(distinct(expected.names())) || !actual.types().equals(expected.types())) {
+    if (!actual.names().equals(distinct(expected.names()))
+        || !actual.types().equals(expected.types())) {
       return new Verdict(job, Kind.DIFFERENT, "other columns", detail);
     }
     if (actual.hasRowsOf(expected, ties)) {
@@ -101,11 +87,13 @@ public final class Judge {
     }
     List<Answer> others = layouts.otherAnswers(script);
     if (others.stream().anyMatch(other -> matches(actual, other, expected, ties))) {
-      return new Verdict(job, Kind.SAME, "the same as when Spark reads the rows in another order", detail);
+      return new Verdict(
+          job, Kind.SAME, "the same as when Spark reads the rows in another order", detail);
     }
     return others.stream().allMatch(other -> other.hasRowsOf(expected, ties))
         ? new Verdict(job, Kind.DIFFERENT, "other rows", detail)
-        : new Verdict(job, Kind.UNDETERMINED, "Spark's rows vary with their order or the clock", detail);
+        : new Verdict(
+            job, Kind.UNDETERMINED, "Spark's rows vary with their order or the clock", detail);
   }
 
   private static boolean matches(Answer actual, Answer other, Answer expected, List<Integer> ties) {
@@ -149,6 +137,7 @@ public final class Judge {
 
   private static String shown(Answer answer) {
     List<String> first = answer.rows().stream().limit(ROWS_SHOWN).toList();
-    return "%s %s, %d rows: %s".formatted(answer.names(), answer.types(), answer.rows().size(), first);
+    return "%s %s, %d rows: %s"
+        .formatted(answer.names(), answer.types(), answer.rows().size(), first);
   }
 }

@@ -22,7 +22,14 @@ final class Layouts {
     this.spark = spark;
     tables = folder.tableNames();
     for (String table : tables) {
-      spark.sql("CREATE TABLE %s USING parquet LOCATION '%s'".formatted(table, folder.tables().resolve(table)));
+      String path = folder.tables().resolve(table).toString();
+      Dataset<?> files = spark.read().parquet(path);
+      // An empty table has no files, so that, as in Spark's tests, no task runs on it.
+      if (files.isEmpty()) {
+        spark.sql("CREATE TABLE %s (%s) USING parquet".formatted(table, files.schema().toDDL()));
+      } else {
+        spark.sql("CREATE TABLE %s USING parquet LOCATION '%s'".formatted(table, path));
+      }
     }
   }
 
@@ -38,10 +45,13 @@ final class Layouts {
       session.conf().set("spark.sql.adaptive.enabled", false);
       session.conf().set("spark.sql.shuffle.partitions", partitions);
       session.conf().set("spark.sql.leafNodeDefaultParallelism", partitions);
-      session.conf().set("spark.sql.autoBroadcastJoinThreshold", partitions % 2 == 0 ? "-1" : "10m");
+      session
+          .conf()
+          .set("spark.sql.autoBroadcastJoinThreshold", partitions % 2 == 0 ? "-1" : "10m");
       for (String table : tables) {
         if (script.matches("(?s).*\\b" + table + "\\b.*")) {
-          String shuffled = "SELECT * FROM default.%s ORDER BY rand(%d)".formatted(table, partitions);
+          String shuffled =
+              "SELECT * FROM default.%s ORDER BY rand(%d)".formatted(table, partitions);
           session.sql(shuffled).localCheckpoint().createOrReplaceTempView(table);
         }
       }
@@ -58,7 +68,7 @@ final class Layouts {
 
   private static Dataset<?> run(SparkSession session, String script) {
     Dataset<?> last = null;
-    for (String statement : QueryFile.split(script)) {
+    for (String statement : QueryFile.splitJob(script)) {
       last = session.sql(statement);
     }
     return last;

@@ -16,10 +16,16 @@ import java.util.regex.Pattern;
  * (--IMPORT), give settings (--SET), or list alternative settings (--CONFIG_DIM1, --CONFIG_DIM2).
  */
 final class QueryFile {
+  /**
+   * Ends each statement of a generated job, whose comments may have lines that end in a semicolon.
+   */
+  static final String SEPARATOR = "\n;\n";
+
   private static final Pattern END = Pattern.compile("(?m)(?<!\\\\);[ \\t]*(--.*)?$");
   private static final Pattern ONE_STATEMENT =
       Pattern.compile("(?s)--QUERY-DELIMITER-START(.*?)--QUERY-DELIMITER-END");
-  private static final Pattern DIRECTIVE = Pattern.compile("(?m)^--(IMPORT|SET|CONFIG_DIM\\d+) (.*)$");
+  private static final Pattern DIRECTIVE =
+      Pattern.compile("(?m)^--(IMPORT|SET|CONFIG_DIM\\d+) (.*)$");
 
   private final List<String> statements = new ArrayList<>();
   private final Map<String, List<String>> dimensions = new TreeMap<>();
@@ -39,7 +45,8 @@ final class QueryFile {
       switch (directive.group(1)) {
         case "IMPORT" -> addStatements(Files.readString(inputs.resolve(value)));
         case "SET" -> settings.addAll(asStatements(value));
-        default -> dimensions.computeIfAbsent(directive.group(1), any -> new ArrayList<>()).add(value);
+        default ->
+            dimensions.computeIfAbsent(directive.group(1), any -> new ArrayList<>()).add(value);
       }
     }
     addStatements(text);
@@ -60,8 +67,12 @@ final class QueryFile {
     return chosen;
   }
 
+  static List<String> splitJob(String script) {
+    return script.endsWith(SEPARATOR) ? List.of(script.split(SEPARATOR)) : split(script);
+  }
+
   /** A statement ends with a semicolon at the end of a line. */
-  static List<String> split(String text) {
+  private static List<String> split(String text) {
     return Arrays.stream(END.split(withoutCommentLines(text)))
         .map(String::strip)
         .filter(statement -> !statement.isEmpty())

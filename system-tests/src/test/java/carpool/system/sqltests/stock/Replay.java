@@ -19,6 +19,7 @@ import java.util.regex.Pattern;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.classic.SparkSession;
+import org.apache.spark.sql.execution.CommandExecutionMode;
 
 /**
  * Goes through one test file. It carries out the statements that set things up, and writes each
@@ -28,12 +29,21 @@ import org.apache.spark.sql.classic.SparkSession;
 final class Replay {
   private static final int FLAGS = Pattern.CASE_INSENSITIVE | Pattern.DOTALL;
   private static final Pattern ONLY_SHOWS = Pattern.compile("(desc|show|explain|list).*", FLAGS);
-  private static final Pattern PROCEDURAL = Pattern.compile("(\\w+:\\s*)?(begin|execute|call)\\b.*", FLAGS);
+  private static final Pattern PROCEDURAL =
+      Pattern.compile("(\\w+:\\s*)?(begin|execute|call)\\b.*", FLAGS);
   private static final Pattern VARIABLE =
       Pattern.compile("(declare|set\\s+var(iable)?|drop\\s+temp\\w*\\s+var(iable)?)\\b.*", FLAGS);
-  private static final Pattern SETTING = Pattern.compile("(set\\s.*=|set\\s+time\\s|reset).*", FLAGS);
+  private static final Pattern DECLARATION =
+      Pattern.compile(
+          "declare\\s+(?:or\\s+replace\\s+)?(?:var(?:iable)?\\s+)?(?:\\w+\\.)*(\\w+)(.*)", FLAGS);
+  private static final Pattern NO_FUNCTION =
+      Pattern.compile(
+          "UNRESOLVED_ROUTINE|UNRESOLVABLE_TABLE_VALUED_FUNCTION|CANNOT_LOAD_FUNCTION_CLASS");
+  private static final Pattern SETTING =
+      Pattern.compile("(set\\s.*=|set\\s+time\\s|reset).*", FLAGS);
   private static final Pattern FUNCTION =
-      Pattern.compile("create\\s+(?:or\\s+replace\\s+)?(?:temp\\w*\\s+)?function\\s+(\\w+)(\\s*\\(.*)", FLAGS);
+      Pattern.compile(
+          "create\\s+(?:or\\s+replace\\s+)?(?:temp\\w*\\s+)?function\\s+(\\w+)(\\s*\\(.*)", FLAGS);
   private static final Pattern VIEW =
       Pattern.compile("create\\s+(?:or\\s+replace\\s+)?(?:temp\\w*\\s+)?view\\s+(\\w+)(.*)", FLAGS);
 
@@ -76,28 +86,39 @@ final class Replay {
     }
     try {
       LogicalPlan parsed = spark.sessionState().sqlParser().parsePlan(statement);
-      if (!Answer.isQuery(parsed)) {
+      if (!Answer.isQuery(parsed) || !Answer.isQuery(analysed(parsed))) {
         saved.clear();
         spark.sql(statement);
         remember(statement);
         return Optional.empty();
       }
-      spark.sql(statement);
     } catch (Exception | StackOverflowError | AssertionError rejected) {
-      return Optional.of("stock Spark rejects it before it runs, or lacks a function of the test suite");
+      return Optional.of(
+          NO_FUNCTION.matcher(rejected.toString()).find()
+              ? "it calls a function that Spark's test suite defines in Scala or Python"
+              : "stock Spark rejects it");
     }
     var script = new ArrayList<>(settings);
     script.addAll(definitionsFor(statement));
     script.addAll(file.alternativeSettings(number));
     script.add(statement);
-    Files.writeString(folder.script(job), String.join("\n;\n", script) + "\n");
+    Files.writeString(
+        folder.script(job), String.join(QueryFile.SEPARATOR, script) + QueryFile.SEPARATOR);
     return Optional.empty();
+  }
+
+  private LogicalPlan analysed(LogicalPlan parsed) {
+    return spark.sessionState().executePlan(parsed, CommandExecutionMode.SKIP()).analyzed();
   }
 
   private void remember(String statement) {
     Matcher function = FUNCTION.matcher(statement);
     Matcher view = VIEW.matcher(statement);
     if (VARIABLE.matcher(statement).matches()) {
+      Matcher declared = DECLARATION.matcher(statement);
+      if (declared.matches() && !isNamedIn(declared.group(2), declared.group(1))) {
+        variables.removeIf(earlier -> isNamedIn(earlier, declared.group(1)));
+      }
       variables.add(statement);
     } else if (SETTING.matcher(statement).matches()) {
       settings.add(statement);
@@ -160,7 +181,7 @@ final class Replay {
       if (Files.notExists(path)) {
         Path draft = Path.of("draft").toAbsolutePath();
         rows.coalesce(1).write().mode("overwrite").parquet(draft.toString());
-        Files.move(draft, Files.createDirectories(folder.tables()).resolve(table));
+        Files.move(draft, path);
       }
       return Optional.of(table);
     } catch (Exception cannotBeSaved) {

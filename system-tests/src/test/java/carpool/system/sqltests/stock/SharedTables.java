@@ -39,6 +39,12 @@ final class SharedTables {
       SparkSession spark, FileSystem jar, String table, String file, String columns)
       throws IOException {
     Path copy = Files.copy(jar.getPath("test-data/postgresql", file), Path.of(file));
-    spark.read().option("sep", "\t").schema(columns).csv(copy.toString()).write().saveAsTable(table);
+    spark
+        .read()
+        .option("sep", "\t")
+        .schema(columns)
+        .csv(copy.toString())
+        .write()
+        .saveAsTable(table);
   }
 }

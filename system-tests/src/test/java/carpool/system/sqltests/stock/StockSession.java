@@ -2,7 +2,10 @@ package carpool.system.sqltests.stock;
 
 import org.apache.spark.sql.classic.SparkSession;
 
-/** Spark with its default settings, but for the time zone and a number of partitions to suit tiny tables. */
+/**
+ * Spark with its default settings, but for the time zone and a number of partitions to suit tiny
+ * tables.
+ */
 final class StockSession {
   static final int CORES = Math.min(6, Runtime.getRuntime().availableProcessors());
 

@@ -25,7 +25,9 @@ import scala.Option;
 final class Ties {
   private Ties() {}
 
-  /** The lengths of the runs of rows with equal sort keys. With no ORDER BY, all rows are one run. */
+  /**
+   * The lengths of the runs of rows with equal sort keys. With no ORDER BY, all rows are one run.
+   */
   static List<Integer> of(Dataset<?> query, int rows) {
     Optional<LogicalPlan> plan = sortKeys(query.queryExecution().analyzed());
     if (plan.isEmpty() || rows < 2) {
@@ -58,7 +60,9 @@ final class Ties {
       return sortKeys(project.child());
     } else if (plan instanceof WithCTE with) {
       return sortKeys(with.plan()).map(with::withNewPlan);
-    } else if (plan instanceof GlobalLimit || plan instanceof LocalLimit || plan instanceof Offset) {
+    } else if (plan instanceof GlobalLimit
+        || plan instanceof LocalLimit
+        || plan instanceof Offset) {
       return sortKeys(plan.children().head())
           .map(keys -> plan.withNewChildren(asScala(List.of(keys)).toList()));
     }

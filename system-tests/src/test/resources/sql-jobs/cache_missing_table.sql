@@ -1,0 +1,3 @@
+-- Both fail
+CACHE TABLE nothing;
+SELECT 1

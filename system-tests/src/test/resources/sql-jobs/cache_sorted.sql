@@ -1,0 +1,2 @@
+CACHE TABLE ranked AS SELECT id, n FROM t ORDER BY n DESC, id;
+SELECT id FROM ranked LIMIT 5

@@ -1,0 +1,1 @@
+SELECT k + (SELECT max(z) FROM v) AS g, sum(id * (SELECT max(k) FROM v)) AS s, count(DISTINCT z + (SELECT min(k) FROM u)) AS d, avg(n + (SELECT max(z) FROM u)) AS a, count(*) FILTER (WHERE z < (SELECT avg(z) FROM v)) AS f FROM u GROUP BY 1

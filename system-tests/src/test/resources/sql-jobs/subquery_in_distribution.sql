@@ -1,0 +1,1 @@
+SELECT id FROM u DISTRIBUTE BY k + (SELECT max(z) FROM v)

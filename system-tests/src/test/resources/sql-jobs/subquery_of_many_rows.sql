@@ -1,0 +1,2 @@
+-- Both fail
+SELECT id FROM v ORDER BY id + (SELECT k FROM u)

@@ -1,0 +1,3 @@
+-- Both fail
+DROP VIEW v;
+SELECT 1

@@ -1,0 +1,7 @@
+DECLARE x = 1;
+DROP TEMPORARY VARIABLE x;
+CREATE TEMPORARY FUNCTION fee() RETURNS INT RETURN 1;
+DROP TEMPORARY FUNCTION fee;
+DECLARE x = 'two';
+SET hivevar:y=3;
+SELECT x, '${y} ${other:z}' AS y /* ${day} */

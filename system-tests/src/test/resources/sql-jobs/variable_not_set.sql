@@ -1,0 +1,2 @@
+-- Refused: which the job has not SET
+SELECT 'day ${day}' AS x

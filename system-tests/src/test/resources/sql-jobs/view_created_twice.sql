@@ -1,0 +1,4 @@
+-- Both fail
+CREATE TEMP VIEW base AS SELECT 1 AS x;
+CREATE TEMP VIEW base AS SELECT 2 AS x;
+SELECT * FROM base

@@ -1,0 +1,3 @@
+CREATE TEMP VIEW v AS SELECT 1 AS id;
+DROP VIEW v;
+SELECT count(*) AS n FROM v

@@ -1,0 +1,5 @@
+-- Both fail
+CREATE TEMP VIEW base AS SELECT 1 AS x;
+CREATE TEMP VIEW above AS SELECT x FROM base;
+DROP VIEW base;
+SELECT * FROM above
