@@ -35,6 +35,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [Night files: dependencies, history, and jobs that kill drivers](nights.md)
 - [Timing a night when clocks disagree](night-clock.md)
 - [Coding a job that reads another's output](needed-outputs.md)
+- [SQL jobs that give what stock Spark gives](stock-sql.md)
 - [WITH RECURSIVE](recursion.md)
 - [Tables in many pods, and six hundred daemons](pods-store.md)
 - [A local `get` that is all or nothing](local-get.md)

@@ -14,5 +14,6 @@ then works out a calendar or a counter with no task at all. All of this follows 
 restarted job finds its levels: killed part of the way through 41, one reused 584 maps and ran 416.
 
 Ten queries (trees, nested recursions, subqueries, limits, nulls, seeds) gave stock Spark's rows, as SQL jobs and in a program. `SqlTest` keeps two.
+Those ten missed three differences that [Spark's own tests](stock-sql.md) found: `LIMIT ALL`, the first step's seed, and the limit on rows.
 
 What it costs: the job's fingerprint is known only at its end, so it is run again even if nothing has changed. It shares no scans, and `explain` can't predict it.

@@ -57,7 +57,7 @@ private object JobCatalog {
     session.conf.set(SQLConf.V2_SESSION_CATALOG_IMPLEMENTATION.key, classOf[JobCatalog].getName)
     val installed =
       session.sessionState.catalogManager.catalog("spark_catalog").asInstanceOf[JobCatalog]
-    installed.tables = tables.map(table => table.name -> table).toMap
+    installed.tables = tables.map(table => table.name.toLowerCase(Locale.ROOT) -> table).toMap
     installed
   }
 

@@ -1,5 +1,7 @@
 package carpool.system.sqltests.stock;
 
+import static java.util.Map.entry;
+
 import carpool.system.sqltests.Verdict;
 import carpool.system.sqltests.Verdict.Kind;
 import java.util.Map;
@@ -11,16 +13,18 @@ import org.apache.spark.sql.AnalysisException;
 final class Errors {
   /** Carpool's refusals, by words of their messages. */
   private static final Map<String, String> REFUSALS =
-      Map.of(
-          "Parquet cannot hold column", "the result has a type that Parquet cannot hold",
-          "the result has no columns", "the result has no columns",
-          "unless you allow it", "a call of Java code or of a command, which needs permission",
-          "cannot set ", "a setting that would have no effect",
-          "Carpool does not run this statement", "a statement that an SQL job may not have",
-          "Carpool does not run a statement with", "a ${name} that the job has not set",
-          "Carpool does not run a SET VAR", "a SET VAR that takes a query",
-          "Carpool does not run a job that sets", "a setting after CACHE TABLE",
-          "Carpool does not run input_file", "the file of a row of a loaded table");
+      Map.ofEntries(
+          entry("Parquet cannot hold column", "the result has a type that Parquet cannot hold"),
+          entry("the result has no columns", "the result has no columns"),
+          entry(
+              "unless you allow it", "a call of Java code or of a command, which needs permission"),
+          entry("Carpool does not run EXECUTE", "EXECUTE IMMEDIATE, CALL or BEGIN"),
+          entry("cannot set ", "a setting that would have no effect"),
+          entry("Carpool does not run this statement", "a statement that an SQL job may not have"),
+          entry("Carpool does not run a statement with", "a ${name} that the job has not set"),
+          entry("Carpool does not run a SET VAR", "a SET VAR that takes a query"),
+          entry("Carpool does not run a job that sets", "a setting after CACHE TABLE"),
+          entry("Carpool does not run input_file", "the file of a row of a loaded table"));
 
   /** The errors of Spark's that Carpool has its own words for. */
   private static final Map<String, String> OWN_WORDS =

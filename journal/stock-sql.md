@@ -1,0 +1,55 @@
+# SQL jobs that give what stock Spark gives
+
+Our tests compared rows with DuckDB, on queries that we had thought of. A review wrote 16 jobs on which Carpool and stock Spark disagree, and ran
+Spark's own query tests. No difference came from the shuffle or from our operators. All came from places where we had rebuilt or skipped a part of Spark.
+
+## What was wrong
+
+| Symptom | Cause | Now |
+|---|---|---|
+| A view kept a definition that had been replaced. `uuid()` in a view repeated itself | Tables were temporary views. So that a view could take its table's name, all views stored their analysed plans | Tables are in a catalog (`JobCatalog`), and views are Spark's, untouched |
+| A cached table did not equal itself | `CACHE TABLE` was a view, and the optimiser fitted it to each reader: other columns, so another join, so other ties | One plan for all readers (`CachedTables`) |
+| `SELECT ID` gave `id` | Names came from the physical plan, and the optimiser drops a projection that only changes case | They come from the analysed plan |
+| A subquery in a sort key, a join key or a full join's `IN` crashed | Only scalar subqueries in operators were cut into stages | Both kinds, in shuffle and broadcast keys too (`Subqueries`) |
+| A bad pattern from a subquery failed, though no row reached it | Its value became a literal, which functions check early | It is not foldable, as in Spark |
+| `LIMIT ALL` ended a recursion at once. Seeds were one step ahead. A `LIMIT` did not lift the limit on rows | We had written the loop from its documentation | It follows `UnionLoopExec`, rule by rule |
+| `input_file_name()` was empty | A chunk does not know its rows' files | Refused, in programs too. Storing a path with every row would cost every load, for a function that few jobs use |
+| `load` failed on a `CHAR` column | We took Spark's plan for a bare scan, and it pads above the scan | The catalog keeps the declared type, so Spark pads values and comparisons |
+
+Looking for more of the same kind found these. An unset `${name}` stayed as text, where Spark puts nothing: it is refused now. Creating a view twice, and
+caching or analysing a table that does not exist, passed without an error. `reference` failed if a view that the query does not use named another table.
+A result with mixed collations gave an internal error. `SET VAR`, and statements with `IDENTIFIER(...)`, were refused for no good reason.
+
+## CACHE TABLE
+
+| Option | |
+|---|---|
+| Refuse it unless every plan gives the same rows | A cached dedupe is the common use |
+| Store its rows as a stage | One more pass over the link, and the next shuffle could not be coded. A round-robin stage also loses the order of a cached `ORDER BY` |
+| Spark's `CacheManager`, as programs use it | It belongs to the whole driver, which all jobs share, and it plans before the job has its number of partitions |
+| **Optimise it once, and give every reader that plan** | Nothing is stored. It rests on what P1 needs anyway: the same plan gives the same rows |
+
+Equal stages run once, so only the steps after the last shuffle are repeated. As in Spark, a reader no longer prunes the columns of a cached join. A cached
+scan with only filters and projections gives the same rows under any plan, so it stays a view. No timing was taken.
+
+We expected a cached `uuid()` to be fixed. In Spark it is not: a cache is found by its plan, and each reading of the view's text draws a new seed. We match by
+plan too, and so agree with Spark.
+
+## Where Spark is wrong
+
+Two of our own test jobs showed bugs in Spark 4.1.3. We give SQL's answer, and `StockSqlTest` holds it against DuckDB.
+
+- A subquery in the key of a broadcast join's build side fails with "has not finished".
+- In a full join's condition, `500 NOT IN (a list with a null)` is taken for true if the left side cannot be null.
+
+## Spark's own tests
+
+`tools/spark-sql-tests` replays each file of `sql-tests` in stock Spark. Every query becomes a job whose script repeats the settings, variables and functions
+so far. Each view or table that it names is saved as Parquet, loaded with three copies, and read with `--coding 2`. Stock Spark then runs the same script
+on the same files, in a JVM without our jars.
+
+We do not compare with the files' recorded results, since those are text, in another time zone, for views and not for tables. Names and types must be equal.
+Rows must be in the same order as far as the `ORDER BY` fixes it: the ties are found by asking Spark for the sort keys. Doubles are compared to 12 digits.
+If rows differ, Spark runs the job five more times, with its rows shuffled and other numbers of partitions. The job passes if one of those answers is ours,
+and is counted as undetermined if they differ among themselves. Where Spark fails, we must fail with the same error.
+
