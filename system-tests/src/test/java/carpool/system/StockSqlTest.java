@@ -21,6 +21,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -123,6 +124,26 @@ class StockSqlTest {
   @ValueSource(strings = {"cache_dedup_twice", "subquery_in_sort_key", "view_left_unused"})
   void theReferenceHasTheSameBytes(String job) {
     new FileTree(folder.output(job)).assertIdenticalTo(pool.reference(job));
+  }
+
+  @Test
+  void aProgramGetsTheSameRowsFromSubqueriesAndRecursions() throws Exception {
+    List<String> jobs =
+        List.of(
+            "subquery_in_sort_key",
+            "subquery_in_join_condition",
+            "subquery_in_broadcast_key",
+            "recursion_limit_all");
+    Path program = Path.of(getClass().getResource("/programs/queries.py").toURI());
+    FileTree written = pool.folder().resolve("written");
+
+    pool.carpool("run", program, "--", written.root(), jobs.stream().map(folder::script).toArray())
+        .succeeds();
+
+    for (String job : jobs) {
+      pool.oracle()
+          .assertAnswers(written.resolve(job), "FROM '" + folder.output(job) + "/*.parquet'");
+    }
   }
 
   /** Spark notes CHAR and VARCHAR in the schema that it puts in a file's metadata. */

@@ -8,7 +8,13 @@ import carpool.spark.task._
 import carpool.spark.window.CompiledWindows
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
-import org.apache.spark.sql.catalyst.expressions.{BindReferences, InputFileName, Literal}
+import org.apache.spark.sql.catalyst.expressions.{
+  Attribute,
+  BindReferences,
+  Expression,
+  InputFileName,
+  Literal
+}
 import org.apache.spark.sql.catalyst.plans.physical._
 import org.apache.spark.sql.execution._
 import org.apache.spark.sql.types.StructType
@@ -77,9 +83,14 @@ class Stage(
 
   override def toString: String = {
     val from = (scans.map(_.snapshot.toString) ++ inputs.map(_.shortId)).distinct
+    // A column is shown with its table, but without the catalog and the database.
+    def shown(key: Expression) = key.transform { case column: Attribute =>
+      column.withQualifier(column.qualifier.takeRight(1))
+    }.sql
     val to = partitioning.fold("files") {
-      case hash: HashPartitioning => hash.expressions.map(_.sql).mkString("hash(", ", ", ")")
-      case range: RangePartitioning => range.ordering.map(_.child.sql).mkString("range(", ", ", ")")
+      case hash: HashPartitioning => hash.expressions.map(shown).mkString("hash(", ", ", ")")
+      case range: RangePartitioning =>
+        range.ordering.map(key => shown(key.child)).mkString("range(", ", ", ")")
       case other => s"${other.numPartitions} partition(s)"
     }
     s"${if (from.isEmpty) "values" else from.mkString(" + ")} to $to"
