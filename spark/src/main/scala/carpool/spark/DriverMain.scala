@@ -7,6 +7,7 @@ import scala.jdk.CollectionConverters._
 import carpool.pool.{Crew, Pool}
 import carpool.spark.driver.{Cluster, Driver}
 import carpool.spark.task.LocalNode
+import org.apache.spark.carpool.MonotonicHeartbeats
 import org.apache.spark.scheduler.carpool.PinnedCluster
 import org.apache.spark.sql.SparkSession
 
@@ -35,6 +36,7 @@ object DriverMain {
       .config(Settings.Sql ++ Settings.Engine ++ Settings.Cluster ++ Settings.security(pool.secret))
       .config(Settings.driverAddresses(site))
       .getOrCreate()
+    MonotonicHeartbeats.install(session.sparkContext)
     new Driver(poolDir, pool, site, session).serve(attempts)
   }
 }
