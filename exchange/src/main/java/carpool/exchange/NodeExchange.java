@@ -1,6 +1,7 @@
 package carpool.exchange;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import carpool.link.CallHandler;
 import carpool.link.Calls;
@@ -27,6 +28,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -57,6 +59,7 @@ public final class NodeExchange implements CallHandler, FrameHandler, Closeable 
   private final Frames frames;
   private final DiskBudget budget;
   private final Executor shortlyAfter;
+  private final LongSupplier clockMillis;
   private final PullQueue pulls;
   private final FrameRouter router = new FrameRouter();
   private final OpenFiles filesBeingSent = new OpenFiles();
@@ -75,7 +78,8 @@ public final class NodeExchange implements CallHandler, FrameHandler, Closeable 
         CompletableFuture.delayedExecutor(
             LAST_FRAMES_MILLIS,
             MILLISECONDS,
-            task -> frames.afterArrivals(() -> diskThreads.execute(task))));
+            task -> frames.afterArrivals(() -> diskThreads.execute(task))),
+        () -> NANOSECONDS.toMillis(System.nanoTime()));
   }
 
   /** With a clock of the caller's: {@code shortlyAfter} waits {@link #LAST_FRAMES_MILLIS}. */
@@ -86,7 +90,9 @@ public final class NodeExchange implements CallHandler, FrameHandler, Closeable 
       Frames frames,
       DiskBudget budget,
       Executor diskThreads,
-      Executor shortlyAfter) {
+      Executor shortlyAfter,
+      LongSupplier clockMillis) {
+    this.clockMillis = clockMillis;
     this.self = self;
     this.folder = folder;
     this.calls = calls;
@@ -136,7 +142,9 @@ public final class NodeExchange implements CallHandler, FrameHandler, Closeable 
       if (request instanceof Request.Code code) {
         return code(code);
       } else if (request instanceof Request.Probe probe) {
-        return probe(probe.peers());
+        return probe(probe);
+      } else if (request instanceof Request.SpeedTest test) {
+        return new SpeedTester(test, calls, shortlyAfter, clockMillis).run().thenApply(Speed::encode);
       } else if (request instanceof Request.Confirm confirm) {
         return new Confirmation(confirm, stage(confirm.stage()))
             .run(shortlyAfter)
@@ -157,8 +165,14 @@ public final class NodeExchange implements CallHandler, FrameHandler, Closeable 
       long before = latestEpoch.getAndAccumulate(ping.epoch(), Math::max);
       if (ping.epoch() > 0) {
         pulls.limitSources(ping.sources());
+        if (ping.epoch() >= before) {
+          pulls.abandon(ping.excluded());
+        }
       }
-      return new WireWriter().bool(before >= ping.epoch()).toBytes();
+      long bytes = traffic.frames.bytes() + traffic.twinFrames.bytes() + traffic.pulls.bytes();
+      return new WireWriter().bool(before >= ping.epoch()).varint(bytes).toBytes();
+    } else if (request instanceof Request.Echo echo) {
+      return new byte[echo.bytes()];
     } else if (request instanceof Request.Adopt adopt) {
       Path file = folder.resolve(INCOMING).resolve(Long.toHexString(adopt.ticket()));
       stage(adopt.stage()).adopt(file, adopt.input());
@@ -187,10 +201,10 @@ public final class NodeExchange implements CallHandler, FrameHandler, Closeable 
     return NOTHING;
   }
 
-  private CompletableFuture<byte[]> probe(List<Integer> peers) {
-    byte[] ping = new Request.Ping(0).encode();
+  private CompletableFuture<byte[]> probe(Request.Probe probe) {
+    byte[] ping = (probe.fullSize() ? Request.Echo.FULL_SIZE : new Request.Ping(0)).encode();
     Map<Integer, CompletableFuture<byte[]>> pings = new TreeMap<>();
-    peers.forEach(peer -> pings.computeIfAbsent(peer, key -> calls.call(peer, ping, new Meter())));
+    probe.peers().forEach(peer -> pings.computeIfAbsent(peer, key -> calls.call(peer, ping, new Meter())));
     return CompletableFuture.allOf(pings.values().toArray(CompletableFuture<?>[]::new))
         .handle(
             (ignored, failure) -> {

@@ -36,6 +36,10 @@ final class PullQueue {
   private final Executor diskThreads;
   private final Map<Integer, Deque<Pull>> waitingBySource = new LinkedHashMap<>();
   private final List<Integer> busySources = new ArrayList<>();
+
+  /** The source of each answer that is awaited. */
+  private final Map<CompletableFuture<byte[]>, Integer> awaited = new LinkedHashMap<>();
+
   private int mostSources = Request.Ping.MOST_SOURCES;
 
   PullQueue(Calls calls, Executor diskThreads) {
@@ -45,6 +49,21 @@ final class PullQueue {
 
   synchronized void limitSources(int most) {
     mostSources = Math.max(1, most);
+  }
+
+  /** Fails the pulls that are under way from these sources, and with them those that wait. */
+  void abandon(List<Integer> sources) {
+    Map<CompletableFuture<byte[]>, Integer> answers;
+    synchronized (this) {
+      answers = new LinkedHashMap<>(awaited);
+    }
+    answers.forEach(
+        (answer, source) -> {
+          if (sources.contains(source)) {
+            answer.completeExceptionally(
+                new UnreachableException("the driver has excluded node " + source));
+          }
+        });
   }
 
   /** Completes once {@code store} has taken the answer. */
@@ -61,10 +80,14 @@ final class PullQueue {
   private void startMore() {
     for (Pull next = takeNext(); next != null; next = takeNext()) {
       Pull pull = next;
-      calls
-          .call(pull.source, pull.request.encode(), pull.meter)
+      CompletableFuture<byte[]> answer =
+          calls.call(pull.source, pull.request.encode(), pull.meter).copy();
+      synchronized (this) {
+        awaited.put(answer, pull.source);
+      }
+      answer
           .thenAcceptAsync(pull.store, diskThreads)
-          .whenCompleteAsync((ignored, failure) -> finish(pull, failure), diskThreads);
+          .whenCompleteAsync((ignored, failure) -> finish(pull, answer, failure), diskThreads);
     }
   }
 
@@ -86,10 +109,11 @@ final class PullQueue {
     return null;
   }
 
-  private void finish(Pull pull, Throwable failure) {
+  private void finish(Pull pull, CompletableFuture<byte[]> answer, Throwable failure) {
     Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
     List<Pull> finished = new ArrayList<>(List.of(pull));
     synchronized (this) {
+      awaited.remove(answer);
       busySources.remove(Integer.valueOf(pull.source));
       if (cause instanceof UnreachableException && waitingBySource.containsKey(pull.source)) {
         // Each of these would wait out the same silence.

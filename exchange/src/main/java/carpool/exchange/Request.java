@@ -18,7 +18,7 @@ public sealed interface Request {
     int kind = in.u8();
     Request request =
         switch (kind) {
-          case 0 -> new Ping(in.varint(), in.u8());
+          case 0 -> new Ping(in.varint(), in.u8(), in.ints());
           case 1 -> new Adopt(in.digest(), in.varint32(), in.int64());
           case 2 -> new Survey(in.digest(), in.varint32());
           case 3 ->
@@ -35,7 +35,7 @@ public sealed interface Request {
           case 7 -> new Scrub(in.digest());
           case 8 -> new Drop(in.varint(), in.bool(), in.list(WireReader::digest));
           case 9 -> new Fill();
-          case 10 -> new Probe(in.ints());
+          case 10 -> new Probe(in.ints(), in.bool());
           case 11 ->
               new Read(
                   new SealedPartition(in.digest(), in.int64(), in.varint32(), in.digest()),
@@ -43,6 +43,8 @@ public sealed interface Request {
           case 12 ->
               new Confirm(
                   in.digest(), in.int64(), in.ints(), BitSet.valueOf(in.bytes()), in.digest());
+          case 13 -> new Echo(in.bytes().length);
+          case 14 -> new SpeedTest(in.ints(), in.varint32(), in.varint32());
           default -> throw new MalformedException("unknown exchange request " + kind);
         };
     in.end();
@@ -54,20 +56,23 @@ public sealed interface Request {
   }
 
   /**
-   * From the driver of this epoch. Answered with whether this daemon has heard from it before: a
-   * restart can be quicker than the time between two pings.
+   * From the driver of this epoch. Answered with whether this daemon has heard from it before (a
+   * restart can be quicker than the time between two pings), and with the bytes of all its frames
+   * and pulls so far.
+   *
+   * @param excluded the nodes that the driver has given up on. Pulls from them fail at once.
    */
-  record Ping(long epoch, int sources) implements Request {
+  record Ping(long epoch, int sources, List<Integer> excluded) implements Request {
     /** A node's own driver also says from how many {@code sources} it may pull at once. */
     public static final int MOST_SOURCES = 4;
 
     public Ping(long epoch) {
-      this(epoch, MOST_SOURCES);
+      this(epoch, MOST_SOURCES, List.of());
     }
 
     @Override
     public byte[] encode() {
-      return begin(0).varint(epoch).u8(sources).toBytes();
+      return begin(0).varint(epoch).u8(sources).ints(excluded).toBytes();
     }
   }
 
@@ -209,11 +214,38 @@ public sealed interface Request {
     }
   }
 
-  /** Ping these nodes. Answered with those that were silent. */
-  record Probe(List<Integer> peers) implements Request {
+  /**
+   * Call these nodes. Answered with those that were silent.
+   *
+   * @param fullSize whether to send and ask for full-size packets, which a faulty link may drop
+   *     while it passes small ones
+   */
+  record Probe(List<Integer> peers, boolean fullSize) implements Request {
     @Override
     public byte[] encode() {
-      return begin(10).ints(peers).toBytes();
+      return begin(10).ints(peers).bool(fullSize).toBytes();
+    }
+  }
+
+  /** Carries this many bytes, and is answered with as many. */
+  record Echo(int bytes) implements Request {
+    /** Fills a packet in each direction, even on a network with jumbo frames. */
+    public static final Echo FULL_SIZE = new Echo(9_500);
+
+    @Override
+    public byte[] encode() {
+      return begin(13).bytes(new byte[bytes]).toBytes();
+    }
+  }
+
+  /**
+   * Exchange this many bytes with each of the peers at the same time, and stop at the time limit.
+   * Answered with a {@link Speed} for each peer.
+   */
+  record SpeedTest(List<Integer> peers, int bytes, int limitMillis) implements Request {
+    @Override
+    public byte[] encode() {
+      return begin(14).ints(peers).varint(bytes).varint(limitMillis).toBytes();
     }
   }
 

@@ -1,6 +1,7 @@
 package carpool.node;
 
 import carpool.pool.DriverAddress;
+import carpool.pool.HealthReport;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.function.Function;
@@ -20,6 +21,7 @@ final class ExecutorSupervisor {
   private final Function<String, Child.Launcher> launcherForUrl;
   private DriverAddress driver;
   private Child child;
+  private boolean isDropped;
   private long backOffMillis = MIN_BACK_OFF_MILLIS;
   private long waitMillis;
 
@@ -39,6 +41,19 @@ final class ExecutorSupervisor {
       LOG.info("starting an executor for the driver of epoch {}", driver.epoch());
       waitMillis = backOffMillis; // In case the launch fails.
       child = launcherForUrl.apply(driver.url()).launch();
+    }
+  }
+
+  /** Replaces the executor, once each time that its driver begins to report it as dropped. */
+  void follow(HealthReport report, int node) {
+    boolean wasDropped = isDropped;
+    isDropped =
+        driver != null
+            && report.epoch() == driver.epoch()
+            && report.ailments().get(node) == HealthReport.Ailment.EXECUTOR_DROPPED;
+    if (isDropped && !wasDropped) {
+      LOG.warn("replacing the executor, which has lost touch with its driver");
+      follow(driver);
     }
   }
 

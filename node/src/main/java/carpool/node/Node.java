@@ -7,7 +7,9 @@ import carpool.link.PoolSecret;
 import carpool.link.TcpCalls;
 import carpool.link.UdpFrames;
 import carpool.node.checkup.Checkup;
+import carpool.pool.Crew;
 import carpool.pool.DurableFiles;
+import carpool.pool.Membership;
 import carpool.pool.NodeSpec;
 import carpool.pool.Pool;
 import carpool.pool.PoolSpec;
@@ -24,6 +26,7 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
@@ -42,6 +45,7 @@ final class Node implements AutoCloseable {
   private final NodeSpec self;
   private final Resources resources = new Resources();
   private final CompletableFuture<Void> retirement = new CompletableFuture<>();
+  private TcpCalls calls;
   private Upkeep upkeep;
   private KeeperSeat seat;
   private Candidacy candidacy;
@@ -82,10 +86,27 @@ final class Node implements AutoCloseable {
     resources.add(pool.lineup().follow(this::follow));
     upkeep.catchUp(pool);
     caughtUp = true;
-    candidacy = new PodCandidacy(pool.membership(), spec, self);
+    candidacy = new PodCandidacy(pool.membership(), spec, self, preference(pool));
     upkeep.begin(pool, () -> candidacy.term() != Candidacy.NONE, resources);
     resources.add(pool.membership().join(self));
     return pool;
+  }
+
+  /** The driver should run on a large node that can reach its pod. A crew has its own. */
+  private Membership.Preference preference(Pool pool) {
+    if (Crew.serves(poolDir, self.pod())) {
+      return Membership.Preference.NONE;
+    }
+    ConnectivityCheck check =
+        new ConnectivityCheck(
+            calls,
+            () ->
+                pool.membership().live().stream()
+                    .filter(id -> id != self.id() && spec.has(id) && spec.node(id).pod() == self.pod())
+                    .toList());
+    // Nodes learn of a vacancy at nearly the same moment, so half the delay of a start is enough.
+    Duration delay = Duration.ofMillis(DriverSupervisor.delayMillis(spec, self) / 2);
+    return new Membership.Preference(delay, check::start);
   }
 
   /** Once joined. While it leads, the node also replaces holders that are gone. */
@@ -130,7 +151,7 @@ final class Node implements AutoCloseable {
     InetAddress address = self.socketAddress().getAddress();
     IntFunction<InetSocketAddress> nodes = node -> spec.addressOf(node);
     Services services = new Services();
-    TcpCalls calls = resources.add(new TcpCalls(secret, address, nodes));
+    calls = resources.add(new TcpCalls(secret, address, nodes));
     UdpFrames frames =
         resources.add(
             UdpFrames.open(

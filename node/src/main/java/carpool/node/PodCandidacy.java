@@ -19,11 +19,13 @@ final class PodCandidacy implements Candidacy {
   private final Membership membership;
   private final NodeSpec self;
   private final Duration grace;
+  private final Membership.Preference preference;
   private final AtomicLong victories = new AtomicLong();
   private volatile AtomicLong term = new AtomicLong(NONE);
   private Subscription election;
 
-  PodCandidacy(Membership membership, PoolSpec pool, NodeSpec self) {
+  PodCandidacy(Membership membership, PoolSpec pool, NodeSpec self, Membership.Preference preference) {
+    this.preference = preference;
     this.membership = membership;
     this.self = self;
     grace = GRACE_A_NODE.multipliedBy(pool.nodes().size() - pool.nodesOf(self.pod()).size());
@@ -39,6 +41,7 @@ final class PodCandidacy implements Candidacy {
             self.pod(),
             self.id(),
             grace,
+            preference,
             () -> current.set(victories.incrementAndGet()),
             () -> current.set(NONE));
   }

@@ -4,6 +4,7 @@ import carpool.exchange.Folders;
 import carpool.link.Threads;
 import carpool.pool.Crew;
 import carpool.pool.DriverAddress;
+import carpool.pool.HealthReport;
 import carpool.pool.Marks;
 import carpool.pool.Membership;
 import carpool.pool.NodeSpec;
@@ -32,9 +33,11 @@ final class Supervision implements AutoCloseable {
   private static final long ORPHAN_AGE_MILLIS = TimeUnit.MINUTES.toMillis(1);
 
   private final Resources resources = new Resources();
+  private final SparkSite self;
   private final DriverSupervisor driver;
   private final ExecutorSupervisor executor;
   private volatile Optional<DriverAddress> published = Optional.empty();
+  private volatile HealthReport health = HealthReport.NONE;
   private long lastTickNanos = System.nanoTime();
 
   /** Where a crew serves its pod, the node only stands for election: a leader has other duties. */
@@ -74,6 +77,7 @@ final class Supervision implements AutoCloseable {
       long delayMillis,
       List<String> driverCommand,
       Function<String, List<String>> executorCommand) {
+    this.self = self;
     LogFile driverLog = resources.add(new LogFile(self.logs().resolve("driver.log")));
     LogFile executorLog = resources.add(new LogFile(self.logs().resolve("executor.log")));
     driver =
@@ -93,6 +97,7 @@ final class Supervision implements AutoCloseable {
     resources.add(executor::stop);
     Membership membership = pool.membership();
     resources.add(membership.watchDriver(pod, () -> published = membership.driver(pod)));
+    resources.add(membership.watchHealth(pod, () -> health = membership.health(pod)));
     resources.add(new Chore("supervision", TICK_MILLIS, this::tick));
   }
 
@@ -107,6 +112,9 @@ final class Supervision implements AutoCloseable {
         Math.min(LONGEST_TICK_MILLIS, TimeUnit.NANOSECONDS.toMillis(now - lastTickNanos));
     lastTickNanos = now;
     driver.tick(elapsedMillis);
+    if (self instanceof NodeSpec node) {
+      executor.follow(health, node.id());
+    }
     executor.tick(elapsedMillis, published);
   }
 

@@ -56,6 +56,12 @@ public final class Attempt {
         fence, transaction -> transaction.put(documents.read(path, DriverAddress.class), address));
   }
 
+  public void publishHealth(HealthReport report) {
+    String path = Paths.of(Paths.HEALTH, fence.pod());
+    documents.transact(
+        fence, transaction -> transaction.put(documents.read(path, HealthReport.class), report));
+  }
+
   /**
    * Changes a job's record atomically. A job is committed by an update to {@code COMPLETE} with an
    * output whose files are synced on their holders.

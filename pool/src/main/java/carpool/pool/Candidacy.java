@@ -35,6 +35,7 @@ final class Candidacy implements Subscription {
   private final int pod;
   private final Term ours;
   private final Duration grace;
+  private final Membership.Preference preference;
   private final Runnable won;
   private final Runnable lost;
   private final Nudge contender = new Nudge("pool-contender", this::contend);
@@ -49,8 +50,11 @@ final class Candidacy implements Subscription {
   private long announcedReign = NOT_LEADING;
   private long connections;
 
-  /** Null unless another's seat was empty at the last look. The contender's alone. */
-  private Long graceEndNanos;
+  /** Null unless the seat was vacant at the last look. The contender's alone, as is the next. */
+  private Long waitEndNanos;
+
+  /** The preference's check, once it has been started for this vacancy. */
+  private CompletableFuture<?> check;
 
   Candidacy(
       Session session,
@@ -58,6 +62,7 @@ final class Candidacy implements Subscription {
       int pod,
       int node,
       Duration grace,
+      Membership.Preference preference,
       Runnable won,
       Runnable lost) {
     this.session = session;
@@ -65,6 +70,7 @@ final class Candidacy implements Subscription {
     this.pod = pod;
     this.ours = new Term(node, UUID.randomUUID().toString());
     this.grace = grace;
+    this.preference = preference;
     this.won = won;
     this.lost = lost;
   }
@@ -98,7 +104,8 @@ final class Candidacy implements Subscription {
     Document<Term> term = readTerm();
     Stat seat = session.stat(seatPath());
     if (seat != null) {
-      graceEndNanos = null;
+      waitEndNanos = null;
+      check = null;
     }
     boolean ledLast = ours.equals(term.value());
     if (ledLast && session.owns(seat)) {
@@ -106,7 +113,8 @@ final class Candidacy implements Subscription {
     }
     // A node runs one daemon, so a seat in our node's name is left from an earlier session.
     boolean ourNodes = term.value() != null && term.value().node() == ours.node();
-    if (!ourNodes && (seat != null || term.value() != null && mayComeBack())) {
+    boolean mayComeBack = !ourNodes && term.value() != null;
+    if (seat != null ? !ourNodes : !ledLast && !isOurTurn(mayComeBack ? grace : Duration.ZERO)) {
       return Outcome.LOST;
     }
     transaction.put(term, ours);
@@ -126,13 +134,22 @@ final class Candidacy implements Subscription {
     return Outcome.WON;
   }
 
-  /** For a leader whose seat went with its session. If it may, this looks again later. */
-  private boolean mayComeBack() {
-    if (graceEndNanos == null) {
-      graceEndNanos = System.nanoTime() + grace.toNanos();
-      after(grace, contender::nudge);
+  /**
+   * Whether we may take a vacant seat. If not yet, this looks again later.
+   *
+   * @param leadersGrace for a leader whose seat went with its session, and who may come back
+   */
+  private boolean isOurTurn(Duration leadersGrace) {
+    if (waitEndNanos == null) {
+      Duration wait = leadersGrace.plus(preference.delay());
+      waitEndNanos = System.nanoTime() + wait.toNanos();
+      after(wait, contender::nudge);
     }
-    return System.nanoTime() - graceEndNanos < 0;
+    if (check == null && System.nanoTime() - waitEndNanos >= 0) {
+      check = preference.check().get();
+      check.whenComplete((ignored, failure) -> contender.nudge());
+    }
+    return check != null && check.isDone();
   }
 
   private static void after(Duration delay, Runnable task) {

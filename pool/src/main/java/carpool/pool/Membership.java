@@ -7,6 +7,8 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Which nodes are up, who leads each pod, and where its driver is. The methods that return a {@link
@@ -14,16 +16,28 @@ import java.util.TreeSet;
  * then after changes.
  */
 public final class Membership {
+  /**
+   * How a candidate gives way to better ones, each time that its pod has no leader. It waits for
+   * the delay, and if the seat is still vacant, starts the check. It takes the seat once the check
+   * has completed in any way, so a check that takes longer on an unfit node lets fit ones win.
+   */
+  public record Preference(Duration delay, Supplier<CompletableFuture<?>> check) {
+    public static final Preference NONE =
+        new Preference(Duration.ZERO, () -> CompletableFuture.completedFuture(null));
+  }
+
   private final Session session;
   private final Documents documents;
   private final Watches watches;
   private final Folder<DriverAddress> drivers;
+  private final Folder<HealthReport> health;
 
   Membership(Session session, Documents documents, Watches watches) {
     this.session = session;
     this.documents = documents;
     this.watches = watches;
     drivers = new Folder<>(session, documents, Paths.DRIVERS, DriverAddress.class);
+    health = new Folder<>(session, documents, Paths.HEALTH, HealthReport.class);
   }
 
   /** Keeps the node among the live ones, and brings it back after its session was lost. */
@@ -76,9 +90,17 @@ public final class Membership {
 
   /** By pod. */
   public Map<Integer, DriverAddress> drivers() {
+    return byPod(drivers);
+  }
+
+  public Map<Integer, HealthReport> healthByPod() {
+    return byPod(health);
+  }
+
+  private <T> Map<Integer, T> byPod(Folder<T> folder) {
     session.sync();
-    Map<Integer, DriverAddress> byPod = new TreeMap<>();
-    drivers
+    Map<Integer, T> byPod = new TreeMap<>();
+    folder
         .all()
         .forEach(each -> byPod.put(Integer.valueOf(Paths.nameOf(each.path())), each.value()));
     return byPod;
@@ -86,6 +108,19 @@ public final class Membership {
 
   public Subscription watchDriver(int pod, Runnable listener) {
     return watches.on(Paths.of(Paths.DRIVERS, pod)).subscribe(listener);
+  }
+
+  /** The last report of any driver of the pod. */
+  public HealthReport health(int pod) {
+    session.sync();
+    return documents
+        .read(Paths.of(Paths.HEALTH, pod), HealthReport.class)
+        .optional()
+        .orElse(HealthReport.NONE);
+  }
+
+  public Subscription watchHealth(int pod, Runnable listener) {
+    return watches.on(Paths.of(Paths.HEALTH, pod)).subscribe(listener);
   }
 
   /**
@@ -98,7 +133,13 @@ public final class Membership {
    * @param grace how long this node leaves the seat to a leader whose session has expired
    */
   public Subscription elect(int pod, int node, Duration grace, Runnable won, Runnable lost) {
-    Candidacy candidacy = new Candidacy(session, documents, pod, node, grace, won, lost);
+    return elect(pod, node, grace, Preference.NONE, won, lost);
+  }
+
+  /** Like the other {@code elect}, for a node that leaves a vacant seat to better candidates. */
+  public Subscription elect(
+      int pod, int node, Duration grace, Preference preference, Runnable won, Runnable lost) {
+    Candidacy candidacy = new Candidacy(session, documents, pod, node, grace, preference, won, lost);
     candidacy.start(watches.on(Paths.of(Paths.LEADERS, pod)));
     return candidacy;
   }

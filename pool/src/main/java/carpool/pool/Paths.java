@@ -42,6 +42,9 @@ final class Paths {
 
   static final String DRIVERS = "/drivers";
 
+  /** By pod: its last driver's {@link HealthReport}. */
+  static final String HEALTH = "/health";
+
   /** By pod: who was last elected, and an ephemeral node while it lives. */
   static final String TERMS = "/terms";
 
@@ -91,7 +94,7 @@ final class Paths {
       List.of(
           TABLES, JOBS, TEXTS, OUTPUTS, TAGS, NIGHTS, DECIDED, EPOCHS, DRIVERS, TERMS, LEADERS,
           LIVE, DRIVING, PARTS, STAGED, RECEIPTS, LEASES, LAST, REPLACED, LOGS, MARKS, CLAIMS,
-          STAND_INS, SNAPSHOTS);
+          STAND_INS, SNAPSHOTS, HEALTH);
 
   private Paths() {}
 

@@ -1,18 +1,24 @@
 package carpool.cli.host;
 
 import carpool.pool.DriverAddress;
+import carpool.pool.HealthReport;
 import carpool.pool.Pool;
 import carpool.pool.UserError;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
-/** Who is present, according to ZooKeeper. */
-public record Roll(Set<Integer> members, Map<Integer, DriverAddress> driversByPod) {
+/**
+ * Who is present, according to ZooKeeper.
+ *
+ * @param ailments by node, as the current drivers report them
+ */
+public record Roll(Set<Integer> members, Map<Integer, DriverAddress> driversByPod, Map<Integer, HealthReport.Ailment> ailments) {
   /** Empty if ZooKeeper does not answer in time, as when it has no quorum. */
   public static Optional<Roll> call(Path poolDir, Duration patience) {
     return CompletableFuture.supplyAsync(
@@ -30,6 +36,16 @@ public record Roll(Set<Integer> members, Map<Integer, DriverAddress> driversByPo
   }
 
   static Roll of(Pool pool) {
-    return new Roll(pool.membership().live(), pool.membership().drivers());
+    Map<Integer, DriverAddress> drivers = pool.membership().drivers();
+    Map<Integer, HealthReport.Ailment> ailments = new HashMap<>();
+    pool.membership()
+        .healthByPod()
+        .forEach(
+            (pod, report) -> {
+              if (drivers.containsKey(pod) && drivers.get(pod).epoch() == report.epoch()) {
+                ailments.putAll(report.ailments());
+              }
+            });
+    return new Roll(pool.membership().live(), drivers, ailments);
   }
 }

@@ -45,8 +45,8 @@ public record PoolStatus(
   private static final Duration PATIENCE = Duration.ofSeconds(10);
 
   /**
-   * @param state {@code up}, {@code down}, {@code paused}, {@code unreachable} (it runs but is no
-   *     member), or {@code unknown} (it is on another host, and there is no quorum to ask)
+   * @param state {@code up}, {@code down}, {@code paused}, {@code unreachable} (it runs, but
+   *     ZooKeeper, its driver or its peers cannot reach it), {@code slow} (its network is), {@code stalled} (its executor does not answer), or {@code unknown} (it is on another host, and there is no quorum to ask)
    * @param pgid null unless it runs on this host
    */
   @JsonNaming(SnakeCaseStrategy.class)
@@ -87,7 +87,7 @@ public record PoolStatus(
                         node.name(),
                         node.nodeClass(),
                         node.pod(),
-                        state(node, local, roll),
+                        health(node, local, roll),
                         node.host(),
                         node.address(),
                         node.port(),
@@ -118,6 +118,21 @@ public record PoolStatus(
                     new SharedProcesses(
                         crew.name(), crew.pods(), crew.dir(), local.group(crew).id().orElse(null)))
             .toList());
+  }
+
+  /** A node that ZooKeeper hears from may still be of no use to its driver. */
+  private static String health(NodeSpec node, LocalPool local, Optional<Roll> roll) {
+    String state = state(node, local, roll);
+    return roll.filter(present -> state.equals("up"))
+        .map(present -> present.ailments().get(node.id()))
+        .map(
+            ailment ->
+                switch (ailment) {
+                  case UNREACHABLE, CUT_OFF -> "unreachable";
+                  case SLOW -> "slow";
+                  case EXECUTOR_SILENT, EXECUTOR_DROPPED -> "stalled";
+                })
+        .orElse(state);
   }
 
   /** The kernel knows of a death or a pause before ZooKeeper does. */

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -170,9 +171,11 @@ final class Dispatch<R> {
     long now = pod.loop().nowMillis();
     if (best.isPresent() || !input.running.isEmpty()) {
       input.strandedSinceMillis = null;
-    } else if (input.strandedSinceMillis == null) {
-      input.strandedSinceMillis = now;
-    } else if (now - input.strandedSinceMillis > MOST_STRANDED_MILLIS) {
+    } else {
+      pod.fallBackOn(work.candidates(index));
+      input.strandedSinceMillis = Objects.requireNonNullElse(input.strandedSinceMillis, now);
+    }
+    if (input.strandedSinceMillis != null && now - input.strandedSinceMillis > MOST_STRANDED_MILLIS) {
       String nodes =
           work.candidates(index).stream().map(pod::name).collect(Collectors.joining(", "));
       fail(
@@ -225,6 +228,9 @@ final class Dispatch<R> {
       long millis = pod.loop().nowMillis() - task.startedAtMillis();
       pace.record(attempt.bytes, millis);
       listener.onTimed(task.node(), millis);
+    }
+    if (task.startedAtMillis() != Task.NOT_STARTED) {
+      pod.recordRunningTask(task.node());
     }
     withdraw(task);
     if (failure == null) {
@@ -295,12 +301,15 @@ final class Dispatch<R> {
       if (!pod.canWork(task.node())) {
         withdraw(task);
       } else if (task.startedAtMillis() != Task.NOT_STARTED) {
+        pod.recordRunningTask(task.node());
         chargeLag(task, attempt, false);
         if (attempt.lagChargedMillis > LATE_AFTER_MILLIS || isBetterElsewhere(task)) {
           stopAwaiting(task, attempt);
         }
       } else if (isBetterElsewhere(task)) {
         withdraw(task);
+      } else if (task.queuedAtMillis() != Task.NOT_STARTED) {
+        pod.recordQueuedTask(task.node(), task.queuedAtMillis());
       }
     }
     advance();

@@ -20,12 +20,29 @@ final class Flows {
   private int sourcesForANode = Request.Ping.MOST_SOURCES;
   private int mostCopies = Integer.MAX_VALUE;
   private int copies;
+  private double linkBytesPerSecond = Double.POSITIVE_INFINITY;
+  private long trafficBytes;
 
   void setLink(double bytesPerSecond, int nodes) {
+    linkBytesPerSecond = bytesPerSecond;
     int affordable = (int) (bytesPerSecond / LEAST_BYTES_PER_SECOND_FOR_A_FLOW);
     sourcesForANode = Math.max(1, Math.min(Request.Ping.MOST_SOURCES, affordable / nodes));
     mostCopies = Math.max(LEAST_COPIES, affordable / 2);
     startMore();
+  }
+
+  /** Infinite until it has been measured. */
+  double linkBytesPerSecond() {
+    return linkBytesPerSecond;
+  }
+
+  void recordTraffic(long bytes) {
+    trafficBytes += bytes;
+  }
+
+  /** The frames, pulls and copies that the pod is known to have put on the link. */
+  long trafficBytes() {
+    return trafficBytes;
   }
 
   /** From how many nodes one may pull at once. */

@@ -32,6 +32,11 @@ public final class Pod {
   /** Failures this close count as one: a crash fails many tasks before it is noticed. */
   private static final long BURST_MILLIS = 1_000;
 
+  /** How long a node may have tasks in its queue while it runs none. */
+  private static final long MAX_IDLE_WITH_QUEUE_MILLIS = 10_000;
+
+  private static final long TICK_MILLIS = 250;
+
   /** A node's name, for messages, and its failure domain. Its capacity is its cores. */
   public record Node(Member member, String name, String host) {}
 
@@ -42,6 +47,8 @@ public final class Pod {
     boolean isDraining;
     Reachability reachability;
     boolean hasExecutor;
+    boolean isExecutorSilent;
+    long ranTaskAtMillis = Long.MIN_VALUE;
     long lagMillis;
     String benchedBecause;
     int failuresInARow;
@@ -57,6 +64,10 @@ public final class Pod {
   private final Map<Integer, State> states = new ConcurrentSkipListMap<>();
   private final Meter control = new Meter();
   private final Flows flows = new Flows();
+  private final PendingTransfers transfers = new PendingTransfers();
+  private final SlowNodeDetector slowNodes = new SlowNodeDetector(this, transfers);
+  private List<Integer> excludedMembers = List.of();
+  private long strandedAtMillis = Long.MIN_VALUE;
   private Integer home;
   private boolean sharesAnExecutor;
   private boolean hasMulticast = true;
@@ -85,6 +96,14 @@ public final class Pod {
     nodes.forEach(node -> watch(node, true));
     neighbours.forEach(node -> watch(node, false));
     loop.execute(() -> states.values().forEach(state -> state.reachability.beat()));
+    loop.execute(this::tick);
+  }
+
+  private void tick() {
+    loop.schedule(TICK_MILLIS, this::tick);
+    excludedMembers = members().stream().map(Member::node).filter(this::isExcluded).toList();
+    transfers.abandon(this::isExcluded, this::name);
+    slowNodes.tick();
   }
 
   /** A neighbour is not told our epoch, which would fence its own pod's driver. */
@@ -137,9 +156,19 @@ public final class Pod {
     return random.nextLong();
   }
 
-  /** Completes on the loop. */
+  /** Completes on the loop, and fails once the node is excluded. */
   CompletableFuture<byte[]> call(int node, Request request, Meter meter) {
+    return await(List.of(node), calls.call(node, request.encode(), meter));
+  }
+
+  /** A call that tests a node's health, and so goes on while the node is excluded. */
+  CompletableFuture<byte[]> probe(int node, Request request, Meter meter) {
     return onLoop(calls.call(node, request.encode(), meter));
+  }
+
+  /** Completes on the loop as the transfer does, or fails once one of its nodes is excluded. */
+  <T> CompletableFuture<T> await(List<Integer> nodes, CompletableFuture<T> transfer) {
+    return transfers.add(nodes, onLoop(transfer).copy(), loop.nowMillis());
   }
 
   <T> CompletableFuture<T> onLoop(CompletableFuture<T> future) {
@@ -154,11 +183,15 @@ public final class Pod {
         .toList();
   }
 
+  boolean isMember(int node) {
+    return states.containsKey(node) && states.get(node).isMember;
+  }
+
   public List<Integer> membersAndNeighbours() {
     return List.copyOf(states.keySet());
   }
 
-  private List<Integer> reachableMembers() {
+  List<Integer> reachableMembers() {
     return members().stream().map(Member::node).filter(this::isReachable).toList();
   }
 
@@ -184,9 +217,53 @@ public final class Pod {
                 .allMatch(state -> state.hasRetired || state.node.host.equals(host)));
   }
 
-  /** Does its daemon answer, and is it not known to be cut off from the others? */
+  /** Does its daemon answer, and is it not known to be cut off from the others or too slow? */
   public boolean isReachable(int node) {
-    return states.containsKey(node) && states.get(node).reachability.isReachable();
+    return states.containsKey(node) && states.get(node).reachability.isReachable() && !isSlow(node);
+  }
+
+  /** Has the driver given up on the node? Nothing waits for it until it has passed a test. */
+  public boolean isExcluded(int node) {
+    return states.containsKey(node) && (states.get(node).reachability.hasFailed() || isSlow(node));
+  }
+
+  List<Integer> excludedMembers() {
+    return excludedMembers;
+  }
+
+  /** Is it excluded because its network is much slower than its peers'? */
+  public boolean isSlow(int node) {
+    return slowNodes.isSlow(node);
+  }
+
+  /** Excludes a node that ZooKeeper does not hear from, until it answers a ping. */
+  public void assumeDown(int node) {
+    states.get(node).reachability.assumeDown();
+  }
+
+  /** Excludes a node whose driver could not reach the pod, until it reaches its peers. */
+  public void assumeCutOff(int node) {
+    states.get(node).reachability.assumeCutOff();
+  }
+
+  /** Excludes a node that an earlier driver found slow, until it passes a test. */
+  public void assumeSlow(int node) {
+    slowNodes.exclude(node);
+  }
+
+  long silentMillis(int node) {
+    return states.get(node).reachability.silentMillis();
+  }
+
+  /** Says that some work needs one of these nodes and that none can do it. A slow one then must. */
+  void fallBackOn(List<Integer> nodes) {
+    strandedAtMillis = loop.nowMillis();
+    nodes.stream().filter(this::isSlow).findFirst().ifPresent(slowNodes::tolerate);
+  }
+
+  /** Is some work waiting because none of the nodes that it needs can do it? */
+  boolean hasStrandedWork() {
+    return strandedAtMillis > loop.nowMillis() - 4 * TICK_MILLIS;
   }
 
   /**
@@ -209,7 +286,7 @@ public final class Pod {
     List<Integer> nodes = reachableMembers();
     return CompletableFuture.allOf(
         nodes.stream()
-            .map(node -> call(node, new Request.Probe(nodes), control).exceptionally(e -> null))
+            .map(node -> call(node, new Request.Probe(nodes, false), control).exceptionally(e -> null))
             .toArray(CompletableFuture<?>[]::new));
   }
 
@@ -250,8 +327,12 @@ public final class Pod {
     return flows;
   }
 
-  boolean isIdle() {
+  public boolean isIdle() {
     return idle.getAsBoolean();
+  }
+
+  boolean isHome(int node) {
+    return home != null && home == node;
   }
 
   Optional<Integer> home() {
@@ -264,7 +345,11 @@ public final class Pod {
   }
 
   public boolean isAvailable(int node) {
-    return canWork(node) && !isBenched(node) && !isDraining(node);
+    return canWork(node)
+        && !states.get(node).isExecutorSilent
+        && !slowNodes.isTolerated(node)
+        && !isBenched(node)
+        && !isDraining(node);
   }
 
   /** Why each member that is not available is not, for the operator. */
@@ -276,8 +361,12 @@ public final class Pod {
   }
 
   private String trouble(int node) {
-    if (!isReachable(node)) {
+    if (isSlow(node) || slowNodes.isTolerated(node)) {
+      return "its network is much slower than its peers'";
+    } else if (!isReachable(node)) {
       return "its driver or its peers cannot reach it";
+    } else if (states.get(node).isExecutorSilent) {
+      return "its executor does not answer";
     }
     return canWork(node) ? states.get(node).benchedBecause : "it has no executor";
   }
@@ -287,12 +376,35 @@ public final class Pod {
   }
 
   /** Changes whenever the node may have been restarted, perhaps with another disk. */
-  int outages(int node) {
+  public int outages(int node) {
     return states.get(node).reachability.outages();
   }
 
   public void setHasExecutor(int node, boolean hasExecutor) {
     states.get(node).hasExecutor = hasExecutor;
+  }
+
+  /**
+   * While an executor is silent its work goes to other nodes. Its running tasks are not withdrawn,
+   * since it may only be collecting garbage.
+   */
+  public void setExecutorSilent(int node, boolean isSilent) {
+    states.get(node).isExecutorSilent = isSilent;
+  }
+
+  void recordRunningTask(int node) {
+    states.get(node).ranTaskAtMillis = loop.nowMillis();
+  }
+
+  /**
+   * The deadline for starting a task. A queue may be long, but a node that has one must be running
+   * something. That does not hold where other pods can keep a shared executor busy.
+   */
+  void recordQueuedTask(int node, long queuedAtMillis) {
+    long idleMillis = loop.nowMillis() - Math.max(queuedAtMillis, states.get(node).ranTaskAtMillis);
+    if (idleMillis > MAX_IDLE_WITH_QUEUE_MILLIS && !sharesAnExecutor) {
+      bench(node, "its tasks do not start");
+    }
   }
 
   void succeeded(int node) {

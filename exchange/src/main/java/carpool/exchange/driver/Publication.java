@@ -180,6 +180,10 @@ public final class Publication implements Dispatch.Listener<Part> {
                     .thenComparing(node -> isNeeded ? pairingCost(held, node) : 0)
                     .thenComparing(n -> copiedBytesByNode.getOrDefault(n, 0L) / pod.capacity(n)));
     if (choice.isEmpty()) {
+      pod.fallBackOn(
+          pod.membersAndNeighbours().stream()
+              .filter(node -> pod.areApart(held.holders.get(0), node))
+              .toList());
       waitForRoom(held.input);
       return;
     }
@@ -187,12 +191,14 @@ public final class Publication implements Dispatch.Listener<Part> {
     Copy copy = new Copy(held.part, pod.outages(target));
     copiedBytesByNode.merge(target, held.part.bytes(), Long::sum);
     pairs.add(held.holders.get(0), target, held.part.bytes());
+    List<Integer> ends = List.of(target, held.holders.get(0));
     pod.flows()
-        .copy(() -> pod.onLoop(copier.copy(target, held.part, held.holders)))
+        .copy(() -> pod.await(ends, copier.copy(target, held.part, held.holders)))
         .handle(
             (wireBytes, failure) -> {
               if (failure == null) {
                 tally.copyBytes += wireBytes;
+                pod.flows().recordTraffic(wireBytes);
                 progress.copies.put(target, copy);
               } else {
                 StageFailure refusal = StageFailure.of(failure, Blame.NODE);

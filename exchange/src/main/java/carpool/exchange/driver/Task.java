@@ -11,6 +11,7 @@ public final class Task<R> {
   private final List<Integer> inputs;
   private final Loop loop;
   private final CompletableFuture<List<R>> outcome = new CompletableFuture<>();
+  private volatile long queuedAtMillis = NOT_STARTED;
   private volatile long startedAtMillis = NOT_STARTED;
 
   Task(int node, List<Integer> inputs, Loop loop) {
@@ -32,6 +33,11 @@ public final class Task<R> {
     return outcome;
   }
 
+  /** The node has the task's input, so the task now waits only for a free core. */
+  public void queued() {
+    queuedAtMillis = loop.nowMillis();
+  }
+
   /** It has left the node's queue. Time before this is not held against the node. */
   public void started() {
     startedAtMillis = loop.nowMillis();
@@ -44,6 +50,10 @@ public final class Task<R> {
 
   public void failed(StageFailure failure) {
     outcome.completeExceptionally(failure);
+  }
+
+  long queuedAtMillis() {
+    return queuedAtMillis;
   }
 
   long startedAtMillis() {

@@ -78,7 +78,8 @@ final class Machine {
             world.network.framesOf(life),
             disk,
             life,
-            action -> life.schedule(NodeExchange.LAST_FRAMES_MILLIS, action));
+            action -> life.schedule(NodeExchange.LAST_FRAMES_MILLIS, action),
+ life::nowMillis);
   }
 
   boolean hasExecutor() {

@@ -9,6 +9,7 @@ import scala.concurrent.duration.Duration
 
 import carpool.node.{ExitStatus, MulticastCheck, StoreClient}
 import carpool.pool._
+import carpool.spark.scheduler.HealthMonitor
 import org.apache.spark.internal.Logging
 import org.apache.spark.scheduler.carpool.PinnedCluster
 import org.apache.spark.sql.SparkSession
@@ -44,6 +45,7 @@ final class Driver(
     )
     attempts.foreach { case (_, attempt) => publish(attempt, ready = false) }
     val clusters = attempts.map { case (pod, attempt) => new Cluster(this, pod, attempt) }
+    clusters.foreach(new HealthMonitor(_).start())
     val runners = clusters.map(new NightRunner(_))
     new Lookout(this, clusters.zip(runners)).serve(url)
     runners.map(runner => background(runner.prepare())).foreach(Await.result(_, Duration.Inf))

@@ -32,20 +32,30 @@ final class NightRunner(cluster: Cluster) {
   private var isServing = false
   private val reading = new Reading(cluster)(() => read())
 
-  /** Blocks until the nodes that are up have executors, or have had their chance. */
+  /**
+   * Blocks until the nodes that are up have executors, or have had their chance. While jobs wait, that
+   * chance is short once most nodes are ready: a stage can do without the last few.
+   */
   def prepare(): Unit = {
     reading.request() // What an earlier driver left is planned meanwhile.
     val start = System.nanoTime()
     def waitedMillis = (System.nanoTime() - start) / 1000000
-    def missing = cluster.nodes
-      .map(_.id)
-      .toSet
-      .intersect(cluster.pool.membership.live.asScala.map(_.toInt)) -- cluster.nodesWithExecutors
-    def isWorthWaiting = missing.nonEmpty && waitedMillis < MostExecutorWaitMillis
-    while (cluster.nodesWithExecutors.isEmpty || isWorthWaiting) Thread.sleep(200)
+    def fromLoop[T](value: => T) = Await.result(Future(value), Duration.Inf)
+    def jobsWait = fromLoop(waiting.nonEmpty)
+    var mostReadyMillis = Option.empty[Long]
+    def isWorthWaiting = {
+      val live = cluster.pool.membership.live
+      val expected = fromLoop(cluster.nodes.map(_.id).filterNot(cluster.pod.isExcluded))
+      val (ready, missing) = expected.filter(live.contains(_)).partition(cluster.nodesWithExecutors)
+      if (ready.size > missing.size) mostReadyMillis = mostReadyMillis.orElse(Some(waitedMillis))
+      val isLate = mostReadyMillis.exists(at => waitedMillis > at + MinExecutorGraceMillis.max(at))
+      missing.nonEmpty && waitedMillis < MostExecutorWaitMillis && !(isLate && jobsWait)
+    }
+    while (cluster.nodesWithExecutors.isEmpty || isWorthWaiting) Thread.sleep(100)
     cluster.multicast.check()
     Thread.sleep(2 * Cluster.ExecutorPollMillis)
-    Await.ready(Future(cluster.pod.introduce().asScala).flatten, Duration.Inf)
+    val introduced = Future(cluster.pod.introduce().asScala).flatten
+    while (!introduced.isCompleted && !jobsWait) Thread.sleep(20)
   }
 
   /** Blocks. The pod that is likely to lead also gauges the link. */
@@ -265,6 +275,7 @@ final class NightRunner(cluster: Cluster) {
 
 private object NightRunner {
   private val MostExecutorWaitMillis = 45000L
+  private val MinExecutorGraceMillis = 2000L
   private val ProgressMillis = 5000L
   private val SweepMillis = 10000L
 }

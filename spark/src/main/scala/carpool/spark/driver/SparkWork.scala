@@ -119,6 +119,7 @@ private final class SparkWork[W, R](
         ()
       )
       sc.clearCallSite()
+      tasks.foreach(_.queued())
       job.onComplete(_ => unpin())
       // Spark would wait for ever for the tasks that were withdrawn or lost.
       CompletableFuture.allOf(tasks.map(_.outcome): _*).asScala.failed.foreach(_ => job.cancel())

@@ -89,10 +89,7 @@ class PinnedClusterManager extends ExternalClusterManager {
       master: String,
       scheduler: TaskScheduler
   ): SchedulerBackend =
-    new CoarseGrainedSchedulerBackend(scheduler.asInstanceOf[TaskSchedulerImpl], sc.env.rpcEnv) {
-      // Executors authenticate under this name before they have met the driver.
-      override def applicationId(): String = PinnedCluster.Master
-    }
+    new PinnedBackend(scheduler.asInstanceOf[TaskSchedulerImpl], sc.env.rpcEnv)
 
   override def initialize(scheduler: TaskScheduler, backend: SchedulerBackend): Unit = {
     val tasks = scheduler.asInstanceOf[TaskSchedulerImpl]

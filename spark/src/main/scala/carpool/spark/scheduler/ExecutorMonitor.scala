@@ -1,0 +1,105 @@
+package carpool.spark.scheduler
+
+import scala.collection.mutable
+
+import org.apache.spark.scheduler.carpool.NodeExecutor
+import org.slf4j.LoggerFactory
+
+import carpool.pool.HealthReport.Ailment
+import carpool.spark.driver.Cluster
+
+/**
+ * Pings a pod's executors, whose connections can be stuck while their daemons answer. Spark would
+ * notice after two minutes. Used on the pod's loop.
+ *
+ * After a partition, TCP waits about as long again before it resends, whereas daemons reconnect at
+ * once. Spark cannot reconnect, so an executor that stays silent when its node is back is replaced.
+ */
+private final class ExecutorMonitor(cluster: Cluster) {
+  import ExecutorMonitor._
+  import cluster.{onLoop, pod}
+
+  /** Time is counted in ticks, so that a stall of the driver is not held against executors. */
+  private final class Watched(val executor: NodeExecutor) {
+    var isPinging = false
+    var restedTicks = 0
+    var silentTicks = 0
+    var outages: Int = pod.outages(executor.node)
+    var ticksSinceReturn = 0
+    var isDropped = false
+
+    def isSilent: Boolean = silentTicks >= SilentTicks
+  }
+
+  private val watched = mutable.Map.empty[String, Watched]
+
+  /** The nodes whose executors were dropped, until they have new ones. */
+  private val replacing = mutable.Set.empty[Int]
+
+  /** Call every [[HealthMonitor.TickMillis]], with the executors that are registered. */
+  def tick(registered: Seq[NodeExecutor]): Unit = {
+    val ours = registered.filter(executor => cluster.nodes.exists(_.id == executor.node))
+    watched.filterInPlace((id, _) => ours.exists(_.id == id))
+    for (executor <- ours if !watched.contains(executor.id)) {
+      // A node runs one executor at a time, so an earlier one has ended without our hearing of it.
+      watched.values.filter(_.executor.node == executor.node).foreach(drop(_, "it was replaced"))
+      watched(executor.id) = new Watched(executor)
+      replacing -= executor.node
+    }
+    watched.values.filterNot(_.isDropped).foreach(check)
+    cluster.nodes.foreach(node => pod.setExecutorSilent(node.id, ailment(node.id).nonEmpty))
+  }
+
+  def ailment(node: Int): Option[Ailment] =
+    if (replacing(node)) Some(Ailment.EXECUTOR_DROPPED)
+    else
+      watched.values
+        .find(its => its.executor.node == node && its.isSilent && !its.isDropped)
+        .map(_ => Ailment.EXECUTOR_SILENT)
+
+  private def check(its: Watched): Unit = {
+    val node = its.executor.node
+    if (!its.isPinging) {
+      its.restedTicks += 1
+      if (its.restedTicks >= (if (pod.isIdle) IdleRestTicks else RestTicks)) ping(its)
+    } else {
+      its.silentTicks += 1
+      if (its.silentTicks == SilentTicks) log.warn(s"The executor of ${name(node)} does not answer")
+      val hasReturned = pod.isReachable(node) && pod.outages(node) != its.outages
+      its.ticksSinceReturn = if (hasReturned) its.ticksSinceReturn + 1 else 0
+      if (its.isSilent && its.ticksSinceReturn >= ReturnTicks) {
+        drop(its, "it stayed silent when its node was back")
+        replacing += node
+      }
+    }
+  }
+
+  private def ping(its: Watched): Unit = {
+    its.isPinging = true
+    its.restedTicks = 0
+    its.executor.ping().onComplete { _ =>
+      its.isPinging = false
+      its.silentTicks = 0
+      its.ticksSinceReturn = 0
+      its.outages = pod.outages(its.executor.node)
+    }
+  }
+
+  private def drop(its: Watched, reason: String): Unit = if (!its.isDropped) {
+    log.warn(s"An executor of ${name(its.executor.node)} is dropped: $reason")
+    its.isDropped = true
+    its.executor.drop(reason)
+  }
+
+  private def name(node: Int) = cluster.nodes.find(_.id == node).fold(s"node $node")(_.name)
+}
+
+private object ExecutorMonitor {
+  private val log = LoggerFactory.getLogger(classOf[ExecutorMonitor])
+
+  private def ticks(millis: Long) = (millis / HealthMonitor.TickMillis).toInt
+  private val RestTicks = ticks(1000)
+  private val IdleRestTicks = ticks(5000)
+  private val SilentTicks = ticks(4000)
+  private val ReturnTicks = ticks(2000)
+}

@@ -1,0 +1,98 @@
+package carpool.spark.scheduler
+
+import java.util.concurrent.TimeoutException
+
+import scala.concurrent.{Await, Future}
+import scala.concurrent.duration._
+import scala.jdk.CollectionConverters._
+import scala.jdk.OptionConverters._
+
+import org.apache.spark.scheduler.carpool.NodeExecutor
+
+import carpool.exchange.driver.HandoverPolicy
+import carpool.pool.HealthReport
+import carpool.pool.HealthReport.Ailment
+import carpool.spark.driver.Cluster
+
+/**
+ * Publishes which of a pod's live nodes the driver cannot use, for `carpool status`, the daemons and
+ * the next driver. It ends the driver if the fault lies with the driver's own node.
+ */
+final class HealthMonitor(cluster: Cluster) {
+  import HealthMonitor._
+  import cluster.{onLoop, pod}
+
+  private val membership = cluster.pool.membership
+  private val home = cluster.driver.home.map(_.id)
+  private val inherited = membership.health(cluster.podId)
+  private val executors = new ExecutorMonitor(cluster)
+  private val policy = new HandoverPolicy(pod, inherited.handovers)
+  private var published = new HealthReport(cluster.attempt.epoch, java.util.Map.of(), inherited.handovers)
+  private var publishing: Future[Unit] = Future.unit
+  private var isEnding = false
+
+  /** Stale while ZooKeeper is out of reach, which is then no reason to stay. */
+  @volatile private var live = membership.live
+
+  private var isReadingLive = false
+
+  /** Not on the loop. */
+  def start(): Unit = {
+    cluster.loop.execute { () =>
+      // Finding out again what is already known would hold up a night that is under way.
+      for (node <- cluster.nodes.map(_.id) if !home.contains(node)) {
+        if (!live.contains(node)) pod.assumeDown(node)
+        else if (inherited.ailments.get(node) == Ailment.SLOW) pod.assumeSlow(node)
+        else if (inherited.ailments.get(node) == Ailment.CUT_OFF) pod.assumeCutOff(node)
+      }
+    }
+    cluster.every(TickMillis) {
+      val registered = NodeExecutor.all(cluster.session.sparkContext)
+      // Waits, so that ticks do not pile up behind a busy loop.
+      Await.result(Future(tick(registered)), Duration.Inf)
+    }
+  }
+
+  private def tick(registered: Seq[NodeExecutor]): Unit = if (!isEnding) {
+    executors.tick(registered)
+    if (cluster.nodes.exists(node => ailment(node.id).nonEmpty)) readLive()
+    val reason = home.flatMap(_ => policy.check(live).toScala)
+    val ailments = for {
+      node <- cluster.nodes.map(_.id) if live.contains(node)
+      its <- ailment(node).orElse(reason.filter(_ => home.contains(node)).map(_ => Ailment.CUT_OFF))
+    } yield Int.box(node) -> its
+    val report = new HealthReport(cluster.attempt.epoch, ailments.toMap.asJava, policy.handovers)
+    if (report != published && (publishing.isCompleted || reason.nonEmpty)) {
+      published = report
+      publishing =
+        publishing.transformWith(_ => cluster.background(cluster.attempt.publishHealth(report)))
+    }
+    reason.foreach(end(_, publishing))
+  }
+
+  /** Read only while some node ails: a watch would tell every driver of every node in the pool. */
+  private def readLive(): Unit = if (!isReadingLive) {
+    isReadingLive = true
+    cluster.background(live = membership.live).onComplete { _ =>
+      cluster.loop.schedule(TickMillis, () => isReadingLive = false)
+    }
+  }
+
+  private def ailment(node: Int): Option[Ailment] =
+    if (pod.isSlow(node)) Some(Ailment.SLOW)
+    else if (pod.isExcluded(node)) Some(Ailment.UNREACHABLE)
+    else executors.ailment(node)
+
+  private def end(reason: String, reported: Future[Unit]): Unit = {
+    isEnding = true
+    cluster.background {
+      try Await.ready(reported, 2.seconds)
+      catch { case _: TimeoutException => }
+      cluster.driver.giveUpSeat(reason)
+    }
+  }
+}
+
+private object HealthMonitor {
+  val TickMillis = 500L
+}

@@ -1,0 +1,75 @@
+package org.apache.spark.scheduler.carpool
+
+import scala.collection.concurrent.TrieMap
+import scala.concurrent.Future
+import scala.concurrent.duration._
+
+import org.apache.spark.SparkContext
+import org.apache.spark.rpc.{RpcCallContext, RpcEndpointRef, RpcEnv, RpcTimeout}
+import org.apache.spark.scheduler.{ExecutorProcessLost, TaskSchedulerImpl}
+import org.apache.spark.scheduler.cluster.CoarseGrainedClusterMessages.{
+  RegisterExecutor,
+  TaskThreadDump
+}
+import org.apache.spark.scheduler.cluster.CoarseGrainedSchedulerBackend
+
+/** Spark's usual backend, which also keeps each executor's endpoint so that it can be pinged. */
+private class PinnedBackend(scheduler: TaskSchedulerImpl, env: RpcEnv)
+    extends CoarseGrainedSchedulerBackend(scheduler, env) {
+
+  // Lazy, because the superclass starts the driver's endpoint before this class is initialised.
+  private lazy val endpoints = TrieMap.empty[String, RpcEndpointRef]
+
+  // Executors authenticate under this name before they have met the driver.
+  override def applicationId(): String = PinnedCluster.Master
+
+  override protected def createDriverEndpoint(): DriverEndpoint = new DriverEndpoint {
+    override def receiveAndReply(context: RpcCallContext): PartialFunction[Any, Unit] = {
+      val usual = super.receiveAndReply(context)
+      usual.compose[Any] { case message =>
+        message match {
+          case executor: RegisterExecutor =>
+            endpoints.filterInPlace((id, _) => isExecutorActive(id))
+            endpoints(executor.executorId) = executor.executorRef
+          case _ =>
+        }
+        message
+      }
+    }
+  }
+
+  def executors: Seq[NodeExecutor] = for {
+    id <- getExecutorIds()
+    node <- PinnedCluster.nodeOf(id)
+    endpoint <- endpoints.get(id)
+  } yield new NodeExecutor(id, node, endpoint, this)
+
+  def drop(id: String, reason: String): Unit =
+    removeExecutor(id, ExecutorProcessLost(reason, causedByApp = false))
+}
+
+/** A node's own executor, as the driver knows it. No method blocks. */
+final class NodeExecutor private[carpool] (
+    val id: String,
+    val node: Int,
+    endpoint: RpcEndpointRef,
+    backend: PinnedBackend
+) {
+
+  /**
+   * Asks about a task that does not exist. The question shares one TCP connection with the tasks and
+   * their results, so any answer, even a failure, shows that none of those is stuck on the way.
+   */
+  def ping(): Future[Any] =
+    endpoint.ask[Any](TaskThreadDump(-1), new RpcTimeout(10.minutes, "an executor's ping"))
+
+  /** Fails its tasks and gives it no more. */
+  def drop(reason: String): Unit = backend.drop(id, reason)
+}
+
+object NodeExecutor {
+
+  /** May wait for the scheduler's lock. A crew's executor is not among them. */
+  def all(sc: SparkContext): Seq[NodeExecutor] =
+    sc.schedulerBackend.asInstanceOf[PinnedBackend].executors
+}
