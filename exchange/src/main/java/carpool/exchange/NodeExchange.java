@@ -144,7 +144,9 @@ public final class NodeExchange implements CallHandler, FrameHandler, Closeable 
       } else if (request instanceof Request.Probe probe) {
         return probe(probe);
       } else if (request instanceof Request.SpeedTest test) {
-        return new SpeedTester(test, calls, shortlyAfter, clockMillis).run().thenApply(Speed::encode);
+        return new SpeedTester(test, calls, shortlyAfter, clockMillis)
+            .run()
+            .thenApply(Speed::encode);
       } else if (request instanceof Request.Confirm confirm) {
         return new Confirmation(confirm, stage(confirm.stage()))
             .run(shortlyAfter)
@@ -204,7 +206,9 @@ public final class NodeExchange implements CallHandler, FrameHandler, Closeable 
   private CompletableFuture<byte[]> probe(Request.Probe probe) {
     byte[] ping = (probe.fullSize() ? Request.Echo.FULL_SIZE : new Request.Ping(0)).encode();
     Map<Integer, CompletableFuture<byte[]>> pings = new TreeMap<>();
-    probe.peers().forEach(peer -> pings.computeIfAbsent(peer, key -> calls.call(peer, ping, new Meter())));
+    probe
+        .peers()
+        .forEach(peer -> pings.computeIfAbsent(peer, key -> calls.call(peer, ping, new Meter())));
     return CompletableFuture.allOf(pings.values().toArray(CompletableFuture<?>[]::new))
         .handle(
             (ignored, failure) -> {

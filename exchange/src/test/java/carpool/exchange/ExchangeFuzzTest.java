@@ -131,8 +131,8 @@ class ExchangeFuzzTest {
             new Request.Fill(),
             new Request.Read(new SealedPartition(STAGE, SESSION, 0, Digest.hasher().finish()), 0),
             new Request.Echo(20),
- new Request.SpeedTest(List.of(1, 8), 100, 400),
- new Request.Probe(List.of(1, 8), true));
+            new Request.SpeedTest(List.of(1, 8), 100, 400),
+            new Request.Probe(List.of(1, 8), true));
     byte[] output = Files.readAllBytes(owner.file(MapOutput.fileName(1, wanted.root())));
     fuzz(
         seeds.stream().map(Request::encode).toList(),

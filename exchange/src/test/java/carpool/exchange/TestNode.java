@@ -34,7 +34,14 @@ final class TestNode implements Closeable {
     this.freeBytes = diskBytes;
     this.exchange =
         new NodeExchange(
-            self, folder, calls, new Recorder(), new Budget(), Runnable::run, Runnable::run, () -> 0);
+            self,
+            folder,
+            calls,
+            new Recorder(),
+            new Budget(),
+            Runnable::run,
+            Runnable::run,
+            () -> 0);
     this.local =
         new LocalExchange(
             folder, request -> exchange.handle(request).join(), new AtomicLong()::incrementAndGet);

@@ -12,8 +12,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
- * What a node checks before it becomes its pod's leader: that it can exchange full-size packets with
- * at least half of the pod's other live nodes. Reaching ZooKeeper is not enough to run a driver.
+ * What a node checks before it becomes its pod's leader: that it can exchange full-size packets
+ * with at least half of the pod's other live nodes. Reaching ZooKeeper is not enough to run a
+ * driver.
  */
 final class ConnectivityCheck {
   /** A pod in which no node passes still needs a driver, if only to fail its jobs. */

@@ -102,7 +102,8 @@ final class Node implements AutoCloseable {
             calls,
             () ->
                 pool.membership().live().stream()
-                    .filter(id -> id != self.id() && spec.has(id) && spec.node(id).pod() == self.pod())
+                    .filter(
+                        id -> id != self.id() && spec.has(id) && spec.node(id).pod() == self.pod())
                     .toList());
     // Nodes learn of a vacancy at nearly the same moment, so half the delay of a start is enough.
     Duration delay = Duration.ofMillis(DriverSupervisor.delayMillis(spec, self) / 2);

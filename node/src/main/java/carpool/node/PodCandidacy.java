@@ -24,7 +24,8 @@ final class PodCandidacy implements Candidacy {
   private volatile AtomicLong term = new AtomicLong(NONE);
   private Subscription election;
 
-  PodCandidacy(Membership membership, PoolSpec pool, NodeSpec self, Membership.Preference preference) {
+  PodCandidacy(
+      Membership membership, PoolSpec pool, NodeSpec self, Membership.Preference preference) {
     this.preference = preference;
     this.membership = membership;
     this.self = self;

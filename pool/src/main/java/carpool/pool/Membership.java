@@ -139,7 +139,8 @@ public final class Membership {
   /** Like the other {@code elect}, for a node that leaves a vacant seat to better candidates. */
   public Subscription elect(
       int pod, int node, Duration grace, Preference preference, Runnable won, Runnable lost) {
-    Candidacy candidacy = new Candidacy(session, documents, pod, node, grace, preference, won, lost);
+    Candidacy candidacy =
+        new Candidacy(session, documents, pod, node, grace, preference, won, lost);
     candidacy.start(watches.on(Paths.of(Paths.LEADERS, pod)));
     return candidacy;
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 
@@ -102,6 +103,33 @@ class CandidacyTest extends OneKeeper {
     stand(pool, 2, Duration.ofSeconds(1));
     first.close();
     await("2 leads", () -> events.contains("2 won"));
+  }
+
+  @Test
+  void aVacantSeatGoesToAPreferredCandidateThatPassesItsCheck() {
+    Subscription first = stand(pool, 1);
+    await("1 leads", () -> events.contains("1 won"));
+    CompletableFuture<Void> failedCheck = new CompletableFuture<>();
+    CompletableFuture<Void> passedCheck = new CompletableFuture<>();
+    stand(2, new Membership.Preference(Duration.ofHours(1), Membership.Preference.NONE.check()));
+    stand(3, new Membership.Preference(Duration.ZERO, () -> failedCheck));
+    Subscription fit =
+        stand(4, new Membership.Preference(Duration.ofMillis(500), () -> passedCheck));
+
+    first.close();
+    passedCheck.complete(null);
+    await("4 leads", () -> events.contains("4 won"));
+    fit.close();
+    failedCheck.complete(null);
+    await("3 leads, for want of a better", () -> events.contains("3 won"));
+    assertThat(events).containsExactly("1 won", "4 won", "3 won");
+  }
+
+  private Subscription stand(int node, Membership.Preference preference) {
+    return keepers
+        .connect()
+        .membership()
+        .elect(0, node, Duration.ZERO, preference, () -> events.add(node + " won"), () -> {});
   }
 
   private Subscription stand(Pool client, int node) {

@@ -18,7 +18,10 @@ import java.util.concurrent.TimeUnit;
  *
  * @param ailments by node, as the current drivers report them
  */
-public record Roll(Set<Integer> members, Map<Integer, DriverAddress> driversByPod, Map<Integer, HealthReport.Ailment> ailments) {
+public record Roll(
+    Set<Integer> members,
+    Map<Integer, DriverAddress> driversByPod,
+    Map<Integer, HealthReport.Ailment> ailments) {
   /** Empty if ZooKeeper does not answer in time, as when it has no quorum. */
   public static Optional<Roll> call(Path poolDir, Duration patience) {
     return CompletableFuture.supplyAsync(

@@ -46,7 +46,9 @@ public record PoolStatus(
 
   /**
    * @param state {@code up}, {@code down}, {@code paused}, {@code unreachable} (it runs, but
-   *     ZooKeeper, its driver or its peers cannot reach it), {@code slow} (its network is), {@code stalled} (its executor does not answer), or {@code unknown} (it is on another host, and there is no quorum to ask)
+   *     ZooKeeper, its driver or its peers cannot reach it), {@code slow} (its network is), {@code
+   *     stalled} (its executor does not answer), or {@code unknown} (it is on another host, and
+   *     there is no quorum to ask)
    * @param pgid null unless it runs on this host
    */
   @JsonNaming(SnakeCaseStrategy.class)

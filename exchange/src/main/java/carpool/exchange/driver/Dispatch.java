@@ -175,7 +175,8 @@ final class Dispatch<R> {
       pod.fallBackOn(work.candidates(index));
       input.strandedSinceMillis = Objects.requireNonNullElse(input.strandedSinceMillis, now);
     }
-    if (input.strandedSinceMillis != null && now - input.strandedSinceMillis > MOST_STRANDED_MILLIS) {
+    if (input.strandedSinceMillis != null
+        && now - input.strandedSinceMillis > MOST_STRANDED_MILLIS) {
       String nodes =
           work.candidates(index).stream().map(pod::name).collect(Collectors.joining(", "));
       fail(

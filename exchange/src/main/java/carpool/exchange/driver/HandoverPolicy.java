@@ -72,7 +72,8 @@ public final class HandoverPolicy {
     long silent = others.stream().filter(node -> pod.silentMillis(node) >= SILENCE_MILLIS).count();
     // One silent node is more likely at fault than the driver's, and its data has other copies.
     boolean isStuck = silent > 1 && pod.hasStrandedWork();
-    return Optional.of("it cannot reach %d of the %d other live nodes".formatted(silent, others.size()))
+    return Optional.of(
+            "it cannot reach %d of the %d other live nodes".formatted(silent, others.size()))
         .filter(text -> isStuck || 2 * silent > others.size());
   }
 }

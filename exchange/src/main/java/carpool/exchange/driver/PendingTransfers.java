@@ -9,9 +9,9 @@ import java.util.function.IntFunction;
 import java.util.function.Predicate;
 
 /**
- * The calls and copies that the driver is waiting for. None has a fixed deadline, because a transfer
- * may rightly take minutes on a congested link. Instead an old one has the nodes tested ({@link
- * SlowNodeDetector}), and all those that involve an excluded node fail.
+ * The calls and copies that the driver is waiting for. None has a fixed deadline, because a
+ * transfer may rightly take minutes on a congested link. Instead an old one has the nodes tested
+ * ({@link SlowNodeDetector}), and all those that involve an excluded node fail.
  */
 final class PendingTransfers {
   private record Transfer(List<Integer> nodes, long startMillis) {}

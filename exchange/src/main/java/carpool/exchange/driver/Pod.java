@@ -286,7 +286,9 @@ public final class Pod {
     List<Integer> nodes = reachableMembers();
     return CompletableFuture.allOf(
         nodes.stream()
-            .map(node -> call(node, new Request.Probe(nodes, false), control).exceptionally(e -> null))
+            .map(
+                node ->
+                    call(node, new Request.Probe(nodes, false), control).exceptionally(e -> null))
             .toArray(CompletableFuture<?>[]::new));
   }
 

@@ -115,7 +115,9 @@ final class SlowNodeDetector {
         return;
       }
     }
-    if (now >= screenAtMillis && transfers.oldestAgeMillis(now) >= OVERDUE_MILLIS && linkHasRoom()) {
+    if (now >= screenAtMillis
+        && transfers.oldestAgeMillis(now) >= OVERDUE_MILLIS
+        && linkHasRoom()) {
       begin(screen());
     }
   }
@@ -143,7 +145,8 @@ final class SlowNodeDetector {
     return measure(measurer, peers, SCREENING_BYTES, SCREENING_MILLIS)
         .thenCompose(
             all -> {
-              List<Speed> speeds = all.stream().sorted(Comparator.comparing(Speed::millis)).toList();
+              List<Speed> speeds =
+                  all.stream().sorted(Comparator.comparing(Speed::millis)).toList();
               long medianMillis = speeds.get((speeds.size() - 1) / 2).millis();
               restAfterScreening(peers.size(), medianMillis);
               Speed slowest = speeds.get(speeds.size() - 1);

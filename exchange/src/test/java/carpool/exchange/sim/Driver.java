@@ -37,6 +37,7 @@ final class Driver {
   private static final long POLL_MILLIS = 250;
 
   final Program program;
+  final Pod pod;
   final long epoch;
   final long startedAtMillis;
   final List<Tally> shuffles = new ArrayList<>();
@@ -47,7 +48,6 @@ final class Driver {
   private final World world;
   private final Scenario scenario;
   private final Job job;
-  private final Pod pod;
   private final Set<Disk.Mapped> mappedBefore = new HashSet<>();
 
   Driver(World world, int node) {

@@ -94,6 +94,7 @@ final class Engine<R> implements Work<R> {
 
   private CompletableFuture<List<R>> submit(Task<R> task) {
     Machine machine = world.machines.get(task.node());
+    task.queued();
     long millis = task.inputs().size() * world.events.random.nextLong(50, 150);
     return world.network.ask(
         driver,

@@ -27,6 +27,11 @@ final class Machine {
   int slowness = 1;
   int executorDefects;
 
+  boolean isExecutorMissing;
+
+  /** Whether its executor takes tasks and never starts them. */
+  boolean isExecutorStuck;
+
   private final World world;
   private final long[] coreFreeAtMillis;
   private Program program;
@@ -79,11 +84,13 @@ final class Machine {
             disk,
             life,
             action -> life.schedule(NodeExchange.LAST_FRAMES_MILLIS, action),
- life::nowMillis);
+            life::nowMillis);
   }
 
   boolean hasExecutor() {
-    return program.isAlive() && program.nowMillis() >= startedAtMillis + EXECUTOR_START_MILLIS;
+    return !isExecutorMissing
+        && program.isAlive()
+        && program.nowMillis() >= startedAtMillis + EXECUTOR_START_MILLIS;
   }
 
   void onFrame(byte[] payload) {
@@ -116,6 +123,9 @@ final class Machine {
 
   /** Runs the body at the end of the task's time on a core, unless it was withdrawn first. */
   <R> CompletableFuture<List<R>> execute(Task<R> task, long millis, IntFunction<R> body) {
+    if (isExecutorStuck) {
+      return new CompletableFuture<>();
+    }
     Arrays.sort(coreFreeAtMillis);
     long waitMillis = Math.max(0, coreFreeAtMillis[0] - program.nowMillis());
     long runMillis = executorDefects > 0 ? 0 : millis * slowness;

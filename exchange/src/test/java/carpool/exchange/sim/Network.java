@@ -7,6 +7,7 @@ import carpool.link.Meter;
 import carpool.link.Transmission;
 import carpool.link.UnreachableException;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -36,6 +37,8 @@ final class Network {
   private final Events events;
   private final int[][] cuts;
   private final double[][] odds;
+  private final int[] maxMessageBytes;
+  private final double[] millisPerByte;
   private long corrupted;
 
   /** The journal is the node after the last machine. */
@@ -44,6 +47,9 @@ final class Network {
     this.events = world.events;
     this.cuts = new int[machines + 1][machines + 1];
     this.odds = new double[machines][Mishap.values().length];
+    this.maxMessageBytes = new int[machines];
+    this.millisPerByte = new double[machines];
+    Arrays.fill(maxMessageBytes, Integer.MAX_VALUE);
   }
 
   /** Loses all that the ones send to the others. Returns what mends it. */
@@ -55,6 +61,42 @@ final class Network {
   Runnable afflict(int node, Mishap mishap, double probability) {
     odds[node][mishap.ordinal()] = probability;
     return () -> odds[node][mishap.ordinal()] = 0;
+  }
+
+  /** The node's calls and frames are lost unless they are small. Returns what mends it. */
+  Runnable dropLargePackets(int node) {
+    maxMessageBytes[node] = 1_200;
+    return () -> maxMessageBytes[node] = Integer.MAX_VALUE;
+  }
+
+  /** Each of the node's calls moves at this speed. Returns what mends it. */
+  Runnable throttle(int node, int bytesPerSecond) {
+    millisPerByte[node] = 1000.0 / bytesPerSecond;
+    return () -> millisPerByte[node] = 0;
+  }
+
+  private boolean fits(int one, int other, byte[] message) {
+    return one == other || message.length <= Math.min(maxMessageBytes[one], maxMessageBytes[other]);
+  }
+
+  /** Holds an answer back for as long as the call takes on a sick link, or fails the call. */
+  private CompletableFuture<byte[]> cross(Program client, int node, byte[] request, byte[] answer) {
+    CompletableFuture<byte[]> crossed = new CompletableFuture<>();
+    double pace =
+        client.node == node ? 0 : Math.max(millisPerByte[client.node], millisPerByte[node]);
+    if (!fits(client.node, node, request) || !fits(client.node, node, answer)) {
+      client.schedule(
+          MOST_SILENT_PROBES * PROBE_MILLIS,
+          () ->
+              crossed.completeExceptionally(
+                  new UnreachableException("node " + node + " is silent")));
+    } else if (pace > 0) {
+      long millis = (long) (pace * (request.length + answer.length));
+      client.schedule(millis, () -> crossed.complete(answer));
+    } else {
+      crossed.complete(answer);
+    }
+    return crossed;
   }
 
   long corrupted() {
@@ -124,6 +166,7 @@ final class Network {
       Machine server = world.machines.get(node);
       boolean isPull = Request.decode(events.traced(request)) instanceof Request.Pull;
       return ask(client, server.program(), () -> server.handle(request))
+          .thenCompose(answer -> cross(client, node, request, answer))
           .thenApply(
               answer -> {
                 meter.add(CALL_OVERHEAD_BYTES + request.length + answer.length);
@@ -179,7 +222,7 @@ final class Network {
 
   private void multicast(int from, int to, byte[] payload) {
     Predicate<Mishap> happens = mishap -> befalls(from, mishap) || befalls(to, mishap);
-    if (!isOpen(from, to) || happens.test(Mishap.LOSS)) {
+    if (!isOpen(from, to) || !fits(from, to, payload) || happens.test(Mishap.LOSS)) {
       return;
     }
     Machine receiver = world.machines.get(to);

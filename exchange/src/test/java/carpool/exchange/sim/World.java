@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -48,10 +49,17 @@ final class World {
 
   /** Throws, naming the seed and the promise, as soon as one is broken. */
   static World run(Scenario scenario) {
+    return run(scenario, world -> {}, world -> {});
+  }
+
+  /** For a test that does more to the world before the job starts, and after it has ended. */
+  static World run(Scenario scenario, Consumer<World> before, Consumer<World> after) {
     Configuration inMemory = Configuration.unix().toBuilder().setBlockSize(2048).build();
     try (FileSystem disks = Jimfs.newFileSystem(inMemory)) {
       World world = new World(scenario, disks);
+      before.accept(world);
       world.run();
+      after.accept(world);
       return world;
     } catch (IOException | RuntimeException | StackOverflowError | AssertionError e) {
       String faults = scenario.strikes() + " " + scenario.job();
@@ -74,10 +82,14 @@ final class World {
     while (journal.outcome().isEmpty()) {
       step();
     }
-    for (long end = events.nowMillis() + AFTERMATH_MILLIS; events.nowMillis() < end; ) {
+    runFor(AFTERMATH_MILLIS);
+    promises.checkSwept();
+  }
+
+  void runFor(long millis) {
+    for (long end = events.nowMillis() + millis; events.nowMillis() < end; ) {
       step();
     }
-    promises.checkSwept();
   }
 
   private void step() {

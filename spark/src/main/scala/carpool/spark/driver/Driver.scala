@@ -68,7 +68,7 @@ final class Driver(
 
   /** Ends this driver, and has its daemon leave the pod to another node. A crew's has no rival. */
   def giveUpSeat(reason: String): Unit = home.foreach { node =>
-    logWarning(s"This driver gives up its seat, since ${node.name} cannot run a job: $reason")
+    logWarning(s"This driver gives up its seat, since ${node.name} is unfit for it: $reason")
     Runtime.getRuntime.halt(ExitStatus.TRY_ELSEWHERE)
   }
 

@@ -27,7 +27,8 @@ final class HealthMonitor(cluster: Cluster) {
   private val inherited = membership.health(cluster.podId)
   private val executors = new ExecutorMonitor(cluster)
   private val policy = new HandoverPolicy(pod, inherited.handovers)
-  private var published = new HealthReport(cluster.attempt.epoch, java.util.Map.of(), inherited.handovers)
+  private var published =
+    new HealthReport(cluster.attempt.epoch, java.util.Map.of(), inherited.handovers)
   private var publishing: Future[Unit] = Future.unit
   private var isEnding = false
 
@@ -73,7 +74,7 @@ final class HealthMonitor(cluster: Cluster) {
   /** Read only while some node ails: a watch would tell every driver of every node in the pool. */
   private def readLive(): Unit = if (!isReadingLive) {
     isReadingLive = true
-    cluster.background(live = membership.live).onComplete { _ =>
+    cluster.background { live = membership.live }.onComplete { _ =>
       cluster.loop.schedule(TickMillis, () => isReadingLive = false)
     }
   }

@@ -1,0 +1,173 @@
+package carpool.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import carpool.system.harness.FileTree;
+import carpool.system.harness.Host;
+import carpool.system.harness.Meanwhile;
+import carpool.system.harness.Outcome;
+import carpool.system.harness.Parcels;
+import carpool.system.harness.TestNode;
+import carpool.system.harness.TestPool;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Nodes that ZooKeeper hears from but that cannot do their part. The faults are firewall rules on
+ * the nodes' loopback addresses, which ZooKeeper's connections do not come from.
+ */
+class SickNodeTest {
+  private final TestPool pool = new TestPool("sick-node");
+  private Path job;
+  private FileTree reference;
+
+  @BeforeAll
+  void start() {
+    assumeTrue(
+        Host.SHAPES_LINKS && Host.SWITCHES_NETWORKS,
+        "needs user namespaces, iproute2 and nftables");
+    pool.up("--nodes", "3,2,0");
+    pool.load(Parcels.table(pool.oracle(), "parcels", 200_000, 0), 3);
+    job = pool.job("sums", Parcels.job("parcels"));
+    pool.run(2, job);
+    reference = pool.reference("sums");
+  }
+
+  @AfterEach
+  void heal() {
+    onLink(driver(), "nft flush ruleset");
+    Meanwhile.await(
+        "all nodes to be up", () -> pool.nodes().stream().allMatch(n -> n.state().equals("up")));
+  }
+
+  @AfterAll
+  void stop() {
+    pool.close();
+  }
+
+  @Test
+  void aDriverThatIsCutOffFromMostWorkersHandsOverToTheOtherLargerNode() {
+    TestNode first = driver();
+    String workers =
+        smallNodes().stream()
+            .map(SickNodeTest::address)
+            .collect(Collectors.joining(", ", "{", "}"));
+    drop(
+        "ip saddr %s ip daddr %s".formatted(address(first), workers),
+        "ip saddr %s ip daddr %s".formatted(workers, address(first)));
+
+    runAndCheck();
+
+    assertThat(driver().name()).startsWith("mid").isNotEqualTo(first.name());
+    awaitState(first, "unreachable");
+  }
+
+  @Test
+  void aLostDriverIsReplacedOnTheOtherLargerNode() {
+    TestNode first = driver();
+    first.kill();
+
+    runAndCheck();
+
+    assertThat(driver().name()).startsWith("mid").isNotEqualTo(first.name());
+    pool.carpool("up").succeeds();
+  }
+
+  @Test
+  void aNodeThatDropsLargePacketsIsLeftOut() {
+    TestNode sick = smallNodes().get(0);
+    String large = "meta length > 1200 ip saddr != 127.0.0.1 ip daddr != 127.0.0.1 ";
+    drop(large + "ip saddr " + address(sick), large + "ip daddr " + address(sick));
+
+    runAndCheck();
+
+    assertThat(stateOf(sick)).isIn("unreachable", "slow");
+  }
+
+  /** TCP can take two minutes to resend after a partition. Here the old connection never does. */
+  @Test
+  void anExecutorWhoseConnectionStaysStuckAfterAPartitionIsReplaced() {
+    TestNode sick = smallNodes().get(1);
+    String executor = executorOf(sick);
+    String toDriver = "dport = :" + (driver().json().required("port").asInt() + 6);
+    String port =
+        onLink(sick, "ss -Htnp '%s' | awk '/pid=%s,/ {print $4}'".formatted(toDriver, executor))
+            .strip()
+            .replaceAll("(?s).*:", "");
+    String[] connection = {"tcp sport " + port, "tcp dport " + port};
+    String daemon =
+        "ip daddr %s tcp dport %d".formatted(address(sick), sick.json().required("port").asInt());
+    drop(connection[0], connection[1], daemon);
+    awaitState(sick, "unreachable");
+
+    drop(connection);
+
+    Meanwhile.await("another executor", () -> !List.of("", executor).contains(executorOf(sick)));
+    awaitState(sick, "up");
+    runAndCheck();
+  }
+
+  private void runAndCheck() {
+    pool.carpool("run", "--again", "--coding", 2, job).succeeds();
+    pool.get("sums").assertIdenticalTo(reference);
+  }
+
+  /** Replaces all rules in one step. */
+  private void drop(String... conditions) {
+    List<String> rules = new ArrayList<>();
+    for (String condition : conditions) {
+      rules.add(condition + " drop;");
+    }
+    onLink(
+        driver(),
+        "nft 'flush ruleset; table inet faults { chain in { type filter hook input priority 0; %s }; }'"
+            .formatted(String.join(" ", rules)));
+  }
+
+  private static String onLink(TestNode any, String script) {
+    String shell =
+        "PATH=$PATH:/usr/sbin:/sbin nsenter --target=$0 --user --net --preserve-credentials sh -c \"$1\"";
+    return Outcome.of(List.of("sh", "-c", shell, "" + any.pgid(), script), Map.of())
+        .succeeds()
+        .out();
+  }
+
+  /** Its process id, or nothing. */
+  private static String executorOf(TestNode node) {
+    return Outcome.of(List.of("pgrep", "-g", "" + node.pgid(), "-f", "ExecutorMain"), Map.of())
+        .out()
+        .strip();
+  }
+
+  private void awaitState(TestNode node, String state) {
+    Meanwhile.await(node.name() + " to be " + state, () -> stateOf(node).equals(state));
+  }
+
+  private String stateOf(TestNode node) {
+    return pool.nodes().stream()
+        .filter(now -> now.name().equals(node.name()))
+        .findAny()
+        .orElseThrow()
+        .state();
+  }
+
+  private TestNode driver() {
+    return pool.nodes().stream().filter(TestNode::runsDriver).findAny().orElseThrow();
+  }
+
+  private List<TestNode> smallNodes() {
+    return pool.nodes().stream().filter(node -> node.name().startsWith("small")).toList();
+  }
+
+  private static String address(TestNode node) {
+    return node.json().required("address").asText();
+  }
+}
