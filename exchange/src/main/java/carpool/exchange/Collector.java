@@ -1,6 +1,7 @@
 package carpool.exchange;
 
 import carpool.link.Meter;
+import carpool.link.RefusedException;
 import carpool.link.UnreachableException;
 import carpool.link.WireReader;
 import java.io.IOException;
@@ -17,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 
 /**
  * Carries out one {@link Request.Collect}: multicast was an offer, and this is the guarantee. Loss,
@@ -46,13 +48,24 @@ final class Collector {
   private final StageStore store;
   private final PullQueue pulls;
   private final Executor shortlyAfter;
+  private final BooleanSupplier isSuperseded;
   private final Meter meter = new Meter();
   private final List<Item> items = new ArrayList<>();
   private final List<Integer> lost = new ArrayList<>();
   private final Set<Integer> failedSources = ConcurrentHashMap.newKeySet();
   private final Set<Integer> silentSources = ConcurrentHashMap.newKeySet();
 
-  Collector(Request.Collect request, StageStore store, PullQueue pulls, Executor shortlyAfter) {
+  /**
+   * @param isSuperseded whether the driver that asked has been replaced. The next may choose other
+   *     owners, so no more is pulled then.
+   */
+  Collector(
+      Request.Collect request,
+      StageStore store,
+      PullQueue pulls,
+      Executor shortlyAfter,
+      BooleanSupplier isSuperseded) {
+    this.isSuperseded = isSuperseded;
     this.request = request;
     this.store = store;
     this.pulls = pulls;
@@ -101,6 +114,9 @@ final class Collector {
   private CompletableFuture<Void> round(List<Item> unverified) {
     if (unverified.isEmpty()) {
       return CompletableFuture.completedFuture(null);
+    } else if (isSuperseded.getAsBoolean()) {
+      return CompletableFuture.failedFuture(
+          new RefusedException(RefusedException.UNEXPECTED, "another driver has taken over"));
     }
     List<Item> hopeful = new ArrayList<>();
     Map<Integer, List<Gap>> gapsBySource = new TreeMap<>();

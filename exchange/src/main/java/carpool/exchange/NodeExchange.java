@@ -28,6 +28,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -152,7 +153,9 @@ public final class NodeExchange implements CallHandler, FrameHandler, Closeable 
             .run(shortlyAfter)
             .thenApply(confirmed -> new WireWriter().bool(confirmed).toBytes());
       } else if (request instanceof Request.Collect collect) {
-        return new Collector(collect, stage(collect.stage()), pulls, shortlyAfter)
+        long epoch = latestEpoch.get();
+        BooleanSupplier isSuperseded = () -> epoch > 0 && latestEpoch.get() > epoch;
+        return new Collector(collect, stage(collect.stage()), pulls, shortlyAfter, isSuperseded)
             .run()
             .thenApply(Collected::encode);
       }
@@ -168,7 +171,8 @@ public final class NodeExchange implements CallHandler, FrameHandler, Closeable 
       if (ping.epoch() > 0) {
         pulls.limitSources(ping.sources());
         if (ping.epoch() >= before) {
-          pulls.abandon(ping.excluded());
+          boolean isSuccessor = before > 0 && ping.epoch() > before;
+          pulls.abandon(source -> isSuccessor || ping.excluded().contains(source));
         }
       }
       long bytes = traffic.frames.bytes() + traffic.twinFrames.bytes() + traffic.pulls.bytes();

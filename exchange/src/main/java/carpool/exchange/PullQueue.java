@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Lets a node have only a few pulls under way, which bounds its memory and the TCP flows on the
@@ -51,19 +52,24 @@ final class PullQueue {
     mostSources = Math.max(1, most);
   }
 
-  /** Fails the pulls that are under way from these sources, and with them those that wait. */
-  void abandon(List<Integer> sources) {
-    Map<CompletableFuture<byte[]>, Integer> answers;
+  /** Fails the pulls from these sources, whether they are under way or waiting. */
+  void abandon(Predicate<Integer> sources) {
+    List<CompletableFuture<?>> abandoned = new ArrayList<>();
     synchronized (this) {
-      answers = new LinkedHashMap<>(awaited);
+      awaited.forEach(
+          (answer, source) -> {
+            if (sources.test(source)) {
+              abandoned.add(answer);
+            }
+          });
+      for (int source : waitingBySource.keySet().stream().filter(sources).toList()) {
+        waitingBySource.remove(source).forEach(pull -> abandoned.add(pull.done));
+      }
     }
-    answers.forEach(
-        (answer, source) -> {
-          if (sources.contains(source)) {
-            answer.completeExceptionally(
-                new UnreachableException("the driver has excluded node " + source));
-          }
-        });
+    for (CompletableFuture<?> each : abandoned) {
+      diskThreads.execute(
+          () -> each.completeExceptionally(new UnreachableException("the pull was abandoned")));
+    }
   }
 
   /** Completes once {@code store} has taken the answer. */

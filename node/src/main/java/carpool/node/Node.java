@@ -26,7 +26,6 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
@@ -105,9 +104,7 @@ final class Node implements AutoCloseable {
                     .filter(
                         id -> id != self.id() && spec.has(id) && spec.node(id).pod() == self.pod())
                     .toList());
-    // Nodes learn of a vacancy at nearly the same moment, so half the delay of a start is enough.
-    Duration delay = Duration.ofMillis(DriverSupervisor.delayMillis(spec, self) / 2);
-    return new Membership.Preference(delay, check::start);
+    return new Membership.Preference(PodCandidacy.delay(spec, self), check::start);
   }
 
   /** Once joined. While it leads, the node also replaces holders that are gone. */

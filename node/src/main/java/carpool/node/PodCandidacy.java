@@ -16,6 +16,14 @@ final class PodCandidacy implements Candidacy {
    */
   private static final Duration GRACE_A_NODE = Duration.ofMillis(20);
 
+  /** Time enough for a larger node to check its connectivity, even on a congested link. */
+  private static final Duration DELAY_A_SIZE = Duration.ofSeconds(2);
+
+  private static final Duration DELAY_OF_A_KEEPER = Duration.ofMillis(300);
+
+  /** Keeps every delay below what an unfit node loses in its {@link ConnectivityCheck}. */
+  private static final int MAX_SIZES = 3;
+
   private final Membership membership;
   private final NodeSpec self;
   private final Duration grace;
@@ -30,6 +38,21 @@ final class PodCandidacy implements Candidacy {
     this.membership = membership;
     this.self = self;
     grace = GRACE_A_NODE.multipliedBy(pool.nodes().size() - pool.nodesOf(self.pod()).size());
+  }
+
+  /**
+   * How long a node leaves a vacant seat to better ones: those with more cores, and those with as
+   * many and no ZooKeeper server to lose along with the driver.
+   */
+  static Duration delay(PoolSpec pool, NodeSpec self) {
+    long largerSizes =
+        pool.nodesOf(self.pod()).stream()
+            .mapToInt(NodeSpec::cores)
+            .filter(cores -> cores > self.cores())
+            .distinct()
+            .count();
+    Duration delay = DELAY_A_SIZE.multipliedBy(Math.min(largerSizes, MAX_SIZES));
+    return pool.keepers().contains(self.id()) ? delay.plus(DELAY_OF_A_KEEPER) : delay;
   }
 
   @Override

@@ -13,7 +13,6 @@ import carpool.system.harness.TestPool;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -132,19 +131,14 @@ class SickNodeTest {
             .formatted(String.join(" ", rules)));
   }
 
-  private static String onLink(TestNode any, String script) {
-    String shell =
-        "PATH=$PATH:/usr/sbin:/sbin nsenter --target=$0 --user --net --preserve-credentials sh -c \"$1\"";
-    return Outcome.of(List.of("sh", "-c", shell, "" + any.pgid(), script), Map.of())
-        .succeeds()
-        .out();
+  private static String onLink(TestNode any, String command) {
+    String enter = "nsenter --target=%d --user --net --preserve-credentials ".formatted(any.pgid());
+    return Outcome.ofShell("PATH=$PATH:/usr/sbin:/sbin " + enter + command).succeeds().out();
   }
 
   /** Its process id, or nothing. */
   private static String executorOf(TestNode node) {
-    return Outcome.of(List.of("pgrep", "-g", "" + node.pgid(), "-f", "ExecutorMain"), Map.of())
-        .out()
-        .strip();
+    return Outcome.ofShell("pgrep -g %d -f ExecutorMain".formatted(node.pgid())).out().strip();
   }
 
   private void awaitState(TestNode node, String state) {

@@ -79,10 +79,19 @@ final class Dispatch<R> {
 
   /** Runs each input on the nodes given, or anywhere if there are none. Others count as done. */
   void start(Map<Integer, List<Integer>> nodesByInput) {
+    start(nodesByInput, Map.of());
+  }
+
+  /**
+   * Also runs some inputs that count as done on more nodes, and waits for those as for replicas.
+   */
+  void start(Map<Integer, List<Integer>> nodesByInput, Map<Integer, List<Integer>> extraReplicas) {
     for (int input = 0; input < inputs.size(); input++) {
       inputs.get(input).hasResult = !nodesByInput.containsKey(input);
     }
-    begin(nodesByInput);
+    Map<Integer, List<Integer>> all = new HashMap<>(extraReplicas);
+    all.putAll(nodesByInput);
+    begin(all);
   }
 
   private void begin(Map<Integer, List<Integer>> nodesByInput) {
@@ -132,7 +141,7 @@ final class Dispatch<R> {
     }
     advancing = true;
     Map<Integer, List<Integer>> inputsByNode = new TreeMap<>();
-    while (!stopped && !changed.isEmpty()) {
+    while (!stopped && !changed.isEmpty() && !pod.isInDoubt()) {
       int index = changed.pollFirst();
       InputState<R> input = inputs.get(index);
       if (input.settled || input.awaited > 0) {
@@ -149,7 +158,7 @@ final class Dispatch<R> {
     }
     advancing = false;
     launch(inputsByNode);
-    if (!ticking && !stopped && !(attempts.isEmpty() && unplaced.isEmpty())) {
+    if (!ticking && !stopped && !(attempts.isEmpty() && unplaced.isEmpty() && changed.isEmpty())) {
       ticking = true;
       pod.loop().schedule(TICK_MILLIS, () -> orFail(this::tick));
     }
@@ -294,6 +303,10 @@ final class Dispatch<R> {
 
   private void tick() {
     ticking = false;
+    if (pod.isInDoubt()) {
+      advance();
+      return;
+    }
     changed.addAll(unplaced);
     unplaced.clear();
     recordLags();

@@ -47,8 +47,10 @@ final class Outputs implements Dispatch.Listener<MapReport> {
     return replicas.get(input);
   }
 
-  void start(Map<Integer, List<Integer>> mappersByInput) {
-    dispatch.start(mappersByInput);
+  /** As {@link Dispatch#start(Map, Map)}. */
+  void start(
+      Map<Integer, List<Integer>> mappersByInput, Map<Integer, List<Integer>> extraReplicas) {
+    dispatch.start(mappersByInput, extraReplicas);
   }
 
   /**

@@ -35,6 +35,9 @@ public final class Pod {
   /** How long a node may have tasks in its queue while it runs none. */
   private static final long MAX_IDLE_WITH_QUEUE_MILLIS = 10_000;
 
+  /** A little longer than it takes a driver that is cut off to give up. */
+  private static final long MAX_DOUBT_MILLIS = 8_000;
+
   private static final long TICK_MILLIS = 250;
 
   /** A node's name, for messages, and its failure domain. Its capacity is its cores. */
@@ -68,6 +71,7 @@ public final class Pod {
   private final SlowNodeDetector slowNodes = new SlowNodeDetector(this, transfers);
   private List<Integer> excludedMembers = List.of();
   private long strandedAtMillis = Long.MIN_VALUE;
+  private Long mostSilentSinceMillis;
   private Integer home;
   private boolean sharesAnExecutor;
   private boolean hasMulticast = true;
@@ -104,6 +108,21 @@ public final class Pod {
     excludedMembers = members().stream().map(Member::node).filter(this::isExcluded).toList();
     transfers.abandon(this::isExcluded, this::name);
     slowNodes.tick();
+    if (2 * reachableMembers().size() >= members().size()) {
+      mostSilentSinceMillis = null;
+    } else if (mostSilentSinceMillis == null) {
+      mostSilentSinceMillis = loop.nowMillis();
+    }
+  }
+
+  /**
+   * Have most nodes just fallen silent? The fault is then likely the driver's own, and stages
+   * pause. Going on with the few that are left would accept outputs that have too few replicas to
+   * be coded.
+   */
+  boolean isInDoubt() {
+    return mostSilentSinceMillis != null
+        && loop.nowMillis() - mostSilentSinceMillis < MAX_DOUBT_MILLIS;
   }
 
   /** A neighbour is not told our epoch, which would fence its own pod's driver. */

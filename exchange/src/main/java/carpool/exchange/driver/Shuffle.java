@@ -60,6 +60,10 @@ public final class Shuffle {
   private final Map<Integer, List<Integer>> mappersByInput = new TreeMap<>();
   private final List<Integer> accepted = new ArrayList<>();
   private final long[] partitionBytes;
+
+  /** Whether an earlier attempt got as far as making the roots durable. */
+  private boolean wasMapped;
+
   private Offers offers;
   private List<Digest> seals;
 
@@ -93,6 +97,7 @@ public final class Shuffle {
   }
 
   private void bind(List<Digest> known) {
+    wasMapped = true;
     inputs.forEach(input -> outputs.of(input).bind(known.get(input)));
   }
 
@@ -119,9 +124,11 @@ public final class Shuffle {
 
   private void mapTheRest() {
     List<Integer> chunks = new ArrayList<>();
+    Map<Integer, List<Integer>> missingReplicas = new TreeMap<>();
     for (int input : inputs) {
       if (outputs.of(input).accept()) {
         tally.mapsReused += outputs.of(input).nodes().size();
+        missingReplicas.put(input, missingReplicas(input));
       } else if (plan.layout(input).isPresent() && !availableCandidates(input).isEmpty()) {
         chunks.add(input);
       } else {
@@ -137,7 +144,30 @@ public final class Shuffle {
     for (int i = 0; i < chunks.size(); i++) {
       mappersByInput.put(chunks.get(i), chosen.get(i));
     }
-    outputs.start(Map.copyOf(mappersByInput));
+    Map<Integer, List<Integer>> unmapped = Map.copyOf(mappersByInput);
+    missingReplicas.forEach(
+        (input, more) ->
+            mappersByInput.put(
+                input,
+                Stream.concat(outputs.of(input).nodes().stream(), more.stream())
+                    .sorted()
+                    .toList()));
+    outputs.start(unmapped, missingReplicas);
+  }
+
+  /**
+   * The nodes that should still map an input whose output is reused. An attempt that ended in the
+   * middle of the maps leaves many inputs on fewer than r nodes, and their rows would cross the
+   * link up to r times as often.
+   */
+  private List<Integer> missingReplicas(int input) {
+    List<Integer> have = outputs.of(input).nodes();
+    return wasMapped || outputs.of(input).differ() || plan.layout(input).isEmpty()
+        ? List.of()
+        : availableCandidates(input).stream()
+            .filter(node -> !have.contains(node))
+            .limit(Math.max(0, plan.r - have.size()))
+            .toList();
   }
 
   private List<Integer> availableCandidates(int input) {

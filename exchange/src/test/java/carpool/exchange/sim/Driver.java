@@ -48,7 +48,7 @@ final class Driver {
   private final World world;
   private final Scenario scenario;
   private final Job job;
-  private final Set<Disk.Mapped> mappedBefore = new HashSet<>();
+  private final Map<Disk.Mapped, Set<Machine>> mappedBefore = new HashMap<>();
 
   Driver(World world, int node) {
     this.world = world;
@@ -60,7 +60,10 @@ final class Driver {
     this.pod =
         new Pod(
             scenario.nodes(), epoch, program, world.network.callsOf(program), world.events.random);
-    world.machines.forEach(machine -> mappedBefore.addAll(machine.disk.mapped));
+    for (Machine machine : world.machines) {
+      machine.disk.mapped.forEach(
+          output -> mappedBefore.computeIfAbsent(output, key -> new HashSet<>()).add(machine));
+    }
     pollExecutors();
     program.schedule(START_MILLIS, () -> inJournal(this::readJob).thenAccept(Runnable::run));
   }
@@ -106,7 +109,7 @@ final class Driver {
             Optional.empty(),
             job.chunks(),
             (on, input, rows) -> input,
-            input -> {});
+            (input, node) -> {});
     return Trial.run(pod, engine, List.of(0, job.chunks() / 2));
   }
 
@@ -140,7 +143,9 @@ final class Driver {
             earlier,
             inputs,
             (machine, input, rows) -> map(machine, id, input, rows, partitions),
-            input -> world.promises.onMapLaunched(this, mappedBefore, id, input));
+            (input, node) ->
+                world.promises.onMapLaunched(
+                    this, mappedBefore, id, input, node, earlier.isEmpty() ? scenario.r() : 1));
     Shuffle.Plan plan = new Shuffle.Plan(id, partitions, scenario.r(), 0, job.skewed(), layouts);
     Shuffle shuffle = new Shuffle(pod, plan, engine, rootsOf(id));
     shuffles.add(shuffle.tally());
@@ -193,7 +198,12 @@ final class Driver {
   private CompletableFuture<Journal.Outcome> publish(Shuffle last) {
     Engine<Part> engine =
         new Engine<>(
-            world, program, Optional.of(last), job.secondPartitions(), Driver::write, input -> {});
+            world,
+            program,
+            Optional.of(last),
+            job.secondPartitions(),
+            Driver::write,
+            (input, node) -> {});
     Twinning twinning =
         new Twinning() {
           @Override

@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.IntConsumer;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
 /**
@@ -35,7 +35,7 @@ final class Engine<R> implements Work<R> {
   private final Optional<Shuffle> earlier;
   private final int inputs;
   private final Body<R> body;
-  private final IntConsumer onLaunch;
+  private final BiConsumer<Integer, Integer> onLaunch;
 
   /** It reads the earlier stage's partitions, or else the table's chunks. */
   Engine(
@@ -44,7 +44,7 @@ final class Engine<R> implements Work<R> {
       Optional<Shuffle> earlier,
       int inputs,
       Body<R> body,
-      IntConsumer onLaunch) {
+      BiConsumer<Integer, Integer> onLaunch) {
     this.world = world;
     this.driver = driver;
     this.earlier = earlier;
@@ -83,7 +83,7 @@ final class Engine<R> implements Work<R> {
   @Override
   public void run(List<Task<R>> tasks) {
     for (Task<R> task : tasks) {
-      task.inputs().forEach(onLaunch::accept);
+      task.inputs().forEach(input -> onLaunch.accept(input, task.node()));
       earlier
           .map(shuffle -> shuffle.deliver(task.node(), task.inputs()))
           .orElse(CompletableFuture.completedFuture(null))

@@ -7,11 +7,13 @@ import carpool.link.Digest;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
  * The promises, as invariants. What happens during an event is only noted, because the code under
@@ -28,6 +30,10 @@ final class Promises {
 
   private final World world;
   private final Map<Digest, List<byte[]>> piecesByRoot = new HashMap<>();
+
+  /** By driver, stage and input: the nodes that were asked for more replicas of a reused output. */
+  private final Map<List<Object>, Set<Integer>> replicasByInput = new HashMap<>();
+
   private AssertionError broken;
   private Journal.Outcome checked;
   private long disturbedUntilMillis = Long.MIN_VALUE;
@@ -157,19 +163,43 @@ final class Promises {
     disturbedUntilMillis = Math.max(disturbedUntilMillis, untilMillis);
   }
 
-  /** A driver that has the nodes to itself must not map what its predecessors left. */
-  void onMapLaunched(Driver driver, Set<Disk.Mapped> mappedBefore, Digest stage, int input) {
+  /**
+   * A driver that has the nodes to itself must not map what its predecessors left. It may only add
+   * the replicas that they did not finish: on other nodes, up to r in all, and not once the stage's
+   * roots are durable.
+   */
+  void onMapLaunched(
+      Driver driver,
+      Map<Disk.Mapped, Set<Machine>> mappedBefore,
+      Digest stage,
+      int input,
+      int node,
+      int r) {
     if (driver != world.driver() || disturbedUntilMillis >= driver.startedAtMillis - 1) {
       return;
     }
     Optional<Digest> bound = world.journal.roots(stage).map(roots -> roots.get(input));
-    require(
-        mappedBefore.stream()
+    List<Set<Integer>> holdersOfEachOutput =
+        mappedBefore.keySet().stream()
             .filter(output -> output.stage().equals(stage) && output.input() == input)
             .filter(output -> output.root().equals(bound.orElse(output.root())))
-            .noneMatch(
-                output -> world.machines.stream().anyMatch(m -> m.disk.mapped.contains(output))),
-        "P5 finished map outputs are reused");
+            .map(
+                output ->
+                    mappedBefore.get(output).stream()
+                        .filter(machine -> machine.disk.mapped.contains(output))
+                        .map(Machine::id)
+                        .collect(Collectors.toSet()))
+            .toList();
+    int most = holdersOfEachOutput.stream().mapToInt(Set::size).max().orElse(0);
+    if (most > 0) {
+      Set<Integer> replicas =
+          replicasByInput.computeIfAbsent(List.of(driver, stage, input), key -> new HashSet<>());
+      boolean isMissing =
+          holdersOfEachOutput.stream().anyMatch(has -> has.size() == most && !has.contains(node));
+      require(
+          bound.isEmpty() && isMissing && replicas.add(node) && most + replicas.size() <= r,
+          "P5 finished map outputs are reused");
+    }
   }
 
   void onSurprise(Throwable exception) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import carpool.exchange.driver.HandoverPolicy;
 import carpool.exchange.driver.Pod;
+import carpool.exchange.driver.Tally;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -79,6 +80,18 @@ class SickNodeTest {
     forEachSeed(
         world -> world.machines.get(victim(world)).isExecutorStuck = true,
         world -> assertThat(world.journal.outcome().orElseThrow().error()).isNull());
+  }
+
+  @Test
+  void aNewDriverCompletesTheReplicasThatItsPredecessorBegan() {
+    forEachSeed(
+        world -> world.events.after(400, () -> world.driver().program.kill()),
+        world -> {
+          Tally maps = world.driver().shuffles.get(0);
+          assertThat(world.drivers).hasSize(2);
+          assertThat(maps.mapsRun + maps.mapsReused)
+              .isGreaterThanOrEqualTo((long) world.scenario.r() * world.scenario.job().chunks());
+        });
   }
 
   @Test
