@@ -32,6 +32,16 @@ final class Leftovers {
         .set(share);
   }
 
+  /** How many bundles of exactly these partitions the node has received. */
+  long count(int node, List<Integer> partitions) {
+    Integer share = sharesByNode.getOrDefault(node, Map.of()).get(partitions);
+    return share == null
+        ? 0
+        : received.values().stream()
+            .filter(byRoot -> byRoot.values().stream().anyMatch(shares -> shares.get(share)))
+            .count();
+  }
+
   boolean cover(int node, MapReport accepted, List<Integer> partitions) {
     for (var byRoot : received.getOrDefault(accepted.input(), Map.of()).entrySet()) {
       for (var share : sharesByNode.getOrDefault(node, Map.of()).entrySet()) {

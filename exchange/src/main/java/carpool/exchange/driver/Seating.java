@@ -20,6 +20,9 @@ public record Seating(List<Integer> owners) {
   /** A partition this many times the mean is worth seating by size for. */
   private static final double HOT = 1.8;
 
+  /** The share of a stage's inputs from which resending costs more than fetching uncoded. */
+  private static final double WORTH_RESUMING = 0.2;
+
   /**
    * @param bySize whether the stage may choose its own owners. Stages that are joined may not: they
    *     deal partitions in the same way, so that matching ones meet.
@@ -37,6 +40,32 @@ public record Seating(List<Integer> owners) {
             ? Ownership.bySize(sampledBytes, live)
             : Ownership.deal(sampledBytes.length, pod.members(), liveNodes);
     return new Seating(Arrays.stream(owners).boxed().toList());
+  }
+
+  /**
+   * This seating, or the one with every member if an earlier driver had sent much of the stage by
+   * that. Giving a lost node's partitions to others changes their bundles, which would all be sent
+   * again, and hardly coded. It is cheaper to fetch just the lost node's partitions later.
+   */
+  Seating orResumed(Pod pod, Leftovers leftovers, int inputs) {
+    Set<Integer> all = pod.members().stream().map(Member::node).collect(Collectors.toSet());
+    Seating earlier =
+        new Seating(
+            Arrays.stream(Ownership.deal(owners.size(), pod.members(), all)).boxed().toList());
+    Map<Integer, List<Integer>> changed = earlier.shares();
+    Map<Integer, List<Integer>> ours = shares();
+    changed
+        .entrySet()
+        .removeIf(
+            share ->
+                !pod.isAvailable(share.getKey())
+                    || share.getValue().equals(ours.get(share.getKey())));
+    long gained = 0;
+    for (int node : changed.keySet()) {
+      gained += leftovers.count(node, changed.get(node));
+      gained -= leftovers.count(node, ours.getOrDefault(node, List.of()));
+    }
+    return gained > WORTH_RESUMING * inputs * changed.size() ? earlier : this;
   }
 
   /** Each node's partitions, ascending. */

@@ -183,7 +183,9 @@ public final class Shuffle {
     if (offers != null) {
       offers.offer(input);
     } else if (accepted.size() * SAMPLE_ONE_IN >= inputs.size()) {
-      Seating seating = Seating.choose(pod, plan.seatsBySize, partitionBytes);
+      Seating seating =
+          Seating.choose(pod, plan.seatsBySize, partitionBytes)
+              .orResumed(pod, leftovers, inputs.size());
       offers = new Offers(pod, plan, outputs, deliveries, tally, seating, leftovers);
       for (int each : inputs) {
         offers.expect(each, mappersByInput.getOrDefault(each, outputs.of(each).nodes()));

@@ -95,6 +95,30 @@ class SickNodeTest {
   }
 
   @Test
+  void aStageThatWasSentIsNotSentAgainWhenTheDriversNodeIsLost() {
+    forEachSeed(
+        world ->
+            sample(
+                world,
+                () -> {
+                  Driver first = world.drivers.get(0);
+                  if (first.shuffles.size() > 1 && first.program.isAlive()) {
+                    int node = first.program.node;
+                    world.machines.get(node).crash();
+                    world.promises.onFault(
+                        new Scenario.Strike(
+                            Fault.CRASH, node, world.events.nowMillis(), Scenario.FOR_EVER));
+                  }
+                }),
+        world -> {
+          if (world.scenario.r() > 1) {
+            assertThat(world.drivers).hasSize(2);
+            assertThat(world.driver().shuffles.get(0).frameBytes).isZero();
+          }
+        });
+  }
+
+  @Test
   void aDriverGivesUpIfMostLiveNodesAreSilent() {
     assertThat(reasonsToGiveUp(5, true, 0, 20_000))
         .allMatch(Optional.of("it cannot reach 5 of the 7 other live nodes")::equals);

@@ -1,0 +1,65 @@
+# Sick nodes, and losing the driver
+
+## The problem
+
+The driver knew two kinds of node: those whose daemon answered a small ping, and the rest. An audit found what lies between. A node that dropped
+packets over 1,200 bytes made a 16 s night take 652 s, a partition that had just healed 60 s, and a node at 2 Mbit/s 99 s. A driver that was cut off from
+most workers, but not from ZooKeeper, failed every job. Losing the driver's node added 33 to 40 s, and the next driver often ran on a small node.
+
+The aim is that a sick node costs no more than a dead one. So there is one remedy, which is to exclude the node: its calls and copies fail at once in the
+driver, each ping tells the other nodes to abandon their pulls from it, and the code for a dead node does the rest. What differs is how each sickness is found.
+
+## Finding a sick node
+
+**Large packets.** One large message stalls a TCP connection, so the node fell silent. But the next small ping, on a new connection, readmitted it.
+Now a node that is new or has failed must echo 9,500 bytes, which fills a jumbo frame. Padding every ping would cost a pod of 15 about 4.6 Mbit/s, by arithmetic.
+
+**A slow network.** These options were weighed, and only the last was built.
+
+| Option | |
+|---|---|
+| A deadline for each transfer | On a congested link a sound transfer can take minutes. |
+| Compare the pings' round trips | A rate limiter that drops packets has no queue to show. |
+| Measure every node all the time | It takes a few percent of the link, which is what the night waits for. |
+| The driver measures | If its own node is the slow one, all nodes look alike. |
+| **Measure between nodes, when a transfer is overdue and the link is idle** | `SlowNodeDetector`. A slow node costs time only when the others wait for it, and then tests are free. |
+
+Each test compares the suspect with a healthy node at the same moment, so a congested link or a busy host excludes nobody. At most a quarter of the pod is
+excluded as slow, and a slow node that has the last copy of an input is used all the same. The test for readmission is four times as large as the one for
+exclusion, because a token bucket lets an idle node send a burst at full speed.
+
+**A stuck executor.** After a partition TCP waits about as long again before it resends. Daemons reconnect, but Spark's executor cannot, so the node looked
+well while its tasks never arrived. The driver now pings each executor on the connection that carries its tasks. After 4 s of silence the node's work goes
+elsewhere, but its tasks are not killed: it may be collecting garbage. If it stays silent when its node is back from an outage, its daemon replaces it.
+For any other cause, a node that has had tasks queued for 10 s and has run none gets no new work for a while.
+
+**Some peers only.** A node used to count as cut off when most of seven witnesses were silent to it. Now a quarter of fifteen is enough, and at least two.
+
+## A driver that cannot reach its pod
+
+It gives up after 8 s, which is longer than a ZooKeeper session: by then nodes that have really died are no longer listed as live (`HandoverPolicy`).
+Making its node rest for some minutes would not help if the next winner were on the same side of the partition. Instead each candidate checks, at each
+vacancy, that it can reach half of the pod (`ConnectivityCheck`), and smaller nodes wait. The old delay by size applied only when a daemon started, which is why
+later drivers landed anywhere. 350 ms for each size was too little: on a full link a mid node won while two large ones were up. It is now 2 s.
+
+## Where the seconds of a lost driver go
+
+We expected the start of the new driver and its cold executors to be most of it, and had planned a standby driver and executors that outlive their driver.
+The timeline of `tools/sick-nodes` said otherwise. The link was idle for only about 10 s: 6 s for ZooKeeper's session, 2 s to start the driver, and 4 s for
+executors and planning, less what the nodes still had to send. After that it was full to the end. **The rest was bytes:** 1,078 MB, against 758 MB when a worker
+was killed and 608 MB without a fault. After a partial partition it was 1,391 MB. So neither plan was built. Reading the code gave three causes:
+
+- A chunk that one node had mapped counted as mapped, and was then sent uncoded. The new driver now has the missing replicas made, unless the stage's maps were
+  complete. The simulation's check of P5 forbade any second map of an input. It now allows just those replicas: on other nodes, and up to r in all.
+- A driver that was cut off went on with the few nodes that it had, and their pulls outlived it. Now stages pause for up to 8 s when most nodes fall silent,
+  and a node drops the pulls of a driver that has been replaced.
+- The lost node's partitions went to other nodes, whose bundles then no longer matched those that they had received. A stage that was largely sent now keeps its owners.
+
+A new driver also no longer waits for a node that ZooKeeper has lost or its predecessor found slow, nor up to 45 s for the last executors while jobs wait.
+
+## Known limits
+
+- One pair of nodes that cannot reach each other excludes neither. Each stage in which one needs the other's rows waits 4 s, and then has them made elsewhere.
+- A transfer that waits for a hung disk has no deadline but the daemon's own, of two minutes.
+- A shared executor is not pinged, and its driver has no rival to hand over to.
+- Loads and the store's repairs do not use the driver's verdicts.
