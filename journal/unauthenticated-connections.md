@@ -2,7 +2,7 @@
 
 ## The problem
 
-A review of version 0.1 found that turning on Spark's authentication is not enough. Spark checks some kinds of message and not others, and it buffers a
+A review of version 0.1.0 found that turning on Spark's authentication is not enough. Spark checks some kinds of message and not others, and it buffers a
 message of any size before it checks. That exposed the secret, and let a stranger exhaust a driver's memory. Our test had sent one kind of message to
 the ports of an idle pool, so it saw none of this. Nor did it see the ports of programs, notebooks and commands, some of which had no authentication at all.
 The review also found that 200 idle connections lock out the dashboard, that a few stall ZooKeeper's elections, and that the token of
@@ -43,6 +43,13 @@ host, where hundreds of daemons have the same one. `PendingConnections` always a
 must open 256 connections or more within one handshake to displace it. That is a flood, which we do not claim to withstand.
 
 ZooKeeper shook hands for its election port on the thread that accepts, and started a thread for each connection to its quorum port. Both now get only connections that have finished TLS.
+
+Of the review's figures we reproduced these on version 0.1.0: idle connections lock out the dashboard (tried with 600), and with 40 slow ones on each ZooKeeper port, three servers
+were not all serving again 90 s after one had restarted. One frame of 300 MB was taken whole, but did not kill the idle driver that we tried it on.
+
+Now, with 1,500 connections on each of nine ports of one node and on the dashboard's host port, on a busy machine, `/metrics` answered and a job completed. The daemon grew
+from 121 to 250 MB and from 56 to 247 threads, and all those connections were closed 25 s after the last was opened. The queue of ZooKeeper's election port holds only 50
+connections, so during such a burst a connection may have to be tried again a second later.
 
 ## The token of `carpool connect`
 
