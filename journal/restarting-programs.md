@@ -15,6 +15,9 @@ wrong results, all with exit status 0:
 | A try that woke from a pause deleted every data file | Its clean-up took its successor's files for an earlier try's |
 | A script ran on beside its retry | Processes were found through their parents, and the killed JVM was the parent |
 
+We reproduced the first, the fifth (`_SUCCESS` and none of 400,000 rows) and a process that outlived its driver. Two pauses in the middle of a
+write did not give the fourth, which the audit got by cutting the node off.
+
 Our wrong guess was that a better key would do. The key had been refined several times, each time for one program that broke it. Whether a
 write repeats another depends on what the program means, which we cannot see.
 
@@ -47,6 +50,9 @@ force someone who has cleaned up by hand to allow automatic restarts too.
 | A Java agent that looks at every class as it loads | It would have to read Spark's 20,000 classes from their jars, and not from the class archive |
 | **An agent that changes a few loaded classes** | `FileSystem`'s constructor tells it of each subclass. Only the program's own process is changed. |
 
+The agent adds about 0.4 s of processor time to a program's start (2.0, 2.3 and 2.0 s against 1.7, 1.7 and 1.6 s up to its first session,
+on a busy host), and the class archive is still used.
+
 RDD saves have no hook either, so the same agent wraps `SparkHadoopWriter.write`. Testing that showed that such saves had never worked with
 more partitions than tasks: Spark's commit coordinator is indexed by task, and a task of ours runs several partitions. The coordinator now
 allows every commit, and for files the program's process commits the one run of each task whose result it got (`IsolatedTasks`).
@@ -74,3 +80,9 @@ and then against the clock in case the process slept while it waited. That leave
 A shell outside the node's group kills the tagged processes when its pipe from the driver closes. A node that is cut off has a live driver,
 so the program also stops itself after 20 s without ZooKeeper, and a try on another node starts no sooner than 22 s after the takeover. That
 wait is the price of never running two tries at once. A shorter one would let a slow election in ZooKeeper fail healthy programs.
+
+## Threads
+
+A jar's `main` runs on a thread of its own, which ends when it returns, because another thread may be waiting for exactly that. Python
+already waited for its threads. But the test of that found that a table saved from a Python thread was silently lost. Such a thread has no
+active session, so Spark took the default catalog from blank settings, and saved the table in its own catalog, which is in memory.

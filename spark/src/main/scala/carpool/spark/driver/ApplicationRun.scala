@@ -45,7 +45,10 @@ private final class ApplicationRun(
     Some(mandate)
   )
   private lazy val desk = new Desk(cluster.session, host, job, launch, s"${decided.salt} $name")
-  @volatile private var hasProcess = false
+
+  /** What it is waiting for, until it has a process. */
+  @volatile private var obstacle =
+    Option(record.program.runningAt).map(_ => "once its earlier try has stopped")
 
   /** Others share a server, and one's query of a table that is gone must not end their sessions. */
   override protected def abandon(void: StageFailure): Unit =
@@ -56,7 +59,7 @@ private final class ApplicationRun(
     if (!output.value.exists(_.isSuccess)) decided
     else new Decisions(decided.partitions, decided.salt, desk.tableSegments)
 
-  override def progress: String = if (hasProcess) host.progress else "behind other applications"
+  override def progress: String = obstacle.getOrElse(host.progress)
 
   override def notes: Seq[String] = desk.notes ++ Option.unless(earlierWrites.isEmpty) {
     s"it was started again, as it is restartable, after it had written:\n${earlierWrites.describe}"
@@ -64,10 +67,11 @@ private final class ApplicationRun(
 
   override protected def work(): Output = {
     tries.awaitEarlierTry(record)(requireWanted())
+    obstacle = Some("behind other applications")
     ApplicationRun.places.acquire()
     try {
       requireWanted() // It may have been cancelled while it waited.
-      hasProcess = true
+      obstacle = None
       runProcess()
     } catch {
       case fault @ (_: NodeFault | _: IOException) if !output.isCompleted =>
