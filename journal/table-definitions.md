@@ -47,7 +47,7 @@ old table is read.
 ## Delta's second write
 
 Each program has a class loader of its own in an executor, and Delta declares its settings in Spark's one registry when its classes load. The second
-program failed with `Config entry ... already registered`. It took twelve tasks to reproduce: with one, the second write went to another executor.
+program failed with `Config entry ... already registered`. Two programs that each wrote 100 rows once did not show it; two writes of 500,000 rows in each do.
 
 | Option | |
 |---|---|

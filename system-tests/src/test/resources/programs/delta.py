@@ -1,4 +1,4 @@
-"""FOLDER: writes a Delta table, deletes rows through deletion vectors, and prints what is left."""
+"""FOLDER: writes a Delta table twice, deletes rows through deletion vectors, and prints what is left."""
 
 import pathlib
 import sys
@@ -13,8 +13,9 @@ spark = (
     .getOrCreate()
 )
 folder = sys.argv[1]
-# Enough tasks that every executor loads Delta's classes.
-spark.range(100).repartition(12).write.format("delta").save(folder)
+# Enough rows that every executor runs a task, and so loads Delta's classes.
+for _ in range(2):
+    spark.range(500_000).repartition(6).write.format("delta").mode("append").save(folder)
 spark.sql(f"DELETE FROM spark_catalog.delta.`{folder}` WHERE id % 10 = 0")
 assert list(pathlib.Path(folder).glob("deletion_vector_*"))
-print(len(spark.read.format("delta").load(folder).collect()))
+print(spark.read.format("delta").load(folder).where("id < 50").count())
