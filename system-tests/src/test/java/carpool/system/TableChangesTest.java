@@ -100,16 +100,23 @@ class TableChangesTest {
 
   @Test
   void lengthLimitedColumnsAreCheckedPaddedAndReadByJobs() {
+    Path copy = pool.folder().resolve("hub-copy").root();
     assertThat(
             sql(
                 "CREATE TABLE hub (name VARCHAR(5), code CHAR(3))",
                 "INSERT INTO hub VALUES ('north', 'n')",
                 "INSERT INTO hub VALUES ('north-east', 'ne')",
+                "INSERT OVERWRITE DIRECTORY '" + copy + "' USING parquet SELECT * FROM hub",
                 "SELECT name, length(code) FROM hub WHERE code = 'n'"))
         .containsExactly("refused", "north:3");
 
     assertJobAnswers("unrelated", "SELECT 1 AS hub", "VALUES (1)");
-    assertJobAnswers("related", "SELECT * FROM hub WHERE code = 'n'", "VALUES ('north', 'n  ')");
+
+    Path unchecked = pool.folder().write("hub.csv", "name,code\nnorth-east,ne\n");
+    pool.carpool("load", "--append", "hub", unchecked).failsSaying("VARCHAR(5)", "INSERT");
+    pool.carpool("load", "--append", "hub", copy).succeeds();
+    assertJobAnswers(
+        "related", "SELECT * FROM hub WHERE code = 'n'", "SELECT 'north', 'n  ' FROM range(2)");
   }
 
   @Test

@@ -9,7 +9,7 @@ import scala.jdk.OptionConverters._
 import scala.util.{Try, Using}
 
 import org.apache.spark.sql.catalyst.util.CharVarcharUtils
-import org.apache.spark.sql.types.{DataType, StructType}
+import org.apache.spark.sql.types.{DataType, Metadata, StructField, StructType}
 
 import carpool.coding.{Chunking, Cut, LargeTables, Layout, Stripes}
 import carpool.node.{StoreClient, Uploader}
@@ -39,8 +39,10 @@ final class TableLoad(
   /** An append passes over the files that it has had before, so that it can safely be repeated. */
   def runOn(finder: SourceFinder): String = {
     val loaded = extended.toSeq.flatMap(_.segments.asScala).flatMap(_.loadedFolders.asScala)
-    extended.foreach(TableLoad.requireNoLengthLimits)
-    val all = finder.find(extended.map(TableLoad.columnsOf), loaded)
+    // Without their metadata, so that a length limit among the files' columns is the files' own.
+    val columns = extended.map(TableLoad.columnsOf(_).map(_.copy(metadata = Metadata.empty)))
+    val all = finder.find(columns.map(StructType(_)), loaded)
+    extended.foreach(TableLoad.requireSameLengthLimits(_, all.schema))
     val fresh = all.without(loaded)
     val known = Units.counted(all.fileCount - fresh.fileCount, "file")
     if (fresh.fileCount == all.fileCount) run(all)
@@ -256,17 +258,20 @@ object TableLoad {
    */
   final case class Remainder(rows: Source, loadedAtMillis: Long, folders: Seq[PartitionFolder])
 
-  /** The loader neither checks a value's length nor pads it. */
-  private def requireNoLengthLimits(table: Table): Unit =
-    CharVarcharUtils
-      .getRawSchema(columnsOf(table))
-      .find(c => CharVarcharUtils.hasCharVarchar(c.dataType))
-      .foreach { column =>
-        throw new UserError(
-          s"column ${column.name} of ${table.name} is ${column.dataType.sql}, which load cannot " +
-            "enforce; add these files with INSERT INTO in a program, or make the column a STRING"
-        )
-      }
+  /** The loader neither checks a value's length nor pads it, so the files' writer must have. */
+  private def requireSameLengthLimits(table: Table, incoming: StructType): Unit = {
+    val written = CharVarcharUtils.getRawSchema(incoming)
+    def isUnchecked(column: StructField) = CharVarcharUtils.hasCharVarchar(column.dataType) &&
+      written.exists(c =>
+        c.name.equalsIgnoreCase(column.name) && c.dataType.sql != column.dataType.sql
+      )
+    CharVarcharUtils.getRawSchema(columnsOf(table)).find(isUnchecked).foreach { column =>
+      throw new UserError(
+        s"column ${column.name} of ${table.name} is ${column.dataType.sql}, but these files were " +
+          "not written with that type; add them with INSERT INTO in a program, which checks the lengths"
+      )
+    }
+  }
 
   private def columnsOf(table: Table) = new Snapshot(table).schema
 
