@@ -49,7 +49,8 @@ final class Errors {
       return new Verdict(job, Kind.DIFFERENT, "only stock Spark fails", detail);
     }
     for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
-      if (error.contains(gistOf(cause))) {
+      String gist = gistOf(cause);
+      if (error.contains(gist) || error.contains(OWN_WORDS.getOrDefault(gist, gist))) {
         String reason = failure instanceof AnalysisException ? "as it is analysed" : "as it runs";
         return new Verdict(job, Kind.BOTH_FAIL, "with the same error, " + reason, detail);
       }
@@ -62,7 +63,7 @@ final class Errors {
     if (failure instanceof SparkThrowable spark
         && spark.getCondition() != null
         && !spark.getCondition().startsWith("_")) {
-      return OWN_WORDS.getOrDefault(spark.getCondition(), spark.getCondition());
+      return spark.getCondition();
     }
     String message = String.valueOf(failure.getMessage());
     return message.lines().filter(line -> !line.isBlank()).findFirst().orElse(failure.toString());

@@ -4,6 +4,7 @@ import carpool.system.sqltests.JobFolder;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import org.apache.spark.sql.classic.Dataset;
 import org.apache.spark.sql.classic.SparkSession;
 
@@ -52,7 +53,10 @@ final class Layouts {
         if (script.matches("(?s).*\\b" + table + "\\b.*")) {
           String shuffled =
               "SELECT * FROM default.%s ORDER BY rand(%d)".formatted(table, partitions);
-          session.sql(shuffled).localCheckpoint().createOrReplaceTempView(table);
+          // As files again, or a query that asks about its files would seem to have no one answer.
+          String path = "shuffled/" + UUID.randomUUID();
+          session.sql(shuffled).write().parquet(path);
+          session.read().parquet(path).createOrReplaceTempView(table);
         }
       }
       answers.add(Answer.of(run(session, script)));
