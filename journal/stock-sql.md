@@ -53,3 +53,23 @@ Rows must be in the same order as far as the `ORDER BY` fixes it: the ties are f
 If rows differ, Spark runs the job five more times, with its rows shuffled and other numbers of partitions. The job passes if one of those answers is ours,
 and is counted as undetermined if they differ among themselves. Where Spark fails, we must fail with the same error.
 
+A whole run has 10,491 jobs. It took 15 minutes on eight machines of 8 cores, two shards on each.
+
+| Jobs | |
+|---:|---|
+| 9,503 | Spark's columns and rows. Three of them match Spark only when it reads the rows in another order |
+| 772 | Fail on both, with the same error. Most are meant to; 78 fail as they are analysed, mostly because their script lacks a database or a table that the test had |
+| 74 | Refused: Parquet cannot hold the result's type, such as a calendar interval or mixed collations |
+| 62 | Refused: a setting that would have no effect, such as one that Spark reads only in its own tests. Three were refused by mistake, and now run |
+| 48 | Refused: `TRANSFORM` and `reflect`, which need permission |
+| 32 | Refused: `RESET` (16), a `SET VAR` from a query (7), no columns (5), an unset `${name}` (4) |
+| 0 | Differ, fail or are undetermined |
+
+Another 4,358 statements did not become jobs: stock Spark rejects 3,068, most of them on purpose; 653 call functions that the suite defines in Scala or
+Python; and 637 are `SHOW`, `DESCRIBE`, `EXPLAIN`, `EXECUTE` or scripts.
+
+At e7ea69d, 14 jobs differed silently, as in the review: nine in recursions and five in the case of names. Ten jobs crashed or failed
+wrongly, and 31 more for want of their `CHAR` table. The review counted 15 failures among its 4,372 jobs, which we did not try to match.
+
+The first judge had two faults. It shuffled rows in memory, where Spark has no file names either, so it passed an empty `input_file_name()` as "another
+order". And it gave an empty table an empty file, on which Spark runs a task and can fail, where Spark's own test has no file.

@@ -70,7 +70,9 @@ private object SqlSandbox {
   /** Refuses a setting that would load code or reveal the driver's, whatever the job is allowed. */
   def checkSetting(key: String, value: String): Unit = {
     def refuse(reason: String) = throw new UserError(s"an SQL job cannot set $key: $reason")
-    if (NamesAClass.matches(key) && !key.endsWith("excludedRules"))
+    // A flag names no class, even if it is called raiseErrorWithoutErrorClass.
+    val isFlag = value.trim.toBooleanOption.nonEmpty
+    if (NamesAClass.matches(key) && !key.endsWith("excludedRules") && !isFlag)
       refuse("it names code to load. Use a PySpark script or a jar")
     if (value.contains("${"))
       refuse("Spark would fill in the ${...} in its value from the driver's own settings")

@@ -68,6 +68,9 @@ class SqlSandboxTest {
     assertThat(dir.resolve("ran")).doesNotExist()
   }
 
+  @Test def aFlagIsNotTakenForTheNameOfAClass(): Unit =
+    assertEquals("x", answer("SET spark.sql.legacy.raiseErrorWithoutErrorClass=true; SELECT 'x'"))
+
   @Test def theDriversSettingsCannotBeRead(): Unit = {
     val text = "SET spark.sql.variable.substitute=true; SELECT '${spark.own.secret}' AS x"
     assertThat(refusal(text)).contains("not SET").doesNotContain("hunter2")
