@@ -22,9 +22,7 @@ class ChaosTest {
               "--seed",
               3,
               "--faults",
-              10,
-              "--only",
-              "kill,pause,slow,partition,one_way,loss,full_disk,wiped_disk,old_disk,flipped_bits",
+              14,
               "--rows",
               200_000,
               "--nodes",
@@ -33,7 +31,7 @@ class ChaosTest {
               "--out",
               results);
 
-      assertThat(chaos.out()).as(chaos.err()).contains("10 faults struck; 0 violations.");
+      assertThat(chaos.out()).as(chaos.err()).contains("14 faults struck; 0 violations.");
       chaos.succeeds();
     }
   }
