@@ -68,7 +68,6 @@ public final class Uploader implements Closeable {
   }
 
   private final Pool pool;
-  private final Placement placement;
   private final TcpCalls calls;
   private final boolean multicast;
   private final UdpFrames frames;
@@ -83,7 +82,6 @@ public final class Uploader implements Closeable {
   public Uploader(Pool pool) {
     PoolSpec spec = pool.spec();
     this.pool = pool;
-    this.placement = new Placement(spec);
     this.lease = pool.catalog().lease();
     this.calls = pool.newCalls(null);
     try {
@@ -95,7 +93,7 @@ public final class Uploader implements Closeable {
               null,
               spec.multicastGroups(),
               multicast,
-              node -> spec.node(node).socketAddress(),
+              node -> pool.spec().node(node).socketAddress(),
               payload -> {});
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -133,7 +131,7 @@ public final class Uploader implements Closeable {
     live.removeIf(this::suspected);
     List<Integer> holders = new ArrayList<>();
     for (int copy = 0; copy < 2; copy++) {
-      placement.acrossPods().rank(digest, holders, live, List.of()).stream()
+      placement().acrossPods().rank(digest, holders, live, List.of()).stream()
           .findFirst()
           .ifPresent(holders::add);
     }
@@ -141,7 +139,7 @@ public final class Uploader implements Closeable {
 
     // The substitute for a holder that failed may be in the other's pod.
     live.removeIf(this::suspected);
-    Repair repair = new Repair(placement, new Peers(stores())::copy, live, Set.of(), Set.of());
+    Repair repair = new Repair(placement(), new Peers(stores())::copy, live, Set.of(), Set.of());
     Repair.Need need = Repair.Need.ofShipped(file);
     return repair.isDue(need) ? file.withHolders(repair.newHolders(need)) : file;
   }
@@ -226,13 +224,20 @@ public final class Uploader implements Closeable {
     return firsts;
   }
 
+  /**
+   * Of the pool as it is now, since a node may be added during a load and be chosen as a holder.
+   */
+  private Placement placement() {
+    return new Placement(pool.spec());
+  }
+
   private String hostOf(int node) {
     return pool.spec().node(node).host();
   }
 
   private void addSubstituteIfNeeded(Errand errand) {
     OutgoingBlob blob = errand.blob();
-    if (errand.waiting().isEmpty() && !placement.isSafe(blob.stored())) {
+    if (errand.waiting().isEmpty() && !placement().isSafe(blob.stored())) {
       errand
           .waiting()
           .add(
@@ -289,7 +294,7 @@ public final class Uploader implements Closeable {
           (node, copy) ->
               failureOf(node, copy)
                   .ifPresentOrElse(e -> failures.put(node, e), () -> confirmed.add(node)));
-      if (placement.isSafe(confirmed)) {
+      if (placement().isSafe(confirmed)) {
         return file.withHolders(
             Stream.concat(file.holders().stream(), confirmed.stream())
                 .distinct()
@@ -332,7 +337,7 @@ public final class Uploader implements Closeable {
     Set<Integer> untried = new HashSet<>();
     pool.spec().nodes().stream().map(NodeSpec::id).forEach(untried::add);
     untried.removeAll(failed);
-    List<Integer> ranked = placement.rank(digest, stored, untried, List.of());
+    List<Integer> ranked = placement().rank(digest, stored, untried, List.of());
     return ranked.stream()
         .filter(node -> !suspected(node))
         .findFirst()

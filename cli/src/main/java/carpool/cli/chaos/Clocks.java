@@ -5,6 +5,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -86,6 +87,23 @@ public final class Clocks {
     } catch (IOException ended) {
       return false;
     }
+  }
+
+  /**
+   * Returns a command that runs the interpreter on the host's clock. Under libfaketime 0.9.10,
+   * Python's {@code time.sleep} fails with EINVAL. The JVMs that a program talks to still have
+   * their machine's.
+   */
+  String exempt(String interpreter) throws IOException {
+    if (library.isEmpty()) {
+      return interpreter;
+    }
+    String script =
+        "#!/bin/sh\nunset LD_PRELOAD\nexec '%s' \"$@\"\n"
+            .formatted(interpreter.replace("'", "'\\''"));
+    Path wrapper = Files.writeString(folder.resolve("python"), script);
+    return Files.setPosixFilePermissions(wrapper, PosixFilePermissions.fromString("rwx------"))
+        .toString();
   }
 
   private static boolean contains(Path file, String text) throws IOException {

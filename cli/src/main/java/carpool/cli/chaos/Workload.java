@@ -32,7 +32,7 @@ final class Workload {
   private long nextFeedParcel;
   private int feedEditions;
 
-  Workload(Chaos.Settings settings, Rig rig, Threads threads) {
+  Workload(Chaos.Settings settings, Rig rig, Threads threads) throws IOException {
     scans = new Ledger(0, settings.rows() / Ledger.ROWS_A_PARCEL);
     audit = Query.audit("audit", SCANS, scans.rows());
     pairs = Query.pairs(SCANS, scans.rows());
@@ -49,11 +49,12 @@ final class Workload {
     routines.put("reader", this::reread);
     routines.put("dropper", new Drops(rig));
     if (settings.python() != null) {
+      String python = rig.testbed().clocks().exempt(settings.python());
       // Fewer, so that the main table stays the largest, which sizes every program.
       var lines = new Ledger(0, scans.parcels() / 3);
-      resumables.put("programmer", Program.ofDataFrames(SCANS, scans, settings.python()));
-      resumables.put("parser", Program.ofTextFiles(lines, settings.python()));
-      routines.put("analyst", new Notebook(rig, SCANS, scans, settings.python()));
+      resumables.put("programmer", Program.ofDataFrames(SCANS, scans, python));
+      resumables.put("parser", Program.ofTextFiles(lines, python));
+      routines.put("analyst", new Notebook(rig, SCANS, scans, python));
     }
     if (settings.jar()) {
       resumables.put("engineer", Program.inAJar(SCANS, scans));
