@@ -322,3 +322,37 @@ Draining the node of the Connect server ends its sessions, as losing it does. Ne
 
 **Not explained:** in 410007, as once in an earlier run, a new keeper logged ZooKeeper's "First digest mismatch" within seconds of its first start. Replaying
 transactions over a snapshot that was taken during writes would look like this. In 410007 that keeper later led, and no follower reported a mismatch. That is evidence, not proof.
+
+## Sick networks, clocks, and drops during a night
+
+| New fault | How | Evidence that it struck |
+|---|---|---|
+| `partial_partition` | nftables, between one port and some others. A worker or a driver's node loses most of its pod but keeps ZooKeeper; a ZooKeeper server loses some nodes entirely; a client loses one node | Packets dropped |
+| `large_packet_loss` | nftables, by length | Packets dropped |
+| `throttle` | A token bucket of 2 Mbit/s in each direction | The times that it held a packet back |
+| `clock_jump` | libfaketime, with one offset file for each machine | A new process there reads the wrong time, and the victim's processes have the library and that file |
+
+Linux's time namespaces shift only the monotonic clocks, and setting the host's clock would move every node together. libfaketime has two limits here.
+Files keep the host's times, which is harsher than a real jump. And under version 0.9.10 Python's `time.sleep` fails, so Python keeps the host's clock.
+
+**Wrong guess:** that a `drop` right after `run --detach` would fall within the night. The night took 1.3 s and the drop 2.7 s, so no check was made in
+20 faults. The new rule that every promise must have a check is what showed it. One mapper now waits until the table has changed.
+That rule also showed that P6 had no check in a run of 100,000 rows, whose shuffles are under 1 MB. One calm job now shuffles enough at any size.
+Each output of the appended table now gets a reference of its own; before, only the last did.
+
+### What they found
+
+| | Cause and cure |
+|---|---|
+| 36 jumps of the driver's clock ended 15 healthy executors | Spark times heartbeats by the wall clock. It now gets a monotonic one (`MonotonicHeartbeats`), and the same seed ended none |
+| A `load` died with "the pool has no node 10" | A node was added after the load began, and was chosen as a holder. `Uploader` had kept the old list of nodes |
+| By reading: a loader whose clock is a month behind makes rows that `drop --before` takes for old | A load's time is now the later of the loader's clock and ZooKeeper's |
+
+Two more came from tests and users' reports, and not from these runs.
+
+**A mapper that failed once for each chunk failed its job.** A task has several chunks, and its failure counted against all of them, once for each replica.
+So three tries could be used up before a chunk had run. After such a failure each chunk now runs alone, only those tries count, and replicas that run side by side are one try.
+Naming the guilty chunk and bundling the rest again would repeat their work for every failure, which is quadratic.
+
+**A pod of two nodes lost its table when one was down for an append.** With half its nodes it did not count as absent, and with one node it could not take two copies.
+It now catches up like an absent pod. By hand, it had both copies within 5 s of `up`, because a pod that is whole again no longer waits for the five-minute pass.

@@ -59,6 +59,34 @@ class ResettlementTest {
   }
 
   @Test
+  void aLoadCanUseANodeThatWasAddedAfterItBegan() throws Exception {
+    NodeSpec like = nodes.spec.node(4);
+    String address = like.address().replaceAll("\\d+$", "6");
+    String folder = dir.resolve("nodes/n5").toString();
+    NodeSpec added =
+        new NodeSpec(
+            5,
+            "n5",
+            "small",
+            0,
+            like.host(),
+            address,
+            like.port(),
+            1,
+            1L << 30,
+            like.diskBytes(),
+            folder);
+    try (Uploader uploader = new Uploader(pool)) {
+      pool.lineup().add("n5", spec -> added).write(dir);
+      nodes.start(5);
+
+      StoredFile chunk =
+          uploader.upload("late", TestStore.randomBytes(CHUNK_BYTES, 99), 1, List.of(0, 5));
+      assertThat(chunk.holders()).containsExactly(0, 5);
+    }
+  }
+
+  @Test
   void aNodeThatReturnsTakesBackExactlyItsChunks() throws Exception {
     nodes.elect(0);
     nodes.stop(3);
