@@ -4,12 +4,7 @@ import carpool.pool.UserError
 import carpool.spark.plan.StoredTable
 import carpool.spark.tables.NamedPartition
 import org.apache.spark.sql.{classic, Row, SparkSession}
-import org.apache.spark.sql.catalyst.analysis.{
-  EliminateSubqueryAliases,
-  PersistedView,
-  ResolvedNamespace,
-  ResolvedTable
-}
+import org.apache.spark.sql.catalyst.analysis.{PersistedView, ResolvedNamespace, ResolvedTable}
 import org.apache.spark.sql.catalyst.catalog.{CatalogTable, CatalogTableType}
 import org.apache.spark.sql.catalyst.expressions.Literal.TrueLiteral
 import org.apache.spark.sql.catalyst.plans.logical._
@@ -96,7 +91,8 @@ private object Commands {
 
   private def changesRowsOfOurs(plan: LogicalPlan): Boolean = plan match {
     case _: DeleteFromTable | _: UpdateTable | _: MergeIntoTable =>
-      EliminateSubqueryAliases(plan.children.head).isInstanceOf[StoredTable]
+      // An alias, or the padding of a CHAR column, may lie above the table.
+      plan.children.head.exists(_.isInstanceOf[StoredTable])
     case _ => false
   }
 
