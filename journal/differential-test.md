@@ -63,6 +63,10 @@ Eight machines of 8 cores each ran 32 sequences on a pool of three nodes, in 7 t
 | Seed | Steps | Accepted | Differences |
 |---|---|---|---|
 | 10 | 10,240 | 9,774 (95%) | 0 |
+| 11 | 10,206 | 9,715 (95%) | 1 |
 
 Seed 10 had 1,497 queries, 975 overwrites, 849 loads and appends, and 263 SQL jobs. Of its 466 refusals, 442 were the mistakes and unsupported statements,
 16 were `DROP DATABASE` of one with tables, and 8 were appends of Parquet whose `INT` column is a `BIGINT` in the table.
+
+Seed 11 ran on a later build, with the reworked SQL jobs and restarts. Its one difference was in sequence 254: `DELETE` on a table with a `CHAR` column
+failed with an internal error instead of its reason. That is fixed, and the sequence then passed; the others were not run again.
