@@ -5,7 +5,5 @@ public enum Family {
   /** A batch for every r nodes and a group for every r+1. Gain r. */
   COMPLETE,
   /** A batch, like a group, takes one node from each of r lanes. Gain r-1, far fewer batches. */
-  GRID,
-  /** An experiment: the complete code at r=2 over pairs. Lane 1 mirrors lane 0. Gain 2. */
-  MIRRORED
+  GRID
 }

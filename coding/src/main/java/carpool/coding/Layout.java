@@ -21,8 +21,7 @@ public record Layout(Family family, int r, List<List<Member>> lanes) {
     lanes = lanes.stream().map(List::copyOf).toList();
     int nodes = lanes.stream().mapToInt(List::size).sum();
     requireEnoughNodes(nodes, r);
-    if (lanes.size() != (family == Family.GRID ? r : family == Family.MIRRORED ? 2 : 1)
-        || lanes.contains(List.of())) {
+    if (lanes.size() != (family == Family.GRID ? r : 1) || lanes.contains(List.of())) {
       throw new IllegalArgumentException("not the lanes of " + family + " at r=" + r);
     }
     if (lanes.stream().flatMap(List::stream).map(Member::node).distinct().count() < nodes) {
@@ -32,31 +31,6 @@ public record Layout(Family family, int r, List<List<Member>> lanes) {
 
   public static Layout complete(List<Member> members, int r) {
     return new Layout(Family.COMPLETE, r, List.of(members));
-  }
-
-  /** Pairs like nodes. Every class must have an even count. */
-  public static Layout mirrored(List<Member> members) {
-    List<Member> sorted =
-        members.stream().sorted(java.util.Comparator.comparingDouble(Member::capacity)).toList();
-    List<List<Member>> lanes = List.of(new ArrayList<>(), new ArrayList<>());
-    for (int i = 0; i < sorted.size() / 2 * 2; i++) {
-      lanes.get(i % 2).add(sorted.get(i));
-    }
-    return new Layout(Family.MIRRORED, 4, lanes);
-  }
-
-  /** Each node's partner. Empty unless the layout is mirrored. */
-  public Map<Integer, Integer> partners() {
-    Map<Integer, Integer> partners = new HashMap<>();
-    for (int i = 0; family == Family.MIRRORED && i < lanes.get(0).size(); i++) {
-      partners.put(lanes.get(0).get(i).node(), lanes.get(1).get(i).node());
-      partners.put(lanes.get(1).get(i).node(), lanes.get(0).get(i).node());
-    }
-    return partners;
-  }
-
-  private Layout ofPairs() {
-    return complete(lanes.get(0), 2);
   }
 
   public static Layout grid(List<Member> members, int r) {
@@ -93,9 +67,6 @@ public record Layout(Family family, int r, List<List<Member>> lanes) {
 
   /** How many batches there are, without enumerating them. */
   public double batchCount() {
-    if (family == Family.MIRRORED) {
-      return ofPairs().batchCount();
-    }
     return family == Family.COMPLETE
         ? Subsets.count(lanes.get(0).size(), r)
         : lanes.stream().mapToDouble(List::size).reduce(1, (a, b) -> a * b);
@@ -114,19 +85,6 @@ public record Layout(Family family, int r, List<List<Member>> lanes) {
    * @throws IllegalStateException if there are more than {@link #MAX_BATCHES}
    */
   public List<Batch> batches() {
-    if (family == Family.MIRRORED) {
-      Map<Integer, Integer> partners = partners();
-      return ofPairs().batches().stream()
-          .map(
-              batch ->
-                  new Batch(
-                      batch.holders().stream()
-                          .flatMap(node -> java.util.stream.Stream.of(node, partners.get(node)))
-                          .sorted()
-                          .toList(),
-                      batch.share()))
-          .toList();
-    }
     if (batchCount() > MAX_BATCHES) {
       throw new IllegalStateException(String.format("%.0f batches are too many", batchCount()));
     }
@@ -142,12 +100,6 @@ public record Layout(Family family, int r, List<List<Member>> lanes) {
 
   /** The share of the table that each node stores. The shares sum to r. */
   public Map<Integer, Double> heldShares() {
-    if (family == Family.MIRRORED) {
-      Map<Integer, Integer> partners = partners();
-      Map<Integer, Double> held = new HashMap<>(ofPairs().heldShares());
-      Map.copyOf(held).forEach((node, share) -> held.put(partners.get(node), share));
-      return held;
-    }
     if (family == Family.COMPLETE) {
       return byNode(CompleteWeights.heldShares(members(), r));
     }
@@ -205,9 +157,6 @@ public record Layout(Family family, int r, List<List<Member>> lanes) {
   private double costToServe(Double held, int mappers) {
     if (held == null) {
       return 1; // It knows nothing, so it can cancel nothing.
-    }
-    if (family == Family.MIRRORED) {
-      return (1 - held) / 2;
     }
     double used = (double) mappers / r;
     if (!mergesLanes(mappers)) {

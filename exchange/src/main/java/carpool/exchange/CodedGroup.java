@@ -17,8 +17,6 @@ import java.util.TreeMap;
  */
 final class CodedGroup {
   private final List<Integer> members;
-  private final List<Integer> listeners;
-  private final boolean onlyListens;
   private final int self;
   private final List<Unit> units = new ArrayList<>();
   private final long[] unitBytes;
@@ -31,9 +29,7 @@ final class CodedGroup {
   CodedGroup(int node, Request.Group group, Map<Integer, List<Integer>> shares, StageStore store)
       throws IOException {
     this.members = group.members();
-    this.listeners = group.listeners();
-    this.onlyListens = listeners.contains(node);
-    this.self = (onlyListens ? listeners : members).indexOf(node);
+    this.self = members.indexOf(node);
     if (self < 0
         || members.size() < 2
         || group.units().get(self).size() != group.ownBundleBytes().size()) {
@@ -74,15 +70,7 @@ final class CodedGroup {
 
   /** The members whose units reach into this one's stretch. */
   List<Integer> receivers() {
-    List<Integer> all = new ArrayList<>();
-    if (!onlyListens) {
-      split.receivers(self).forEach(member -> all.add(members.get(member)));
-      split
-          .receivers(self)
-          .limit(listeners.size())
-          .forEach(member -> all.add(listeners.get(member)));
-    }
-    return all;
+    return split.receivers(self).mapToObj(members::get).toList();
   }
 
   /** A part of this member's stretch. */

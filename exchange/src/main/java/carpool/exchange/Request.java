@@ -284,26 +284,18 @@ public sealed interface Request {
    * @param ownBundleBytes the sizes of the bundles of this member's unit; it has the others on disk
    */
   record Group(
-      int number,
-      List<Integer> members,
-      List<List<Integer>> units,
-      List<Long> ownBundleBytes,
-      List<Integer> listeners) {
-    public Group(int number, List<Integer> members, List<List<Integer>> units, List<Long> own) {
-      this(number, members, units, own, List.of());
-    }
-
+      int number, List<Integer> members, List<List<Integer>> units, List<Long> ownBundleBytes) {
     void write(WireWriter out) {
       out.varint(number).ints(members);
       units.forEach(out::ints);
-      out.list(ownBundleBytes, WireWriter::varint).ints(listeners);
+      out.list(ownBundleBytes, WireWriter::varint);
     }
 
     static Group read(WireReader in) {
       int number = in.varint32();
       List<Integer> members = in.ints();
       List<List<Integer>> units = members.stream().map(member -> in.ints()).toList();
-      return new Group(number, members, units, in.list(Bundle::readLength), in.ints());
+      return new Group(number, members, units, in.list(Bundle::readLength));
     }
   }
 

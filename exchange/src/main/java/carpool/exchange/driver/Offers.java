@@ -55,36 +55,17 @@ final class Offers {
     this.deliveries = deliveries;
     this.tally = tally;
     this.seating = seating;
-    this.shares = withPartners(seating.shares(), plan.partners());
+    this.shares = seating.shares();
     this.leftovers = leftovers;
     this.waves = new Waves(pod, plan.id(), plan.priority(), shares, tally);
-    waves.partners = plan.partners();
     double podCapacity = pod.members().stream().mapToDouble(Member::capacity).sum();
     this.capacityShares =
         seating.owners().stream().mapToDouble(owner -> pod.capacity(owner) / podCapacity).toArray();
     shares.forEach(
         (owner, partitions) -> {
-          keyShares.put(
-              owner,
-              partitions.size() / (waves.partners.isEmpty() ? 1.0 : 2.0) / plan.partitions());
+          keyShares.put(owner, partitions.size() / (double) plan.partitions());
           pulledByOwner.put(owner, new BitSet());
         });
-  }
-
-  /** Both partners receive the partitions of both. */
-  private static Map<Integer, List<Integer>> withPartners(
-      Map<Integer, List<Integer>> own, Map<Integer, Integer> partners) {
-    Map<Integer, List<Integer>> both = new TreeMap<>(own);
-    partners.forEach(
-        (node, partner) ->
-            both.put(
-                node,
-                java.util.stream.Stream.of(node, partner)
-                    .flatMap(each -> own.getOrDefault(each, List.of()).stream())
-                    .sorted()
-                    .toList()));
-    both.values().removeIf(List::isEmpty);
-    return both;
   }
 
   Seating seating() {
@@ -107,9 +88,7 @@ final class Offers {
             return;
           }
           if (layout != null) {
-            if (waves.standsForPair(owner)) {
-              waves.want(input, layout, mappers, owner, bytes);
-            }
+            waves.want(input, layout, mappers, owner, bytes);
           } else {
             toPullByOwner.computeIfAbsent(owner, key -> new ArrayList<>()).add(input);
             bytesToPull += bytes;

@@ -42,12 +42,6 @@ public final class Shuffle {
       int priority,
       boolean seatsBySize,
       Map<Integer, Layout> layouts) {
-    Map<Integer, Integer> partners() {
-      return r < 4
-          ? Map.of()
-          : layouts.values().stream().findAny().map(Layout::partners).orElse(Map.of());
-    }
-
     Optional<Layout> layout(int input) {
       return Optional.ofNullable(layouts.get(input));
     }
@@ -272,17 +266,9 @@ public final class Shuffle {
     return offers.seating().owners().get(partition);
   }
 
-  /** The nodes that have heard each other's frames. */
-  public Map<Integer, Integer> partners() {
-    return plan.partners();
-  }
-
   /** Sends every partition once more, to other nodes. Completes with what this cost. */
   public CompletableFuture<Tally> offerTo(Seating twins) {
     Tally apart = new Tally();
-    if (!partners().isEmpty()) {
-      return CompletableFuture.completedFuture(apart);
-    }
     apart.isForTwins = true;
     Deliveries theirs = new Deliveries(pod, plan.id(), deliveries.session(), outputs, apart);
     Offers again = new Offers(pod, plan, outputs, theirs, apart, twins, leftovers);

@@ -8,11 +8,6 @@ import java.util.concurrent.CompletableFuture;
  * same bytes. It is chosen late, when the first parts have shown how large the output is.
  */
 public interface Twinning {
-  /** The nodes that have each other's rows already. */
-  default java.util.Map<Integer, Integer> partners() {
-    return java.util.Map.of();
-  }
-
   /** Given what the whole output is expected to weigh, and to take to write once. */
   boolean pays(long outputBytes, long taskMillis);
 

@@ -92,10 +92,6 @@ final class Twins implements Dispatch.Listener<Part> {
 
   private List<Integer> choose() {
     int[] owners = IntStream.range(0, work.inputs()).map(i -> work.candidates(i).get(0)).toArray();
-    Map<Integer, Integer> partners = twinning.partners();
-    if (!partners.isEmpty()) {
-      return Arrays.stream(owners).mapToObj(partners::get).toList();
-    }
     List<Member> live = pod.availableMembers();
     int[] twins =
         isNeeded

@@ -74,7 +74,6 @@ final class Waves {
   private final List<Group> ready = new ArrayList<>();
   private final List<CompletableFuture<?>> sending = new ArrayList<>();
   private final Map<Integer, BitSet> codedByOwner = new HashMap<>();
-  Map<Integer, Integer> partners = Map.of();
   private long readyBytes;
   private boolean gathering;
 
@@ -90,7 +89,7 @@ final class Waves {
   void expect(int input, Layout layout, List<Integer> mappers) {
     List<Group> groups = new ArrayList<>();
     for (int owner : shares.keySet()) {
-      if (mappers.size() > 1 && !mappers.contains(owner) && standsForPair(owner)) {
+      if (mappers.size() > 1 && !mappers.contains(owner)) {
         Group group = group(layout, mappers, owner);
         group.awaitedInputs++;
         groups.add(group);
@@ -107,12 +106,7 @@ final class Waves {
         .add(new Want(input, bytes));
   }
 
-  boolean standsForPair(int node) {
-    return node <= partners.getOrDefault(node, node);
-  }
-
-  private Group group(Layout layout, List<Integer> allMappers, int owner) {
-    List<Integer> mappers = allMappers.stream().filter(this::standsForPair).toList();
+  private Group group(Layout layout, List<Integer> mappers, int owner) {
     return forming.computeIfAbsent(
         new Key(layout.group(mappers, owner)), key -> new Group(key.members));
   }
@@ -182,23 +176,12 @@ final class Waves {
         members.stream()
             .map(member -> group.unit(member).stream().map(Want::input).toList())
             .toList();
-    List<Integer> mirrors =
-        partners.isEmpty() ? List.of() : members.stream().map(partners::get).toList();
-    boolean mirrorsSend = !mirrors.isEmpty() && number % 2 == 1;
     for (int member : members) {
+      group.unit(member).forEach(want -> codedFor(member).set(want.input));
       List<Long> own = group.unit(member).stream().map(Want::bytes).toList();
-      for (int node : new TreeSet<>(List.of(member, partners.getOrDefault(member, member)))) {
-        group.unit(member).forEach(want -> codedFor(node).set(want.input));
-        ordersByNode
-            .computeIfAbsent(node, key -> new ArrayList<>())
-            .add(
-                new Request.Group(
-                    number,
-                    mirrorsSend ? mirrors : members,
-                    units,
-                    own,
-                    mirrorsSend ? members : mirrors));
-      }
+      ordersByNode
+          .computeIfAbsent(member, key -> new ArrayList<>())
+          .add(new Request.Group(number, members, units, own));
     }
   }
 

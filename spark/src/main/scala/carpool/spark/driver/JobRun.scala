@@ -126,14 +126,8 @@ private final class JobRun(
   private def twinning(inputs: StageInputs): Twinning = new Twinning {
     private val shuffles = inputs.alignedShuffles.filter(_ => plan.isRepeatable)
 
-    override def partners: java.util.Map[Integer, Integer] =
-      shuffles
-        .map(_.map(_.partners).distinct)
-        .collect { case Seq(same) => same }
-        .getOrElse(java.util.Map.of())
-
     override def pays(outputBytes: Long, taskMillis: Long): Boolean = shuffles.exists { all =>
-      val saved = outputBytes - all.filter(_.partners.isEmpty).map(_.tally.computedBytes).sum
+      val saved = outputBytes - all.map(_.tally.computedBytes).sum
       tactics(last).prices.twinsPay(saved.toDouble, taskMillis / 1000.0)
     }
 

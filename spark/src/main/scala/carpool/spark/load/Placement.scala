@@ -38,9 +38,7 @@ object Placement {
 
     val storage = new Storage(members, hosts, tableBytes)
     val free = rooms.map(room => Int.box(room.node.id) -> Long.box(room.freeBytes)).toMap.asJava
-    val layout =
-      if (sys.env.contains("CARPOOL_TRY_PAIRS")) Layout.mirrored(members)
-      else coding.fold(storage.unplanned(free))(storage.withCopies)
+    val layout = coding.fold(storage.unplanned(free))(storage.withCopies)
     val held = layout.heldShares
     val overfull = rooms
       .map(room => room -> (held.get(room.node.id) * tableBytes).round)
