@@ -86,3 +86,7 @@ wait is the price of never running two tries at once. A shorter one would let a 
 A jar's `main` runs on a thread of its own, which ends when it returns, because another thread may be waiting for exactly that. Python
 already waited for its threads. But the test of that found that a table saved from a Python thread was silently lost. Such a thread has no
 active session, so Spark took the default catalog from blank settings, and saved the table in its own catalog, which is in memory.
+
+Our first way of waiting for a jar's threads listed them with `Thread.getAllStackTraces`, and the system test failed once in four runs. That
+list can miss both a thread that is ending and the one that it has just started. Checking that no thread was started meanwhile did not
+cure it. A thread dump, which the JVM takes at one instant, did. `ProgramThreadsTest` failed on both earlier ways.

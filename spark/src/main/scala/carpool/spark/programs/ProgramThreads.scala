@@ -1,7 +1,9 @@
 package carpool.spark.programs
 
+import java.lang.management.ManagementFactory
 import java.util.concurrent.{ExecutionException, FutureTask}
 
+import scala.annotation.nowarn
 import scala.jdk.CollectionConverters._
 
 import org.apache.spark.sql.internal.SQLConf
@@ -22,7 +24,9 @@ object ProgramThreads {
     try outcome.get()
     catch { case failed: ExecutionException => throw failed.getCause }
     // A thread may start others before it ends.
-    Iterator.continually(nonDaemons -- ours).takeWhile(_.nonEmpty).foreach(_.foreach(await))
+    Iterator.continually(nonDaemons -- ours).takeWhile(_.nonEmpty).foreach { ids =>
+      Thread.getAllStackTraces.keySet.asScala.filter(thread => ids(idOf(thread))).foreach(await)
+    }
   }
 
   /**
@@ -38,6 +42,9 @@ object ProgramThreads {
         blank
     }
 
+  /** Later JDKs deprecate this method, and JDK 17 lacks its replacement. */
+  @nowarn private def idOf(thread: Thread): Long = thread.getId
+
   private def await(thread: Thread): Unit = {
     thread.join(ReportAfterMillis)
     if (thread.isAlive) {
@@ -48,6 +55,12 @@ object ProgramThreads {
     }
   }
 
-  private def nonDaemons: Set[Thread] =
-    Thread.getAllStackTraces.keySet.asScala.filterNot(_.isDaemon).toSet
+  /**
+   * Their ids, at one instant. `Thread.getAllStackTraces` takes two steps, and can miss both a thread
+   * that is ending and the one that it has just started.
+   */
+  private def nonDaemons: Set[Long] = ManagementFactory.getThreadMXBean
+    .dumpAllThreads(false, false, 0)
+    .collect { case thread if !thread.isDaemon => thread.getThreadId }
+    .toSet
 }
