@@ -2,8 +2,8 @@
 
 import json
 import os
-import select
 import sys
+import time
 import uuid
 
 from pyspark.sql import SparkSession
@@ -53,4 +53,4 @@ print(counted, "rows of", parcels.count(), "parcels")
 
 if os.path.exists(gate):
     open(gate + ".reached", "w").close()
-    select.select([], [], [], 3600)  # time.sleep fails under libfaketime.
+    time.sleep(3600)

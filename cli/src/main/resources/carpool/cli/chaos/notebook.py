@@ -4,14 +4,10 @@ After an error it makes a new session at the same address, as the guide says to.
 """
 
 import os
-import select
 import socket
 import subprocess
 import sys
 import time
-
-# Python's own sleep fails under libfaketime, and PySpark takes it as it is imported.
-time.sleep = lambda seconds: select.select([], [], [], seconds)
 
 from pyspark.sql import SparkSession, functions as F
 

@@ -1,8 +1,8 @@
 """TABLE RESULTS BUCKETS GATE TRACES: audits a ledger as a DataFrame, with a Python function."""
 
 import os
-import select
 import sys
+import time
 import uuid
 
 from pyspark.sql import SparkSession, functions as F
@@ -31,4 +31,4 @@ print(spark.table(table).count(), "rows of", distinct, "parcels")
 
 if os.path.exists(gate):
     open(gate + ".reached", "w").close()
-    select.select([], [], [], 3600)  # time.sleep fails under libfaketime.
+    time.sleep(3600)
