@@ -356,3 +356,15 @@ Naming the guilty chunk and bundling the rest again would repeat their work for 
 
 **A pod of two nodes lost its table when one was down for an append.** With half its nodes it did not count as absent, and with one node it could not take two copies.
 It now catches up like an absent pod. By hand, it had both copies within 5 s of `up`, because a pod that is whole again no longer waits for the five-minute pass.
+
+### The runs
+
+All had 200,000 rows and all fourteen kinds, and ran once, until their minutes were up, at a load average of 40 to 120.
+
+| Build | Seed | Pool | Faults | Lasting | Commands | Violations | |
+|---|---|---|---|---|---|---|---|
+| 08126f9 | 31 | 3 pods of 2,1,0, shared executors | 79 | 0 | 468 | 0 | `--changes` |
+| 51cbb9b | 41 | 1,4,1 | 37 | | | **1** | Stopped by hand: the notebook's `time.sleep` failed under libfaketime |
+| 51cbb9b | 42 | 3 pods of 2,1,0 | 68 | 7 | 331 | **1** | `--changes`. The load onto a new node |
+| With both cures | 41 | 1,4,1 | 71 | 5 | 417 | 0 | `--python --jar` |
+| 2700129 | 42 | 3 pods of 2,1,0 | 49 | 5 | 269 | 0 | `--changes`. No fault on a whole pod came up |
