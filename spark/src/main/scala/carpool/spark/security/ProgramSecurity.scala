@@ -45,8 +45,12 @@ private[spark] object ProgramSecurity {
       Reasons.find(reason => key.startsWith(reason._1)).foreach { case (_, why) =>
         throw new UserError(s"a program cannot set $key: $why")
       }
-      if (key == "spark.plugins" && value.contains("SparkConnectPlugin")) {
-        throw new UserError(s"a program cannot start a Spark Connect server: $OneServer")
+      // Spark also starts those in spark.plugins.defaultList, and fills in references to settings.
+      if (key.startsWith("spark.plugins")) {
+        if (value.contains("SparkConnectPlugin"))
+          throw new UserError(s"a program cannot start a Spark Connect server: $OneServer")
+        if (value.contains("${"))
+          throw new UserError(s"a program cannot set $key from another setting: name the plug-ins")
       }
     }
 
