@@ -33,6 +33,9 @@ private object SourceLinks {
     // For a glob, that is the last folder before its first wildcard.
     val named = Iterator.iterate(local(path))(_.getParent).find(Files.exists(_)).get
     val root = named.toRealPath()
+    // A link that is called `*.csv` is not one that the user has named.
+    val plain = Iterator.iterate(named)(_.getParent).find(!hasWildcard(_)).get
+    if (!root.startsWith(plain.toRealPath())) throw LocalFiles.outsideTheSource(named, root)
     val matches =
       if (named == local(path)) Seq(named)
       else Option(files.globStatus(path)).toSeq.flatten.map(found => local(found.getPath))
@@ -50,6 +53,8 @@ private object SourceLinks {
       children.filterNot(isHidden).foreach(check(_, root, above + real))
     }
   }
+
+  private def hasWildcard(path: Path): Boolean = path.toString.exists("*?[{".contains(_))
 
   /** Spark does not read these. */
   private def isHidden(entry: Path): Boolean = {

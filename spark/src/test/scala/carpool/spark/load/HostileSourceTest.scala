@@ -60,6 +60,8 @@ class HostileSourceTest {
     assertThat(refusal("folder", "day=1", secret.getParent)).contains("day=1", "--follow-links")
     assertThat(refusal("glob", "a.txt", secret, "/*.txt")).contains("--follow-links")
     assertThat(refusal("deep", "x", secret.getParent, "/*/s")).contains("--follow-links")
+    assertThat(refusal("star", "*.txt", secret, "/*.txt")).contains("--follow-links")
+    assertThat(refusal("stars", "*", secret.getParent, "/*/s")).contains("--follow-links")
     assertThat(refusal("loop", "x/up", dir.resolve("loop"))).contains("folder that it is in")
   }
 
