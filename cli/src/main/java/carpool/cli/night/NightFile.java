@@ -112,11 +112,13 @@ public final class NightFile {
       throw new UserError("it has no jobs. Add `include` or a [jobs.NAME].");
     }
     var dependencies = new Dependencies(jobs);
+    List<JobOrder> orders = withCommonSettings(dependencies.inOrder());
+    orders.forEach(order -> parameters.requireSafeAsVariables(order.job()));
     String fileName = file.getFileName().toString();
     String deadline = parameters.fill(contents.deadline());
     return new NightOrder(
         requireNonNullElse(parameters.fill(contents.name()), fileName.replace(SUFFIX, "")),
-        withCommonSettings(dependencies.inOrder()),
+        orders,
         deadline == null ? 0 : Deadlines.parse(deadline, now).toEpochMilli(),
         dependencies.priorities(priorities),
         new RestartOptions(restartable, false));

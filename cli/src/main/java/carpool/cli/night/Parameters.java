@@ -1,12 +1,11 @@
 package carpool.cli.night;
 
+import carpool.pool.Job;
 import carpool.pool.UserError;
 import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -33,10 +32,14 @@ final class Parameters {
   }
 
   /**
-   * @param standsForNumber whether the file's own value is a number
+   * @param own the file's own value, which this one replaces
    */
-  record Value(String name, String text, boolean standsForNumber) {
+  record Value(String name, String text, String own) {
     static final String NUMBER = "-?\\d+(?:\\.\\d+)?(?:[eE]-?\\d+)?";
+
+    boolean standsForNumber() {
+      return own.matches(NUMBER);
+    }
 
     UserError refusal(String reason) {
       return new UserError(
@@ -46,8 +49,7 @@ final class Parameters {
   }
 
   private final Map<String, String> values = new TreeMap<>();
-  private final Set<String> untrusted = new HashSet<>();
-  private final Set<String> numbers = new HashSet<>();
+  private final Map<String, Value> untrusted = new TreeMap<>();
 
   /**
    * @param declared by the file; they may refer to {@code today} and {@code yesterday}
@@ -69,7 +71,6 @@ final class Parameters {
     Map<String, String> filled = new TreeMap<>();
     declared.forEach((name, value) -> filled.put(name, fill(value)));
     values.putAll(filled);
-    values.keySet().stream().filter(n -> values.get(n).matches(Value.NUMBER)).forEach(numbers::add);
     verbatim.forEach(this::valueOf);
     given.forEach(
         (name, value) -> {
@@ -79,7 +80,7 @@ final class Parameters {
                 "cannot --set " + name + ". Its parameters are " + values.keySet() + ".");
           }
           if (!verbatim.contains(name) && !value.equals(own)) {
-            untrusted.add(name);
+            untrusted.put(name, new Value(name, value, own));
           }
         });
   }
@@ -105,8 +106,29 @@ final class Parameters {
           if (List.of(value.text().split("/")).contains("..")) {
             throw value.refusal("it is part of a path, which it may not leave by '..'.");
           }
+          if (before.isEmpty()
+              && (value.text() + after).startsWith("/")
+              && !value.own().startsWith("/")) {
+            throw value.refusal("it begins a relative path, which it may not make absolute.");
+          }
           return value.text();
         });
+  }
+
+  /**
+   * A job's settings are also variables of its SQL, which the driver pastes in without quoting. So
+   * one that the SQL names may carry only such a value as could stand anywhere in SQL.
+   */
+  void requireSafeAsVariables(Job job) {
+    job.settings()
+        .forEach(
+            (key, setting) -> {
+              if (job.kind().equals(Job.SQL) && job.text().contains(key + "}")) {
+                untrusted.values().stream()
+                    .filter(value -> !value.text().isEmpty() && setting.contains(value.text()))
+                    .forEach(value -> SqlQuoting.requireSafeAsVariable(value, key));
+              }
+            });
   }
 
   private String fill(String text, Quoting quoting) {
@@ -122,9 +144,8 @@ final class Parameters {
       String name = found.group(2);
       if (!found.group(1).isEmpty()) {
         filled.append(found.group().substring(1));
-      } else if (untrusted.contains(name)) {
-        var value = new Value(name, valueOf(name), numbers.contains(name));
-        filled.append(quoting.quote(value, filled.toString(), text.substring(at)));
+      } else if (untrusted.containsKey(name)) {
+        filled.append(quoting.quote(untrusted.get(name), filled.toString(), text.substring(at)));
       } else {
         filled.append(valueOf(name));
       }

@@ -44,6 +44,18 @@ final class SqlQuoting implements Parameters.Quoting {
     };
   }
 
+  /**
+   * For a value that reaches the SQL through the variable {@code key}, in a place that is unknown.
+   */
+  static void requireSafeAsVariable(Value value, String key) {
+    boolean isName = !value.standsForNumber() && NAME.matcher(value.text()).matches();
+    if (!isName && !NUMBERS.matcher(value.text()).matches()) {
+      throw value.refusal(
+          "it would reach the SQL unquoted, through %s. Write '${%s}' in the SQL itself."
+              .formatted(key, value.name()));
+    }
+  }
+
   private static String inCode(Value value, String before) {
     String text = value.text();
     if (NUMBERS.matcher(text).matches()) {

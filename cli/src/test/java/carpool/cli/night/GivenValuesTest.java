@@ -65,7 +65,14 @@ class GivenValuesTest {
           mapper = 'eval echo ${v}'             | ; id
           mapper = 'echo $(echo ${v})'          | ; id
           mapper = 'sort ${v}'                  | --compress-program=id
+          mapper = 'sed s/a/${v}/'              | b/;e id;#
+          mapper = 'awk /"${v}"/'               | a/{system("id")}/b
+          mapper = "sed -n '/${v}/p'"           | ./e id
+          mapper = "sed -n '/${v}/p'"           | ./w/tmp/a
+          mapper = 'bash -e -c "sort ${v}"'     | - -o file
+          mapper = 'bash -o a -c "sort ${v}"'   | file -o file
           file = 'jobs/${v}.sql'                | ../other
+          file = '${v}.sql'                     | /tmp/other
           """)
   void aValueThatCouldBeCodeIsRefused(String setting, String value) {
     assertThatThrownBy(() -> job(setting, "", value))
@@ -82,6 +89,46 @@ class GivenValuesTest {
       assertThat(new String(shell.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
           .isEqualTo("[" + value + "][end]");
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          sed 's/a/${v}/'         | New York   | sed 's/a/New York/'
+          awk '$1 == "${v}"'      | 2027/01/03 | awk '$1 == "2027/01/03"'
+          touch ${v}.done; ls /   | /tmp/a     | touch /tmp/a.done; ls /
+          map --city=${v};cat     | O'Brien    | map --city='O'\\''Brien';cat
+          cut -d${v} -f1          | ;          | cut -d';' -f1
+          """)
+  void aCommandTakesValuesThatCannotBeCodeWhereTheyLand(
+      String command, String value, String expected) throws IOException {
+    Job job = job("mapper = '''" + command + " '''", "", value);
+    assertThat(StreamSpec.of(job).mapper().strip()).isEqualTo(expected);
+  }
+
+  @Test
+  void aNumberInACommandsProgramStaysANumber() throws IOException {
+    Path file = dir.resolve("night.toml");
+    Files.writeString(
+        file,
+        "parameters.n = 1\njobs.a = { input = 't', mapper = \"perl -ne 'print if $. > ${n}'\" }");
+    assertThatThrownBy(
+            () -> NightFile.read(file, Map.of("n", "0 and exec q.id."), ZonedDateTime.now()))
+        .hasMessageContaining("as a number");
+  }
+
+  @Test
+  void aSettingCarriesNoCodeIntoTheSqlThatNamesIt() throws IOException {
+    String conf = "conf.'spark.my.city' = '${v}'\n";
+    String sql = "sql = \"WHERE city = '$${spark.my.city}'\"";
+    String code = "x' OR 'a' = 'a";
+    assertThatThrownBy(() -> job(conf + sql, "", code)).hasMessageContaining("cannot --set v");
+    assertThatThrownBy(() -> job(sql, conf, code)).hasMessageContaining("cannot --set v");
+    assertThat(job(sql, conf, "Oslo").settings()).containsEntry("spark.my.city", "Oslo");
+    assertThat(job("sql = 'SELECT 1'", conf, code).settings()).containsEntry("spark.my.city", code);
   }
 
   @Test
