@@ -64,3 +64,15 @@ with its own ZooKeeper servers and with external ones.
 
 The first limit on records left two unclear errors, which hand-made files showed. Spark's executor ends the loader's process when a task that infers columns
 runs out of memory, unless it is told not to. And a script's traceback about its lost JVM pushed the JVM's own last line out of the job's error.
+
+## What a second review found
+
+Someone who had not written the fixes looked for ways round them, and found these. Each has a test.
+
+| Hole | Now |
+|---|---|
+| A program's `spark.plugins.defaultList` was refused, but only after it had started Spark's own Connect server, on all addresses and without a token. | Every `spark.plugins` setting is checked before the context starts. |
+| A path was taken for a glob only if nothing had that name, and a path that the user named could be a link. So a link called `*.csv` led `load` out of its source. | Links are trusted only up to the first wildcard. |
+| A value was safe from the shell in `sed s/a/${v}/`, but was code to sed. Even plain characters were, since a `/` ends a pattern. | Part of a word counts as part of a program. A value there cannot have the word's delimiter, and a number stays a number. |
+| A value in `conf` reached SQL unquoted as a variable, and one at the start of a path could make it absolute. | Both are refused. |
+| `explain` ran no mapper, but still uploaded every file that the night file named, from anywhere on the reviewer's machine. | It takes only their digests, unless it is to run the job. |

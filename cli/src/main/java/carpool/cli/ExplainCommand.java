@@ -12,6 +12,7 @@ import carpool.pool.JobRecord;
 import carpool.pool.Json;
 import carpool.pool.PastRun;
 import carpool.pool.Pool;
+import carpool.pool.StoredFile;
 import carpool.pool.security.CodeInSql;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -71,7 +72,7 @@ final class ExplainCommand extends PoolCommand {
       List<Job> jobs = jobs(pool, shipping);
       List<Job> planned =
           jobs.stream()
-              .filter(job -> job.kind().equals(Job.SQL) || runCode && !job.isProgram())
+              .filter(this::isRunHere)
               // What its submitter allowed a job in the pool does not count on this machine.
               .map(job -> CodeInSql.allow(job, runCode))
               .toList();
@@ -91,6 +92,10 @@ final class ExplainCommand extends PoolCommand {
     }
   }
 
+  private boolean isRunHere(Job job) {
+    return job.kind().equals(Job.SQL) || runCode && !job.isProgram();
+  }
+
   private List<Job> jobs(Pool pool, Shipping shipping) throws IOException {
     List<JobOrder> orders = new ArrayList<>();
     List<Path> files = new ArrayList<>();
@@ -98,8 +103,11 @@ final class ExplainCommand extends PoolCommand {
       submitted(pool, path)
           .ifPresentOrElse(job -> orders.add(new JobOrder(job, List.of())), () -> files.add(path));
     }
-    for (Job job : shipping.ship(choice.read(files, Programs.PLAIN))) {
-      orders.add(new JobOrder(job, List.of()));
+    for (JobOrder order : choice.read(files, Programs.PLAIN).jobs()) {
+      // A night file may name any file of its reviewer's, which must not reach the pool's nodes.
+      List<StoredFile> stored =
+          isRunHere(order.job()) ? shipping.ship(order.files()) : Shipping.describe(order.files());
+      orders.add(new JobOrder(order.job().withFiles(stored), List.of()));
     }
     return settings.applyTo(orders).stream().map(JobOrder::job).toList();
   }

@@ -141,6 +141,20 @@ class SecretsTest {
   }
 
   @Test
+  void explainSendsNoFileOfItsReviewersToThePool() {
+    String key = "the reviewer's own key";
+    pool.folder().write("key", key);
+    String night = "jobs.m = { input = 'parcels', mapper = 'cat', files = ['key'] }";
+    Outcome explained = pool.carpool("explain", pool.folder().write("takes.toml", night));
+
+    assertThat(explained.out()).contains("--run-code");
+    assertThat(pool.nodes())
+        .flatMap(node -> node.folder().resolve("blobs").files())
+        .isNotEmpty()
+        .noneMatch(blob -> textIfPresent(blob).contains(key));
+  }
+
+  @Test
   void aGivenValueIsOnlyEverData() {
     String night =
         """
@@ -206,16 +220,16 @@ class SecretsTest {
         () -> outcome.add(pool.carpool(arguments)),
         () -> {
           for (File process : new File("/proc").listFiles((dir, name) -> name.matches("\\d+"))) {
-            assertThat(commandLine(process.toPath())).doesNotContain(password);
+            assertThat(textIfPresent(process.toPath().resolve("cmdline"))).doesNotContain(password);
           }
         });
     return outcome.get(0);
   }
 
-  private static String commandLine(Path process) {
+  private static String textIfPresent(Path file) {
     try {
-      return Files.readString(process.resolve("cmdline"), StandardCharsets.ISO_8859_1);
-    } catch (IOException ended) {
+      return Files.readString(file, StandardCharsets.ISO_8859_1);
+    } catch (IOException gone) {
       return "";
     }
   }

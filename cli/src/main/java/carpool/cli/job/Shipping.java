@@ -58,6 +58,16 @@ public final class Shipping implements Closeable {
     return jobs;
   }
 
+  /** What {@link #ship} would return, but with no holders: nothing leaves this machine. */
+  public static List<StoredFile> describe(List<Path> paths) throws IOException {
+    List<StoredFile> files = new ArrayList<>();
+    for (Map.Entry<String, Path> file : byName(paths).entrySet()) {
+      Path path = file.getValue();
+      files.add(new StoredFile(file.getKey(), Digest.of(path), Files.size(path), 0, List.of()));
+    }
+    return files;
+  }
+
   /** Whether each of these files, as it is now, is among those that were shipped. */
   public static boolean areAmong(List<Path> paths, List<StoredFile> shipped) throws IOException {
     for (Map.Entry<String, Path> file : byName(paths).entrySet()) {

@@ -86,7 +86,11 @@ record ExplainedJob(Job job, Forecast forecast, PastRun lastRun) {
   }
 
   private boolean hasChanged() {
-    return !lastRun.job().equals(job);
+    return !withoutHolders(lastRun.job()).equals(withoutHolders(job));
+  }
+
+  private static Job withoutHolders(Job job) {
+    return job.withFiles(job.files().stream().map(file -> file.withHolders(List.of())).toList());
   }
 
   private String table() {
