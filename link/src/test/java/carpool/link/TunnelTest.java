@@ -2,6 +2,13 @@ package carpool.link;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.SimpleChannelInboundHandler;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -34,6 +41,42 @@ class TunnelTest {
       client.connect(tunnel.address());
 
       assertThat(Digest.of(client.getInputStream().readAllBytes())).isEqualTo(Digest.of(bytes));
+      served.get();
+    }
+  }
+
+  @Test
+  void allThatWasSentBeforeTheEndArrivesThroughAnExitToo() throws Exception {
+    PoolSecret secret = PoolSecret.create(dir.resolve("ours"));
+    byte[] bytes = new byte[20 << 20];
+    new Random(1).nextBytes(bytes);
+    var received = new ByteArrayOutputStream();
+    var collector =
+        new SimpleChannelInboundHandler<ByteBuf>() {
+          @Override
+          protected void channelRead0(ChannelHandlerContext context, ByteBuf piece) {
+            received.writeBytes(ByteBufUtil.getBytes(piece));
+          }
+        };
+    try (var server = new ServerSocket(0, 1, LOOPBACK);
+        var exit = Tunnel.exit(secret, ANY_PORT, server.getLocalSocketAddress(), () -> {})) {
+      var served = CompletableFuture.runAsync(() -> sendAndHangUp(server, bytes));
+      var tls = Tls.forClient(secret).newHandler(Sockets.BUFFERS);
+      Channel client =
+          Tunnel.bootstrap(exit.address())
+              .group(Sockets.LOOPS)
+              .handler(
+                  new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                      channel.pipeline().addLast(tls, collector);
+                    }
+                  })
+              .connect(exit.address())
+              .channel();
+      client.closeFuture().await();
+
+      assertThat(Digest.of(received.toByteArray())).isEqualTo(Digest.of(bytes));
       served.get();
     }
   }

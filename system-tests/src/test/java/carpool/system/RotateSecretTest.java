@@ -15,8 +15,17 @@ import org.junit.jupiter.api.Test;
 class RotateSecretTest {
   @Test
   void theDataStaysAndTheOldSecretOpensNoSocket() {
-    try (var pool = new TestPool("rotate-secret")) {
-      pool.carpool("up", "--nodes", "3,0,0").succeeds();
+    rotate("rotate-secret", "up", "--nodes", "3,0,0");
+  }
+
+  @Test
+  void norDoesItOpenASocketOfSharedExecutors() {
+    rotate("rotate-shared", "up", "--nodes", "3,0,0", "--share-executors");
+  }
+
+  private static void rotate(String name, Object... up) {
+    try (var pool = new TestPool(name)) {
+      pool.carpool(up).succeeds();
       pool.load(Parcels.table(pool.oracle(), "parcels", 20_000, 0), 2);
       Path job = pool.job("kept", Parcels.job("parcels"));
       pool.run(2, job);

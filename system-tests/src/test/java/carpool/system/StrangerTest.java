@@ -30,6 +30,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -88,7 +89,7 @@ class StrangerTest {
 
     surveyWhileHeld(() -> pool.load(parcels, 2));
     Meanwhile.during(() -> pool.run(2, sql), survey::tryNewSockets);
-    surveyWhileHeld(this::stream);
+    surveyWhileHeld(() -> stream("stream"));
     surveyWhileHeld(this::runProgram);
     surveyWhileHeld(this::useNotebook);
     surveyWhileHeld(() -> pool.carpool("show", "sql").succeeds());
@@ -163,6 +164,28 @@ class StrangerTest {
 
   @Test
   @Order(4)
+  void hugeFramesDuringAJobCostNeitherTheDriverNorTheJob() {
+    List<Long> drivers = pidsOf("DriverMain");
+    List<InetSocketAddress> flooded = new ArrayList<>();
+    Meanwhile.during(
+        () -> stream("flooded"),
+        () -> {
+          List<Path> waiting = holds.files();
+          if (!waiting.isEmpty() && flooded.isEmpty()) {
+            survey.listening().stream()
+                .filter(socket -> socket.family().equals("tcp") && drivers.contains(socket.pid()))
+                .forEach(socket -> flooded.addAll(Collections.nCopies(3, socket.address())));
+            flooded.forEach(Survey::assertRefusesHugeMessages);
+          }
+          waiting.forEach(hold -> hold.toFile().delete());
+        });
+
+    assertThat(flooded).isNotEmpty();
+    assertThat(pidsOf("DriverMain")).isEqualTo(drivers);
+  }
+
+  @Test
+  @Order(5)
   void noLinkLeadsToAnotherProcessOnADashboardsPort() throws Exception {
     URI first = dashboards().get(0);
     pool.nodes().stream()
@@ -186,11 +209,12 @@ class StrangerTest {
     }
   }
 
-  private void stream() {
+  private void stream(String name) {
     String mapper = "f=$(mktemp -p %s); while [ -e $f ]; do sleep 0.05; done; cut -f1";
     pool.carpool(
             "stream",
-            "stream",
+            name,
+            "--again",
             "--input",
             "parcels",
             "--mapper",

@@ -68,6 +68,19 @@ class TransportGuardTest {
   }
 
   @Test
+  def aStrangersHugeFrameIsRefusedByItsLengthAndAMemberIsStillHeard(): Unit = Using.Manager { use =>
+    val server = use(serve(new AuthServerBootstrap(conf, keys)))
+    for (_ <- 1 to 3) {
+      val stranger = use(new Socket("127.0.0.1", server.getPort))
+      stranger.getOutputStream.write(ByteBuffer.allocate(8).putLong(300L << 20).array)
+      // Less than the time after which any silent stranger is dropped.
+      stranger.setSoTimeout(15000)
+      assertThat(stranger.getInputStream.read()).isEqualTo(-1)
+    }
+    assertThat(call(server, 1)).isEqualTo(1)
+  }.get
+
+  @Test
   def theOldestOfTooManyIdleConnectionsMakeRoomForAMember(): Unit = Using.Manager { use =>
     val server = use(serve(new AuthServerBootstrap(conf, keys)))
     val idle = Seq.fill(1100)(use(new Socket("127.0.0.1", server.getPort)))

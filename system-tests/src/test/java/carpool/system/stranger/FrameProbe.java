@@ -16,7 +16,7 @@ import java.util.List;
 
 /** Sends the datagrams of Carpool's frame protocol. */
 record FrameProbe(InetSocketAddress port, int nodes) {
-  private static final int SILENCE_MILLIS = 500;
+  private static final int SILENCE_MILLIS = 2_000;
 
   /** Sends each kind of datagram for each node, sealed under that secret, and some that are not. */
   boolean isAnswered(Secret secret) throws Exception {

@@ -112,12 +112,17 @@ public final class Survey {
     assertThat(socket.isOnAllAddresses()).as("it listens on all addresses").isFalse();
     assertThat(port.getAddress().isLoopbackAddress()).as("it listens on this host only").isTrue();
     Kind kind = tryItsProtocol(socket);
+    assertRefusesHugeMessages(port);
+    return kind;
+  }
+
+  /** Sends a huge frame of Spark's, and an endless line of Py4J's. */
+  public static void assertRefusesHugeMessages(InetSocketAddress port) {
     for (byte[] start : List.of(bytes((long) FLOOD_MB << 20, (byte) 3), bytes("A\n"))) {
-      assertThat(Wire.megabytesTaken(port, start, 2 * MAX_TAKEN_MB))
+      assertThat(Unchecked.call(() -> Wire.megabytesTaken(port, start, FLOOD_MB)))
           .as("MB that it took from a stranger")
           .isLessThan(MAX_TAKEN_MB);
     }
-    return kind;
   }
 
   private Kind tryItsProtocol(ListeningSocket socket) throws Exception {
