@@ -63,6 +63,33 @@ class TableChangesTest {
   }
 
   @Test
+  void aTableKeepsTheOverwriteModeOfTheWriteThatMadeIt() {
+    Outcome run = pool.carpool("run", PROGRAMS.resolve("overwrite_modes.py")).succeeds();
+
+    assertThat(run.out().lines())
+        .containsExactly("[0, 1, 2]", "[0, 1, 2]", "[0, 1, 2]", "[1]", "[1]", "refused [0, 1, 2]");
+  }
+
+  @Test
+  void temporaryViewsAreListedAndPartitionCommandsSayWhatToDoInstead() {
+    Object[] statements = {
+      "CREATE DATABASE shown",
+      "CREATE TABLE shown.days (id INT) PARTITIONED BY (day INT)",
+      "CREATE TEMPORARY VIEW recent AS SELECT 1",
+      "SHOW TABLES IN shown",
+      "SHOW TABLES IN shown LIKE 'd*'",
+      "SHOW PARTITIONS shown.days",
+      "ALTER TABLE shown.days DROP PARTITION (day = 1)"
+    };
+    Outcome run = pool.carpool("run", PROGRAMS.resolve("statements.py"), "--", statements);
+
+    assertThat(run.succeeds().out().lines())
+        .containsExactly(":recent:True shown:days:False", "shown:days:False", "refused", "refused");
+    assertThat(pool.carpool("logs", "statements").out())
+        .contains("use SELECT DISTINCT", "use INSERT OVERWRITE");
+  }
+
+  @Test
   void replacingATableByItsColumnsEmptiesIt() {
     assertThat(
             sql(

@@ -2,9 +2,14 @@ package carpool.spark.app
 
 import carpool.pool.UserError
 import carpool.spark.plan.StoredTable
-import carpool.spark.tables.NamedPartition
+import carpool.spark.tables.{NamedPartition, TableShape}
 import org.apache.spark.sql.{classic, Row, SparkSession}
-import org.apache.spark.sql.catalyst.analysis.{PersistedView, ResolvedNamespace, ResolvedTable}
+import org.apache.spark.sql.catalyst.analysis.{
+  PersistedView,
+  ResolvedIdentifier,
+  ResolvedNamespace,
+  ResolvedTable
+}
 import org.apache.spark.sql.catalyst.catalog.{CatalogTable, CatalogTableType}
 import org.apache.spark.sql.catalyst.expressions.Literal.TrueLiteral
 import org.apache.spark.sql.catalyst.plans.logical._
@@ -51,6 +56,11 @@ private object Commands {
       } else if (isDynamic) overwriting(table, target, query, isDynamic)
       else write
 
+    case create @ CreateTableAsSelect(Named(), _, _, spec: TableSpec, options, _, _) =>
+      create.copy(tableSpec = TableShape.withOverwriteModeOf(options, spec))
+    case replace @ ReplaceTableAsSelect(Named(), _, _, spec: TableSpec, options, _, _) =>
+      replace.copy(tableSpec = TableShape.withOverwriteModeOf(options, spec))
+
     case create @ CreateNamespace(ResolvedNamespace(_: PoolCatalog, name, _), _, _) =>
       PoolCatalog.requireCreatable(name)
       // The job that the reference repeats has made it.
@@ -60,6 +70,16 @@ private object Commands {
       throw new UserError(
         "a table of the pool has no DELETE, UPDATE or MERGE: use INSERT OVERWRITE with a query " +
           "that gives the rows that it should have"
+      )
+
+    case show: ShowPartitions if isOnOurs(show) =>
+      throw new UserError(
+        "a table of the pool has no SHOW PARTITIONS: use SELECT DISTINCT of its partition columns"
+      )
+    case drop: DropPartitions if isOnOurs(drop) =>
+      throw new UserError(
+        "a table of the pool has no DROP PARTITION: use INSERT OVERWRITE ... PARTITION (...) with " +
+          "a query that gives no rows"
       )
 
     case create: CreateDataSourceTableCommand if isManaged(create.table) => refuseSessionCatalog()
@@ -84,9 +104,10 @@ private object Commands {
       isDynamic: Boolean
   ) = InPool(s"overwrite ${table.name}") { session =>
     val (overwrite, named) = (new PartitionOverwrite(session, table), NamedPartition.of(target))
-    if (named.isEmpty || isDynamic && named.size < table.shape.partitionedBy.size)
+    if (named.isEmpty || isDynamic && named.size < table.shape.partitionedBy.size) {
+      table.shape.requireDynamicAllowed()
       overwrite.ofThoseIn(query)
-    else overwrite.where(target.output, NamedPartition.condition(target, table.shape), query)
+    } else overwrite.where(target.output, NamedPartition.condition(target, table.shape), query)
   }
 
   private def changesRowsOfOurs(plan: LogicalPlan): Boolean = plan match {
@@ -106,6 +127,11 @@ private object Commands {
   private def isOnOurs(command: LogicalPlan): Boolean = command.children.exists {
     case table: ResolvedTable => table.table.isInstanceOf[PoolTable]
     case _ => false
+  }
+
+  /** Matches the name of a table that is to be made in the pool. */
+  private object Named {
+    def unapply(name: ResolvedIdentifier): Boolean = name.catalog.isInstanceOf[PoolCatalog]
   }
 
   private object Ours {

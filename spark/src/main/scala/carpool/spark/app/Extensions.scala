@@ -4,6 +4,7 @@ import carpool.pool.UserError
 import carpool.spark.Settings
 import carpool.spark.plan.{DistinctsInQueryOrder, PruneFolders, StoredTable}
 import carpool.spark.programs.{ProgramSettings, RecordedCommandExec}
+import carpool.spark.tables.ShowTablesAndViewsExec
 import org.apache.spark.sql.{SparkSession, SparkSessionExtensions}
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.catalyst.rules.Rule
@@ -25,6 +26,7 @@ final class Extensions extends (SparkSessionExtensions => Unit) {
     extensions.injectPreCBORule(session => rule(prepareToPlan(session, _)))
     extensions.injectPlannerStrategy(_ => StoredTable.Strategy)
     extensions.injectPlannerStrategy(_ => CachedFrames)
+    extensions.injectPlannerStrategy(_ => ShowTablesAndViewsExec.strategy(isOurs))
     extensions.injectColumnar { _ =>
       new ColumnarRule {
         override def preColumnarTransitions: Rule[SparkPlan] = new Rule[SparkPlan] {

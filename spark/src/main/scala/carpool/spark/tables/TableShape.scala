@@ -8,7 +8,7 @@ import carpool.pool.UserError
 import carpool.pool.catalog.TableDefinition
 import carpool.spark.plan.Snapshot
 import org.apache.spark.sql.catalyst.expressions.{Alias, EqualTo, If, Literal, OctetLength}
-import org.apache.spark.sql.catalyst.plans.logical.{LogicalPlan, Project}
+import org.apache.spark.sql.catalyst.plans.logical.{LogicalPlan, Project, TableSpec}
 import org.apache.spark.sql.catalyst.util.CharVarcharUtils
 import org.apache.spark.sql.connector.catalog.{TableCatalog, TableInfo}
 import org.apache.spark.sql.connector.expressions.Transform
@@ -49,6 +49,18 @@ final case class TableShape(name: String, columns: StructType, definition: Table
     properties.get(TableShape.OverwriteModeOption).contains("dynamic")
   }
 
+  /** Spark would empty the whole of a table that is declared static, which the session did not ask for. */
+  def requireDynamicAllowed(): Unit = {
+    val mode = TableShape.inLowerCase(definition.properties).get(TableShape.OverwriteModeOption)
+    if (partitionedBy.nonEmpty && mode.contains("static")) {
+      throw new UserError(
+        s"table $name was made with partitionOverwriteMode static, so it can't be overwritten " +
+          "dynamically: name the partition, set the session's mode to static, or make the table " +
+          "without that option"
+      )
+    }
+  }
+
   /** The query's rows as the table keeps them. As in Spark, a partition's empty string is a null. */
   def asSaved(query: LogicalPlan): LogicalPlan = {
     val saved = query.output.map { column =>
@@ -64,7 +76,8 @@ final case class TableShape(name: String, columns: StructType, definition: Table
 }
 
 object TableShape {
-  private val OverwriteModeOption = "option.partitionoverwritemode"
+  private val OverwriteMode = "partitionoverwritemode"
+  private val OverwriteModeOption = TableCatalog.OPTION_PREFIX + OverwriteMode
 
   /** The properties that `STORED AS` and `ROW FORMAT` leave. */
   private val HiveKeys =
@@ -80,6 +93,10 @@ object TableShape {
     snapshot.table.definition
   )
 
+  /** As in Spark, a table keeps the `partitionOverwriteMode` of the write that made it. */
+  def withOverwriteModeOf(writeOptions: Map[String, String], table: TableSpec): TableSpec =
+    table.copy(options = table.options ++ writeOptions.filter(_._1.equalsIgnoreCase(OverwriteMode)))
+
   /** The table that a statement asks for. Throws [[UserError]] if the pool cannot keep it so. */
   def declared(name: String, info: TableInfo): TableShape = {
     val properties = inLowerCase(info.properties)
@@ -94,8 +111,8 @@ object TableShape {
           "path with load() and save()"
       )
     }
-    if (properties.get(OverwriteModeOption).exists(_ != "dynamic")) {
-      throw new UserError("a table's partitionOverwriteMode can only be dynamic: set the session's")
+    if (properties.get(OverwriteModeOption).exists(!Set("dynamic", "static")(_))) {
+      throw new UserError("a table's partitionOverwriteMode is either dynamic or static")
     }
     if (info.constraints.nonEmpty) throw new UserError("a table of the pool has no constraints")
     val partitionColumns =
