@@ -23,3 +23,7 @@ Trying the listed settings found that `spark.serializer` had never worked with `
 serializer and reads them with the executor's. `PackedSlice` now carries the serializer along.
 
 A program that itself sets `mapreduce.framework.name` to `local` in its code gets the local runner that it asked for.
+
+Running ordinary scripts showed that the first list was too strict. Of 32 `.config` lines, all of which start a session on stock Spark, 24 ended the program. Among them were
+`spark.files`, because Spark copies it into `spark.app.initial.file.urls`, a garbage collector's flag, and a name of one's own under `spark.app`. Eight still do: files
+that were not shipped, a JVM's system property, two that would weaken a port, and three that could change how files or classes are read.

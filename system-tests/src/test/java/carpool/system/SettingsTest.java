@@ -127,6 +127,19 @@ class SettingsTest {
   }
 
   @Test
+  void aBuilderWrittenForAnotherClusterRunsUnchanged() {
+    Path jar = Jars.build(PROGRAMS.resolve("CountLines.java"), pool.folder());
+    Path rates = pool.folder().write("rates.txt", "25");
+    Path hubs = pool.folder().write("hubs.txt", "oslo");
+    Path out = pool.folder().root().resolve("built");
+    Object[] run = {"run", "--files", jar + "," + rates, PROGRAMS.resolve("builder.py")};
+    Outcome built = pool.carpool(run, "--", jar, rates + "," + hubs, out).succeeds();
+
+    assertThat(built.out().lines()).containsExactly("prod", "['25', 'oslo']", "3");
+    assertThat(built.err()).contains("sets spark.executor.extraJavaOptions, to no effect");
+  }
+
+  @Test
   void aProgramCannotAskForPackages() {
     Path script =
         pool.folder()

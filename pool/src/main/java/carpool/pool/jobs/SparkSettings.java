@@ -80,6 +80,15 @@ public final class SparkSettings {
         Scope.CLUSTER,
         "jobs are watched with `carpool dashboard`, `carpool report` and `carpool logs`",
         "eventLog history logConf metrics ui");
+    add(
+        Scope.CLUSTER,
+        "the pool runs and watches its processes itself, and tunes their files and connections",
+        "checkpoint.compress driver.supervise executor.failuresValidityInterval executor.logs"
+            + " executor.maxNumFailures executor.metrics executor.processTreeMetrics"
+            + " files.fetchTimeout files.useFetchCache log.callerContext"
+            + " network.maxRemoteBlockSizeFetchToMem network.timeoutInterval"
+            + " python.worker.faulthandler unsafe");
+    add(Scope.CLUSTER, "it tunes Spark Streaming, which the pool does not run", "streaming");
     add(Scope.CLUSTER, "the interpreter is chosen with --python", "pyspark");
     add(
         Scope.UNSUPPORTED,
@@ -92,22 +101,22 @@ public final class SparkSettings {
         "archives driver.extraClassPath executor.extraClassPath jars submit.pyFiles yarn.dist");
     add(
         Scope.UNSUPPORTED,
-        "the pool starts the processes. Their flags are the operator's, in CARPOOL_APPLICATION_OPTS"
+        "the pool starts the processes, so remove it. Their flags are the operator's, in CARPOOL_APPLICATION_OPTS"
             + " and CARPOOL_EXECUTOR_OPTS",
         "driver.defaultJavaOptions driver.extraJavaOptions driver.extraLibraryPath"
             + " executor.defaultJavaOptions executor.extraJavaOptions executor.extraLibraryPath"
             + " kubernetes.driverEnv yarn.appMasterEnv");
     add(
         Scope.UNSUPPORTED,
-        "it is not among the settings that Carpool supports (see docs/spark-settings.md)",
-        "acls admin api app appStateStore authenticate barrier block blockManager checkpoint cores"
-            + " dead default deploy diskStore driver executor extraListeners file"
-            + " files.fetchFailure files.fetchTimeout files.ignoreCorruptFiles"
-            + " files.ignoreMissingFiles files.maxPartitionBytes files.openCostInBytes"
-            + " files.overwrite files.useFetchCache graphx hadoopRDD io kerberos log modify network"
-            + " plugins python r rdd resources security shuffle.manager shutdown sparkr ssl"
-            + " standalone streaming submit task.resource taskMetrics test testing unsafe user"
-            + " worker");
+        "it is not among the settings that Carpool supports, so remove it (see"
+            + " docs/spark-settings.md)",
+        "acls admin api app.attempt app.id app.initial app.startTime app.submitTime appStateStore"
+            + " authenticate barrier block blockManager checkpoint cores dead default deploy"
+            + " diskStore driver executor extraListeners file files.fetchFailure"
+            + " files.ignoreCorruptFiles files.ignoreMissingFiles files.maxPartitionBytes"
+            + " files.openCostInBytes files.overwrite graphx hadoopRDD io kerberos log modify"
+            + " network plugins python r rdd resources security shuffle.manager shutdown sparkr ssl"
+            + " standalone submit task.resource taskMetrics test testing user.groups worker");
   }
 
   private SparkSettings() {}

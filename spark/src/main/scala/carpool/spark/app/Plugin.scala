@@ -31,7 +31,9 @@ final class Plugin extends SparkPlugin {
       RecordLimit.install(sc.hadoopConfiguration)
       val root = Path.of(SparkFiles.getRootDirectory())
       Folders.list(Application.current.workspace.folder).forEach { file =>
-        Files.createSymbolicLink(root.resolve(file.getFileName), file)
+        // Spark has already copied those that spark.files names.
+        val link = root.resolve(file.getFileName)
+        if (!Files.exists(link)) Files.createSymbolicLink(link, file)
       }
       java.util.Map.of()
     }

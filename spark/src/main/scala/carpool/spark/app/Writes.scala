@@ -64,7 +64,7 @@ private final class Writes(application: Application) {
     }
 
   private def deliver(session: classic.SparkSession, write: InsertIntoHadoopFsRelationCommand) = {
-    StagedCommitProtocol.requireChosen(session.sessionState.conf)
+    StagedCommitProtocol.putInForce(session.sessionState.conf)
     val path = write.outputPath
     val files = path.getFileSystem(session.sessionState.newHadoopConfWithOptions(write.options))
     def run(query: LogicalPlan) =

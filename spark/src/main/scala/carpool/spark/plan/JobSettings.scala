@@ -74,9 +74,10 @@ private object JobSettings {
 
   private def setSql(session: SparkSession, key: String, value: String): Unit = {
     def refuse(reason: String) = throw SparkSettings.refusal(key, reason)
+    def refuseAsIdle(reason: String) = refuse(s"$reason. Remove the setting")
     SqlSandbox.checkSetting(key, value)
     if ((Settings.Sql -- Settings.Free).contains(key))
-      Settings.reasonIfFixed(key, value).foreach(refuse)
+      Settings.reasonIfFixed(key, value).foreach(refuseAsIdle)
     else if (!InForceAnyway(key -> value.trim.toLowerCase(Locale.ROOT))) {
       if (SQLConf.isStaticConfigKey(key))
         refuse(
@@ -84,7 +85,7 @@ private object JobSettings {
         )
       if (!isKnown(session, key))
         refuse(s"Spark $SPARK_VERSION_SHORT has no such setting. Check its spelling and its case")
-      Ineffective.find { case (start, _) => key.startsWith(start) }.map(_._2).foreach(refuse)
+      Ineffective.find { case (start, _) => key.startsWith(start) }.map(_._2).foreach(refuseAsIdle)
       if (
         key == SparkSettings.PARTITIONS && !value.trim.toIntOption
           .exists(n => n >= 1 && n <= MaxPartitions)

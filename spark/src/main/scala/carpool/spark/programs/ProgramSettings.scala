@@ -49,6 +49,8 @@ final class ProgramSettings(fixed: Map[String, String], tell: String => Unit) {
         // Spark takes any name here, and the program can read it back.
         case _ if !key.startsWith("spark.") => None
         case _ if key == HeapKey => Some(key -> "the process has started, so give it with --conf")
+        case _ if JavaOptionKeys(key) && ownFlags(value).forall(TuningFlag.matches) =>
+          Some(key -> "the pool starts the processes, with flags of its own")
         case Scope.CLUSTER => Some(key -> rule.reason)
         case Scope.UNSUPPORTED => throw refusal(key, rule.reason)
         case Scope.PYTHON_SCRIPTS if !isPython => throw refusal(key, rule.reason)
@@ -91,16 +93,27 @@ object ProgramSettings {
   /** These take effect if the files that they name were shipped with the job. */
   private val ShippedByName = Set("spark.jars", "spark.submit.pyFiles")
 
+  private val JavaOptionKeys =
+    Set("spark.driver.extraJavaOptions", "spark.executor.extraJavaOptions")
+
+  /** JVM flags that tune memory, garbage collection or logging, and so change no row. */
+  private val TuningFlag = "-(XX:|Xm[nsx]|Xss|Xlog|verbose:|Dlog4j).*".r
+
+  /** The flags besides those that Spark adds itself. */
+  private def ownFlags(options: String): Seq[String] = options
+    .split("\\s+")
+    .toSeq
+    .filterNot(JavaModuleOptions.defaultModuleOptions.split(" ").contains)
+    .filterNot(flag => flag.isEmpty || flag.startsWith("-Djava.net.preferIPv6Addresses="))
+
   /** Spark and PySpark add these to the settings of every context. */
   private def isSetBySpark(key: String, value: String): Boolean = key match {
     case "spark.app.startTime" | "spark.app.submitTime" | "spark.executor.id" => true
     case "spark.driver.port" | "spark.authenticate.secret" => true
     case "spark.rdd.compress" => value == "True"
-    case "spark.driver.extraJavaOptions" | "spark.executor.extraJavaOptions" =>
-      value
-        .replace(JavaModuleOptions.defaultModuleOptions, "")
-        .replaceFirst("-Djava.net.preferIPv6Addresses=\\w+", "")
-        .isBlank
+    // These repeat spark.files, spark.jars and spark.archives, which are checked themselves.
+    case _ if key.startsWith("spark.app.initial.") => true
+    case _ if JavaOptionKeys(key) => ownFlags(value).isEmpty
     case _ => value.isEmpty
   }
 

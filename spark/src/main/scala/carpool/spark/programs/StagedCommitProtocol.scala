@@ -80,9 +80,16 @@ final class StagedCommitProtocol(jobId: String, path: String, replacesPartitions
 object StagedCommitProtocol {
   val Key = "spark.sql.sources.commitProtocolClass"
 
-  /** Throws if the program has chosen another protocol, whose tries could harm each other. */
-  def requireChosen(settings: SQLConf): Unit =
-    if (settings.fileCommitProtocolClass != classOf[StagedCommitProtocol].getName) {
-      throw new UserError(s"$Key can't be changed: Carpool commits a program's files itself")
+  /**
+   * Puts this protocol in force. It stands in for Spark's default, which it wraps. Throws if the
+   * program has chosen another, whose tries could harm each other.
+   */
+  def putInForce(settings: SQLConf): Unit = {
+    val ours = classOf[StagedCommitProtocol].getName
+    val chosen = settings.fileCommitProtocolClass
+    if (chosen != ours && chosen != classOf[SQLHadoopMapReduceCommitProtocol].getName) {
+      throw new UserError(s"Carpool commits a program's files itself: remove the setting $Key")
     }
+    settings.setConfString(Key, ours)
+  }
 }
