@@ -368,3 +368,18 @@ All had 200,000 rows and all fourteen kinds, and ran once, until their minutes w
 | 51cbb9b | 42 | 3 pods of 2,1,0 | 68 | 7 | 331 | **1** | `--changes`. The load onto a new node |
 | With both cures | 41 | 1,4,1 | 71 | 5 | 417 | 0 | `--python --jar` |
 | 2700129 | 42 | 3 pods of 2,1,0 | 49 | 5 | 269 | 0 | `--changes`. No fault on a whole pod came up |
+
+### Did this work loosen any test?
+
+Someone who wrote none of these changes read every edit to a fault test or a checker. Five had become looser, and are restored.
+
+| Test | How it was looser | Now |
+|---|---|---|
+| `SnapshotsTest` | Its first version killed the driver, and then drained two dead workers under the new one, which found a bug. A later order of faults no longer reached the fix (`Supplies.anyHasMoved`) | It has both orders, each on its own pool |
+| The excuse `HAD_WRITTEN` | Any fault excused a program's failure, even a slow worker | The pod's epoch must have changed during a fault that could cause that, or the program's own node must have been struck (`DriverFaults`) |
+| `ProgramsTest` | The case in which a worker dies ran with `--restartable` | It runs in the default mode |
+| `ChaosTest` | With four more kinds, the same seed dealt other faults | It replays the old ten. `ChaosWithProgramsTest` has all fourteen kinds, and checks programs in both modes |
+| `Workload.auditFeed` | If `reference` failed with an excuse, the output was not fetched, so P2 and P3 went unchecked | It tries `reference` again, and then fetches |
+
+The simulation's invariant for P5 now allows a new driver to add replicas: on other nodes, once on each, up to r in all, and before the roots are durable.
+That was judged acceptable. All other changes were as strict as before.

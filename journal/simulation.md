@@ -36,7 +36,7 @@ restarts of the driver or of everything, and four have 2 to 12 of the 21 faults 
 | P2 | At the commit each part is synced on two nodes, on two hosts where there are several. A disk lost in the last 3.5 s that the driver was awake is excused, and so is rot after the sync. |
 | P3 | Every byte that any reducer is given, even one that then fails, belongs to the accepted outputs, once and in order. The roots were durable first. |
 | P4 | Every run ends. One fault, or any number of restarts, never fails a job. A deposed driver writes nothing. |
-| P5 | A driver with healthy nodes never maps what its predecessors left intact. |
+| P5 | A driver with healthy nodes maps what its predecessors left intact only to add missing replicas: on other nodes, once on each, up to r in all, and before the stage's roots are durable. |
 | P6 | In calm runs, whose pieces are 20 KB or more, the coded stage repairs nothing and measures at most 1.5x its computed bytes. |
 
 ## What it found

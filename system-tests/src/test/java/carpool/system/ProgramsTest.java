@@ -61,7 +61,7 @@ class ProgramsTest {
 
   @Test
   void aRestartableProgramThatDiesWithItsDriverMapsNothingAgainAndLosesNoAppend() {
-    Outcome run = runKilling("restarted", TestNode::runsDriver);
+    Outcome run = runKilling("restarted", TestNode::runsDriver, "--restartable");
 
     assertThat(run.out()).isEqualTo(ROWS + " 20 20\n" + ROWS + " 3\n");
     Report job = pool.report().job("restarted");
@@ -198,14 +198,14 @@ class ProgramsTest {
   }
 
   /** Kills a node while the script waits at its gate. The node is back when this returns. */
-  private Outcome runKilling(String script, Predicate<TestNode> victim) {
+  private Outcome runKilling(String script, Predicate<TestNode> victim, String... options) {
     FileTree folder = pool.folder().resolve(script);
     Path gate = folder.write("gate/closed", "closed for\nnow\n").getParent();
     Object[] command = {
       "run",
       "--coding",
       2,
-      "--restartable",
+      options,
       "--py-files",
       PROGRAMS.resolve("gate.py"),
       PROGRAMS.resolve(script + ".py"),

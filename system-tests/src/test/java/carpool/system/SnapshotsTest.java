@@ -13,30 +13,62 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
 
 /** A night reads the tables as they were when it was submitted, whatever happens to them later. */
 class SnapshotsTest {
   private static final int ROWS_A_LOAD = 20_000;
 
-  private final TestPool pool = new TestPool("snapshots");
+  private TestPool pool;
   private Path rows;
 
-  @BeforeAll
-  void start() {
+  /** Each case has its own pool, because some drain nodes for good. */
+  @BeforeEach
+  void start(TestInfo test) {
+    pool = new TestPool("snapshots-" + Integer.toHexString(test.getDisplayName().hashCode()));
     pool.up("--nodes", "4,1,0");
     rows = Parcels.table(pool.oracle(), "parcels", ROWS_A_LOAD, 10);
   }
 
-  @AfterAll
+  @AfterEach
   void stop() {
     pool.close();
   }
 
   @Test
   void startedAndQueuedJobsKeepTheirRowsThroughDropsANewDriverAndADrain() {
+    assertJobsKeepTheirRowsThroughDropsAnd(
+        () -> {
+          killAndDrain(node -> !node.runsDriver());
+          killAndDrain(TestNode::runsDriver);
+        });
+  }
+
+  /** The new driver's plan names holders that are all gone by the time that the chunks are read. */
+  @Test
+  void startedAndQueuedJobsKeepTheirRowsWhenTwoWorkersAreDrainedUnderANewDriver() {
+    assertJobsKeepTheirRowsThroughDropsAnd(
+        () -> {
+          TestNode driver =
+              pool.nodes().stream().filter(TestNode::runsDriver).findAny().orElseThrow();
+          driver.kill();
+          Meanwhile.await(
+              "another driver",
+              () ->
+                  pool.nodes().stream()
+                      .anyMatch(it -> it.runsDriver() && !it.name().equals(driver.name())));
+          pool.carpool("up").succeeds();
+          pool.nodes().stream()
+              .filter(node -> !node.runsDriver())
+              .limit(2)
+              .forEach(this::killAndDrain);
+        });
+  }
+
+  private void assertJobsKeepTheirRowsThroughDropsAnd(Runnable faults) {
     List<Path> earlier = blobs();
     String segment = loadTwice("scans");
     pool.carpool("load", "--coding", 2, "doomed", rows).succeeds();
@@ -58,9 +90,8 @@ class SnapshotsTest {
 
     pool.carpool("drop", "scans", "--segment", segment).succeeds();
     pool.carpool("drop", "doomed").succeeds();
-    // A dropped chunk has two copies, so some survive these two nodes only by being moved.
-    killAndDrain(node -> !node.runsDriver());
-    killAndDrain(TestNode::runsDriver);
+    // A dropped chunk has two copies, so some survive two drained nodes only by being moved.
+    faults.run();
     pool.folder().write("gate", "");
 
     client.join().succeeds();
@@ -117,7 +148,10 @@ class SnapshotsTest {
   }
 
   private void killAndDrain(Predicate<TestNode> isWanted) {
-    TestNode node = pool.nodes().stream().filter(isWanted).findFirst().orElseThrow();
+    killAndDrain(pool.nodes().stream().filter(isWanted).findFirst().orElseThrow());
+  }
+
+  private void killAndDrain(TestNode node) {
     node.kill();
     pool.carpool("drain", node.name()).succeeds();
   }

@@ -7,6 +7,7 @@ import carpool.pool.ApplicationSpec;
 import carpool.pool.Figures;
 import carpool.pool.JobRecord;
 import carpool.pool.Json;
+import carpool.pool.Posting;
 import carpool.pool.StoredFile;
 import carpool.pool.security.CodeInSql;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -19,9 +20,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /** A user who types one command after another. What it learns from each is recorded. */
 final class Client {
@@ -31,7 +34,7 @@ final class Client {
   private final String name;
   private final Observer observer;
   private final History history;
-  private final Spell anyFault;
+  private final DriverFaults driverFaults;
   private final Terminal terminal;
   private final Path folder;
   private final Path output;
@@ -44,7 +47,7 @@ final class Client {
     this.name = name;
     this.observer = rig.observer();
     this.history = rig.history();
-    this.anyFault = rig.weather().anyFault();
+    this.driverFaults = rig.weather().driverFaults();
     this.folder = Files.createDirectories(rig.testbed().folder().resolve(name));
     this.output = folder.resolve("output");
     this.terminal = new Terminal(name, folder.resolve("printed"), rig);
@@ -192,9 +195,19 @@ final class Client {
     return observer.job(job);
   }
 
-  /** Tells, when it is asked, whether any fault was in force since now. */
-  BooleanSupplier watchFaults() {
-    return anyFault.watch();
+  /**
+   * Tells, when it is asked, whether a fault since now cost the program its driver or its process.
+   */
+  BooleanSupplier watchLossOf(String job) {
+    DriverFaults.Watch faults = driverFaults.watch();
+    Map<Integer, Long> epochs = observer.epochs();
+    return () -> {
+      Posting posting = observer.job(job).posting();
+      Map<Integer, Long> now = observer.epochs();
+      return Stream.concat(posting.formerPods().stream(), Stream.of(posting.pod()))
+          .anyMatch(
+              pod -> faults.explainsLoss(pod, !Objects.equals(epochs.get(pod), now.get(pod))));
+    };
   }
 
   void answered(String job, String expected, String given) throws IOException {
@@ -230,9 +243,13 @@ final class Client {
     reference(job, query, Input.NONE);
   }
 
-  /** False if the command failed. */
+  /** Tries again for as long as the command fails with an excuse. False if it had none. */
   boolean reference(String job, Query query, Input input) throws IOException, InterruptedException {
     Optional<Digest> files = fetch("reference", job, input);
+    while (files.isEmpty() && terminal.lastExcuse() != null) {
+      Thread.sleep(RETRY_MILLIS);
+      files = fetch("reference", job, input);
+    }
     if (files.isPresent()) {
       history.add(new Event.Reference(query.name(), files.get()));
     }

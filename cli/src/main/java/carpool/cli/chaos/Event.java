@@ -41,7 +41,7 @@ public sealed interface Event {
     OWN_FAULT,
     /** A whole pod was away, with every copy of a file that the command reads. */
     INPUT_AWAY,
-    /** A fault struck a program that was not restartable, and it said what it had written. */
+    /** A program that was not restartable lost its driver or its process, and listed its writes. */
     HAD_WRITTEN,
     /** It was a plain rerun of such a program, and was refused with the same list. */
     REFUSED,

@@ -254,10 +254,10 @@ final class Program implements Resumable {
 
   private boolean callUnrestartable(Client client, List<String> options)
       throws IOException, InterruptedException {
-    BooleanSupplier wasStruck = client.watchFaults();
+    BooleanSupplier wasLost = client.watchLossOf(job);
     Predicate<String> isExplicit =
         said ->
-            wasStruck.getAsBoolean() && said.contains("was not started again") && listsAppend(said);
+            said.contains("was not started again") && listsAppend(said) && wasLost.getAsBoolean();
     return client
         .terminal()
         .call(command(client, options), Excuse.HAD_WRITTEN, isExplicit)

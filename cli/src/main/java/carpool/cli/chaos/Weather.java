@@ -11,14 +11,20 @@ import java.util.stream.Collectors;
 final class Weather {
   private final Spell anyFault = new Spell();
   private final Map<Integer, Spell> podAway;
+  private final DriverFaults driverFaults;
   private final Lock longAbsence = new ReentrantLock(true);
 
   Weather(List<Integer> pods) {
     podAway = pods.stream().collect(Collectors.toMap(pod -> pod, pod -> new Spell()));
+    driverFaults = new DriverFaults(pods);
   }
 
   Spell anyFault() {
     return anyFault;
+  }
+
+  DriverFaults driverFaults() {
+    return driverFaults;
   }
 
   Spell podAway(int pod) {

@@ -148,9 +148,8 @@ final class Workload {
       throws IOException, InterruptedException {
     long rows = client.rowsOf(FEED).orElse(0L);
     Query query = Query.audit(FEED + " edition " + ++feedEditions, FEED, rows);
-    if (rows > 0
-        && client.run(Map.of(FEED, query), options, Input.table(FEED))
-        && client.reference(FEED, query, Input.table(FEED))) {
+    if (rows > 0 && client.run(Map.of(FEED, query), options, Input.table(FEED))) {
+      client.reference(FEED, query, Input.table(FEED));
       client.get(FEED, query);
     }
   }
