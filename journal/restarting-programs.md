@@ -42,6 +42,23 @@ We had to choose what counts as the same run. By name alone, Monday's failure wo
 would repeat Monday's append unasked. So it is the name and the arguments. `--forget-writes` is there because `--restartable` alone would
 force someone who has cleaned up by hand to allow automatic restarts too.
 
+The second and third failures above were reproduced later, by one crash of a driver under two programs (`ProgramWritesTest`).
+
+## Tasks that write
+
+Not restarting a program was not enough. The task scheduler gave a late task a speculative copy, reran the tasks of a node that was only
+suspected, and retried all the partitions that shared a task when one of them threw. Each could give JDBC its rows twice, with exit status 0.
+
+| Option | |
+|---|---|
+| No speculation in any action's last stage, as in stock Spark | A slow node would hold up every `count` and `collect` |
+| A list of the sinks that are unsafe | Any sink that is not on it silently doubles rows |
+| **No repeats within a recorded write, unless the sink is known to be safe** | A sink with a sound commit protocol that we do not know fails needlessly when a node is lost |
+
+`SideEffects` chooses a stage's `Reruns`, and `Dispatch` obeys. The known sinks are files and Delta Lake. `foreach` is not a recorded write,
+so it gets only what Spark gives it: no speculation, but a rerun after a loss. A task's result is stored on its node like a map output, so
+losing it before it is fetched also fails the write, although the rows were written.
+
 ## Seeing Hadoop's calls
 
 | Option | |

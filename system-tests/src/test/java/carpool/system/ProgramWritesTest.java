@@ -2,6 +2,7 @@ package carpool.system;
 
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import carpool.system.harness.FileTree;
 import carpool.system.harness.Jars;
@@ -108,6 +109,70 @@ class ProgramWritesTest {
     awaitEndOf(tree);
     second.join().failsSaying("was killed", "confirmed: append to table stamps");
     assertThat(rowsOf("stamps")).isEqualTo(20);
+  }
+
+  @Test
+  void aDriversCrashNeitherRepeatsAnAppendNorDeletesOne() {
+    Path watermark = pool.folder().write("watermarked/watermark", "0");
+    Object[] incremental = command("watermarked", watermark);
+    var rejoined = heldAtTheGate("rejoined", command("rejoined"));
+    pool.carpool("run", "--detach", command("rejoined")).succeeds();
+    var watermarked = heldAtTheGate("watermarked", incremental);
+
+    driver().kill();
+    open("rejoined");
+    open("watermarked");
+
+    List<Outcome> outcomes = List.of(rejoined.join(), watermarked.join());
+    pool.carpool("up").succeeds();
+    assertSoftly(
+        softly -> {
+          softly.assertThat(rowsOf("arrivals")).as("rows of the rejoined program").isEqualTo(10);
+          softly.check(() -> assertIdsAreThoseBelow(10, "increments"));
+        });
+    outcomes.forEach(lost -> lost.failsSaying("was not started again", "confirmed: "));
+
+    pool.carpool("run", "--restartable", incremental).succeeds();
+    assertIdsAreThoseBelow(20, "increments");
+  }
+
+  @Test
+  void aTaskThatWritesToASinkIsNotRepeatedUnlessItsUserSaysSo() throws IOException {
+    Path script = PROGRAMS.resolve("sinks.py");
+    FileTree strict = pool.folder().resolve("sinks/strict");
+    FileTree restartable = pool.folder().resolve("sinks/restartable");
+
+    pool.carpool("run", script, "--", strict.root())
+        .failsSaying("may have written its rows", "begun, not confirmed: AppendData Lines");
+    pool.carpool("run", "--restartable", script, "--", restartable.root()).succeeds();
+
+    assertThat(linesIn(strict.resolve("foreach"))).hasSize(40).doesNotHaveDuplicates();
+    assertThat(linesIn(strict.resolve("retried"))).hasSize(40).doesNotHaveDuplicates();
+    assertThat(linesIn(strict.resolve("lost"))).containsExactly("0");
+    assertThat(linesIn(restartable.resolve("lost"))).containsExactly("0", "0");
+  }
+
+  @Test
+  void droppingAMissingViewIsAsInSpark() {
+    String script =
+        """
+        from pyspark.errors import AnalysisException
+        from pyspark.sql import SparkSession
+        spark = SparkSession.builder.getOrCreate()
+        def error_of(statement):
+            try:
+                spark.sql(statement)
+            except AnalysisException as error:
+                return error.getCondition()
+        spark.range(1).createTempView("v")
+        for name in ("v", "v", "default.v", "global_temp.v", "IDENTIFIER('v')"):
+            spark.sql(f"DROP VIEW IF EXISTS {name}")
+        assert not spark.catalog.tableExists("v")
+        assert error_of("DROP VIEW v") == "TABLE_OR_VIEW_NOT_FOUND"
+        assert error_of("DROP VIEW IF EXISTS parcels") == "WRONG_COMMAND_FOR_OBJECT_TYPE"
+        """;
+
+    pool.carpool("run", pool.folder().write("views.py", script)).succeeds();
   }
 
   @Test
@@ -220,6 +285,11 @@ class ProgramWritesTest {
         .orElseThrow()
         .required("rows")
         .asLong();
+  }
+
+  private void assertIdsAreThoseBelow(int end, String table) {
+    pool.run(1, pool.job("ids" + end, "SELECT id FROM " + table));
+    pool.oracle().assertAnswers(pool.get("ids" + end), "FROM range(" + end + ")");
   }
 
   /** The program's JVM, its Python, and the process that it has hidden. */

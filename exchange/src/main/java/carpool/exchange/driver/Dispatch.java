@@ -19,13 +19,15 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Gets at least one result for every input of a stage, whatever nodes do. It waits for all the
- * replicas that were asked for, but only on nodes that keep up. No wait and no retry is unbounded.
+ * replicas that were asked for, but only on nodes that keep up. No wait and no retry is unbounded,
+ * except the wait for a running task that must not be repeated: see {@link Reruns}.
  */
 final class Dispatch<R> {
   private static final Logger LOG = LoggerFactory.getLogger(Dispatch.class);
   private static final long TICK_MILLIS = 250;
   private static final long LATE_AFTER_MILLIS = 3_000;
   private static final long MOST_STRANDED_MILLIS = 90_000;
+  private static final long LOST_AFTER_MILLIS = 20_000;
   private static final int MOST_JOB_FAILURES = 3;
   private static final int MOST_FAILURES = 16;
   private static final int MOST_AT_ONCE_FOR_AN_INPUT = 3;
@@ -47,6 +49,7 @@ final class Dispatch<R> {
     long bytes;
     boolean awaited = true;
     long lagChargedMillis;
+    long nodeSeenAtMillis;
   }
 
   private final Pod pod;
@@ -74,6 +77,7 @@ final class Dispatch<R> {
     this.listener = listener;
     for (int input = 0; input < work.inputs(); input++) {
       inputs.add(new InputState<>());
+      inputs.get(input).runsAlone = work.reruns() != Reruns.FREELY;
     }
   }
 
@@ -119,6 +123,9 @@ final class Dispatch<R> {
 
   /** These inputs' results are gone from the nodes named. */
   void redo(Map<Integer, List<Integer>> nodesByInput) {
+    if (work.reruns() == Reruns.NEVER && !nodesByInput.isEmpty()) {
+      failRatherThanRepeat(nodesByInput.keySet().iterator().next(), "its result was lost");
+    }
     nodesByInput.forEach(
         (input, nodes) -> {
           inputs.get(input).hasResult = false;
@@ -207,6 +214,7 @@ final class Dispatch<R> {
                 TaskCutter.cut(pod, work, node, mine, input -> inputs.get(input).runsAlone)));
     for (Task<R> task : tasks) {
       Attempt attempt = new Attempt();
+      attempt.nodeSeenAtMillis = pod.loop().nowMillis();
       for (int input : task.inputs()) {
         attempt.bytes += work.bytes(input);
         inputs.get(input).awaited++;
@@ -264,6 +272,10 @@ final class Dispatch<R> {
     } else if (failure.blame() == Blame.NODE) {
       pod.failed(task.node(), failure.getMessage());
     }
+    // Either may strike after the task has written its rows.
+    if (failure.blame() == Blame.NODE || failure.blame() == Blame.DISK) {
+      requireRepeatable(task, failure.getMessage());
+    }
     for (int index : task.inputs()) {
       InputState<R> input = inputs.get(index);
       input.failures++;
@@ -312,21 +324,39 @@ final class Dispatch<R> {
     recordLags();
     for (Task<R> task : List.copyOf(attempts.keySet())) {
       Attempt attempt = attempts.get(task);
+      if (stopped) {
+        return;
+      }
+      if (pod.canWork(task.node())) {
+        attempt.nodeSeenAtMillis = pod.loop().nowMillis();
+      }
       if (!pod.canWork(task.node())) {
-        withdraw(task);
+        if (!isWorthWaitingFor(task, attempt)) {
+          withdraw(task);
+          requireRepeatable(task, "the node was lost");
+        }
       } else if (task.startedAtMillis() != Task.NOT_STARTED) {
         pod.recordRunningTask(task.node());
         chargeLag(task, attempt, false);
-        if (attempt.lagChargedMillis > LATE_AFTER_MILLIS || isBetterElsewhere(task)) {
+        if (work.reruns() == Reruns.FREELY
+            && (attempt.lagChargedMillis > LATE_AFTER_MILLIS || isBetterElsewhere(task))) {
           stopAwaiting(task, attempt);
         }
       } else if (isBetterElsewhere(task)) {
         withdraw(task);
+        requireRepeatable(task, "it started just as it was withdrawn");
       } else if (task.queuedAtMillis() != Task.NOT_STARTED) {
         pod.recordQueuedTask(task.node(), task.queuedAtMillis());
       }
     }
     advance();
+  }
+
+  /** A node that is only suspected may come back, and finish a task that has side effects. */
+  private boolean isWorthWaitingFor(Task<R> task, Attempt attempt) {
+    return work.reruns() != Reruns.FREELY
+        && task.startedAtMillis() != Task.NOT_STARTED
+        && pod.loop().nowMillis() - attempt.nodeSeenAtMillis < LOST_AFTER_MILLIS;
   }
 
   private void recordLags() {
@@ -382,6 +412,19 @@ final class Dispatch<R> {
     task.inputs().forEach(input -> inputs.get(input).running.remove(task));
     changed.addAll(task.inputs());
     task.outcome().cancel(false);
+  }
+
+  /** Call once the task is withdrawn, for until then it may start at any moment. */
+  private void requireRepeatable(Task<R> task, String reason) {
+    if (work.reruns() == Reruns.NEVER && task.startedAtMillis() != Task.NOT_STARTED) {
+      failRatherThanRepeat(
+          task.inputs().get(0), "on %s, %s".formatted(pod.name(task.node()), reason));
+    }
+  }
+
+  private void failRatherThanRepeat(int input, String reason) {
+    String message = "the task for %s may have written its rows, so it was not run again: %s";
+    fail(new StageFailure(Blame.FINAL, message.formatted(work.describe(input), reason)));
   }
 
   private void fail(String message) {

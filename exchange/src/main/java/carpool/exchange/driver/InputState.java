@@ -20,7 +20,7 @@ final class InputState<R> {
   int jobFailures;
   Long strandedSinceMillis;
 
-  /** The job's code has failed in a task that had this input, so it now gets tasks of its own. */
+  /** It gets tasks of its own, because it has side effects or was in a task whose code failed. */
   boolean runsAlone;
 
   /** A node is here once for each time that it failed the input or lost its result. */

@@ -15,6 +15,10 @@ public interface Work<R> {
   /** For messages, such as "chunk 7 of table scans". */
   String describe(int input);
 
+  default Reruns reruns() {
+    return Reruns.FREELY;
+  }
+
   /** Starts the tasks and returns. Each must in the end finish or fail, unless its node hangs. */
   void run(List<Task<R>> tasks);
 }

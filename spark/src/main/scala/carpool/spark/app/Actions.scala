@@ -9,7 +9,7 @@ import scala.util.Using
 import carpool.link.Digest
 import carpool.pool.StoredFile
 import carpool.spark.plan.{Binder, Stage}
-import carpool.spark.programs.LocalProperties
+import carpool.spark.programs.{LocalProperties, SideEffects}
 import carpool.spark.shipped.{Done, Records, Request}
 import carpool.spark.task.{BlockSource, Sampler, Router, RowsBroadcast}
 import org.apache.spark.TaskContext
@@ -43,7 +43,8 @@ private final class Actions(application: Application) extends Internals.Elsewher
       Actions.brief(title),
       bound,
       Records.Schema,
-      salt = s"${count.incrementAndGet()}"
+      salt = s"${count.incrementAndGet()}",
+      reruns = SideEffects.rerunsOfAction(title)
     )
     Using.resource(stage) { _ =>
       val blocks = blocksOf(stage, counted(host(Request.Run(stage.number))))

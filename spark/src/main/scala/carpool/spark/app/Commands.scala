@@ -3,8 +3,9 @@ package carpool.spark.app
 import carpool.pool.UserError
 import carpool.spark.plan.StoredTable
 import carpool.spark.tables.{NamedPartition, TableShape}
-import org.apache.spark.sql.{classic, Row, SparkSession}
+import org.apache.spark.sql.{classic, AnalysisException, Row, SparkSession}
 import org.apache.spark.sql.catalyst.analysis.{
+  NoSuchTableException,
   PersistedView,
   ResolvedIdentifier,
   ResolvedNamespace,
@@ -36,6 +37,30 @@ private object Commands {
   val NotingPartitions: PartialFunction[LogicalPlan, LogicalPlan] = {
     case insert @ InsertIntoStatement(target @ Ours(_), partition, _, _, _, _, _) =>
       insert.copy(table = NamedPartition.noted(target, partition))
+  }
+
+  /**
+   * Unless the view is a temporary one, Spark would answer that the pool's catalog has no views, and
+   * before any rule of ours sees the resolved name. This answers as Spark's own catalog does.
+   */
+  def droppingViews(session: SparkSession): PartialFunction[LogicalPlan, LogicalPlan] = {
+    case drop @ DropView(name, ifExists) =>
+      session.sessionState.analyzer.execute(name) match {
+        case ResolvedIdentifier(catalog: PoolCatalog, id) if catalog.tableExists(id) =>
+          throw new AnalysisException(
+            "WRONG_COMMAND_FOR_OBJECT_TYPE",
+            Map(
+              "operation" -> "DROP VIEW",
+              "requiredType" -> "VIEW",
+              "objectName" -> s"$id",
+              "foundType" -> "MANAGED",
+              "alternative" -> "DROP TABLE"
+            )
+          )
+        case ResolvedIdentifier(_: PoolCatalog, id) =>
+          if (ifExists) NoopCommand("DROP VIEW", Nil) else throw new NoSuchTableException(id)
+        case _ => drop
+      }
   }
 
   val Replacement: PartialFunction[LogicalPlan, LogicalPlan] = {

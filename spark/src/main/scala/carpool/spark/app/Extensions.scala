@@ -19,6 +19,9 @@ final class Extensions extends (SparkSessionExtensions => Unit) {
     extensions.injectHintResolutionRule(_ =>
       rule(_.resolveOperators(PoolCatalog.Aliases.redirection))
     )
+    extensions.injectHintResolutionRule(session =>
+      rule(_.resolveOperators(Commands.droppingViews(session)))
+    )
     extensions.injectResolutionRule(_ => rule(_.resolveOperators(Commands.NotingPartitions)))
     extensions.injectPostHocResolutionRule(_ => rule(bindTablesAndWrites))
     extensions.injectPlanNormalizationRule(session => rule(upToDate(session)))

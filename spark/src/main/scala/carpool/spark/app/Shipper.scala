@@ -9,6 +9,7 @@ import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 
 import carpool.exchange.Folders
+import carpool.exchange.driver.Reruns
 import carpool.link.Digest
 import carpool.pool.{ApplicationSpec, Job, Json}
 import carpool.spark.plan.Stage
@@ -64,7 +65,8 @@ private final class Shipper(host: HostLine, job: Job, textOf: RDD[_] => Option[S
       bound: Stage.Bound,
       schema: StructType,
       isDeterministic: Boolean = true,
-      salt: String = ""
+      salt: String = "",
+      reruns: Reruns = Reruns.FREELY
   ): Shipped = {
     dropUnpersisted()
     val lineage = new Lineage(bound.rows, shuffle, cache, textOf)
@@ -105,6 +107,7 @@ private final class Shipper(host: HostLine, job: Job, textOf: RDD[_] => Option[S
       bound.router.partitions,
       isDeterministic,
       isAction = bound.rows.isInstanceOf[ResultRDD[_, _]],
+      reruns,
       code,
       router,
       inputs,

@@ -7,7 +7,7 @@ import scala.jdk.CollectionConverters._
 import scala.jdk.FutureConverters._
 import scala.util.Failure
 
-import carpool.exchange.driver.{StageFailure, Task, Work}
+import carpool.exchange.driver.{Reruns, StageFailure, Task, Work}
 import carpool.exchange.driver.StageFailure.Blame
 import carpool.pool.StageSize
 import carpool.spark.{Failures, Settings}
@@ -51,6 +51,7 @@ private final class SparkWork[W, R](
   override def inputs(): Int = stage.count
   override def bytes(input: Int): Long = stage.bytes(input)
   override def describe(input: Int): String = stage.describe(input)
+  override def reruns(): Reruns = stage.reruns
   override def candidates(input: Int): java.util.List[Integer] =
     stage.candidates(input).map(Int.box).asJava
 
@@ -127,7 +128,11 @@ private final class SparkWork[W, R](
     }
     .flatten
     .failed
-    .foreach(e => tasks.foreach(_.failed(new StageFailure(Blame.JOB, Failures.explain(e)))))
+    .foreach { e =>
+      // Spark has given up all these tasks, and some of them may have written their rows.
+      val blame = if (stage.reruns == Reruns.NEVER) Blame.FINAL else Blame.JOB
+      tasks.foreach(_.failed(new StageFailure(blame, Failures.explain(e))))
+    }
 
   private def pins(tasks: Seq[Task[R]]): Pins = new Pins {
     // A small stage holds up its job for longer than it would hold up anything else.

@@ -4,7 +4,7 @@ import scala.collection.concurrent.TrieMap
 import scala.jdk.CollectionConverters._
 
 import carpool.coding.{Layout, Member, Ownership}
-import carpool.exchange.driver.Shuffle
+import carpool.exchange.driver.{Reruns, Shuffle}
 import carpool.pool.{Segment, StoredFile, Table}
 import carpool.spark.plan.{Binder, Stage}
 import carpool.spark.task._
@@ -29,6 +29,8 @@ private final class StageInputs(
     layout = now.layouts.asScala.headOption.orElse(partCopies.layoutOf(moved))
   } yield file -> Chunk(scan.snapshot.toString, moved, layout)).toMap
   private val chunks = planned.values.map(chunk => chunk.file -> chunk).toMap
+
+  def reruns: Reruns = stage.reruns
 
   /** A job may have been planned hours ago, and all the holders that it knows of have left since. */
   private def segmentsThenAndNow(table: Table): Seq[(Segment, Segment)] = {

@@ -1,5 +1,6 @@
 package carpool.spark.plan
 
+import carpool.exchange.driver.Reruns
 import carpool.link.Digest
 import carpool.pool.{StoredFile, UserError}
 import carpool.spark.Settings
@@ -63,6 +64,8 @@ class Stage(
 
   /** Whether a report has its tasks among the maps that were run or reused. */
   def countsAsMaps: Boolean = true
+
+  def reruns: Reruns = Reruns.FREELY
 
   val scans: Seq[ChunkScan] = plan.collect { case scan: ChunkScan => scan }
 

@@ -32,6 +32,12 @@ final class WriteRecorder(
   /** Begins the name of each of this try's staging folders. Spark and Hadoop skip such names. */
   val stagingPrefix: String = s".carpool-staging-${tryId.take(16)}-"
 
+  /** Whether this thread is within [[record]]. */
+  def isWithinAWrite: Boolean = isWriting.get
+
+  /** It asks the journal, because a user may make a running program restartable. */
+  def isRestartable: Boolean = synchronized(journal(identity)).restartable
+
   /** Records `write` as begun, runs `body`, and confirms the write if that returns. */
   def record[T](write: Write)(body: => T): T = {
     val pending = begin(write)

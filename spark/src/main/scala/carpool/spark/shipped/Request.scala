@@ -2,6 +2,7 @@ package carpool.spark.shipped
 
 import java.net.InetSocketAddress
 
+import carpool.exchange.driver.Reruns
 import carpool.link.Digest
 import carpool.pool.{Mandate, StoredFile}
 
@@ -92,6 +93,7 @@ final case class StageSpec(
     partitions: Int,
     isDeterministic: Boolean,
     isAction: Boolean,
+    reruns: Reruns,
     code: Array[Byte],
     router: Array[Byte],
     inputs: IndexedSeq[InputSpec],

@@ -2,6 +2,7 @@ package carpool.spark.shipped
 
 import scala.jdk.CollectionConverters._
 
+import carpool.exchange.driver.Reruns
 import carpool.spark.plan._
 import carpool.spark.task.{BlockSource, Router}
 import org.apache.spark.SparkContext
@@ -40,6 +41,8 @@ final class ShippedStage(
 
   /** An action runs again on purpose. Unless it reads a table, it is a reducer that writes no file. */
   override def countsAsMaps: Boolean = !spec.isAction || scans.nonEmpty
+
+  override def reruns: Reruns = spec.reruns
 
   override def toString: String = spec.title
 
