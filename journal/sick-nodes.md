@@ -57,6 +57,33 @@ was killed and 608 MB without a fault. After a partial partition it was 1,391 MB
 
 A new driver also no longer waits for a node that ZooKeeper has lost or its predecessor found slow, nor up to 45 s for the last executors while jobs wait.
 
+## Measured
+
+`tools/sick-nodes WORK`: the 2,10,3 pod, 10M rows, r=4, a shared link of 100 Mbit/s, and a fault at 20 s that lasts, on an idle host of 32 cores. These are all
+the runs of `3026a02` and of the old `e7ea69d`. Every night that completed had the right outputs. The aim was at most 25 s more than without a fault.
+
+| Fault | Seconds | Added | Link MB | Old code |
+|---|---:|---:|---:|---|
+| None | 75.0; 69.9 | | 713; 606 | 74.6; 71.2 s, and 605 MB |
+| A worker drops large packets | 81.2 | 9 | 830 | |
+| A worker at 2 Mbit/s | 78.3 | 6 | 781 | |
+| A partition has just healed | 79.3 | 7 | 722 | |
+| The driver is cut off from ten workers | 98.4 | 26 | 818 | |
+| The driver's node is cut off | 98.2 | 26 | 941 | |
+| The driver's node is killed | 105.9; over 140 | 33; over 67 | 945; over 1,444 | 110.7 s, 38 added, and 1,095 MB |
+
+"Added" is over 72.5 s, the mean of the two nights without a fault. **The sick workers meet the aim, and the loss of the driver does not.**
+The night that was stopped at 140 s still filled the link, so it was sending too much rather than stuck. We do not know why, nor why the night before it
+sent 713 MB without a fault: their logs were not kept. Two guesses are untested. Cold executors may be set aside as slow, which shrinks the groups; that run
+had five warnings about nodes, where the other had one. And a node whose multicast probe fails on a full link sends by unicast for a minute.
+
+Earlier builds, one run each. Before the three cures above: no fault 71.8 s, a worker killed 76.2, at 2 Mbit/s 79.9, large packets 85.8, the driver killed 103.8,
+and the partial partition 125.5. With the first two cures: the driver cut off 96.2, and on a host that was short of processors, killed 107.4 and
+the partial partition 102.2. The third cure shows in the simulation but not here: the cut-off sent 945 MB without it and 941 MB with it.
+
+Of the audit's figures we reproduced the lost driver's, and in `SickNodeTest` the failed job and the driver on a small node. We did not time the old code
+with a sick worker on this pod.
+
 ## Known limits
 
 - One pair of nodes that cannot reach each other excludes neither. Each stage in which one needs the other's rows waits 4 s, and then has them made elsewhere.
