@@ -47,6 +47,9 @@
   </dependencies>
 
   <properties>
+    <!-- Hadoop and Spark keep file systems and sessions in static fields, so no two test classes share a JVM. -->
+    <reuseForks>false</reuseForks>
+    <forkCount>0.1C</forkCount>
     <argLine>-Xmx3g @${project.basedir}/src/main/resources/carpool/spark/jvm.options</argLine>
   </properties>
 

@@ -192,10 +192,12 @@ class NightFileTest {
         .failsSaying("1 of 2 jobs failed", "deadly failed: 3 drivers ended while they planned it");
   }
 
+  /** Unless planning folds it, the driver builds the pattern as it generates the stage's code. */
   @Test
   void aJobThatKillsDriversWhileItRunsFailsAlone() {
     run("""
-        jobs.fatal.sql = "SELECT id FROM parcels WHERE string(id) RLIKE repeat('x', (SELECT int(2e9 + count(*)) FROM parcels))"
+        jobs.fatal.sql = "SELECT id FROM parcels WHERE string(id) RLIKE repeat('x', 2000000000)"
+        jobs.fatal.conf = { "spark.sql.optimizer.excludedRules" = "org.apache.spark.sql.catalyst.optimizer.ConstantFolding" }
         jobs.bystander.sql = "SELECT parcel, max(id) AS last FROM parcels GROUP BY parcel"
         """)
         .failsSaying("1 of 2 jobs failed", "fatal failed: drivers kept ending while they ran it");

@@ -95,10 +95,12 @@ class PodsTest {
   @Test
   void aJobStaysCompleteWhileItsOutputIsMadeAgainAndWhenThatIsCancelled() {
     Path root = pool.folder().root();
+    // Files are stored by digest. The space keeps another job's counts from standing in for these.
     pool.folder()
         .write(
             "first.sh",
-            "[ ! -e %1$s/lost ] || { touch %1$s/again; sleep 3600; }; wc -l".formatted(root));
+            "[ ! -e %1$s/lost ] || { touch %1$s/again; sleep 3600; }; printf ' '; wc -l"
+                .formatted(root));
     pool.folder().write("later.sh", "until [ -e %s/lost ]; do sleep 0.2; done; wc".formatted(root));
     Path night =
         pool.folder()
