@@ -23,20 +23,32 @@ is submitted at the same moment is either seen or comes after the change. The pr
 ## Programs
 
 A program must see its own writes, and so must the jobs that need it. Showing them the latest table once it is written would let a later drop
-through. So each write is kept in the night's copy, under the job's name. An append is kept as its own segments alone, and anything else as the whole table.
+through. So each write is kept in the night's copy, under the job's name. An append or an overwrite of partitions is kept as the segments that it adds and removes, and anything else as the whole table.
 
 Reading old rows and writing to the latest table can lose data, in three ways:
 
 | | Rule |
 |---|---|
 | A program creates a table that it cannot see, over somebody else's | A program sees tables that its snapshot lacks |
-| It overwrites a partition, but only the rows that it can see | The segments to rewrite are taken from the latest table |
-| It reads a table and overwrites it, after a `load --append` that it cannot see | It is refused. Before, the same loss needed the append to fall between the read and the write |
+| It overwrites a partition, but only the rows that it can see | The segments to rewrite are taken from the latest table, and from those that only the snapshot still has |
+| It overwrites, drops or renames a table after a `load --append` that it cannot see | It is refused, in the transaction that would commit it |
+
+The first version of the last rule lost rows in three ways, which a review found and `TableSnapshotsTest` and `SnapshotsTest` reproduce.
+
+| Mistake | Now |
+|---|---|
+| The check ran before the new chunks were stored, so an append during that time was deleted | It is part of the commit. A notebook has no snapshot, so its commit compares the table with the one from before its query |
+| It applied only to tables that the process had scanned. But one job can read a table, and the job that needs it overwrite it | It applies to every program. Blind overwrites pay for this: two programs that replace one table must `need` one another |
+| An overwrite of one partition saved the whole latest table in the snapshot. Others' drops showed through, and their appends counted as seen | Only the removed ids and the added segments are saved |
+
+Recording which tables each job has read would let blind overwrites through. We did not: rows also travel between jobs through files, which we cannot see.
+A rename loses nothing itself, but it is refused too, since it usually begins a swap whose last step drops the old table.
 
 ## Running a night again
 
 A name has one job and one output, and the later night expects the tables of its own time. So a planned job is compared with the later snapshot when
 it commits, and starts again if that differs. A program cannot safely start again, so one that has started keeps its first night's tables.
+That snapshot is kept until the programs that need it have ended, and limits what they may remove.
 
 `reference` uses the snapshot while it exists. Once the night has ended and the rows are dropped, it says that the table was replaced.
 

@@ -1,6 +1,7 @@
 package carpool.pool;
 
 import carpool.pool.catalog.Databases;
+import carpool.pool.catalog.ReplacedSegments;
 import carpool.pool.catalog.TableDefinition;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,7 +47,8 @@ public final class Catalog {
   /**
    * The same tables, for a program. Each change is also entered in the job's log of writes. Once
    * its mandate has ended, a change throws {@link FencedException} or {@link UserError}, and is not
-   * applied.
+   * applied. A change also throws {@link UserError} if it would remove rows that were added after
+   * the night's submission, unless this job or one that it needs added them.
    */
   public Catalog under(Mandate mandate) {
     return new Catalog(session, documents, watches, tables, snapshots, jobs, mandate);
@@ -105,6 +107,27 @@ public final class Catalog {
         });
   }
 
+  /**
+   * {@link #commit(Table, Lease)} of rows that may have been made from the table's own.
+   *
+   * @param replaceable the ids of the table's segments from before those rows were computed
+   * @throws UserError if it has gained others
+   */
+  public void commit(Table table, Set<String> replaceable, Lease lease) {
+    transact(
+        transaction -> {
+          lease.guard(transaction);
+          Document<Table> current = read(table.name());
+          if (!replaceable.containsAll(
+              current.optional().map(Table::segmentIds).orElse(Set.of()))) {
+            throw new UserError(
+                "rows were added to %s during this overwrite, which would lose them: run it again"
+                    .formatted(table.name()));
+          }
+          return replace(transaction, current, table);
+        });
+  }
+
   /** Creates the table or replaces it. Its chunks must be synced on their holders. */
   public void commit(Table table) {
     transact(transaction -> replace(transaction, read(table.name()), table));
@@ -116,7 +139,7 @@ public final class Catalog {
    * @throws UserError if the table has another schema, or has had any of the segment's files
    */
   public void append(String name, String schemaJson, Segment segment) {
-    append(new Table(name, schemaJson, List.of(segment)), Optional.empty(), transaction -> {});
+    append(new Table(name, schemaJson, List.of(segment)), ReplacedSegments.NONE, transaction -> {});
   }
 
   /**
@@ -125,21 +148,19 @@ public final class Catalog {
    * while the lease is held.
    */
   public void append(Table addition, Lease lease) {
-    append(addition, Optional.empty(), lease::guard);
+    append(addition, ReplacedSegments.NONE, lease);
   }
 
   /**
    * An {@link #append(Table, Lease)} of rows that take the place of some of the table's.
    *
-   * @param staying gives those of the table's segments that are not removed in the same step. It
-   *     may run several times, or throw.
+   * @throws UserError also if the table has lost a segment that is to be replaced
    */
-  public void append(Table addition, UnaryOperator<List<Segment>> staying, Lease lease) {
-    append(addition, Optional.of(staying), lease::guard);
+  public void append(Table addition, ReplacedSegments replaced, Lease lease) {
+    append(addition, replaced, lease::guard);
   }
 
-  private void append(
-      Table addition, Optional<UnaryOperator<List<Segment>>> staying, Consumer<Transaction> guard) {
+  private void append(Table addition, ReplacedSegments replaced, Consumer<Transaction> guard) {
     session.barrier();
     transact(
         transaction -> {
@@ -154,11 +175,16 @@ public final class Catalog {
                     + " without --append");
           }
           requireNewFiles(table, addition);
+          if (!table.segmentIds().containsAll(replaced.stored())) {
+            throw new UserError(
+                "part of %s was dropped or overwritten meanwhile: run this again"
+                    .formatted(table.name()));
+          }
           List<Segment> segments =
-              new ArrayList<>(staying.orElse(UnaryOperator.identity()).apply(table.segments()));
+              new ArrayList<>(table.withoutSegments(replaced.stored()).segments());
           segments.addAll(addition.segments());
-          List<Segment> appended = staying.isEmpty() ? addition.segments() : List.of();
-          return write(transaction, current, table.withSegments(segments), appended);
+          Table after = table.withSegments(segments);
+          return write(transaction, current, TableChange.partial(after, addition, replaced.all()));
         });
   }
 
@@ -209,11 +235,27 @@ public final class Catalog {
                 "table %s can't be renamed, as it is gone or %s exists".formatted(from, to));
           }
           replace(transaction, old, null);
-          Table table = old.value();
-          TableDefinition definition = LegacyTables.renamed(table.definition());
-          return replace(
-              transaction, vacant, new Table(to, table.schemaJson(), definition, table.segments()));
+          Table seen = asTheWriterReadsIt(old.value());
+          return write(
+              transaction, vacant, TableChange.whole(renamed(old.value(), to), renamed(seen, to)));
         });
+  }
+
+  private static Table renamed(Table table, String name) {
+    TableDefinition definition = LegacyTables.renamed(table.definition());
+    return new Table(name, table.schemaJson(), definition, table.segments());
+  }
+
+  private Table asTheWriterReadsIt(Table latest) {
+    return writer().stream()
+        .flatMap(record -> snapshots.read().tablesFor(record).stream())
+        .filter(table -> table.name().equals(latest.name()))
+        .findAny()
+        .orElse(latest);
+  }
+
+  private Optional<JobRecord> writer() {
+    return Optional.ofNullable(mandate).map(it -> jobs.read(it.job()).record());
   }
 
   /** Returns whether there was such a table. */
@@ -230,14 +272,13 @@ public final class Catalog {
   }
 
   private int replace(Transaction transaction, Document<Table> current, Table nextOrNull) {
-    return write(transaction, current, nextOrNull, List.of());
+    return write(transaction, current, TableChange.whole(nextOrNull));
   }
 
   /** Every change to a table goes through here, so that unfinished nights keep their snapshots. */
-  private int write(
-      Transaction transaction, Document<Table> current, Table nextOrNull, List<Segment> appended) {
-    Optional<String> writer = Optional.ofNullable(mandate).map(Mandate::job);
-    snapshots.preserve(transaction, current, nextOrNull, appended, writer);
+  private int write(Transaction transaction, Document<Table> current, TableChange change) {
+    snapshots.preserve(transaction, current, change, writer());
+    Table nextOrNull = change.after();
     if (nextOrNull == null) {
       return transaction.remove(current);
     }

@@ -32,10 +32,8 @@ public final class CatalogView {
     if (ofNight.isEmpty() || ApplicationSpec.isServer(record.job())) {
       return latest;
     }
-    Set<String> writers = new HashSet<>();
-    if (ofNight.stream().anyMatch(snapshot -> !snapshot.writes().isEmpty())) {
-      addWithNeeds(record.job(), writers);
-    }
+    boolean hasWrites = ofNight.stream().anyMatch(snapshot -> !snapshot.writes().isEmpty());
+    Set<String> writers = hasWrites ? withNeeds(record.job(), jobs) : Set.of();
     Map<String, Table> tables = new TreeMap<>();
     latest.forEach(table -> tables.put(table.name(), table));
     for (TableSnapshot snapshot : ofNight) {
@@ -47,11 +45,18 @@ public final class CatalogView {
     return List.copyOf(tables.values());
   }
 
-  private void addWithNeeds(Job job, Set<String> names) {
+  /** The names of the job and of all that it needs, however indirectly. */
+  static Set<String> withNeeds(Job job, JobStore jobs) {
+    Set<String> names = new HashSet<>();
+    addWithNeeds(job, jobs, names);
+    return names;
+  }
+
+  private static void addWithNeeds(Job job, JobStore jobs, Set<String> names) {
     names.add(job.name());
     for (String needed : job.needs().values()) {
       if (!names.contains(needed)) {
-        jobs.read(needed).text().optional().ifPresent(other -> addWithNeeds(other, names));
+        jobs.read(needed).text().optional().ifPresent(other -> addWithNeeds(other, jobs, names));
       }
     }
   }

@@ -44,12 +44,8 @@ final class CatalogWrites {
       return "drop table";
     }
     boolean isAppend =
-        segmentIds(after).size() > segmentIds(before).size()
-            && segmentIds(after).containsAll(segmentIds(before));
+        after.segments().size() > before.segments().size()
+            && after.segmentIds().containsAll(before.segmentIds());
     return isAppend ? "append to table" : "overwrite table";
-  }
-
-  private static List<String> segmentIds(Table table) {
-    return table.segments().stream().map(Segment::id).toList();
   }
 }

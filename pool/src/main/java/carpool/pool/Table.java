@@ -3,6 +3,8 @@ package carpool.pool;
 import carpool.pool.catalog.TableDefinition;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * An ordered list of immutable chunks.
@@ -24,6 +26,14 @@ public record Table(
 
   public Table withSegments(List<Segment> newSegments) {
     return new Table(name, schemaJson, definition, newSegments);
+  }
+
+  public Set<String> segmentIds() {
+    return segments.stream().map(Segment::id).collect(Collectors.toSet());
+  }
+
+  Table withoutSegments(Set<String> ids) {
+    return withSegments(segments.stream().filter(it -> !ids.contains(it.id())).toList());
   }
 
   /** In the table's order. */

@@ -1,6 +1,7 @@
 package carpool.pool;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -19,10 +20,29 @@ record TableSnapshot(String night, String name, Table atSubmission, List<Write> 
   /**
    * One change by a program.
    *
-   * @param content the added segments if it is an append. Otherwise the whole table as the program
-   *     left it, or null if it dropped the table.
+   * @param content the added segments if it is partial. Otherwise the whole table as the program
+   *     reads it from then on, or null if it dropped the table.
+   * @param removed the ids of the segments that a partial write removes
+   * @param foreign the ids of those segments of the content that the program did not write
    */
-  record Write(String job, boolean isAppend, Table content) {}
+  record Write(
+      String job, boolean isPartial, Table content, Set<String> removed, Set<String> foreign) {
+
+    Write withContent(UnaryOperator<Table> change) {
+      return content == null
+          ? this
+          : new Write(job, isPartial, change.apply(content), removed, foreign);
+    }
+
+    Table applyTo(Table tableOrNull) {
+      if (!isPartial || !hasSameColumns(tableOrNull, content)) {
+        return content;
+      }
+      List<Segment> staying = tableOrNull.withoutSegments(removed).segments();
+      return content.withSegments(
+          Stream.concat(staying.stream(), content.segments().stream()).toList());
+    }
+  }
 
   TableSnapshot {
     writes = List.copyOf(writes);
@@ -33,26 +53,46 @@ record TableSnapshot(String night, String name, Table atSubmission, List<Write> 
     Table table = atSubmission;
     for (Write write : writes) {
       if (jobs.contains(write.job())) {
-        table = write.isAppend() ? appended(table, write.content()) : write.content();
+        table = write.applyTo(table);
       }
     }
     return Optional.ofNullable(table);
   }
 
+  /** The ids of the segments that the table had at submission, or that those jobs have written. */
+  Set<String> segmentsKnownTo(Set<String> jobs) {
+    Set<String> ids = new HashSet<>(atSubmission == null ? Set.of() : atSubmission.segmentIds());
+    for (Write write : writes) {
+      if (jobs.contains(write.job()) && write.content() != null) {
+        ids.addAll(write.content().withoutSegments(write.foreign()).segmentIds());
+      }
+    }
+    return ids;
+  }
+
   /**
-   * Adds a program's change. An append is kept as its own rows alone, so that it does not bring in
-   * what others have changed meanwhile.
+   * Adds a program's change. A partial one is kept as the segments that it adds and removes, so
+   * that it does not bring in what others have changed meanwhile.
    *
-   * @param after the whole table after the change, or null
-   * @param appended the segments that were added, or none if the change was not a plain append
+   * @param withNeeds the program and the jobs that it needs
    */
-  TableSnapshot withWrite(String job, Table after, List<Segment> appended) {
+  TableSnapshot withWrite(String job, Set<String> withNeeds, TableChange change) {
     List<Write> all = new ArrayList<>(writes);
-    if (!appended.isEmpty() && hasSameColumns(atSubmission, after)) {
-      all.add(new Write(job, true, after.withSegments(appended)));
-    } else {
+    if (!change.isPartial()) {
       all.removeIf(write -> write.job().equals(job));
-      all.add(new Write(job, false, after));
+      all.add(new Write(job, false, change.written(), Set.of(), Set.of()));
+    } else if (hasSameColumns(withWritesOf(withNeeds).orElse(null), change.after())) {
+      // No job can read what this one has both written and removed, so its chunks need not be kept.
+      all.replaceAll(
+          old ->
+              old.job().equals(job)
+                  ? old.withContent(table -> table.withoutSegments(change.removed()))
+                  : old);
+      all.add(new Write(job, true, change.written(), change.removed(), Set.of()));
+    } else {
+      // The table is newer than the night, so the program has been reading the latest one.
+      Table others = change.after().withoutSegments(change.written().segmentIds());
+      all.add(new Write(job, false, change.after(), Set.of(), others.segmentIds()));
     }
     return new TableSnapshot(night, name, atSubmission, all);
   }
@@ -65,19 +105,9 @@ record TableSnapshot(String night, String name, Table atSubmission, List<Write> 
 
   /** The same rows, with other holders or layouts. */
   TableSnapshot withEachTable(UnaryOperator<Table> change) {
-    UnaryOperator<Table> unlessNull = table -> table == null ? null : change.apply(table);
-    List<Write> changed =
-        writes.stream()
-            .map(old -> new Write(old.job(), old.isAppend(), unlessNull.apply(old.content())))
-            .toList();
-    return new TableSnapshot(night, name, unlessNull.apply(atSubmission), changed);
-  }
-
-  private static Table appended(Table table, Table more) {
-    return hasSameColumns(table, more)
-        ? more.withSegments(
-            Stream.concat(table.segments().stream(), more.segments().stream()).toList())
-        : more;
+    List<Write> changed = writes.stream().map(old -> old.withContent(change)).toList();
+    Table first = atSubmission == null ? null : change.apply(atSubmission);
+    return new TableSnapshot(night, name, first, changed);
   }
 
   private static boolean hasSameColumns(Table tableOrNull, Table other) {

@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Lets the jobs of a night read the tables as they were when the night was submitted.
@@ -61,27 +62,64 @@ public final class TableSnapshots {
    * Must be part of every transaction that changes which rows a table has.
    *
    * @param before the table's document, as that transaction read it
-   * @param after null if the table is dropped
-   * @param appended the segments that are added, or none unless it is a plain append
    * @param writer the program that changes it, if one does
+   * @throws UserError if that program would remove rows that are not its night's to remove
    */
   void preserve(
       Transaction transaction,
       Document<Table> before,
-      Table after,
-      List<Segment> appended,
-      Optional<String> writer) {
+      TableChange change,
+      Optional<JobRecord> writer) {
     // If a night is submitted from here on, the transaction is repeated and sees it.
     transaction.add(session.check(Paths.NIGHTS, session.stat(Paths.NIGHTS).getVersion()));
     String name = Paths.nameOf(before.path());
+    Set<String> withNeeds =
+        writer.map(it -> CatalogView.withNeeds(it.job(), jobs)).orElse(Set.of());
+    Set<String> binding =
+        writer.filter(it -> !ApplicationSpec.isServer(it.job())).stream()
+            .flatMap(this::nightsBehind)
+            .collect(Collectors.toSet());
     for (String night : nightsInUse()) {
       Document<TableSnapshot> current = find(night, name);
       TableSnapshot old =
           current.optional().orElse(new TableSnapshot(night, name, before.value(), List.of()));
-      TableSnapshot next = writer.map(job -> old.withWrite(job, after, appended)).orElse(old);
+      if (before.value() != null && binding.contains(night)) {
+        requireRemovesOnly(old.segmentsKnownTo(withNeeds), before.value(), change.after());
+      }
+      TableSnapshot next =
+          writer.map(it -> old.withWrite(it.job().name(), withNeeds, change)).orElse(old);
       if (!next.equals(current.value())) {
         transaction.put(current, next);
       }
+    }
+  }
+
+  /**
+   * The nights whose tables a job's writes may be made from. A program has more than its own if its
+   * night was run again while a program that it needs was running, since that one kept its tables.
+   */
+  private Stream<String> nightsBehind(JobRecord record) {
+    if (!record.job().isProgram()) {
+      return Stream.of(record.snapshotNight());
+    }
+    // A brief record leaves out what its job needs.
+    Job job = jobs.read(record.job().name()).text().optional().orElse(record.job());
+    List<String> names = List.copyOf(CatalogView.withNeeds(job, jobs));
+    return jobs.briefRecords(names).stream().map(JobRecord::snapshotNight);
+  }
+
+  /**
+   * A program's new rows may be made from the table as its night reads it, even if another job did
+   * the reading. So it must not remove rows that others have added since.
+   */
+  private static void requireRemovesOnly(Set<String> known, Table before, Table afterOrNull) {
+    Set<String> staying = afterOrNull == null ? Set.of() : afterOrNull.segmentIds();
+    if (!staying.containsAll(before.withoutSegments(known).segmentIds())) {
+      throw new UserError(
+          ("rows were added to %s after this night was submitted, so this change would lose them."
+                  + " Run the night again. If one of its own jobs added them, let this job need"
+                  + " that one")
+              .formatted(before.name()));
     }
   }
 
@@ -102,7 +140,7 @@ public final class TableSnapshots {
             .map(JobTag::job)
             .toList();
     return jobs.briefRecords(unfinished).stream()
-        .map(JobRecord::snapshotNight)
+        .flatMap(this::nightsBehind)
         .collect(Collectors.toSet());
   }
 

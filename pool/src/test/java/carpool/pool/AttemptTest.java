@@ -10,6 +10,7 @@ import static carpool.pool.Samples.table;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import carpool.pool.catalog.ReplacedSegments;
 import carpool.pool.jobs.ProgramState;
 import java.util.List;
 import java.util.Map;
@@ -98,7 +99,7 @@ class AttemptTest extends OneKeeper {
               () ->
                   catalog.append(
                       new Table("t", Samples.SCHEMA, List.of(Samples.segment("again", 1))),
-                      all -> all,
+                      ReplacedSegments.NONE,
                       lease),
               () -> catalog.commit(table("t", 3), lease),
               () -> catalog.commit(table("t", 3)),

@@ -7,13 +7,17 @@ import static carpool.pool.Samples.job;
 import static carpool.pool.Samples.night;
 import static carpool.pool.Samples.segment;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import carpool.pool.catalog.ReplacedSegments;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -110,11 +114,87 @@ class TableSnapshotsTest extends OneKeeper {
     journal.submit(night("one", program("writer")));
     Catalog writer = catalog.under(beginTry(takeAllJobs(), "writer"));
     catalog.changeSegments("t", all -> all.subList(0, 1));
-    try (Lease lease = writer.lease()) {
-      writer.append(table("t", "B"), all -> all, lease);
-    }
+    overwrite(writer, table("t", "B"), Set.of(), Set.of("b"));
 
     assertThat(seenBy("writer")).isEqualTo("t=aB");
+  }
+
+  @Test
+  void aProgramCannotRemoveRowsThatWereAddedAfterItsNightWasSubmitted() {
+    catalog.commit(table("db.u", "a"));
+    journal.submit(night("one", program("writer"), program("sibling")));
+    Attempt attempt = takeAllJobs();
+    Catalog writer = catalog.under(beginTry(attempt, "writer"));
+    catalog.append("t", SCHEMA, segment("c", 1));
+    catalog.under(beginTry(attempt, "sibling")).append("db.u", SCHEMA, segment("s", 1));
+    catalog.commit(table("later", "l"));
+    writer.append("later", SCHEMA, segment("w", 1));
+
+    assertWouldLoseRows(() -> writer.commit(table("t", "w")));
+    assertWouldLoseRows(() -> writer.commit(table("t")));
+    assertWouldLoseRows(() -> overwrite(writer, table("t", "C"), Set.of("c"), Set.of()));
+    assertWouldLoseRows(() -> writer.drop("t"));
+    assertWouldLoseRows(() -> writer.rename("t", "old"));
+    assertWouldLoseRows(() -> writer.dropDatabase("db", true));
+    assertWouldLoseRows(() -> writer.drop("later"));
+    assertThat(describe(catalog.tables())).isEqualTo("db.u=as later=lw t=abc");
+  }
+
+  @Test
+  void aProgramMayReplaceWhatItsEarlierTryAndTheJobsThatItNeedsWrote() {
+    Job second = program("second").withNeeds(Map.of("f", "first"));
+    journal.submit(night("one", program("first"), second));
+    Attempt attempt = takeAllJobs();
+    Catalog first = catalog.under(beginTry(attempt, "first"));
+    first.append("t", SCHEMA, segment("c", 1));
+    first.append("made", SCHEMA, segment("m", 1));
+    Catalog earlierTry = catalog.under(beginTry(attempt, "second"));
+    earlierTry.commit(table("t", "d"));
+    earlierTry.rename("made", "moved");
+
+    Catalog laterTry = catalog.under(beginTry(journal.takeOver(0), "second"));
+    laterTry.commit(table("t", "e"));
+    laterTry.drop("moved");
+    assertThat(describe(catalog.tables())).isEqualTo("t=e");
+  }
+
+  @Test
+  void anOverwriteOfAPartitionBringsInNeitherADropNorAnAppendOfOthers() {
+    Job child = job("child", 10).withNeeds(Map.of("w", "writer"));
+    journal.submit(night("one", program("writer"), child));
+    Catalog writer = catalog.under(beginTry(takeAllJobs(), "writer"));
+    catalog.changeSegments("t", all -> all.subList(1, 2));
+    catalog.append("t", SCHEMA, segment("c", 1));
+    overwrite(writer, table("t", "x"), Set.of("b"), Set.of());
+    overwrite(writer, table("t", "B"), Set.of("x"), Set.of());
+
+    assertThat(List.of("writer", "child")).map(this::seenBy).containsOnly("t=aB");
+    assertThat(describe(catalog.tables())).isEqualTo("t=cB");
+    assertThat(describe(pool.holdings().tables())).doesNotContain("x");
+    assertWouldLoseRows(() -> writer.commit(table("t", "w")));
+  }
+
+  @Test
+  void aRenamedTableKeepsTheRowsThatTheNightReads() {
+    journal.submit(night("one", program("writer")));
+    catalog.changeSegments("t", all -> all.subList(1, 2));
+    catalog.under(beginTry(takeAllJobs(), "writer")).rename("t", "u");
+
+    assertThat(seenBy("writer")).isEqualTo("u=ab");
+    assertThat(describe(catalog.tables())).isEqualTo("u=b");
+  }
+
+  @Test
+  void aNotebookReplacesTheLatestTableUnlessRowsAreAddedWhileItWrites() {
+    journal.submit(night("one", program("connect", ApplicationSpec.Form.CONNECT), query));
+    Catalog notebook = catalog.under(beginTry(takeAllJobs(), "connect"));
+    catalog.append("t", SCHEMA, segment("c", 1));
+    try (Lease lease = notebook.lease()) {
+      assertWouldLoseRows(() -> notebook.commit(table("t", "n"), Set.of("a", "b"), lease));
+      notebook.commit(table("t", "n"), Set.of("a", "b", "c"), lease);
+    }
+
+    assertThat(describe(catalog.tables())).isEqualTo("t=n");
   }
 
   @Test
@@ -143,6 +223,22 @@ class TableSnapshotsTest extends OneKeeper {
   }
 
   @Test
+  void afterARerunAProgramCannotRemoveRowsThatAProgramWhichItNeedsDidNotSee() {
+    Job reader = program("reader");
+    List<Job> jobs = List.of(reader, program("writer").withNeeds(Map.of("r", "reader")));
+    journal.submit(night("one", jobs));
+    takeAllJobs().update("reader", reader, it -> it.withState(RUNNING).withStartedAtMillis(1));
+    catalog.append("t", SCHEMA, segment("c", 1));
+    journal.submit(night("two", jobs));
+    complete(reader);
+    pool.snapshots().releaseUnused();
+    Catalog writer = catalog.under(beginTry(journal.takeOver(0), "writer"));
+
+    assertThat(seenBy("writer")).isEqualTo("t=abc");
+    assertWouldLoseRows(() -> writer.commit(table("t", "w")));
+  }
+
+  @Test
   void aNightThatIsSubmittedAmongAppendsKeepsOneVersionOfTheTable() {
     Runnable appends =
         () -> {
@@ -161,6 +257,19 @@ class TableSnapshotsTest extends OneKeeper {
     for (int i = 0; i < seenAtFirst.size(); i++) {
       assertThat(seenBy("j" + i)).isEqualTo(seenAtFirst.get(i));
     }
+  }
+
+  private static void overwrite(
+      Catalog writer, Table rows, Set<String> stored, Set<String> dropped) {
+    try (Lease lease = writer.lease()) {
+      writer.append(rows, new ReplacedSegments(stored, dropped), lease);
+    }
+  }
+
+  private static void assertWouldLoseRows(ThrowingCallable change) {
+    assertThatThrownBy(change)
+        .isInstanceOf(UserError.class)
+        .hasMessageContaining("would lose them");
   }
 
   private Mandate beginTry(Attempt attempt, String name) {

@@ -147,6 +147,104 @@ class SnapshotsTest {
     assertThat(rowsOf("events")).isEqualTo(ROWS_A_LOAD + 800 + 7);
   }
 
+  @Test
+  void aJobThatNeverReadATableCannotRemoveRowsThatItsNightDoesNotSee() {
+    pool.carpool("load", "ledger", rows).succeeds();
+    Path gate = pool.folder().root().resolve("hatch");
+    Path night =
+        nightWithProgram(
+            "replacer",
+            gate,
+            """
+            attempt("INSERT OVERWRITE ledger SELECT * FROM cleaned")
+            attempt("CREATE OR REPLACE TABLE ledger AS SELECT * FROM cleaned")
+            attempt("TRUNCATE TABLE ledger")
+            attempt("ALTER TABLE ledger RENAME TO old_ledger")
+            attempt("DROP TABLE ledger")
+            """,
+            """
+            jobs.replacer.needs = "cleaned"
+            jobs.cleaned.sql = "SELECT * FROM ledger LIMIT 10"
+            """);
+    CompletableFuture<Outcome> client = runUntil(gate, night);
+
+    pool.carpool("load", "--append", "ledger", rows).succeeds();
+    pool.folder().write("hatch", "");
+
+    client.join().succeeds();
+    assertThat(pool.carpool("logs", "replacer").out()).contains("refused").doesNotContain("done:");
+    assertThat(rowsOf("ledger")).isEqualTo(2 * ROWS_A_LOAD);
+  }
+
+  @Test
+  void overwritingPartitionsChangesOnlyThoseInWhatTheNightReads() {
+    for (int day = 0; day < 3; day++) {
+      appendDay(day);
+    }
+    var segments = pool.carpool("tables", "days", "--json").json().required("segments");
+    Path gate = pool.folder().root().resolve("latch");
+    Path night =
+        nightWithProgram(
+            "corrector",
+            gate,
+            """
+            attempt("INSERT OVERWRITE days PARTITION (day = 1) SELECT id FROM range(10)")
+            attempt("INSERT OVERWRITE days PARTITION (day = 2) SELECT id FROM range(20)")
+            attempt("INSERT OVERWRITE days PARTITION (day = 3) SELECT id FROM range(30)")
+            attempt("INSERT OVERWRITE days SELECT * FROM days")
+            """,
+            """
+            jobs.per_day = { needs = "corrector", sql = "SELECT day, count(*) FROM days GROUP BY day" }
+            """);
+    CompletableFuture<Outcome> client = runUntil(gate, night);
+
+    for (int day = 0; day < 2; day++) {
+      pool.carpool("drop", "days", "--segment", segments.get(day).get("id").asText()).succeeds();
+    }
+    appendDay(3);
+    pool.folder().write("latch", "");
+
+    client.join().succeeds();
+    pool.oracle().assertAnswers(pool.get("per_day"), "VALUES (0, 100), (1, 10), (2, 20)");
+    assertThat(rowsOf("days")).isEqualTo(10 + 20 + 100);
+  }
+
+  private void appendDay(int day) {
+    String query = "SELECT range::INT AS id, %d AS day FROM range(100)".formatted(day);
+    pool.carpool("load", "--append", "days", pool.oracle().addFolders("day" + day, "day", query))
+        .succeeds();
+  }
+
+  /** The program runs its statements once the gate exists. */
+  private Path nightWithProgram(String name, Path gate, String statements, String moreLines) {
+    String preamble =
+        """
+        import os, sys, time
+        from pyspark.sql import SparkSession
+        spark = SparkSession.builder.getOrCreate()
+        def attempt(statement):
+            try:
+                spark.sql(statement)
+                print("done:", statement)
+            except Exception as error:
+                if "would lose them" not in str(error):
+                    raise
+                print("refused:", statement)
+        open(sys.argv[1] + ".reached", "w").close()
+        while not os.path.exists(sys.argv[1]):
+            time.sleep(0.2)
+        """;
+    pool.folder().write(name + ".py", preamble + statements);
+    String job =
+        """
+        jobs.%1$s.file = "%1$s.py"
+        jobs.%1$s.args = ["%2$s"]
+        jobs.%1$s.python = "%3$s"
+        """;
+    return pool.folder()
+        .write(name + ".toml", job.formatted(name, gate, Python.COMMAND) + moreLines);
+  }
+
   private void killAndDrain(Predicate<TestNode> isWanted) {
     killAndDrain(pool.nodes().stream().filter(isWanted).findFirst().orElseThrow());
   }

@@ -15,21 +15,21 @@ import org.apache.spark.sql.classic.{Dataset, SparkSession}
 /**
  * What a write replaces.
  *
- * @param segmentIds the segments that an append removes
+ * @param segmentIds the segments of the latest table that it removes
  * @param spared their rows that stay
  * @param folders the loaded partition folders whose rows it replaces. `load --append` must go on
  *   passing over their files, so the new segment inherits them.
- * @param isOverwrite true also if the latest table happens to have none of the rows to replace
+ * @param droppedIds further segments with rows to replace, which only the night's snapshot still has
  */
 private final case class Rewrite(
     segmentIds: Set[String],
     spared: List[SparedRows],
     folders: Seq[PartitionFolder],
-    isOverwrite: Boolean = true
+    droppedIds: Set[String] = Set.empty
 )
 
 private object Rewrite {
-  val Nothing: Rewrite = Rewrite(Set.empty, Nil, Nil, isOverwrite = false)
+  val Nothing: Rewrite = Rewrite(Set.empty, Nil, Nil)
 }
 
 /** The rows of one segment that stay, and the loaded folders that they came from. */
@@ -47,7 +47,12 @@ private final case class SparedRows(
 private final class PartitionOverwrite(session: SparkSession, table: PoolTable.Stored) {
   import table.shape
 
-  private val snapshot = Application.current.tables.latest(table.snapshot)
+  private val latest = Application.current.tables.latest(table.snapshot)
+  private val dropped = Application.current.tables.droppedSince(table.snapshot, latest)
+
+  /** The old rows must go both from the latest table and from the one that the night reads. */
+  private val snapshot =
+    new Snapshot(latest.table.withSegments((dropped ++ latest.table.segments.asScala).asJava))
 
   /** Those for which the query has a row. */
   def ofThoseIn(query: LogicalPlan): Unit = {
@@ -79,10 +84,19 @@ private final class PartitionOverwrite(session: SparkSession, table: PoolTable.S
 
     val segments = snapshot.table.segments.asScala.toSeq
     val firsts = segments.scanLeft(0)(_ + _.chunks.size)
-    val touched = segments
+    val (gone, touched) = segments
       .lazyZip(firsts)
       .map((segment, first) => segment -> (first until first + segment.chunks.size))
       .filter(_._2.exists(hasDoomed))
+      .partition { case (segment, _) => dropped.exists(_.id == segment.id) }
+    if (gone.exists(_._2.exists(hasSpared))) {
+      // Writing the segment's other rows again would bring them back into the latest table.
+      throw new UserError(
+        s"a segment of ${shape.name} that this would rewrite was dropped or overwritten after this " +
+          "night was submitted. Run the night again. If one of its own jobs did that, let this job " +
+          "need that one"
+      )
+    }
     val (folders, spared) = touched.map { case (segment, places) =>
       val loaded = segment.loadedFolders.asScala.toSeq
       if (!places.exists(hasSpared)) (loaded, None)
@@ -92,7 +106,8 @@ private final class PartitionOverwrite(session: SparkSession, table: PoolTable.S
         (replaced, Some(SparedRows(rows, segment.loadedAtMillis, left)))
       }
     }.unzip
-    val rewrite = Rewrite(touched.map(_._1.id).toSet, spared.flatten.toList, folders.flatten)
+    val (storedIds, droppedIds) = (touched.map(_._1.id).toSet, gone.map(_._1.id).toSet)
+    val rewrite = Rewrite(storedIds, spared.flatten.toList, folders.flatten, droppedIds)
     Application.current.writes.toTable(session, query, shape, SaveMode.Append, rewrite)
   }
 

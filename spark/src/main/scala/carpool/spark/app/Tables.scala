@@ -8,6 +8,7 @@ import scala.jdk.OptionConverters._
 import scala.util.Using
 
 import carpool.pool.{ApplicationSpec, Job, PartitionFolder, Pool, Segment, Table, UserError}
+import carpool.pool.catalog.ReplacedSegments
 import carpool.spark.load.{LoadRequest, Progress, Source, TableLoad, Workers}
 import carpool.spark.load.TableLoad.Remainder
 import carpool.spark.plan.{Snapshot, StoredTable}
@@ -25,7 +26,6 @@ private final class Tables(pool: Pool, job: Job, launch: Launch) {
   private val snapshots = CacheBuilder.newBuilder.weakValues.build[Table, Snapshot]()
   private val isServer = ApplicationSpec.isServer(job)
   private val changed = ConcurrentHashMap.newKeySet[String]()
-  private val scanned = ConcurrentHashMap.newKeySet[String]()
   private val replayed = ConcurrentHashMap.newKeySet[String]()
 
   def all: Seq[Table] = {
@@ -50,10 +50,17 @@ private final class Tables(pool: Pool, job: Job, launch: Launch) {
       }
     }
 
-  def drop(name: String): Boolean = launch.isReference || {
-    requireSeen(name)(_ => true)
-    changing(name)(catalog.drop(name))
+  /** The segments of `seen` that are gone from `latest`, but that this program still reads. */
+  def droppedSince(seen: Snapshot, latest: Snapshot): Seq[Segment] = {
+    val stored = latest.table.segmentIds
+    if (isServer) Nil else seen.table.segments.asScala.toSeq.filterNot(it => stored.contains(it.id))
   }
+
+  /** Of the latest table, or none if there is no such table. */
+  def storedSegmentIds(name: String): Set[String] =
+    catalog.table(name).toScala.toSet[Table].flatMap(_.segmentIds.asScala)
+
+  def drop(name: String): Boolean = launch.isReference || changing(name)(catalog.drop(name))
 
   def rename(from: String, to: String): Unit =
     if (launch.isReference) replay(to) else changing(from)(changing(to)(catalog.rename(from, to)))
@@ -65,32 +72,20 @@ private final class Tables(pool: Pool, job: Job, launch: Launch) {
     if (!launch.isReference) changing(name + ".*")(catalog.createDatabase(name, properties))
 
   def dropDatabase(name: String, cascade: Boolean): Unit = if (!launch.isReference) {
-    all.map(_.name).filter(_.startsWith(s"$name.")).foreach { table =>
-      requireSeen(table)(_ => true)
-      changed.add(table)
-    }
+    all.map(_.name).filter(_.startsWith(s"$name.")).foreach(changed.add)
     changing(name + ".*")(catalog.dropDatabase(name, cascade))
   }
 
-  /** @param inherited the folders whose files a later `load --append` is still to pass over */
-  def overwrite(table: TableShape, source: Source, inherited: Seq[PartitionFolder]): Unit = {
-    requireSeen(table.name)(_ => true)
-    changing(table.name)(load(writing(table, inherited))(_.run(source)))
+  /** Replaces the whole table, unless it has a segment that the rewrite does not name. */
+  def overwrite(table: TableShape, source: Source, rewrite: Rewrite): Unit = {
+    val wish = writing(table, rewrite.folders).copy(replaceable = Some(rewrite.segmentIds))
+    changing(table.name)(load(wish)(_.run(source)))
   }
 
   /** In the same step it removes the rewritten segments, and adds their `spared` rows again. */
   def append(table: TableShape, source: Source, rewrite: Rewrite, spared: Seq[Remainder]): Unit = {
-    def staying(segments: Seq[Segment]) = {
-      if (!rewrite.segmentIds.subsetOf(segments.map(_.id).toSet)) {
-        throw new UserError(
-          s"another job has overwritten part of ${table.name} meanwhile: run this again"
-        )
-      }
-      segments.filterNot(segment => rewrite.segmentIds(segment.id))
-    }
-    if (rewrite.segmentIds.nonEmpty) requireSeen(table.name)(rewrite.segmentIds)
-    val wish = writing(table, rewrite.folders)
-      .copy(append = true, staying = Option.when(rewrite.isOverwrite)(staying))
+    val replaced = new ReplacedSegments(rewrite.segmentIds.asJava, rewrite.droppedIds.asJava)
+    val wish = writing(table, rewrite.folders).copy(append = true, replaced = replaced)
     changing(table.name)(load(wish)(_.run(source, spared)))
   }
 
@@ -100,7 +95,6 @@ private final class Tables(pool: Pool, job: Job, launch: Launch) {
    */
   def upToDate(plan: LogicalPlan): LogicalPlan = plan.transformWithSubqueries {
     case scan @ StoredTable(old, _) if snapshots.getIfPresent(old.table) eq old =>
-      scanned.add(old.table.name)
       Option.when(isFollowed(old))(old).flatMap(successorOf).fold(scan)(StoredTable(_, scan.output))
   }
 
@@ -113,22 +107,6 @@ private final class Tables(pool: Pool, job: Job, launch: Launch) {
   def replay(name: String): Unit = replayed.add(name.toLowerCase)
 
   def load(name: String)(run: TableLoad => Unit): Unit = load(request(name))(run)
-
-  /**
-   * A program that has read a table may be replacing it with rows made from what it saw. That must
-   * not delete rows which others have added since its night was submitted.
-   */
-  private def requireSeen(name: String)(isDeleted: String => Boolean): Unit =
-    if (scanned.contains(name)) {
-      def idsOf(table: Option[Table]) = table.toSeq.flatMap(_.segments.asScala).map(_.id)
-      val stored = idsOf(catalog.table(name).toScala)
-      if (!isServer && stored.diff(idsOf(find(name))).exists(isDeleted)) {
-        throw new UserError(
-          s"rows were added to $name after this night was submitted. This program read the table " +
-            "without them, so replacing it would lose them: run it again"
-        )
-      }
-    }
 
   private def isFollowed(old: Snapshot): Boolean =
     (isServer || changed.contains(old.table.name)) && (snapshots.getIfPresent(old.table) eq old)

@@ -30,6 +30,22 @@ private final class Writes(application: Application) {
       table: TableShape,
       mode: SaveMode,
       rewrite: Rewrite = Rewrite.Nothing
+  ): Unit = publishAndSave(session, query, table, mode, inFull(table, mode, rewrite))
+
+  /**
+   * An overwrite replaces the segments that the table has before its query runs. Rows that are added
+   * later are not in the query's result, so the commit refuses to remove them.
+   */
+  private def inFull(table: TableShape, mode: SaveMode, rewrite: Rewrite): Rewrite =
+    if (mode != SaveMode.Overwrite) rewrite
+    else rewrite.copy(segmentIds = tables.storedSegmentIds(table.name))
+
+  private def publishAndSave(
+      session: classic.SparkSession,
+      query: LogicalPlan,
+      table: TableShape,
+      mode: SaveMode,
+      rewrite: Rewrite
   ): Unit = published(session, table.asSaved(query), table.name) { parts =>
     // Each source lasts only while its parts are open.
     def saveWith(todo: List[SparedRows], done: Seq[Remainder]): Unit = todo match {
@@ -43,8 +59,10 @@ private final class Writes(application: Application) {
   }
 
   /** It adds nothing to the job's output. */
-  def withoutRows(table: TableShape, mode: SaveMode): Unit =
-    save(table, mode, Rewrite.Nothing, Nil)(Source.empty(SparkSession.active, table.stored))
+  def withoutRows(table: TableShape, mode: SaveMode): Unit = {
+    val rewrite = inFull(table, mode, Rewrite.Nothing)
+    save(table, mode, rewrite, Nil)(Source.empty(SparkSession.active, table.stored))
+  }
 
   def toFiles(session: classic.SparkSession, write: InsertIntoHadoopFsRelationCommand): Unit =
     Internals.withSpareIds(session.sparkContext) {
@@ -58,7 +76,7 @@ private final class Writes(application: Application) {
   ): Unit =
     if (launch.isReference) tables.replay(table.name)
     else {
-      if (mode == SaveMode.Overwrite) tables.overwrite(table, source, rewrite.folders)
+      if (mode == SaveMode.Overwrite) tables.overwrite(table, source, rewrite)
       else tables.append(table, source, rewrite, spared)
       CacheRenewal(SparkSession.active, tables)
     }

@@ -2,8 +2,8 @@ package carpool.spark.load
 
 import java.nio.file.Path
 
-import carpool.pool.{PartitionFolder, Segment, UserError}
-import carpool.pool.catalog.TableDefinition
+import carpool.pool.{PartitionFolder, UserError}
+import carpool.pool.catalog.{ReplacedSegments, TableDefinition}
 
 /**
  * What `carpool load` was asked to do.
@@ -16,10 +16,12 @@ import carpool.pool.catalog.TableDefinition
  * @param chunkBytes for a large table, or `None` to go by the size of this load
  * @param recordsSource whether the files are the user's, which a recorded plan can read again
  * @param segmentPrefix lets the caller know the new segment again by its id
- * @param staying for an append that replaces some rows, gives the table's segments that are left in it
+ * @param replaced the segments that an append removes in the same step
+ * @param replaceable the ids of the only segments that a load without `append` may remove, or `None`
+ *   for any
  * @param definition for a table that this creates or replaces, or `None` to partition it by the
  *   source's `key=value` folders
- * @param inheritedFolders see [[Segment]]
+ * @param inheritedFolders see [[carpool.pool.Segment]]
  */
 final case class LoadRequest(
     poolDir: Path,
@@ -32,7 +34,8 @@ final case class LoadRequest(
     append: Boolean = false,
     recordsSource: Boolean = false,
     segmentPrefix: String = "",
-    staying: Option[Seq[Segment] => Seq[Segment]] = None,
+    replaced: ReplacedSegments = ReplacedSegments.NONE,
+    replaceable: Option[Set[String]] = None,
     pods: Option[Seq[Int]] = None,
     chunkBytes: Option[Int] = None,
     followLinks: Boolean = false,

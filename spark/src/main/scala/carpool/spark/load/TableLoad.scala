@@ -117,11 +117,11 @@ final class TableLoad(
         )
       }
       val table = new Table(request.table, schemaJson, definition, segments.asJava)
-      if (request.append)
-        appending(request.staying.fold(catalog.append(table, lease)) { staying =>
-          catalog.append(table, all => staying(all.asScala.toSeq).asJava, lease)
-        })
-      else catalog.commit(table, lease)
+      request.replaceable match {
+        case _ if request.append => appending(catalog.append(table, request.replaced, lease))
+        case Some(ids) => catalog.commit(table, ids.asJava, lease)
+        case None => catalog.commit(table, lease)
+      }
       val chunks = segments.last.chunks.asScala.toSeq
       summary(drafts.last.layouts, drafts.last.later.size, chunks, uploader.wireBytes)
     }

@@ -1,0 +1,26 @@
+package carpool.pool;
+
+import java.util.Set;
+
+/**
+ * What one transaction does to a table, as the nights' snapshots record it.
+ *
+ * @param after the latest table once it is changed, or null if it is dropped
+ * @param isPartial whether it only adds and removes some segments
+ * @param written the added segments if it is partial. Otherwise the table that the writer reads
+ *     from now on, or null.
+ * @param removed the ids of the segments that a partial change removes
+ */
+record TableChange(Table after, boolean isPartial, Table written, Set<String> removed) {
+  static TableChange whole(Table afterOrNull) {
+    return whole(afterOrNull, afterOrNull);
+  }
+
+  static TableChange whole(Table after, Table asTheWriterReadsIt) {
+    return new TableChange(after, false, asTheWriterReadsIt, Set.of());
+  }
+
+  static TableChange partial(Table after, Table added, Set<String> removed) {
+    return new TableChange(after, true, after.withSegments(added.segments()), removed);
+  }
+}
