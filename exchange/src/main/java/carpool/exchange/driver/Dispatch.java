@@ -272,8 +272,8 @@ final class Dispatch<R> {
     } else if (failure.blame() == Blame.NODE) {
       pod.failed(task.node(), failure.getMessage());
     }
-    // Either may strike after the task has written its rows.
-    if (failure.blame() == Blame.NODE || failure.blame() == Blame.DISK) {
+    // Any fault of the pool may strike after the task has written some of its rows.
+    if (failure.blame() != Blame.JOB) {
       requireRepeatable(task, failure.getMessage());
     }
     for (int index : task.inputs()) {

@@ -58,6 +58,15 @@ class RerunsTest {
   }
 
   @Test
+  void aTaskWhoseInputFailsUnderItIsNotRepeatedEither() {
+    for (Blame blame : List.of(Blame.INPUT, Blame.GONE)) {
+      Sink sink = run(Reruns.NEVER, failure(blame));
+      assertThat(sink.done.handle((all, e) -> "" + e).getNow("")).contains(REFUSAL);
+      assertThat(sink.starts).doesNotHaveDuplicates();
+    }
+  }
+
+  @Test
   void aTaskThatThrowsIsRetriedWithoutItsNeighbours() {
     assertOnlyInputZeroRanTwice(run(Reruns.NEVER, failure(Blame.JOB)));
   }
