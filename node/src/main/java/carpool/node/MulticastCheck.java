@@ -12,7 +12,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -30,14 +29,12 @@ public final class MulticastCheck {
   /** How often a long-lived process should call {@link #check}. */
   public static final long CHECK_MILLIS = 2_000;
 
-  private static final long FRESH_NANOS = TimeUnit.MINUTES.toNanos(1);
   private static final int WITNESSES = 3;
 
   private final Supplier<PoolSpec> spec;
   private final Predicate<NodeSpec> isAudience;
   private final MulticastProbe probe;
-  private long freshUntilNanos = System.nanoTime();
-  private volatile boolean works;
+  private final MulticastVerdict verdict;
 
   public MulticastCheck(Supplier<PoolSpec> spec, PoolSecret secret, InetAddress bindOrNull) {
     this(spec, node -> true, secret, bindOrNull);
@@ -56,7 +53,7 @@ public final class MulticastCheck {
             bindOrNull,
             spec.get().multicastGroup(),
             node -> spec.get().node(node).socketAddress());
-    works = spec.get().multicast();
+    verdict = new MulticastVerdict(spec.get().multicast(), System.nanoTime());
   }
 
   /**
@@ -79,12 +76,12 @@ public final class MulticastCheck {
 
   /** The latest finding, or the pool's setting while there is none. Never blocks. */
   public boolean works() {
-    return works;
+    return verdict.works();
   }
 
   /** As {@link #works}, but first probes, for up to three seconds, unless its finding is fresh. */
   public synchronized boolean check() throws InterruptedException {
-    if (spec.get().multicast() && System.nanoTime() - freshUntilNanos >= 0) {
+    if (spec.get().multicast() && verdict.isProbeDue(System.nanoTime())) {
       try {
         List<Integer> witnesses = witnesses();
         (witnesses.isEmpty() ? Optional.of(true) : probe.reaches(witnesses)).ifPresent(this::note);
@@ -92,18 +89,20 @@ public final class MulticastCheck {
         LOG.warn("cannot probe for multicast: {}", e.toString());
       }
     }
-    return works;
+    return verdict.works();
   }
 
   private void note(boolean found) {
-    if (found != works) {
+    boolean worked = verdict.works();
+    verdict.record(found, System.nanoTime());
+    if (verdict.works() != worked) {
       LOG.info(
           found
               ? "multicast reaches the other machines again"
               : "multicast does not reach the other machines, so frames go by unicast");
+    } else if (worked && !found) {
+      LOG.info("a multicast probe got no answer, and will be repeated");
     }
-    works = found;
-    freshUntilNanos = System.nanoTime() + FRESH_NANOS;
   }
 
   /** Drawn afresh each time, since some may be down. */

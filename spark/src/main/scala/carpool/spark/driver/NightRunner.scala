@@ -12,6 +12,7 @@ import carpool.planner.{Limits, Prices}
 import carpool.pool.{JobRecord, Night}
 import carpool.pool.Marks.Phase
 import carpool.spark.plan.JobPlan
+import org.slf4j.LoggerFactory
 
 /**
  * Runs whatever the journal says is unfinished and posted to its pod, whoever submitted it and whether or not a client
@@ -52,6 +53,10 @@ final class NightRunner(cluster: Cluster) {
       missing.nonEmpty && waitedMillis < MostExecutorWaitMillis && !(isLate && jobsWait)
     }
     while (cluster.nodesWithExecutors.isEmpty || isWorthWaiting) Thread.sleep(100)
+    val absent = cluster.nodes.filterNot(node => cluster.nodesWithExecutors(node.id)).map(_.name)
+    if (absent.nonEmpty) {
+      log.info(s"After $waitedMillis ms, work starts with no executor on ${absent.mkString(", ")}")
+    }
     cluster.multicast.check()
     Thread.sleep(2 * Cluster.ExecutorPollMillis)
     val introduced = Future(cluster.pod.introduce().asScala).flatten
@@ -274,6 +279,7 @@ final class NightRunner(cluster: Cluster) {
 }
 
 private object NightRunner {
+  private val log = LoggerFactory.getLogger(classOf[NightRunner])
   private val MostExecutorWaitMillis = 45000L
   private val MinExecutorGraceMillis = 2000L
   private val ProgressMillis = 5000L
