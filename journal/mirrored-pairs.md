@@ -20,10 +20,12 @@ It handles no faults and no change of the pool, and needs an even number of node
 
 ## What it gave
 
+To get pairs, set the environment variable that the message of that commit names. Without it, the same commands give today's code.
+
 ```sh
 git checkout 3db863f && git checkout main -- tools/night
 tools/night generate /tmp/pairs --rows 30000000 --seed 7105
-CARPOOL_TRY_PAIRS=1 tools/night carpool /tmp/pairs --nodes 2,10,4 --up='--pods 1 --share-executors' --coding 4 --link 200 --jobs '23*'
+tools/night carpool /tmp/pairs --nodes 2,10,4 --up='--pods 1 --share-executors' --coding 4 --link 200 --jobs '23*'
 tools/night check /tmp/pairs carpool --jobs '23*'
 ```
 
