@@ -73,9 +73,8 @@ the runs of `3026a02` and of the old `e7ea69d`. Every night that completed had t
 | The driver's node is killed | 105.9; over 140 | 33; over 67 | 945; over 1,444 | 110.7 s, 38 added, and 1,095 MB |
 
 "Added" is over 72.5 s, the mean of the two nights without a fault. **The sick workers meet the aim, and the loss of the driver does not.**
-The night that was stopped at 140 s still filled the link, so it was sending too much rather than stuck. We do not know why, nor why the night before it
-sent 713 MB without a fault: their logs were not kept. Two guesses are untested. Cold executors may be set aside as slow, which shrinks the groups; that run
-had five warnings about nodes, where the other had one. And a node whose multicast probe fails on a full link sends by unicast for a minute.
+The night that was stopped at 140 s still filled the link, so it was sending too much rather than stuck. Its logs were not kept, nor were those of
+the night that sent 713 MB without a fault. [The next section](#a-second-look) follows up on both.
 
 Earlier builds, one run each. Before the three cures above: no fault 71.8 s, a worker killed 76.2, at 2 Mbit/s 79.9, large packets 85.8, the driver killed 103.8,
 and the partial partition 125.5. With the first two cures: the driver cut off 96.2, and on a host that was short of processors, killed 107.4 and
@@ -83,6 +82,40 @@ the partial partition 102.2. The third cure shows in the simulation but not here
 
 Of the audit's figures we reproduced the lost driver's, and in `SickNodeTest` the failed job and the driver on a small node. We did not time the old code
 with a sick worker on this pod.
+
+## A second look
+
+We had two guesses for those two nights: that cold executors are set aside as slow, which shrinks the groups, and that a node whose multicast probe
+fails on a full link sends by unicast for a minute. These are all the nights that we then ran, with the same command, in two series on two hosts of 32 cores.
+All had the right outputs. A *fresh* pool has only its tables. A *used* one also has the outputs of an earlier night, as it does in every case of
+`tools/sick-nodes` but the first, unless `WORK/pool` is deleted between cases.
+
+| Series | Code | Pool | Fault | Seconds | Link MB |
+|---|---|---|---|---:|---:|
+| 1 | `155f8f3` | fresh | The driver's node is killed | 99.8 | 769 |
+| 1 | `155f8f3` | used | The same | 97.9; 97.2 | 955; 937 |
+| 1 | `155f8f3` with the change of `80fd646` | used | The same | 99.2; 99.5; 97.4 | 961; 970; 939 |
+| 2 | `80fd646` | fresh | None | 72.8 | 606 |
+| 2 | `80fd646` | fresh | The driver's node is killed | 96.9; 96.6 | 752; 752 |
+| 2 | `80fd646` | used | The same | 105.9 | 953 |
+| 2 | `e7ea69d` | fresh | None | 80.4 | 712 |
+| 2 | `e7ea69d` | fresh | The driver's node is killed | 121.0 | 1,142 |
+
+The first night of series 1, and much of series 2, had to wait for the host's processors, so bytes compare better than seconds.
+Over the one night without a fault, **a killed driver added 24 s on a fresh pool and 33 s on a used one.** The used pools of series 1 were 24 to 27 s over it.
+So the aim is met only narrowly and only on a fresh pool, and a pool in service is a used one.
+
+- **Neither guess was borne out.** We found no log line about a node that was set aside, excluded as slow or sending by unicast. In the largest stages of the new code
+  the frames were at most a few percent over the computed load. A lost probe could still do that harm, so `MulticastVerdict` now takes four failures in a row
+  to give up multicast that has worked, and repeats a failed probe soon. That is a precaution, and it changed none of these figures.
+- **The 713 MB are not new.** The old code sent 712 MB without a fault. Its shuffle was the usual one, but second copies of outputs took 304 MB instead of 195.
+  Most likely some jobs went without twins, since that choice depends on measured task times and the measured link. We take the earlier night to be the same case.
+- **The rest is not badly coded bytes, as we had thought.** On a fresh pool a lost driver sends 752 MB, about what a lost worker did. A used pool sends 200 MB more,
+  while the night's own report is the same: 331 MB of shuffle and 249 MB of copies, against 337 and 247. The likely sender is the store, which after 10 s copies every
+  output that the dead node left with one holder. A large node has 4/34 of two copies of 791 MB, which is 186 MB. This is arithmetic: we did not meter
+  the repairs, and found no log line of a finished batch during the night. Making them wait for the night would leave confirmed outputs on one disk for longer,
+  so we left them alone. It also means that the first table mixes fresh and used pools.
+- **The night of 1,444 MB is still unexplained.** It did not recur in nine nights with a killed driver on the new code, so we cannot say that the changes above did not cause it.
 
 ## Known limits
 
