@@ -17,6 +17,14 @@ public interface Frames {
   }
 
   /**
+   * The block of nodes that this one is in. A frame whose receivers lie in at most two blocks is
+   * heard only by those blocks, so a sender should not let frames for other blocks share it.
+   */
+  default int blockOf(int node) {
+    return 0;
+  }
+
+  /**
    * Runs a short task once the handler has been given the frames that have reached this node. On a
    * busy machine that can be long after their senders were done.
    */
