@@ -43,12 +43,19 @@ final class NewNodeOptions {
   private String host;
 
   @Option(
+      names = "--rack",
+      paramLabel = "NAME",
+      description = "In a pool that names racks. Default: that of its host's other nodes.")
+  private String rack;
+
+  @Option(
       names = "--data",
       paramLabel = "DIR",
       description = "Its folder. Default: nodes/NAME in the pool's.")
   private String dir;
 
   NewNode named(String name, Integer podOrNull) {
-    return new NewNode(name, nodeClass, cores, memory, disk, address, port, host, dir, podOrNull);
+    return new NewNode(
+        name, nodeClass, cores, memory, disk, address, port, host, rack, dir, podOrNull);
   }
 }

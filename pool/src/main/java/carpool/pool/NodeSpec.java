@@ -3,6 +3,7 @@ package carpool.pool;
 import carpool.coding.Member;
 import carpool.link.Digest;
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.Serializable;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
@@ -11,9 +12,10 @@ import java.nio.file.Path;
 /**
  * One node of the pool, and where things are in its folder.
  *
- * @param host the failure domain: nodes with the same host can be lost together
+ * @param host the machine. To keep copies apart, use {@link PoolSpec#failureDomain} instead.
  * @param port for TCP calls and UDP unicast. The next five ports are ZooKeeper's, and the four
  *     after those are Spark's. The last two are the dashboard's.
+ * @param rack null in a pool that names no racks
  */
 public record NodeSpec(
     int id,
@@ -26,13 +28,35 @@ public record NodeSpec(
     int cores,
     long memoryBytes,
     long diskBytes,
-    String dir)
+    String dir,
+    @JsonInclude(JsonInclude.Include.NON_NULL) String rack)
     implements SparkSite, Serializable {
 
   /** A node uses this many ports, from {@link #port} up. */
   public static final int PORTS = 12;
 
   private static final int MAX_SOCKET_PATH_BYTES = 100;
+
+  /** A node of a pool that names no racks. */
+  public NodeSpec(
+      int id,
+      String name,
+      String nodeClass,
+      int pod,
+      String host,
+      String address,
+      int port,
+      int cores,
+      long memoryBytes,
+      long diskBytes,
+      String dir) {
+    this(id, name, nodeClass, pod, host, address, port, cores, memoryBytes, diskBytes, dir, null);
+  }
+
+  public NodeSpec inRack(String newRack) {
+    return new NodeSpec(
+        id, name, nodeClass, pod, host, address, port, cores, memoryBytes, diskBytes, dir, newRack);
+  }
 
   public InetSocketAddress socketAddress() {
     return new InetSocketAddress(address, port);

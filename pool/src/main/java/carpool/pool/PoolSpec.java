@@ -167,6 +167,15 @@ public record PoolSpec(
         .orElseThrow(() -> new IllegalArgumentException("the pool has no node " + id));
   }
 
+  public FailureDomains failureDomains() {
+    return FailureDomains.of(nodes);
+  }
+
+  /** The node's rack if the pool has several racks, and otherwise its host. */
+  public String failureDomain(int id) {
+    return failureDomains().domainOf(node(id));
+  }
+
   /** The last node to retire under a name, unless a present one has it. */
   public Optional<NodeSpec> retired(String name) {
     return changes.retired().stream()

@@ -46,7 +46,7 @@ record Division(Integer pods, boolean keepHostsTogether) {
         IntStream.range(0, nodes.size())
             .mapToObj(id -> new Member(id, nodes.get(id).size().cores()))
             .toList();
-    return Pods.divide(members, id -> nodes.get(id).failureDomain(), count, keepHostsTogether);
+    return Pods.divide(members, id -> nodes.get(id).hostName(), count, keepHostsTogether);
   }
 
   private static boolean areNamed(List<NodeRequest> nodes) {

@@ -8,7 +8,9 @@ import carpool.pool.UserError;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * A node that is to join a running pool. Whatever is null follows the node that it replaces, or one
@@ -23,6 +25,7 @@ public record NewNode(
     String address,
     Integer port,
     String host,
+    String rack,
     String dir,
     Integer pod) {
 
@@ -51,10 +54,11 @@ public record NewNode(
                 address,
                 requireNonNullElse(port, first.port()),
                 dir,
-                chosenPod)
+                chosenPod,
+                rack)
             .toSpec(pool.nextId(), chosenPod, spareLoopbackAddress(pool), poolDir);
     requireRoom(pool, node);
-    return node;
+    return inItsRack(pool, node, replaced);
   }
 
   /** For a command that is run again, and finds a node of this name. */
@@ -64,6 +68,41 @@ public record NewNode(
           "the pool has a node %s at %s already. Choose another name."
               .formatted(name, existing.address()));
     }
+    if (rack != null && !rack.equals(existing.rack())) {
+      throw new UserError(
+          "the pool has a node %s already, and it is not in rack %s. Choose another name."
+              .formatted(name, rack));
+    }
+  }
+
+  /** A rack is never guessed for a new machine: a wrong one would put both copies in one rack. */
+  private NodeSpec inItsRack(PoolSpec pool, NodeSpec node, Optional<NodeSpec> replaced) {
+    if (pool.nodes().get(0).rack() == null) {
+      if (rack != null) {
+        throw new UserError("the pool's other nodes have no racks. Leave out --rack.");
+      }
+      return node;
+    }
+    Optional<String> sameMachine =
+        Stream.concat(replaced.stream(), pool.nodes().stream())
+            .filter(
+                other -> other.host().equals(node.host()) || other.address().equals(node.address()))
+            .filter(other -> replaced.isPresent() || !other.host().equals(NodeRequest.THIS_HOST))
+            .map(NodeSpec::rack)
+            .filter(Objects::nonNull)
+            .findFirst();
+    NodeSpec placed =
+        node.inRack(
+            Optional.ofNullable(rack)
+                .or(() -> sameMachine)
+                .orElseThrow(
+                    () ->
+                        new UserError(
+                            "this pool names racks. Say which one "
+                                + name
+                                + " is in, with --rack.")));
+    RackRules.check(Stream.concat(pool.nodes().stream(), Stream.of(placed)).toList());
+    return placed;
   }
 
   private static Optional<NodeSpec> middling(PoolSpec pool) {

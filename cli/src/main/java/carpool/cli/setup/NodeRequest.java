@@ -10,10 +10,11 @@ import java.nio.file.Path;
 /**
  * A node as the operator asked for it.
  *
- * @param host null to take its address for its failure domain
+ * @param host null to take its address for its host
  * @param address null for a loopback address on this host
  * @param dir null for {@code nodes/NAME} in the pool's folder
  * @param pod null to leave it to the pool's {@link Division}
+ * @param rack null in a pool that names no racks
  */
 record NodeRequest(
     String name,
@@ -23,13 +24,24 @@ record NodeRequest(
     String address,
     int port,
     String dir,
-    Integer pod) {
+    Integer pod,
+    String rack) {
   static final int DEFAULT_PORT = 7400;
 
+  /** The host of a node that has neither a host nor an address. */
+  static final String THIS_HOST = "localhost";
+
+  private static final String NAME = "[A-Za-z0-9][A-Za-z0-9._-]{0,63}";
+
   NodeRequest {
-    if (name == null || !name.matches("[A-Za-z0-9][A-Za-z0-9._-]{0,63}")) {
+    if (name == null || !name.matches(NAME)) {
       throw new UserError(
           "every node needs a name of letters, digits, dots and dashes, not '" + name + "'.");
+    }
+    if (rack != null && !rack.matches(NAME)) {
+      throw new UserError(
+          "give node %s a rack named with letters, digits, dots and dashes, not '%s'."
+              .formatted(name, rack));
     }
     if (port < 1024 || port > 65000) {
       throw new UserError("give node " + name + " a port from 1024 to 65000, not " + port + ".");
@@ -38,20 +50,19 @@ record NodeRequest(
 
   /** One of the like nodes on this host, counted from 1. */
   static NodeRequest local(String nodeClass, int number, NodeSize size, int port) {
-    return new NodeRequest(nodeClass + number, nodeClass, size, null, null, port, null, null);
+    return new NodeRequest(nodeClass + number, nodeClass, size, null, null, port, null, null, null);
   }
 
   NodeRequest at(String otherAddress) {
-    return new NodeRequest(name, nodeClass, size, host, otherAddress, port, dir, pod);
+    return new NodeRequest(name, nodeClass, size, host, otherAddress, port, dir, pod, rack);
   }
 
   Machine machine() {
-    return new Machine(
-        nodeClass, failureDomain(), size.cores(), size.memoryBytes(), size.diskBytes());
+    return new Machine(nodeClass, hostName(), size.cores(), size.memoryBytes(), size.diskBytes());
   }
 
-  String failureDomain() {
-    return requireNonNullElse(host, requireNonNullElse(address, "localhost"));
+  String hostName() {
+    return requireNonNullElse(host, requireNonNullElse(address, THIS_HOST));
   }
 
   NodeSpec toSpec(int id, int chosenPod, String spareLoopbackAddress, Path poolDir) {
@@ -60,12 +71,13 @@ record NodeRequest(
         name,
         nodeClass,
         chosenPod,
-        failureDomain(),
+        hostName(),
         requireNonNullElse(address, spareLoopbackAddress),
         port,
         size.cores(),
         size.memoryBytes(),
         size.diskBytes(),
-        poolDir.resolve(requireNonNullElse(dir, "nodes/" + name)).normalize().toString());
+        poolDir.resolve(requireNonNullElse(dir, "nodes/" + name)).normalize().toString(),
+        rack);
   }
 }

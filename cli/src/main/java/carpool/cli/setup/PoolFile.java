@@ -94,7 +94,8 @@ public final class PoolFile {
           node.address(),
           requireNonNullElse(node.port(), port),
           node.dir(),
-          node.pod());
+          node.pod(),
+          node.rack());
     }
   }
 
@@ -123,9 +124,12 @@ public final class PoolFile {
       @JsonPropertyDescription("One of the file's classes.") @JsonProperty("class")
           String nodeClass,
       @JsonPropertyDescription(
-              "Its failure domain: nodes with the same host may fail together. Default: its"
-                  + " address.")
+              "Its machine: nodes with the same host may fail together. Default: its address.")
           String host,
+      @JsonPropertyDescription(
+              "Its rack. Copies are kept in different racks if there are several. Give it for"
+                  + " every node or for none.")
+          String rack,
       @JsonPropertyDescription(
               "The address or name that the others reach it at. Default: a loopback address.")
           String address,

@@ -6,7 +6,6 @@ import carpool.pool.NodeSpec;
 import carpool.pool.PoolSpec;
 import carpool.pool.UserError;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -14,6 +13,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -59,6 +59,7 @@ public final class PoolRequest {
         "address or port",
         node -> node.address() == null ? null : node.address() + ":" + node.port());
     requireOwn("dir", node -> node.dir() == null ? null : node.address() + ":" + node.dir());
+    RackRules.check(nodeSpecs(Path.of(""), id -> 0, id -> loopbackAddress(0, 0, id)));
     this.advice = night == null ? null : night.advise(nodes, multicast, division.toTry(nodes));
     this.podOf = division.of(nodes, plan().map(plan -> plan.pods().size()));
   }
@@ -115,11 +116,8 @@ public final class PoolRequest {
   public PoolSpec toSpec(Path poolDir, RandomGenerator random) {
     int network = random.nextInt(16, 255);
     int firstSubnet = SUBNETS * random.nextInt(256 / SUBNETS);
-    List<NodeSpec> specs = new ArrayList<>();
-    for (int id = 0; id < nodes.size(); id++) {
-      String loopback = loopbackAddress(network, firstSubnet, id);
-      specs.add(nodes.get(id).toSpec(id, podOf[id], loopback, poolDir));
-    }
+    List<NodeSpec> specs =
+        nodeSpecs(poolDir, id -> podOf[id], id -> loopbackAddress(network, firstSubnet, id));
     // The port lies below the kernel's ephemeral range, where no other socket lands by chance.
     return new PoolSpec(
         UUID.randomUUID().toString(),
@@ -129,6 +127,13 @@ public final class PoolRequest {
         "239.255." + random.nextInt(250) + "." + random.nextInt(1, 255),
         random.nextInt(20_000, 30_000),
         multicast);
+  }
+
+  private List<NodeSpec> nodeSpecs(
+      Path poolDir, IntUnaryOperator pods, IntFunction<String> loopback) {
+    return IntStream.range(0, nodes.size())
+        .mapToObj(id -> nodes.get(id).toSpec(id, pods.applyAsInt(id), loopback.apply(id), poolDir))
+        .toList();
   }
 
   /** For a node that joins the local pool of {@code peer}. */

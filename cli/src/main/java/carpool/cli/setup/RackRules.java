@@ -1,0 +1,56 @@
+package carpool.cli.setup;
+
+import carpool.pool.NodeSpec;
+import carpool.pool.UserError;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+
+/** Refuses racks that cannot describe real machines, since copies would only seem to be apart. */
+final class RackRules {
+  private RackRules() {}
+
+  /**
+   * @throws UserError unless all nodes or none have a rack, and each machine is in one rack
+   */
+  static void check(List<NodeSpec> nodes) {
+    Optional<NodeSpec> with = nodes.stream().filter(node -> node.rack() != null).findFirst();
+    Optional<NodeSpec> without = nodes.stream().filter(node -> node.rack() == null).findFirst();
+    if (with.isEmpty()) {
+      return;
+    }
+    if (without.isPresent()) {
+      throw new UserError(
+          "give every node a rack, or none: %s is in rack %s, but %s has no rack."
+              .formatted(with.get().name(), with.get().rack(), without.get().name()));
+    }
+    // A trial pool on this host may imitate racks without inventing names for hosts too.
+    List<NodeSpec> onMachines =
+        nodes.stream()
+            .filter(node -> !(node.isOnLoopback() && node.host().equals(NodeRequest.THIS_HOST)))
+            .toList();
+    requireOneRackEach(onMachines, "host", NodeSpec::host);
+    requireOneRackEach(onMachines, "address", NodeSpec::address);
+  }
+
+  private static void requireOneRackEach(
+      List<NodeSpec> nodes, String what, Function<NodeSpec, String> machineOf) {
+    Map<String, NodeSpec> firstOn = new HashMap<>();
+    for (NodeSpec node : nodes) {
+      NodeSpec first = firstOn.computeIfAbsent(machineOf.apply(node), machine -> node);
+      if (!first.rack().equals(node.rack())) {
+        throw new UserError(
+            "the %s %s cannot be in two racks: %s is in %s, and %s is in %s."
+                .formatted(
+                    what,
+                    machineOf.apply(node),
+                    first.name(),
+                    first.rack(),
+                    node.name(),
+                    node.rack()));
+      }
+    }
+  }
+}
