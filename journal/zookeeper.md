@@ -57,6 +57,16 @@ leader moves its seat to its new session, and has lost only when another has tak
 | Both on one node, paused | 7.1 s | replaced after 10.5 s: a new ZooKeeper leader renews all sessions |
 | 45 s at 100 Mbit/s, 30 bulk TCP flows, 5% loss | 2.2 s (mean 0.4 s) | kept |
 
+## A node that had joined, and was not yet live
+
+`ResettlementTest` failed once in CI: a drain found that its heir, which had just been started again, was not there. We suspected a cached list
+of members, a stale connection and a lease, and it was none of them. `Membership.join` only asked a background thread to create the node's entry,
+so `Node.join` could return before anyone could see the node. With six copies of the test on four cores it failed 31 times in 150. Each time
+the heir was missing from the live nodes, no node had refused a copy, and the heir was there two seconds later.
+
+A driver had the same race: it published itself as ready before its pod was among those that take jobs. Making the test wait would have hidden both.
+Now `Presence.establish` returns once the entry exists, and the same runs failed 0 times in 150. `MembershipTest` holds back the requests, and fails every time on the old code.
+
 ## Size and traffic
 
 Documents are deflated JSON. Beyond 128 KB they are first written as parts, and the `multi` swaps only their names. A table of

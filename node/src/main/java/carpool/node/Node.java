@@ -79,7 +79,10 @@ final class Node implements AutoCloseable {
     }
   }
 
-  /** Waits for ZooKeeper however long it takes, fetches what the disk lacks, and joins the pool. */
+  /**
+   * Waits for ZooKeeper however long it takes, fetches what the disk lacks, and returns once the
+   * other nodes can see that this one is live.
+   */
   Pool join() throws InterruptedException {
     Pool pool = resources.add(Pool.open(poolDir));
     resources.add(pool.lineup().follow(this::follow));
@@ -87,7 +90,7 @@ final class Node implements AutoCloseable {
     caughtUp = true;
     candidacy = new PodCandidacy(pool.membership(), spec, self, preference(pool));
     upkeep.begin(pool, () -> candidacy.term() != Candidacy.NONE, resources);
-    resources.add(pool.membership().join(self));
+    resources.add(Upkeep.awaitZooKeeper(() -> pool.membership().join(self)));
     return pool;
   }
 

@@ -11,6 +11,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -62,7 +63,7 @@ final class Upkeep {
    * and are given a little time. What is still missing then is left to the background.
    */
   void catchUp(Pool pool) throws InterruptedException {
-    Inventory inventory = awaitInventory(pool);
+    Inventory inventory = awaitZooKeeper(() -> pool.holdings().inventoryOf(self.id()));
     long progressNanos = System.nanoTime();
     while (true) {
       Mender.Outcome outcome = mender.mend(inventory.files());
@@ -103,10 +104,11 @@ final class Upkeep {
     }
   }
 
-  private Inventory awaitInventory(Pool pool) throws InterruptedException {
+  /** Repeats a request until ZooKeeper answers it, since a starting node outwaits any outage. */
+  static <T> T awaitZooKeeper(Supplier<T> request) throws InterruptedException {
     while (true) {
       try {
-        return pool.holdings().inventoryOf(self.id());
+        return request.get();
       } catch (UnavailableException e) {
         LOG.info("waiting for ZooKeeper");
         Thread.sleep(TICK_MILLIS);

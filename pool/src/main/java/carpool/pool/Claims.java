@@ -20,10 +20,7 @@ final class Claims {
   /** Holds from its return until it is closed, whenever this process is heard from. */
   Subscription claim(String night) {
     String path = Paths.of(Paths.CLAIMS, night + SEPARATOR + UUID.randomUUID());
-    Presence presence = new Presence(session, documents, path);
-    presence.settle();
-    presence.start(watches.on(path));
-    return presence;
+    return Presence.establish(session, documents, watches, path);
   }
 
   /** Their ids. A night may be claimed before it is submitted. */

@@ -11,9 +11,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * Which nodes are up, who leads each pod, and where its driver is. The methods that return a {@link
- * Subscription} never block. Each listener has a thread of its own, and runs once at the start and
- * then after changes.
+ * Which nodes are up, who leads each pod, and where its driver is. Watching and standing for
+ * election never block. Each listener has a thread of its own, and runs once at the start and then
+ * after changes.
  */
 public final class Membership {
   /**
@@ -40,14 +40,21 @@ public final class Membership {
     health = new Folder<>(session, documents, Paths.HEALTH, HealthReport.class);
   }
 
-  /** Keeps the node among the live ones, and brings it back after its session was lost. */
+  /**
+   * Returns once the node is among the {@link #live} ones. Keeps it there, and brings it back after
+   * its session was lost.
+   */
   public Subscription join(NodeSpec node) {
-    return keepPresent(Paths.of(Paths.LIVE, node.id()));
+    return Presence.establish(session, documents, watches, Paths.of(Paths.LIVE, node.id()));
   }
 
-  /** Says that a pod's driver takes jobs, for as long as this process is heard from. */
+  /**
+   * Returns once the pod is among the {@link #drivenPods}, where it stays for as long as this
+   * process is heard from.
+   */
   public Subscription drive(int pod, long epoch) {
-    return keepPresent(Paths.of(Paths.DRIVING, pod + "-" + epoch));
+    return Presence.establish(
+        session, documents, watches, Paths.of(Paths.DRIVING, pod + "-" + epoch));
   }
 
   /** The pods whose drivers take jobs. */
@@ -62,12 +69,6 @@ public final class Membership {
 
   public Subscription watchDrivenPods(Runnable listener) {
     return watches.on(Paths.DRIVING).subscribe(listener);
-  }
-
-  private Subscription keepPresent(String path) {
-    Presence presence = new Presence(session, documents, path);
-    presence.start(watches.on(path));
-    return presence;
   }
 
   /** The nodes that ZooKeeper heard from within the session timeout. */

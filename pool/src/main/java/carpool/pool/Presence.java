@@ -12,14 +12,22 @@ final class Presence implements Subscription {
   private final Nudge settler = new Nudge("pool-presence", this::settle);
   private volatile boolean closed;
 
-  Presence(Session session, Documents documents, String path) {
+  private Presence(Session session, Documents documents, String path) {
     this.session = session;
     this.documents = documents;
     this.path = path;
   }
 
-  void start(Watch entryWatch) {
-    entryWatch.add(settler);
+  /**
+   * Returns once the entry exists, so that whatever the caller does next is seen after it.
+   *
+   * @throws UnavailableException if ZooKeeper does not answer
+   */
+  static Presence establish(Session session, Documents documents, Watches watches, String path) {
+    Presence presence = new Presence(session, documents, path);
+    presence.settle();
+    watches.on(path).add(presence.settler);
+    return presence;
   }
 
   /** Leaves in the background, so that it takes effect even if we are disconnected now. */
@@ -30,7 +38,7 @@ final class Presence implements Subscription {
   }
 
   /** Blocks until the entry is as it should be. */
-  void settle() {
+  private void settle() {
     boolean leaving = closed;
     documents.transact(null, transaction -> leaving ? leave(transaction) : enter(transaction));
     if (leaving) {
