@@ -41,7 +41,7 @@ gains only if two of its pairs hold something. Computed gain over r=1, for equal
 | 4, 20, 6 | 68 | 1.06 | 1.19 | 1.42 |
 | | 1,088 | 1.06 | 2.08 | 2.08 |
 
-*By pairs* (`Pairs`) takes the partner that shares least with the owner, for its capacity. While parts are few, that pairs everyone with the large
+*By pairs* (`OutputHolders`) takes the partner that shares least with the owner, for its capacity. While parts are few, that pairs everyone with the large
 nodes, which then take up to 2.5 times their share of second copies. So it is used only for an output that a job of the night needs.
 
 `auto` and `explain` price r=2 by the pairs that really hold the parts, not by the closed form. For the first reader above, `explain` said 134.0 MB,

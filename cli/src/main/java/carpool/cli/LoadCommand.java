@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -47,12 +48,29 @@ final class LoadCommand extends PoolCommand {
     text
   }
 
+  private enum Code {
+    auto,
+    mirrored,
+    complete,
+    grid
+  }
+
   @Option(
       names = "--coding",
       paramLabel = "auto|1..4",
       defaultValue = "auto",
       description = "The highest r that jobs can use on this table. Default: auto.")
   private Coding coding;
+
+  @Option(
+      names = "--code",
+      paramLabel = "CODE",
+      defaultValue = "auto",
+      description = {
+        "How the copies are placed: ${COMPLETION-CANDIDATES}. Mirrored means four copies.",
+        "Default: auto, which goes by the pod's width and the table's size."
+      })
+  private Code code;
 
   @Option(
       names = "--format",
@@ -123,6 +141,9 @@ final class LoadCommand extends PoolCommand {
     List<Integer> where =
         append || !pods.isEmpty() ? pods : planned.map(Storage::pods).orElse(pods);
     arguments.addAll(List.of("--coding", Integer.toString(copies)));
+    if (code != Code.auto) {
+      arguments.addAll(List.of("--code", code.name().toUpperCase(Locale.ROOT)));
+    }
     if (format != null) {
       arguments.addAll(List.of("--format", format.name()));
     }

@@ -4,11 +4,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * A placement of r copies of a table on some nodes, and the code that goes with it.
  *
- * @param lanes a grid's r lanes; a complete layout has one lane of all its members
+ * @param lanes a grid's r lanes; a complete layout has one lane of all its members; a mirrored
+ *     layout has a lane for each pair
  */
 public record Layout(Family family, int r, List<List<Member>> lanes) {
   /** No layout with more batches is ever enumerated. It admits r=2 on 600 nodes. */
@@ -17,11 +19,20 @@ public record Layout(Family family, int r, List<List<Member>> lanes) {
   /** Even the grid at r=2 has too many batches for more. */
   public static final int MOST_MEMBERS = 2 * (int) Math.sqrt(MAX_BATCHES);
 
+  /** The copies in a mirrored layout: both partners of two pairs. */
+  public static final int MIRRORED_COPIES = 4;
+
   public Layout {
     lanes = lanes.stream().map(List::copyOf).toList();
     int nodes = lanes.stream().mapToInt(List::size).sum();
     requireEnoughNodes(nodes, r);
-    if (lanes.size() != (family == Family.GRID ? r : 1) || lanes.contains(List.of())) {
+    boolean suitsFamily =
+        switch (family) {
+          case COMPLETE -> lanes.size() == 1;
+          case GRID -> lanes.size() == r && !lanes.contains(List.of());
+          case MIRRORED -> r == MIRRORED_COPIES && lanes.stream().allMatch(it -> it.size() == 2);
+        };
+    if (!suitsFamily) {
       throw new IllegalArgumentException("not the lanes of " + family + " at r=" + r);
     }
     if (lanes.stream().flatMap(List::stream).map(Member::node).distinct().count() < nodes) {
@@ -36,6 +47,11 @@ public record Layout(Family family, int r, List<List<Member>> lanes) {
   public static Layout grid(List<Member> members, int r) {
     requireEnoughNodes(members.size(), r);
     return new Layout(Family.GRID, r, Lanes.deal(members, r));
+  }
+
+  /** Needs two pairs or more. */
+  public static Layout mirrored(List<Pair> pairs) {
+    return new Layout(Family.MIRRORED, MIRRORED_COPIES, pairs.stream().map(Pair::members).toList());
   }
 
   /**
@@ -57,7 +73,8 @@ public record Layout(Family family, int r, List<List<Member>> lanes) {
   public static Layout choose(
       List<Member> members, int r, long tableBytes, Map<Integer, String> hosts) {
     requireEnoughNodes(members.size(), r);
-    return new LayoutChoice(members, tableBytes, hosts).best(r);
+    List<Pair> pairs = Pairing.of(members, List.of(node -> hosts.getOrDefault(node, "")));
+    return new LayoutChoice(members, pairs, hosts, tableBytes).best(r);
   }
 
   /** All members, lane by lane. */
@@ -65,15 +82,40 @@ public record Layout(Family family, int r, List<List<Member>> lanes) {
     return lanes.stream().flatMap(List::stream).toList();
   }
 
+  /** A mirrored layout's lanes. Other layouts have no pairs. */
+  public List<Pair> pairs() {
+    return family == Family.MIRRORED
+        ? lanes.stream().map(lane -> new Pair(lane.get(0), lane.get(1))).toList()
+        : List.of();
+  }
+
+  /**
+   * The code that a mirrored layout runs: a complete layout at r=2 in which member i stands for
+   * pair i, with the pair's capacity.
+   */
+  public Layout overPairs() {
+    List<Pair> pairs = pairs();
+    return complete(
+        IntStream.range(0, pairs.size())
+            .mapToObj(i -> new Member(i, pairs.get(i).capacity()))
+            .toList(),
+        2);
+  }
+
   /** How many batches there are, without enumerating them. */
   public double batchCount() {
-    return family == Family.COMPLETE
-        ? Subsets.count(lanes.get(0).size(), r)
-        : lanes.stream().mapToDouble(List::size).reduce(1, (a, b) -> a * b);
+    return switch (family) {
+      case COMPLETE -> Subsets.count(lanes.get(0).size(), r);
+      case GRID -> lanes.stream().mapToDouble(List::size).reduce(1, (a, b) -> a * b);
+      case MIRRORED -> Subsets.count(lanes.size(), 2);
+    };
   }
 
   /** About the share of a shuffle's bytes that is in one unit, at the full r. */
   public double meanUnitShare() {
+    if (family == Family.MIRRORED) {
+      return overPairs().meanUnitShare();
+    }
     int nodes = members().size();
     double units = mergesLanes(r) ? batchCount() * r : batchCount() * (nodes - r);
     return units == 0 ? 0 : (1 - (double) r / nodes) / units;
@@ -87,6 +129,11 @@ public record Layout(Family family, int r, List<List<Member>> lanes) {
   public List<Batch> batches() {
     if (batchCount() > MAX_BATCHES) {
       throw new IllegalStateException(String.format("%.0f batches are too many", batchCount()));
+    }
+    if (family == Family.MIRRORED) {
+      return overPairs().batches().stream()
+          .map(batch -> new Batch(nodesOfLanes(batch.holders()), batch.share()))
+          .toList();
     }
     List<List<Integer>> nodes =
         lanes.stream().map(lane -> lane.stream().map(Member::node).toList()).toList();
@@ -104,6 +151,12 @@ public record Layout(Family family, int r, List<List<Member>> lanes) {
       return byNode(CompleteWeights.heldShares(members(), r));
     }
     Map<Integer, Double> held = new HashMap<>();
+    if (family == Family.MIRRORED) {
+      overPairs()
+          .heldShares()
+          .forEach((pair, share) -> lanes.get(pair).forEach(it -> held.put(it.node(), share)));
+      return held;
+    }
     for (List<Member> lane : lanes) {
       double capacity = Member.totalCapacity(lane);
       lane.forEach(member -> held.put(member.node(), member.capacity() / capacity));
@@ -140,6 +193,9 @@ public record Layout(Family family, int r, List<List<Member>> lanes) {
    * The closed-form load, as a fraction of the intermediate bytes, when each chunk is mapped by
    * {@code r} of its holders, evenly, and nothing is padded.
    *
+   * <p>In a mirrored layout one partner of each pair can do the pair's work, so every r from 2 up
+   * gains 2, and it does not matter which partner a key share is listed under.
+   *
    * @param keyShare the share of the intermediate bytes that each owner reduces
    */
   public double theoryLoad(int r, Map<Integer, Double> keyShare) {
@@ -158,6 +214,9 @@ public record Layout(Family family, int r, List<List<Member>> lanes) {
     if (held == null) {
       return 1; // It knows nothing, so it can cancel nothing.
     }
+    if (family == Family.MIRRORED && mappers >= 2) {
+      return (1 - held) / 2;
+    }
     double used = (double) mappers / r;
     if (!mergesLanes(mappers)) {
       return (1 - held * used) / mappers;
@@ -168,6 +227,11 @@ public record Layout(Family family, int r, List<List<Member>> lanes) {
 
   private boolean mergesLanes(int mappers) {
     return family == Family.GRID && mappers >= 3;
+  }
+
+  /** The nodes of the lanes that have these positions. */
+  List<Integer> nodesOfLanes(List<Integer> positions) {
+    return positions.stream().flatMap(i -> lanes.get(i).stream()).map(Member::node).toList();
   }
 
   private List<Member> laneOf(int node) {

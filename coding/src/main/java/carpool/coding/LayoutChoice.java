@@ -3,11 +3,12 @@ package carpool.coding;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Weighs a code's gain against what its batches cost. See journal/codes.md for the figures. */
-final class LayoutChoice {
+public final class LayoutChoice {
   /** Up to here a complete code is cheap whatever the table. It admits r=3 on 15 nodes. */
   private static final int FEW_COMPLETE_BATCHES = 500;
 
@@ -21,34 +22,72 @@ final class LayoutChoice {
   private static final int LEAST_PAYLOAD_TO_CONTROL = 50;
 
   private final List<Member> members;
-  private final long tableBytes;
+  private final List<Pair> pairs;
   private final Map<Integer, String> hosts;
+  private final long tableBytes;
 
-  /** With empty {@code hosts}, all members count as being on one host. */
-  LayoutChoice(List<Member> members, long tableBytes, Map<Integer, String> hosts) {
+  /**
+   * @param pairs the pod's. Only those of which both partners are members are used.
+   * @param hosts by node; if it is empty, all members count as being on one host
+   */
+  public LayoutChoice(
+      List<Member> members, List<Pair> pairs, Map<Integer, String> hosts, long tableBytes) {
+    Set<Member> usable = Set.copyOf(members);
     this.members = members;
-    this.tableBytes = tableBytes;
+    this.pairs = pairs.stream().filter(pair -> usable.containsAll(pair.members())).toList();
     this.hosts = hosts;
+    this.tableBytes = tableBytes;
   }
 
-  Layout best(int r) {
-    Layout complete = Layout.complete(members, r);
-    boolean worthwhile = r <= 2 || fits(complete, FEW_COMPLETE_BATCHES, LARGE_BATCH_BYTES);
-    if (worthwhile && enumerable(complete) && survivesLossOfAHost(complete)) {
-      return complete;
+  /**
+   * The best layout with r copies, or with fewer (but two at least) if no code suits that r.
+   *
+   * @throws IllegalArgumentException if the members are too many for any code
+   */
+  public Layout best(int r) {
+    return exactly(r)
+        .or(() -> r > 2 ? Optional.of(best(r - 1)) : Optional.empty())
+        .orElseThrow(
+            () -> new IllegalArgumentException(members.size() + " nodes are too many for one pod"));
+  }
+
+  /** The best layout with r copies, unless every code has too many batches for this table. */
+  public Optional<Layout> exactly(int r) {
+    return of(Family.COMPLETE, r)
+        .filter(it -> r <= 2 || fits(it, FEW_COMPLETE_BATCHES, LARGE_BATCH_BYTES))
+        .filter(this::survivesLossOfAHost)
+        .or(() -> of(Family.GRID, r).filter(it -> r <= 2 || it.batchCount() <= FEW_GRID_BATCHES))
+        // A wider grid gains 3 at best, and sends the rows of a large output twice.
+        .or(() -> of(Family.MIRRORED, r))
+        .or(
+            () ->
+                of(Family.GRID, r).filter(it -> fits(it, FEW_GRID_BATCHES, leastGridBatchBytes())));
+  }
+
+  /** That family's layout, whatever it gains, unless it needs more nodes or too many batches. */
+  public Optional<Layout> of(Family family, int r) {
+    if (members.size() < r
+        || family == Family.MIRRORED && (r != Layout.MIRRORED_COPIES || pairs.size() < 2)) {
+      return Optional.empty();
     }
+    Layout layout =
+        switch (family) {
+          case COMPLETE -> Layout.complete(members, r);
+          case GRID -> grid(r);
+          case MIRRORED -> Layout.mirrored(pairs);
+        };
+    return Optional.of(layout).filter(LayoutChoice::enumerable);
+  }
+
+  private Layout grid(int r) {
     Layout grid = Layout.grid(members, r);
-    if (!survivesLossOfAHost(grid)) {
-      grid = new Layout(Family.GRID, r, Lanes.dealAcrossHosts(members, r, hosts));
-    }
-    long leastBatchBytes = LEAST_PAYLOAD_TO_CONTROL * Chunking.controlBytes(members.size());
-    if (enumerable(grid) && (r <= 2 || fits(grid, FEW_GRID_BATCHES, leastBatchBytes))) {
-      return grid;
-    }
-    if (r <= 2) {
-      throw new IllegalArgumentException(members.size() + " nodes are too many for one pod");
-    }
-    return best(r - 1);
+    return survivesLossOfAHost(grid)
+        ? grid
+        : new Layout(Family.GRID, r, Lanes.dealAcrossHosts(members, r, hosts));
+  }
+
+  private long leastGridBatchBytes() {
+    return LEAST_PAYLOAD_TO_CONTROL * Chunking.controlBytes(members.size());
   }
 
   private boolean fits(Layout layout, int fewBatches, long leastBatchBytes) {

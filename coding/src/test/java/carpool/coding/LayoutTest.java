@@ -23,7 +23,11 @@ class LayoutTest {
       @ForAll @Size(min = 4, max = 12) List<@IntRange(min = 1, max = 64) Integer> capacities,
       @ForAll @IntRange(min = 1, max = 4) int r) {
     List<Member> members = Pod.withCapacities(capacities).members();
-    for (Layout layout : List.of(Layout.complete(members, r), Layout.grid(members, r))) {
+    for (Layout layout :
+        List.of(
+            Layout.complete(members, r),
+            Layout.grid(members, r),
+            Layout.mirrored(Pairing.of(members, List.of())))) {
       List<Batch> batches = layout.batches();
       assertThat((double) batches.size()).isEqualTo(layout.batchCount());
       assertThat(batches.stream().mapToDouble(Batch::share).sum()).isCloseTo(1, within(1e-9));
@@ -64,11 +68,35 @@ class LayoutTest {
   @Example
   void hugePoolsFallBackToAFeasibleR() {
     long tableBytes = 1_500_000 * MB;
-    assertThat(Layout.choose(Pod.of(20, 100, 30).members(), 4, tableBytes).r()).isEqualTo(3);
-    assertThat(Layout.choose(Pod.of(20, 100, 30).members(), 4, 300 * MB).r()).isEqualTo(2);
+    assertThat(Layout.choose(Pod.of(20, 100, 30).members(), 3, tableBytes).r()).isEqualTo(3);
+    assertThat(Layout.choose(Pod.of(20, 100, 30).members(), 3, 300 * MB).r()).isEqualTo(2);
     List<Member> all = Pod.of(80, 400, 120).members();
-    assertThat(Layout.choose(all, 4, tableBytes).batches()).hasSize(179_700);
+    assertThat(Layout.choose(all, 3, tableBytes).batches()).hasSize(179_700);
     assertThatIllegalStateException().isThrownBy(() -> Layout.complete(all, 4).batches());
+  }
+
+  @Example
+  void widePodsTakeMirroredPairsForFourCopiesOfAnyTable() {
+    for (Pod pod : List.of(Pod.of(8, 40, 12), Pod.of(20, 100, 30), Pod.of(80, 400, 120))) {
+      for (long bytes : new long[] {1, 1_000 * MB, 60_000_000 * MB}) {
+        Layout layout = Layout.choose(pod.members(), 4, bytes);
+        assertThat(layout.family()).isEqualTo(Family.MIRRORED);
+        assertThat(layout.members()).containsExactlyInAnyOrderElementsOf(pod.members());
+      }
+    }
+  }
+
+  @Example
+  void mirroredPairsGainTwoWhetherOnePartnerMapsOrBoth() {
+    List<Member> members = Pod.of(80, 400, 120).members();
+    Layout layout = Layout.mirrored(Pairing.of(members, List.of()));
+    Map<Integer, Double> keys = new HashMap<>();
+    members.forEach(it -> keys.put(it.node(), it.capacity() / Member.totalCapacity(members)));
+
+    assertThat(layout.batches()).hasSize(44_850);
+    assertThat(layout.theoryLoad(1, keys)).isCloseTo(1, within(0.01));
+    assertThat(layout.theoryLoad(2, keys)).isCloseTo(0.5, within(0.01));
+    assertThat(layout.theoryLoad(4, keys)).isEqualTo(layout.theoryLoad(2, keys));
   }
 
   @Example

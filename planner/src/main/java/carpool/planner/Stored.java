@@ -36,6 +36,6 @@ final class Stored {
   }
 
   double heldShare(int node) {
-    return heldShares.get(node);
+    return heldShares.getOrDefault(node, 0.0);
   }
 }

@@ -3,6 +3,7 @@ package carpool.pool;
 import java.io.Serializable;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * What has become of a pool's nodes since it was made.
@@ -26,5 +27,9 @@ public record Changes(
     draining = List.copyOf(draining);
     heirs = Map.copyOf(heirs);
     retired = List.copyOf(retired);
+  }
+
+  public Optional<Integer> replacementOf(int node) {
+    return Optional.ofNullable(heirs.get(node));
   }
 }

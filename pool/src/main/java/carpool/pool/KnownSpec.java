@@ -40,7 +40,7 @@ final class KnownSpec implements Supplier<PoolSpec> {
 
   /** The other settings stay this machine's, so that its operator can change them. */
   private static PoolSpec withNodesOf(PoolSpec news, PoolSpec own) {
-    return own.with(news.nodes(), news.keepers(), news.changes());
+    return own.with(news.nodes(), news.keepers(), news.changes(), news.pairs());
   }
 
   /** Synchronized, because a file's lock does not keep threads apart. */

@@ -101,6 +101,7 @@ public final class Lineup {
           if (draft.draining.remove(Integer.valueOf(node))) {
             draft.nodes.remove(pool.node(node));
             draft.retired.add(pool.node(node));
+            draft.pairs = pool.pairsWithout(node);
           }
         });
   }
@@ -152,6 +153,7 @@ public final class Lineup {
     final List<Integer> draining;
     final Map<Integer, Integer> heirs;
     final List<NodeSpec> retired;
+    List<List<Integer>> pairs;
 
     Draft(PoolSpec before) {
       this.before = before;
@@ -160,11 +162,13 @@ public final class Lineup {
       draining = new ArrayList<>(before.changes().draining());
       heirs = new HashMap<>(before.changes().heirs());
       retired = new ArrayList<>(before.changes().retired());
+      pairs = before.pairs();
     }
 
     PoolSpec toSpec(int count) {
       int ofKeepers = before.changes().ofKeepers() + (keepers.equals(before.keepers()) ? 0 : 1);
-      return before.with(nodes, keepers, new Changes(count, ofKeepers, draining, heirs, retired));
+      return before.with(
+          nodes, keepers, new Changes(count, ofKeepers, draining, heirs, retired), pairs);
     }
   }
 }

@@ -1,5 +1,6 @@
 package carpool.pool;
 
+import carpool.coding.Pair;
 import carpool.link.Groups;
 import carpool.link.MalformedException;
 import java.io.IOException;
@@ -30,6 +31,9 @@ import java.util.function.Supplier;
  * @param keepers the nodes whose daemons embed ZooKeeper; empty with an external ensemble
  * @param externalZooKeeper a connect string, or null
  * @param multicast false where the network has none
+ * @param pairs the two node ids of every pair, as they were before any node began to drain. Nodes
+ *     that are in none, as in a pool that an earlier release made, are paired here. Use {@link
+ *     #pairsOf}.
  */
 public record PoolSpec(
     String id,
@@ -39,7 +43,8 @@ public record PoolSpec(
     String multicastAddress,
     int multicastPort,
     boolean multicast,
-    Changes changes)
+    Changes changes,
+    List<List<Integer>> pairs)
     implements Serializable {
 
   private static final int KEEPERS = 3;
@@ -53,6 +58,7 @@ public record PoolSpec(
         throw new IllegalArgumentException("node ids must ascend");
       }
     }
+    pairs = PodPairs.ofAllPods(nodes, Objects.requireNonNullElse(pairs, List.of()), pod -> {});
   }
 
   /** A pool that has not changed yet. */
@@ -72,7 +78,8 @@ public record PoolSpec(
         multicastAddress,
         multicastPort,
         multicast,
-        Changes.NONE);
+        Changes.NONE,
+        List.of());
   }
 
   public static Path file(Path poolDir) {
@@ -143,7 +150,11 @@ public record PoolSpec(
         .thenComparingInt(n -> Math.abs(n.cores() - medianCores));
   }
 
-  PoolSpec with(List<NodeSpec> newNodes, List<Integer> newKeepers, Changes newChanges) {
+  PoolSpec with(
+      List<NodeSpec> newNodes,
+      List<Integer> newKeepers,
+      Changes newChanges,
+      List<List<Integer>> newPairs) {
     return new PoolSpec(
         id,
         newNodes,
@@ -152,12 +163,21 @@ public record PoolSpec(
         multicastAddress,
         multicastPort,
         multicast,
-        newChanges);
+        newChanges,
+        newPairs);
   }
 
   public PoolSpec withoutMulticast() {
     return new PoolSpec(
-        id, nodes, keepers, externalZooKeeper, multicastAddress, multicastPort, false, changes);
+        id,
+        nodes,
+        keepers,
+        externalZooKeeper,
+        multicastAddress,
+        multicastPort,
+        false,
+        changes,
+        pairs);
   }
 
   /** Also one that has retired, since old records may name it. */
@@ -223,6 +243,23 @@ public record PoolSpec(
   /** In order of their ids. */
   public List<NodeSpec> nodesOf(int pod) {
     return nodes.stream().filter(node -> node.pod() == pod).toList();
+  }
+
+  /**
+   * The pod's pairs. Every node that takes work is in one, except for at most one spare. A node
+   * that drains has already given its place to its replacement, and gets it back if the drain is
+   * called off. So while chunks move, a table's layout may still name other pairs than these.
+   */
+  public List<Pair> pairsOf(int pod) {
+    PodPairs current = new PodPairs(nodesOf(pod), pairs);
+    changes.draining().forEach(node -> current.remove(node, changes.replacementOf(node)));
+    return current.completed();
+  }
+
+  /** The value of {@link #pairs} once a draining node has left for good. */
+  List<List<Integer>> pairsWithout(int leaver) {
+    return PodPairs.ofAllPods(
+        nodes, pairs, pod -> pod.remove(leaver, changes.replacementOf(leaver)));
   }
 
   /**

@@ -1,7 +1,7 @@
 package carpool.exchange.driver;
 
 import carpool.coding.Member;
-import carpool.coding.Pairs;
+import carpool.coding.OutputHolders;
 import carpool.exchange.driver.StageFailure.Blame;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -60,7 +60,7 @@ public final class Publication implements Dispatch.Listener<Part> {
   private final List<Progress> parts = new ArrayList<>();
   private final Map<Integer, Kept> safe = new TreeMap<>();
   private final Map<Integer, Long> copiedBytesByNode = new HashMap<>();
-  private final Pairs pairs = new Pairs();
+  private final OutputHolders pairs = new OutputHolders();
   private final CompletableFuture<List<Kept>> done = new CompletableFuture<>();
 
   /**

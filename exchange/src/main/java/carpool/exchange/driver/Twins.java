@@ -1,8 +1,8 @@
 package carpool.exchange.driver;
 
 import carpool.coding.Member;
+import carpool.coding.OutputHolders;
 import carpool.coding.Ownership;
-import carpool.coding.Pairs;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -95,7 +95,7 @@ final class Twins implements Dispatch.Listener<Part> {
     List<Member> live = pod.availableMembers();
     int[] twins =
         isNeeded
-            ? Pairs.twins(owners, live, pod::areApart)
+            ? OutputHolders.twins(owners, live, pod::areApart)
             : Ownership.twins(owners, live, pod::areApart);
     return Arrays.stream(twins).boxed().toList();
   }

@@ -2,7 +2,7 @@ package carpool.spark.driver
 
 import scala.jdk.CollectionConverters._
 
-import carpool.coding.{Layout, Pairs}
+import carpool.coding.{Layout, OutputHolders}
 import carpool.pool.{NodeSpec, PoolSpec, StoredFile, Table}
 
 /**
@@ -23,7 +23,7 @@ private[spark] final class PartCopies(nodes: Seq[NodeSpec]) {
       parts: Seq[StoredFile],
       keyShares: java.util.Map[Integer, java.lang.Double]
   ): Double = {
-    val pairs = new Pairs
+    val pairs = new OutputHolders
     var pulled = 0.0
     parts.foreach { part =>
       holders(part) match {

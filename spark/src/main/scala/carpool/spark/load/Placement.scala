@@ -1,8 +1,9 @@
 package carpool.spark.load
 
 import scala.jdk.CollectionConverters._
+import scala.jdk.OptionConverters._
 
-import carpool.coding.Layout
+import carpool.coding.{Family, Layout, Pair}
 import carpool.node.Volume
 import carpool.planner.{Setting, Storage}
 import carpool.pool.{NodeSpec, UserError}
@@ -30,21 +31,40 @@ object Placement {
   /**
    * The layout for the r that was asked for, or else for the highest that the disks allow. Nodes
    * without room for their share are left out, if the others can take it.
+   *
+   * @param family the code that was asked for, or `None` for the best
+   * @param pairs the pod's
    */
-  def choose(coding: Option[Int], tableBytes: Long, rooms: Seq[Room]): Layout = {
+  def choose(
+      coding: Option[Int],
+      tableBytes: Long,
+      rooms: Seq[Room],
+      family: Option[Family] = None,
+      pairs: Seq[Pair] = Nil
+  ): Layout = {
     requireEnoughNodes(coding, rooms.size)
     val members = rooms.map(_.node.member).asJava
     val hosts = rooms.map(room => Int.box(room.node.id) -> room.node.host).toMap.asJava
 
-    val storage = new Storage(members, hosts, tableBytes)
+    val storage = new Storage(members, pairs.asJava, hosts, tableBytes)
     val free = rooms.map(room => Int.box(room.node.id) -> Long.box(room.freeBytes)).toMap.asJava
-    val layout = coding.fold(storage.unplanned(free))(storage.withCopies)
+    val best = coding.fold(storage.unplanned(free))(storage.withCopies)
+    val layout = family.fold(best) { asked =>
+      val r = coding.fold(if (asked == Family.MIRRORED) Layout.MIRRORED_COPIES else best.r)(
+        _.max(LeastCopies)
+      )
+      storage.choice.of(asked, r).toScala.getOrElse {
+        throw new UserError(
+          s"the ${asked.toString.toLowerCase} code cannot place $r copies on these ${rooms.size} nodes; leave out --code"
+        )
+      }
+    }
     val held = layout.heldShares
     val overfull = rooms
-      .map(room => room -> (held.get(room.node.id) * tableBytes).round)
+      .map(room => room -> (held.getOrDefault(room.node.id, 0.0) * tableBytes).round)
       .filter { case (room, bytes) => bytes > room.freeBytes }
     overfull.headOption.fold(layout) { case (room, bytes) =>
-      try choose(coding, tableBytes, rooms.diff(overfull.map(_._1)))
+      try choose(coding, tableBytes, rooms.diff(overfull.map(_._1)), family, pairs)
       catch { case _: UserError => throw doesNotFit(layout.r, room, bytes) }
     }
   }

@@ -3,7 +3,7 @@ package carpool.spark.load
 import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
 
-import carpool.coding.Layout
+import carpool.coding.{Family, Layout}
 import carpool.node.Volume
 import carpool.pool.{PoolSpec, Segment, Table, UserError}
 
@@ -12,7 +12,13 @@ import carpool.pool.{PoolSpec, Segment, Table, UserError}
  *
  * @param rooms of the nodes that are up
  */
-final class PodChoice(pool: PoolSpec, rooms: Seq[Room], coding: Option[Int], tableBytes: Long) {
+final class PodChoice(
+    pool: PoolSpec,
+    rooms: Seq[Room],
+    coding: Option[Int],
+    tableBytes: Long,
+    family: Option[Family] = None
+) {
   private val pods = pool.pods.asScala.toSeq.map(_.toInt)
 
   /**
@@ -48,7 +54,7 @@ final class PodChoice(pool: PoolSpec, rooms: Seq[Room], coding: Option[Int], tab
         Room(node, freeBytes, beside.fold(new Volume(node.id, freeBytes))(_.volume))
       }
     val known = rooms.filterNot(room => absent.contains(room.node.pod))
-    val onceBack = new PodChoice(pool, known ++ guessed, coding, tableBytes)
+    val onceBack = new PodChoice(pool, known ++ guessed, coding, tableBytes, family)
     val possible = absent.flatMap(pod => onceBack.place(pod).toOption.map(pod -> _))
     onceBack.withinSharedDisks(present ++ possible).diff(present).map(_._2)
   }
@@ -109,7 +115,10 @@ final class PodChoice(pool: PoolSpec, rooms: Seq[Room], coding: Option[Int], tab
   }
 
   private def place(pod: Int): Either[UserError, Layout] =
-    try Right(Placement.choose(coding, tableBytes, roomsOf(pod)))
+    try
+      Right(
+        Placement.choose(coding, tableBytes, roomsOf(pod), family, pool.pairsOf(pod).asScala.toSeq)
+      )
     catch { case e: UserError => Left(e) }
 
   private def roomsOf(pod: Int): Seq[Room] = rooms.filter(_.node.pod == pod)

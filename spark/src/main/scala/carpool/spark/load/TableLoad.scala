@@ -140,7 +140,7 @@ final class TableLoad(
 
   /** The layouts to store by now, and those of the pods that are to catch up. */
   private def place(rooms: Seq[Room], bytes: Long): (Seq[Layout], Seq[Layout]) = {
-    val choice = new PodChoice(pool.spec, rooms, request.coding, bytes)
+    val choice = new PodChoice(pool.spec, rooms, request.coding, bytes, request.family)
     def forNewTable = {
       val now = choice.forTable(None)
       (now, choice.catchingUpWith(now))

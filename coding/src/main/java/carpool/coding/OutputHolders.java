@@ -14,7 +14,7 @@ import java.util.function.BiPredicate;
  * There may be fewer parts than pairs of nodes, so a group can lack a unit, and one that has a
  * single unit gains nothing. See journal/needed-outputs.md.
  */
-public final class Pairs {
+public final class OutputHolders {
   private final Map<Set<Integer>, Long> bytesByPair = new HashMap<>();
 
   /** A part is held by these two nodes, which differ. */
@@ -35,7 +35,7 @@ public final class Pairs {
   /** {@link Ownership#twins}, for an output that will be shuffled: by {@link #costOf}. */
   public static int[] twins(
       int[] owners, List<Member> live, BiPredicate<Integer, Integer> mayPair) {
-    Pairs pairs = new Pairs();
+    OutputHolders pairs = new OutputHolders();
     Map<Integer, Integer> taken = new HashMap<>();
     int[] twins = new int[owners.length];
     for (int partition = 0; partition < owners.length; partition++) {
@@ -77,7 +77,7 @@ public final class Pairs {
                         .add(Math.round(bytes * share));
                   }
                 }));
-    return unitsByGroup.values().stream().mapToLong(Pairs::sentFor).sum();
+    return unitsByGroup.values().stream().mapToLong(OutputHolders::sentFor).sum();
   }
 
   private static long sentFor(List<Long> units) {

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-class PairsTest {
+class OutputHoldersTest {
   private static final long PART_BYTES = 1_000_000;
 
   private final List<Member> members = Pod.DEFAULT.members();
@@ -24,7 +24,8 @@ class PairsTest {
   void onePartForEachCoreCodesWellOnlyIfTheTwinsAreChosenForIt() {
     int[] owners = Ownership.deal(34, members, shares.keySet());
     double uncoded = Layout.complete(members, 2).theoryLoad(1, shares) * owners.length * PART_BYTES;
-    long chosen = pairs(owners, Pairs.twins(owners, members, (one, other) -> true)).load(shares);
+    long chosen =
+        pairs(owners, OutputHolders.twins(owners, members, (one, other) -> true)).load(shares);
     long usual = pairs(owners, Ownership.twins(owners, members, (one, other) -> true)).load(shares);
     assertThat(uncoded / chosen).isGreaterThan(1.9);
     assertThat(uncoded / usual).isLessThan(1.4);
@@ -33,19 +34,20 @@ class PairsTest {
   @Test
   void manyPartsComeCloseToTheCompleteCode() {
     int[] owners = Ownership.deal(34 * 16, members, shares.keySet());
-    long load = pairs(owners, Pairs.twins(owners, members, (one, other) -> true)).load(shares);
+    long load =
+        pairs(owners, OutputHolders.twins(owners, members, (one, other) -> true)).load(shares);
     assertThat((double) load / owners.length / PART_BYTES)
         .isCloseTo(Layout.complete(members, 2).theoryLoad(2, shares), withinPercentage(5));
   }
 
   @Test
   void twinsObeyTheRule() {
-    assertThat(Pairs.twins(new int[] {0, 1}, members, (owner, twin) -> twin == 1))
+    assertThat(OutputHolders.twins(new int[] {0, 1}, members, (owner, twin) -> twin == 1))
         .containsExactly(1, Ownership.NONE);
   }
 
-  private static Pairs pairs(int[] owners, int[] twins) {
-    Pairs pairs = new Pairs();
+  private static OutputHolders pairs(int[] owners, int[] twins) {
+    OutputHolders pairs = new OutputHolders();
     for (int part = 0; part < owners.length; part++) {
       pairs.add(owners[part], twins[part], PART_BYTES);
     }
