@@ -12,7 +12,7 @@
     <module>coding</module>
     <module>planner</module>
     <module>link</module>
-    <module>exchange</module>
+    <module>core/shuffle</module>
     <module>pool</module>
     <module>dashboard</module>
     <module>node</module>

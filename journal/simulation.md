@@ -2,12 +2,12 @@
 
 The exchange's promises are about what happens when faults meet at the wrong moment, and real
 processes meet few such moments in an hour. So the exchange takes its clock, network, disk and
-randomness as arguments, and `exchange/src/test/java/carpool/exchange/sim` runs it on one thread
+randomness as arguments, and `core/shuffle/src/test/java/carpool/shuffle/sim` runs it on one thread
 from a seed. The same seed gives the same digest of every event's time and every message; a test
 asserts it.
 
-    mvn -pl exchange -am verify                       # 1,000 seeds: 15 s on two cores
-    mvn -pl exchange -am verify -Dcarpool.sim.first=8428 -Dcarpool.sim.seeds=1
+    mvn -pl core/shuffle -am verify                       # 1,000 seeds: 15 s on two cores
+    mvn -pl core/shuffle -am verify -Dcarpool.sim.first=8428 -Dcarpool.sim.seeds=1
     tools/planted-bugs
 
 ## What is real and what is modelled

@@ -17,7 +17,7 @@
     </dependency>
     <dependency>
       <groupId>dev.carpool</groupId>
-      <artifactId>carpool-exchange</artifactId>
+      <artifactId>carpool-shuffle</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -2,7 +2,12 @@ package carpool.coding;
 
 import static java.util.Comparator.comparingLong;
 
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
@@ -30,6 +35,44 @@ public final class Ownership {
       owners[partition] = live.contains(first) ? first : heirs.next();
     }
     return owners;
+  }
+
+  /**
+   * As {@link #deal}, but a mirrored pair counts as one node with twice the capacity of its smaller
+   * partner. Partners take the pair's partitions in turn, and one that is not live leaves its turns
+   * to the other. Without pairs this is the same as {@link #deal}.
+   *
+   * @param pairs a pair counts only if both of its nodes are in {@code all}
+   */
+  public static int[] dealToPairs(
+      int partitions, List<Member> all, List<List<Integer>> pairs, Set<Integer> live) {
+    Map<Integer, Member> unpaired = new LinkedHashMap<>();
+    all.forEach(member -> unpaired.put(member.node(), member));
+    // A pair goes by the name of its first node.
+    List<Member> owners = new ArrayList<>();
+    Map<Integer, List<Integer>> nodesByOwner = new HashMap<>();
+    for (List<Integer> pair : pairs) {
+      if (unpaired.keySet().containsAll(pair)) {
+        double first = unpaired.remove(pair.get(0)).capacity();
+        double second = unpaired.remove(pair.get(1)).capacity();
+        owners.add(new Member(pair.get(0), 2 * Math.min(first, second)));
+        nodesByOwner.put(pair.get(0), pair);
+      }
+    }
+    owners.addAll(unpaired.values());
+    unpaired.keySet().forEach(node -> nodesByOwner.put(node, List.of(node)));
+    Set<Integer> liveOwners = new HashSet<>(nodesByOwner.keySet());
+    liveOwners.removeIf(owner -> nodesByOwner.get(owner).stream().noneMatch(live::contains));
+
+    int[] dealt = deal(partitions, owners, liveOwners);
+    Map<Integer, Integer> turns = new HashMap<>();
+    for (int partition = 0; partition < partitions; partition++) {
+      List<Integer> nodes = nodesByOwner.get(dealt[partition]);
+      int turn = turns.merge(dealt[partition], 1, Integer::sum) - 1;
+      int next = nodes.get(turn % nodes.size());
+      dealt[partition] = live.contains(next) ? next : nodes.get((turn + 1) % nodes.size());
+    }
+    return dealt;
   }
 
   /** Largest partition first, each to the node that would finish it soonest. */

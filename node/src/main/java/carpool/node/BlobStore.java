@@ -1,11 +1,11 @@
 package carpool.node;
 
-import carpool.exchange.DiskBudget;
-import carpool.exchange.Folders;
 import carpool.link.Digest;
 import carpool.link.MalformedException;
 import carpool.link.RefusedException;
 import carpool.pool.DurableFiles;
+import carpool.shuffle.protocol.DiskBudget;
+import carpool.shuffle.worker.Folders;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;

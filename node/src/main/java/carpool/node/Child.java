@@ -1,7 +1,7 @@
 package carpool.node;
 
-import carpool.exchange.Folders;
 import carpool.link.Threads;
+import carpool.shuffle.worker.Folders;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;

@@ -1,7 +1,6 @@
 package carpool.node;
 
 import carpool.coding.Layout;
-import carpool.exchange.Folders;
 import carpool.link.PoolSecret;
 import carpool.pool.NodeSpec;
 import carpool.pool.Pool;
@@ -9,6 +8,7 @@ import carpool.pool.PoolSpec;
 import carpool.pool.Segment;
 import carpool.pool.StoredFile;
 import carpool.pool.Table;
+import carpool.shuffle.worker.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,9 +1,9 @@
 package carpool.node;
 
-import carpool.exchange.Request;
 import carpool.link.Calls;
 import carpool.link.Meter;
 import carpool.link.Threads;
+import carpool.shuffle.protocol.Request;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;

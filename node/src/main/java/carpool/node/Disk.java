@@ -1,8 +1,8 @@
 package carpool.node;
 
-import carpool.exchange.DiskBudget;
 import carpool.link.RefusedException;
 import carpool.planner.Limits;
+import carpool.shuffle.protocol.DiskBudget;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,8 +1,8 @@
 package carpool.node;
 
-import carpool.exchange.Folders;
 import carpool.pool.UserError;
 import carpool.pool.Variable;
+import carpool.shuffle.worker.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,10 +3,10 @@ package carpool.node;
 import carpool.dashboard.LinkLog;
 import carpool.dashboard.LinkUse;
 import carpool.dashboard.Vitals;
-import carpool.exchange.NodeExchange;
 import carpool.link.CallHandler;
 import carpool.link.MalformedException;
 import carpool.pool.NodeSpec;
+import carpool.shuffle.worker.ShuffleWorker;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -30,7 +30,7 @@ final class Monitor {
   /** A busy node saves its history after this many samples; any node does when it falls idle. */
   private static final int MOST_UNSAVED_SAMPLES = 30;
 
-  private final NodeExchange exchange;
+  private final ShuffleWorker exchange;
   private final Copier copier;
   private final Path file;
   private final LinkLog log;
@@ -38,7 +38,7 @@ final class Monitor {
   private LinkUse sampled;
   private int unsavedSamples;
 
-  Monitor(NodeSpec self, NodeExchange exchange, Copier copier) {
+  Monitor(NodeSpec self, ShuffleWorker exchange, Copier copier) {
     this.exchange = exchange;
     this.copier = copier;
     file = self.logs().resolve("link-use");
@@ -71,7 +71,7 @@ final class Monitor {
   }
 
   private LinkUse total() {
-    NodeExchange.Traffic traffic = exchange.traffic();
+    ShuffleWorker.Traffic traffic = exchange.traffic();
     long copyBytes = copier.fetchedBytes() + traffic.twinFrames().bytes();
     return beforeStart.plus(
         new LinkUse(traffic.frames().bytes(), traffic.pulls().bytes(), copyBytes));

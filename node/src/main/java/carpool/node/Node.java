@@ -1,7 +1,6 @@
 package carpool.node;
 
 import carpool.dashboard.Vitals;
-import carpool.exchange.NodeExchange;
 import carpool.link.CallServer;
 import carpool.link.PoolSecret;
 import carpool.link.TcpCalls;
@@ -14,6 +13,7 @@ import carpool.pool.NodeSpec;
 import carpool.pool.Pool;
 import carpool.pool.PoolSpec;
 import carpool.pool.UserError;
+import carpool.shuffle.worker.ShuffleWorker;
 import com.sun.security.auth.module.UnixSystem;
 import java.io.File;
 import java.io.IOException;
@@ -190,16 +190,16 @@ final class Node implements AutoCloseable {
             frames::afterArrivals,
             mender::missingCopies,
             () -> caughtUp));
-    NodeExchange exchange =
+    ShuffleWorker exchange =
         resources.add(
-            new NodeExchange(
+            new ShuffleWorker(
                 self.id(),
                 self.stages(),
                 calls,
                 frames,
                 disk,
                 resources.threads("disk", DISK_THREADS)));
-    services.add(NodeExchange.SERVICE, exchange);
+    services.add(ShuffleWorker.SERVICE, exchange);
     Monitor monitor = new Monitor(self, exchange, copier);
     resources.add(new Chore("monitor", Monitor.SAMPLE_MILLIS, monitor::sample));
     services.addForCalls(Vitals.SERVICE, monitor.service(disk, mender::missingCopies));
@@ -209,7 +209,7 @@ final class Node implements AutoCloseable {
             () -> spec, self, secret, calls, frames.mtu(), resources.threads("checkup", 2)));
     disk.enforce();
     List<Path> unreserved =
-        List.of(Jvm.executorTemp(self), self.stages().resolve(NodeExchange.INCOMING));
+        List.of(Jvm.executorTemp(self), self.stages().resolve(ShuffleWorker.INCOMING));
     resources.add(new Chore("disk-use", DISK_USE_MILLIS, () -> disk.measureUnreserved(unreserved)));
     for (Path folder :
         List.of(self.blobs(), self.scratch(), self.stages(), self.localSocket().getParent())) {

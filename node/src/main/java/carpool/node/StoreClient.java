@@ -1,6 +1,5 @@
 package carpool.node;
 
-import carpool.exchange.DiskBudget;
 import carpool.link.Calls;
 import carpool.link.Digest;
 import carpool.link.Meter;
@@ -8,6 +7,7 @@ import carpool.link.RefusedException;
 import carpool.link.WireReader;
 import carpool.link.WireWriter;
 import carpool.pool.StoredFile;
+import carpool.shuffle.protocol.DiskBudget;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

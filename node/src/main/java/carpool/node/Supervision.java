@@ -1,6 +1,5 @@
 package carpool.node;
 
-import carpool.exchange.Folders;
 import carpool.link.Threads;
 import carpool.pool.Crew;
 import carpool.pool.DriverAddress;
@@ -11,6 +10,7 @@ import carpool.pool.NodeSpec;
 import carpool.pool.Pool;
 import carpool.pool.SparkSite;
 import carpool.pool.UnavailableException;
+import carpool.shuffle.worker.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

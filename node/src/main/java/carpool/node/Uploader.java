@@ -1,6 +1,5 @@
 package carpool.node;
 
-import carpool.exchange.DiskBudget;
 import carpool.link.Digest;
 import carpool.link.Meter;
 import carpool.link.RefusedException;
@@ -14,6 +13,7 @@ import carpool.pool.PoolSpec;
 import carpool.pool.StoredFile;
 import carpool.pool.UnavailableException;
 import carpool.pool.UserError;
+import carpool.shuffle.protocol.DiskBudget;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -6,7 +6,6 @@ import static carpool.node.TestStore.randomBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import carpool.exchange.DiskBudget;
 import carpool.link.CallServer;
 import carpool.link.Digest;
 import carpool.link.Frames;
@@ -18,6 +17,7 @@ import carpool.link.Transmission;
 import carpool.link.WireReader;
 import carpool.node.BlobStore.Claimant;
 import carpool.pool.StoredFile;
+import carpool.shuffle.protocol.DiskBudget;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;

@@ -1,11 +1,11 @@
 package carpool.node;
 
-import carpool.exchange.Folders;
 import carpool.link.PoolSecret;
 import carpool.link.Threads;
 import carpool.pool.NodeSpec;
 import carpool.pool.Pool;
 import carpool.pool.PoolSpec;
+import carpool.shuffle.worker.Folders;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -7,9 +7,9 @@ import java.nio.file.StandardCopyOption.REPLACE_EXISTING
 import scala.jdk.CollectionConverters._
 import scala.util.Using
 
-import carpool.exchange.Folders
 import carpool.link.Digest
 import carpool.pool._
+import carpool.shuffle.worker.Folders
 import carpool.spark.plan.Stage
 import carpool.spark.shipped.{ApplicationProcess, Desk, Host, Launch, Request}
 import carpool.spark.task.{BlockSource, PartFormat}

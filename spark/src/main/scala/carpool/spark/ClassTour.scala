@@ -4,7 +4,7 @@ import java.nio.file.Files
 
 import scala.util.Using
 
-import carpool.exchange.Folders
+import carpool.shuffle.worker.Folders
 import carpool.spark.plan.Exercises
 import org.apache.spark.carpool.TransportGuard
 import org.apache.spark.sql.SparkSession

@@ -13,7 +13,7 @@ private[spark] object Failures {
   def explain(failure: Throwable): String = causes(failure)
     .collectFirst {
       case mistake: carpool.pool.UserError => mistake.getMessage
-      case stage: carpool.exchange.driver.StageFailure => stage.getMessage
+      case stage: carpool.shuffle.health.StageFailure => stage.getMessage
       case plan: org.apache.spark.sql.catalyst.ExtendedAnalysisException => plan.getSimpleMessage
       // Spark's message names the file, and only its cause says what is wrong with it.
       case unread: SparkException if unread.getCondition == UnreadFile && unread.getCause != null =>

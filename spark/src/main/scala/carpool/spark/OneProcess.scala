@@ -2,9 +2,9 @@ package carpool.spark
 
 import java.nio.file.{Files, Path}
 
-import carpool.exchange.Folders
 import carpool.node.StoreClient
 import carpool.pool.Pool
+import carpool.shuffle.worker.Folders
 import carpool.spark.security.PrivateSockets
 import org.apache.spark.sql.SparkSession
 

@@ -3,9 +3,9 @@ package carpool.spark.app
 import java.nio.file.Files
 import java.util.Locale
 
-import carpool.exchange.Folders
 import carpool.node.StoreClient
 import carpool.pool.StoredFile
+import carpool.shuffle.worker.Folders
 import carpool.spark.load.Source
 import org.apache.hadoop.fs.Path
 import org.apache.spark.paths.SparkPath

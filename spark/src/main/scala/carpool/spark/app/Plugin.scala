@@ -4,12 +4,12 @@ import java.nio.file.{Files, Path}
 
 import scala.jdk.CollectionConverters._
 
-import carpool.exchange.Folders
 import carpool.pool.ApplicationSpec
-import carpool.spark.security.ProgramSecurity
+import carpool.shuffle.worker.Folders
 import carpool.spark.Settings
 import carpool.spark.hadoop.RecordLimit
 import carpool.spark.programs.StagedCommitProtocol
+import carpool.spark.security.ProgramSecurity
 import org.apache.spark.api.plugin.{DriverPlugin, ExecutorPlugin, PluginContext, SparkPlugin}
 import org.apache.spark.carpool.Internals
 import org.apache.spark.{SparkContext, SparkFiles}

@@ -8,10 +8,10 @@ import java.util.concurrent.atomic.AtomicLong
 import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 
-import carpool.exchange.Folders
-import carpool.exchange.driver.Reruns
 import carpool.link.Digest
 import carpool.pool.{ApplicationSpec, Job, Json}
+import carpool.shuffle.tasks.Reruns
+import carpool.shuffle.worker.Folders
 import carpool.spark.plan.Stage
 import carpool.spark.programs.LocalProperties
 import carpool.spark.shipped._

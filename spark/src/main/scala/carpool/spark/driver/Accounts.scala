@@ -1,13 +1,13 @@
 package carpool.spark.driver
 
-import carpool.exchange.driver.Tally
 import carpool.pool.{Figures, NodeSpec}
+import carpool.shuffle.coordinator.ShuffleMetrics
 import scala.jdk.CollectionConverters._
 import carpool.spark.plan.Stage
 
 /** From the exchange's running counts to the figures of a report. */
 private object Accounts {
-  def of(tally: Tally, stage: Stage, nodes: Seq[NodeSpec]): Figures = {
+  def of(tally: ShuffleMetrics, stage: Stage, nodes: Seq[NodeSpec]): Figures = {
     val nobody = java.util.Set.of[Integer]()
     new Figures(
       tally.measuredBytes,
@@ -28,7 +28,7 @@ private object Accounts {
     )
   }
 
-  private def millisByClass(tally: Tally, nodes: Seq[NodeSpec]) =
+  private def millisByClass(tally: ShuffleMetrics, nodes: Seq[NodeSpec]) =
     nodes
       .groupBy(_.nodeClass)
       .map { case (nodeClass, same) =>

@@ -7,11 +7,11 @@ import java.util.concurrent.Semaphore
 import scala.jdk.CollectionConverters._
 import scala.util.Using
 
-import carpool.exchange.driver.StageFailure
-import carpool.exchange.driver.StageFailure.Blame
 import carpool.node.Uploader
 import carpool.pool._
 import carpool.pool.jobs.WriteLog
+import carpool.shuffle.health.StageFailure
+import carpool.shuffle.health.StageFailure.Blame
 import carpool.spark.Failures
 import carpool.spark.shipped.{ApplicationProcess, Desk, Interpreter, Launch, NodeFault}
 import org.apache.spark.scheduler.carpool.PinnedCluster

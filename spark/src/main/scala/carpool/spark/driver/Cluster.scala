@@ -5,9 +5,9 @@ import java.io.IOException
 import scala.concurrent.{ExecutionContext, Future}
 import scala.jdk.CollectionConverters._
 
-import carpool.exchange.driver.{Loop, Pod}
 import carpool.node.{ExitStatus, MulticastCheck, StoreClient}
 import carpool.pool._
+import carpool.shuffle.health.{Loop, Pod}
 import carpool.spark.Failures
 import org.apache.spark.scheduler.carpool.PinnedCluster
 import org.apache.spark.internal.Logging

@@ -4,7 +4,7 @@ import scala.concurrent.Future
 import scala.jdk.CollectionConverters._
 import scala.jdk.FutureConverters._
 
-import carpool.exchange.driver.Trial
+import carpool.shuffle.tasks.SamplingRun
 import carpool.spark.plan.Stage
 import carpool.spark.task.{Sample, SampleWriter}
 import org.slf4j.LoggerFactory
@@ -36,7 +36,7 @@ private final class CodingPolicy(cluster: Cluster) {
     val writer = SampleWriter(stage.schema, inputs.bound.router)
     val work =
       new SparkWork[Sample, Sample](cluster, s"trial of $label", -1, inputs, writer, identity)
-    Trial.run(cluster.pod, work, tried.map(Int.box).asJava).asScala.map { samples =>
+    SamplingRun.run(cluster.pod, work, tried.map(Int.box).asJava).asScala.map { samples =>
       val scaled = samples.asScala.toSeq.map { case (input, sample) =>
         val scale = tableBytes.toDouble / inputs.bytes(input)
         (sample.outputBytes * scale, sample.cpuNanos * scale / 1e9)

@@ -4,8 +4,9 @@ import scala.concurrent.{Future, Promise}
 import scala.jdk.FutureConverters._
 import scala.util.Using
 
-import carpool.exchange.driver.{Shuffle, StageFailure}
-import carpool.exchange.driver.StageFailure.Blame
+import carpool.shuffle.coordinator.Shuffle
+import carpool.shuffle.health.StageFailure
+import carpool.shuffle.health.StageFailure.Blame
 import carpool.spark.task.LocalNode
 
 /**

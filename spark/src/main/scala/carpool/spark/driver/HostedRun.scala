@@ -2,10 +2,10 @@ package carpool.spark.driver
 
 import scala.concurrent.{Future, Promise}
 
-import carpool.exchange.driver.StageFailure
-import carpool.exchange.driver.StageFailure.Blame
 import carpool.link.Digest
 import carpool.pool.{Decisions, Output, StageReport}
+import carpool.shuffle.health.StageFailure
+import carpool.shuffle.health.StageFailure.Blame
 
 /** One try at a job that finds its stages as it runs, and hands them to a [[PodHost]]. */
 private abstract class HostedRun(

@@ -6,11 +6,12 @@ import scala.concurrent.{Future, Promise}
 import scala.jdk.CollectionConverters._
 import scala.jdk.FutureConverters._
 
-import carpool.exchange.driver.{Part, Publication, Seating, StageFailure, Twinning}
-import carpool.exchange.driver.StageFailure.Blame
 import carpool.link.{Digest, RefusedException}
 import carpool.node.StoreClient
 import carpool.pool.{Decisions, Output, StageReport, StageSize, StoredFile}
+import carpool.shuffle.coordinator.{OutputCommitter, Part, PartitionAssignment, ReplicaWriterInput}
+import carpool.shuffle.health.StageFailure
+import carpool.shuffle.health.StageFailure.Blame
 import carpool.spark.plan.{Choices, JobPlan, Stage}
 import carpool.spark.task.{PartWriter, Written}
 
@@ -31,7 +32,7 @@ private final class JobRun(
 
   private val earlier = if (isClaimed) Nil else last.lineage.init
   private val result = Promise[Output]()
-  private var publication = Option.empty[Publication]
+  private var publication = Option.empty[OutputCommitter]
   private var writing = Option.empty[SparkWork[Written, Part]]
   private var printout = Option.empty[Printout]
   private var counted = Map.empty[(Int, Part), Map[String, Long]]
@@ -100,7 +101,7 @@ private final class JobRun(
       printout = Some(inputs.printout)
       val startMillis = cluster.loop.nowMillis
       publication = Some(
-        new Publication(cluster.pod, work, twinning(inputs), copy, tactics(last).isNeeded)
+        new OutputCommitter(cluster.pod, work, twinning(inputs), copy, tactics(last).isNeeded)
       )
       publication.get.start().asScala.map { parts =>
         seconds = (cluster.loop.nowMillis - startMillis) / 1000.0
@@ -109,7 +110,7 @@ private final class JobRun(
       }
     }
 
-  private def manifest(parts: Seq[Publication.Kept], lastBound: Stage.Bound): Output = {
+  private def manifest(parts: Seq[OutputCommitter.Kept], lastBound: Stage.Bound): Output = {
     val files = parts.map(p => file(plan.format.fileName(p.input), p.part, p.holders))
     val counts = parts.flatMap(p => counted.getOrElse(p.input -> p.part, Nil))
     val totals = counts.groupMapReduce(_._1)(_._2)(_ + _).view.mapValues(Long.box).toMap
@@ -123,7 +124,7 @@ private final class JobRun(
     written.part
   }
 
-  private def twinning(inputs: StageInputs): Twinning = new Twinning {
+  private def twinning(inputs: StageInputs): ReplicaWriterInput = new ReplicaWriterInput {
     private val shuffles = inputs.alignedShuffles.filter(_ => plan.isRepeatable)
 
     override def pays(outputBytes: Long, taskMillis: Long): Boolean = shuffles.exists { all =>
@@ -132,7 +133,7 @@ private final class JobRun(
     }
 
     override def supply(twins: java.util.List[Integer]): CompletableFuture[java.lang.Long] = {
-      val offers = shuffles.get.map(_.offerTo(new Seating(twins)))
+      val offers = shuffles.get.map(_.offerTo(new PartitionAssignment(twins)))
       CompletableFuture.allOf(offers: _*).thenApply(_ => offers.map(_.join.measuredBytes).sum)
     }
   }

@@ -3,7 +3,7 @@ package carpool.spark.driver
 import scala.concurrent.Future
 import scala.jdk.FutureConverters._
 
-import carpool.exchange.driver.LinkGauge
+import carpool.shuffle.health.LinkGauge
 
 /** The link's rate. Measuring it fills the link, so that is done only where it is worth the bytes. */
 final class LinkRate(cluster: Cluster) {

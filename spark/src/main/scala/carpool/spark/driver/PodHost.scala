@@ -6,11 +6,11 @@ import scala.concurrent.duration.Duration
 import scala.jdk.CollectionConverters._
 import scala.util.Using
 
-import carpool.exchange.driver.StageFailure
-import carpool.exchange.driver.StageFailure.Blame
 import carpool.link.Digest
 import carpool.node.Uploader
 import carpool.pool._
+import carpool.shuffle.health.StageFailure
+import carpool.shuffle.health.StageFailure.Blame
 import carpool.spark.plan.{JobPlan, Stage}
 import carpool.spark.shipped.{Host, Request}
 import carpool.spark.task.{BlockSource, ChunkSource}

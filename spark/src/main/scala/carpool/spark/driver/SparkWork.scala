@@ -7,11 +7,12 @@ import scala.jdk.CollectionConverters._
 import scala.jdk.FutureConverters._
 import scala.util.Failure
 
-import carpool.exchange.driver.{Reruns, StageFailure, Task, Work}
-import carpool.exchange.driver.StageFailure.Blame
 import carpool.pool.StageSize
-import carpool.spark.{Failures, Settings}
+import carpool.shuffle.health.StageFailure
+import carpool.shuffle.health.StageFailure.Blame
+import carpool.shuffle.tasks.{Reruns, Task, Work}
 import carpool.spark.task.{InputWriter, Outcome, TaskRDD}
+import carpool.spark.{Failures, Settings}
 import org.apache.spark.scheduler.carpool.{PinnedCluster, Pins}
 import org.slf4j.LoggerFactory
 

@@ -4,8 +4,9 @@ import scala.collection.concurrent.TrieMap
 import scala.jdk.CollectionConverters._
 
 import carpool.coding.{Layout, Member, Ownership}
-import carpool.exchange.driver.{Reruns, Shuffle}
 import carpool.pool.{Segment, StoredFile, Table}
+import carpool.shuffle.coordinator.Shuffle
+import carpool.shuffle.tasks.Reruns
 import carpool.spark.plan.{Binder, Stage}
 import carpool.spark.task._
 
@@ -135,7 +136,10 @@ private final class StageInputs(
   private val deals = TrieMap.empty[(java.util.List[Member], Set[Integer]), Array[Int]]
 
   private def deal(members: java.util.List[Member], live: Set[Integer]) =
-    deals.getOrElseUpdate(members -> live, Ownership.deal(count, members, live.asJava))
+    deals.getOrElseUpdate(
+      members -> live,
+      Ownership.dealToPairs(count, members, cluster.pod.pairs, live.asJava)
+    )
 
   def describe(input: Int): String = chunksOf(input).headOption
     .fold(s"partition $input of stage '$stage'")(c => s"${c.file.name} of table ${c.table}")

@@ -6,11 +6,12 @@ import scala.concurrent.Future
 import scala.jdk.CollectionConverters._
 import scala.jdk.FutureConverters._
 
-import carpool.exchange.MapReport
-import carpool.exchange.driver._
-import carpool.exchange.driver.StageFailure.Blame
 import carpool.link.{Digest, WireReader, WireWriter}
 import carpool.pool.{Figures, StageReport, StageSize}
+import carpool.shuffle.coordinator.{AcceptedChecksums, Shuffle}
+import carpool.shuffle.health.StageFailure
+import carpool.shuffle.health.StageFailure.Blame
+import carpool.shuffle.protocol.MapReport
 import carpool.spark.plan.Stage
 import carpool.spark.task.{PieceWriter, RowsBroadcast}
 import org.slf4j.LoggerFactory
@@ -122,7 +123,7 @@ private object StageRun {
   def keyOf(cluster: Cluster, id: Digest): String = keyPrefix(cluster) + id.hex
 
   /** Keyed by the pod and the stage's name on its nodes. */
-  private final class JournalledRoots(cluster: Cluster, id: Digest) extends Roots {
+  private final class JournalledRoots(cluster: Cluster, id: Digest) extends AcceptedChecksums {
     override def read() = inJournal(
       cluster.attempt.decided(keyOf(cluster, id)).map(decode): Optional[Digests]
     )

@@ -5,11 +5,11 @@ import scala.jdk.CollectionConverters._
 import scala.util.{Failure, Success, Try}
 import scala.util.chaining._
 
-import carpool.exchange.driver.StageFailure
-import carpool.exchange.driver.StageFailure.Blame
-import carpool.pool._
 import carpool.pool.JobRecord.State
+import carpool.pool._
 import carpool.pool.security.Redactor
+import carpool.shuffle.health.StageFailure
+import carpool.shuffle.health.StageFailure.Blame
 import carpool.spark.Failures
 import carpool.spark.plan.JobPlan
 import org.apache.spark.internal.Logging

@@ -8,9 +8,9 @@ import scala.jdk.CollectionConverters._
 import scala.jdk.FutureConverters._
 import scala.util.Using
 
-import carpool.exchange.driver.Trial
 import carpool.planner.Prices
 import carpool.pool.Variable
+import carpool.shuffle.tasks.SamplingRun
 import carpool.spark.plan.{Exercises, Stage}
 import carpool.spark.task.ScrapWriter
 import org.slf4j.LoggerFactory
@@ -66,7 +66,7 @@ private final class WarmUp(cluster: Cluster, runs: StageRuns) {
     writer = ScrapWriter(last.schema)
     work = new SparkWork[Long, Long](cluster, "warm-up", tactics.priority, inputs, writer, identity)
     _ <- unlessEnded(
-      Trial.run(cluster.pod, work, (0 until inputs.count).map(Int.box).asJava).asScala
+      SamplingRun.run(cluster.pod, work, (0 until inputs.count).map(Int.box).asJava).asScala
     )
   } yield ()
 

@@ -8,9 +8,9 @@ import scala.util.Using
 import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.{Path => HadoopPath}
 
-import carpool.exchange.Folders
 import carpool.node.{Download, PackedText, StoreClient}
 import carpool.pool.{Output, Pool}
+import carpool.shuffle.worker.Folders
 import carpool.spark.CommandMain
 import carpool.spark.load.Progress
 

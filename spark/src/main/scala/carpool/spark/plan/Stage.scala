@@ -1,8 +1,8 @@
 package carpool.spark.plan
 
-import carpool.exchange.driver.Reruns
 import carpool.link.Digest
 import carpool.pool.{StoredFile, UserError}
+import carpool.shuffle.tasks.Reruns
 import carpool.spark.Settings
 import carpool.spark.stream.PipeExec
 import carpool.spark.task._

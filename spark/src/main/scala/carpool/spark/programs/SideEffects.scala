@@ -1,6 +1,6 @@
 package carpool.spark.programs
 
-import carpool.exchange.driver.Reruns
+import carpool.shuffle.tasks.Reruns
 
 /** Decides whether the last tasks of the action that this thread is starting may be repeated. */
 object SideEffects {

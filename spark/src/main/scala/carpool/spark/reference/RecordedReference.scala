@@ -7,15 +7,15 @@ import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 import scala.util.Using
 
-import carpool.exchange.Folders
 import carpool.link.Digest
-import carpool.pool.{Decisions, Job, UserError}
-import carpool.pool.jobs.{PlanChoices, RecordedPlan}
 import carpool.pool.jobs.RecordedPlan.RecordedJob
-import carpool.spark.{CommandMain, OneProcess, Reference}
+import carpool.pool.jobs.{PlanChoices, RecordedPlan}
+import carpool.pool.{Decisions, Job, UserError}
+import carpool.shuffle.worker.Folders
 import carpool.spark.hadoop.{FileSystems, RecordLimit}
 import carpool.spark.load.{LoadMain, Workers}
 import carpool.spark.plan.{Choices, JobPlan, Stage}
+import carpool.spark.{CommandMain, OneProcess, Reference}
 import org.apache.spark.sql.SparkSession
 
 /** `PLAN JOB DIR [OLD=NEW]...`: writes what a job gives, from its recorded plan and with no pool. */

@@ -9,9 +9,9 @@ import scala.jdk.OptionConverters._
 
 import org.apache.spark.scheduler.carpool.NodeExecutor
 
-import carpool.exchange.driver.HandoverPolicy
 import carpool.pool.HealthReport
 import carpool.pool.HealthReport.Ailment
+import carpool.shuffle.health.HandoverPolicy
 import carpool.spark.driver.Cluster
 
 /**

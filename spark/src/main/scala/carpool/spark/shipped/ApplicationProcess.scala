@@ -9,9 +9,9 @@ import scala.jdk.CollectionConverters._
 import scala.util.Try
 import scala.util.control.NonFatal
 
-import carpool.exchange.Folders
 import carpool.node.{ExitStatus, Jvm}
 import carpool.pool.{ApplicationSpec, Job, UserError}
+import carpool.shuffle.worker.Folders
 import carpool.spark.Failures
 import carpool.spark.programs.{Interception, ProcessTreeGuard}
 import org.apache.spark.network.util.JavaUtils

@@ -53,6 +53,6 @@ object Channel {
   val MostBytes: Int = 96 << 20
 
   private val Classes = "carpool.spark.shipped.*;carpool.link.Digest;" +
-    "carpool.pool.StoredFile;carpool.pool.Mandate;carpool.exchange.driver.Reruns;" +
+    "carpool.pool.StoredFile;carpool.pool.Mandate;carpool.shuffle.tasks.Reruns;" +
     "scala.*;scala.util.*;scala.runtime.*;scala.collection.**;java.lang.*;java.util.*;java.net.*"
 }

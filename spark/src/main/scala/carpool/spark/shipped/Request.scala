@@ -2,9 +2,9 @@ package carpool.spark.shipped
 
 import java.net.InetSocketAddress
 
-import carpool.exchange.driver.Reruns
 import carpool.link.Digest
 import carpool.pool.{Mandate, StoredFile}
+import carpool.shuffle.tasks.Reruns
 
 /** What an application asks of its host. `A` is the answer. */
 sealed trait Request[A] extends Serializable

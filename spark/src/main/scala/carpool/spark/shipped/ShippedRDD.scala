@@ -2,10 +2,10 @@ package carpool.spark.shipped
 
 import scala.jdk.CollectionConverters._
 
-import carpool.exchange.MissingPieceException
-import carpool.exchange.driver.StageFailure
-import carpool.exchange.driver.StageFailure.Blame
 import carpool.pool.security.Redactor
+import carpool.shuffle.health.StageFailure
+import carpool.shuffle.health.StageFailure.Blame
+import carpool.shuffle.worker.MissingPieceException
 import carpool.spark.Failures
 import carpool.spark.programs.SettingsTurns
 import carpool.spark.task.{BlockSource, RowsWithMemo, TaskNotes}

@@ -2,7 +2,7 @@ package carpool.spark.shipped
 
 import scala.jdk.CollectionConverters._
 
-import carpool.exchange.driver.Reruns
+import carpool.shuffle.tasks.Reruns
 import carpool.spark.plan._
 import carpool.spark.task.{BlockSource, Router}
 import org.apache.spark.SparkContext

@@ -7,8 +7,8 @@ import java.nio.file.{Files, Path}
 import scala.jdk.CollectionConverters._
 import scala.util.Using
 
-import carpool.exchange.Folders
 import carpool.pool.security.Redactor
+import carpool.shuffle.worker.Folders
 import carpool.spark.programs.ProgramClassLoader
 import carpool.spark.stream.ShippedFiles
 

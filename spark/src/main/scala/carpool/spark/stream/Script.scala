@@ -5,8 +5,8 @@ import java.nio.file.Files
 import scala.jdk.CollectionConverters._
 import scala.util.Using
 
-import carpool.exchange.Folders
 import carpool.pool.security.Redactor
+import carpool.shuffle.worker.Folders
 import org.apache.spark.TaskContext
 import org.apache.spark.sql.catalyst.InternalRow
 

@@ -4,8 +4,8 @@ import java.io.InputStream
 
 import scala.jdk.CollectionConverters._
 
-import carpool.exchange.SealedPartition
 import carpool.pool.StoredFile
+import carpool.shuffle.protocol.SealedPartition
 import carpool.spark.columnar.BlockDecoder
 import carpool.spark.shipped.ShippedInput
 import org.apache.spark.{

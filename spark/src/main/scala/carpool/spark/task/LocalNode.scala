@@ -13,12 +13,14 @@ import java.util.concurrent.atomic.AtomicInteger
 
 import scala.util.{DynamicVariable, Using}
 
-import carpool.exchange.{DiskBudget, LocalExchange, PieceStream}
-import carpool.exchange.driver.{Part, StageFailure}
-import carpool.exchange.driver.StageFailure.Blame
 import carpool.link.{Digest, Meter, RefusedException, UnixCalls}
 import carpool.node.StoreClient
 import carpool.pool.{NodeSpec, StoredFile}
+import carpool.shuffle.coordinator.Part
+import carpool.shuffle.health.StageFailure
+import carpool.shuffle.health.StageFailure.Blame
+import carpool.shuffle.protocol.DiskBudget
+import carpool.shuffle.worker.{LocalShuffle, PieceStream}
 
 /** The node that a task works as: its files, and its daemon behind a Unix socket. */
 final class LocalNode private (spec: NodeSpec) {
@@ -27,7 +29,7 @@ final class LocalNode private (spec: NodeSpec) {
 
   def name: String = spec.name
 
-  val exchange = new LocalExchange(
+  val exchange = new LocalShuffle(
     spec.stages,
     request => await(calls.call(spec.id, request, new Meter)),
     () => ThreadLocalRandom.current().nextLong()

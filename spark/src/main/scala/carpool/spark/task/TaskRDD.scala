@@ -4,9 +4,9 @@ import java.io.IOException
 
 import scala.util.Using
 
-import carpool.exchange.MissingPieceException
-import carpool.exchange.driver.StageFailure
-import carpool.exchange.driver.StageFailure.Blame
+import carpool.shuffle.health.StageFailure
+import carpool.shuffle.health.StageFailure.Blame
+import carpool.shuffle.worker.MissingPieceException
 import carpool.spark.Failures
 import org.apache.spark.{Partition, SparkContext, TaskContext, TaskKilledException}
 import org.apache.spark.scheduler.carpool.Tasks

@@ -2,9 +2,9 @@ package carpool.spark.task
 
 import scala.util.Using
 
-import carpool.exchange.MapOutputWriter
-import carpool.exchange.driver.Part
 import carpool.link.Digest
+import carpool.shuffle.coordinator.Part
+import carpool.shuffle.worker.MapOutputWriter
 import carpool.spark.columnar.{BlockSink, PartitionedEncoder}
 import carpool.spark.output.ParquetPart
 import carpool.spark.stream.Counters

@@ -1,0 +1,126 @@
+package carpool.shuffle.coordinator;
+
+import carpool.shuffle.health.Pod;
+import carpool.shuffle.health.StageFailure;
+import carpool.shuffle.health.StageFailure.Blame;
+import carpool.shuffle.protocol.MapReport;
+import carpool.shuffle.tasks.TaskScheduler;
+import carpool.shuffle.tasks.Work;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+
+/** A stage's map outputs: has them made, accepts one for each input, and replaces lost ones. */
+final class MapOutputTracker implements TaskScheduler.Listener<MapReport> {
+  /** The nodes that had an output, and what completes when it has been made again. */
+  private record Loss(List<Integer> nodes, CompletableFuture<Void> replaced) {}
+
+  private final Pod pod;
+  private final Work<MapReport> work;
+  private final ShuffleMetrics tally;
+  private final IntConsumer onAccepted;
+  private final Consumer<StageFailure> onFailure;
+  private final TaskScheduler<MapReport> dispatch;
+  private final List<Replicas> replicas = new ArrayList<>();
+  private final Map<Integer, Loss> beingReplaced = new HashMap<>();
+  private StageFailure failure;
+
+  MapOutputTracker(
+      Pod pod,
+      Work<MapReport> work,
+      ShuffleMetrics tally,
+      IntConsumer onAccepted,
+      Consumer<StageFailure> onFailure) {
+    this.pod = pod;
+    this.work = work;
+    this.tally = tally;
+    this.onAccepted = onAccepted;
+    this.onFailure = onFailure;
+    this.dispatch = new TaskScheduler<>(pod, work, this);
+    for (int input = 0; input < work.inputs(); input++) {
+      replicas.add(new Replicas());
+    }
+  }
+
+  Replicas of(int input) {
+    return replicas.get(input);
+  }
+
+  /** As {@link TaskScheduler#start(Map, Map)}. */
+  void start(
+      Map<Integer, List<Integer>> mappersByInput, Map<Integer, List<Integer>> extraReplicas) {
+    dispatch.start(mappersByInput, extraReplicas);
+  }
+
+  /**
+   * No node gave these inputs' outputs intact, as of the given {@link Replicas#version}s. Completes
+   * when they are worth asking for again.
+   */
+  CompletableFuture<Void> replace(Map<Integer, Integer> versionsByInput) {
+    if (failure != null) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    Map<Integer, List<Integer>> lostFrom = new TreeMap<>();
+    List<CompletableFuture<Void>> waits = new ArrayList<>();
+    versionsByInput.forEach(
+        (input, version) -> {
+          if (!beingReplaced.containsKey(input) && of(input).version() == version) {
+            lostFrom.put(input, of(input).nodes());
+            of(input).forgetNodes();
+            beingReplaced.put(input, new Loss(lostFrom.get(input), new CompletableFuture<>()));
+          }
+          if (beingReplaced.containsKey(input)) {
+            waits.add(beingReplaced.get(input).replaced);
+          }
+        });
+    dispatch.redo(lostFrom);
+    return CompletableFuture.allOf(waits.toArray(CompletableFuture<?>[]::new));
+  }
+
+  @Override
+  public void onResult(int input, int node, MapReport report) {
+    of(input).add(node, report);
+    tally.mapsRun++;
+    tally.ranOn.add(node);
+    tally.control.add(report.encode().length);
+  }
+
+  @Override
+  public void onTimed(int node, long millis) {
+    tally.taskMillis.merge(node, millis, Long::sum);
+  }
+
+  @Override
+  public void onSettled(int input) {
+    if (!of(input).accept()) {
+      if (beingReplaced.containsKey(input)) {
+        // The job starts afresh, and must not count on the same nodes to keep its rows.
+        beingReplaced.get(input).nodes.stream()
+            .filter(pod::isReachable)
+            .forEach(node -> pod.bench(node, "it lost rows that can't be made again"));
+      }
+      String message = "the output of %s was lost, and mapping it again gave other rows";
+      onFailure(new StageFailure(Blame.IRREPRODUCIBLE, message.formatted(work.describe(input))));
+    } else if (beingReplaced.containsKey(input)) {
+      beingReplaced.remove(input).replaced.complete(null);
+    } else {
+      onAccepted.accept(input);
+    }
+  }
+
+  @Override
+  public void onFailure(StageFailure reason) {
+    if (failure == null) {
+      failure = reason;
+      dispatch.stop();
+      onFailure.accept(reason);
+      List.copyOf(beingReplaced.values())
+          .forEach(loss -> loss.replaced.completeExceptionally(reason));
+    }
+  }
+}

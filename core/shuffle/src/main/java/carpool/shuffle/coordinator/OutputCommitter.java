@@ -1,0 +1,265 @@
+package carpool.shuffle.coordinator;
+
+import carpool.coding.Member;
+import carpool.coding.OutputHolders;
+import carpool.shuffle.health.Pod;
+import carpool.shuffle.health.StageFailure;
+import carpool.shuffle.health.StageFailure.Blame;
+import carpool.shuffle.tasks.TaskScheduler;
+import carpool.shuffle.tasks.Work;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A job's last stage: has every part written, and synced on two nodes that can't fail together.
+ * ReplicaWriters that wrote the same bytes are those two. Otherwise the part is copied.
+ */
+public final class OutputCommitter implements TaskScheduler.Listener<Part> {
+  private static final long RETRY_MILLIS = 500;
+  private static final long MAX_WAIT_MILLIS = 90_000;
+  private static final int MAX_REWRITES = 8;
+
+  /** The store, for a part's second copy. */
+  public interface Copier {
+    /**
+     * Completes, with the bytes that crossed the link, once the node has synced the part. Fails
+     * with blame {@link Blame#INPUT} if the sources are at fault.
+     */
+    CompletableFuture<Long> copy(int node, Part part, List<Integer> sources);
+  }
+
+  public record Kept(int input, Part part, List<Integer> holders) {}
+
+  /**
+   * A copy counts only while its node has not been away since: it may be back with another disk.
+   */
+  private record Copy(Part part, int outages) {}
+
+  private static final class Progress {
+    final Map<Integer, Copy> copies = new LinkedHashMap<>();
+    final Set<Integer> refused = new HashSet<>();
+    final Set<Integer> losers = new TreeSet<>();
+    int rewrites;
+    Long waitingSinceMillis;
+    String lastRefusal = "too few nodes are up";
+  }
+
+  private final Pod pod;
+  private final Work<Part> work;
+  private final ReplicaWriters twins;
+  private final Copier copier;
+  private final boolean isNeeded;
+  private final TaskScheduler<Part> dispatch;
+  private final ShuffleMetrics tally = new ShuffleMetrics();
+  private final List<Progress> parts = new ArrayList<>();
+  private final Map<Integer, Kept> safe = new TreeMap<>();
+  private final Map<Integer, Long> copiedBytesByNode = new HashMap<>();
+  private final OutputHolders pairs = new OutputHolders();
+  private final CompletableFuture<List<Kept>> done = new CompletableFuture<>();
+
+  /**
+   * There is at least one input.
+   *
+   * @param isNeeded whether another job will read the output. Second holders are then chosen so
+   *     that its shuffle codes well, and not just to share the work evenly.
+   */
+  public OutputCommitter(
+      Pod pod, Work<Part> work, ReplicaWriterInput twinning, Copier copier, boolean isNeeded) {
+    this.pod = pod;
+    this.work = work;
+    this.twins = new ReplicaWriters(pod, work, twinning, isNeeded, tally, this, this::secure);
+    this.copier = copier;
+    this.isNeeded = isNeeded;
+    this.dispatch = new TaskScheduler<>(pod, work, this);
+  }
+
+  /** Completes with what may be committed, in input order, or with a {@link StageFailure}. */
+  public CompletableFuture<List<Kept>> start() {
+    Map<Integer, List<Integer>> nodesByInput = new TreeMap<>();
+    for (int input = 0; input < work.inputs(); input++) {
+      parts.add(new Progress());
+      nodesByInput.put(
+          input, work.candidates(input).stream().limit(1).filter(pod::isAvailable).toList());
+    }
+    dispatch.start(nodesByInput);
+    return done;
+  }
+
+  public ShuffleMetrics tally() {
+    return tally;
+  }
+
+  /** The share of its parts that are on two nodes, from 0 to 1. */
+  public double partSafe() {
+    return (double) safe.size() / work.inputs();
+  }
+
+  public void cancel() {
+    onFailure(new StageFailure(Blame.FINAL, "the job was cancelled"));
+  }
+
+  @Override
+  public void onResult(int input, int node, Part part) {
+    parts.get(input).copies.put(node, new Copy(part, pod.outages(node)));
+    tally.ranOn.add(node);
+  }
+
+  @Override
+  public void onSettled(int input) {
+    long bytes = bestHeld(input).map(kept -> kept.part.bytes()).orElse(0L);
+    twins.onWritten(input, bytes, dispatch.taskMillis());
+  }
+
+  @Override
+  public void onFailure(StageFailure failure) {
+    dispatch.stop();
+    twins.stop();
+    done.completeExceptionally(failure);
+  }
+
+  private void secure(int input) {
+    if (done.isDone()) {
+      return;
+    }
+    Progress progress = parts.get(input);
+    Optional<Kept> best = bestHeld(input);
+    if (best.filter(this::isSafe).isPresent()) {
+      safe.put(input, best.get());
+      progress.waitingSinceMillis = null;
+      finishIfAllSafe();
+    } else if (best.isPresent()) {
+      copy(best.get());
+    } else if (++progress.rewrites > MAX_REWRITES) {
+      fail("the output of %s was lost each time it was written".formatted(work.describe(input)));
+    } else {
+      progress.losers.addAll(progress.copies.keySet());
+      List<Integer> losers = List.copyOf(progress.losers);
+      progress.losers.clear();
+      progress.copies.clear();
+      dispatch.redo(Map.of(input, losers));
+    }
+  }
+
+  /** The version of the part that most nodes still have. */
+  private Optional<Kept> bestHeld(int input) {
+    Map<Part, List<Integer>> holdersByPart = new LinkedHashMap<>();
+    parts
+        .get(input)
+        .copies
+        .forEach(
+            (node, copy) -> {
+              if (copy.part.bytes() == 0
+                  || pod.isReachable(node) && pod.outages(node) == copy.outages) {
+                holdersByPart.computeIfAbsent(copy.part, part -> new ArrayList<>()).add(node);
+              }
+            });
+    return holdersByPart.entrySet().stream()
+        .map(held -> new Kept(input, held.getKey(), List.copyOf(held.getValue())))
+        .max(Comparator.comparingInt(kept -> kept.holders.size()));
+  }
+
+  private boolean isSafe(Kept kept) {
+    return kept.part.bytes() == 0
+        || kept.holders.stream().anyMatch(node -> pod.areApart(kept.holders.get(0), node));
+  }
+
+  private void copy(Kept held) {
+    Progress progress = parts.get(held.input);
+    Optional<Integer> choice =
+        pod.membersAndNeighbours().stream()
+            .filter(node -> pod.isReachable(node) && !progress.refused.contains(node))
+            .filter(node -> pod.areApart(held.holders.get(0), node))
+            .min(
+                Comparator.comparing(pod::isDraining)
+                    .thenComparing(node -> !pod.isAvailable(node))
+                    .thenComparing(node -> isNeeded ? pairingCost(held, node) : 0)
+                    .thenComparing(n -> copiedBytesByNode.getOrDefault(n, 0L) / pod.capacity(n)));
+    if (choice.isEmpty()) {
+      pod.fallBackOn(
+          pod.membersAndNeighbours().stream()
+              .filter(node -> pod.areApart(held.holders.get(0), node))
+              .toList());
+      waitForRoom(held.input);
+      return;
+    }
+    int target = choice.get();
+    Copy copy = new Copy(held.part, pod.outages(target));
+    copiedBytesByNode.merge(target, held.part.bytes(), Long::sum);
+    pairs.add(held.holders.get(0), target, held.part.bytes());
+    List<Integer> ends = List.of(target, held.holders.get(0));
+    pod.flows()
+        .copy(() -> pod.await(ends, copier.copy(target, held.part, held.holders)))
+        .handle(
+            (wireBytes, failure) -> {
+              if (failure == null) {
+                tally.copyBytes += wireBytes;
+                pod.flows().recordTraffic(wireBytes);
+                progress.copies.put(target, copy);
+              } else {
+                StageFailure refusal = StageFailure.of(failure, Blame.NODE);
+                progress.refused.add(target);
+                progress.lastRefusal = refusal.getMessage();
+                if (refusal.blame() == Blame.INPUT) {
+                  progress.copies.keySet().removeAll(held.holders);
+                  progress.losers.addAll(held.holders);
+                  pod.examine(target, held.holders);
+                }
+              }
+              return held.input;
+            })
+        .thenAccept(this::secure)
+        .exceptionally(
+            mistake -> {
+              onFailure(StageFailure.of(mistake, Blame.FINAL));
+              return null;
+            });
+  }
+
+  private double pairingCost(Kept held, int node) {
+    return pairs.costOf(
+        held.holders.get(0), new Member(node, pod.capacity(node)), held.part.bytes());
+  }
+
+  private void waitForRoom(int input) {
+    Progress progress = parts.get(input);
+    if (progress.waitingSinceMillis == null) {
+      progress.waitingSinceMillis = pod.loop().nowMillis();
+    }
+    if (pod.loop().nowMillis() - progress.waitingSinceMillis > MAX_WAIT_MILLIS) {
+      fail("no second node can keep the output: " + progress.lastRefusal);
+    } else {
+      progress.refused.clear();
+      pod.loop().schedule(RETRY_MILLIS, () -> secure(input));
+    }
+  }
+
+  /** A holder of an early part may have failed while later ones were being written. */
+  private void finishIfAllSafe() {
+    if (safe.size() < parts.size()) {
+      return;
+    }
+    List<Kept> all = List.copyOf(safe.values());
+    List<Kept> changed =
+        all.stream().filter(kept -> !bestHeld(kept.input).equals(Optional.of(kept))).toList();
+    if (changed.isEmpty()) {
+      done.complete(all.stream().filter(kept -> kept.part.bytes() > 0).toList());
+    } else {
+      changed.forEach(kept -> safe.remove(kept.input));
+      changed.forEach(kept -> secure(kept.input));
+    }
+  }
+
+  private void fail(String message) {
+    onFailure(new StageFailure(Blame.POD, message));
+  }
+}

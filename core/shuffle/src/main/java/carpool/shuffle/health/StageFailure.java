@@ -1,0 +1,46 @@
+package carpool.shuffle.health;
+
+import java.util.concurrent.CompletionException;
+
+/** Why a task, or a whole stage, did not finish. The message is for the user. */
+public final class StageFailure extends RuntimeException {
+  public enum Blame {
+    /** The job's own logic threw. Trying again is unlikely to help. */
+    JOB,
+    /** The node, its executor or the way to it. Another node may do. */
+    NODE,
+    /** The node has no room. Another node may do, and this one should be left alone for a while. */
+    DISK,
+    /** The task's input was not intact on the node. It can be collected there again. */
+    INPUT,
+    /** No holder of a file that the task reads gave it. That is no fault of the task's node. */
+    GONE,
+    /** Accepted output is lost and mapping again gave other rows. All that used it is void. */
+    IRREPRODUCIBLE,
+    /** The driver's own node, where a program runs. A driver on another may do. */
+    HOME,
+    /** Every node of this pod that could do it has been tried. Another pod may do. */
+    POD,
+    /** Everything has been tried. */
+    FINAL
+  }
+
+  private final Blame blame;
+
+  public StageFailure(Blame blame, String message) {
+    super(message, null, false, false);
+    this.blame = blame;
+  }
+
+  public Blame blame() {
+    return blame;
+  }
+
+  /** The failure itself, out of a future's wrapping, or else one with the blame given. */
+  public static StageFailure of(Throwable failure, Blame otherwise) {
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    return cause instanceof StageFailure known
+        ? known
+        : new StageFailure(otherwise, cause.getMessage() == null ? "" + cause : cause.getMessage());
+  }
+}

@@ -1,0 +1,45 @@
+package carpool.shuffle.protocol;
+
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.stream.IntStream;
+
+/**
+ * A map output's piece sizes, by partition. The driver has one for every input of a stage, so each
+ * size takes only the bits by which the sizes differ. Immutable.
+ */
+public final class PieceSizes {
+  private final int count;
+
+  /** One less than the smallest size but zero, so that no other size is stored as zero. */
+  private final long base;
+
+  private final int width;
+  private final long[] words;
+
+  /** None of the sizes is negative. */
+  public PieceSizes(long[] sizes) {
+    count = sizes.length;
+    base = Arrays.stream(sizes).filter(size -> size > 0).min().orElse(1) - 1;
+    width = Long.SIZE - Long.numberOfLeadingZeros(Arrays.stream(sizes).max().orElse(0) - base);
+    words = Bits.words((long) count * width);
+    for (int partition = 0; partition < count; partition++) {
+      if (sizes[partition] > 0) {
+        Bits.put(words, (long) partition * width, width, sizes[partition] - base);
+      }
+    }
+  }
+
+  public int count() {
+    return count;
+  }
+
+  public long get(int partition) {
+    long stored = Bits.get(words, (long) Objects.checkIndex(partition, count) * width, width);
+    return stored == 0 ? 0 : base + stored;
+  }
+
+  public long[] toArray() {
+    return IntStream.range(0, count).mapToLong(this::get).toArray();
+  }
+}

@@ -1,0 +1,76 @@
+package carpool.shuffle.tasks;
+
+import carpool.coding.Member;
+import carpool.shuffle.health.Pod;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/** How far a {@link TaskScheduler} has come with one input, and where it should be tried next. */
+final class InputState<R> {
+  private static final long FIRST_BACKOFF_MILLIS = 125;
+  private static final long LONGEST_BACKOFF_MILLIS = 8_000;
+
+  final List<Task<R>> running = new ArrayList<>(0);
+  boolean hasResult;
+  boolean settled;
+  int awaited;
+  int failures;
+  int jobFailures;
+  Long strandedSinceMillis;
+
+  /** It gets tasks of its own, because it has side effects or was in a task whose code failed. */
+  boolean runsAlone;
+
+  /** A node is here once for each time that it failed the input or lost its result. */
+  private final List<Integer> disappointments = new ArrayList<>(0);
+
+  /** The nodes that had no room for its result. */
+  final List<Integer> fullNodes = new ArrayList<>(0);
+
+  private long disappointedAtMillis;
+
+  void disappointedBy(int node, long nowMillis) {
+    disappointments.add(node);
+    disappointedAtMillis = nowMillis;
+  }
+
+  /**
+   * Notes that the job's own code failed in a task, which has been withdrawn. That uses up one of
+   * the input's tries only if no other input of the task can be to blame. Replicas that run side by
+   * side are one try, so a job gets as many at any r.
+   */
+  void recordJobFailure(Task<R> task) {
+    runsAlone = true;
+    if (task.inputs().size() == 1 && awaited == 0) {
+      jobFailures++;
+    }
+  }
+
+  boolean trusts(int node) {
+    return !disappointments.contains(node);
+  }
+
+  /**
+   * The candidate that has failed it least, so that retries go round all of them. Once none has
+   * room for the result, any node is one: it can fetch the input from them.
+   */
+  Optional<Integer> bestOf(List<Integer> candidates, Pod pod) {
+    List<Integer> working = candidates.stream().filter(pod::canWork).toList();
+    boolean allAreFull = !working.isEmpty() && fullNodes.containsAll(working);
+    return (allAreFull ? pod.members().stream().map(Member::node) : working.stream())
+        .filter(node -> pod.canWork(node) && running.stream().noneMatch(t -> t.node() == node))
+        .min(
+            Comparator.comparing((Integer node) -> Collections.frequency(disappointments, node))
+                .thenComparing(node -> !pod.isAvailable(node)));
+  }
+
+  /** A node that has failed it gets time to recover, or a brief fault would use up every try. */
+  boolean mayTry(int node, long nowMillis) {
+    long backoffMillis =
+        Math.min(LONGEST_BACKOFF_MILLIS, FIRST_BACKOFF_MILLIS << Math.min(failures, 16));
+    return trusts(node) || failures == 0 || nowMillis >= disappointedAtMillis + backoffMillis;
+  }
+}

@@ -1,0 +1,15 @@
+package carpool.shuffle.tasks;
+
+/**
+ * When an input whose task has started may be run again. One whose task threw an exception always
+ * may, as in Spark. Unless reruns are free, inputs do not share a task, because one's exception
+ * would repeat the others.
+ */
+public enum Reruns {
+  /** Its tasks have no side effects that matter, so a late one gets a speculative copy. */
+  FREELY,
+  /** Only if the task or its result is lost with its node, as in Spark without speculation. */
+  IF_LOST,
+  /** The stage fails instead, because the lost task may have written its rows. */
+  NEVER
+}

@@ -1,0 +1,46 @@
+package carpool.shuffle.tasks;
+
+import carpool.shuffle.health.Pod;
+import carpool.shuffle.health.StageFailure;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** Runs a few of a stage's inputs, once each, to learn what the stage will cost. */
+public final class SamplingRun<R> implements TaskScheduler.Listener<R> {
+  private final Map<Integer, R> results = new TreeMap<>();
+  private final CompletableFuture<Map<Integer, R>> done = new CompletableFuture<>();
+  private final int count;
+
+  private SamplingRun(int count) {
+    this.count = count;
+  }
+
+  /** Completes with a result for each of the inputs, of which there is at least one. */
+  public static <R> CompletableFuture<Map<Integer, R>> run(
+      Pod pod, Work<R> work, List<Integer> inputs) {
+    Map<Integer, List<Integer>> anywhere = new TreeMap<>();
+    inputs.forEach(input -> anywhere.put(input, new ArrayList<>()));
+    SamplingRun<R> trial = new SamplingRun<>(anywhere.size());
+    new TaskScheduler<>(pod, work, trial).start(anywhere);
+    return trial.done;
+  }
+
+  @Override
+  public void onResult(int input, int node, R result) {
+    results.put(input, result);
+    if (results.size() == count) {
+      done.complete(new TreeMap<>(results));
+    }
+  }
+
+  @Override
+  public void onSettled(int input) {}
+
+  @Override
+  public void onFailure(StageFailure failure) {
+    done.completeExceptionally(failure);
+  }
+}

@@ -1,0 +1,64 @@
+package carpool.shuffle.tasks;
+
+import carpool.shuffle.health.Loop;
+import carpool.shuffle.health.StageFailure;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Some inputs to be run on one node. The engine reports on it, from any thread. */
+public final class Task<R> {
+  static final long NOT_STARTED = Long.MIN_VALUE;
+
+  private final int node;
+  private final List<Integer> inputs;
+  private final Loop loop;
+  private final CompletableFuture<List<R>> outcome = new CompletableFuture<>();
+  private volatile long queuedAtMillis = NOT_STARTED;
+  private volatile long startedAtMillis = NOT_STARTED;
+
+  Task(int node, List<Integer> inputs, Loop loop) {
+    this.node = node;
+    this.inputs = List.copyOf(inputs);
+    this.loop = loop;
+  }
+
+  public int node() {
+    return node;
+  }
+
+  public List<Integer> inputs() {
+    return inputs;
+  }
+
+  /** Done when the task has finished or failed. Cancelled when it is no longer wanted. */
+  public CompletableFuture<List<R>> outcome() {
+    return outcome;
+  }
+
+  /** The node has the task's input, so the task now waits only for a free core. */
+  public void queued() {
+    queuedAtMillis = loop.nowMillis();
+  }
+
+  /** It has left the node's queue. Time before this is not held against the node. */
+  public void started() {
+    startedAtMillis = loop.nowMillis();
+  }
+
+  /** With a result for each input, in order. */
+  public void finished(List<R> results) {
+    outcome.complete(results);
+  }
+
+  public void failed(StageFailure failure) {
+    outcome.completeExceptionally(failure);
+  }
+
+  long queuedAtMillis() {
+    return queuedAtMillis;
+  }
+
+  long startedAtMillis() {
+    return startedAtMillis;
+  }
+}

@@ -1,0 +1,443 @@
+package carpool.shuffle.tasks;
+
+import carpool.shuffle.health.Pod;
+import carpool.shuffle.health.StageFailure;
+import carpool.shuffle.health.StageFailure.Blame;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gets at least one result for every input of a stage, whatever nodes do. It waits for all the
+ * replicas that were asked for, but only on nodes that keep up. No wait and no retry is unbounded,
+ * except the wait for a running task that must not be repeated: see {@link Reruns}.
+ */
+public final class TaskScheduler<R> {
+  private static final Logger LOG = LoggerFactory.getLogger(TaskScheduler.class);
+  private static final long TICK_MILLIS = 250;
+  private static final long LATE_AFTER_MILLIS = 3_000;
+  private static final long MAX_STRANDED_MILLIS = 90_000;
+  private static final long LOST_AFTER_MILLIS = 20_000;
+  private static final int MAX_JOB_FAILURES = 3;
+  private static final int MAX_FAILURES = 16;
+  private static final int MAX_AT_ONCE_FOR_AN_INPUT = 3;
+
+  public interface Listener<R> {
+    void onResult(int input, int node, R result);
+
+    /** A task has finished on the node, this long after it left the queue. */
+    default void onTimed(int node, long millis) {}
+
+    /** The input has a result and no other is awaited. Called again after each {@link #redo}. */
+    void onSettled(int input);
+
+    /** The dispatch has stopped. */
+    void onFailure(StageFailure failure);
+  }
+
+  private static final class Attempt {
+    long bytes;
+    boolean awaited = true;
+    long lagChargedMillis;
+    long nodeSeenAtMillis;
+  }
+
+  private final Pod pod;
+  private final Work<R> work;
+  private final Listener<R> listener;
+  private final List<InputState<R>> inputs = new ArrayList<>();
+
+  /** Inputs that something has happened to. No others are looked at, for there may be 100,000. */
+  private final TreeSet<Integer> changed = new TreeSet<>();
+
+  /** Inputs that failed or that no node could take, to be tried again at the next tick. */
+  private final Set<Integer> unplaced = new HashSet<>();
+
+  private final Map<Task<R>, Attempt> attempts = new LinkedHashMap<>();
+  private final StragglerDetector pace;
+  private final MissingInputTimeout drought = new MissingInputTimeout();
+  private boolean advancing;
+  private boolean ticking;
+  private boolean stopped;
+
+  public TaskScheduler(Pod pod, Work<R> work, Listener<R> listener) {
+    this.pod = pod;
+    this.work = work;
+    this.pace = new StragglerDetector(pod.sharesAnExecutor());
+    this.listener = listener;
+    for (int input = 0; input < work.inputs(); input++) {
+      inputs.add(new InputState<>());
+      inputs.get(input).runsAlone = work.reruns() != Reruns.FREELY;
+    }
+  }
+
+  /** Runs each input on the nodes given, or anywhere if there are none. Others count as done. */
+  public void start(Map<Integer, List<Integer>> nodesByInput) {
+    start(nodesByInput, Map.of());
+  }
+
+  /**
+   * Also runs some inputs that count as done on more nodes, and waits for those as for replicas.
+   */
+  public void start(
+      Map<Integer, List<Integer>> nodesByInput, Map<Integer, List<Integer>> extraReplicas) {
+    for (int input = 0; input < inputs.size(); input++) {
+      inputs.get(input).hasResult = !nodesByInput.containsKey(input);
+    }
+    Map<Integer, List<Integer>> all = new HashMap<>(extraReplicas);
+    all.putAll(nodesByInput);
+    begin(all);
+  }
+
+  private void begin(Map<Integer, List<Integer>> nodesByInput) {
+    Map<Integer, List<Integer>> inputsByNode = new TreeMap<>();
+    for (int input = 0; input < inputs.size(); input++) {
+      changed.add(input);
+      for (int node : nodesByInput.getOrDefault(input, List.of())) {
+        inputsByNode.computeIfAbsent(node, key -> new ArrayList<>()).add(input);
+      }
+    }
+    launch(inputsByNode);
+    advance();
+  }
+
+  /** Like {@link #start}, but an input is settled even if its nodes give no result. */
+  public void offer(Map<Integer, List<Integer>> nodesByInput) {
+    inputs.forEach(input -> input.hasResult = true);
+    begin(nodesByInput);
+  }
+
+  /** How long the tasks that finished took, together. */
+  public long taskMillis() {
+    return pace.totalMillis();
+  }
+
+  /** These inputs' results are gone from the nodes named. */
+  public void redo(Map<Integer, List<Integer>> nodesByInput) {
+    if (work.reruns() == Reruns.NEVER && !nodesByInput.isEmpty()) {
+      failRatherThanRepeat(nodesByInput.keySet().iterator().next(), "its result was lost");
+    }
+    nodesByInput.forEach(
+        (input, nodes) -> {
+          inputs.get(input).hasResult = false;
+          inputs.get(input).settled = false;
+          nodes.forEach(node -> inputs.get(input).disappointedBy(node, pod.loop().nowMillis()));
+          changed.add(input);
+        });
+    advance();
+  }
+
+  public void stop() {
+    stopped = true;
+    List.copyOf(attempts.keySet()).forEach(this::withdraw);
+  }
+
+  /** Settles what can be, and finds a node for every input that is waiting for none. */
+  private void advance() {
+    if (advancing) {
+      return;
+    }
+    advancing = true;
+    Map<Integer, List<Integer>> inputsByNode = new TreeMap<>();
+    while (!stopped && !changed.isEmpty() && !pod.isInDoubt()) {
+      int index = changed.pollFirst();
+      InputState<R> input = inputs.get(index);
+      if (input.settled || input.awaited > 0) {
+        continue;
+      }
+      if (input.hasResult) {
+        settle(index);
+      } else {
+        place(index)
+            .ifPresentOrElse(
+                node -> inputsByNode.computeIfAbsent(node, key -> new ArrayList<>()).add(index),
+                () -> unplaced.add(index));
+      }
+    }
+    advancing = false;
+    launch(inputsByNode);
+    if (!ticking && !stopped && !(attempts.isEmpty() && unplaced.isEmpty() && changed.isEmpty())) {
+      ticking = true;
+      pod.loop().schedule(TICK_MILLIS, () -> orFail(this::tick));
+    }
+  }
+
+  private void settle(int index) {
+    inputs.get(index).settled = true;
+    for (Task<R> task : List.copyOf(inputs.get(index).running)) {
+      if (task.inputs().stream().allMatch(input -> inputs.get(input).settled)) {
+        withdraw(task);
+      }
+    }
+    listener.onSettled(index);
+  }
+
+  private Optional<Integer> place(int index) {
+    InputState<R> input = inputs.get(index);
+    Optional<Integer> best = input.bestOf(work.candidates(index), pod);
+    long now = pod.loop().nowMillis();
+    if (best.isPresent() || !input.running.isEmpty()) {
+      input.strandedSinceMillis = null;
+    } else {
+      pod.fallBackOn(work.candidates(index));
+      input.strandedSinceMillis = Objects.requireNonNullElse(input.strandedSinceMillis, now);
+    }
+    if (input.strandedSinceMillis != null
+        && now - input.strandedSinceMillis > MAX_STRANDED_MILLIS) {
+      String nodes =
+          work.candidates(index).stream().map(pod::name).collect(Collectors.joining(", "));
+      fail(
+          "no node that can read %s is up (%s). Bring one back with `carpool up` and run the job again"
+              .formatted(work.describe(index), nodes));
+    }
+    return best.filter(
+        node -> input.running.size() < MAX_AT_ONCE_FOR_AN_INPUT && input.mayTry(node, now));
+  }
+
+  private void launch(Map<Integer, List<Integer>> inputsByNode) {
+    if (stopped || inputsByNode.isEmpty()) {
+      return;
+    }
+    List<Task<R>> tasks = new ArrayList<>();
+    inputsByNode.forEach(
+        (node, mine) ->
+            tasks.addAll(
+                TaskCutter.cut(pod, work, node, mine, input -> inputs.get(input).runsAlone)));
+    for (Task<R> task : tasks) {
+      Attempt attempt = new Attempt();
+      attempt.nodeSeenAtMillis = pod.loop().nowMillis();
+      for (int input : task.inputs()) {
+        attempt.bytes += work.bytes(input);
+        inputs.get(input).awaited++;
+        inputs.get(input).running.add(task);
+      }
+      attempts.put(task, attempt);
+      task.outcome().whenCompleteAsync((all, e) -> orFail(() -> ended(task, all, e)), pod.loop());
+    }
+    work.run(tasks);
+  }
+
+  /** A future would swallow the exception, and the stage would wait for ever. */
+  private void orFail(Runnable step) {
+    try {
+      step.run();
+    } catch (RuntimeException e) {
+      LOG.error("A stage met an unexpected error", e);
+      fail(StageFailure.of(e, Blame.FINAL));
+    }
+  }
+
+  private void ended(Task<R> task, List<R> results, Throwable failure) {
+    Attempt attempt = attempts.get(task);
+    if (attempt == null) {
+      return;
+    }
+    if (failure == null && task.startedAtMillis() != Task.NOT_STARTED) {
+      chargeLag(task, attempt, true);
+      long millis = pod.loop().nowMillis() - task.startedAtMillis();
+      pace.record(attempt.bytes, millis);
+      listener.onTimed(task.node(), millis);
+    }
+    if (task.startedAtMillis() != Task.NOT_STARTED) {
+      pod.recordRunningTask(task.node());
+    }
+    withdraw(task);
+    if (failure == null) {
+      pod.succeeded(task.node());
+      drought.end();
+      for (int i = 0; i < results.size() && !stopped; i++) {
+        inputs.get(task.inputs().get(i)).hasResult = true;
+        listener.onResult(task.inputs().get(i), task.node(), results.get(i));
+      }
+    } else {
+      count(task, StageFailure.of(failure, Blame.NODE));
+    }
+    advance();
+  }
+
+  private void count(Task<R> task, StageFailure failure) {
+    if (Set.of(Blame.FINAL, Blame.POD, Blame.IRREPRODUCIBLE).contains(failure.blame())) {
+      fail(failure);
+    } else if (failure.blame() == Blame.DISK) {
+      pod.bench(task.node(), failure.getMessage());
+    } else if (failure.blame() == Blame.NODE) {
+      pod.failed(task.node(), failure.getMessage());
+    }
+    // Any fault of the pool may strike after the task has written some of its rows.
+    if (failure.blame() != Blame.JOB) {
+      requireRepeatable(task, failure.getMessage());
+    }
+    for (int index : task.inputs()) {
+      InputState<R> input = inputs.get(index);
+      input.failures++;
+      if (failure.blame() == Blame.DISK) {
+        input.fullNodes.add(task.node());
+      }
+      if (failure.blame() == Blame.JOB) {
+        input.recordJobFailure(task);
+      }
+      if (failure.blame() != Blame.INPUT || input.failures > MAX_FAILURES / 4) {
+        input.disappointedBy(task.node(), pod.loop().nowMillis());
+      }
+      if (input.hasResult) {
+        continue;
+      }
+      // Failures come in bursts, so their retries wait for the tick and are launched together.
+      changed.remove(index);
+      unplaced.add(index);
+      if (failure.blame() == Blame.JOB && input.jobFailures >= MAX_JOB_FAILURES) {
+        fail(new StageFailure(Blame.FINAL, failure.getMessage()));
+      } else if (failure.blame() == Blame.GONE
+          && drought.isHopelessAfter(task.node(), pod.loop().nowMillis())) {
+        fail(
+            "the work on %s cannot go on: %s"
+                .formatted(work.describe(index), failure.getMessage()));
+      } else if (input.failures >= MAX_FAILURES) {
+        fail(
+            "%s failed %d times, last on %s: %s"
+                .formatted(
+                    work.describe(index),
+                    input.failures,
+                    pod.name(task.node()),
+                    failure.getMessage()));
+      }
+    }
+  }
+
+  private void tick() {
+    ticking = false;
+    if (pod.isInDoubt()) {
+      advance();
+      return;
+    }
+    changed.addAll(unplaced);
+    unplaced.clear();
+    recordLags();
+    for (Task<R> task : List.copyOf(attempts.keySet())) {
+      Attempt attempt = attempts.get(task);
+      if (stopped) {
+        return;
+      }
+      if (pod.canWork(task.node())) {
+        attempt.nodeSeenAtMillis = pod.loop().nowMillis();
+      }
+      if (!pod.canWork(task.node())) {
+        if (!isWorthWaitingFor(task, attempt)) {
+          withdraw(task);
+          requireRepeatable(task, "the node was lost");
+        }
+      } else if (task.startedAtMillis() != Task.NOT_STARTED) {
+        pod.recordRunningTask(task.node());
+        chargeLag(task, attempt, false);
+        if (work.reruns() == Reruns.FREELY
+            && (attempt.lagChargedMillis > LATE_AFTER_MILLIS || isBetterElsewhere(task))) {
+          stopAwaiting(task, attempt);
+        }
+      } else if (isBetterElsewhere(task)) {
+        withdraw(task);
+        requireRepeatable(task, "it started just as it was withdrawn");
+      } else if (task.queuedAtMillis() != Task.NOT_STARTED) {
+        pod.recordQueuedTask(task.node(), task.queuedAtMillis());
+      }
+    }
+    advance();
+  }
+
+  /** A node that is only suspected may come back, and finish a task that has side effects. */
+  private boolean isWorthWaitingFor(Task<R> task, Attempt attempt) {
+    return work.reruns() != Reruns.FREELY
+        && task.startedAtMillis() != Task.NOT_STARTED
+        && pod.loop().nowMillis() - attempt.nodeSeenAtMillis < LOST_AFTER_MILLIS;
+  }
+
+  private void recordLags() {
+    long now = pod.loop().nowMillis();
+    Map<Integer, Long> lagsByNode = new HashMap<>();
+    attempts.forEach(
+        (task, attempt) -> {
+          if (task.startedAtMillis() != Task.NOT_STARTED && pod.canWork(task.node())) {
+            pace.expectedMillis(attempt.bytes)
+                .ifPresent(
+                    expected ->
+                        lagsByNode.merge(
+                            task.node(), now - task.startedAtMillis() - expected, Math::max));
+          }
+        });
+    pace.recordLags(lagsByNode.values(), pod.members().size());
+  }
+
+  private boolean isBetterElsewhere(Task<R> task) {
+    return !pod.isAvailable(task.node())
+        && task.inputs().stream().allMatch(input -> inputs.get(input).hasResult || hasHope(input));
+  }
+
+  private boolean hasHope(int input) {
+    return work.candidates(input).stream()
+        .anyMatch(node -> pod.isAvailable(node) && inputs.get(input).trusts(node));
+  }
+
+  /** A task that is merely on time so far earns its node no credit until it has finished. */
+  private void chargeLag(Task<R> task, Attempt attempt, boolean finished) {
+    OptionalLong allowed = pace.allowedMillis(attempt.bytes);
+    if (allowed.isEmpty()) {
+      return;
+    }
+    long lag = pod.loop().nowMillis() - task.startedAtMillis() - allowed.getAsLong();
+    if (lag > 0 || finished) {
+      pod.lagged(task.node(), lag - attempt.lagChargedMillis);
+      attempt.lagChargedMillis = lag;
+    }
+  }
+
+  /** The task runs on and may still win, but its inputs go ahead without it. */
+  private void stopAwaiting(Task<R> task, Attempt attempt) {
+    if (attempt.awaited) {
+      attempt.awaited = false;
+      task.inputs().forEach(input -> inputs.get(input).awaited--);
+      changed.addAll(task.inputs());
+    }
+  }
+
+  private void withdraw(Task<R> task) {
+    stopAwaiting(task, attempts.remove(task));
+    task.inputs().forEach(input -> inputs.get(input).running.remove(task));
+    changed.addAll(task.inputs());
+    task.outcome().cancel(false);
+  }
+
+  /** Call once the task is withdrawn, for until then it may start at any moment. */
+  private void requireRepeatable(Task<R> task, String reason) {
+    if (work.reruns() == Reruns.NEVER && task.startedAtMillis() != Task.NOT_STARTED) {
+      failRatherThanRepeat(
+          task.inputs().get(0), "on %s, %s".formatted(pod.name(task.node()), reason));
+    }
+  }
+
+  private void failRatherThanRepeat(int input, String reason) {
+    String message = "the task for %s may have written its rows, so it was not run again: %s";
+    fail(new StageFailure(Blame.FINAL, message.formatted(work.describe(input), reason)));
+  }
+
+  private void fail(String message) {
+    fail(new StageFailure(Blame.POD, message));
+  }
+
+  private void fail(StageFailure failure) {
+    if (!stopped) {
+      stop();
+      listener.onFailure(failure);
+    }
+  }
+}

@@ -1,0 +1,24 @@
+package carpool.shuffle.tasks;
+
+import java.util.List;
+
+/** A stage's inputs, and the engine that runs tasks on them. {@code R} is what one input gives. */
+public interface Work<R> {
+  int inputs();
+
+  /** About how many stored bytes the input has. */
+  long bytes(int input);
+
+  /** The nodes that can run it, best first, whether or not they are up. */
+  List<Integer> candidates(int input);
+
+  /** For messages, such as "chunk 7 of table scans". */
+  String describe(int input);
+
+  default Reruns reruns() {
+    return Reruns.FREELY;
+  }
+
+  /** Starts the tasks and returns. Each must in the end finish or fail, unless its node hangs. */
+  void run(List<Task<R>> tasks);
+}

@@ -1,0 +1,125 @@
+package carpool.shuffle.sim;
+
+import carpool.coding.Batch;
+import carpool.coding.Layout;
+import carpool.coding.Member;
+import carpool.link.Digest;
+import carpool.shuffle.health.Pod;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+
+/**
+ * A pod, a job and what befalls them, all drawn from a seed.
+ *
+ * @param holders by chunk
+ * @param r at which the first stage runs; at most the layout's
+ * @param twins whether two nodes write each part
+ * @param codedTwins whether every stage's partitions are sent to twins too, who read half of them
+ */
+record Scenario(
+    long seed,
+    List<Pod.Node> nodes,
+    Layout layout,
+    List<List<Integer>> holders,
+    int r,
+    boolean twins,
+    boolean codedTwins,
+    Job job,
+    List<Strike> strikes) {
+  static final long FOR_EVER = 1_000_000_000;
+
+  record Strike(Fault fault, int node, long atMillis, long forMillis) {}
+
+  private static final List<Fault> RESTARTS =
+      List.of(Fault.DRIVER_CRASH, Fault.DRIVER_PAUSE, Fault.BLACKOUT);
+
+  /** Of ten seeds, one is calm, four have one fault, one has restarts and four are storms. */
+  static Scenario of(long seed) {
+    Random random = new Random(Digest.hasher().putLong(seed).finish().low());
+    int nodes = random.nextInt(4, 9);
+    int copies = random.nextInt(2, Math.min(4, nodes - 2) + 1);
+    List<Fault> any = List.of(Fault.values());
+    List<Strike> strikes =
+        switch ((int) (seed % 10)) {
+          case 0 -> List.of();
+          case 1, 2, 3, 4 -> strikes(random, any, 1, nodes);
+          case 5 -> strikes(random, RESTARTS, random.nextInt(2, 4), nodes);
+          default -> strikes(random, any, random.nextInt(2, 13), nodes);
+        };
+    // Large pieces fill waves and early pulls. P6 needs units worth a frame's header.
+    int pieceBytes =
+        random.nextInt(100) == 0 ? 150_000 : strikes.isEmpty() ? 20_000 : 1 << random.nextInt(12);
+    Job job =
+        new Job(
+            random.nextInt(strikes.isEmpty() ? 12 : 1, 25),
+            random.nextInt(strikes.isEmpty() ? nodes : 1, 13),
+            random.nextInt(1, 9),
+            pieceBytes,
+            random.nextInt(4) == 0,
+            strikes.isEmpty() ? 0.1 : new double[] {0, 0, 0.3, 0.9}[random.nextInt(4)],
+            random.nextInt(6) == 0 ? 0.3 : 0);
+    int r = random.nextBoolean() ? copies : random.nextInt(1, copies + 1);
+    return of(seed, nodes, copies, r, job, strikes);
+  }
+
+  static Scenario of(long seed, int count, int copies, int r, Job job, List<Strike> strikes) {
+    Random random = new Random(Digest.hasher().putLong(~seed).finish().low());
+    // With two hosts, the loss of one node could leave nowhere for a second copy.
+    int hosts = new int[] {1, 3, count}[random.nextInt(3)];
+    List<Pod.Node> nodes =
+        IntStream.range(0, count)
+            .mapToObj(
+                id ->
+                    new Pod.Node(
+                        new Member(id, 1 << random.nextInt(3)), "n" + id, "h" + id % hosts))
+            .toList();
+    List<Member> members = nodes.stream().map(Pod.Node::member).toList();
+    Layout layout =
+        random.nextBoolean() ? Layout.complete(members, copies) : Layout.grid(members, copies);
+    List<Batch> batches = new ArrayList<>(layout.batches());
+    Collections.shuffle(batches, random);
+    List<List<Integer>> holders =
+        IntStream.range(0, job.chunks())
+            .mapToObj(chunk -> batches.get(chunk % batches.size()).holders())
+            .toList();
+    boolean twins = random.nextInt(3) == 0;
+    return new Scenario(
+        seed, nodes, layout, holders, r, twins, twins && random.nextBoolean(), job, strikes);
+  }
+
+  private static List<Strike> strikes(Random random, List<Fault> faults, int count, int nodes) {
+    List<Strike> strikes = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      Fault fault = faults.get(random.nextInt(faults.size()));
+      long forMillis = (long) (20 * Math.pow(1_500, random.nextDouble()));
+      if (fault == Fault.DRIVER_PAUSE && random.nextBoolean()) {
+        forMillis = World.SESSION_MILLIS + random.nextInt(3_000);
+      } else if (count == 1 && fault != Fault.BLACKOUT && random.nextBoolean()) {
+        forMillis = FOR_EVER;
+      }
+      long atMillis = 400 + random.nextInt(1_800 + 1_200 * i);
+      strikes.add(new Strike(fault, random.nextInt(nodes), atMillis, forMillis));
+    }
+    return strikes;
+  }
+
+  boolean hasTrial() {
+    return seed / 10 % 4 == 3;
+  }
+
+  int twinOf(int owner) {
+    return (owner + 1) % nodes.size();
+  }
+
+  int frameBytes() {
+    return Math.min(60_000, 64 + job.pieceBytes() / 2);
+  }
+
+  /** Only faults of several nodes at once may fail a job. */
+  boolean mustComplete() {
+    return strikes.size() <= 1 || strikes.stream().allMatch(s -> RESTARTS.contains(s.fault));
+  }
+}
