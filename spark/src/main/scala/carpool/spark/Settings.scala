@@ -65,11 +65,16 @@ object Settings {
     "spark.shuffle.io.connectionCreationTimeout" -> "4s",
     "spark.shuffle.io.maxRetries" -> "0",
     "spark.cleaner.referenceTracking.blocking" -> "false",
+    // Spark adds up the results of a job's tasks, as if it kept them. Ours are read and dropped.
+    "spark.driver.maxResultSize" -> "0",
+    "spark.scheduler.dropTaskInfoAccumulablesOnTaskCompletion.enabled" -> "true",
     "spark.ui.killEnabled" -> "false",
     // It stops the process for a full collection.
     "spark.ui.heapHistogramEnabled" -> "false",
     "spark.ui.retainedJobs" -> "200",
-    "spark.ui.retainedStages" -> "200"
+    "spark.ui.retainedStages" -> "200",
+    // For each of those stages. A wide pod's would otherwise fill the driver's heap.
+    "spark.ui.retainedTasks" -> "500"
   )
 
   /** Left to itself Spark takes any free port, which a firewall between machines would block. */

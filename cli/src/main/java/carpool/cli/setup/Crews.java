@@ -12,6 +12,9 @@ public record Crews(PoolSpec spec, long hostMemoryBytes, int hostCores) {
   private static final long IDLE_DAEMON_BYTES = 130 * NodeSize.MIB;
   private static final long OFF_HEAP_BYTES = 900 * NodeSize.MIB;
   private static final long LEAST_CREW_BYTES = 6 * NodeSize.GIB;
+  private static final long BASE_DRIVER_BYTES = 1536 * NodeSize.MIB;
+  private static final long DRIVER_BYTES_PER_POD = 256 * NodeSize.MIB;
+  private static final long MAX_DRIVER_BYTES = 3 * NodeSize.GIB;
 
   /** A driver launches tasks from one thread, which keeps about this many cores busy. */
   private static final int HOST_CORES_FOR_A_CREW = 8;
@@ -58,7 +61,9 @@ public record Crews(PoolSpec spec, long hostMemoryBytes, int hostCores) {
         pods.stream().flatMap(pod -> spec.nodesOf(pod).stream()).mapToInt(NodeSpec::cores).sum();
     int cores = (int) Math.min(claimed, Math.ceil(TASKS_FOR_A_CORE * hostCores / count));
     long heapBytes = spareBytes() / count - OFF_HEAP_BYTES;
-    long driverBytes = Math.max(NodeSize.GIB, Math.min(3 * NodeSize.GIB, heapBytes / 3));
+    long wantedBytes =
+        Math.min(MAX_DRIVER_BYTES, BASE_DRIVER_BYTES + pods.size() * DRIVER_BYTES_PER_POD);
+    long driverBytes = Math.max(NodeSize.GIB, Math.min(wantedBytes, heapBytes / 3));
     long executorBytes =
         Math.max(NodeSize.GIB, Math.min(cores * NodeSize.GIB, heapBytes - driverBytes));
     NodeSpec first = spec.node(0);

@@ -24,7 +24,7 @@ private final class Canvass(cluster: Cluster) {
       override def lost(task: Int, reason: String): Unit = verdict.trySuccess(true)
     }
     nodes.isEmpty || {
-      val unpin = PinnedCluster.pin(sc, java.util.UUID.randomUUID().toString, pins)
+      val pinned = PinnedCluster.pin(sc, pins)
       val job = sc.submitJob(
         sc.parallelize(nodes, nodes.size),
         (_: Iterator[Int]) => question(),
@@ -37,7 +37,7 @@ private final class Canvass(cluster: Cluster) {
       catch { case _: TimeoutException => true }
       finally {
         job.cancel()
-        unpin()
+        pinned.close()
       }
     }
   }

@@ -53,14 +53,17 @@ final class NightRunner(cluster: Cluster) {
       missing.nonEmpty && waitedMillis < MostExecutorWaitMillis && !(isLate && jobsWait)
     }
     while (cluster.nodesWithExecutors.isEmpty || isWorthWaiting) Thread.sleep(100)
-    val absent = cluster.nodes.filterNot(node => cluster.nodesWithExecutors(node.id)).map(_.name)
+    val present = cluster.nodesWithExecutors
+    val absent = cluster.nodes.filterNot(node => present(node.id)).map(_.name)
     if (absent.nonEmpty) {
       log.info(s"After $waitedMillis ms, work starts with no executor on ${absent.mkString(", ")}")
     }
     cluster.multicast.check()
     Thread.sleep(2 * Cluster.ExecutorPollMillis)
-    val introduced = Future(cluster.pod.introduce().asScala).flatten
-    while (!introduced.isCompleted && !jobsWait) Thread.sleep(20)
+    if (cluster.nodes.size <= MaxNodesInFullMesh) {
+      val introduced = Future(cluster.pod.introduce().asScala).flatten
+      while (!introduced.isCompleted && !jobsWait) Thread.sleep(20)
+    }
   }
 
   /** Blocks. The pod that is likely to lead also gauges the link. */
@@ -282,6 +285,10 @@ private object NightRunner {
   private val log = LoggerFactory.getLogger(classOf[NightRunner])
   private val MostExecutorWaitMillis = 45000L
   private val MinExecutorGraceMillis = 2000L
+
+  /** In a larger pod, nodes connect to each other only when they have something to fetch. */
+  private val MaxNodesInFullMesh = 32
+
   private val ProgressMillis = 5000L
   private val SweepMillis = 10000L
 }

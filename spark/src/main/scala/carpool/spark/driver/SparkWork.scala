@@ -13,12 +13,16 @@ import carpool.shuffle.health.StageFailure.Blame
 import carpool.shuffle.tasks.{Reruns, Task, Work}
 import carpool.spark.task.{InputWriter, Outcome, TaskRDD}
 import carpool.spark.{Failures, Settings}
-import org.apache.spark.scheduler.carpool.{PinnedCluster, Pins}
+import org.apache.spark.scheduler.carpool.{PinnedCluster, PinnedJob, Pins}
 import org.slf4j.LoggerFactory
 
 /**
- * Runs a stage's tasks as Spark jobs. A task is handed to Spark only when its node has verified all
- * the partitions that it reads, so no core ever waits for the link.
+ * Runs a stage's tasks as Spark jobs. A task is launched only when its node has verified all the
+ * partitions that it reads, so no core ever waits for the link.
+ *
+ * Tasks that are started together are one job, however long each node waits for its partitions. A job
+ * for each node would cost the square of their number: Spark offers every executor to every job, and
+ * tells every executor when a job's code can be deleted.
  *
  * @param read turns what `writer` sends back into the result
  */
@@ -58,18 +62,27 @@ private final class SparkWork[W, R](
 
   override def run(tasks: java.util.List[Task[R]]): Unit = {
     tasks.forEach(follow)
-    val (supplied, waiting) = tasks.asScala.toSeq
-      .groupBy(_.node)
-      .values
-      .map(mine => mine -> supply(mine))
-      .partition { case (_, supply) => supply.isDone && !supply.isCompletedExceptionally }
-    if (supplied.nonEmpty) submit(supplied.flatMap(_._1).toIndexedSeq)
-    waiting.foreach { case (mine, supply) =>
-      supply.asScala.onComplete(
-        _.fold(e => mine.foreach(_.failed(StageFailure.of(e, Blame.NODE))), _ => submit(mine))
-      )
+    val all = tasks.asScala.toIndexedSeq
+    val byNode = all.groupBy(_.node)
+    val supplies = byNode.map { case (node, mine) => node -> supply(mine) }
+    def isSupplied(node: Int) = supplies(node).isDone && !supplies(node).isCompletedExceptionally
+    val submitted = submit(all, isSupplied)
+    for ((node, mine) <- byNode) {
+      supplies(node).asScala.onComplete {
+        case Failure(e) => mine.foreach(_.failed(StageFailure.of(e, Blame.NODE)))
+        case _ =>
+          submitted.foreach { job =>
+            mine.foreach(_.queued())
+            job.wake()
+          }
+      }
+      for (_ <- anyGivenUp(mine); job <- submitted) cluster.background(job.killTasksOn(node))
     }
   }
+
+  /** Succeeds once all these tasks have ended, if one was withdrawn or has failed. */
+  private def anyGivenUp(tasks: Seq[Task[R]]): Future[Throwable] =
+    CompletableFuture.allOf(tasks.map(_.outcome): _*).asScala.failed
 
   private def follow(task: Task[R]): Unit = {
     inputsLaunched += task.inputs.size
@@ -105,10 +118,10 @@ private final class SparkWork[W, R](
     CompletableFuture.allOf(deliveries.toSeq: _*)
   }
 
-  private def submit(tasks: Seq[Task[R]]): Unit = cluster
-    .background {
+  private def submit(tasks: IndexedSeq[Task[R]], isSupplied: Int => Boolean): Future[PinnedJob] = {
+    val submitted = cluster.background {
       val sc = cluster.session.sparkContext
-      val unpin = PinnedCluster.pin(sc, java.util.UUID.randomUUID().toString, pins(tasks))
+      val pinned = PinnedCluster.pin(sc, pins(tasks, isSupplied))
       sc.setLocalProperty(Settings.TimeZoneKey, Settings.Sql(Settings.TimeZoneKey))
       sc.setCallSite(title)
       val inputs = tasks.map(task => task.node -> task.inputs.asScala.map(_.toInt).toSeq)
@@ -121,25 +134,26 @@ private final class SparkWork[W, R](
         ()
       )
       sc.clearCallSite()
-      tasks.foreach(_.queued())
-      job.onComplete(_ => unpin())
+      job.onComplete(_ => pinned.close())
       // Spark would wait for ever for the tasks that were withdrawn or lost.
-      CompletableFuture.allOf(tasks.map(_.outcome): _*).asScala.failed.foreach(_ => job.cancel())
-      job
+      anyGivenUp(tasks).foreach(_ => job.cancel())
+      (pinned, job)
     }
-    .flatten
-    .failed
-    .foreach { e =>
+    submitted.flatMap(_._2).failed.foreach { e =>
       // Spark has given up all these tasks, and some of them may have written their rows.
       val blame = if (stage.reruns == Reruns.NEVER) Blame.FINAL else Blame.JOB
-      tasks.foreach(_.failed(new StageFailure(blame, Failures.explain(e))))
+      lazy val failure = new StageFailure(blame, Failures.explain(e))
+      tasks.filterNot(_.outcome.isDone).foreach(_.failed(failure))
     }
+    submitted.map(_._1)
+  }
 
-  private def pins(tasks: Seq[Task[R]]): Pins = new Pins {
+  private def pins(tasks: IndexedSeq[Task[R]], isSupplied: Int => Boolean): Pins = new Pins {
     // A small stage holds up its job for longer than it would hold up anything else.
     override val priority: Int = if (isSmall) -1 else urgency
     override def node(task: Int): Int = tasks(task).node
     override def cores(node: Int): Int = cluster.pool.spec.node(node).cores
+    override def isReady(node: Int): Boolean = isSupplied(node)
     override def mayLaunch(task: Int): Boolean = {
       tasks(task).started()
       !tasks(task).outcome.isDone

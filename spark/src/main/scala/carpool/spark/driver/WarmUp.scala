@@ -34,6 +34,11 @@ private final class WarmUp(cluster: Cluster, runs: StageRuns) {
       new Prices(1, cluster.cores),
       Seq("warm-up")
     )
+
+  /** A shared executor is warmed once, however many nodes it stands for. */
+  private val cores =
+    if (cluster.driver.home.isEmpty) cluster.cores.min(MaxSharedCores) else cluster.cores
+
   private val ended = Promise[String]()
   private var claims = List.empty[Seq[Stage]]
 
@@ -55,7 +60,7 @@ private final class WarmUp(cluster: Cluster, runs: StageRuns) {
 
   private def exercise(index: Int): Future[Any] = for {
     plan <- cluster.background(
-      Exercises.plan(cluster.session, index, cluster.cores, RowsPerCore, salt)
+      Exercises.plan(cluster.session, index, cores, RowsPerCore, salt)
     )
     last = plan.stages
     (_, inputs) <- unlessEnded {
@@ -83,6 +88,7 @@ private final class WarmUp(cluster: Cluster, runs: StageRuns) {
 private object WarmUp {
   private val log = LoggerFactory.getLogger(classOf[WarmUp])
   private val RowsPerCore = 30000
+  private val MaxSharedCores = 48
   private val MostMillis = 10000L
 
   /**

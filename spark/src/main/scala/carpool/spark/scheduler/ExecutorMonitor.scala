@@ -36,10 +36,15 @@ private final class ExecutorMonitor(cluster: Cluster) {
   /** The nodes whose executors were dropped, until they have new ones. */
   private val replacing = mutable.Set.empty[Int]
 
+  /** The nodes whose executors were silent at the last tick. */
+  private var silent = Set.empty[Int]
+
   /** Call every [[HealthMonitor.TickMillis]], with the executors that are registered. */
   def tick(registered: Seq[NodeExecutor]): Unit = {
-    val ours = registered.filter(executor => cluster.nodes.exists(_.id == executor.node))
-    watched.filterInPlace((id, _) => ours.exists(_.id == id))
+    val nodes = cluster.nodes.map(_.id).toSet
+    val ours = registered.filter(executor => nodes(executor.node))
+    val ids = ours.map(_.id).toSet
+    watched.filterInPlace((id, _) => ids(id))
     for (executor <- ours if !watched.contains(executor.id)) {
       // A node runs one executor at a time, so an earlier one has ended without our hearing of it.
       watched.values.filter(_.executor.node == executor.node).foreach(drop(_, "it was replaced"))
@@ -47,15 +52,13 @@ private final class ExecutorMonitor(cluster: Cluster) {
       replacing -= executor.node
     }
     watched.values.filterNot(_.isDropped).foreach(check)
-    cluster.nodes.foreach(node => pod.setExecutorSilent(node.id, ailment(node.id).nonEmpty))
+    silent = watched.values.filter(its => its.isSilent && !its.isDropped).map(_.executor.node).toSet
+    nodes.foreach(node => pod.setExecutorSilent(node, ailment(node).nonEmpty))
   }
 
   def ailment(node: Int): Option[Ailment] =
     if (replacing(node)) Some(Ailment.EXECUTOR_DROPPED)
-    else
-      watched.values
-        .find(its => its.executor.node == node && its.isSilent && !its.isDropped)
-        .map(_ => Ailment.EXECUTOR_SILENT)
+    else Option.when(silent(node))(Ailment.EXECUTOR_SILENT)
 
   private def check(its: Watched): Unit = {
     val node = its.executor.node

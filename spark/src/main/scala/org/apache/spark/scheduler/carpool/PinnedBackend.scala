@@ -1,5 +1,7 @@
 package org.apache.spark.scheduler.carpool
 
+import java.util.concurrent.atomic.AtomicBoolean
+
 import scala.collection.concurrent.TrieMap
 import scala.concurrent.Future
 import scala.concurrent.duration._
@@ -9,6 +11,7 @@ import org.apache.spark.rpc.{RpcCallContext, RpcEndpointRef, RpcEnv, RpcTimeout}
 import org.apache.spark.scheduler.{ExecutorProcessLost, TaskSchedulerImpl}
 import org.apache.spark.scheduler.cluster.CoarseGrainedClusterMessages.{
   RegisterExecutor,
+  ReviveOffers,
   TaskThreadDump
 }
 import org.apache.spark.scheduler.cluster.CoarseGrainedSchedulerBackend
@@ -20,10 +23,20 @@ private class PinnedBackend(scheduler: TaskSchedulerImpl, env: RpcEnv)
   // Lazy, because the superclass starts the driver's endpoint before this class is initialised.
   private lazy val endpoints = TrieMap.empty[String, RpcEndpointRef]
 
+  private lazy val isReviveQueued = new AtomicBoolean
+
+  /** Each revival offers every executor to every job, so those that would pile up are merged. */
+  override def reviveOffers(): Unit = if (!isReviveQueued.getAndSet(true)) super.reviveOffers()
+
   // Executors authenticate under this name before they have met the driver.
   override def applicationId(): String = PinnedCluster.Master
 
   override protected def createDriverEndpoint(): DriverEndpoint = new DriverEndpoint {
+    override def receive: PartialFunction[Any, Unit] = super.receive.compose[Any] { case message =>
+      if (message == ReviveOffers) isReviveQueued.set(false)
+      message
+    }
+
     override def receiveAndReply(context: RpcCallContext): PartialFunction[Any, Unit] = {
       val usual = super.receiveAndReply(context)
       usual.compose[Any] { case message =>

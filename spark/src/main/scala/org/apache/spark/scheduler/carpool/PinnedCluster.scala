@@ -4,8 +4,7 @@ import java.util.concurrent.ConcurrentHashMap
 
 import scala.collection.mutable
 
-import org.apache.spark.{SparkContext, TaskFailedReason}
-import org.apache.spark.TaskState.TaskState
+import org.apache.spark.SparkContext
 import org.apache.spark.rpc.RpcEndpointAddress
 import org.apache.spark.scheduler._
 import org.apache.spark.scheduler.cluster.CoarseGrainedSchedulerBackend
@@ -19,6 +18,9 @@ trait Pins {
 
   /** How many tasks the node may run at once on an executor that it shares. */
   def cores(node: Int): Int
+
+  /** A node's tasks wait while this is false. Call [[PinnedJob.wake]] when it has become true. */
+  def isReady(node: Int): Boolean = true
 
   /** Asked once, when the task's node has a free core. If not, the task never runs. */
   def mayLaunch(task: Int): Boolean
@@ -37,7 +39,7 @@ object PinnedCluster {
   private val MostNodes = 10000
   private val AllNodes = MostNodes - 1
   private val PinsProperty = "carpool.pins"
-  private val pending = new ConcurrentHashMap[String, Pins]
+  private val pending = new ConcurrentHashMap[String, PinnedJob]
 
   /** Spark wants an int, and a new one for each launch. Its last four digits are the node. */
   def executorId(node: Option[Int]): String = {
@@ -57,15 +59,34 @@ object PinnedCluster {
     node => served(None) || served(Some(node))
   }
 
-  /** Pins the next job that this thread submits, until the returned function is called. */
-  def pin(sc: SparkContext, key: String, pins: Pins): () => Unit = {
-    pending.put(key, pins)
+  /** Pins the next job that this thread submits, until the returned job is closed. */
+  def pin(sc: SparkContext, pins: Pins): PinnedJob = {
+    val key = java.util.UUID.randomUUID().toString
+    val job = new PinnedJob(sc, pins, () => pending.remove(key))
+    pending.put(key, job)
     sc.setLocalProperty(PinsProperty, key)
-    () => pending.remove(key)
+    job
   }
 
-  private[carpool] def pinsOf(tasks: TaskSet): Option[Pins] =
+  private[carpool] def jobOf(tasks: TaskSet): Option[PinnedJob] =
     Option(tasks.properties.getProperty(PinsProperty)).flatMap(key => Option(pending.get(key)))
+}
+
+/** Controls the tasks of one pinned Spark job, from any thread. */
+final class PinnedJob private[carpool] (
+    sc: SparkContext,
+    private[carpool] val pins: Pins,
+    unpin: () => Unit
+) extends AutoCloseable {
+  @volatile private[carpool] var tasks = Option.empty[PinnedTasks]
+
+  /** Makes the scheduler ask [[Pins.isReady]] again. Does not block. */
+  def wake(): Unit = sc.schedulerBackend.reviveOffers()
+
+  /** Kills the job's tasks that are running on the node. May wait for the scheduler's lock. */
+  def killTasksOn(node: Int): Unit = tasks.foreach(_.killTasksOn(node))
+
+  override def close(): Unit = unpin()
 }
 
 /** Found by Spark's service loader. */
@@ -78,10 +99,12 @@ class PinnedClusterManager extends ExternalClusterManager {
 
       override def createTaskSetManager(tasks: TaskSet, maxFailures: Int): TaskSetManager =
         PinnedCluster
-          .pinsOf(tasks)
-          .fold(super.createTaskSetManager(tasks, maxFailures))(
-            new PinnedTasks(this, tasks, _, running)
-          )
+          .jobOf(tasks)
+          .fold(super.createTaskSetManager(tasks, maxFailures)) { job =>
+            val pinned = new PinnedTasks(this, tasks, job.pins, running)
+            job.tasks = Some(pinned)
+            pinned
+          }
     }
 
   override def createSchedulerBackend(
@@ -95,60 +118,5 @@ class PinnedClusterManager extends ExternalClusterManager {
     val tasks = scheduler.asInstanceOf[TaskSchedulerImpl]
     UncoordinatedCommits.install(tasks.sc.env)
     tasks.initialize(backend)
-  }
-}
-
-/** `running` counts each node's tasks, of all jobs. */
-private class PinnedTasks(
-    scheduler: TaskSchedulerImpl,
-    all: TaskSet,
-    pins: Pins,
-    running: mutable.Map[Int, Int]
-) extends TaskSetManager(scheduler, all, Int.MaxValue) {
-  priority = pins.priority
-
-  private val queues = tasks.indices.groupBy(pins.node).map { case (node, indices) =>
-    node -> indices.to(mutable.Queue)
-  }
-
-  override def resourceOffer(
-      executorId: String,
-      host: String,
-      locality: TaskLocality.TaskLocality,
-      cpus: Int,
-      resources: Map[String, Map[String, Long]]
-  ): (Option[TaskDescription], Boolean, Int) = {
-    val nodes = if (isZombie) Nil else PinnedCluster.nodeOf(executorId).fold(leastBusy)(Seq(_))
-    val next = nodes.iterator
-      .flatMap(queues.get)
-      .flatMap(_.dropWhileInPlace(index => !pins.mayLaunch(index)).removeHeadOption())
-      .nextOption()
-    val now = System.currentTimeMillis()
-    val launch = next.map { index =>
-      val here = TaskLocality.PROCESS_LOCAL
-      prepareLaunchingTask(executorId, host, index, here, false, cpus, resources, now)
-    }
-    (launch, false, next.getOrElse(-1))
-  }
-
-  /** So a node whose daemon is stuck holds no more of a shared executor than its own cores. */
-  private def leastBusy: Seq[Int] = queues.keys
-    .filter(node => queues(node).nonEmpty && running(node) < pins.cores(node))
-    .toSeq
-    .sortBy(node => running(node).toDouble / pins.cores(node))
-
-  override def addRunningTask(id: Long): Unit = counting(id)(super.addRunningTask(id))
-
-  override def removeRunningTask(id: Long): Unit = counting(id)(super.removeRunningTask(id))
-
-  private def counting(id: Long)(change: => Unit): Unit = {
-    val before = runningTasks
-    change
-    running(pins.node(taskInfos(id).index)) += runningTasks - before
-  }
-
-  override def handleFailedTask(id: Long, state: TaskState, reason: TaskFailedReason): Unit = {
-    pins.lost(taskInfos(id).index, reason.toErrorString.linesIterator.next())
-    super.handleFailedTask(id, state, reason)
   }
 }

@@ -1,0 +1,80 @@
+package org.apache.spark.scheduler.carpool
+
+import scala.annotation.tailrec
+import scala.collection.mutable
+
+import org.apache.spark.TaskFailedReason
+import org.apache.spark.TaskState.TaskState
+import org.apache.spark.scheduler._
+
+/**
+ * Launches each task of a Spark job on the node that it is pinned to, at most once.
+ *
+ * @param running counts each node's tasks, of all jobs
+ */
+private class PinnedTasks(
+    scheduler: TaskSchedulerImpl,
+    all: TaskSet,
+    pins: Pins,
+    running: mutable.Map[Int, Int]
+) extends TaskSetManager(scheduler, all, Int.MaxValue) {
+  priority = pins.priority
+
+  /** The tasks that have not been launched, by node. No queue is empty. */
+  private val queues =
+    tasks.indices.groupBy(pins.node).view.mapValues(_.to(mutable.Queue)).to(mutable.Map)
+
+  override def resourceOffer(
+      executorId: String,
+      host: String,
+      locality: TaskLocality.TaskLocality,
+      cpus: Int,
+      resources: Map[String, Map[String, Long]]
+  ): (Option[TaskDescription], Boolean, Int) = {
+    val next = if (isZombie) None else takeNext(PinnedCluster.nodeOf(executorId))
+    val now = System.currentTimeMillis()
+    val launch = next.map { index =>
+      val here = TaskLocality.PROCESS_LOCAL
+      CompressedTask.in(
+        prepareLaunchingTask(executorId, host, index, here, false, cpus, resources, now)
+      )
+    }
+    (launch, false, next.getOrElse(-1))
+  }
+
+  /** @param executorsNode none for an executor that all nodes share */
+  @tailrec private def takeNext(executorsNode: Option[Int]): Option[Int] =
+    executorsNode.orElse(leastBusy).filter(n => queues.contains(n) && pins.isReady(n)) match {
+      case None => None
+      case Some(node) =>
+        val index = queues(node).dequeue()
+        if (queues(node).isEmpty) queues -= node
+        if (pins.mayLaunch(index)) Some(index) else takeNext(executorsNode)
+    }
+
+  /** So a node whose daemon is stuck holds no more of a shared executor than its own cores. */
+  private def leastBusy: Option[Int] = queues.keysIterator
+    .filter(node => pins.isReady(node) && running(node) < pins.cores(node))
+    .minByOption(node => running(node).toDouble / pins.cores(node))
+
+  def killTasksOn(node: Int): Unit = scheduler.synchronized {
+    for (task <- runningTasksSet.map(taskInfos) if pins.node(task.index) == node) {
+      scheduler.backend.killTask(task.taskId, task.executorId, false, "it was withdrawn")
+    }
+  }
+
+  override def addRunningTask(id: Long): Unit = counting(id)(super.addRunningTask(id))
+
+  override def removeRunningTask(id: Long): Unit = counting(id)(super.removeRunningTask(id))
+
+  private def counting(id: Long)(change: => Unit): Unit = {
+    val before = runningTasks
+    change
+    running(pins.node(taskInfos(id).index)) += runningTasks - before
+  }
+
+  override def handleFailedTask(id: Long, state: TaskState, reason: TaskFailedReason): Unit = {
+    pins.lost(taskInfos(id).index, reason.toErrorString.linesIterator.next())
+    super.handleFailedTask(id, state, reason)
+  }
+}
