@@ -66,12 +66,19 @@ final class Mender {
     if (wanted.isEmpty()) {
       return new Outcome(0, 0, false);
     }
-    // Other pods are asked only for what this one lacks: they may have hundreds of holders.
-    Set<Integer> answering = new HashSet<>(new Peers(client).answering(pod()));
+    // The pod's holders come first. Others are asked only for what those lack: the pod may have
+    // hundreds of nodes, and other pods hundreds of holders.
+    Set<Integer> nearby = new HashSet<>();
+    wanted.forEach(file -> nearby.addAll(file.holders()));
+    nearby.retainAll(Set.copyOf(pod()));
+    Set<Integer> answering = new HashSet<>(new Peers(client).answering(nearby));
     threads.invokeAll(wanted.stream().map(file -> fetching(file, answering, false)).toList());
     Set<Integer> elsewhere = new HashSet<>();
     missing().forEach(file -> elsewhere.addAll(file.holders()));
-    pod().forEach(elsewhere::remove);
+    if (!elsewhere.isEmpty()) {
+      elsewhere.addAll(pod());
+    }
+    elsewhere.removeAll(nearby);
     answering.addAll(new Peers(client).answering(elsewhere));
     threads.invokeAll(missing().stream().map(file -> fetching(file, answering, true)).toList());
     List<StoredFile> left = missing();

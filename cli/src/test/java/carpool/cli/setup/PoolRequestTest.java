@@ -52,6 +52,15 @@ class PoolRequestTest {
   }
 
   @Test
+  void theSharedDriverOfOnePodHasAHeapOfAtMostTwoGigabytes() {
+    PoolSpec spec = standard("2,10,3", 125 * GIB);
+
+    assertThat(new Crews(spec, 125 * GIB, 32).plan(Path.of("pool")))
+        .singleElement()
+        .satisfies(crew -> assertThat(crew.driverHeapBytes()).isBetween(GIB, 2_000_000_000L));
+  }
+
+  @Test
   void sixHundredNodesHaveAnAddressEachAndMidKeepers() {
     PoolSpec spec = standard("80,400,120", 64 * GIB);
 
