@@ -45,6 +45,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [A night reads the tables as they were at its submission](snapshots.md)
 - [Jobs that kill drivers](deadly-jobs.md)
 - [The planner](planner.md)
+- [Counting disks and network cards](planner-disks.md)
 - [Real machines: what broke when the nodes stopped sharing a host](real-machines.md)
 - [How we sit on Spark](running-on-spark.md)
 - [Partition folders, and Hadoop's file systems](partition-folders.md)

@@ -143,6 +143,8 @@ final class LoadCommand extends PoolCommand {
     arguments.addAll(List.of("--coding", Integer.toString(copies)));
     if (code != Code.auto) {
       arguments.addAll(List.of("--code", code.name().toUpperCase(Locale.ROOT)));
+    } else if (coding.r() == 0 && pods.isEmpty()) {
+      planned.map(Storage::code).ifPresent(it -> arguments.addAll(List.of("--code", it.name())));
     }
     if (format != null) {
       arguments.addAll(List.of("--format", format.name()));

@@ -3,6 +3,7 @@ package carpool.cli;
 import carpool.cli.plan.Advice;
 import carpool.cli.plan.AdviceText;
 import carpool.cli.setup.PoolFile;
+import carpool.cli.setup.WhatIf;
 import carpool.pool.UserError;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -19,7 +20,11 @@ import picocli.CommandLine.Parameters;
       "Exits with 1 if nothing fits the machines."
     },
     footerHeading = "%nExamples:%n",
-    footer = {"  carpool plan docs/larkspur.toml", "  carpool plan pool.toml --pods 4 --json"})
+    footer = {
+      "  carpool plan docs/larkspur.toml",
+      "  carpool plan pool.toml --pods 4 --json",
+      "  carpool plan pool.toml --pods 1 --coding 4 --no-multicast --jobs '23*'"
+    })
 final class PlanCommand implements Callable<Integer> {
   @Parameters(
       paramLabel = "POOL.toml",
@@ -31,11 +36,30 @@ final class PlanCommand implements Callable<Integer> {
 
   @Mixin private PodsOption pods;
 
+  @Option(
+      names = "--coding",
+      paramLabel = "auto|1..4",
+      defaultValue = "auto",
+      description =
+          "Predict a night in which `load` and `run` are both given this. Default: auto, for the best plan.")
+  private Coding coding;
+
+  @Option(
+      names = "--no-multicast",
+      description = "Predict a night in which every frame goes by unicast.")
+  private boolean noMulticast;
+
+  @Option(
+      names = "--jobs",
+      paramLabel = "GLOB",
+      description = "Only the jobs whose names match, such as '23*'. Default: all.")
+  private String jobs;
+
   @Override
   public Integer call() {
     Advice advice =
         pods.applyTo(PoolFile.read(poolFile))
-            .advice()
+            .advice(new WhatIf(coding.r(), noMulticast, jobs))
             .orElseThrow(
                 () -> new UserError(poolFile + " has no [night] to plan: see docs/planning.md."));
     System.out.print(json ? advice.toJson() : new AdviceText(advice).toString());

@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Properties;
+import java.util.stream.DoubleStream;
 
 /**
  * The model's constants that come from measured nights. {@code tools/plan-check} fits and tests
@@ -15,8 +17,8 @@ import java.util.Properties;
  * @param cpuFactor all processes' time for each second of a task's own thread
  * @param stageCpuSecondsPerNode what any stage takes, mostly to plan and compile it
  * @param busyShare how much of its cores a pod uses when nothing else holds it back
- * @param overlap the exponent of the norm that joins link time and core time when many jobs run: 1
- *     would be their sum, and infinity the longer of the two
+ * @param overlap the exponent of the norm that joins the resources' times when many jobs run: 1
+ *     would be their sum, and infinity the longest
  */
 public record Calibration(
     double wireFactor,
@@ -51,10 +53,19 @@ public record Calibration(
     }
   }
 
-  /** One job waits for the link and for the cores in turn. Many fill each other's gaps. */
-  double makespanSeconds(double linkSeconds, double coreSeconds, int jobsAtOnce) {
+  /**
+   * One job waits for the network, the cores and the disks in turn. Many fill each other's gaps.
+   * The link and the cards carry the same bytes at the same time, so only the slower counts.
+   */
+  double makespanSeconds(Map<Resource, Double> busySeconds, int jobsAtOnce) {
     double exponent = 1 + (overlap - 1) * (1 - 1.0 / Math.max(1, jobsAtOnce));
-    double sum = Math.pow(linkSeconds, exponent) + Math.pow(coreSeconds / busyShare, exponent);
+    double sum =
+        DoubleStream.of(
+                Math.max(busySeconds.get(Resource.LINK), busySeconds.get(Resource.CARDS)),
+                busySeconds.get(Resource.CORES) / busyShare,
+                busySeconds.get(Resource.DISKS))
+            .map(seconds -> Math.pow(seconds, exponent))
+            .sum();
     return Math.pow(sum, 1 / exponent);
   }
 }

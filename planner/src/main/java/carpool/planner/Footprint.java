@@ -2,47 +2,53 @@ package carpool.planner;
 
 import carpool.planner.Plan.ClassUse;
 import carpool.planner.Workload.Job;
-import carpool.planner.Workload.Stage;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
 /** The most that a pod's night takes of its nodes' disks and memory, with so many jobs at once. */
 final class Footprint {
-  /** A partition's rows in a sort, for each stored byte. With less memory a task spills. */
-  private static final int ROW_BYTES_PER_STORED_BYTE = 6;
+  /** An executor's heap grows to the rest of a node's memory. */
+  private static final double PAGE_CACHE_SHARE_OF_MEMORY = 0.25;
 
   private final PodNight night;
   private final PodModel pod;
-  private final Hardware hardware;
 
   /**
    * Map outputs lie where their table does: so many bytes for each share of it that a node holds.
    */
   private final Map<Stored, Double> mappedBytes = new LinkedHashMap<>();
 
-  /** Inboxes and later stages' outputs lie with the owners, by their shares of the keys. */
+  /** Inboxes, spills and later stages' outputs lie with the owners, by their shares of the keys. */
   private double ownedShuffleBytes;
 
-  Footprint(PodNight night, Hardware hardware, int jobsAtOnce) {
+  /** The rows of the largest partition of any job, in a task's memory. */
+  private double taskBytes;
+
+  Footprint(PodNight night, int jobsAtOnce) {
     this.night = night;
     this.pod = night.pod;
-    this.hardware = hardware;
     List<Job> running = night.heaviest(jobsAtOnce);
-    PodNight.forEachStageOnce(running, (job, stage) -> add(stage));
+    night.stagesOf(running).forEach(this::add);
+    double spilledBytes = 0;
     for (Job job : running) {
-      ownedShuffleBytes += pod.sentToTwins(job).stream().mapToDouble(pod::uncodedBytes).sum();
+      if (night.costs.isWrittenTwice(job)) {
+        night.costs.resent(job).forEach(stage -> ownedShuffleBytes += stage.inboxBytes());
+      }
+      spilledBytes = Math.max(spilledBytes, Spills.peakBytes(pod, job));
+      taskBytes = Math.max(taskBytes, Spills.taskBytes(pod, job));
     }
+    ownedShuffleBytes += spilledBytes;
   }
 
-  private void add(Stage stage) {
-    ownedShuffleBytes += pod.uncodedBytes(stage);
-    pod.scanned(stage)
-        .ifPresentOrElse(
-            table ->
-                mappedBytes.merge(
-                    table, stage.bytes() * pod.coding(stage) / table.layout.r(), Double::sum),
-            () -> ownedShuffleBytes += stage.bytes());
+  private void add(StageModel stage) {
+    ownedShuffleBytes += stage.inboxBytes();
+    if (stage.table() == null) {
+      ownedShuffleBytes += stage.bytes();
+    } else {
+      double perCopy = stage.bytes() * stage.r() / stage.table().layout.r();
+      mappedBytes.merge(stage.table(), perCopy, Double::sum);
+    }
   }
 
   /** One for each node. */
@@ -51,8 +57,18 @@ final class Footprint {
     return pod.members.stream().map(member -> use(member.node(), outputBytes)).toList();
   }
 
+  /**
+   * The share of the pod's files that its page caches hold, and so of the reads that they serve.
+   */
+  double cachedShare() {
+    List<ClassUse> uses = uses();
+    double memoryBytes = uses.stream().mapToDouble(ClassUse::memoryBytes).sum();
+    double fileBytes = uses.stream().mapToDouble(ClassUse::usedDiskBytes).sum();
+    return Math.min(1, PAGE_CACHE_SHARE_OF_MEMORY * memoryBytes / Math.max(1, fileBytes));
+  }
+
   private ClassUse use(int node, double outputBytes) {
-    Machine machine = hardware.nodes().get(node);
+    Machine machine = pod.machine(node);
     double tables =
         night.tables.stream().map(pod::stored).mapToDouble(t -> t.bytes * t.heldShare(node)).sum();
     double shuffles =
@@ -71,9 +87,9 @@ final class Footprint {
   }
 
   /** What it would use without spilling, held to what it has, but never below the heaps' floors. */
-  private static long memoryBytes(Machine machine) {
+  private long memoryBytes(Machine machine) {
     long least = Limits.DAEMON_BYTES + Limits.OFF_HEAP_BYTES + Limits.LEAST_EXECUTOR_HEAP_BYTES;
-    long tasks = machine.cores() * Limits.PARTITION_BYTES * ROW_BYTES_PER_STORED_BYTE;
+    long tasks = Math.round(machine.cores() * taskBytes);
     return Math.max(least, Math.min(machine.memoryBytes(), least + tasks));
   }
 }

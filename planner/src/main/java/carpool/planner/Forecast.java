@@ -11,7 +11,6 @@ import carpool.planner.Plan.ClassUse;
 import carpool.planner.Plan.PodUse;
 import carpool.planner.Plan.TableUse;
 import carpool.planner.Workload.Job;
-import carpool.planner.Workload.Stage;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -25,11 +24,6 @@ import java.util.stream.Stream;
 
 /** Predicts a night for one division into pods and one setting. */
 public final class Forecast {
-  /** One client, as journal/load.md measured it. */
-  private static final double LOADER_BYTES_PER_SECOND = 65e6;
-
-  private static final double LOADER_START_SECONDS = 5;
-
   private final Hardware hardware;
   private final Workload workload;
   private final Setting setting;
@@ -46,7 +40,6 @@ public final class Forecast {
     this.nodesByPod =
         new TreeMap<>(
             IntStream.range(0, podOf.length).boxed().collect(groupingBy(id -> podOf[id])));
-    this.pods = emptyPods(Math.min(nodesByPod.size(), workload.jobs().size()));
   }
 
   /**
@@ -58,12 +51,15 @@ public final class Forecast {
   }
 
   private Plan plan() {
-    int nodes = pods.stream().mapToInt(night -> night.pod.members.size()).max().orElseThrow();
+    int nodes = nodesByPod.values().stream().mapToInt(List::size).max().orElseThrow();
     if (nodes > Layout.MOST_MEMBERS) {
       var excess = new Excess(Limit.POD_NODES, "pod", nodes, Layout.MOST_MEMBERS);
-      return new Plan(podUses(), setting, List.of(), List.of(), null, null, List.of(excess));
+      List<PodUse> idle = nodesByPod.keySet().stream().map(pod -> podUse(pod, List.of())).toList();
+      return new Plan(idle, setting, List.of(), List.of(), null, null, null, List.of(excess));
     }
-    Map<String, Integer> podOfJob = Postings.spread(workload, pods, hardware.linkBytesPerSecond());
+    pods = emptyPods(Math.min(nodesByPod.size(), workload.jobs().size()));
+    Map<String, Integer> podOfJob =
+        Postings.spread(workload, pods, hardware.network().linkBytesPerSecond());
     pods = emptyPods(Set.copyOf(podOfJob.values()).size());
     workload.jobs().forEach(job -> pods.get(podOfJob.get(job.name())).add(job));
     Postings.storeUnread(workload, pods);
@@ -75,13 +71,15 @@ public final class Forecast {
       classes = classUses(--atOnce);
     }
     List<TableUse> tables = workload.tableBytes().keySet().stream().map(this::tableUse).toList();
+    Transfers transfers = new Transfers(hardware, calibration, pods);
     return new Plan(
-        podUses(),
+        pods.stream().map(night -> podUse(night.pod.id, night.jobs)).toList(),
         setting,
         tables,
         classes,
         night(atOnce),
-        load(),
+        transfers.load(workload),
+        transfers.fetch(),
         excesses(tables, classes, wanted, atOnce));
   }
 
@@ -94,24 +92,19 @@ public final class Forecast {
         .toList();
   }
 
-  private List<PodUse> podUses() {
-    List<PodUse> uses = new ArrayList<>();
-    for (PodNight night : pods) {
-      Map<String, Long> nodes =
-          night.pod.members.stream()
-              .map(member -> hardware.nodes().get(member.node()))
-              .collect(groupingBy(Machine::nodeClass, LinkedHashMap::new, counting()));
-      uses.add(
-          new PodUse(night.pod.id, nodes, night.jobs.stream().map(Job::name).sorted().toList()));
-    }
-    return uses;
+  private PodUse podUse(int pod, List<Job> jobs) {
+    Map<String, Long> nodes =
+        nodesByPod.get(pod).stream()
+            .map(hardware.nodes()::get)
+            .collect(groupingBy(Machine::nodeClass, LinkedHashMap::new, counting()));
+    return new PodUse(pod, nodes, jobs.stream().map(Job::name).sorted().toList());
   }
 
   private List<ClassUse> classUses(int jobsAtOnce) {
     BinaryOperator<ClassUse> fuller = BinaryOperator.maxBy(comparingDouble(ClassUse::diskShare));
     return List.copyOf(
         pods.stream()
-            .flatMap(night -> new Footprint(night, hardware, jobsAtOnce).uses().stream())
+            .flatMap(night -> new Footprint(night, jobsAtOnce).uses().stream())
             .collect(toMap(ClassUse::name, use -> use, fuller, LinkedHashMap::new))
             .values());
   }
@@ -123,7 +116,7 @@ public final class Forecast {
     double[] unitBytes =
         storing.stream()
             .flatMap(night -> night.stages().stream())
-            .filter(stage -> stage.tables().contains(name))
+            .filter(stage -> stage.stage().tables().contains(name))
             .mapToDouble(stage -> layout.meanUnitShare() * stage.bytes())
             .sorted()
             .toArray();
@@ -143,41 +136,27 @@ public final class Forecast {
 
   private Plan.Night night(int jobsAtOnce) {
     Cost total = pods.stream().map(PodNight::cost).reduce(Cost.NONE, Cost::plus);
-    double coreSeconds = total.cpuSeconds() / hardware.realCores();
     double computedBytes = 0;
     int running = 0;
     Map<Integer, Long> uncodedByR = new TreeMap<>();
     for (PodNight night : pods) {
-      coreSeconds = Math.max(coreSeconds, night.cost().cpuSeconds() / night.pod.cores);
       running += Math.min(jobsAtOnce, night.jobs.size());
-      for (Stage stage : night.stages()) {
-        computedBytes += night.pod.computedBytes(stage);
-        uncodedByR.merge(
-            night.pod.coding(stage), Math.round(night.pod.uncodedBytes(stage)), Long::sum);
+      for (StageModel stage : night.stages()) {
+        computedBytes += stage.sentBytes(hardware.network().multicast());
+        uncodedByR.merge(stage.r(), Math.round(night.pod.uncodedBytes(stage.stage())), Long::sum);
       }
     }
-    double linkSeconds = total.linkBytes() / hardware.linkBytesPerSecond();
+    BusyTimes busy = new BusyTimes(hardware, pods, jobsAtOnce);
     return new Plan.Night(
         Math.round(total.linkBytes()),
+        Math.round(total.linkBytes() - total.repeatedBytes()),
         Math.round(computedBytes),
         uncodedByR,
         total.cpuSeconds(),
-        linkSeconds,
-        coreSeconds,
-        calibration.makespanSeconds(linkSeconds, coreSeconds, running));
-  }
-
-  /** One multicast reaches a batch's holders in every pod. Without it, each is sent its copy. */
-  private Plan.Load load() {
-    double tableBytes = workload.tableBytes().values().stream().mapToDouble(bytes -> bytes).sum();
-    double allCopies = pods.stream().mapToDouble(PodNight::storedBytes).sum();
-    double linkBytes = (hardware.multicast() ? tableBytes : allCopies) * calibration.wireFactor();
-    double seconds =
-        Math.max(
-            linkBytes / hardware.linkBytesPerSecond(),
-            tableBytes / LOADER_BYTES_PER_SECOND / hardware.loaders());
-    return new Plan.Load(
-        Math.round(linkBytes), seconds + LOADER_START_SECONDS * workload.tableBytes().size());
+        total.disk().byUse(),
+        busy.cachedShare(),
+        busy.seconds(),
+        calibration.makespanSeconds(busy.seconds(), running));
   }
 
   private List<Excess> excesses(
@@ -188,7 +167,7 @@ public final class Forecast {
       demands.add(new Excess(Limit.MEMORY, use.name(), use.usedMemoryBytes(), use.memoryBytes()));
     }
     demands.add(new Excess(Limit.JOBS_AT_ONCE, "pod", wantedAtOnce, jobsAtOnce));
-    pods.forEach(night -> demands.addAll(new Heaps(night, hardware, tables, jobsAtOnce).demands()));
+    pods.forEach(night -> demands.addAll(new Heaps(night, tables, jobsAtOnce).demands()));
     return Stream.of(Limit.values())
         .map(
             limit ->

@@ -6,15 +6,14 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * The machines and their link.
+ * The machines and their network.
  *
  * @param nodes by id
  * @param realCores how many cores the hosts have together, which may be fewer than their nodes
  *     claim
  * @param loaders how many clients load at once
  */
-public record Hardware(
-    List<Machine> nodes, double linkBytesPerSecond, boolean multicast, int realCores, int loaders) {
+public record Hardware(List<Machine> nodes, Network network, int realCores, int loaders) {
   public Hardware {
     nodes = List.copyOf(nodes);
   }

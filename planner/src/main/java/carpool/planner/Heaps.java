@@ -5,7 +5,6 @@ import static java.util.Comparator.comparingLong;
 import carpool.coding.Member;
 import carpool.planner.Excess.Limit;
 import carpool.planner.Workload.Job;
-import carpool.planner.Workload.Stage;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -34,7 +33,6 @@ final class Heaps {
 
   private final PodNight night;
   private final PodModel pod;
-  private final Hardware hardware;
   private final double catalogBytes;
   private double driverBytes = IDLE_DRIVER_BYTES;
   private double inputs;
@@ -42,12 +40,11 @@ final class Heaps {
   /** Of all daemons together. Each has its share of the keys. */
   private double pieceBytes;
 
-  Heaps(PodNight night, Hardware hardware, List<Plan.TableUse> tables, int jobsAtOnce) {
+  Heaps(PodNight night, List<Plan.TableUse> tables, int jobsAtOnce) {
     this.night = night;
     this.pod = night.pod;
-    this.hardware = hardware;
     this.catalogBytes = tables.stream().mapToDouble(Heaps::catalogBytes).sum();
-    PodNight.forEachStageOnce(night.heaviest(jobsAtOnce), this::add);
+    night.stagesOf(night.heaviest(jobsAtOnce)).forEach(this::add);
   }
 
   private static double catalogBytes(Plan.TableUse table) {
@@ -55,16 +52,12 @@ final class Heaps {
     return table.chunks() * (CATALOG_BYTES_PER_CHUNK + CATALOG_BYTES_PER_HOLDER * holders);
   }
 
-  private void add(Job job, Stage stage) {
-    int r = pod.coding(stage);
-    double count = pod.inputs(job, stage);
-    double pieces = count * pod.partitions(job);
+  private void add(StageModel stage) {
+    int r = stage.r();
+    double count = stage.inputs();
+    double pieces = stage.pieces();
     double bundles = count * pod.members.size();
-    double units =
-        pod.scanned(stage)
-            .filter(table -> r > 1)
-            .map(table -> Math.min(bundles, 1 / table.layout.meanUnitShare()))
-            .orElse(0.0);
+    double units = r > 1 ? Math.min(bundles, 1 / stage.table().layout.meanUnitShare()) : 0;
     inputs += count;
     pieceBytes += pieces * (r * DAEMON_BYTES_PER_MAPPED_PIECE + DAEMON_BYTES_PER_RECEIVED_PIECE);
     driverBytes +=
@@ -79,8 +72,8 @@ final class Heaps {
     List<Excess> demands = new ArrayList<>(List.of(driverHeap()));
     pod.members.forEach(member -> demands.add(daemonHeap(member.node())));
     for (Job job : night.jobs) {
-      for (Stage stage : job.stages()) {
-        long chunks = Math.round(pod.inputs(job, stage));
+      for (StageModel stage : night.stagesOf(List.of(job))) {
+        long chunks = Math.round(stage.inputs());
         demands.add(new Excess(Limit.CHUNKS, job.name(), chunks, Limits.MOST_CHUNKS));
       }
     }
@@ -88,7 +81,7 @@ final class Heaps {
   }
 
   private Excess daemonHeap(int node) {
-    Machine machine = hardware.nodes().get(node);
+    Machine machine = pod.machine(node);
     double bytes = catalogBytes + inputs * DAEMON_BYTES_PER_INPUT + pieceBytes * pod.keyShare(node);
     return new Excess(
         Limit.DAEMON_HEAP,
@@ -101,7 +94,7 @@ final class Heaps {
     Machine largest =
         pod.members.stream()
             .map(Member::node)
-            .map(hardware.nodes()::get)
+            .map(pod::machine)
             .max(comparingLong(Machine::memoryBytes))
             .orElseThrow();
     return new Excess(

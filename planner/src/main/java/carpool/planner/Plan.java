@@ -1,6 +1,7 @@
 package carpool.planner;
 
 import carpool.coding.Family;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 
@@ -9,6 +10,7 @@ import java.util.Map;
  *
  * @param night null if no code exists for so large a pod, which {@code excesses} then says
  * @param load of all the tables, which are not loaded during the night; null as {@code night} is
+ * @param fetch of one copy of every output, after the night; null as {@code night} is
  * @param excesses the worst case of each limit that it exceeds
  */
 public record Plan(
@@ -17,7 +19,8 @@ public record Plan(
     List<TableUse> tables,
     List<ClassUse> classes,
     Night night,
-    Load load,
+    Transfer load,
+    Transfer fetch,
     List<Excess> excesses) {
 
   /**
@@ -71,21 +74,45 @@ public record Plan(
 
   /**
    * @param linkBytes all that crosses the link: shuffles, second copies and control traffic
+   * @param linkBytesCountedOnce the same, if a frame that goes by unicast to several receivers is
+   *     counted only once
    * @param uncodedBytesByR the bytes that would change node at r=1, by the r that they run at
-   * @param linkSeconds if the link alone were the limit
-   * @param coreSeconds if the busiest pod's cores, or the hosts', alone were
+   * @param disk what all nodes together read from their files and write to them
+   * @param cachedShare the share of those reads that the page cache serves
+   * @param busySeconds how long the night would take if that resource alone were the limit
    * @param seconds the makespan
    */
   public record Night(
       long linkBytes,
+      long linkBytesCountedOnce,
       long computedShuffleBytes,
       Map<Integer, Long> uncodedBytesByR,
       double cpuSeconds,
-      double linkSeconds,
-      double coreSeconds,
-      double seconds) {}
+      Map<DiskUse, DiskWork> disk,
+      double cachedShare,
+      Map<Resource, Double> busySeconds,
+      double seconds) {
+    public Resource bottleneck() {
+      return Collections.max(busySeconds.entrySet(), Map.Entry.comparingByValue()).getKey();
+    }
 
-  public record Load(long linkBytes, double seconds) {}
+    public double busySeconds(Resource resource) {
+      return busySeconds.get(resource);
+    }
+
+    public long diskBytes() {
+      return disk.values().stream().mapToLong(it -> it.readBytes() + it.writtenBytes()).sum();
+    }
+
+    public long diskSeeks() {
+      return disk.values().stream().mapToLong(DiskWork::seeks).sum();
+    }
+  }
+
+  public record DiskWork(long readBytes, long writtenBytes, long seeks) {}
+
+  /** Moving data into the pool or out of it. */
+  public record Transfer(long linkBytes, double seconds) {}
 
   /** Whether the machines can hold it. */
   public boolean fitsMachines() {

@@ -2,6 +2,7 @@ package carpool.planner;
 
 import static java.util.Comparator.comparingDouble;
 
+import carpool.coding.Family;
 import carpool.coding.Pods;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -16,13 +17,20 @@ public final class Planner {
   /** Makespans this close are equal as far as the model can tell. Fewer bytes then win. */
   private static final double TIE = 1.02;
 
-  /** Running uncoded needs the least disk. Otherwise each stage chooses its own r. */
+  /**
+   * Of two that give the same plan, the earlier is kept. With {@code auto} a driver weighs the link
+   * against the cores and knows nothing of the disks, so a lower r is also tried by force.
+   */
   private static final List<Setting> SETTINGS =
       List.of(
           new Setting(Setting.LEAST_COPIES, Setting.AUTO),
           new Setting(3, Setting.AUTO),
           new Setting(Setting.MOST_COPIES, Setting.AUTO),
-          new Setting(Setting.LEAST_COPIES, 1));
+          new Setting(Setting.MOST_COPIES, Family.MIRRORED, Setting.AUTO),
+          new Setting(Setting.MOST_COPIES, Family.GRID, Setting.AUTO),
+          new Setting(Setting.LEAST_COPIES, 1),
+          new Setting(Setting.LEAST_COPIES, 2),
+          new Setting(Setting.MOST_COPIES, Family.MIRRORED, 2));
 
   private Planner() {}
 
@@ -41,12 +49,23 @@ public final class Planner {
    * @param divisions each gives the pod of each node
    */
   public static List<Plan> rank(Hardware hardware, Workload workload, List<int[]> divisions) {
+    boolean multicast = hardware.network().multicast();
+    return rank(
+        hardware,
+        workload,
+        divisions,
+        SETTINGS.stream().filter(it -> multicast || it.coding() <= 1).toList());
+  }
+
+  /** The same, among only these settings. */
+  public static List<Plan> rank(
+      Hardware hardware, Workload workload, List<int[]> divisions, List<Setting> settings) {
     Calibration calibration = Calibration.fitted();
     List<Plan> plans = new ArrayList<>();
     for (int[] podOf : divisions) {
       // Where a pod is too large or too small for more copies, asking for them changes nothing.
       Set<List<Object>> seen = new HashSet<>();
-      for (Setting setting : SETTINGS) {
+      for (Setting setting : settings) {
         Plan plan = Forecast.of(hardware, workload, podOf, setting, calibration);
         if (seen.add(List.of(plan.tables(), plan.classes()))) {
           plans.add(plan);

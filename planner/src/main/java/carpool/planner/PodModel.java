@@ -2,31 +2,40 @@ package carpool.planner;
 
 import static java.util.Comparator.comparingLong;
 
-import carpool.coding.Chunking;
+import carpool.coding.Family;
 import carpool.coding.LargeTables;
+import carpool.coding.Layout;
 import carpool.coding.Member;
+import carpool.coding.Pair;
+import carpool.coding.Pairing;
 import carpool.planner.Workload.Job;
 import carpool.planner.Workload.Stage;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.function.IntToDoubleFunction;
 
-/** What tables, stages and outputs would cost in one pod. */
+/** How one pod would store the tables and run the shuffles. */
 final class PodModel {
   final int id;
   final List<Member> members;
+  final List<Pair> pairs;
   final int cores;
-  private final Workload workload;
-  private final Setting setting;
-  private final Calibration calibration;
-  private final boolean multicast;
-  private final int loaders;
-  private final Prices prices;
+  final Shared shared;
+  final Prices prices;
+
+  /** Whether it has a mirrored table. All its stages then deal their partitions to pairs. */
+  final boolean isMirrored;
+
   private final Map<Integer, String> hosts = new HashMap<>();
   private final Map<Integer, Double> keyShares = new HashMap<>();
   private final Map<String, Stored> stored = new HashMap<>();
+  private final Map<String, StageModel> stages = new HashMap<>();
+
+  /** The share of a stage's bytes that changes node, if only one node has each input. */
   private final double uncodedLoad;
+
+  private final double[] ownerShares;
 
   /** What all pods of a forecast have in common. */
   record Shared(
@@ -36,119 +45,159 @@ final class PodModel {
       Calibration calibration,
       int busyPods) {}
 
+  /**
+   * @throws IllegalArgumentException if the pod is too large for any code
+   */
   PodModel(int id, List<Integer> nodes, Shared shared) {
     Hardware hardware = shared.hardware();
     this.id = id;
+    this.shared = shared;
     this.members = nodes.stream().map(hardware::member).toList();
-    this.cores = nodes.stream().mapToInt(node -> hardware.nodes().get(node).cores()).sum();
-    this.workload = shared.workload();
-    this.setting = shared.setting();
-    this.calibration = shared.calibration();
-    this.loaders = hardware.loaders();
-    this.multicast = hardware.multicast();
-    this.prices = new Prices(hardware.linkBytesPerSecond() / shared.busyPods(), cores);
-    for (Member member : members) {
-      hosts.put(member.node(), hardware.nodes().get(member.node()).host());
-      keyShares.put(member.node(), member.capacity() / cores);
-    }
+    this.cores = nodes.stream().mapToInt(node -> machine(node).cores()).sum();
+    this.prices = new Prices(hardware.network().linkBytesPerSecond() / shared.busyPods(), cores);
+    nodes.forEach(node -> hosts.put(node, machine(node).host()));
+    this.pairs = Pairing.of(members, List.of(hosts::get));
+    Map<String, Layout> layouts = new HashMap<>();
+    shared.workload().tableBytes().keySet().forEach(table -> layouts.put(table, layout(table)));
+    this.isMirrored = layouts.values().stream().anyMatch(it -> it.family() == Family.MIRRORED);
+    dealKeys();
+    this.ownerShares = ownerShares();
+    layouts.forEach((table, it) -> stored.put(table, new Stored(bytesOf(table), it, keyShares)));
     this.uncodedLoad = keyShares.values().stream().mapToDouble(share -> share * (1 - share)).sum();
   }
 
-  /**
-   * The table as {@code load} would store it here. One that no job reads needs only two copies.
-   *
-   * @throws IllegalArgumentException if the pod is too large for any code
-   */
-  Stored stored(String table) {
-    return stored.computeIfAbsent(
-        table,
-        name -> {
-          boolean isRead = workload.jobs().stream().flatMap(Job::allTables).anyMatch(name::equals);
-          int copies = isRead ? setting.copies() : Setting.LEAST_COPIES;
-          long bytes = workload.tableBytes().get(name);
-          // A load chooses its code by its own size.
-          long loadBytes = LargeTables.isLarge(bytes) ? bytes / loaders : bytes;
-          return new Stored(
-              bytes, new Storage(members, hosts, loadBytes).withCopies(copies), keyShares);
-        });
+  private long bytesOf(String table) {
+    return shared.workload().tableBytes().get(table);
   }
 
-  /** The largest table that a stage scans, which decides its code. */
-  Optional<Stored> scanned(Stage stage) {
-    return stage.tables().stream().map(this::stored).max(comparingLong(table -> table.bytes));
-  }
-
-  int coding(Stage stage) {
-    return scanned(stage).map(table -> coding(stage, table)).orElse(1);
-  }
-
-  private int coding(Stage stage, Stored table) {
-    if (setting.coding() != Setting.AUTO) {
-      return Math.min(setting.coding(), table.layout.r());
+  /** As {@code load} would store it here. A table that no job reads needs only two copies. */
+  private Layout layout(String table) {
+    long bytes = bytesOf(table);
+    // A load chooses its code by its own size.
+    long loadBytes = LargeTables.isLarge(bytes) ? bytes / shared.hardware().loaders() : bytes;
+    Storage storage = new Storage(members, pairs, hosts, loadBytes);
+    if (shared.workload().jobs().stream().flatMap(Job::allTables).noneMatch(table::equals)) {
+      return storage.withCopies(Setting.LEAST_COPIES);
     }
-    return !multicast || prices.isTooSmallToCode(table.bytes)
-        ? 1
-        : prices.cheapestR(table.layout.r(), table::load, stage.bytes(), stage.cpuSeconds());
+    Setting setting = shared.setting();
+    return setting.code() == null
+        ? storage.withCopies(setting.copies())
+        : storage
+            .choice()
+            .of(setting.code(), setting.copies())
+            .orElseGet(() -> storage.withCopies(setting.copies()));
   }
 
+  /** Each partner counts for half of its pair's share. A node without a partner then has none. */
+  private void dealKeys() {
+    if (isMirrored) {
+      double capacity = 2 * pairs.stream().mapToDouble(Pair::capacity).sum();
+      pairs.forEach(
+          pair -> pair.nodes().forEach(it -> keyShares.put(it, pair.capacity() / capacity)));
+    } else {
+      members.forEach(member -> keyShares.put(member.node(), member.capacity() / cores));
+    }
+  }
+
+  Machine machine(int node) {
+    return shared.hardware().nodes().get(node);
+  }
+
+  Stored stored(String table) {
+    return stored.get(table);
+  }
+
+  /** The node's share of the pod's partitions, and so of its work. */
   double keyShare(int node) {
-    return keyShares.get(node);
+    return keyShares.getOrDefault(node, 0.0);
+  }
+
+  /** The share of the pod's multicast frames that the node's card hears. */
+  double heardShare(int node) {
+    return 1;
+  }
+
+  /** The share of the partitions that each node owns, or each pair in a mirrored pod. */
+  private double[] ownerShares() {
+    return isMirrored
+        ? pairs.stream().mapToDouble(pair -> 2 * keyShare(pair.first().node())).toArray()
+        : members.stream().mapToDouble(member -> keyShare(member.node())).toArray();
   }
 
   double uncodedBytes(Stage stage) {
     return stage.bytes() * uncodedLoad;
   }
 
-  /** Without multicast, each of a frame's receivers is sent its own copy. */
-  double computedBytes(Stage stage) {
-    int r = coding(stage);
-    return scanned(stage)
-        .map(table -> stage.bytes() * table.load(r) * (multicast ? 1 : r))
-        .orElse(uncodedBytes(stage));
-  }
-
-  /** How many chunks or partitions a stage of the job maps. */
-  double inputs(Job job, Stage stage) {
-    return stage.tables().isEmpty()
-        ? partitions(job)
-        : stage.tables().stream().mapToDouble(table -> stored(table).chunks).sum();
-  }
-
   long partitions(Job job) {
-    long largest = job.allTables().mapToLong(workload.tableBytes()::get).max().orElse(0);
-    return Limits.partitions(largest, cores);
+    return Limits.partitions(job.allTables().mapToLong(this::bytesOf).max().orElse(0), cores);
   }
 
-  Cost shuffle(Job job, Stage stage) {
-    double controlBytes = inputs(job, stage) * Chunking.controlBytes(members.size());
-    return stageCost(computedBytes(stage), stage.cpuSeconds() * coding(stage))
-        .plus(new Cost(controlBytes, 0));
+  /** A stage that several jobs share is modelled once, for the first. */
+  StageModel stage(Job job, Stage stage) {
+    return stages.computeIfAbsent(stage.id(), any -> model(job, stage));
   }
 
-  /** The job's last stage, and the second copy of its output: by twins, or else by copying. */
-  Cost output(Job job) {
-    List<Stage> twinned = sentToTwins(job);
-    return twinned.isEmpty()
-        ? stageCost(job.outputBytes(), job.cpuSeconds())
-        : stageCost(computedBytes(twinned), 2 * job.cpuSeconds());
+  private StageModel model(Job job, Stage stage) {
+    Stored table =
+        stage.tables().stream().map(this::stored).max(comparingLong(it -> it.bytes)).orElse(null);
+    long partitions = partitions(job);
+    if (table == null) {
+      double sent = uncodedBytes(stage);
+      var shares = ShareModel.of(stage.bytes(), partitions, partitions, ownerShares, isMirrored);
+      return new StageModel(
+          stage, null, 1, receivers(1), stage.bytes(), sent, sent, partitions, shares);
+    }
+    double inputs = stage.tables().stream().mapToDouble(name -> stored(name).chunks).sum();
+    var shares = ShareModel.of(table.bytes, table.chunks, partitions, ownerShares, isMirrored);
+    double bytes = stage.bytes() * shares.growth(stage.blockRows());
+    int r = coding(stage, table, bytes);
+    return new StageModel(
+        stage,
+        table,
+        r,
+        receivers(r),
+        bytes,
+        bytes * table.missedShare(r),
+        bytes * table.expectedLoad(r),
+        inputs,
+        shares);
   }
 
-  /** None if the job's output is copied instead. */
-  List<Stage> sentToTwins(Job job) {
-    List<Stage> feeds = job.stages().stream().filter(Stage::feedsOutput).toList();
-    return prices.twinsPay(job.outputBytes() - computedBytes(feeds), job.cpuSeconds())
-        ? feeds
-        : List.of();
+  /** At r=2 only one partner maps, so only that one can decode. */
+  private int receivers(int r) {
+    return isMirrored && r != 2 ? 2 : 1;
   }
 
-  private double computedBytes(List<Stage> stages) {
-    return stages.stream().mapToDouble(this::computedBytes).sum();
+  /**
+   * As the driver chooses it, once it knows the size of each job's output from an earlier night.
+   */
+  private int coding(Stage stage, Stored table, double bytes) {
+    int forced = shared.setting().coding();
+    if (forced != Setting.AUTO) {
+      return table.codings().filter(r -> r <= forced).max().orElseThrow();
+    }
+    if (!shared.hardware().network().multicast() || prices.isTooSmallToCode(table.bytes)) {
+      return 1;
+    }
+    IntToDoubleFunction load =
+        r ->
+            table.codings().anyMatch(possible -> possible == r)
+                ? table.load(r) + secondCopyBytes(stage, table, r, bytes) / Math.max(1, bytes)
+                : Double.POSITIVE_INFINITY;
+    return prices.cheapestR(table.layout.r(), load, bytes, stage.cpuSeconds());
   }
 
-  private Cost stageCost(double payloadBytes, double taskSeconds) {
-    int nodes = members.size();
-    return new Cost(
-        payloadBytes * calibration.wireFactor() + nodes * calibration.stageBytesPerNode(),
-        taskSeconds * calibration.cpuFactor() + nodes * calibration.stageCpuSecondsPerNode());
+  /** What the second copies of outputs cost because only one partner of each pair listens. */
+  private double secondCopyBytes(Stage stage, Stored table, int r, double bytes) {
+    if (table.layout.family() != Family.MIRRORED || receivers(r) == 2) {
+      return 0;
+    }
+    return shared.workload().jobs().stream()
+        .filter(
+            job ->
+                job.stages().stream()
+                    .anyMatch(it -> it.feedsOutput() && it.id().equals(stage.id())))
+        .mapToDouble(job -> Math.min(job.outputBytes(), bytes * table.load(r)))
+        .sum();
   }
 }

@@ -12,33 +12,34 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.BiConsumer;
 
 /** The jobs and tables that one pod has been given so far. */
 final class PodNight {
   final PodModel pod;
+  final PodCosts costs;
   final List<Job> jobs = new ArrayList<>();
   final Set<String> tables = new TreeSet<>();
-  private final Map<String, Stage> stagesById = new LinkedHashMap<>();
+  private final Map<String, StageModel> stagesById = new LinkedHashMap<>();
   private Cost cost = Cost.NONE;
 
   PodNight(PodModel pod) {
     this.pod = pod;
+    this.costs = new PodCosts(pod);
   }
 
   /** What the job would add: the stages that are here already cost nothing. */
   Cost costOf(Job job) {
     return job.stages().stream()
         .filter(stage -> !stagesById.containsKey(stage.id()))
-        .map(stage -> pod.shuffle(job, stage))
-        .reduce(pod.output(job), Cost::plus);
+        .map(stage -> costs.shuffle(pod.stage(job, stage)))
+        .reduce(costs.reduceAndWrite(job), Cost::plus);
   }
 
   void add(Job job) {
     cost = cost.plus(costOf(job));
     jobs.add(job);
     job.allTables().forEach(tables::add);
-    job.stages().forEach(stage -> stagesById.putIfAbsent(stage.id(), stage));
+    job.stages().forEach(stage -> stagesById.putIfAbsent(stage.id(), pod.stage(job, stage)));
   }
 
   Cost cost() {
@@ -53,7 +54,7 @@ final class PodNight {
         .sum();
   }
 
-  Collection<Stage> stages() {
+  Collection<StageModel> stages() {
     return stagesById.values();
   }
 
@@ -72,14 +73,14 @@ final class PodNight {
     return heaviest;
   }
 
-  /** A stage that several of the jobs share goes with the first. */
-  static void forEachStageOnce(List<Job> jobs, BiConsumer<Job, Stage> action) {
-    Set<String> seen = new HashSet<>();
-    for (Job job : jobs) {
-      job.stages().stream()
-          .filter(stage -> seen.add(stage.id()))
-          .forEach(stage -> action.accept(job, stage));
-    }
+  /** The stages of these jobs, with those that they share listed once. */
+  List<StageModel> stagesOf(List<Job> some) {
+    return some.stream()
+        .flatMap(job -> job.stages().stream())
+        .map(Stage::id)
+        .distinct()
+        .map(stagesById::get)
+        .toList();
   }
 
   private static double bytesBeyond(Job job, Set<String> running) {

@@ -29,16 +29,18 @@ final class Postings {
                     new Spread.Job(
                         job.name(),
                         sample.costOf(job).cpuSeconds(),
-                        linkSeconds(sample.pod, job, linkBytesPerSecond),
+                        linkSeconds(sample, job, linkBytesPerSecond),
                         anyPod))
             .toList(),
         idle);
   }
 
-  private static Map<String, Double> linkSeconds(PodModel pod, Job job, double linkBytesPerSecond) {
+  private static Map<String, Double> linkSeconds(
+      PodNight night, Job job, double linkBytesPerSecond) {
     Map<String, Double> seconds = new HashMap<>();
     for (Stage stage : job.stages()) {
-      seconds.put(stage.id(), pod.shuffle(job, stage).linkBytes() / linkBytesPerSecond);
+      Cost cost = night.costs.shuffle(night.pod.stage(job, stage));
+      seconds.put(stage.id(), cost.linkBytes() / linkBytesPerSecond);
     }
     return seconds;
   }

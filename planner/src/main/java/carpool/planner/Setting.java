@@ -1,16 +1,28 @@
 package carpool.planner;
 
+import carpool.coding.Family;
+
 /**
  * How tables are loaded and jobs are run.
  *
  * @param copies {@code load --coding}: in each pod that stores a table
+ * @param code {@code load --code}, or null for the one that {@code load} chooses by itself
  * @param coding {@code run --coding}, or {@link #AUTO}
  */
-public record Setting(int copies, int coding) {
+public record Setting(int copies, Family code, int coding) {
   public static final int AUTO = 0;
 
   /** A table survives the loss of a node even when its jobs run uncoded. */
   public static final int LEAST_COPIES = 2;
 
   public static final int MOST_COPIES = 4;
+
+  public Setting(int copies, int coding) {
+    this(copies, null, coding);
+  }
+
+  /** What giving both {@code load} and {@code run} this {@code --coding} does. */
+  public static Setting forced(int coding) {
+    return new Setting(Math.max(LEAST_COPIES, coding), coding);
+  }
 }

@@ -1,6 +1,7 @@
 package carpool.planner;
 
 import carpool.coding.Chunking;
+import carpool.coding.Family;
 import carpool.coding.LargeTables;
 import carpool.coding.Layout;
 import java.util.Map;
@@ -18,6 +19,9 @@ final class Stored {
   private final Map<Integer, Double> heldShares;
   private final double[] loads;
 
+  /** The share of a stage's bytes whose owners hold the chunk that they come from. */
+  private final double ownShare;
+
   Stored(long bytes, Layout layout, Map<Integer, Double> keyShares) {
     this.bytes = bytes;
     this.layout = layout;
@@ -29,10 +33,36 @@ final class Stored {
         IntStream.rangeClosed(1, layout.r())
             .mapToDouble(r -> layout.theoryLoad(r, keyShares))
             .toArray();
+    this.ownShare =
+        keyShares.entrySet().stream()
+            .mapToDouble(it -> it.getValue() * heldShare(it.getKey()))
+            .sum();
   }
 
+  /** The values of r at which a stage can scan it. A third mapper would serve no pair. */
+  IntStream codings() {
+    return IntStream.rangeClosed(1, layout.r())
+        .filter(r -> r != 3 || layout.family() != Family.MIRRORED);
+  }
+
+  /** The closed-form load, by which a driver chooses r. */
   double load(int r) {
     return loads[r - 1];
+  }
+
+  /** The share of a stage's bytes that their owners have not mapped themselves. */
+  double missedShare(int r) {
+    boolean pairsMapAll = layout.family() == Family.MIRRORED && r >= 2;
+    return 1 - ownShare * (pairsMapAll ? 1 : (double) r / layout.r());
+  }
+
+  /**
+   * With fewer chunks than batches, some groups lack a unit and gain less. The form is exact for
+   * groups of three with equal chunks.
+   */
+  double expectedLoad(int r) {
+    double emptyBatches = Math.max(0, 1 - chunks / layout.batchCount());
+    return load(r) + (missedShare(r) - load(r)) * emptyBatches * emptyBatches;
   }
 
   double heldShare(int node) {

@@ -1,10 +1,14 @@
 package carpool.planner;
 
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -20,18 +24,54 @@ public record Workload(Map<String, Long> tableBytes, List<Job> jobs) {
    * @param id jobs in one pod run a stage with the same id only once
    * @param tables what it scans; with none, it cannot be coded
    * @param cpuSeconds for one pass over its input
-   * @param feedsOutput whether twins would need it sent again
+   * @param feedsOutput whether a second writer of the job's output would need it too
+   * @param blockRows how many rows were encoded together when {@code bytes} was measured
    */
   public record Stage(
-      String id, List<String> tables, double bytes, double cpuSeconds, boolean feedsOutput) {
+      String id,
+      List<String> tables,
+      double bytes,
+      double cpuSeconds,
+      boolean feedsOutput,
+      double blockRows) {
+    public Stage(
+        String id, List<String> tables, double bytes, double cpuSeconds, boolean feedsOutput) {
+      this(id, tables, bytes, cpuSeconds, feedsOutput, BlockSizes.USUAL_ROWS);
+    }
+
     Stage scaled(double factor) {
-      return new Stage(id, tables, bytes * factor, cpuSeconds * factor, feedsOutput);
+      return new Stage(id, tables, bytes * factor, cpuSeconds * factor, feedsOutput, blockRows);
     }
   }
 
-  /** A job's shuffles, and the tables, output and time of its last stage, which writes files. */
+  /**
+   * A job's shuffles, and the tables, output and time of its last stage, which writes files.
+   *
+   * @param spillBytes what all its reducers write if their partitions do not fit in memory
+   */
   public record Job(
-      String name, List<Stage> stages, List<String> tables, double outputBytes, double cpuSeconds) {
+      String name,
+      List<Stage> stages,
+      List<String> tables,
+      double outputBytes,
+      double cpuSeconds,
+      double spillBytes) {
+    /** A job whose spills were not measured. */
+    public Job(
+        String name,
+        List<Stage> stages,
+        List<String> tables,
+        double outputBytes,
+        double cpuSeconds) {
+      this(
+          name,
+          stages,
+          tables,
+          outputBytes,
+          cpuSeconds,
+          Spills.BYTES_PER_SHUFFLED_BYTE * stages.stream().mapToDouble(Stage::bytes).sum());
+    }
+
     public Stream<String> allTables() {
       return Stream.concat(tables.stream(), stages.stream().flatMap(s -> s.tables().stream()))
           .distinct();
@@ -39,13 +79,32 @@ public record Workload(Map<String, Long> tableBytes, List<Job> jobs) {
 
     Job scaled(double factor) {
       List<Stage> scaled = stages.stream().map(stage -> stage.scaled(factor)).toList();
-      return new Job(name, scaled, tables, outputBytes * factor, cpuSeconds * factor);
+      return new Job(
+          name, scaled, tables, outputBytes * factor, cpuSeconds * factor, spillBytes * factor);
     }
   }
 
   public Workload {
     tableBytes = Collections.unmodifiableSortedMap(new TreeMap<>(tableBytes));
     jobs = List.copyOf(jobs);
+  }
+
+  /** The ids of the stages that several jobs read. */
+  Set<String> sharedStages() {
+    Set<String> seen = new HashSet<>();
+    return jobs.stream()
+        .flatMap(job -> job.stages().stream())
+        .map(Stage::id)
+        .filter(id -> !seen.add(id))
+        .collect(Collectors.toSet());
+  }
+
+  /** The same night with only some of its jobs, and the tables that those read. */
+  public Workload only(Predicate<String> isChosenName) {
+    List<Job> chosen = jobs.stream().filter(job -> isChosenName.test(job.name())).toList();
+    Map<String, Long> read = new TreeMap<>(tableBytes);
+    read.keySet().retainAll(chosen.stream().flatMap(Job::allTables).toList());
+    return new Workload(read, chosen);
   }
 
   /** The same night over so many times the rows. */

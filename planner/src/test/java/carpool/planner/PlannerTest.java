@@ -96,10 +96,12 @@ class PlannerTest {
   @Test
   void aHostWithFewerCoresThanItsNodesClaimIsSlower() {
     Hardware claimed = hardware(2, 10, 3, TB, 100 * GBIT, true);
-    Hardware real = new Hardware(claimed.nodes(), 100 * GBIT, true, claimed.realCores() / 2, 1);
+    Hardware real = new Hardware(claimed.nodes(), claimed.network(), claimed.realCores() / 2, 1);
     Workload night = night(4, 10 * GB, 10 * GB);
 
-    assertThat(best(real, night).night().coreSeconds() / best(claimed, night).night().coreSeconds())
+    assertThat(
+            best(real, night).night().busySeconds(Resource.CORES)
+                / best(claimed, night).night().busySeconds(Resource.CORES))
         .isCloseTo(2, within(0.01));
   }
 
@@ -176,6 +178,6 @@ class PlannerTest {
               new Machine("of" + cores, "host", cores, cores * 8 * GB, cores * diskBytesPerCore)));
       cores *= 2;
     }
-    return new Hardware(nodes, link, multicast, small + 2 * mid + 4 * large, 1);
+    return new Hardware(nodes, new Network(link, multicast), small + 2 * mid + 4 * large, 1);
   }
 }

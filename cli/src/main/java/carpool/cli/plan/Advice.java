@@ -1,14 +1,18 @@
 package carpool.cli.plan;
 
+import static java.util.Comparator.comparingDouble;
+
 import carpool.cli.text.Units;
 import carpool.planner.Excess;
 import carpool.planner.Plan;
+import carpool.planner.Resource;
 import carpool.planner.Setting;
 import carpool.pool.Json;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -59,14 +63,25 @@ public record Advice(List<Plan> ranked, double windowSeconds) {
           ? "as fast, but sends %s more".formatted(Units.bytes(lost.linkBytes() - won.linkBytes()))
           : "no better";
     }
-    boolean byLink =
-        lost.linkSeconds() - won.linkSeconds() > lost.coreSeconds() - won.coreSeconds();
-    return "%s slower: %s"
+    Resource worst =
+        Collections.max(
+            List.of(Resource.values()),
+            comparingDouble(resource -> lost.busySeconds(resource) - won.busySeconds(resource)));
+    return "%s slower: %s %s %s"
         .formatted(
             Units.percent(slower),
-            byLink
-                ? "the link needs " + Units.duration(lost.linkSeconds())
-                : "the busiest cores need " + Units.duration(lost.coreSeconds()));
+            name(worst),
+            worst == Resource.LINK ? "needs" : "need",
+            Units.duration(lost.busySeconds(worst)));
+  }
+
+  static String name(Resource resource) {
+    return switch (resource) {
+      case LINK -> "the link";
+      case CARDS -> "the busiest network cards";
+      case CORES -> "the busiest cores";
+      case DISKS -> "the busiest disks";
+    };
   }
 
   static String explain(Excess excess) {
@@ -111,6 +126,7 @@ public record Advice(List<Plan> ranked, double windowSeconds) {
         .put("runs_as_it_stands", best().runsAsItStands())
         .put("meets_window", meetsWindow())
         .put("window_seconds", windowSeconds)
+        .put("bottleneck", best().night() == null ? null : best().night().bottleneck().name())
         .set("plan", mapper.valueToTree(best()));
     ArrayNode others = json.putArray("runners_up");
     for (Plan plan : runnersUp()) {

@@ -5,8 +5,10 @@ import static java.util.stream.Collectors.joining;
 import carpool.cli.text.TextTable;
 import carpool.cli.text.Units;
 import carpool.planner.Plan;
+import carpool.planner.Resource;
 import carpool.planner.Setting;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 
@@ -17,7 +19,7 @@ public record AdviceText(Advice advice) {
     Plan best = advice.best();
     List<Object> parts = new ArrayList<>(List.of(verdict(best)));
     if (best.night() != null) {
-      parts.addAll(List.of(costs(best), pods(best), tables(best), classes(best)));
+      parts.addAll(List.of(costs(best), pods(best), tables(best), classes(best), disks(best)));
     }
     if (!advice.runnersUp().isEmpty()) {
       parts.add(runnersUp());
@@ -27,24 +29,26 @@ public record AdviceText(Advice advice) {
 
   private String verdict(Plan best) {
     String choice =
-        "%d %s of %s nodes, `load --coding %d`, `run --coding %s`"
+        "%d %s of %s nodes, `load --coding %d%s`, `run --coding %s`"
             .formatted(
                 best.pods().size(),
                 best.pods().size() == 1 ? "pod" : "pods",
                 podSize(best),
                 best.setting().copies(),
+                best.setting().code() == null ? "" : " --code " + name(best.setting().code()),
                 coding(best));
     if (!best.fitsMachines()) {
       return "Nothing fits these machines. The nearest is %s, where:\n%s"
           .formatted(choice, Advice.explainAll(best));
     }
     String verdict =
-        "Use %s.\nThe night should take %s, which %s the window of %s.\n"
+        "Use %s.\nThe night should take %s, which %s the window of %s. The bottleneck is %s.\n"
             .formatted(
                 choice,
                 Units.duration(best.night().seconds()),
                 advice.meetsWindow() ? "fits" : "MISSES",
-                Units.duration(advice.windowSeconds()));
+                Units.duration(advice.windowSeconds()),
+                Advice.name(best.night().bottleneck()));
     return best.runsAsItStands()
         ? verdict
         : verdict
@@ -58,21 +62,44 @@ public record AdviceText(Advice advice) {
         night.uncodedBytesByR().entrySet().stream()
             .map(atR -> Units.bytes(atR.getValue()) + " at r=" + atR.getKey())
             .collect(joining(", "));
+    String once =
+        night.linkBytesCountedOnce() == night.linkBytes()
+            ? ""
+            : "; %s with each frame counted once"
+                .formatted(Units.bytes(night.linkBytesCountedOnce()));
     return """
-        Link:      %s, which alone takes %s
+        Link:      %s, which alone takes %s%s
         Shuffles:  %s sent, for an uncoded %s
+        Cards:     %s
         Cores:     %s of processor time; the busiest alone take %s
+        Disks:     %s and %s seeks, with %s of the reads cached; %s
         Loading:   %s and %s more, if all the tables are loaded first
+        Fetching:  %s and %s more, if all the outputs are fetched afterwards
         """
         .formatted(
             Units.bytes(night.linkBytes()),
-            Units.duration(night.linkSeconds()),
+            Units.duration(night.busySeconds(Resource.LINK)),
+            once,
             Units.bytes(night.computedShuffleBytes()),
             byR.isEmpty() ? Units.bytes(0) : byR,
+            timeIfKnown(night, Resource.CARDS, "card"),
             Units.duration(night.cpuSeconds()),
-            Units.duration(night.coreSeconds()),
+            Units.duration(night.busySeconds(Resource.CORES)),
+            Units.bytes(night.diskBytes()),
+            Units.count(night.diskSeeks()),
+            Units.percent(night.cachedShare()),
+            timeIfKnown(night, Resource.DISKS, "disk_speed"),
             Units.bytes(plan.load().linkBytes()),
-            Units.duration(plan.load().seconds()));
+            Units.duration(plan.load().seconds()),
+            Units.bytes(plan.fetch().linkBytes()),
+            Units.duration(plan.fetch().seconds()));
+  }
+
+  private static String timeIfKnown(Plan.Night night, Resource resource, String key) {
+    double seconds = night.busySeconds(resource);
+    return seconds == 0
+        ? "their time is not counted, for want of `" + key + "`"
+        : "the busiest alone take " + Units.duration(seconds);
   }
 
   private static TextTable pods(Plan plan) {
@@ -105,7 +132,7 @@ public record AdviceText(Advice advice) {
       table.row(
           use.name(),
           Units.bytes(use.bytes()),
-          use.code().name().toLowerCase(Locale.ROOT),
+          name(use.code()),
           use.r(),
           Units.gain(1, use.loadBesideUncoded()),
           Units.count(use.batches()),
@@ -138,19 +165,46 @@ public record AdviceText(Advice advice) {
     return table;
   }
 
+  private static TextTable disks(Plan plan) {
+    var table = new TextTable("ALL DISKS", ">READ", ">WRITTEN", ">SEEKS");
+    plan.night()
+        .disk()
+        .forEach(
+            (use, work) ->
+                table.row(
+                    name(use),
+                    Units.bytes(work.readBytes()),
+                    Units.bytes(work.writtenBytes()),
+                    Units.count(work.seeks())));
+    return table;
+  }
+
   private TextTable runnersUp() {
-    var table = new TextTable(">PODS", ">OF", ">COPIES", "CODING", ">LINK", ">TIME", "WHY IT LOST");
+    var table =
+        new TextTable(">PODS", ">OF", ">COPIES", "CODE", "CODING", ">LINK", ">TIME", "WHY IT LOST");
     for (Plan plan : advice.runnersUp()) {
       table.row(
           plan.pods().size(),
           podSize(plan),
           plan.setting().copies(),
+          codeOfLargestTable(plan),
           coding(plan),
           plan.night() == null ? "-" : Units.bytes(plan.night().linkBytes()),
           plan.night() == null ? "-" : Units.duration(plan.night().seconds()),
           advice.whyLost(plan));
     }
     return table;
+  }
+
+  private static String codeOfLargestTable(Plan plan) {
+    return plan.tables().stream()
+        .max(Comparator.comparingLong(Plan.TableUse::bytes))
+        .map(table -> name(table.code()))
+        .orElse("-");
+  }
+
+  private static String name(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT).replace('_', ' ');
   }
 
   private static String podSize(Plan plan) {

@@ -1,5 +1,6 @@
 package carpool.cli.plan;
 
+import carpool.coding.Family;
 import carpool.link.MalformedException;
 import carpool.planner.Plan;
 import carpool.pool.Json;
@@ -18,9 +19,10 @@ import java.util.TreeMap;
  */
 public record PlannedTables(Map<String, Storage> tables) {
   /**
+   * @param code null if the plan leaves that to {@code load}
    * @param chunkBytes null unless the table is large
    */
-  public record Storage(int copies, List<Integer> pods, Long chunkBytes) {}
+  public record Storage(int copies, Family code, List<Integer> pods, Long chunkBytes) {}
 
   /** Replaces whatever a pool that failed to start has left in the folder. */
   public static void keep(Path poolDir, Optional<Plan> plan) throws IOException {
@@ -29,11 +31,11 @@ public record PlannedTables(Map<String, Storage> tables) {
       return;
     }
     Map<String, Storage> tables = new TreeMap<>();
-    plan.get()
-        .tables()
-        .forEach(
-            table ->
-                tables.put(table.name(), new Storage(table.r(), table.pods(), table.chunkBytes())));
+    Family asked = plan.get().setting().code();
+    for (Plan.TableUse table : plan.get().tables()) {
+      Family code = table.code() == asked ? asked : null;
+      tables.put(table.name(), new Storage(table.r(), code, table.pods(), table.chunkBytes()));
+    }
     Files.writeString(file(poolDir), Json.pretty(new PlannedTables(tables)) + "\n");
   }
 

@@ -6,25 +6,36 @@ import carpool.cli.host.LinkRate;
 import carpool.cli.plan.Advice;
 import carpool.planner.Hardware;
 import carpool.planner.Machine;
-import carpool.planner.Planner;
+import carpool.planner.Network;
+import carpool.planner.Speeds;
 import carpool.planner.Workload;
 import carpool.pool.UserError;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonPropertyDescription;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
  * What the planner is told beside the machines: see docs/planning.md.
  *
+ * @param speeds by class of node
  * @param realCores null if every node has the cores that it claims
  */
 record NightRequest(
-    Workload workload, LinkRate link, double windowSeconds, Integer realCores, int loaders) {
+    Workload workload,
+    LinkRate link,
+    boolean snooping,
+    int mtu,
+    Map<String, Speeds> speeds,
+    double windowSeconds,
+    Integer realCores,
+    int loaders) {
   private static final Pattern DURATION = Pattern.compile("(\\d{1,6}(?:\\.\\d+)?) ?([smh])");
   private static final double MOST_TABLE_BYTES = 1e17;
+  private static final int MIN_MTU = 576;
 
   /** A pool file's {@code [night]}. */
   record Section(
@@ -32,6 +43,13 @@ record NightRequest(
               "The rate that all nodes share, such as \"10gbit\". `doctor` measures it. It"
                   + " shapes nothing: that is `up --link`.")
           String link,
+      @JsonPropertyDescription("The network's largest packet, in bytes. Default: 9000.")
+          Integer mtu,
+      @JsonPropertyDescription(
+              "False if the switches flood multicast to every port, so that each card hears all"
+                  + " frames. Default: true.")
+          @JsonProperty("igmp_snooping")
+          Boolean snooping,
       @JsonPropertyDescription("The time allowed, such as \"90m\". Default: \"4h\".") String window,
       @JsonPropertyDescription(
               "A file beside this one with the tables and jobs, as `report --sizes` prints them.")
@@ -47,7 +65,7 @@ record NightRequest(
     /**
      * @param inline the pool file's own tables and jobs
      */
-    NightRequest toRequest(Path poolFile, Sizes inline) {
+    NightRequest toRequest(Path poolFile, Sizes inline, Map<String, Speeds> speeds) {
       if (link == null) {
         throw new UserError("give [night] the link's rate, such as link = \"10gbit\".");
       }
@@ -60,6 +78,9 @@ record NightRequest(
       if (!(factor > 0) || clients < 1 || requireNonNullElse(realCores, 1) < 1) {
         throw new UserError("scale, loaders and real_cores must be above 0.");
       }
+      if (mtu != null && mtu < MIN_MTU) {
+        throw new UserError("mtu must be at least " + MIN_MTU + ", not " + mtu + ".");
+      }
       Workload workload =
           sizes == null ? inline.toWorkload() : Sizes.read(poolFile.resolveSibling(sizes));
       if (workload.tableBytes().values().stream()
@@ -69,22 +90,27 @@ record NightRequest(
       return new NightRequest(
           workload.scaled(factor),
           LinkRate.parse(link),
+          requireNonNullElse(snooping, true),
+          requireNonNullElse(mtu, Network.JUMBO_MTU),
+          speeds,
           seconds(requireNonNullElse(window, "4h")),
           realCores,
           clients);
     }
   }
 
-  Advice advise(List<NodeRequest> nodes, boolean multicast, List<int[]> divisions) {
-    List<Machine> machines = nodes.stream().map(NodeRequest::machine).toList();
+  Advice advise(List<NodeRequest> nodes, boolean multicast, List<int[]> divisions, WhatIf whatIf) {
+    List<Machine> machines =
+        nodes.stream()
+            .map(node -> node.machine().withSpeeds(speeds.get(node.nodeClass())))
+            .toList();
     Hardware hardware =
         new Hardware(
             machines,
-            link.bytesPerSecond(),
-            multicast,
+            new Network(link.bytesPerSecond(), multicast && !whatIf.noMulticast(), snooping, mtu),
             requireNonNullElse(realCores, machines.stream().mapToInt(Machine::cores).sum()),
             loaders);
-    return new Advice(Planner.rank(hardware, workload, divisions), windowSeconds);
+    return new Advice(whatIf.rank(hardware, workload, divisions), windowSeconds);
   }
 
   private static double seconds(String text) {

@@ -2,11 +2,14 @@ package carpool.cli.setup;
 
 import static java.util.Objects.requireNonNullElse;
 
+import carpool.cli.host.LinkRate;
+import carpool.planner.Speeds;
 import carpool.pool.UserError;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonPropertyDescription;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -72,12 +75,14 @@ public final class PoolFile {
         throw new UserError(
             "tables and jobs need a [night] with the link's rate: see docs/planning.md.");
       }
+      Map<String, Speeds> speeds = new HashMap<>();
+      classes.forEach((name, nodeClass) -> speeds.put(name, nodeClass.speeds()));
       return new PoolRequest(
           requests,
           zookeeper,
           requireNonNullElse(multicast, true),
           new Division(pods, keepHostsTogether),
-          night == null ? null : night.toRequest(file, sizes));
+          night == null ? null : night.toRequest(file, sizes, speeds));
     }
 
     private NodeRequest toRequest(Node node) {
@@ -109,7 +114,33 @@ public final class PoolFile {
           String memory,
       @JsonPropertyDescription(
               "The most that a node may store, such as \"2t\". Default: 16g a core.")
-          String disk) {
+          String disk,
+      @JsonPropertyDescription(
+              "For planning: the bytes that all of a node's disks read or write in a second, such as"
+                  + " \"300m\". Default: no limit.")
+          @JsonProperty("disk_speed")
+          String diskSpeed,
+      @JsonPropertyDescription(
+              "For planning: the seeks that all of a node's disks make in a second, about 120 for"
+                  + " each spinning disk. Default: no limit.")
+          @JsonProperty("disk_seeks")
+          Integer diskSeeks,
+      @JsonPropertyDescription(
+              "For planning: the rate of a node's network card, such as \"10gbit\". Default: no"
+                  + " limit.")
+          String card) {
+    Speeds speeds() {
+      Speeds speeds =
+          new Speeds(
+              diskSpeed == null ? Double.POSITIVE_INFINITY : NodeSize.parseBytes(diskSpeed),
+              diskSeeks == null ? Double.POSITIVE_INFINITY : diskSeeks,
+              card == null ? Double.POSITIVE_INFINITY : LinkRate.parse(card).bytesPerSecond());
+      if (speeds.diskBytesPerSecond() <= 0 || speeds.diskSeeksPerSecond() <= 0) {
+        throw new UserError("disk_speed and disk_seeks must be above 0.");
+      }
+      return speeds;
+    }
+
     NodeSize size() {
       NodeSize standard = NodeSize.standard(cores);
       return new NodeSize(

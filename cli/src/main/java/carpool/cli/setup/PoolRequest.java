@@ -60,13 +60,21 @@ public final class PoolRequest {
         node -> node.address() == null ? null : node.address() + ":" + node.port());
     requireOwn("dir", node -> node.dir() == null ? null : node.address() + ":" + node.dir());
     RackRules.check(nodeSpecs(Path.of(""), id -> 0, id -> loopbackAddress(0, 0, id)));
-    this.advice = night == null ? null : night.advise(nodes, multicast, division.toTry(nodes));
+    this.advice =
+        night == null ? null : night.advise(nodes, multicast, division.toTry(nodes), WhatIf.NONE);
     this.podOf = division.of(nodes, plan().map(plan -> plan.pods().size()));
   }
 
   /** What the planner makes of the night, if one was described. */
   public Optional<Advice> advice() {
     return Optional.ofNullable(advice);
+  }
+
+  /** What the planner makes of the night if it is run otherwise. The pool does not follow that. */
+  public Optional<Advice> advice(WhatIf whatIf) {
+    return night == null || whatIf.equals(WhatIf.NONE)
+        ? advice()
+        : Optional.of(night.advise(nodes, multicast, division.toTry(nodes), whatIf));
   }
 
   /** The plan that the pool follows: none unless one fits the machines. */

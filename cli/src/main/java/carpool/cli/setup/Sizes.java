@@ -2,6 +2,8 @@ package carpool.cli.setup;
 
 import static java.util.Objects.requireNonNullElse;
 
+import carpool.planner.BlockSizes;
+import carpool.planner.Spills;
 import carpool.planner.Workload;
 import carpool.pool.UserError;
 import com.fasterxml.jackson.annotation.JsonProperty;
@@ -91,7 +93,11 @@ public record Sizes(Map<String, String> tables, Map<String, Job> jobs) {
       @JsonPropertyDescription(
               "Of its last stage. Default: from the bytes shuffled, as in the benchmark's night.")
           @JsonProperty("cpu_seconds")
-          Double cpuSeconds) {
+          Double cpuSeconds,
+      @JsonPropertyDescription(
+              "What its reducers write to disk if their partitions do not fit in memory. Default:"
+                  + " from the bytes shuffled, as in the benchmark's night.")
+          String spill) {
     Job {
       count = Math.max(0, requireNonNullElse(count, 1));
       stages = requireNonNullElse(stages, List.of());
@@ -106,7 +112,10 @@ public record Sizes(Map<String, String> tables, Map<String, Job> jobs) {
           named,
           names(tables),
           output == null ? 0 : NodeSize.parseBytes(output),
-          seconds(cpuSeconds, reducedBytes / REDUCED_BYTES_PER_CPU_SECOND));
+          seconds(cpuSeconds, reducedBytes / REDUCED_BYTES_PER_CPU_SECOND),
+          spill == null
+              ? reducedBytes * Spills.BYTES_PER_SHUFFLED_BYTE
+              : NodeSize.parseBytes(spill));
     }
   }
 
@@ -121,10 +130,17 @@ public record Sizes(Map<String, String> tables, Map<String, Job> jobs) {
               "True if the last stage reads it partition by partition, so that twins can replace"
                   + " the output's copy.")
           @JsonProperty("feeds_output")
-          boolean feedsOutput) {
+          boolean feedsOutput,
+      @JsonPropertyDescription(
+              "How many rows were encoded together when its bytes were measured. Default: 2000.")
+          @JsonProperty("block_rows")
+          Integer blockRows) {
     Workload.Stage named(String ownId) {
       if (bytes == null) {
         throw new UserError("give stage " + ownId + " the bytes that it shuffles.");
+      }
+      if (blockRows != null && blockRows < 1) {
+        throw new UserError("block_rows must be 1 or more, not " + blockRows + ".");
       }
       long shuffled = NodeSize.parseBytes(bytes);
       return new Workload.Stage(
@@ -132,7 +148,8 @@ public record Sizes(Map<String, String> tables, Map<String, Job> jobs) {
           names(tables),
           shuffled,
           seconds(cpuSeconds, shuffled / MAPPED_BYTES_PER_CPU_SECOND),
-          feedsOutput);
+          feedsOutput,
+          requireNonNullElse(blockRows, BlockSizes.USUAL_ROWS));
     }
   }
 }

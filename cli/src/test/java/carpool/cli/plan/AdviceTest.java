@@ -5,12 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import carpool.cli.setup.PoolFile;
 import carpool.cli.setup.PoolRequest;
+import carpool.cli.setup.WhatIf;
+import carpool.coding.Family;
+import carpool.planner.Plan;
 import carpool.pool.Json;
 import carpool.pool.UserError;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -57,6 +61,69 @@ class AdviceTest {
   }
 
   @Test
+  void theMixOfOutputsDecidesTheCodeThatLoadIsTold() throws IOException {
+    String small =
+        POOL.formatted("1t")
+            .replace("1gbit", "100mbit")
+            .replace("16g", "64g")
+            .replace("\"20g\"", "\"20g\", feeds_output = true");
+    String large = small.replace("\"1g\"", "\"20g\"");
+
+    assertThat(read(large).inPods(1).plan().orElseThrow().tables().get(0).code())
+        .isEqualTo(Family.MIRRORED);
+    PlannedTables.keep(dir, read(small).inPods(1).plan());
+    assertThat(PlannedTables.of(dir, "logs").orElseThrow().code()).isEqualTo(Family.GRID);
+  }
+
+  @Test
+  void theBenchmarksSmallPodKeepsItsGrid() throws IOException {
+    String headline =
+        """
+        classes = { s = { count = 2, cores = 1 }, m = { count = 10, cores = 2 }, l = { count = 3, cores = 4 } }
+        night = { link = "202mbit", sizes = "%s", scale = 3 }
+        """
+            .formatted(REPOSITORY.resolve("benchmarks/sizes/night.toml").toAbsolutePath());
+
+    assertThat(read(headline).plan().orElseThrow().tables())
+        .allMatch(table -> table.code() == Family.GRID && table.r() == 4);
+  }
+
+  @Test
+  void thePlanOfAnEarlierReleaseIsStillFollowed() throws IOException {
+    Files.writeString(
+        dir.resolve("plan.json"), "{\"tables\": {\"logs\": {\"copies\": 3, \"pods\": [0]}}}");
+
+    assertThat(PlannedTables.of(dir, "logs"))
+        .contains(new PlannedTables.Storage(3, null, List.of(0), null));
+  }
+
+  @Test
+  void aForcedRunOfSomeJobsIsPredictedWithAndWithoutMulticast() throws IOException {
+    PoolRequest pool = read(POOL.formatted("1t")).inPods(1);
+
+    Plan coded = pool.advice(new WhatIf(4, false, "daily[12]")).orElseThrow().best();
+    Advice unicast = pool.advice(new WhatIf(4, true, "daily[12]")).orElseThrow();
+
+    assertThat(coded.pods().get(0).jobs()).containsExactly("daily1", "daily2");
+    assertThat(coded.night().uncodedBytesByR()).containsOnlyKeys(4);
+    assertThat(unicast.best().night().linkBytesCountedOnce()).isEqualTo(coded.night().linkBytes());
+    assertThat(new AdviceText(unicast).toString()).contains("with each frame counted once");
+    assertThatThrownBy(() -> pool.advice(new WhatIf(4, false, "weekly*")))
+        .isInstanceOf(UserError.class)
+        .hasMessageContaining("no job");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"disk_speed = '1m', disks", "disk_seeks = 1, disks", "card = '1mbit', network cards"})
+  void theAdviceNamesTheBottleneck(String key, String name) throws IOException {
+    String slow =
+        POOL.formatted("1t").replace("cores = 4", "cores = 4, " + key).replace("16g", "2g");
+
+    assertThat(new AdviceText(read(slow).advice().orElseThrow()).toString())
+        .contains("The bottleneck is the busiest " + name);
+  }
+
+  @Test
   void itSaysWhenNothingFits() throws IOException {
     PoolRequest request = read(POOL.formatted("3g"));
 
@@ -77,6 +144,9 @@ class AdviceTest {
           bytes = "20g"   | id = "x"      | the bytes that it shuffles
           count = 8       | count = 8000  | from 1 to 1000 jobs
           window = "2h"   | scale = -1    | above 0
+          window = "2h"   | mtu = 100     | mtu must be at least
+          cores = 4       | cores = 4, disk_seeks = 0 | must be above 0
+          cores = 4       | cores = 4, card = "fast"  | not a link rate
           window = "2h"   | sizes = "x"   | give either
           """)
   void aMistakeInTheNightIsExplained(String right, String wrong, String explanation) {

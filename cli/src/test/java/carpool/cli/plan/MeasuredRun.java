@@ -7,6 +7,7 @@ import carpool.planner.Calibration;
 import carpool.planner.Forecast;
 import carpool.planner.Hardware;
 import carpool.planner.Machine;
+import carpool.planner.Network;
 import carpool.planner.Plan;
 import carpool.planner.Setting;
 import carpool.planner.Workload;
@@ -96,7 +97,7 @@ record MeasuredRun(int line, JsonNode json, Workload workload) {
     }
     double link = new LinkRate(json.get("link").asInt()).bytesPerSecond();
     Hardware hardware =
-        new Hardware(nodes, link, true, json.path("host_cores").asInt(HOST_CORES), 1);
+        new Hardware(nodes, new Network(link, true), json.path("host_cores").asInt(HOST_CORES), 1);
     int coding = json.get("coding").asInt(Setting.AUTO);
     int copies = json.path("copies").asInt(coding == Setting.AUTO ? Setting.MOST_COPIES : coding);
     Setting setting = new Setting(Math.max(Setting.LEAST_COPIES, copies), coding);

@@ -1,0 +1,45 @@
+package carpool.cli.setup;
+
+import carpool.planner.Hardware;
+import carpool.planner.Plan;
+import carpool.planner.Planner;
+import carpool.planner.Setting;
+import carpool.planner.Workload;
+import carpool.pool.UserError;
+import java.nio.file.FileSystems;
+import java.nio.file.Path;
+import java.nio.file.PathMatcher;
+import java.util.List;
+import java.util.regex.PatternSyntaxException;
+
+/**
+ * A particular way to run a pool file's night, which {@code carpool plan} is asked to predict.
+ *
+ * @param coding what both {@code load} and {@code run} are given, or {@link Setting#AUTO}
+ * @param jobs a glob of the names of the jobs to run, or null for all
+ */
+public record WhatIf(int coding, boolean noMulticast, String jobs) {
+  static final WhatIf NONE = new WhatIf(Setting.AUTO, false, null);
+
+  List<Plan> rank(Hardware hardware, Workload night, List<int[]> divisions) {
+    return coding == Setting.AUTO
+        ? Planner.rank(hardware, choose(night), divisions)
+        : Planner.rank(hardware, choose(night), divisions, List.of(Setting.forced(coding)));
+  }
+
+  private Workload choose(Workload night) {
+    if (jobs == null) {
+      return night;
+    }
+    try {
+      PathMatcher glob = FileSystems.getDefault().getPathMatcher("glob:" + jobs);
+      Workload chosen = night.only(name -> glob.matches(Path.of(name)));
+      if (chosen.jobs().isEmpty()) {
+        throw new UserError("no job of the night matches '" + jobs + "'.");
+      }
+      return chosen;
+    } catch (PatternSyntaxException e) {
+      throw new UserError("'" + jobs + "' is not a glob. Write it as '23*' or '0[1-4]*'.", e);
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package carpool.planner;
+
+/**
+ * Rows compress worse in small blocks, so a mapper encodes several partitions of one owner together
+ * as a share. A driver sizes the shares by these rules, and the planner foresees its decisions by
+ * them. See journal/shares.md.
+ */
+public final class BlockSizes {
+  /** Every reducer reads its whole share, so this bounds how often a row is read in vain. */
+  public static final int MAX_SHARE_PARTITIONS = 16;
+
+  /** Sizes that do not say how they were measured are taken to be of blocks this large. */
+  public static final int USUAL_ROWS = 2_000;
+
+  /** A block of more rows than this is hardly smaller for each of them. */
+  private static final int ENOUGH_ROWS = 6_000;
+
+  /** Below this part of the bytes, merging is not worth the rows that reducers decode in vain. */
+  private static final double MIN_SAVING_WITH_PAIRS = 0.02;
+
+  /**
+   * Without pairs, merging costs more: owners can no longer be chosen by the partitions' sizes, and
+   * the writers of an output's second copy can be loaded less evenly.
+   */
+  private static final double MIN_SAVING_WITHOUT_PAIRS = 0.1;
+
+  private static final double MIN_ROWS_WITHOUT_PAIRS = 1e6;
+
+  private BlockSizes() {}
+
+  /** What a row takes in a block of so many, against a large block. Fitted to measurements. */
+  public static double relativeBytes(double rows) {
+    return 1 + 4 / Math.sqrt(Math.max(1, rows));
+  }
+
+  /**
+   * The most partitions in a share. It is a power of two, so that the shares of two stages that are
+   * joined nest. It also keeps the driver's table of piece sizes small, where it can.
+   *
+   * @param rowsAtOnce about how many rows a mapper encodes together, over all partitions
+   */
+  public static int sharePartitions(long partitions, double rowsAtOnce) {
+    int size = 1;
+    while (size < MAX_SHARE_PARTITIONS
+        && (size * rowsAtOnce / partitions < ENOUGH_ROWS
+            || partitions / size > Limits.ENOUGH_PARTITIONS)) {
+      size *= 2;
+    }
+    return size;
+  }
+
+  /**
+   * @param saving the part of the stage's bytes that merging its partitions into shares saves
+   * @param rows about how many the stage shuffles
+   */
+  public static boolean mergingPays(long partitions, double saving, double rows, boolean hasPairs) {
+    return partitions > Limits.ENOUGH_PARTITIONS
+        || (hasPairs
+            ? saving >= MIN_SAVING_WITH_PAIRS
+            : saving >= MIN_SAVING_WITHOUT_PAIRS && rows >= MIN_ROWS_WITHOUT_PAIRS);
+  }
+}

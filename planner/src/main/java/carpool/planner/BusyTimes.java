@@ -1,0 +1,72 @@
+package carpool.planner;
+
+import carpool.coding.Member;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+
+/** For how long a night would keep each resource busy: of the nodes' own, that of the busiest. */
+final class BusyTimes {
+  private final Hardware hardware;
+  private final Map<Resource, Double> seconds = new EnumMap<>(Resource.class);
+
+  private double cachedShare = 1;
+
+  BusyTimes(Hardware hardware, List<PodNight> pods, int jobsAtOnce) {
+    this.hardware = hardware;
+    Cost total = pods.stream().map(PodNight::cost).reduce(Cost.NONE, Cost::plus);
+    seconds.put(Resource.LINK, total.linkBytes() / hardware.network().linkBytesPerSecond());
+    seconds.put(Resource.CORES, total.cpuSeconds() / hardware.realCores());
+    for (PodNight night : pods) {
+      addCores(night);
+      addDisks(night, new Footprint(night, jobsAtOnce).cachedShare());
+      addCards(night, total.multicastBytes());
+    }
+  }
+
+  Map<Resource, Double> seconds() {
+    return seconds;
+  }
+
+  /** The share of the reads that the page cache serves, in the pod where that is least. */
+  double cachedShare() {
+    return cachedShare;
+  }
+
+  private void addCores(PodNight night) {
+    for (Member member : night.pod.members) {
+      double cpuSeconds = night.cost().cpuSeconds() * night.pod.keyShare(member.node());
+      atLeast(Resource.CORES, cpuSeconds / night.pod.machine(member.node()).cores());
+    }
+  }
+
+  private void addDisks(PodNight night, double cachedInPod) {
+    cachedShare = Math.min(cachedShare, cachedInPod);
+    DiskTraffic traffic = night.cost().disk().withCachedShare(cachedInPod);
+    for (Member member : night.pod.members) {
+      Speeds speeds = night.pod.machine(member.node()).speeds();
+      double share = night.pod.keyShare(member.node());
+      atLeast(Resource.DISKS, share * speeds.diskSeconds(traffic.bytes(), traffic.seeks()));
+    }
+  }
+
+  /** A card hears every frame that is sent to an address that it has joined, whoever it is for. */
+  private void addCards(PodNight night, double multicastBytesOfAllPods) {
+    Cost cost = night.cost();
+    for (Member member : night.pod.members) {
+      double share = night.pod.keyShare(member.node());
+      double multicastHeard =
+          hardware.network().snooping()
+              ? cost.multicastBytes() * night.pod.heardShare(member.node())
+              : multicastBytesOfAllPods;
+      double heardBytes = multicastHeard + share * (cost.linkBytes() - cost.multicastBytes());
+      double sentBytes = share * cost.linkBytes();
+      Speeds speeds = night.pod.machine(member.node()).speeds();
+      atLeast(Resource.CARDS, Math.max(sentBytes, heardBytes) / speeds.cardBytesPerSecond());
+    }
+  }
+
+  private void atLeast(Resource resource, double busySeconds) {
+    seconds.merge(resource, busySeconds, Math::max);
+  }
+}

@@ -1,0 +1,28 @@
+package carpool.planner;
+
+/** Why a night reads or writes its disks. journal/planner-disks.md checks the count. */
+public enum DiskUse {
+  /** Each mapper reads the whole of its chunks, whichever columns it needs. */
+  SCAN,
+  /** Each mapper writes its own copy of the map output. */
+  MAP_OUTPUT,
+  /** A sender reads the pieces that go into its frames. */
+  SEND,
+  /** A receiver reads the pieces that it cancels out of a coded frame. */
+  CANCEL,
+  /** A receiver writes what it has decoded. */
+  INBOX,
+  /** A receiver reads its inbox to check it. */
+  VERIFY,
+  /** Every job reads the whole of each of its shuffles, also one that it shares with others. */
+  REDUCE,
+  /** Each reducer also reads the other partitions of its share, and drops their rows. */
+  REST_OF_SHARE,
+  /** Sorts and aggregates write the rows that do not fit in memory, and read them back. */
+  SPILL,
+  /**
+   * Both copies of an output are written, and each is read twice: for its checksum, and to be
+   * checked or copied.
+   */
+  OUTPUT
+}

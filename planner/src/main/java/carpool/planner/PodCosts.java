@@ -1,0 +1,119 @@
+package carpool.planner;
+
+import carpool.coding.Chunking;
+import carpool.planner.Workload.Job;
+import java.util.List;
+import java.util.Set;
+
+/** What a pod's shuffles and reducers take of the network, the cores and the disks. */
+final class PodCosts {
+  /** Of blocks of a few hundred rows, as journal/columnar-encoding.md measured it. */
+  private static final double DECODED_BYTES_PER_CPU_SECOND = 165e6;
+
+  /** A job decodes only its own columns of a shared scan: there, 3 of 12 took this much. */
+  private static final double DECODED_SHARE_OF_A_SHARED_SCAN = 0.25;
+
+  private final PodModel pod;
+  private final Calibration calibration;
+  private final Network network;
+  private final Set<String> sharedStages;
+
+  PodCosts(PodModel pod) {
+    this.pod = pod;
+    this.calibration = pod.shared.calibration();
+    this.network = pod.shared.hardware().network();
+    this.sharedStages = pod.shared.workload().sharedStages();
+  }
+
+  /** From the stage's input until its owners have verified their inboxes. */
+  Cost shuffle(StageModel stage) {
+    double controlBytes = stage.inputs() * Chunking.controlBytes(pod.members.size());
+    return tasks(stage.stage().cpuSeconds() * stage.r())
+        .plus(frames(stage))
+        .plus(Cost.ofUnicast(controlBytes))
+        .plus(Cost.ofDisk(stage.diskTraffic(scannedBytes(stage.stage().tables()))));
+  }
+
+  /** What the job shares with no other: reading its shuffles, its last stage, and its output. */
+  Cost reduceAndWrite(Job job) {
+    boolean twice = isWrittenTwice(job);
+    int writers = twice ? 2 : 1;
+    Cost cost = tasks(job.cpuSeconds() * writers).plus(twice ? resend(job) : copy(job));
+    DiskTraffic disk = DiskTraffic.NONE;
+    for (Workload.Stage stage : job.stages()) {
+      StageModel input = pod.stage(job, stage);
+      int readers = stage.feedsOutput() ? writers : 1;
+      double seeks = input.inputs() * pod.partitions(job);
+      double droppedBytes = input.bytes() * (input.shares().readers() - 1) * readers;
+      disk =
+          disk.plusRead(DiskUse.REDUCE, input.bytes() * readers, seeks * readers)
+              .plusRead(DiskUse.REST_OF_SHARE, droppedBytes, 0);
+      cost =
+          cost.plus(Cost.ofCpu(droppedBytes * decodedShare(stage) / DECODED_BYTES_PER_CPU_SECOND));
+    }
+    double spilledBytes = Spills.bytes(pod, job) * writers;
+    return cost.plus(Cost.ofCpu(Spills.cpuSeconds(spilledBytes)))
+        .plus(
+            Cost.ofDisk(
+                disk.plusRead(DiskUse.SCAN, scannedBytes(job.tables()) * writers, 0)
+                    .plusWritten(DiskUse.SPILL, spilledBytes)
+                    .plusRead(DiskUse.SPILL, spilledBytes, 0)
+                    .plusWritten(DiskUse.OUTPUT, 2 * job.outputBytes())
+                    .plusRead(DiskUse.OUTPUT, 4 * job.outputBytes(), 0)));
+  }
+
+  private double decodedShare(Workload.Stage stage) {
+    return sharedStages.contains(stage.id()) ? DECODED_SHARE_OF_A_SHARED_SCAN : 1;
+  }
+
+  /** Whether a second node reduces the rows too, instead of being sent a copy of the files. */
+  boolean isWrittenTwice(Job job) {
+    double resentBytes =
+        resent(job).stream().mapToDouble(stage -> stage.sentBytes(network.multicast())).sum();
+    return job.stages().stream().anyMatch(Workload.Stage::feedsOutput)
+        && pod.prices.twinsPay(job.outputBytes() - resentBytes, job.cpuSeconds());
+  }
+
+  /** The shuffles that a second writer lacks. A partner that has listened lacks nothing. */
+  List<StageModel> resent(Job job) {
+    return job.stages().stream()
+        .filter(Workload.Stage::feedsOutput)
+        .map(stage -> pod.stage(job, stage))
+        .filter(stage -> stage.receivers() == 1)
+        .toList();
+  }
+
+  private Cost resend(Job job) {
+    return resent(job).stream()
+        .map(stage -> frames(stage).plus(Cost.ofDisk(stage.deliveryTraffic())))
+        .reduce(Cost.NONE, Cost::plus);
+  }
+
+  private Cost copy(Job job) {
+    return Cost.ofUnicast(job.outputBytes() * network.wireFactor(calibration));
+  }
+
+  private Cost frames(StageModel stage) {
+    double wireFactor = network.wireFactor(calibration);
+    double sentBytes = stage.sentBytes(network.multicast()) * wireFactor;
+    return new Cost(
+        sentBytes,
+        network.multicast() && stage.needsMulticast() ? sentBytes : 0,
+        sentBytes - stage.frameBytes() * wireFactor,
+        0,
+        DiskTraffic.NONE);
+  }
+
+  private Cost tasks(double taskSeconds) {
+    int nodes = pod.members.size();
+    return Cost.ofUnicast(nodes * calibration.stageBytesPerNode())
+        .plus(
+            Cost.ofCpu(
+                taskSeconds * calibration.cpuFactor()
+                    + nodes * calibration.stageCpuSecondsPerNode()));
+  }
+
+  private double scannedBytes(List<String> tables) {
+    return tables.stream().mapToDouble(table -> pod.stored(table).bytes).sum();
+  }
+}

@@ -1,0 +1,51 @@
+package carpool.planner;
+
+/**
+ * How a stage's partitions would be merged into shares.
+ *
+ * @param count how many shares there are
+ * @param readers how many reducers read a byte: the partitions of its share, on average
+ * @param blockRows how many rows are encoded together
+ */
+record ShareModel(double count, double readers, double blockRows) {
+  /** Sizes count bytes and not rows. A row of the benchmark's largest table takes this many. */
+  private static final double BYTES_PER_ROW = 20;
+
+  /** A mapper ends its blocks after 32 MiB of rows, which is about this many of that table's. */
+  private static final double MAX_ROWS_AT_ONCE = 220_000;
+
+  /**
+   * @param inputBytes of all the stage's inputs, as stored
+   * @param ownerShares each owner's share of the partitions
+   */
+  static ShareModel of(
+      double inputBytes, double inputs, long partitions, double[] ownerShares, boolean hasPairs) {
+    double rows = inputBytes / BYTES_PER_ROW;
+    double rowsAtOnce = Math.min(MAX_ROWS_AT_ONCE, rows / inputs);
+    int size = BlockSizes.sharePartitions(partitions, rowsAtOnce);
+    double count = 0;
+    double readers = 0;
+    for (double share : ownerShares) {
+      double owned = Math.max(1, Math.round(share * partitions));
+      count += Math.ceil(owned / size);
+      readers += share * Math.min(size, owned);
+    }
+    var merged = new ShareModel(count, readers, rowsAtOnce / count);
+    var apart = new ShareModel(partitions, 1, rowsAtOnce / partitions);
+    double saving =
+        1 - BlockSizes.relativeBytes(merged.blockRows) / BlockSizes.relativeBytes(apart.blockRows);
+    return BlockSizes.mergingPays(partitions, saving, rows, hasPairs) ? merged : apart;
+  }
+
+  /**
+   * The bytes that the stage's rows take, for each byte that was measured in blocks of so many
+   * rows. Not all data gains from larger blocks, so none is taken to shrink. In a merged block each
+   * row also says which partition it belongs to.
+   */
+  double growth(double measuredBlockRows) {
+    double slotBytes = Math.log(readers) / Math.log(256);
+    double ratio =
+        BlockSizes.relativeBytes(blockRows) / BlockSizes.relativeBytes(measuredBlockRows);
+    return Math.max(1, ratio) + slotBytes / BYTES_PER_ROW;
+  }
+}

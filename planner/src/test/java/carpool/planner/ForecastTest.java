@@ -1,0 +1,152 @@
+package carpool.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import carpool.coding.Family;
+import carpool.planner.Workload.Job;
+import carpool.planner.Workload.Stage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** One shuffle of 40 GB in one pod of 40 equal nodes, so that each count can be done by hand. */
+class ForecastTest {
+  private static final long GB = 1_000_000_000;
+  private static final long BYTES = 40 * GB;
+  private static final int NODES = 40;
+  private static final Network MULTICAST = new Network(1e7, true);
+  private static final Stage SCAN = new Stage("scan", List.of("logs"), BYTES, 100, true);
+
+  /** A pair holds a tenth of the table, and maps half of that at r=1. */
+  @ParameterizedTest
+  @CsvSource({
+    // r, frames, sent from disk, cancelled, inboxes
+    "4, 0.45, 0.9, 1.8, 1.8",
+    "2, 0.45, 0.9, 0.9, 0.9",
+    "1, 0.975, 0.975, 0, 1.95"
+  })
+  void aMirroredStageMovesWhatTheExchangeDoes(
+      int r, double frames, double sent, double cancelled, double inboxes) {
+    Plan.Night night = mirrored(r, MULTICAST, job("a", 0)).night();
+
+    assertShare(night.computedShuffleBytes(), frames);
+    assertShare(night.disk().get(DiskUse.SCAN).readBytes(), r);
+    assertShare(night.disk().get(DiskUse.MAP_OUTPUT).writtenBytes(), r);
+    assertShare(night.disk().get(DiskUse.SEND).readBytes(), sent);
+    assertShare(night.disk().get(DiskUse.CANCEL).readBytes(), cancelled);
+    assertShare(night.disk().get(DiskUse.INBOX).writtenBytes(), inboxes);
+    assertShare(night.disk().get(DiskUse.VERIFY).readBytes(), inboxes);
+    assertShare(night.disk().get(DiskUse.REDUCE).readBytes(), 1);
+  }
+
+  @Test
+  void aLargeOutputsSecondCopyIsFreeOnlyIfThePartnerListened() {
+    Job large = job("a", BYTES);
+
+    assertShare(mirrored(4, MULTICAST, large).night().linkBytes(), 0.47);
+    assertShare(mirrored(1, MULTICAST, large).night().linkBytes(), 1.0);
+    assertThat(mirrored(2, MULTICAST, large).night().linkBytes()).isGreaterThan(BYTES * 9 / 10);
+    assertShare(mirrored(4, MULTICAST, large).night().disk().get(DiskUse.REDUCE).readBytes(), 2);
+  }
+
+  @Test
+  void autoMapsFourTimesOnlyForALargeOutput() {
+    assertThat(mirrored(Setting.AUTO, MULTICAST, job("a", BYTES)).night().uncodedBytesByR())
+        .containsOnlyKeys(4);
+    assertThat(mirrored(Setting.AUTO, MULTICAST, job("a", 0)).night().uncodedBytesByR())
+        .containsOnlyKeys(2);
+  }
+
+  @Test
+  void aSharedScanIsSentOnceAndReadByEachJob() {
+    Plan.Night night = mirrored(4, MULTICAST, job("a", 0), job("b", 0), job("c", 0)).night();
+
+    assertShare(night.computedShuffleBytes(), 0.45);
+    assertShare(night.disk().get(DiskUse.REDUCE).readBytes(), 3);
+  }
+
+  @Test
+  void withoutMulticastEachOfAFramesFourReceiversIsSentItsOwn() {
+    Plan.Night night = mirrored(4, new Network(1e7, false), job("a", BYTES)).night();
+
+    assertShare(night.linkBytes(), 4 * 0.46);
+    assertShare(night.linkBytesCountedOnce(), 0.47);
+  }
+
+  @Test
+  void smallPacketsCostMoreHeaders() {
+    long small = mirrored(4, new Network(1e7, true, true, 1500), job("a", 0)).night().linkBytes();
+
+    assertThat((double) small / mirrored(4, MULTICAST, job("a", 0)).night().linkBytes())
+        .isCloseTo(1.05, withinPercentage(1));
+  }
+
+  @Test
+  void withoutSnoopingACardHearsTheWholeLink() {
+    Plan.Night night = mirrored(4, new Network(1e7, true, false, 9000), job("a", 0)).night();
+
+    assertThat(night.busySeconds(Resource.CARDS))
+        .isCloseTo(night.linkBytes() / 1e8, withinPercentage(3));
+  }
+
+  @Test
+  void disksServeOnlyTheReadsThatThePageCacheDoesNot() {
+    Plan.Night night = mirrored(4, MULTICAST, job("a", 0)).night();
+    long written = night.disk().values().stream().mapToLong(Plan.DiskWork::writtenBytes).sum();
+    double read = (night.diskBytes() - written) * (1 - night.cachedShare());
+    double seeks = night.diskSeeks() * (1 - night.cachedShare());
+
+    assertThat(night.cachedShare()).isBetween(0.1, 0.3);
+    assertThat(night.busySeconds(Resource.DISKS))
+        .isCloseTo(((read + written) / 1e8 + seeks / 100) / NODES, withinPercentage(1));
+  }
+
+  @Test
+  void partitionsThatOutgrowMemorySpill() {
+    Stage huge = new Stage("scan", List.of("logs"), 100 * BYTES, 100, true);
+    Job spilling = new Job("a", List.of(huge), List.of(), 0, 1, BYTES);
+
+    assertShare(mirrored(4, MULTICAST, spilling).night().disk().get(DiskUse.SPILL).readBytes(), 1);
+    assertShare(
+        mirrored(4, MULTICAST, job("a", 0)).night().disk().get(DiskUse.SPILL).readBytes(), 0);
+  }
+
+  @Test
+  void smallBlocksMakeRowsLarger() {
+    double[] pairs = IntStream.range(0, 300).mapToDouble(pair -> 1.0 / 300).toArray();
+    ShareModel shares = ShareModel.of(60e9, 44_850, 1_200, pairs, true);
+
+    assertThat(shares.count()).isEqualTo(300);
+    assertThat(shares.readers()).isCloseTo(4, withinPercentage(1));
+    // Measured: 28.8 bytes a row in blocks of 300 and 32.7 in blocks of 100, against 23.1.
+    assertThat(shares.blockRows()).isBetween(200.0, 250.0);
+    assertThat(23.1 * shares.growth(30_000)).isBetween(28.8, 30.5);
+  }
+
+  /** Blocks are a little smaller than those that the sizes are taken to be of. */
+  private static void assertShare(long bytes, double share) {
+    assertThat((double) bytes / BYTES).isBetween(share * 0.99, share * 1.04);
+  }
+
+  private static Job job(String name, long outputBytes) {
+    return new Job(name, List.of(SCAN), List.of(), outputBytes, 100);
+  }
+
+  private static Plan mirrored(int coding, Network network, Job... jobs) {
+    List<Machine> nodes = new ArrayList<>();
+    for (int node = 0; node < NODES; node++) {
+      nodes.add(new Machine("a", "host" + node, 4, 8 * GB, 1000 * GB, new Speeds(1e8, 100, 1e8)));
+    }
+    return Forecast.of(
+        new Hardware(nodes, network, 4 * NODES, 1),
+        new Workload(Map.of("logs", BYTES), List.of(jobs)),
+        new int[NODES],
+        new Setting(4, Family.MIRRORED, coding),
+        Calibration.fitted());
+  }
+}
