@@ -34,7 +34,7 @@ final class DoctorCommand extends PoolCommand {
       names = "--sample",
       paramLabel = "N",
       defaultValue = "6",
-      description = "How many nodes to draw, on as many hosts as possible. Default: 6.")
+      description = "How many nodes to draw, in as many racks or hosts as possible. Default: 6.")
   private int sampleSize;
 
   @Option(names = "--strict", description = "Exit with 1 after a warning too.")

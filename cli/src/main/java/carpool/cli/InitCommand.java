@@ -1,7 +1,9 @@
 package carpool.cli;
 
 import carpool.cli.host.LocalPool;
+import carpool.cli.report.RackLoss;
 import carpool.cli.setup.PoolFile;
+import carpool.pool.PoolSpec;
 import carpool.pool.UserError;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -29,9 +31,12 @@ final class InitCommand extends PoolCommand {
   int run(LocalPool local) throws IOException {
     if (local.exists()) {
       throw new UserError(
-          "there is already a pool in " + local.dir() + ". Name a new folder with --dir.");
+          "there is already a pool in "
+              + local.dir()
+              + ". Name a new folder with --dir, or give its nodes racks with `carpool racks`.");
     }
-    create(local, pods.applyTo(PoolFile.read(poolFile)));
+    PoolSpec spec = create(local, pods.applyTo(PoolFile.read(poolFile)));
+    RackLoss.warning(spec).ifPresent(System.err::println);
     System.out.printf(
         "Copy %s to the same path on each machine, and there run `carpool node NAME`.%n",
         local.dir());

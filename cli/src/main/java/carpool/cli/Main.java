@@ -58,6 +58,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       AddCommand.class,
       DrainCommand.class,
       ReplaceCommand.class,
+      RacksCommand.class,
       InitCommand.class,
       RotateSecretCommand.class,
       DoctorCommand.class,

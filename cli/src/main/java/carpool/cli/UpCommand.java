@@ -5,6 +5,7 @@ import carpool.cli.host.LocalPool;
 import carpool.cli.host.ShapedLink;
 import carpool.cli.host.Startup;
 import carpool.cli.report.PoolStatus;
+import carpool.cli.report.RackLoss;
 import carpool.cli.setup.Crews;
 import carpool.cli.setup.PoolFile;
 import carpool.cli.setup.PoolRequest;
@@ -49,6 +50,12 @@ final class UpCommand extends PoolCommand {
   private Path poolFile;
 
   @Mixin private PodsOption pods;
+
+  @Option(
+      names = "--racks",
+      paramLabel = "N",
+      description = "With --nodes: deal them into so many make-believe racks, to try losing one.")
+  private Integer racks;
 
   @Option(
       names = "--link",
@@ -104,6 +111,7 @@ final class UpCommand extends PoolCommand {
         if (!local.hasMulticast()) {
           progress.print(PoolStatus.NO_MULTICAST);
         }
+        RackLoss.warning(spec).ifPresent(progress::print);
         progress.print(
             "The pool in %s is ready: %d nodes, %d of them started now."
                 .formatted(local.dir(), spec.nodes().size(), started));
@@ -125,11 +133,16 @@ final class UpCommand extends PoolCommand {
     if (nodes != null && poolFile != null) {
       throw new UserError("give --nodes or --pool, not both.");
     }
+    if (racks != null && nodes == null) {
+      throw new UserError("--racks goes with --nodes. A pool file gives each node its rack.");
+    }
     Optional<PoolRequest> described =
         nodes != null
             ? Optional.of(nodes.on(StandardNodes.hostMemoryBytes()))
             : Optional.ofNullable(poolFile).map(PoolFile::read);
-    return described.map(pods::applyTo);
+    return described
+        .map(request -> racks == null ? request : request.inRacks(racks))
+        .map(pods::applyTo);
   }
 
   private void checkRequest(LocalPool local) {
@@ -145,6 +158,13 @@ final class UpCommand extends PoolCommand {
           "the pool in "
               + local.dir()
               + " has other nodes or pods. Restart it with `carpool up` alone, or name a new folder with --dir.");
+    }
+    if (local.exists()
+        && (poolFile != null || racks != null)
+        && !request.orElseThrow().racksFor(local.spec()).equals(local.spec().racksByNode())) {
+      throw new UserError(
+          "the nodes of the pool in %s have other racks than these. Start it with `carpool up` alone, and then run `carpool racks --pool FILE`."
+              .formatted(local.dir()));
     }
   }
 

@@ -151,6 +151,7 @@ public final class Camera implements Closeable {
         node.name(),
         node.nodeClass(),
         node.pod(),
+        node.rack(),
         isDown ? Health.DOWN : trouble == null ? Health.UP : Health.LAGGING,
         trouble,
         node.diskBytes(),

@@ -70,6 +70,10 @@ final class Metrics {
         node -> flag(node.health() == Health.LAGGING));
     perNode("disk_bytes", "The disk that it may use.", nodes, Snapshot.Node::diskBytes);
     perNode("memory_bytes", "The memory that it may use.", nodes, Snapshot.Node::memoryBytes);
+    if (nodes.stream().anyMatch(node -> node.rack() != null)) {
+      gauge("node_rack", "Always 1. Its labels say which rack the node is in.");
+      nodes.forEach(node -> sample(1, "node", node.name(), "pod", node.pod(), "rack", node.rack()));
+    }
     List<Snapshot.Node> heard = nodes.stream().filter(node -> node.vitals() != null).toList();
     perNode("disk_used_bytes", "The disk that it uses.", heard, node -> node.vitals().diskBytes());
     perNode(

@@ -53,6 +53,7 @@ public record Snapshot(
   public record Pod(int id, String driver) {}
 
   /**
+   * @param rack null in a pool that names no racks
    * @param trouble null unless it is lagging
    * @param vitals null unless it answered
    */
@@ -60,6 +61,7 @@ public record Snapshot(
       String name,
       @JsonProperty("class") String nodeClass,
       int pod,
+      String rack,
       Health health,
       String trouble,
       long diskBytes,

@@ -18,6 +18,19 @@ function byClass(nodes) {
   return [...classes];
 }
 
+/** As [rack, its nodes], by name. Empty in a pool that names no racks. */
+function byRack(nodes) {
+  const names = [...new Set(nodes.map((node) => node.rack).filter(Boolean))];
+  names.sort((a, b) => a.localeCompare(b, "en", { numeric: true }));
+  return names.map((name) => [name, nodes.filter((node) => node.rack === name)]);
+}
+
+function rackCell([name, nodes]) {
+  const down = nodes.filter((node) => node.health === "DOWN");
+  return h(`div.rack.${down.length ? "down" : ""}`, { tip: lines(`Rack ${name}`, down.map((node) => `${node.name} is down`)) },
+    h("b", name), h("small", `${nodes.length - down.length} of ${nodes.length} up`));
+}
+
 function gauge(nodes, resource) {
   const part = used(nodes, resource) / room(nodes, resource);
   return h("span.gauge", h(`i.${resource}.${part > NEARLY_FULL ? "full" : ""}`, { style: `--part:${percent(part)}` }));
@@ -26,6 +39,7 @@ function gauge(nodes, resource) {
 function nodeCell(node) {
   const tip = lines(
     `${node.name} (${node.class}): ${node.health.toLowerCase()}`,
+    node.rack && `Rack: ${node.rack}`,
     node.trouble,
     node.vitals && Object.entries(RESOURCES).map(([resource, label]) => `${label}: ${usage([node], resource)}`),
     node.vitals?.missing_copies && `Lacks ${node.vitals.missing_copies} of its copies`,
@@ -56,11 +70,13 @@ function classTotals([name, nodes]) {
 }
 
 function nodeMap(snapshot, isLive) {
+  const racks = byRack(snapshot.nodes);
   return h(
     "section.card.nodes",
     h("header", h("h2", "Nodes"),
       h("small", Object.entries(RESOURCES).map(([resource, label]) => key(resource, label)), key("lagging", "Lagging"), key("down", "Down"))),
     h("div.totals", byClass(snapshot.nodes).map(classTotals)),
+    racks.length > 0 && h("div.racks", racks.map(rackCell)),
     h(`div.pods.${snapshot.nodes.length <= MOST_NODES_NAMED ? "named" : "dense"}`, snapshot.pods.map((pod) => podCard(pod, snapshot, isLive))),
   );
 }

@@ -73,12 +73,15 @@ function tiles({ night, jobs, link, nodes, pods }) {
 
 function problems({ quorum, jobs, nodes, pods }) {
   const named = (health) => nodes.filter((node) => node.health === health);
+  const lostRacks = byRack(nodes).filter(([, its]) => its.length > 1 && its.every((node) => node.health === "DOWN"));
+  const isInLostRack = (node) => lostRacks.some(([name]) => name === node.rack);
   const all = [
     ...(quorum ? [] : [["bad", "ZooKeeper", "does not answer: jobs wait, and are shown as last seen"]]),
+    ...lostRacks.map(([name, its]) => ["bad", `Rack ${name}`, `is down, with all its ${its.length} nodes`]),
     ...jobs.filter((job) => job.state === "failed").map((job) => ["bad", job.name, `failed: ${job.remark}`]),
     ...pods.filter((pod) => quorum && !pod.driver).map((pod) => ["warn", `Pod ${pod.id}`, "has no driver"]),
     ...named("LAGGING").map((node) => ["warn", node.name, `in pod ${node.pod} is lagging: ${node.trouble}`]),
-    ...named("DOWN").map((node) => ["bad", node.name, `in pod ${node.pod} is down`]),
+    ...named("DOWN").filter((node) => !isInLostRack(node)).map((node) => ["bad", node.name, `in pod ${node.pod} is down`]),
   ];
   const unlisted = all.slice(MOST_PROBLEMS_LISTED);
   return all.length > 0 && h(

@@ -34,6 +34,8 @@ class BrowserTest {
         .doesNotContain("NaN", "undefined", "null", "href=");
     assertThat(count(shown, "class=\"node ")).isEqualTo(600);
     assertThat(count(shown, "class=\"node lagging")).isEqualTo(2);
+    assertThat(count(shown, " of 40 up")).isEqualTo(15);
+    assertThat(shown).contains("<b>rack9</b><small>39 of 40 up");
     assertThat(count(shown, "class=\"row job ")).isEqualTo(40);
   }
 

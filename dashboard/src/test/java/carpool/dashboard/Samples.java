@@ -93,6 +93,7 @@ final class Samples {
         nodeClass + id,
         nodeClass,
         id % 40,
+        "rack" + id % 15,
         health,
         health == Health.LAGGING ? "it is much slower than its peers" : null,
         disk,

@@ -37,7 +37,8 @@ public final class Mover implements AutoCloseable {
   private static final int MOVES_A_RECORD = 256;
 
   /**
-   * @param to empty if the file is to have one copy less
+   * @param to empty if the file is to have one copy less. If it is a holder already, the file has
+   *     one less too, once that holder has verified its own.
    */
   record Move(StoredFile file, int from, Optional<Integer> to) {
     List<Integer> holdersAfter() {
@@ -46,6 +47,7 @@ public final class Mover implements AutoCloseable {
 
     private List<Integer> applyTo(StoredFile now) {
       return Stream.concat(now.holders().stream().filter(node -> node != from), to.stream())
+          .distinct()
           .sorted()
           .toList();
     }

@@ -1,6 +1,7 @@
 package carpool.node;
 
 import carpool.link.Digest;
+import carpool.pool.FailureDomains;
 import carpool.pool.NodeSpec;
 import carpool.pool.PoolSpec;
 import java.util.Collection;
@@ -11,37 +12,39 @@ import java.util.function.Function;
 /** Where a further copy of a blob should go, when its planned holder cannot have it. */
 final class Placement {
   private final PoolSpec pool;
-  private final long hosts;
+  private final FailureDomains domains;
+  private final long domainCount;
 
   /** How many pods a blob's copies must be in. */
   private final long leastPods;
 
   Placement(PoolSpec pool) {
-    this(pool, count(pool, NodeSpec::host), 1);
+    this(pool, count(pool, pool.failureDomains()::domainOf), 1);
   }
 
-  private Placement(PoolSpec pool, long hosts, long leastPods) {
+  private Placement(PoolSpec pool, long domainCount, long leastPods) {
     this.pool = pool;
-    this.hosts = hosts;
+    this.domains = pool.failureDomains();
+    this.domainCount = domainCount;
     this.leastPods = leastPods;
   }
 
   /** For a file that came with a job. Nothing can make it again, so it must outlive a pod too. */
   Placement acrossPods() {
-    return new Placement(pool, hosts, Math.min(2, count(pool, NodeSpec::pod)));
+    return new Placement(pool, domainCount, Math.min(2, count(pool, NodeSpec::pod)));
   }
 
-  /** Whether copies on these nodes outlive any one node or host, as far as the pool allows. */
+  /** Whether copies on these nodes outlive any one failure domain, as far as the pool allows. */
   boolean isSafe(Collection<Integer> holders) {
     return holders.size() >= Math.min(2, pool.nodes().size())
-        && spanHosts(holders)
+        && spanDomains(holders)
         && spanPods(holders);
   }
 
   /**
-   * The candidates that could join {@code holders}, best first: on a new host and in a new pod if
-   * the blob needs them, then preferred, then in the same pod, then at random in proportion to
-   * their disks. The draw is seeded by the digest, so a repair that is repeated picks the same
+   * The candidates that could join {@code holders}, best first: in a new failure domain and a new
+   * pod if the blob needs them, then preferred, then in the same pod, then at random in proportion
+   * to their disks. The draw is seeded by the digest, so a repair that is repeated picks the same
    * node.
    */
   List<Integer> rank(
@@ -49,13 +52,17 @@ final class Placement {
       List<Integer> holders,
       Collection<Integer> candidates,
       List<Integer> preferred) {
-    boolean needsHost = !spanHosts(holders);
+    boolean needsDomain = !spanDomains(holders);
+    // While every other rack is down, another host is still better than the same one.
+    boolean needsHost = holders.stream().map(this::host).distinct().count() < 2;
     boolean needsPod = !spanPods(holders);
     return candidates.stream()
         .filter(node -> !holders.contains(node) && pool.takesWork(node))
         .sorted(
-            Comparator.<Integer, Boolean>comparing(node -> needsHost && sharesHost(node, holders))
+            Comparator.<Integer, Boolean>comparing(
+                    node -> needsDomain && sharesDomain(node, holders))
                 .thenComparing(node -> needsPod && sharesPod(node, holders))
+                .thenComparing(node -> needsHost && sharesHost(node, holders))
                 .thenComparing(node -> !preferred.contains(node))
                 .thenComparing(node -> !sharesPod(node, holders))
                 .thenComparingDouble(node -> draw(digest, node)))
@@ -76,8 +83,8 @@ final class Placement {
         .count();
   }
 
-  private boolean spanHosts(Collection<Integer> holders) {
-    return holders.stream().map(this::host).distinct().count() >= Math.min(2, hosts);
+  private boolean spanDomains(Collection<Integer> holders) {
+    return holders.stream().map(this::domain).distinct().count() >= Math.min(2, domainCount);
   }
 
   private boolean spanPods(Collection<Integer> holders) {
@@ -86,6 +93,14 @@ final class Placement {
 
   private boolean sharesPod(int node, List<Integer> holders) {
     return holders.stream().anyMatch(holder -> pod(holder) == pod(node));
+  }
+
+  private boolean sharesDomain(int node, List<Integer> holders) {
+    return holders.stream().anyMatch(holder -> domain(holder).equals(domain(node)));
+  }
+
+  private String domain(int node) {
+    return domains.domainOf(pool.node(node));
   }
 
   private boolean sharesHost(int node, List<Integer> holders) {

@@ -50,6 +50,11 @@ record Repair(
       return new Need(file, 2, List.of(), node -> true, true);
     }
 
+    /** Whether these holders would be enough, and far enough apart. */
+    boolean isMetBy(List<Integer> holders, Placement placement) {
+      return !isShort(holders) && (isShipped ? placement.acrossPods() : placement).isSafe(holders);
+    }
+
     private boolean isShort(List<Integer> holders) {
       return holders.stream().filter(scope).count() < copies;
     }
@@ -95,6 +100,32 @@ record Repair(
         .forEach(holders::add);
     holders.sort(null);
     return holders;
+  }
+
+  /**
+   * Completes a move. If all of a file's copies were there but in one failure domain, one of them
+   * gives way to the new copy, once the rest are verified. A chunk's does so only for a node of the
+   * same lane, so that the chunk can still be coded.
+   *
+   * @param holders as {@link #newHolders} returned them
+   */
+  List<Integer> withoutSurplus(Need need, List<Integer> holders) {
+    List<Integer> before = need.file().holders();
+    if (need.isShort(before) || isSafe(need, before) || !live.containsAll(before)) {
+      return holders;
+    }
+    for (int old : before.stream().filter(need.scope()).toList()) {
+      List<Integer> rest = holders.stream().filter(node -> node != old).toList();
+      if (rest.stream().anyMatch(node -> !before.contains(node) && inOneLane(need, old, node))
+          && need.isMetBy(verify(need, rest), placement)) {
+        return rest;
+      }
+    }
+    return holders;
+  }
+
+  private static boolean inOneLane(Need need, int one, int other) {
+    return need.lanes().stream().allMatch(lane -> lane.contains(one) == lane.contains(other));
   }
 
   /** Those in scope with an intact copy, and as few of the others as make that safe. */

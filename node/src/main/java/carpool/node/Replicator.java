@@ -73,6 +73,9 @@ final class Replicator implements AutoCloseable {
 
   private int retiredAtLastRest;
 
+  /** The pool as it was when a pass last found nothing to repair and nothing being written. */
+  private PoolSpec specAtLastRest;
+
   private long lastPassNanos = System.nanoTime();
 
   Replicator(Pool pool, int pod, StoreClient client, Patience patience, ExecutorService threads) {
@@ -82,6 +85,7 @@ final class Replicator implements AutoCloseable {
     this.patience = patience;
     this.threads = threads;
     this.roster = new Roster(pool);
+    this.specAtLastRest = pool.spec();
   }
 
   /** Called often, from one thread. */
@@ -99,10 +103,15 @@ final class Replicator implements AutoCloseable {
     mayBeBehind |= !isWhole;
     // While a node is away, jobs that wrote to it before it went may still commit. When it is back,
     // its pod fetches the rows that were loaded meanwhile.
-    Duration period =
-        hasPassed && absent.isEmpty() && !hasRetirees() && !(mayBeBehind && isWhole)
-            ? patience.spareCopy()
-            : patience.lastCopy();
+    // A node of any pod that returns, or a new rack, may let copies be put further apart.
+    boolean isCalm =
+        hasPassed
+            && absent.isEmpty()
+            && absentAtLastPass.isEmpty()
+            && !hasRetirees()
+            && !(mayBeBehind && isWhole)
+            && !pool.spec().hasOtherFailureDomainsThan(specAtLastRest);
+    Duration period = isCalm ? patience.spareCopy() : patience.lastCopy();
     if (!absentAtLastPass.containsAll(absent)
         || System.nanoTime() - lastPassNanos > period.toNanos()) {
       absentAtLastPass = absent;
@@ -136,7 +145,8 @@ final class Replicator implements AutoCloseable {
   private void repairAll(Set<Integer> absent) throws InterruptedException {
     PoolSpec spec = pool.spec();
     Inventory inventory = pool.holdings().inventory();
-    if (inventory.unfinishedJobs().isEmpty() && inventory.leases().isEmpty()) {
+    boolean isAtRest = inventory.unfinishedJobs().isEmpty() && inventory.leases().isEmpty();
+    if (isAtRest) {
       retiredAtLastRest = spec.changes().retired().size();
     }
     List<Repair.Need> needs = new Charge(spec, pod, roster.live()).needs(inventory);
@@ -144,6 +154,9 @@ final class Replicator implements AutoCloseable {
     Repair feared = repair(spec, peers, absent);
     Set<Copies> seen = new HashSet<>();
     needs = needs.stream().filter(n -> feared.isDue(n) && seen.add(new Copies(n.file()))).toList();
+    if (isAtRest && needs.isEmpty()) {
+      specAtLastRest = spec;
+    }
 
     // One that answers is not gone: it is catching up, or has lost only ZooKeeper.
     Set<Integer> gone = new HashSet<>();
@@ -154,7 +167,7 @@ final class Replicator implements AutoCloseable {
     List<Repair.Need> due = needs.stream().filter(repair::isDue).toList();
     for (int from = 0; from < due.size(); from += REPAIRS_A_RECORD) {
       List<Repair.Need> some = due.subList(from, Math.min(due.size(), from + REPAIRS_A_RECORD));
-      int changed = record(carryOut(repair, some));
+      int changed = record(carryOut(repair, some), gone);
       LOG.info("gave new holders to {} of {} files; nodes {} are gone", changed, some.size(), gone);
     }
   }
@@ -169,33 +182,42 @@ final class Replicator implements AutoCloseable {
       throws InterruptedException {
     Collection<Change> changes = new ConcurrentLinkedQueue<>();
     List<Callable<Object>> work = new ArrayList<>();
-    needs.forEach(need -> work.add(() -> changes.add(new Change(need, repair.newHolders(need)))));
+    for (Repair.Need need : needs) {
+      work.add(
+          () ->
+              changes.add(new Change(need, repair.withoutSurplus(need, repair.newHolders(need)))));
+    }
     threads.invokeAll(work);
     return changes;
   }
 
-  /** So that a node which returns can take its chunks back. Outputs follow no code, and stay. */
-  private void noteStandIns(Collection<Change> changes) {
+  /**
+   * Lets a node that returns take its chunks back. Outputs follow no code, and stay where they are
+   * unless the absent node is still listed, because its stand-in is too close to the other copy.
+   */
+  private void noteStandIns(Collection<Change> changes, Set<Integer> gone) {
     Map<Integer, List<StandIn>> byAbsent = new HashMap<>();
     for (Change change : changes) {
       StoredFile file = change.need().file();
-      List<Integer> struck = new ArrayList<>(file.holders());
-      struck.removeAll(change.after());
+      boolean isChunk = !change.need().lanes().isEmpty();
+      List<Integer> absent =
+          file.holders().stream()
+              .filter(node -> gone.contains(node) && change.need().scope().test(node))
+              .filter(node -> isChunk || change.after().contains(node))
+              .toList();
       List<Integer> added = new ArrayList<>(change.after());
       added.removeAll(file.holders());
-      for (int i = 0;
-          !change.need().lanes().isEmpty() && i < Math.min(struck.size(), added.size());
-          i++) {
+      for (int i = 0; i < Math.min(absent.size(), added.size()); i++) {
         byAbsent
-            .computeIfAbsent(struck.get(i), node -> new ArrayList<>())
+            .computeIfAbsent(absent.get(i), node -> new ArrayList<>())
             .add(new StandIn(file.digest(), added.get(i)));
       }
     }
     byAbsent.forEach(pool.standIns()::add);
   }
 
-  private int record(Collection<Change> changes) {
-    noteStandIns(changes);
+  private int record(Collection<Change> changes, Set<Integer> gone) {
+    noteStandIns(changes, gone);
     Map<Digest, List<Change>> byDigest =
         changes.stream().collect(Collectors.groupingBy(change -> change.need().file().digest()));
     return pool.holdings()

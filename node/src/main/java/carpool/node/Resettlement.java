@@ -6,6 +6,7 @@ import carpool.coding.Reshaping;
 import carpool.coding.Reshaping.Chunk;
 import carpool.link.Digest;
 import carpool.node.Mover.Move;
+import carpool.pool.FailureDomains;
 import carpool.pool.Holding;
 import carpool.pool.NodeSpec;
 import carpool.pool.Pool;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 
 /**
@@ -56,7 +58,7 @@ public final class Resettlement {
             before ->
                 Optional.of(before)
                     .filter(it -> !it.isMember(newcomer.id()) && isWhole(it))
-                    .flatMap(it -> it.with(newcomer.member(), id -> spec.node(id).host()))
+                    .flatMap(it -> it.with(newcomer.member(), domainsIn(spec, newcomer.pod())))
                     .filter(
                         after -> hasBegun(before, newcomer.id()) || pays(before, after, owners)));
   }
@@ -67,6 +69,7 @@ public final class Resettlement {
     Optional<Integer> heir = Optional.ofNullable(spec.changes().heirs().get(leaver.id()));
     Set<Integer> willing = new HashSet<>(pool.membership().live());
     willing.removeIf(node -> !spec.takesWork(node) || mover.refusals().containsKey(node));
+    List<StandIn> standIns = pool.standIns().of(leaver.id());
     if (heir.isPresent() && !(willing.contains(heir.get()) && takeBack(leaver.id(), heir.get()))) {
       return false;
     }
@@ -85,8 +88,11 @@ public final class Resettlement {
                     before.without(
                         leaver.id(),
                         fitFor(before, takers, leaver, heir),
-                        id -> spec.node(id).host())));
-    return reshaped && moveTheRest(leaver.id(), heir, willing, new Placement(spec));
+                        domainsIn(spec, leaver.pod()))));
+    return reshaped
+        && moveTheRest(leaver.id(), heir, willing, new Placement(spec))
+        && (heir.isEmpty()
+            || mover.carryOut(new SurplusCopies(pool, heir.get(), standIns).moves()));
   }
 
   /** The files that still list the node. */
@@ -115,11 +121,22 @@ public final class Resettlement {
     }
     Placement placement = new Placement(pool.spec());
     moves.removeIf(move -> !placement.isSafe(move.holdersAfter()));
+    if (taker == absent) {
+      moves.addAll(new SurplusCopies(pool, absent, standIns).moves());
+    }
     boolean done = mover.carryOut(moves);
     if (done) {
       pool.standIns().remove(absent, standIns);
     }
     return done;
+  }
+
+  /** A pod that lies in one rack still keeps its own copies on different hosts. */
+  private static IntFunction<String> domainsIn(PoolSpec spec, int pod) {
+    FailureDomains domains =
+        FailureDomains.of(
+            spec.nodesOf(pod).stream().filter(it -> spec.takesWork(it.id())).toList());
+    return id -> domains.domainOf(spec.node(id));
   }
 
   private static boolean isWhole(Reshaping segment) {

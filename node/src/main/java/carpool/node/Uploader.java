@@ -146,7 +146,7 @@ public final class Uploader implements Closeable {
 
   /**
    * Blocks until the bytes are synced on the holders that the results name. One that fails is left
-   * out, or replaced if that would leave a blob at the mercy of one node or host. Each node is
+   * out, or replaced if that would leave a blob at the mercy of one failure domain. Each node is
    * called about twice, however many of the blobs are for it.
    *
    * @throws UserError if too few nodes can take one of them

@@ -9,6 +9,7 @@ import carpool.pool.StoredFile;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -20,19 +21,7 @@ import org.junit.jupiter.api.Test;
 class RepairTest {
   private static final List<List<Integer>> LANES =
       List.of(List.of(0, 3, 6), List.of(1, 4, 7), List.of(2, 5, 8));
-  private static final Placement PLACEMENT =
-      new Placement(
-          new PoolSpec(
-              "test",
-              IntStream.range(0, 9)
-                  .mapToObj(
-                      id -> new NodeSpec(id, "n", "mid", 0, "host" + id / 3, "", 0, 2, 1, 1, ""))
-                  .toList(),
-              List.of(),
-              null,
-              "",
-              0,
-              false));
+  private static final Placement PLACEMENT = placement(id -> null);
 
   @Test
   void aSpareCopyIsReplacedLateAndInItsLane() {
@@ -73,11 +62,68 @@ class RepairTest {
     assertThat(forgotten.isEmpty() || PLACEMENT.isSafe(sound)).isTrue();
   }
 
+  @Property(tries = 50)
+  void copiesInOneFailureDomainAreMovedApartWithoutLeavingTheirLanes(@ForAll long seed) {
+    List<Integer> output = moved(new Repair.Need(file(seed, 0, 1), 2, List.of()), Set.of());
+    List<Integer> chunk = moved(new Repair.Need(file(seed, 0, 1, 2), 3, LANES), Set.of());
+
+    assertThat(output).hasSize(2).anyMatch(node -> node > 2);
+    assertThat(chunk).hasSize(3).anyMatch(node -> node > 2);
+    assertThat(LANES).allMatch(lane -> lane.stream().anyMatch(chunk::contains));
+  }
+
+  @Property(tries = 50)
+  void aLastCopyIsJoinedInAnotherRackOrElseOnAnotherHost(@ForAll long seed) {
+    // Nodes 0 to 5 are in one rack, on two hosts.
+    Placement racked = placement(id -> id < 6 ? "a" : "b");
+    Repair.Need output = new Repair.Need(file(seed, 0, 6), 2, List.of());
+
+    assertThat(repair(racked, Set.of(6), Set.of(), Set.of()).newHolders(output))
+        .isIn(List.of(0, 7), List.of(0, 8));
+    assertThat(repair(racked, Set.of(6, 7, 8), Set.of(), Set.of()).newHolders(output))
+        .isIn(List.of(0, 3, 6), List.of(0, 4, 6), List.of(0, 5, 6));
+  }
+
+  @Property
+  void aHolderThatIsUpGivesWayOnlyToAsManyVerifiedAndSafeCopies(
+      @ForAll long seed,
+      @ForAll @Size(min = 2, max = 3) Set<@IntRange(max = 2) Integer> holders,
+      @ForAll @Size(max = 6) Set<@IntRange(max = 8) Integer> failing) {
+    StoredFile file = file(seed).withHolders(List.copyOf(holders));
+
+    List<Integer> after = moved(new Repair.Need(file, holders.size(), LANES), failing);
+
+    List<Integer> sound = after.stream().filter(node -> !failing.contains(node)).toList();
+    boolean isReplaced = sound.size() >= holders.size() && PLACEMENT.isSafe(sound);
+    assertThat(after.containsAll(holders) || isReplaced).isTrue();
+  }
+
+  private static List<Integer> moved(Repair.Need need, Set<Integer> failing) {
+    Repair repair = repair(Set.of(), Set.of(), failing);
+    return repair.withoutSurplus(need, repair.newHolders(need));
+  }
+
+  private static Placement placement(IntFunction<String> racks) {
+    List<NodeSpec> nodes =
+        IntStream.range(0, 9)
+            .mapToObj(
+                id ->
+                    new NodeSpec(
+                        id, "n", "mid", 0, "host" + id / 3, "", 0, 2, 1, 1, "", racks.apply(id)))
+            .toList();
+    return new Placement(new PoolSpec("test", nodes, List.of(), null, "", 0, false));
+  }
+
   private static Repair repair(Set<Integer> gone, Set<Integer> longGone, Set<Integer> failing) {
+    return repair(PLACEMENT, gone, longGone, failing);
+  }
+
+  private static Repair repair(
+      Placement placement, Set<Integer> gone, Set<Integer> longGone, Set<Integer> failing) {
     Set<Integer> live = new HashSet<>(IntStream.range(0, 9).boxed().toList());
     live.removeAll(gone);
     return new Repair(
-        PLACEMENT,
+        placement,
         (node, file) -> live.contains(node) && !failing.contains(node),
         live,
         gone,

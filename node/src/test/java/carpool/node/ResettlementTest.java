@@ -15,7 +15,9 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -157,6 +159,23 @@ class ResettlementTest {
         () ->
             assertThat(IntStream.range(0, 5).map(node -> client.stats(node).join().blobs()).sum())
                 .isEqualTo(2 * loaded.chunks().size()));
+    assertAllCopiesAreIntact();
+  }
+
+  @Test
+  void racksThatAreNamedLaterPartTheCopiesAndAnOutageOfOneLeavesNoTrace() throws Exception {
+    nodes.elect(0);
+    pool.lineup().assignRacks(spec -> Map.of(0, "a", 1, "a", 2, "b", 3, "b", 4, "a"), Set.of());
+    Eventually.holds(() -> assertThat(ExposedFiles.of(pool).count()).isZero());
+    Segment apart = segment();
+    assertThat(apart.chunks()).allMatch(chunk -> chunk.holders().size() == 2);
+
+    nodes.stop(2, 3);
+    Eventually.holds(
+        () -> assertThat(segment().chunks()).allMatch(chunk -> chunk.holders().size() == 3));
+    nodes.start(2, 3);
+
+    Eventually.holds(() -> assertThat(segment()).isEqualTo(apart));
     assertAllCopiesAreIntact();
   }
 

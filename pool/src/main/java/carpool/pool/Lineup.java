@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -49,6 +50,25 @@ public final class Lineup {
           if (pool.nodes().stream().noneMatch(other -> other.name().equals(name))) {
             draft.nodes.add(node.apply(pool));
           }
+        });
+  }
+
+  /**
+   * Gives all nodes their racks at once, and pairs them anew.
+   *
+   * @param racks gives them by node id, or refuses by throwing; may run repeatedly
+   * @param podsThatKeepPairs those with a table that is stored by the present pairs
+   */
+  public PoolSpec assignRacks(
+      Function<PoolSpec, Map<Integer, String>> racks, Set<Integer> podsThatKeepPairs) {
+    return change(
+        (pool, draft) -> {
+          Map<Integer, String> byNode = racks.apply(pool);
+          draft.nodes.replaceAll(node -> node.inRack(byNode.get(node.id())));
+          draft.pairs =
+              pool.pairs().stream()
+                  .filter(pair -> podsThatKeepPairs.contains(pool.node(pair.get(0)).pod()))
+                  .toList();
         });
   }
 
@@ -118,7 +138,7 @@ public final class Lineup {
               + " is the pool's only keeper, which cannot move. Copy its folder to a machine with"
               + " the same address instead.");
     }
-    if (pool.keepers().contains(node.id()) && pool.spareKeepers().isEmpty()) {
+    if (pool.keepers().contains(node.id()) && pool.spareKeepers(node.id()).isEmpty()) {
       throw new UserError("no other node could keep ZooKeeper for " + node.name() + remedy);
     }
   }

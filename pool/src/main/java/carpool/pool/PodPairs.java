@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -71,7 +72,10 @@ final class PodPairs {
             .filter(node -> !paired.contains(node.id()))
             .map(NodeSpec::member)
             .toList();
-    return Pairing.extend(pairs, single, List.of(id -> nodes.get(id).host()));
+    return Pairing.extend(
+        pairs,
+        single,
+        List.of(id -> Objects.toString(nodes.get(id).rack(), ""), id -> nodes.get(id).host()));
   }
 
   private Member member(int id) {

@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * The pool as its operator described it and has since changed it: {@code pool.json} in the pool's
@@ -119,9 +120,9 @@ public record PoolSpec(
   }
 
   /**
-   * The nodes that should embed ZooKeeper: three, on as many hosts and pods as possible and of
-   * middling size, or one if there are fewer than three nodes. A small node has no memory to spare,
-   * and the loss of a large one costs enough without an election.
+   * The nodes that should embed ZooKeeper: three, in as many racks, hosts and pods as possible and
+   * of middling size, or one if there are fewer than three nodes. A small node has no memory to
+   * spare, and the loss of a large one costs enough without an election.
    */
   public static List<Integer> chooseKeepers(List<NodeSpec> nodes) {
     List<NodeSpec> chosen = new ArrayList<>();
@@ -133,9 +134,10 @@ public record PoolSpec(
     return chosen.stream().map(NodeSpec::id).sorted().toList();
   }
 
-  /** The nodes that could take the place of a keeper that drains, best first. */
-  public List<NodeSpec> spareKeepers() {
-    List<NodeSpec> staying = keepers.stream().filter(this::takesWork).map(this::node).toList();
+  /** The nodes that could take the place of a keeper, best first. */
+  public List<NodeSpec> spareKeepers(int leaver) {
+    List<NodeSpec> staying =
+        keepers.stream().filter(id -> id != leaver && takesWork(id)).map(this::node).toList();
     return nodes.stream()
         .filter(node -> takesWork(node.id()) && !keepers.contains(node.id()))
         .sorted(fitnessAsKeeper(nodes, staying))
@@ -145,7 +147,8 @@ public record PoolSpec(
   private static Comparator<NodeSpec> fitnessAsKeeper(List<NodeSpec> all, List<NodeSpec> chosen) {
     int medianCores = all.stream().map(NodeSpec::cores).sorted().toList().get(all.size() / 2);
     return Comparator.comparingLong(
-            (NodeSpec n) -> chosen.stream().filter(c -> c.host().equals(n.host())).count())
+            (NodeSpec n) -> chosen.stream().filter(c -> Objects.equals(c.rack(), n.rack())).count())
+        .thenComparingLong(n -> chosen.stream().filter(c -> c.host().equals(n.host())).count())
         .thenComparingLong(n -> chosen.stream().filter(c -> c.pod() == n.pod()).count())
         .thenComparingInt(n -> Math.abs(n.cores() - medianCores));
   }
@@ -187,8 +190,41 @@ public record PoolSpec(
         .orElseThrow(() -> new IllegalArgumentException("the pool has no node " + id));
   }
 
+  /** The racks that have a node which takes work, in order. Empty if the pool names none. */
+  public List<String> racks() {
+    return working().stream()
+        .map(NodeSpec::rack)
+        .filter(Objects::nonNull)
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  /** The rack of each node, by its id. Empty if the pool names none. */
+  public Map<Integer, String> racksByNode() {
+    return nodes.stream()
+        .filter(node -> node.rack() != null)
+        .collect(Collectors.toMap(NodeSpec::id, NodeSpec::rack));
+  }
+
+  /** A rack whose last nodes are draining no longer counts, since it can take no copies. */
   public FailureDomains failureDomains() {
-    return FailureDomains.of(nodes);
+    return FailureDomains.of(working());
+  }
+
+  /** Whether any node that both descriptions have is now in another failure domain. */
+  public boolean hasOtherFailureDomainsThan(PoolSpec earlier) {
+    FailureDomains before = earlier.failureDomains();
+    FailureDomains now = failureDomains();
+    return earlier.nodes.stream()
+        .filter(old -> has(old.id()))
+        .anyMatch(old -> !before.domainOf(old).equals(now.domainOf(node(old.id()))));
+  }
+
+  private List<NodeSpec> working() {
+    return changes.draining().isEmpty()
+        ? nodes
+        : nodes.stream().filter(node -> !changes.draining().contains(node.id())).toList();
   }
 
   /** The node's rack if the pool has several racks, and otherwise its host. */

@@ -1,6 +1,5 @@
 package carpool.cli.change;
 
-import carpool.cli.host.Deadline;
 import carpool.cli.text.Progress;
 import carpool.node.Mover;
 import carpool.node.Resettlement;
@@ -9,11 +8,7 @@ import carpool.pool.Holding;
 import carpool.pool.JobRecord;
 import carpool.pool.NodeSpec;
 import carpool.pool.Pool;
-import carpool.pool.PoolSpec;
-import carpool.pool.ServerCheck;
 import carpool.pool.UserError;
-import java.time.Duration;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -26,7 +21,6 @@ import java.util.Set;
 final class Drain {
   private static final int MOST_PASSES = 5;
   private static final long POLL_MILLIS = 1_000;
-  private static final Duration KEEPER_PATIENCE = Duration.ofMinutes(2);
 
   private final Pool pool;
   private final Mover mover;
@@ -45,46 +39,13 @@ final class Drain {
   void run(Optional<Integer> heir) throws InterruptedException {
     pool.lineup().drain(node.id(), heir);
     progress.print(node.name() + " gets no new work or data.");
-    handOverKeeper(heir);
+    new ZooKeeperServers(pool, progress, this::unfinished).moveFrom(node, heir);
     vacate();
     if (pool.membership().live().contains(node.id())) {
       awaitWriters();
       vacate();
     }
     pool.lineup().retire(node.id());
-  }
-
-  private void handOverKeeper(Optional<Integer> heir) throws InterruptedException {
-    PoolSpec spec = pool.lineup().fresh();
-    if (!spec.keepers().contains(node.id())) {
-      return;
-    }
-    awaitKeepers(spec);
-    Set<Integer> live = pool.membership().live();
-    NodeSpec successor =
-        spec.spareKeepers().stream()
-            .filter(spare -> live.contains(spare.id()))
-            .min(Comparator.comparing(spare -> !heir.equals(Optional.of(spare.id()))))
-            .orElseThrow(
-                () -> unfinished("no node that is up can keep ZooKeeper in its place. Start one"));
-    awaitKeepers(pool.lineup().moveKeeper(spec, node.id(), successor.id()));
-    progress.print(successor.name() + " keeps ZooKeeper in its place.");
-  }
-
-  /** All but this node. */
-  private void awaitKeepers(PoolSpec spec) throws InterruptedException {
-    var deadline = Deadline.after(KEEPER_PATIENCE);
-    for (int keeper : spec.keepers()) {
-      while (keeper != node.id()
-          && !ServerCheck.ofKeeper(spec.node(keeper), pool.secret()).serves()) {
-        String name = spec.node(keeper).name();
-        if (deadline.hasPassed()) {
-          throw unfinished("the keeper " + name + " does not serve. Start it");
-        }
-        progress.update("waiting for the keeper " + name);
-        Thread.sleep(POLL_MILLIS);
-      }
-    }
   }
 
   /** A pass falls short where a node refuses, or a repair or a commit crosses it. */

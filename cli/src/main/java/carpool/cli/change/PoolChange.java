@@ -3,7 +3,9 @@ package carpool.cli.change;
 import carpool.cli.host.Deadline;
 import carpool.cli.host.LocalPool;
 import carpool.cli.host.Startup;
+import carpool.cli.report.RackLoss;
 import carpool.cli.setup.NewNode;
+import carpool.cli.setup.RackRules;
 import carpool.cli.text.Progress;
 import carpool.cli.text.Units;
 import carpool.link.TcpCalls;
@@ -55,6 +57,8 @@ public final class PoolChange implements AutoCloseable {
                     mover.refusals().getOrDefault(node.id(), "some chunks could not be read")));
       }
     }
+    new RackChange(pool, progress).spreadZooKeeper();
+    RackLoss.warning(pool.spec()).ifPresent(progress::print);
     return moved("%s is in pod %d.".formatted(node.name(), node.pod()));
   }
 
@@ -78,6 +82,7 @@ public final class PoolChange implements AutoCloseable {
           "%s is in another pod than %s. Name a new node, or one of its pod."
               .formatted(heir.name(), name));
     }
+    RackRules.checkReplacement(pool.spec(), leaver, heir);
     return takeOut(leaver, Optional.of(heir.id()));
   }
 
@@ -102,6 +107,8 @@ public final class PoolChange implements AutoCloseable {
     if (node.isOnLoopback()) {
       local.stop(List.of(node));
     }
+    new RackChange(pool, progress).spreadZooKeeper();
+    RackLoss.warning(pool.spec()).ifPresent(progress::print);
     return moved(
         "%s has left the pool, and its folder %s may be deleted."
             .formatted(node.name(), node.dir()));

@@ -2,9 +2,11 @@ package carpool.cli.doctor;
 
 import carpool.cli.text.Progress;
 import carpool.link.Calls;
+import carpool.node.ExposedFiles;
 import carpool.node.StoreClient;
 import carpool.node.checkup.CheckupClient;
 import carpool.node.checkup.Machine;
+import carpool.pool.FailureDomains;
 import carpool.pool.NodeSpec;
 import carpool.pool.Pool;
 import carpool.pool.PoolSpec;
@@ -54,7 +56,15 @@ public final class Doctor {
         .judge(Machine.ownBuild(), askedAtMillis, System.currentTimeMillis());
 
     progress.update("testing ZooKeeper");
-    new ZooKeeperFindings(spec, findings::add).judge(ServerCheck.ofAll(spec, pool.secret()));
+    List<ServerCheck> servers = ServerCheck.ofAll(spec, pool.secret());
+    new ZooKeeperFindings(spec, findings::add).judge(servers);
+    if (!spec.racks().isEmpty()) {
+      var racks = new RackFindings(spec, findings::add);
+      racks.judgeDescription();
+      if (spec.racks().size() > 1 && servers.stream().anyMatch(ServerCheck::serves)) {
+        racks.judgeFiles(ExposedFiles.of(pool));
+      }
+    }
 
     Set<NodeSpec> answering = machines.results().keySet();
     List<NodeSpec> tested =
@@ -71,15 +81,20 @@ public final class Doctor {
     return new Diagnosis(tested.stream().map(NodeSpec::name).toList(), linkRate, findings);
   }
 
-  /** Takes the hosts in turn, so that neighbours in the list are apart wherever they can be. */
+  /**
+   * Takes the failure domains in turn, so that neighbours in the list are apart wherever they can
+   * be.
+   */
   static List<NodeSpec> sample(Collection<NodeSpec> nodes, int size, Random random) {
     List<NodeSpec> shuffled = new ArrayList<>(nodes);
     Collections.shuffle(shuffled, random);
-    Map<String, Deque<NodeSpec>> byHost = new LinkedHashMap<>();
-    shuffled.forEach(n -> byHost.computeIfAbsent(n.host(), host -> new ArrayDeque<>()).add(n));
+    FailureDomains domains = FailureDomains.of(nodes);
+    Map<String, Deque<NodeSpec>> byDomain = new LinkedHashMap<>();
+    shuffled.forEach(
+        n -> byDomain.computeIfAbsent(domains.domainOf(n), domain -> new ArrayDeque<>()).add(n));
     List<NodeSpec> sample = new ArrayList<>();
     while (sample.size() < nodes.size()) {
-      byHost.values().stream().map(Deque::poll).filter(Objects::nonNull).forEach(sample::add);
+      byDomain.values().stream().map(Deque::poll).filter(Objects::nonNull).forEach(sample::add);
     }
     return sample.stream().limit(size).toList();
   }

@@ -27,6 +27,7 @@ import java.util.Optional;
  * @param driverReady whether any pod takes jobs
  * @param linkBytes by the kernel's meter, for a pool with a shaped link
  * @param dashboard its address, or null if the pool is down
+ * @param rackWarning null unless the pool names racks and could not work without one of them
  */
 @JsonNaming(SnakeCaseStrategy.class)
 public record PoolStatus(
@@ -36,6 +37,7 @@ public record PoolStatus(
     boolean multicast,
     @JsonInclude(JsonInclude.Include.NON_NULL) Long linkBytes,
     URI dashboard,
+    @JsonInclude(JsonInclude.Include.NON_NULL) String rackWarning,
     List<Node> nodes,
     List<SharedProcesses> crews) {
 
@@ -49,6 +51,7 @@ public record PoolStatus(
    *     ZooKeeper, its driver or its peers cannot reach it), {@code slow} (its network is), {@code
    *     stalled} (its executor does not answer), or {@code unknown} (it is on another host, and
    *     there is no quorum to ask)
+   * @param rack null in a pool that names no racks
    * @param pgid null unless it runs on this host
    */
   @JsonNaming(SnakeCaseStrategy.class)
@@ -58,6 +61,7 @@ public record PoolStatus(
       int pod,
       String state,
       String host,
+      String rack,
       String address,
       int port,
       String dir,
@@ -91,6 +95,7 @@ public record PoolStatus(
                         node.pod(),
                         health(node, local, roll),
                         node.host(),
+                        node.rack(),
                         node.address(),
                         node.port(),
                         node.dir(),
@@ -113,6 +118,7 @@ public record PoolStatus(
         roll.isPresent() ? local.hasMulticast() : spec.multicast(),
         local.link().bytes().orElse(null),
         local.isDown() ? null : local.dashboards().stream().findFirst().orElse(null),
+        RackLoss.warning(spec).orElse(null),
         nodes,
         local.crews().stream()
             .map(
@@ -153,12 +159,22 @@ public record PoolStatus(
   public String toText() {
     var table =
         new TextTable(
-            "NODE", "CLASS", ">POD", "STATE", "ADDRESS", ">CORES", ">MEMORY", ">PGID", "ALSO RUNS");
+            "NODE",
+            "CLASS",
+            ">POD",
+            "RACK",
+            "STATE",
+            "ADDRESS",
+            ">CORES",
+            ">MEMORY",
+            ">PGID",
+            "ALSO RUNS");
     for (Node node : nodes) {
       table.row(
           node.name(),
           node.nodeClass(),
           node.pod(),
+          node.rack(),
           node.state() + (node.draining() ? ", draining" : ""),
           node.address(),
           node.cores(),
@@ -172,6 +188,7 @@ public record PoolStatus(
           crew.name(),
           "crew",
           "",
+          "",
           crew.pgid() == null ? "down" : "up",
           "",
           "",
@@ -180,10 +197,11 @@ public record PoolStatus(
           "driver and executor of pods " + crew.pods());
     }
     String meter = linkBytes == null ? "" : Units.bytes(linkBytes) + " have crossed the link.\n";
-    return table
+    return (nodes.get(0).rack() == null ? table.without("RACK") : table)
         + "\n"
         + verdict()
         + "\n"
+        + (rackWarning == null ? "" : rackWarning + "\n")
         + (multicast ? "" : NO_MULTICAST + "\n")
         + meter
         + (dashboard == null ? "" : whereToLook(dashboard) + "\n");

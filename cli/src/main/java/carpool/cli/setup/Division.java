@@ -7,6 +7,7 @@ import carpool.pool.UserError;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
@@ -46,7 +47,9 @@ record Division(Integer pods, boolean keepHostsTogether) {
         IntStream.range(0, nodes.size())
             .mapToObj(id -> new Member(id, nodes.get(id).size().cores()))
             .toList();
-    return Pods.divide(members, id -> nodes.get(id).hostName(), count, keepHostsTogether);
+    Function<NodeRequest, String> place =
+        keepHostsTogether ? NodeRequest::hostName : NodeRequest.failureDomains(nodes);
+    return Pods.divide(members, id -> place.apply(nodes.get(id)), count, keepHostsTogether);
   }
 
   private static boolean areNamed(List<NodeRequest> nodes) {

@@ -79,7 +79,8 @@ public record NewNode(
   private NodeSpec inItsRack(PoolSpec pool, NodeSpec node, Optional<NodeSpec> replaced) {
     if (pool.nodes().get(0).rack() == null) {
       if (rack != null) {
-        throw new UserError("the pool's other nodes have no racks. Leave out --rack.");
+        throw new UserError(
+            "the pool's other nodes have no racks. Leave out --rack, or first name theirs with `carpool racks`.");
       }
       return node;
     }
@@ -102,6 +103,7 @@ public record NewNode(
                                 + name
                                 + " is in, with --rack.")));
     RackRules.check(Stream.concat(pool.nodes().stream(), Stream.of(placed)).toList());
+    replaced.ifPresent(old -> RackRules.checkReplacement(pool, old, placed));
     return placed;
   }
 

@@ -100,9 +100,10 @@ record NightRequest(
   }
 
   Advice advise(List<NodeRequest> nodes, boolean multicast, List<int[]> divisions, WhatIf whatIf) {
+    var domains = NodeRequest.failureDomains(nodes);
     List<Machine> machines =
         nodes.stream()
-            .map(node -> node.machine().withSpeeds(speeds.get(node.nodeClass())))
+            .map(node -> node.machine(domains.apply(node)).withSpeeds(speeds.get(node.nodeClass())))
             .toList();
     Hardware hardware =
         new Hardware(

@@ -6,6 +6,8 @@ import carpool.planner.Machine;
 import carpool.pool.NodeSpec;
 import carpool.pool.UserError;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Function;
 
 /**
  * A node as the operator asked for it.
@@ -57,8 +59,19 @@ record NodeRequest(
     return new NodeRequest(name, nodeClass, size, host, otherAddress, port, dir, pod, rack);
   }
 
-  Machine machine() {
-    return new Machine(nodeClass, hostName(), size.cores(), size.memoryBytes(), size.diskBytes());
+  NodeRequest inRack(String otherRack) {
+    return new NodeRequest(name, nodeClass, size, host, address, port, dir, pod, otherRack);
+  }
+
+  /** What {@link carpool.pool.PoolSpec#failureDomain} will say of each of a pool's nodes. */
+  static Function<NodeRequest, String> failureDomains(List<NodeRequest> nodes) {
+    boolean hasSeveralRacks = nodes.stream().map(NodeRequest::rack).distinct().count() > 1;
+    return hasSeveralRacks ? NodeRequest::rack : NodeRequest::hostName;
+  }
+
+  Machine machine(String failureDomain) {
+    return new Machine(
+        nodeClass, failureDomain, size.cores(), size.memoryBytes(), size.diskBytes());
   }
 
   String hostName() {

@@ -6,8 +6,11 @@ import carpool.pool.NodeSpec;
 import carpool.pool.PoolSpec;
 import carpool.pool.UserError;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -15,6 +18,7 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** A pool as the operator asked for it. What was left open is settled by {@link #toSpec}. */
@@ -92,6 +96,46 @@ public final class PoolRequest {
         multicast,
         division,
         night);
+  }
+
+  /** The same nodes, dealt in turn into racks named {@code rack1} and so on. */
+  public PoolRequest inRacks(int racks) {
+    if (racks < 1 || racks > nodes.size()) {
+      throw new UserError(
+          "%1$d nodes fill from 1 to %1$d racks, not %2$d.".formatted(nodes.size(), racks));
+    }
+    return new PoolRequest(
+        IntStream.range(0, nodes.size())
+            .mapToObj(id -> nodes.get(id).inRack("rack" + (id % racks + 1)))
+            .toList(),
+        externalZooKeeper,
+        multicast,
+        division,
+        night);
+  }
+
+  /**
+   * The racks that this gives to the nodes of an existing pool, by id. Nodes are matched by name.
+   *
+   * @throws UserError if it lists other nodes than the pool has or had, or splits a machine
+   */
+  public Map<Integer, String> racksFor(PoolSpec spec) {
+    Map<String, String> byName = new HashMap<>();
+    nodes.stream()
+        .filter(node -> spec.retired(node.name()).isEmpty())
+        .forEach(node -> byName.put(spec.node(node.name()).name(), node.rack()));
+    List<NodeSpec> placed = new ArrayList<>();
+    for (NodeSpec node : spec.nodes()) {
+      if (!byName.containsKey(node.name())) {
+        throw new UserError(
+            "the file does not list the pool's node " + node.name() + ". Add it, with its rack.");
+      }
+      placed.add(node.inRack(byName.get(node.name())));
+    }
+    RackRules.check(placed);
+    return placed.stream()
+        .filter(node -> node.rack() != null)
+        .collect(Collectors.toMap(NodeSpec::id, NodeSpec::rack));
   }
 
   public PoolRequest inPods(int pods) {

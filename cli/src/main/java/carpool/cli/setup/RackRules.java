@@ -1,15 +1,18 @@
 package carpool.cli.setup;
 
+import carpool.coding.Pair;
 import carpool.pool.NodeSpec;
+import carpool.pool.PoolSpec;
 import carpool.pool.UserError;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 
 /** Refuses racks that cannot describe real machines, since copies would only seem to be apart. */
-final class RackRules {
+public final class RackRules {
   private RackRules() {}
 
   /**
@@ -33,6 +36,23 @@ final class RackRules {
             .toList();
     requireOneRackEach(onMachines, "host", NodeSpec::host);
     requireOneRackEach(onMachines, "address", NodeSpec::address);
+  }
+
+  /**
+   * @throws UserError if the new node would take the old one's place in its partner's own rack
+   */
+  public static void checkReplacement(PoolSpec pool, NodeSpec old, NodeSpec replacement) {
+    for (Pair pair : pool.pairsOf(old.pod())) {
+      if (pair.has(old.id()) && !pair.has(replacement.id())) {
+        NodeSpec partner = pool.node(pair.partnerOf(old.id()).node());
+        if (Objects.equals(replacement.rack(), partner.rack())
+            && !Objects.equals(old.rack(), partner.rack())) {
+          throw new UserError(
+              "%s would share rack %s with its partner %s. Choose another rack, or use `carpool add` and `carpool drain`."
+                  .formatted(replacement.name(), partner.rack(), partner.name()));
+        }
+      }
+    }
   }
 
   private static void requireOneRackEach(

@@ -20,6 +20,20 @@ public final class TextTable {
     return this;
   }
 
+  /** A copy without the column that has this heading. */
+  public TextTable without(String heading) {
+    int column = headings.indexOf(heading);
+    var narrower = new TextTable(except(headings, column));
+    rows.stream().skip(1).forEach(row -> narrower.row((Object[]) except(row, column)));
+    return narrower;
+  }
+
+  private static String[] except(List<String> cells, int column) {
+    List<String> others = new ArrayList<>(cells);
+    others.remove(column);
+    return others.toArray(String[]::new);
+  }
+
   @Override
   public String toString() {
     var format = new StringBuilder();

@@ -3,6 +3,7 @@ package carpool.cli.setup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import carpool.cli.report.RackLoss;
 import carpool.pool.Json;
 import carpool.pool.NodeSpec;
 import carpool.pool.PoolSpec;
@@ -11,8 +12,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -56,6 +59,60 @@ class RacksTest {
     assertThatThrownBy(() -> join(pool, "h3", null)).hasMessageContaining("--rack");
     assertThatThrownBy(() -> join(pool, "h2", "a")).hasMessageContaining("two racks");
     assertThatThrownBy(() -> join(pool("h1", "h2"), "h3", "a")).hasMessageContaining("no racks");
+  }
+
+  @Test
+  void partnersAndZooKeepersServersAreInDifferentRacksAndPodsSpanThem() throws IOException {
+    String[] nodes =
+        IntStream.range(0, 12).mapToObj(i -> "h%d r%d".formatted(i, i / 4)).toArray(String[]::new);
+    PoolSpec pool = request("pods = 2", nodes).toSpec(dir, new Random(1));
+
+    assertThat(pool.keepers()).map(pool::failureDomain).containsExactly("r0", "r1", "r2");
+    for (int pod : pool.pods()) {
+      assertThat(pool.nodesOf(pod))
+          .map(NodeSpec::rack)
+          .containsExactly("r0", "r0", "r1", "r1", "r2", "r2");
+      assertThat(pool.pairsOf(pod))
+          .hasSize(3)
+          .allSatisfy(
+              pair -> assertThat(pair.nodes()).map(pool::failureDomain).doesNotHaveDuplicates());
+    }
+    assertThat(RackLoss.warning(pool)).isEmpty();
+  }
+
+  @Test
+  void twoRacksAreNotEnoughForZooKeeperAndTheOperatorIsTold() throws IOException {
+    PoolSpec pool = pool("h1 a", "h1 a", "h2 a", "h3 b");
+
+    assertThat(pool.keepers()).map(id -> pool.node(id).host()).containsExactly("h1", "h2", "h3");
+    assertThat(RackLoss.warning(pool).orElseThrow())
+        .contains("a majority of ZooKeeper's servers is in rack a", "three racks");
+    assertThat(RackLoss.warning(pool("h1", "h2"))).isEmpty();
+  }
+
+  @Test
+  void aReplacementMayNotJoinItsPartnersRack() throws IOException {
+    PoolSpec pool = pool("h1 a", "h2 b");
+    var wanted =
+        new NewNode("new", null, null, null, null, "192.0.2.99", null, null, "b", null, null);
+
+    assertThatThrownBy(() -> wanted.toSpec(pool, Optional.of(pool.node(0)), dir))
+        .hasMessageContaining("would share rack b with its partner n1");
+    assertThat(wanted.toSpec(pool, Optional.of(pool.node(1)), dir).rack()).isEqualTo("b");
+  }
+
+  @Test
+  void aFileGivesRacksToAnExistingPoolOnlyIfItListsTheSameNodes() throws IOException {
+    PoolSpec pool = pool("h1", "h1", "h2");
+
+    assertThat(request("", "h1 a", "h1 a", "h2 b").racksFor(pool))
+        .isEqualTo(Map.of(0, "a", 1, "a", 2, "b"));
+    assertThatThrownBy(() -> request("", "h1 a", "h2 b").racksFor(pool))
+        .hasMessageContaining("does not list the pool's node n2");
+    assertThatThrownBy(() -> request("", "h1 a", "h1 a", "h2 b", "h3 b").racksFor(pool))
+        .hasMessageContaining("no node n3");
+    assertThatThrownBy(() -> request("", "h1 a", "h9 b", "h2 b").racksFor(pool))
+        .hasMessageContaining("h1 cannot be in two racks");
   }
 
   private NodeSpec join(PoolSpec pool, String host, String rack) {

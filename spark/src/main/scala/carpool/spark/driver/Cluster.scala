@@ -23,7 +23,8 @@ final class Cluster(val driver: Driver, val podId: Int, val attempt: Attempt) {
   val store: StoreClient = driver.store
   val multicast: MulticastCheck = driver.multicast
 
-  @volatile private var members = pool.spec.nodesOf(podId).asScala.toSeq
+  private var followed = pool.spec
+  @volatile private var members = followed.nodesOf(podId).asScala.toSeq
 
   /** From any thread. They change as nodes are added and retired. */
   def nodes: Seq[NodeSpec] = members
@@ -31,8 +32,8 @@ final class Cluster(val driver: Driver, val podId: Int, val attempt: Attempt) {
 
   val loop: Loop = Loop.onThread(s"pod-$podId")
   val pod = new Pod(
-    nodes.map(Cluster.seen).asJava,
-    Neighbours.of(pool.spec, podId).map(Cluster.seen).asJava,
+    nodes.map(seen).asJava,
+    Neighbours.of(followed, podId).map(seen).asJava,
     attempt.epoch,
     loop,
     driver.calls,
@@ -54,10 +55,18 @@ final class Cluster(val driver: Driver, val podId: Int, val attempt: Attempt) {
     nodes.map(_.id).filter(hasExecutor).toSet
   }
 
+  private def seen(node: NodeSpec) =
+    new Pod.Node(node.member, node.name, followed.failureDomain(node.id))
+
   private def follow(spec: PoolSpec): Unit = {
+    // A pod learns each node's failure domain once, and would go on placing copies by the old ones.
+    if (spec.hasOtherFailureDomainsThan(followed)) {
+      Cluster.abandon(new UnavailableException("the pool's racks have changed", null))
+    }
+    followed = spec
     val now = spec.nodesOf(podId).asScala.toSeq
-    now.foreach(node => pod.admit(Cluster.seen(node)))
-    Neighbours.of(spec, podId).foreach(node => pod.befriend(Cluster.seen(node)))
+    now.foreach(node => pod.admit(seen(node)))
+    Neighbours.of(spec, podId).foreach(node => pod.befriend(seen(node)))
     pod.membersAndNeighbours.forEach { node =>
       if (spec.has(node)) pod.setDraining(node, !spec.takesWork(node)) else pod.retire(node)
     }
@@ -77,8 +86,6 @@ final class Cluster(val driver: Driver, val podId: Int, val attempt: Attempt) {
 
 object Cluster extends Logging {
   val ExecutorPollMillis = 100L
-
-  private def seen(node: NodeSpec) = new Pod.Node(node.member, node.name, node.host)
 
   def abandon(failure: Throwable): Nothing = {
     logError("This driver is ending, and another will carry on", failure)

@@ -5,17 +5,25 @@ import scala.util.hashing.MurmurHash3
 
 import carpool.pool.{NodeSpec, PoolSpec}
 
-/** A pod on too few machines to keep an output twice after losing one asks others to. */
+/** A pod in too few failure domains to keep an output twice after losing one asks others to. */
 private object Neighbours {
-  private val EnoughHosts = 3
+  private val EnoughDomains = 3
   private val Most = 6
 
-  /** One of each of a few other machines. A change of the pool changes as few of them as it can. */
+  /**
+   * Nodes of a few other machines, from each other failure domain in turn. A change of the pool
+   * changes as few of them as it can.
+   */
   def of(spec: PoolSpec, pod: Int): Seq[NodeSpec] = {
     val (own, others) =
       spec.nodes.asScala.toSeq.filter(node => spec.takesWork(node.id)).partition(_.pod == pod)
-    val hosts = own.map(_.host).toSet
-    val elsewhere = others.filterNot(node => hosts.size >= EnoughHosts || hosts(node.host))
-    elsewhere.sortBy(node => MurmurHash3.stringHash(node.name, pod)).distinctBy(_.host).take(Most)
+    val domainOf: NodeSpec => String = spec.failureDomains.domainOf
+    val domains = own.map(domainOf).toSet
+    val elsewhere = others
+      .filterNot(node => domains.size >= EnoughDomains || domains(domainOf(node)))
+      .sortBy(node => MurmurHash3.stringHash(node.name, pod))
+      .distinctBy(_.host)
+    val turn = elsewhere.groupBy(domainOf).values.flatMap(_.zipWithIndex).toMap
+    elsewhere.sortBy(turn).take(Most)
   }
 }

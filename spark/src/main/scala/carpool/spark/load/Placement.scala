@@ -6,7 +6,7 @@ import scala.jdk.OptionConverters._
 import carpool.coding.{Family, Layout, Pair}
 import carpool.node.Volume
 import carpool.planner.{Setting, Storage}
-import carpool.pool.{NodeSpec, UserError}
+import carpool.pool.{FailureDomains, NodeSpec, UserError}
 
 /** A live node, and what its disk budget has left. */
 final case class Room(node: NodeSpec, freeBytes: Long, volume: Volume)
@@ -44,7 +44,8 @@ object Placement {
   ): Layout = {
     requireEnoughNodes(coding, rooms.size)
     val members = rooms.map(_.node.member).asJava
-    val hosts = rooms.map(room => Int.box(room.node.id) -> room.node.host).toMap.asJava
+    val domains = FailureDomains.of(rooms.map(_.node).asJava)
+    val hosts = rooms.map(room => Int.box(room.node.id) -> domains.domainOf(room.node)).toMap.asJava
 
     val storage = new Storage(members, pairs.asJava, hosts, tableBytes)
     val free = rooms.map(room => Int.box(room.node.id) -> Long.box(room.freeBytes)).toMap.asJava

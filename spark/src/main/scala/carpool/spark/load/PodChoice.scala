@@ -36,7 +36,7 @@ final class PodChoice(
       val layouts = named.distinct.map { pod =>
         place(pod).fold(e => throw new UserError(s"in pod $pod, ${e.getMessage}"), identity)
       }
-      commonestFirst(layouts ++ onAnotherHost(layouts, pods.diff(named)))
+      commonestFirst(layouts ++ inAnotherDomain(layouts, pods.diff(named)))
   }
 
   /**
@@ -98,11 +98,11 @@ final class PodChoice(
     }
   }
 
-  /** A table must outlive its host, and jobs can use a pod's copies better than scattered ones. */
-  private def onAnotherHost(layouts: Seq[Layout], others: Seq[Int]): Option[Layout] = {
-    val hosts = layouts.flatMap(hostsOf).toSet
-    if (hosts.size > 1) None
-    else others.iterator.flatMap(place(_).toOption).find(hostsOf(_).exists(!hosts(_)))
+  /** A table must outlive a failure domain, and jobs can use a pod's copies better than scattered ones. */
+  private def inAnotherDomain(layouts: Seq[Layout], others: Seq[Int]): Option[Layout] = {
+    val domains = layouts.flatMap(domainsOf).toSet
+    if (domains.size > 1) None
+    else others.iterator.flatMap(place(_).toOption).find(domainsOf(_).exists(!domains(_)))
   }
 
   /** The chunks are cut for the first, and fit exactly those of the same shape. */
@@ -133,8 +133,8 @@ final class PodChoice(
     !isMostlyUp(pod) || !Placement.hasEnoughNodes(coding, roomsOf(pod).size) ||
       roomsOf(pod).size < pool.nodesOf(pod).size && place(pod).isLeft
 
-  private def hostsOf(layout: Layout): Seq[String] =
-    layout.members.asScala.toSeq.map(member => pool.node(member.node).host)
+  private def domainsOf(layout: Layout): Seq[String] =
+    layout.members.asScala.toSeq.map(member => pool.failureDomain(member.node))
 }
 
 private object PodChoice {

@@ -13,6 +13,14 @@ class NeighboursTest {
     assertThat(hostsAsked(own = "abb", others = "adde")).isEqualTo("de")
   }
 
+  @Test def aPodInOneRackAsksEveryOtherRack(): Unit = {
+    val nodes = ("aaa" + "a" + "b" * 30 + "c").zipWithIndex.map { case (rack, id) =>
+      new NodeSpec(id, s"n$id", "", if (id < 3) 0 else 1, s"h$id", "", 0, 1, 1, 1, "", s"$rack")
+    }
+    val pool = new PoolSpec("p", nodes.asJava, java.util.List.of(0), null, "", 0, true)
+    assertThat(Neighbours.of(pool, 0).map(_.rack).sorted.mkString).isEqualTo("bbbbbc")
+  }
+
   private def hostsAsked(own: String, others: String): String = {
     val nodes = (own + others).zipWithIndex.map { case (host, id) =>
       new NodeSpec(id, s"n$id", "", if (id < own.length) 0 else 1, s"$host", "", 0, 1, 1, 1, "")

@@ -23,6 +23,10 @@ public record TestNode(JsonNode json) {
     return json.required("pod").asInt();
   }
 
+  public String rack() {
+    return json.required("rack").asText();
+  }
+
   /** Whether a task is writing an output file there. */
   public boolean isReducing() {
     FileTree scratch = folder().resolve("scratch");

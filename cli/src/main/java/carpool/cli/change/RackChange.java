@@ -1,0 +1,96 @@
+package carpool.cli.change;
+
+import carpool.cli.host.Deadline;
+import carpool.cli.setup.PoolRequest;
+import carpool.cli.text.Progress;
+import carpool.coding.Family;
+import carpool.node.ExposedFiles;
+import carpool.pool.ApplicationSpec;
+import carpool.pool.JobRecord;
+import carpool.pool.Pool;
+import carpool.pool.PoolSpec;
+import carpool.pool.Segment;
+import carpool.pool.UserError;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Gives the nodes of a running pool their racks, and sees that ZooKeeper's servers and the stored
+ * files follow. After any failure the command is simply run again.
+ */
+public record RackChange(Pool pool, Progress progress) {
+  private static final long POLL_MILLIS = 1_000;
+  private static final Duration MAX_TIME_WITHOUT_PROGRESS = Duration.ofMinutes(5);
+
+  /**
+   * @throws UserError if the file does not match the pool's nodes, or if jobs are running
+   */
+  public void assign(PoolRequest described) {
+    PoolSpec spec = pool.lineup().fresh();
+    if (described.racksFor(spec).equals(spec.racksByNode())) {
+      return;
+    }
+    List<String> running =
+        pool.journal().jobs().stream()
+            .filter(record -> record.runState() == JobRecord.State.RUNNING)
+            .filter(record -> !ApplicationSpec.isServer(record.job()))
+            .map(record -> record.job().name())
+            .toList();
+    if (!running.isEmpty()) {
+      throw new UserError(
+          "the drivers restart when the racks change, and jobs are running (%s). Run this again when they have ended."
+              .formatted(String.join(", ", running)));
+    }
+    pool.lineup().assignRacks(described::racksFor, podsWithMirroredTables(spec));
+  }
+
+  private Set<Integer> podsWithMirroredTables(PoolSpec spec) {
+    return pool.holdings().tables().stream()
+        .flatMap(table -> table.segments().stream())
+        .flatMap(segment -> segment.layouts().stream())
+        .filter(layout -> layout.family() == Family.MIRRORED)
+        .map(layout -> Segment.podOf(spec, layout))
+        .collect(Collectors.toSet());
+  }
+
+  public void spreadZooKeeper() throws InterruptedException {
+    new ZooKeeperServers(
+            pool,
+            progress,
+            reason ->
+                new UserError(
+                    "ZooKeeper's servers still share a rack, because %s, and run `carpool racks`."
+                        .formatted(reason)))
+        .spreadOverRacks();
+  }
+
+  /** The pods' leaders make the copies. A load that began earlier may still add to their work. */
+  public void awaitCopies() throws InterruptedException {
+    Set<String> earlierLoads = new HashSet<>(pool.catalog().leases());
+    var deadline = Deadline.after(MAX_TIME_WITHOUT_PROGRESS);
+    int fewest = Integer.MAX_VALUE;
+    while (true) {
+      earlierLoads.retainAll(pool.catalog().leases());
+      ExposedFiles exposed = ExposedFiles.of(pool);
+      if (exposed.count() == 0 && earlierLoads.isEmpty()) {
+        return;
+      }
+      if (exposed.count() < fewest || !earlierLoads.isEmpty()) {
+        fewest = exposed.count();
+        deadline = Deadline.after(MAX_TIME_WITHOUT_PROGRESS);
+      } else if (deadline.hasPassed()) {
+        throw new UserError(
+            "%d files of %s still have all their copies in one rack. Start the nodes that are down, or make room in the other racks, and run `carpool racks` again."
+                .formatted(exposed.count(), String.join(", ", exposed.owners())));
+      }
+      progress.update(
+          exposed.count() == 0
+              ? "waiting for loads that began earlier"
+              : exposed.count() + " files still need a copy in another rack");
+      Thread.sleep(POLL_MILLIS);
+    }
+  }
+}
