@@ -10,7 +10,7 @@ import scala.jdk.OptionConverters._
 import scala.util.Using
 
 import carpool.pool.{Job, JobRecord, Pool, StoredFile, UserError}
-import carpool.spark.columnar.BlockSink
+import carpool.spark.columnar.{BlockSink, Shares}
 import carpool.spark.plan.{Binder, JobPlan, Stage}
 import carpool.spark.stream.Counters
 import carpool.spark.task._
@@ -111,7 +111,8 @@ private class Reference(download: (StoredFile, Path) => Unit, scratch: Path) ext
           out.write(bytes, offset, length)
           total += length
         }
-      Using.resource(new RoutedEncoder(schema, router, sink))(_.encode(input, rows))
+      val unmerged = Shares.unmerged(router.partitions)
+      Using.resource(new RoutedEncoder(schema, router, unmerged, sink))(_.encode(input, rows))
       total
     }
     finished += prefix

@@ -13,18 +13,24 @@ import org.apache.spark.sql.vectorized.ColumnarBatch;
 import scala.jdk.javaapi.CollectionConverters;
 
 /**
- * Reads what a {@link PartitionedEncoder} wrote, one batch for each block. Not thread-safe.
+ * Reads what a {@link PartitionedEncoder} wrote, one batch for each block that has rows of the
+ * partition that is read. Not thread-safe.
  *
  * <p>Bytes that are not blocks of this schema give either wrong values (digests are the guard
  * against that) or a {@link MalformedException}, and no buffer much over a thousand times their
  * size. A stream that fails gives an {@link UncheckedIOException}.
  */
 public final class BlockDecoder implements AutoCloseable {
+  /** In place of a slot, for blocks that are not those of a share of several partitions. */
+  public static final int NO_SLOT = -1;
+
   private final Codecs codecs = new Codecs();
   private final BlockStream stream = new BlockStream();
   private final DecodedColumn[] fields;
   private final boolean[] wanted;
   private final ColumnarBatch batch;
+  private long[] ranks = new long[0];
+  private int[] ownRows = new int[0];
 
   /**
    * @param schema what the blocks were written with
@@ -49,8 +55,13 @@ public final class BlockDecoder implements AutoCloseable {
    * this is called again. The stream needs no buffer of its own, and the caller closes it.
    */
   public scala.collection.Iterator<ColumnarBatch> batches(InputStream in) {
+    return batches(in, NO_SLOT);
+  }
+
+  /** The same for the blocks of a share, of which only the rows in this slot are wanted. */
+  public scala.collection.Iterator<ColumnarBatch> batches(InputStream in, int slot) {
     stream.reset(in);
-    return CollectionConverters.asScala(new Batches());
+    return CollectionConverters.asScala(new Batches(slot));
   }
 
   /** Frees native memory. */
@@ -59,14 +70,38 @@ public final class BlockDecoder implements AutoCloseable {
     codecs.close();
   }
 
-  private void readBlock() throws IOException {
-    int version = stream.u8();
-    if (version != BlockFormat.VERSION) {
-      throw new MalformedException(
-          "a block is in format " + version + ", but this release reads " + BlockFormat.VERSION);
+  private record Header(int rows, int presentSlots) {}
+
+  /** Skips the blocks that have no row in the slot. Returns null at the end of the stream. */
+  private Header findBlock(int slot) throws IOException {
+    while (stream.hasMore()) {
+      int version = stream.u8();
+      int expected = slot == NO_SLOT ? BlockFormat.VERSION : BlockFormat.SHARED_VERSION;
+      if (version != expected) {
+        throw new MalformedException(
+            "a block is in format " + version + ", but this release reads " + expected);
+      }
+      int rows = stream.varint();
+      Input.require(rows >= 1 && rows <= BlockFormat.MAX_ROWS, "an impossible number of rows");
+      if (slot == NO_SLOT) {
+        return new Header(rows, 1);
+      }
+      int present = stream.varint();
+      Input.require(present > 0 && present >>> Shares.MAX_PARTITIONS == 0, "impossible slots");
+      if ((present >>> slot & 1) == 1) {
+        return new Header(rows, present);
+      }
+      int sections = rows > BlockFormat.SMALL_ROWS ? fields.length : Math.min(1, fields.length);
+      for (int i = Integer.bitCount(present) > 1 ? -1 : 0; i < sections; i++) {
+        stream.skipSection();
+      }
     }
-    int rows = stream.varint();
-    Input.require(rows >= 1 && rows <= BlockFormat.MAX_ROWS, "an impossible number of rows");
+    return null;
+  }
+
+  private void readBlock(Header header, int slot) throws IOException {
+    int rows = header.rows;
+    int own = Integer.bitCount(header.presentSlots) > 1 ? findOwnRows(header, slot) : rows;
     if (rows <= BlockFormat.SMALL_ROWS && fields.length > 0) {
       Input section = stream.section();
       for (DecodedColumn field : fields) {
@@ -81,16 +116,47 @@ public final class BlockDecoder implements AutoCloseable {
         }
       }
     }
-    batch.setNumRows(rows);
+    for (int i = 0; own < rows && i < fields.length; i++) {
+      if (wanted[i]) {
+        fields[i].keep(ownRows, own);
+      }
+    }
+    batch.setNumRows(own);
+  }
+
+  /** Fills {@link #ownRows}, and returns their number. */
+  private int findOwnRows(Header header, int slot) throws IOException {
+    ranks = Buffers.atLeast(ranks, header.rows);
+    ownRows = Buffers.atLeast(ownRows, header.rows);
+    codecs.integers.read(stream.section(), ranks, header.rows);
+    int rank = BlockFormat.rankOfSlot(header.presentSlots, slot);
+    int count = 0;
+    for (int row = 0; row < header.rows; row++) {
+      // Written for every row and then overwritten, since a branch here would be unpredictable.
+      ownRows[count] = row;
+      count += ranks[row] == rank ? 1 : 0;
+    }
+    Input.require(count > 0, "a slot without rows");
+    return count;
   }
 
   private final class Batches implements Iterator<ColumnarBatch> {
+    private final int slot;
+    private Header found;
+
+    Batches(int slot) {
+      this.slot = slot;
+    }
+
     @Override
     public boolean hasNext() {
       try {
-        return stream.hasMore();
+        if (found == null) {
+          found = findBlock(slot);
+        }
+        return found != null;
       } catch (IOException e) {
-        throw new UncheckedIOException(e);
+        throw unchecked(e);
       }
     }
 
@@ -99,14 +165,20 @@ public final class BlockDecoder implements AutoCloseable {
       if (!hasNext()) {
         throw new NoSuchElementException();
       }
+      Header header = found;
+      found = null;
       try {
-        readBlock();
+        readBlock(header, slot);
         return batch;
-      } catch (EOFException e) {
-        throw new MalformedException("damaged block: it ends early");
       } catch (IOException e) {
-        throw new UncheckedIOException(e);
+        throw unchecked(e);
       }
     }
+  }
+
+  private static RuntimeException unchecked(IOException failure) {
+    return failure instanceof EOFException
+        ? new MalformedException("damaged block: it ends early")
+        : new UncheckedIOException(failure);
   }
 }

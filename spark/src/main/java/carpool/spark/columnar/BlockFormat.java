@@ -4,6 +4,9 @@ package carpool.spark.columnar;
 final class BlockFormat {
   static final int VERSION = 1;
 
+  /** Starts a block of a share that has several partitions. Only shuffles have such blocks. */
+  static final int SHARED_VERSION = 0x81;
+
   /** Enough rows to pay for dictionaries, and few enough that a decoded batch stays in cache. */
   static final int MAX_ROWS = 16_384;
 
@@ -25,6 +28,11 @@ final class BlockFormat {
   private static final long MAX_EXPANSION = 1024;
 
   private BlockFormat() {}
+
+  /** A slot's place among those that a shared block has, which are the bits of {@code present}. */
+  static int rankOfSlot(int present, int slot) {
+    return Integer.bitCount(present & (1 << slot) - 1);
+  }
 
   /**
    * How long a section must be if it is to decode into a buffer of the given size. The encoder pads

@@ -4,5 +4,5 @@ package carpool.spark.columnar;
 @FunctionalInterface
 public interface BlockSink {
   /** Takes one whole block. The array is the encoder's, and is reused once this returns. */
-  void write(int partition, byte[] bytes, int offset, int length);
+  void write(int share, byte[] bytes, int offset, int length);
 }

@@ -75,6 +75,26 @@ final class DecodedColumn extends ColumnVector {
     }
   }
 
+  /** Keeps only the first {@code count} of these rows, which are in ascending order. */
+  void keep(int[] rows, int count) {
+    long[] values = this.values;
+    for (int i = 0; i < count; i++) {
+      values[i] = values[rows[i]];
+    }
+    if (nullCount > 0) {
+      nullCount = 0;
+      for (int i = 0; i < count; i++) {
+        nulls[i] = nulls[rows[i]];
+        nullCount += nulls[i];
+      }
+    }
+    if (hasFields()) {
+      for (DecodedColumn field : children) {
+        field.keep(rows, count);
+      }
+    }
+  }
+
   private boolean hasFields() {
     return children.length > 0
         && shape.kind() != Shape.Kind.ARRAY

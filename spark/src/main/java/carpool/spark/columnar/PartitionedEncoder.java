@@ -1,5 +1,6 @@
 package carpool.spark.columnar;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -9,7 +10,8 @@ import org.apache.spark.sql.catalyst.expressions.UnsafeRow;
 import org.apache.spark.sql.types.StructType;
 
 /**
- * Turns rows, each bound for a partition, into blocks. A partition's rows keep their order.
+ * Turns rows, each bound for a partition, into blocks for the partitions' {@link Shares}. A
+ * partition's rows keep their order.
  *
  * <p>The bytes depend on nothing but the rows added since the last {@link #flush}: not on memory,
  * on what was encoded before, or on the padding in the rows. That is what lets the holders of a
@@ -17,44 +19,66 @@ import org.apache.spark.sql.types.StructType;
  */
 public final class PartitionedEncoder implements AutoCloseable {
   private static final long MAX_BUFFERED_BYTES = 32 << 20;
+  private static final int TYPICAL_SPAN_BYTES = 12;
+
+  /** So many rows of one partition encode well alone, in blocks that other reducers can skip. */
+  public static final int OWN_BLOCK_ROWS = 4096;
 
   private final StructType schema;
+  private final Shares shares;
   private final int partitions;
   private final BlockSink sink;
   private final long maxBufferedRows;
-  private final Codecs codecs = new Codecs();
-  private final ColumnEncoder[] columns;
+  private final BlockWriter writer;
   private final int[] spanFields;
   private final int fixedRowBytes;
-  private final Output section = new Output();
-  private final Output block = new Output();
+  private final int fields;
+  private long[] slots = new long[0];
+  private BlockSizeSampler sampler;
   private UnsafeProjection toUnsafe;
 
   // Adding a row is one copy. Columns are gathered at the flush, a block at a time and so in cache.
   private RowBuffer rows = RowBuffer.acquire();
   private long contentBytes;
 
+  /** With a share for each partition. */
+  public PartitionedEncoder(StructType schema, int partitions, BlockSink sink) {
+    this(schema, Shares.unmerged(partitions), sink);
+  }
+
   /**
    * @throws IllegalArgumentException if the schema holds JVM objects, which no shuffle can carry
    */
-  public PartitionedEncoder(StructType schema, int partitions, BlockSink sink) {
+  public PartitionedEncoder(StructType schema, Shares shares, BlockSink sink) {
     this.schema = schema;
-    this.partitions = partitions;
+    this.shares = shares;
+    this.partitions = shares.partitions();
     this.sink = sink;
     this.maxBufferedRows = (long) partitions * BlockFormat.MAX_ROWS;
     List<Shape> shapes = Shape.ofFields(schema);
-    int fields = shapes.size();
-    this.columns =
-        shapes.stream().map(s -> new ColumnEncoder(s, codecs)).toArray(ColumnEncoder[]::new);
+    this.fields = shapes.size();
+    this.writer = new BlockWriter(shapes);
     this.spanFields = IntStream.range(0, fields).filter(i -> shapes.get(i).isSpan()).toArray();
-    this.fixedRowBytes = UnsafeRow.calculateBitSetWidthInBytes(fields) + fields * Long.BYTES;
+    this.fixedRowBytes = fixedRowBytes(fields);
+  }
+
+  /** About the most rows of this schema that are encoded together, over all partitions. */
+  public static long rowsPerFlush(StructType schema) {
+    long spanBytes =
+        Shape.ofFields(schema).stream().filter(Shape::isSpan).count() * TYPICAL_SPAN_BYTES;
+    return MAX_BUFFERED_BYTES
+        / (fixedRowBytes(schema.size()) + spanBytes + RowBuffer.BOOKKEEPING_BYTES);
+  }
+
+  private static int fixedRowBytes(int fields) {
+    return UnsafeRow.calculateBitSetWidthInBytes(fields) + fields * Long.BYTES;
   }
 
   /** Copies the row, and flushes if enough rows or bytes have gathered. */
   public void add(int partition, InternalRow row) {
     Objects.checkIndex(partition, partitions);
     UnsafeRow unsafe = row instanceof UnsafeRow given ? given : project(row);
-    if (unsafe.numFields() != columns.length) {
+    if (unsafe.numFields() != fields) {
       throw new IllegalArgumentException(
           "a row of " + unsafe.numFields() + " fields does not fit " + schema.simpleString());
     }
@@ -70,12 +94,12 @@ public final class PartitionedEncoder implements AutoCloseable {
     }
   }
 
-  /** Hands every buffered row to the sink, in order of partition. More rows may follow. */
+  /** Hands every buffered row to the sink. More rows may follow. */
   public void flush() {
     if (rows.count() == 0) {
       return;
     }
-    int[] ends = rows.sortByPartition(partitions);
+    int[] ends = shares.isMerged() ? rows.sortByGroup(groups()) : rows.sortByPartition(partitions);
     // Emptied first, so that if the sink fails, closing does not send the same rows again.
     rows.clear();
     contentBytes = 0;
@@ -83,10 +107,22 @@ public final class PartitionedEncoder implements AutoCloseable {
     for (int partition = 0; partition < partitions; partition++) {
       while (from < ends[partition]) {
         int blockRows = Math.min(ends[partition] - from, BlockFormat.MAX_ROWS);
-        writeBlock(partition, from, blockRows);
+        writeBlock(shares.shareOf(partition), from, blockRows);
         from += blockRows;
       }
     }
+  }
+
+  /** Has the blocks that are written from now on sampled, for {@link #blockSizeSample}. */
+  public void startSampling() {
+    if (sampler == null) {
+      sampler = new BlockSizeSampler();
+    }
+  }
+
+  /** Encodes the sampled rows once more. The blocks that the sink gets are not affected. */
+  public BlockSizeSample blockSizeSample() {
+    return sampler == null ? BlockSizeSample.NONE : sampler.measure(writer);
   }
 
   /** Flushes, and frees native memory. Closing again does nothing. */
@@ -95,7 +131,7 @@ public final class PartitionedEncoder implements AutoCloseable {
     if (rows == null) {
       return;
     }
-    try (codecs) {
+    try (writer) {
       flush();
     } finally {
       rows.release();
@@ -119,18 +155,44 @@ public final class PartitionedEncoder implements AutoCloseable {
     return bytes;
   }
 
-  private void writeBlock(int partition, int from, int count) {
-    block.clear();
-    section.clear();
-    block.u8(BlockFormat.VERSION);
-    block.varint(count);
-    ColumnEncoder.gatherFields(columns, rows.bytes(), rows.sortedRows(), from, from + count);
-    for (int field = 0; field < columns.length; field++) {
-      columns[field].write(rows.bytes(), section);
-      if (count > BlockFormat.SMALL_ROWS || field == columns.length - 1) {
-        section.drainSectionTo(block);
+  /**
+   * By partition, the first of the partitions that have their buffered rows in the same blocks.
+   * Those are the partitions of a share that have too few rows for blocks of their own.
+   */
+  private int[] groups() {
+    int[] counts = rows.countByPartition(partitions);
+    int[] firstOfShare = new int[shares.count()];
+    Arrays.fill(firstOfShare, -1);
+    int[] groups = new int[partitions];
+    for (int partition = 0; partition < partitions; partition++) {
+      int share = shares.shareOf(partition);
+      if (counts[partition] >= OWN_BLOCK_ROWS) {
+        groups[partition] = partition;
+      } else {
+        if (firstOfShare[share] < 0) {
+          firstOfShare[share] = partition;
+        }
+        groups[partition] = firstOfShare[share];
       }
     }
-    sink.write(partition, block.bytes(), 0, block.size());
+    return groups;
+  }
+
+  private void writeBlock(int share, int from, int count) {
+    Output block;
+    if (shares.size(share) == 1) {
+      block = writer.write(rows.bytes(), rows.sortedRows(), from, count);
+    } else {
+      slots = Buffers.atLeast(slots, count);
+      int[] partitionOfRow = rows.sortedPartitions();
+      for (int i = 0; i < count; i++) {
+        slots[i] = shares.slotOf(partitionOfRow[from + i]);
+      }
+      block = writer.writeShared(rows.bytes(), rows.sortedRows(), from, count, slots);
+    }
+    if (sampler != null) {
+      sampler.offer(rows.bytes(), rows.sortedRows(), from, count, block.size());
+    }
+    sink.write(share, block.bytes(), 0, block.size());
   }
 }

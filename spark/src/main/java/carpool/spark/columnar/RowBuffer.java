@@ -18,6 +18,7 @@ final class RowBuffer {
   private long[] rows = new long[256];
   private long[] sortedRows = new long[0];
   private int[] partitionOfRow = new int[rows.length];
+  private int[] sortedPartitions = new int[0];
   private int count;
 
   private RowBuffer() {}
@@ -43,9 +44,14 @@ final class RowBuffer {
     return count;
   }
 
-  /** The rows as spans of {@link #bytes}, as {@link #sortByPartition} left them. */
+  /** The rows as spans of {@link #bytes}, as the last sort left them. */
   long[] sortedRows() {
     return sortedRows;
+  }
+
+  /** The partition of each of {@link #sortedRows}. Only {@link #sortByGroup} sets them. */
+  int[] sortedPartitions() {
+    return sortedPartitions;
   }
 
   void clear() {
@@ -74,19 +80,51 @@ final class RowBuffer {
     size += length;
   }
 
+  int[] countByPartition(int partitions) {
+    int[] counts = new int[partitions];
+    for (int i = 0; i < count; i++) {
+      counts[partitionOfRow[i]]++;
+    }
+    return counts;
+  }
+
   /** A stable counting sort. Returns where in {@link #sortedRows} each partition ends. */
   int[] sortByPartition(int partitions) {
-    int[] next = new int[partitions + 1];
-    for (int i = 0; i < count; i++) {
-      next[partitionOfRow[i] + 1]++;
-    }
-    for (int partition = 0; partition < partitions; partition++) {
-      next[partition + 1] += next[partition];
-    }
+    int[] next = toStarts(countByPartition(partitions));
     sortedRows = Buffers.atLeast(sortedRows, count);
     for (int i = 0; i < count; i++) {
       sortedRows[next[partitionOfRow[i]]++] = rows[i];
     }
     return next;
+  }
+
+  /**
+   * The same, but rows whose partitions are in one group stay in the order in which they came.
+   *
+   * @param groups by partition, a number below the number of partitions
+   */
+  int[] sortByGroup(int[] groups) {
+    int[] counts = new int[groups.length];
+    for (int i = 0; i < count; i++) {
+      counts[groups[partitionOfRow[i]]]++;
+    }
+    int[] next = toStarts(counts);
+    sortedRows = Buffers.atLeast(sortedRows, count);
+    sortedPartitions = Buffers.atLeast(sortedPartitions, count);
+    for (int i = 0; i < count; i++) {
+      int place = next[groups[partitionOfRow[i]]]++;
+      sortedRows[place] = rows[i];
+      sortedPartitions[place] = partitionOfRow[i];
+    }
+    return next;
+  }
+
+  private static int[] toStarts(int[] counts) {
+    for (int i = 0, start = 0; i < counts.length; i++) {
+      int rows = counts[i];
+      counts[i] = start;
+      start += rows;
+    }
+    return counts;
   }
 }

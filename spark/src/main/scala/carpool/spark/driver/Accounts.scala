@@ -7,13 +7,23 @@ import carpool.spark.plan.Stage
 
 /** From the exchange's running counts to the figures of a report. */
 private object Accounts {
-  def of(tally: ShuffleMetrics, stage: Stage, nodes: Seq[NodeSpec]): Figures = {
+
+  /**
+   * @param inLargeBlocks the part of its bytes that the stage's rows would take in large blocks.
+   *   The uncoded figure is that of the best uncoded shuffle, which would have such blocks.
+   */
+  def of(
+      tally: ShuffleMetrics,
+      stage: Stage,
+      nodes: Seq[NodeSpec],
+      inLargeBlocks: Double = 1
+  ): Figures = {
     val nobody = java.util.Set.of[Integer]()
     new Figures(
       tally.measuredBytes,
       tally.computedBytes,
       tally.theoryBytes.round,
-      tally.uncodedBytes.round,
+      (tally.uncodedBytes * inLargeBlocks).round,
       tally.copyBytes,
       tally.frameBytes,
       tally.frameHeaderBytes,

@@ -33,7 +33,7 @@ private final class CodingPolicy(cluster: Cluster) {
     val label = StageLabel(tactics.jobs, stage.id, stage)
     val chunks = inputs.layouts.keys.toIndexedSeq.sorted
     val tried = (0 until Trials).map(i => chunks((2 * i + 1) * chunks.size / (2 * Trials)))
-    val writer = SampleWriter(stage.schema, inputs.bound.router)
+    val writer = SampleWriter(stage.schema, inputs.bound.router, inputs.shares)
     val work =
       new SparkWork[Sample, Sample](cluster, s"trial of $label", -1, inputs, writer, identity)
     SamplingRun.run(cluster.pod, work, tried.map(Int.box).asJava).asScala.map { samples =>

@@ -128,12 +128,24 @@ private final class JobRun(
     private val shuffles = inputs.alignedShuffles.filter(_ => plan.isRepeatable)
 
     override def pays(outputBytes: Long, taskMillis: Long): Boolean = shuffles.exists { all =>
-      val saved = outputBytes - all.map(_.tally.computedBytes).sum
+      val saved = outputBytes - all.map(_.exchange.tally.computedBytes).sum
       tactics(last).prices.twinsPay(saved.toDouble, taskMillis / 1000.0)
     }
 
+    override def regroup(twins: java.util.List[Integer]): java.util.List[Integer] = {
+      val coarsest = shuffles.get.minBy(_.shares.count)
+      val chosen = twins.asScala.toIndexedSeq.map(_.toInt)
+      ShareWriters
+        .regroup(chosen, coarsest.shares, coarsest.holders, cluster.pod.areApart)
+        .map(Int.box)
+        .asJava
+    }
+
     override def supply(twins: java.util.List[Integer]): CompletableFuture[java.lang.Long] = {
-      val offers = shuffles.get.map(_.offerTo(new PartitionAssignment(twins)))
+      val offers = shuffles.get.map { case Shuffled(exchange, shares) =>
+        val byShare = (0 until shares.count).map(share => twins.get(shares.firstPartition(share)))
+        exchange.offerTo(new PartitionAssignment(byShare.asJava))
+      }
       CompletableFuture.allOf(offers: _*).thenApply(_ => offers.map(_.join.measuredBytes).sum)
     }
   }

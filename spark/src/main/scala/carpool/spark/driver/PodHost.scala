@@ -56,7 +56,9 @@ private final class PodHost(
   override def run(stage: Stage): Long = await(runs.run(stage).ready.map(_.bytes(0)))
 
   override def stretch(stage: Stage, from: Long): Array[Byte] =
-    await(runs.run(stage).ready.flatMap(new Fetch(cluster, _, from, Request.StretchBytes).blocks()))
+    await(runs.run(stage).ready.flatMap { done =>
+      new Fetch(cluster, done.exchange, from, Request.StretchBytes).blocks()
+    })
 
   override def stow(bytes: Array[Byte]): BlockSource =
     ChunkSource(Using.resource(new Uploader(cluster.pool))(_.uploadForJob("a broadcast", bytes)))
@@ -74,7 +76,7 @@ private final class PodHost(
 
   override def memos(stage: Stage): Seq[Array[Byte]] = await {
     runs.started(stage).fold(Future.successful(Seq.empty[Array[Byte]])) {
-      _.ready.map(_.memos.asScala.toSeq)
+      _.ready.map(_.exchange.memos.asScala.toSeq)
     }
   }
 

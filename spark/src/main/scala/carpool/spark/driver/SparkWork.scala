@@ -11,6 +11,7 @@ import carpool.pool.StageSize
 import carpool.shuffle.health.StageFailure
 import carpool.shuffle.health.StageFailure.Blame
 import carpool.shuffle.tasks.{Reruns, Task, Work}
+import carpool.spark.columnar.BlockSizeSample
 import carpool.spark.task.{InputWriter, Outcome, TaskRDD}
 import carpool.spark.{Failures, Settings}
 import org.apache.spark.scheduler.carpool.{PinnedCluster, PinnedJob, Pins}
@@ -41,6 +42,10 @@ private final class SparkWork[W, R](
   private var inputsTimed = 0
   private var inputsLaunched = 0
   private var inputsEnded = 0
+  private var sampledBlocks = BlockSizeSample.NONE
+
+  /** From the tasks that have finished. */
+  def blockSizes: BlockSizeSample = sampledBlocks
 
   /** The part of the runs of inputs, on all their nodes, that has ended. */
   def done: Double = inputsEnded.toDouble / math.max(1, inputsLaunched)
@@ -48,7 +53,7 @@ private final class SparkWork[W, R](
   /** Judged by the tasks that have finished, on however many nodes each input ran. */
   def size(outputBytes: Long): StageSize = new StageSize(
     stage.tables.asJava,
-    stage.alignedShuffles.toSeq.flatten.map(_.id.hex).asJava,
+    stage.alignedShuffles.toSeq.flatten.map(_.exchange.id.hex).asJava,
     outputBytes,
     cpuNanos / 1e9 * stage.count / math.max(1, inputsTimed)
   )
@@ -112,9 +117,11 @@ private final class SparkWork[W, R](
   private def partitionsOf(task: Task[R]) = task.inputs.asScala.flatMap(stage.partitionsOf(_))
 
   private def supply(tasks: Seq[Task[R]]): CompletableFuture[Void] = {
-    val deliveries = tasks.flatMap(partitionsOf).groupMap(_._1)(read => Int.box(read._2)).map {
-      case (shuffle, partitions) => shuffle.deliver(tasks.head.node, partitions.asJava)
-    }
+    val deliveries =
+      tasks.flatMap(partitionsOf).groupMap(_._1)(_._2).map { case (from, partitions) =>
+        val shares = partitions.map(from.shares.shareOf).distinct
+        from.exchange.deliver(tasks.head.node, shares.map(Int.box).asJava)
+      }
     CompletableFuture.allOf(deliveries.toSeq: _*)
   }
 
@@ -165,11 +172,13 @@ private final class SparkWork[W, R](
   private def report(task: Task[R], outcome: Outcome[W]): Unit = outcome.failure match {
     case None =>
       cpuNanos += outcome.cpuNanos
+      sampledBlocks = sampledBlocks.plus(outcome.blockSizes)
       inputsTimed += outcome.results.size
       task.inputs.asScala.lazyZip(outcome.printed).foreach(stage.printout.add(_, _))
       task.finished(outcome.results.map(read).asJava)
     case Some(failure) =>
-      if (failure.blame == Blame.INPUT) partitionsOf(task).foreach(_._1.distrust(task.node))
+      if (failure.blame == Blame.INPUT)
+        partitionsOf(task).foreach(_._1.exchange.distrust(task.node))
       task.failed(failure)
   }
 }

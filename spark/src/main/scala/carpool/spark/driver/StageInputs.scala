@@ -5,8 +5,8 @@ import scala.jdk.CollectionConverters._
 
 import carpool.coding.{Layout, Member, Ownership}
 import carpool.pool.{Segment, StoredFile, Table}
-import carpool.shuffle.coordinator.Shuffle
 import carpool.shuffle.tasks.Reruns
+import carpool.spark.columnar.Shares
 import carpool.spark.plan.{Binder, Stage}
 import carpool.spark.task._
 
@@ -14,7 +14,7 @@ import carpool.spark.task._
 private final class StageInputs(
     cluster: Cluster,
     stage: Stage,
-    earlier: Map[Stage, Shuffle],
+    earlier: Map[Stage, Shuffled],
     fetched: Map[Stage, Array[Byte]]
 ) {
   import StageInputs._
@@ -57,11 +57,11 @@ private final class StageInputs(
     override def chunk(file: StoredFile) =
       ChunkSource(planned.get(file).fold(whereabouts.of(file))(_.file))
     override def partition(from: Stage, partition: Int) =
-      PartitionSource(earlier(from).`sealed`(partition))
+      earlier(from).source(partition)
     override def fetch(from: Stage) = fetched(from)
   })
 
-  private val shuffles = earlier.values.map(shuffle => shuffle.id -> shuffle).toMap
+  private val shuffles = earlier.values.map(from => from.exchange.id -> from).toMap
 
   private val reads: IndexedSeq[Seq[BlockSource]] =
     bound.rows.partitions.indices.map(BlockPartition.sourcesOf(bound.rows, _))
@@ -88,12 +88,12 @@ private final class StageInputs(
     case _ => false
   }
 
-  def partitionsOf(input: Int): Seq[(Shuffle, Int)] = reads(input).collect {
-    case PartitionSource(read) => shuffles(read.stage) -> read.partition
+  def partitionsOf(input: Int): Seq[(Shuffled, Int)] = reads(input).collect {
+    case PartitionSource(share, partition, _) => shuffles(share.stage) -> partition
   }
 
   /** The shuffles that it reads, if each input is the same partition of all and nothing else. */
-  def alignedShuffles: Option[Seq[Shuffle]] = {
+  def alignedShuffles: Option[Seq[Shuffled]] = {
     val all = partitionsOf(0).map(_._1)
     Option
       .when(all.nonEmpty && stage.scans.isEmpty && stage.inputs.forall(_.partitions == count))(
@@ -113,6 +113,16 @@ private final class StageInputs(
       s.bytes(p)
     }.sum
 
+  /** How its output's partitions are grouped. A stage that writes files has none. */
+  val shares: Shares = {
+    val chunkRows = reads.indices.iterator.flatMap(chunksOf).map(_.file.rows).sum
+    val shuffledRows = stage.inputs.map { from =>
+      val bytes = (0 until from.partitions).map(earlier(from).bytes).sum
+      bytes.toDouble / (BytesPerValue * math.max(1, from.schema.size))
+    }
+    ShareRules.of(cluster).choose(stage, count, chunkRows + shuffledRows.sum)
+  }
+
   /** A chunk is read where it is stored. A partition is best read where it was sent. */
   def candidates(input: Int): Seq[Int] = chunksOf(input).maxByOption(_.file.bytes) match {
     case Some(chunk) =>
@@ -122,8 +132,13 @@ private final class StageInputs(
       after ++ before
     case None =>
       val largest = partitionsOf(input).maxByOption { case (shuffle, p) => shuffle.bytes(p) }
-      val owner = largest.map { case (shuffle, p) => shuffle.owner(p) }
-      (owner ++ heir(input) ++ cluster.nodes.map(_.id)).toSeq.distinct
+      val holders = largest.toSeq.flatMap { case (from, p) => from.holders(p) }
+      // A holder of every partition that the input reads has nothing to fetch.
+      val (complete, others) = holders.partition { node =>
+        partitionsOf(input).forall { case (from, p) => from.holders(p).contains(node) }
+      }
+      val dealtAs = largest.collect { case (from, `input`) => from.dealtAs(input) }
+      (complete ++ others ++ heir(dealtAs.getOrElse(input)) ++ cluster.nodes.map(_.id)).distinct
   }
 
   /** Where the input goes if its owner is away: the node that later stages deal it to. */
@@ -146,5 +161,9 @@ private final class StageInputs(
 }
 
 private object StageInputs {
+
+  /** About what a value takes in a block. The exchange counts only bytes, and not rows. */
+  private val BytesPerValue = 2
+
   private final case class Chunk(table: String, file: StoredFile, layout: Option[Layout])
 }

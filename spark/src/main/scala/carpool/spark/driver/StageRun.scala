@@ -24,7 +24,7 @@ private final class StageRun(
     policy: CodingPolicy,
     prepared: Future[(Digest, StageInputs)]
 ) {
-  import StageRun.log
+  import StageRun.{SampledInputs, log}
   import cluster.onLoop
 
   private var shuffle = Option.empty[Shuffle]
@@ -36,26 +36,30 @@ private final class StageRun(
   private var charged = Figures.NONE
 
   /** Completes when later stages can read it. */
-  val ready: Future[Shuffle] = for {
+  val ready: Future[Shuffled] = for {
     (id, inputs) <- prepared
     chosen <- policy.choose(stage, inputs, tactics)
     done <- start(id, inputs, chosen)
   } yield done
 
-  private def start(id: Digest, inputs: StageInputs, chosen: Coding): Future[Shuffle] = {
+  private def start(id: Digest, inputs: StageInputs, chosen: Coding): Future[Shuffled] = {
     if (cancelled) throw new StageFailure(Blame.FINAL, "the stage was cancelled")
     coding = chosen
     val layouts = inputs.layouts.map { case (input, layout) => Int.box(input) -> layout }.asJava
+    val shares = inputs.shares
     val plan =
       new Shuffle.Plan(
         id,
-        stage.partitions,
+        shares.count,
         coding.r,
         tactics.linkPriority,
-        tactics.seatsBySize,
-        layouts
+        // Shares differ in size by design, since each is cut for its owner.
+        tactics.seatsBySize && !shares.isMerged,
+        layouts,
+        (0 until shares.count).map(share => Int.box(shares.firstPartition(share))).asJava
       )
-    val writer = PieceWriter(id, stage.schema, inputs.bound.router)
+    val sampled = (0 until SampledInputs).map(i => (2 * i + 1) * inputs.count / (2 * SampledInputs))
+    val writer = PieceWriter(id, stage.schema, inputs.bound.router, shares, sampled.toSet)
     val label = StageLabel(tactics.jobs, id, stage)
     val work = new SparkWork(cluster, label, tactics.priority, inputs, writer, MapReport.decode)
     val started = new Shuffle(cluster.pod, plan, work, new StageRun.JournalledRoots(cluster, id))
@@ -63,18 +67,20 @@ private final class StageRun(
     shuffle = Some(started)
     mapping = Some(work)
     log.info(s"$label starts at r=${coding.r} for ${tactics.jobs.mkString(", ")}")
+    if (shares.isMerged)
+      log.info(s"$label has ${shares.partitions} partitions in ${shares.count} shares")
     started.start().asScala.map { _ =>
       seconds = (cluster.loop.nowMillis - startMillis) / 1000.0
       log.info(s"$label is shuffled, after $seconds s")
-      size = Some(work.size((0 until stage.partitions).map(started.bytes).sum))
-      started
+      size = Some(work.size((0 until shares.count).map(started.bytes).sum))
+      Shuffled(started, shares)
     }
   }
 
   /** The blocks of a stage of one partition. */
   lazy val blocks: Future[Array[Byte]] = ready.flatMap { done =>
     RowsBroadcast.requireSmall(done.bytes(0))
-    new Fetch(cluster, done).blocks()
+    new Fetch(cluster, done.exchange).blocks()
   }
 
   /** From 0 to 1. */
@@ -97,7 +103,9 @@ private final class StageRun(
 
   /** One job's share of what no job has been charged yet, so that a night's jobs add up. */
   def charge(payers: Int, sharers: Int): Option[StageReport] = shuffle.map { started =>
-    val share = Accounts.share(Accounts.of(started.tally, stage, cluster.nodes), charged, payers)
+    val inLargeBlocks = mapping.fold(1.0)(_.blockSizes.ratio)
+    val total = Accounts.of(started.tally, stage, cluster.nodes, inLargeBlocks)
+    val share = Accounts.share(total, charged, payers)
     charged = charged.plus(share)
     val reason = coding.uncodedReason.orNull
     new StageReport(
@@ -115,6 +123,9 @@ private final class StageRun(
 
 private object StageRun {
   private val log = LoggerFactory.getLogger(classOf[StageRun])
+
+  /** For the report: so many inputs show what the rows would take in large blocks. */
+  private val SampledInputs = 4
 
   private type Digests = java.util.List[Digest]
 

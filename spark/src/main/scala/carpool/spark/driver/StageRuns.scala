@@ -70,7 +70,7 @@ private final class StageRuns(cluster: Cluster) {
   /**
    * Runs all that the stage needs, and binds it. Also gives the name for its data, which covers the
    * accepted roots of what it reads: so even a job that is not deterministic can never mix outputs
-   * that were made from different rows.
+   * that were made from different rows. The name covers its shares too.
    */
   def prepare(stage: Stage): Future[(Digest, StageInputs)] = {
     val needed = stage.fetched ++ stage.inputs
@@ -79,9 +79,12 @@ private final class StageRuns(cluster: Cluster) {
     StageRuns.all(needed.map(runs(_).ready)).zip(StageRuns.all(blocks)).flatMap {
       case (shuffles, bytes) =>
         val name = Digest.hasher().putDigest(stage.id)
-        shuffles.foreach(_.acceptedRoots.forEach(name.putDigest(_)))
+        shuffles.foreach(_.exchange.acceptedRoots.forEach(name.putDigest(_)))
         val (earlier, fetched) = (needed.zip(shuffles).toMap, stage.fetched.zip(bytes).toMap)
-        cluster.background(name.finish() -> new StageInputs(cluster, stage, earlier, fetched))
+        cluster.background {
+          val inputs = new StageInputs(cluster, stage, earlier, fetched)
+          inputs.shares.qualify(name.finish()) -> inputs
+        }
     }
   }
 

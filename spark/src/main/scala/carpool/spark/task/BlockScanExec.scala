@@ -26,6 +26,9 @@ import org.apache.spark.sql.vectorized.ColumnarBatch
 trait BlockSource extends Serializable {
   def open(): InputStream
 
+  /** Which partition's rows to take, if the blocks are those of a share of several. */
+  def slot: Int = BlockDecoder.NO_SLOT
+
   /** What it opens is closed when the task ends. */
   final def batches(
       stored: StructType,
@@ -37,7 +40,7 @@ trait BlockSource extends Serializable {
       decoder.close()
       in.close()
     }
-    new InterruptibleIterator(task, decoder.batches(in))
+    new InterruptibleIterator(task, decoder.batches(in, slot))
   }
 
   /** With all their columns. Each is valid until the next. */
@@ -49,8 +52,10 @@ final case class ChunkSource(file: StoredFile) extends BlockSource {
   override def open(): InputStream = LocalNode.current.chunk(file)
 }
 
-final case class PartitionSource(partition: SealedPartition) extends BlockSource {
-  override def open(): InputStream = LocalNode.current.exchange.open(partition)
+/** A reduce partition, which is all or part of a share. */
+final case class PartitionSource(share: SealedPartition, partition: Int, override val slot: Int)
+    extends BlockSource {
+  override def open(): InputStream = LocalNode.current.exchange.open(share)
 }
 
 /** Reads some columns of a table's chunks or of a stage's partitions, one source a partition. */

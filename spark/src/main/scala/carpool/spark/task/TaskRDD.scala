@@ -8,6 +8,7 @@ import carpool.shuffle.health.StageFailure
 import carpool.shuffle.health.StageFailure.Blame
 import carpool.shuffle.worker.MissingPieceException
 import carpool.spark.Failures
+import carpool.spark.columnar.BlockSizeSample
 import org.apache.spark.{Partition, SparkContext, TaskContext, TaskKilledException}
 import org.apache.spark.scheduler.carpool.Tasks
 import org.apache.spark.internal.Logging
@@ -20,7 +21,8 @@ final case class Outcome[R](
     failure: Option[StageFailure],
     results: Seq[R],
     printed: Seq[Seq[String]] = Nil,
-    cpuNanos: Long = 0
+    cpuNanos: Long = 0,
+    blockSizes: BlockSizeSample = BlockSizeSample.NONE
 )
 
 /**
@@ -45,15 +47,17 @@ final class TaskRDD[R](
       val startNanos = TaskNotes.cpuNanos
       val mine = split.asInstanceOf[TaskRDD.Inputs]
       val node = LocalNode.of(mine.node)
-      val results = node.work(Using.resource(writer.open(node)) { out =>
-        mine.splits.toList.map { input =>
+      val (results, blockSizes) = node.work(Using.resource(writer.open(node)) { out =>
+        val each = mine.splits.toList.map { input =>
           def pass() = Tasks.asPartition(task, input.index, inputs, node.requireRoom _) { own =>
             out.write(input.index, rows.iterator(input, own))
           }
           Seq.fill(writer.passes)(pass() -> TaskNotes.takePrinted()).last
         }
+        each -> out.blockSizes()
       })
-      Iterator(Outcome(None, results.map(_._1), results.map(_._2), TaskNotes.cpuNanos - startNanos))
+      val cpuNanos = TaskNotes.cpuNanos - startNanos
+      Iterator(Outcome(None, results.map(_._1), results.map(_._2), cpuNanos, blockSizes))
     } catch {
       case killed: TaskKilledException => throw killed
       case e @ (_: Exception | _: SparkOutOfMemoryError | _: StackOverflowError) =>

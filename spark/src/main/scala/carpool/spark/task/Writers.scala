@@ -5,7 +5,7 @@ import scala.util.Using
 import carpool.link.Digest
 import carpool.shuffle.coordinator.Part
 import carpool.shuffle.worker.MapOutputWriter
-import carpool.spark.columnar.{BlockSink, PartitionedEncoder}
+import carpool.spark.columnar.{BlockSink, BlockSizeSample, PartitionedEncoder, Shares}
 import carpool.spark.output.ParquetPart
 import carpool.spark.stream.Counters
 import org.apache.spark.sql.catalyst.InternalRow
@@ -24,6 +24,10 @@ trait InputWriter[R] extends Serializable {
 object InputWriter {
   trait Open[R] extends AutoCloseable {
     def write(input: Int, rows: Iterator[InternalRow]): R
+
+    /** Of the blocks that it has written. Asked once, after the task's last input. */
+    def blockSizes(): BlockSizeSample = BlockSizeSample.NONE
+
     override def close(): Unit = ()
   }
 }
@@ -35,11 +39,11 @@ trait RowsWithMemo extends Iterator[InternalRow] {
   def memo: Option[Array[Byte]]
 }
 
-/** Turns an input's rows into blocks for their partitions. For one thread. */
-final class RoutedEncoder(schema: StructType, router: Router, sink: BlockSink)
+/** Turns an input's rows into blocks for their partitions' shares. For one thread. */
+final class RoutedEncoder(schema: StructType, router: Router, shares: Shares, sink: BlockSink)
     extends AutoCloseable {
   private val route = router.open()
-  private val encoder = new PartitionedEncoder(schema, router.partitions, sink)
+  private val encoder = new PartitionedEncoder(schema, shares, sink)
 
   def encode(input: Int, rows: Iterator[InternalRow]): Unit = {
     route.begin(input)
@@ -50,24 +54,38 @@ final class RoutedEncoder(schema: StructType, router: Router, sink: BlockSink)
     encoder.flush()
   }
 
+  def startSampling(): Unit = encoder.startSampling()
+
+  def blockSizes(): BlockSizeSample = encoder.blockSizeSample()
+
   override def close(): Unit = encoder.close()
 }
 
-/** Makes a map output of each input, and gives its encoded report. */
-final case class PieceWriter(stage: Digest, schema: StructType, router: Router)
-    extends InputWriter[Array[Byte]] {
+/**
+ * Makes a map output of each input, and gives its encoded report.
+ *
+ * @param sampled the inputs from which on a task samples its blocks' sizes
+ */
+final case class PieceWriter(
+    stage: Digest,
+    schema: StructType,
+    router: Router,
+    shares: Shares,
+    sampled: Set[Int]
+) extends InputWriter[Array[Byte]] {
 
   override def open(node: LocalNode): InputWriter.Open[Array[Byte]] =
     new InputWriter.Open[Array[Byte]] with BlockSink {
-      private val encoder = new RoutedEncoder(schema, router, this)
+      private val encoder = new RoutedEncoder(schema, router, shares, this)
       private var output: MapOutputWriter = _
 
-      override def write(partition: Int, bytes: Array[Byte], offset: Int, length: Int): Unit =
-        output.append(partition, bytes, offset, length)
+      override def write(share: Int, bytes: Array[Byte], offset: Int, length: Int): Unit =
+        output.append(share, bytes, offset, length)
 
       override def write(input: Int, rows: Iterator[InternalRow]): Array[Byte] =
-        Using.resource(node.exchange.newOutput(router.partitions)) { opened =>
+        Using.resource(node.exchange.newOutput(shares.count)) { opened =>
           output = opened
+          if (sampled(input)) encoder.startSampling()
           encoder.encode(input, rows)
           rows match {
             case telling: RowsWithMemo => telling.memo.foreach(opened.memo)
@@ -75,6 +93,8 @@ final case class PieceWriter(stage: Digest, schema: StructType, router: Router)
           }
           node.exchange.keep(stage, input, opened).encode()
         }
+
+      override def blockSizes(): BlockSizeSample = encoder.blockSizes()
 
       override def close(): Unit = encoder.close()
     }
@@ -84,13 +104,15 @@ final case class PieceWriter(stage: Digest, schema: StructType, router: Router)
 final case class Sample(cpuNanos: Long, outputBytes: Long)
 
 /** Maps an input for the figures alone. The fastest pass counts, since the first run cold code. */
-final case class SampleWriter(schema: StructType, router: Router) extends InputWriter[Sample] {
+final case class SampleWriter(schema: StructType, router: Router, shares: Shares)
+    extends InputWriter[Sample] {
   override def passes: Int = 3
 
   override def open(node: LocalNode): InputWriter.Open[Sample] = new InputWriter.Open[Sample] {
     private var bytes = 0L
     private var fastest = Map.empty[Int, Long].withDefaultValue(Long.MaxValue)
-    private val encoder = new RoutedEncoder(schema, router, (_, _, _, length) => bytes += length)
+    private val encoder =
+      new RoutedEncoder(schema, router, shares, (_, _, _, length) => bytes += length)
 
     override def write(input: Int, rows: Iterator[InternalRow]): Sample = {
       val start = TaskNotes.cpuNanos

@@ -11,6 +11,11 @@ public interface ReplicaWriterInput {
   /** Given what the whole output is expected to weigh, and to take to write once. */
   boolean pays(long outputBytes, long taskMillis);
 
+  /** May change the twins that were chosen, so that inputs whose rows travel together have one. */
+  default List<Integer> regroup(List<Integer> twins) {
+    return twins;
+  }
+
   /** Pushes each input's rows to its twin. Completes with the bytes that this put on the link. */
   CompletableFuture<Long> supply(List<Integer> twins);
 }

@@ -78,6 +78,7 @@ final class ReplicaWriters implements TaskScheduler.Listener<Part> {
       giveUp();
       return;
     }
+    twins = twinning.regroup(twins);
     Map<Integer, List<Integer>> nodesByInput = new TreeMap<>();
     for (int input = 0; input < twins.size(); input++) {
       nodesByInput.put(input, List.of(twins.get(input)));

@@ -1,0 +1,116 @@
+package carpool.spark.columnar;
+
+import carpool.link.Digest;
+import java.io.Serializable;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * Groups a stage's reduce partitions into shares. A <em>share</em> is a few partitions of one
+ * owner, whose rows a mapper encodes together because apart they would be too few to encode well.
+ * The exchange sees only shares: they are what it calls partitions. Immutable.
+ *
+ * <p>Shares are numbered in the order of their first partitions. A partition's <em>slot</em> is its
+ * place among the partitions of its share. See journal/shares.md.
+ */
+public final class Shares implements Serializable {
+  /** Every reducer reads its whole share, so this bounds how often a row is read in vain. */
+  public static final int MAX_PARTITIONS = 16;
+
+  private static final long serialVersionUID = 1;
+
+  private final int[] shareOfPartition;
+  private final transient int[] slotOfPartition;
+  private final transient int[] firstPartitions;
+  private final transient int[] sizes;
+
+  private Shares(int[] shareOfPartition) {
+    this.shareOfPartition = shareOfPartition;
+    int count = Arrays.stream(shareOfPartition).max().orElse(-1) + 1;
+    slotOfPartition = new int[shareOfPartition.length];
+    firstPartitions = new int[count];
+    sizes = new int[count];
+    for (int partition = 0; partition < shareOfPartition.length; partition++) {
+      int share = shareOfPartition[partition];
+      if (sizes[share] == 0) {
+        firstPartitions[share] = partition;
+      }
+      slotOfPartition[partition] = sizes[share]++;
+    }
+  }
+
+  /** Every partition is a share by itself. */
+  public static Shares unmerged(int partitions) {
+    return new Shares(IntStream.range(0, partitions).toArray());
+  }
+
+  /**
+   * Cuts each owner's partitions, in ascending order, into shares of {@code size}. An owner's last
+   * share may be smaller.
+   *
+   * @param owners by partition: any number that tells its owner from the others
+   */
+  public static Shares of(int[] owners, int size) {
+    if (size < 1 || size > MAX_PARTITIONS) {
+      throw new IllegalArgumentException("a share cannot have " + size + " partitions");
+    }
+    int[] shares = new int[owners.length];
+    Map<Integer, Integer> dealtByOwner = new HashMap<>();
+    Map<Integer, Integer> openShareByOwner = new HashMap<>();
+    int count = 0;
+    for (int partition = 0; partition < owners.length; partition++) {
+      int earlier = dealtByOwner.merge(owners[partition], 1, Integer::sum) - 1;
+      if (earlier % size == 0) {
+        openShareByOwner.put(owners[partition], count++);
+      }
+      shares[partition] = openShareByOwner.get(owners[partition]);
+    }
+    return new Shares(shares);
+  }
+
+  public int partitions() {
+    return shareOfPartition.length;
+  }
+
+  public int count() {
+    return sizes.length;
+  }
+
+  /** Whether any share has more than one partition. */
+  public boolean isMerged() {
+    return count() < partitions();
+  }
+
+  public int shareOf(int partition) {
+    return shareOfPartition[partition];
+  }
+
+  public int slotOf(int partition) {
+    return slotOfPartition[partition];
+  }
+
+  public int firstPartition(int share) {
+    return firstPartitions[share];
+  }
+
+  /** The number of partitions in the share. */
+  public int size(int share) {
+    return sizes[share];
+  }
+
+  /** The name of a stage's data when it is cut into these shares. */
+  public Digest qualify(Digest name) {
+    if (!isMerged()) {
+      return name;
+    }
+    Digest.Hasher hasher = Digest.hasher().putDigest(name);
+    Arrays.stream(shareOfPartition).forEach(hasher::putLong);
+    return hasher.finish();
+  }
+
+  private Object readResolve() {
+    return new Shares(shareOfPartition);
+  }
+}

@@ -1,0 +1,35 @@
+package carpool.spark.driver
+
+import scala.jdk.CollectionConverters._
+
+import carpool.shuffle.coordinator.Shuffle
+import carpool.spark.columnar.{BlockDecoder, Shares}
+import carpool.spark.task.PartitionSource
+
+/**
+ * A stage whose rows have been shuffled, as the stages that read it see it. They ask by reduce
+ * partition, while the exchange knows only shares.
+ */
+private final case class Shuffled(exchange: Shuffle, shares: Shares) {
+  def source(partition: Int): PartitionSource = {
+    val share = shares.shareOf(partition)
+    val slot = if (shares.size(share) == 1) BlockDecoder.NO_SLOT else shares.slotOf(partition)
+    PartitionSource(exchange.`sealed`(share), partition, slot)
+  }
+
+  /** An estimate, unless the partition is a share by itself. */
+  def bytes(partition: Int): Long = {
+    val share = shares.shareOf(partition)
+    exchange.bytes(share) / shares.size(share)
+  }
+
+  /** The nodes that were sent the partition, best first. They take a share's partitions in turn. */
+  def holders(partition: Int): Seq[Int] = {
+    val all = exchange.holders(shares.shareOf(partition)).asScala.toSeq.map(_.toInt)
+    val (before, after) = all.splitAt(shares.slotOf(partition) % all.size)
+    after ++ before
+  }
+
+  /** The first partition of its share. The whole share is dealt as that one is. */
+  def dealtAs(partition: Int): Int = shares.firstPartition(shares.shareOf(partition))
+}

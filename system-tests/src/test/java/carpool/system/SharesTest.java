@@ -1,0 +1,57 @@
+package carpool.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import carpool.system.harness.FileTree;
+import carpool.system.harness.Parcels;
+import carpool.system.harness.Report;
+import carpool.system.harness.TestPool;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Jobs whose partitions are so many that each owner's are encoded together. */
+class SharesTest {
+  private static final String MANY_PARTITIONS = "SET spark.sql.shuffle.partitions = 200;\n";
+
+  private final TestPool pool = new TestPool("shares");
+
+  @BeforeAll
+  void start() {
+    pool.up("--nodes", "2,2,0", "--share-executors");
+    pool.load(Parcels.table(pool.oracle(), "parcels", 1_200_000, 0), 2);
+  }
+
+  @AfterAll
+  void stop() {
+    pool.close();
+  }
+
+  @Test
+  void aJoinOfSharesGivesTheBytesOfTheReference() {
+    String sql =
+        """
+        SELECT a.id, a.seal, b.seal AS other,
+          row_number() OVER (PARTITION BY a.parcel ORDER BY a.id) AS position
+        FROM parcels a JOIN (SELECT * FROM parcels WHERE id < 900000) b ON a.id = b.id + 7""";
+
+    pool.run(2, pool.job("joined", MANY_PARTITIONS + sql));
+
+    FileTree output = pool.get("joined");
+    pool.oracle().assertAnswers(output, sql);
+    output.assertIdenticalTo(pool.reference("joined"));
+  }
+
+  @Test
+  void manyPartitionsCostLittleMoreThanFewAndDoNotRaiseTheUncodedFigure() {
+    String sql = "SELECT *, row_number() OVER (PARTITION BY parcel ORDER BY id) AS n FROM parcels";
+
+    Report few = pool.run(2, pool.job("few", sql));
+    Report many = pool.run(2, pool.job("many", MANY_PARTITIONS + sql));
+
+    pool.oracle().assertAnswers(pool.get("many"), sql);
+    for (String figure : new String[] {"computed_shuffle_bytes", "uncoded_shuffle_bytes"}) {
+      assertThat((double) many.figure(figure) / few.figure(figure)).as(figure).isBetween(0.9, 1.15);
+    }
+  }
+}
