@@ -60,7 +60,7 @@ object Settings {
   )
 
   val Cluster: Map[String, String] = Applications ++ Map(
-    // Executors fetch that code from each other, so a paused one must be given up quickly.
+    // Executors fetch broadcasts from each other, so a paused one must be given up quickly.
     "spark.shuffle.io.connectionTimeout" -> "4s",
     "spark.shuffle.io.connectionCreationTimeout" -> "4s",
     "spark.shuffle.io.maxRetries" -> "0",

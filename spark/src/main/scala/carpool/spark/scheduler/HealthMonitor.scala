@@ -13,6 +13,7 @@ import carpool.pool.HealthReport
 import carpool.pool.HealthReport.Ailment
 import carpool.shuffle.health.HandoverPolicy
 import carpool.spark.driver.Cluster
+import org.slf4j.LoggerFactory
 
 /**
  * Publishes which of a pod's live nodes the driver cannot use, for `carpool status`, the daemons and
@@ -47,7 +48,9 @@ final class HealthMonitor(cluster: Cluster) {
         else if (inherited.ailments.get(node) == Ailment.CUT_OFF) pod.assumeCutOff(node)
       }
     }
+    val stalls = new StallLogger(cluster.loop, MaxStallMillis, log.warn(_))
     cluster.every(TickMillis) {
+      stalls.check()
       val registered = NodeExecutor.all(cluster.session.sparkContext)
       // Waits, so that ticks do not pile up behind a busy loop.
       Await.result(Future(tick(registered)), Duration.Inf)
@@ -95,5 +98,8 @@ final class HealthMonitor(cluster: Cluster) {
 }
 
 private object HealthMonitor {
+  private val log = LoggerFactory.getLogger(classOf[HealthMonitor])
+
   val TickMillis = 500L
+  private val MaxStallMillis = 1000L
 }

@@ -11,12 +11,18 @@ import org.apache.spark.scheduler.TaskDescription
  * A serialized task, compressed for the link. Most of a task is Java's descriptions of classes, and
  * the rest is a list of similar inputs. Deserializing this gives the task itself, so the executor
  * needs to know nothing of it.
+ *
+ * @param binary null if Spark is to fetch the job's task binary
  */
-private final class CompressedTask(bytes: Array[Byte], length: Int) extends Serializable {
-  def readResolve(): AnyRef = CompressedTask.serializer.deserialize[AnyRef](
-    ByteBuffer.wrap(Zstd.decompress(bytes, length)),
-    Thread.currentThread.getContextClassLoader
-  )
+private final class CompressedTask(bytes: Array[Byte], length: Int, binary: InlineBinary)
+    extends Serializable {
+  def readResolve(): AnyRef = {
+    if (binary != null) binary.install()
+    CompressedTask.serializer.deserialize[AnyRef](
+      ByteBuffer.wrap(Zstd.decompress(bytes, length)),
+      Thread.currentThread.getContextClassLoader
+    )
+  }
 }
 
 private object CompressedTask {
@@ -24,8 +30,9 @@ private object CompressedTask {
 
   private def serializer = SparkEnv.get.closureSerializer.newInstance()
 
-  def in(task: TaskDescription): TaskDescription = {
+  def in(task: TaskDescription, binary: Option[InlineBinary]): TaskDescription = {
     val plain = JavaUtils.bufferToArray(task.serializedTask)
+    val compressed = new CompressedTask(Zstd.compress(plain, Level), plain.length, binary.orNull)
     new TaskDescription(
       task.taskId,
       task.attemptNumber,
@@ -37,7 +44,7 @@ private object CompressedTask {
       task.properties,
       task.cpus,
       task.resources,
-      serializer.serialize(new CompressedTask(Zstd.compress(plain, Level), plain.length))
+      serializer.serialize(compressed)
     )
   }
 }

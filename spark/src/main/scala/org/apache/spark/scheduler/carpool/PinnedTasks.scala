@@ -24,6 +24,9 @@ private class PinnedTasks(
   private val queues =
     tasks.indices.groupBy(pins.node).view.mapValues(_.to(mutable.Queue)).to(mutable.Map)
 
+  private val binary = InlineBinary.of(tasks.head)
+  private val executorsWithBinary = mutable.Set.empty[String]
+
   override def resourceOffer(
       executorId: String,
       host: String,
@@ -36,7 +39,8 @@ private class PinnedTasks(
     val launch = next.map { index =>
       val here = TaskLocality.PROCESS_LOCAL
       CompressedTask.in(
-        prepareLaunchingTask(executorId, host, index, here, false, cpus, resources, now)
+        prepareLaunchingTask(executorId, host, index, here, false, cpus, resources, now),
+        if (executorsWithBinary.add(executorId)) binary else binary.map(_.withoutPiece)
       )
     }
     (launch, false, next.getOrElse(-1))
