@@ -34,13 +34,21 @@ public record Prices(double linkBytesPerSecond, int cores) {
    * @param load the share of its bytes that crosses the link, by r
    */
   public int cheapestR(int copies, IntToDoubleFunction load, double bytes, double cpuSeconds) {
-    IntToDoubleFunction cpu =
-        r -> cpuSeconds * r + (r > 1 ? bytes / CODED_BYTES_PER_CPU_SECOND : 0);
     return IntStream.rangeClosed(1, copies)
         .boxed()
         .min(
-            Comparator.comparing(r -> seconds(bytes * load.applyAsDouble(r), cpu.applyAsDouble(r))))
+            Comparator.comparing(r -> stageSeconds(r, bytes * load.applyAsDouble(r), bytes, cpuSeconds)))
         .orElseThrow();
+  }
+
+  /**
+   * For how long a stage would occupy the pod at this r.
+   *
+   * @param bytes all that it shuffles
+   * @param cpuSeconds of mapping it once
+   */
+  public double stageSeconds(int r, double linkBytes, double bytes, double cpuSeconds) {
+    return seconds(linkBytes, cpuSeconds * r + (r > 1 ? bytes / CODED_BYTES_PER_CPU_SECOND : 0));
   }
 
   /** Whether writing an output twice beats copying it, if that keeps so much off the link. */

@@ -10,7 +10,7 @@ import scala.jdk.OptionConverters._
 import scala.util.Using
 
 import carpool.pool.{Job, JobRecord, Pool, StoredFile, UserError}
-import carpool.spark.columnar.{BlockSink, Shares}
+import carpool.spark.columnar.{BlockDecoder, BlockSink, Shares}
 import carpool.spark.plan.{Binder, JobPlan, Stage}
 import carpool.spark.stream.Counters
 import carpool.spark.task._
@@ -62,7 +62,7 @@ object ReferenceMain {
 
 /** Runs stages with none of the exchange: a partition is a file that inputs append to in turn. */
 private class Reference(download: (StoredFile, Path) => Unit, scratch: Path) extends Binder {
-  private val finished = mutable.Set.empty[String]
+  private val finished = mutable.Map.empty[String, Shares]
 
   def write(plan: JobPlan, folder: Path): Unit = write(plan.unrolled(fetch), plan.format, folder)
 
@@ -83,9 +83,14 @@ private class Reference(download: (StoredFile, Path) => Unit, scratch: Path) ext
   }
 
   override def partition(stage: Stage, partition: Int): BlockSource = {
-    if (!finished(prefixOf(stage))) shuffle(stage, _ => true)
-    Reference.FileSource(prefixOf(stage) + partition)
+    if (!finished.contains(prefixOf(stage))) shuffle(stage, _ => true)
+    val grouped = finished(prefixOf(stage))
+    val share = grouped.shareOf(partition)
+    Reference.FileSource(prefixOf(stage) + share, grouped.slotToRead(partition))
   }
+
+  /** The reference merges no partitions, so that it also checks the pool's merging. */
+  protected def shares(stage: Stage): Shares = Shares.unmerged(stage.partitions)
 
   override def fetch(stage: Stage): Array[Byte] =
     Using.resource(partition(stage, 0).open())(_.readAllBytes())
@@ -101,27 +106,27 @@ private class Reference(download: (StoredFile, Path) => Unit, scratch: Path) ext
   ): Seq[(Seq[BlockSource], Sample)] = {
     val bound = bind(stage)
     val (schema, router, prefix) = (stage.schema, bound.router, prefixOf(stage))
-    (0 until router.partitions).foreach(p => Files.write(Path.of(prefix + p), Array.emptyByteArray))
+    val grouped = shares(stage)
+    (0 until grouped.count).foreach(p => Files.write(Path.of(prefix + p), Array.emptyByteArray))
     val sources = bound.rows.partitions.indices.map(BlockPartition.sourcesOf(bound.rows, _))
     val inputs = sources.indices.filter(input => isWanted(sources(input)))
     val written = Reference.inOrder(bound.rows, inputs) { (input, rows) =>
       var total = 0L
-      val sink: BlockSink = (partition, bytes, offset, length) =>
-        Using.resource(Files.newOutputStream(Path.of(prefix + partition), CREATE, APPEND)) { out =>
+      val sink: BlockSink = (share, bytes, offset, length) =>
+        Using.resource(Files.newOutputStream(Path.of(prefix + share), CREATE, APPEND)) { out =>
           out.write(bytes, offset, length)
           total += length
         }
-      val unmerged = Shares.unmerged(router.partitions)
-      Using.resource(new RoutedEncoder(schema, router, unmerged, sink))(_.encode(input, rows))
+      Using.resource(new RoutedEncoder(schema, router, grouped, sink))(_.encode(input, rows))
       total
     }
-    finished += prefix
+    finished(prefix) = grouped
     inputs.map(sources).zip(written.map { case (bytes, nanos) => Sample(nanos, bytes) })
   }
 }
 
 private object Reference {
-  final case class FileSource(path: String) extends BlockSource {
+  final case class FileSource(path: String, override val slot: Int = BlockDecoder.NO_SLOT) extends BlockSource {
     override def open() = new BufferedInputStream(Files.newInputStream(Path.of(path)))
   }
 

@@ -91,6 +91,11 @@ public final class Shares implements Serializable {
     return slotOfPartition[partition];
   }
 
+  /** What a {@link BlockDecoder} needs to take the partition's rows out of its share's blocks. */
+  public int slotToRead(int partition) {
+    return sizes[shareOf(partition)] == 1 ? BlockDecoder.NO_SLOT : slotOf(partition);
+  }
+
   public int firstPartition(int share) {
     return firstPartitions[share];
   }

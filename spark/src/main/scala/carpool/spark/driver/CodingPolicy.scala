@@ -42,8 +42,10 @@ private final class CodingPolicy(cluster: Cluster) {
         (sample.outputBytes * scale, sample.cpuNanos * scale / 1e9)
       }
       val (bytes, cpuSeconds) = (scaled.map(_._1).sum / scaled.size, scaled.map(_._2).min)
-      val coding =
-        rules.cheapest(stage, inputs.layouts.values.maxBy(_.r), bytes, cpuSeconds, prices)
+      val layout = inputs.layouts.values.maxBy(_.r)
+      val fixedCosts = FixedCosts(cluster.nodes.size, inputs.count, inputs.shares.count)
+      val size = CodingRules.Size(bytes, cpuSeconds, fixedCosts)
+      val coding = rules.cheapest(layout, rules.load(stage, layout), size, tactics.outputs, prices)
       log.info(s"r=${coding.r} for $label: ${CodingRules.figures(bytes, cpuSeconds, prices)}")
       coding
     }

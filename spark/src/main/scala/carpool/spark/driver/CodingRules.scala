@@ -2,7 +2,7 @@ package carpool.spark.driver
 
 import scala.jdk.CollectionConverters._
 
-import carpool.coding.Layout
+import carpool.coding.{Family, Layout}
 import carpool.planner.Prices
 import carpool.pool.NodeSpec
 import carpool.spark.plan.Stage
@@ -35,7 +35,7 @@ private[spark] final class CodingRules(nodes: Seq[NodeSpec]) {
     else if (stage.partitions == 1) uncoded("all its rows go to one node")
     else if (forced == 1) uncoded("--coding 1")
     else if (layout.get.r == 1) uncoded("its table was loaded with --coding 1")
-    else if (forced > 1) Some(Coding(math.min(forced, layout.get.r), None))
+    else if (forced > 1) Some(Coding(choices(layout.get).filter(_ <= forced).max, None))
     else if (!hasMulticast) uncoded("this network has no multicast")
     else if (!stage.isDeterministic) uncoded("its replicas might differ")
     else if (prices.isTooSmallToCode(tableBytes.toDouble)) uncoded(Small)
@@ -54,22 +54,44 @@ private[spark] final class CodingRules(nodes: Seq[NodeSpec]) {
     }
   }
 
-  /** The r at which a stage of this size would occupy the link and the cores least. */
+  /**
+   * The r at which a stage of this size would occupy the link and the cores least, among those at
+   * which its fixed costs leave P6 intact.
+   *
+   * @param outputs those that its jobs write straight from its rows
+   */
   def cheapest(
-      stage: Stage,
       layout: Layout,
-      bytes: Double,
-      cpuSeconds: Double,
+      loadAt: Int => Double,
+      size: Size,
+      outputs: Seq[ExpectedOutput],
       prices: Prices
   ): Coding = {
-    val loadAt = load(stage, layout)
-    val r = prices.cheapestR(layout.r, loadAt(_), bytes, cpuSeconds)
-    val why = s"mapping twice would cost more than it saves: ${figures(bytes, cpuSeconds, prices)}"
-    Coding(r, Option.when(r == 1)(why))
+    import size.{bytes, cpuSeconds, fixedCosts}
+    // On a mirrored table both partners hear the rows, except at r=2, where only one of them works.
+    // An output's second copy is then made by copying the files, or by sending the rows again.
+    def secondCopies(r: Int) =
+      if (layout.family != Family.MIRRORED || r != 2) 0.0
+      else outputs.map(output => math.min(output.bytes(bytes), bytes * loadAt(r))).sum
+    def best(among: Seq[Int]) =
+      among.minBy(r => prices.stageSeconds(r, bytes * loadAt(r) + secondCopies(r), bytes, cpuSeconds))
+    val r = best(choices(layout).filter(r => r == 1 || !fixedCosts.breakP6(r, bytes * loadAt(r))))
+    val why =
+      if (best(choices(layout)) == 1) "mapping twice would cost more than it saves"
+      else "it has too few rows for the fixed costs of coding on a pod this wide"
+    Coding(r, Option.when(r == 1)(s"$why: ${figures(bytes, cpuSeconds, prices)}"))
   }
 }
 
 private[spark] object CodingRules {
+
+  /** What a stage shuffles, what mapping it once takes, and what coding it costs besides. */
+  final case class Size(bytes: Double, cpuSeconds: Double, fixedCosts: FixedCosts)
+
+  /** A third copy of a mirrored table's map output would serve nobody. */
+  private def choices(layout: Layout): Seq[Int] =
+    if (layout.family == Family.MIRRORED) Seq(1, 2, 4) else 1 to layout.r
+
   private val Small = "the link would carry its whole table in a moment"
 
   def figures(bytes: Double, cpuSeconds: Double, prices: Prices): String =

@@ -40,10 +40,11 @@ private final class JobPlanner(cluster: Cluster) extends Logging {
   ): Future[(NightPlan, Map[String, Throwable])] = {
     val records = jobs.map(_._1)
     val plans = jobs.map { case (record, plan) => record.job.name -> plan }
+    val outputs = records.flatMap(record => Option(record.output).map(record.job.name -> _)).toMap
     def apart(isIn: String => Boolean) =
-      new NightPlan(night, plans.filter(job => isIn(job._1)), prices, mayShare = false)
+      new NightPlan(night, plans.filter(job => isIn(job._1)), prices, mayShare = false, outputs)
     quarantine
-      .all(Phase.ARRANGING, records)(new NightPlan(night, plans, prices, night.share))
+      .all(Phase.ARRANGING, records)(new NightPlan(night, plans, prices, night.share, outputs))
       .map(_ -> Map.empty[String, Throwable])
       .recoverWith { failure =>
         logError(s"The jobs of night ${night.id} can't be laid out together", failure)

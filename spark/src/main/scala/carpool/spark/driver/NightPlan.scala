@@ -4,16 +4,21 @@ import scala.util.control.NonFatal
 
 import carpool.link.Digest
 import carpool.planner.Prices
-import carpool.pool.Night
+import carpool.pool.{Night, Output}
 import carpool.spark.plan.{JobPlan, SharedScans, Stage}
 import org.slf4j.LoggerFactory
 
-/** How the jobs that were submitted together are run: their stages, in what order, and where. */
+/**
+ * How the jobs that were submitted together are run: their stages, in what order, and where.
+ *
+ * @param earlierOutputs by job, what its last run wrote
+ */
 private final class NightPlan(
     night: Night,
     jobs: Seq[(String, JobPlan)],
     prices: Prices,
-    mayShare: Boolean
+    mayShare: Boolean,
+    earlierOutputs: Map[String, Output]
 ) {
   private val shared =
     try Option.when(mayShare)(new SharedScans(jobs.map(_._2)))
@@ -67,7 +72,10 @@ private final class NightPlan(
       night.coding,
       prices,
       users(stage.id),
-      users(stage.id).exists(night.isNeeded)
+      users(stage.id).exists(night.isNeeded),
+      users(stage.id).flatMap { job =>
+        ExpectedOutput.of(stage, lastStageOf(job), earlierOutputs.get(job))
+      }
     )
 }
 

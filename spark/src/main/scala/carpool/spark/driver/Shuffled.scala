@@ -3,7 +3,7 @@ package carpool.spark.driver
 import scala.jdk.CollectionConverters._
 
 import carpool.shuffle.coordinator.Shuffle
-import carpool.spark.columnar.{BlockDecoder, Shares}
+import carpool.spark.columnar.Shares
 import carpool.spark.task.PartitionSource
 
 /**
@@ -12,9 +12,8 @@ import carpool.spark.task.PartitionSource
  */
 private final case class Shuffled(exchange: Shuffle, shares: Shares) {
   def source(partition: Int): PartitionSource = {
-    val share = shares.shareOf(partition)
-    val slot = if (shares.size(share) == 1) BlockDecoder.NO_SLOT else shares.slotOf(partition)
-    PartitionSource(exchange.`sealed`(share), partition, slot)
+    val share = exchange.`sealed`(shares.shareOf(partition))
+    PartitionSource(share, partition, shares.slotToRead(partition))
   }
 
   /** An estimate, unless the partition is a share by itself. */

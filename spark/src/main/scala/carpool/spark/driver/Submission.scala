@@ -121,7 +121,9 @@ private final class Submission(
       case Failure(_: ProgramTries.Superseded) => Future.unit
       case Success(output) =>
         logInfo(s"job=$name has written its ${output.files.size} files")
-        val notes = (Seq(NotRepeatable).filter(_ => !isRepeatable) ++ run.get.notes).asJava
+        val warnings = reports.flatMap(FixedCosts.warning).distinct
+        log(warnings)
+        val notes = (Seq(NotRepeatable).filter(_ => !isRepeatable) ++ run.get.notes ++ warnings).asJava
         commit(decisions, charged)(_.withOutput(output).withNotes(notes))
       case _ if isIrreproducible(outcome) && mayStartAfresh =>
         val salt = s"${night.id} ${java.util.UUID.randomUUID()}"

@@ -10,6 +10,7 @@ import carpool.planner.Prices
  * @param linkPriority the same, for its frames
  * @param jobs those that need it, for the logs
  * @param isNeeded whether another job will read the output, if it writes one
+ * @param outputs those that its jobs write straight from its rows
  */
 private final case class Tactics(
     priority: Int,
@@ -18,7 +19,8 @@ private final case class Tactics(
     coding: Int,
     prices: Prices,
     jobs: Seq[String],
-    isNeeded: Boolean = false
+    isNeeded: Boolean = false,
+    outputs: Seq[ExpectedOutput] = Seq(ExpectedOutput.Unknown)
 )
 
 /** The r that a stage runs at, and why if that is 1. */

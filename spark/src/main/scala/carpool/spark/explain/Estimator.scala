@@ -1,6 +1,7 @@
 package carpool.spark.explain
 
 import carpool.spark.OneProcess
+import carpool.spark.columnar.Shares
 import carpool.spark.plan.{Snapshot, Stage}
 
 /**
@@ -15,11 +16,11 @@ private final case class Estimate(bytes: Double, cpuSeconds: Double, isRough: Bo
  * (few groups) or with the square (a join), so its growth is measured, between two sizes of sample.
  * See journal/explain.md.
  */
-private final class Estimator(process: OneProcess) {
+private final class Estimator(process: OneProcess, sharesOf: Stage => Shares) {
   import Estimator._
 
-  private val sample = new Sampling(process, shareOf)
-  private val smaller = new Sampling(process, table => math.pow(shareOf(table), 1.5))
+  private val sample = new Sampling(process, shareOf, sharesOf)
+  private val smaller = new Sampling(process, table => math.pow(shareOf(table), 1.5), sharesOf)
 
   def of(stage: Stage): Estimate = {
     val tables = stage.scans.map(_.snapshot)

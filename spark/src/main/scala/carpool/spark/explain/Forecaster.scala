@@ -1,13 +1,16 @@
 package carpool.spark.explain
 
 import scala.jdk.CollectionConverters._
+import scala.jdk.OptionConverters._
 import scala.util.control.NonFatal
 
+import carpool.coding.Family
 import carpool.node.MulticastCheck
 import carpool.planner.Prices
 import carpool.pool.{Decisions, Forecast, Job, NodeSpec, Pool, UserError}
 import carpool.spark.{Failures, OneProcess}
-import carpool.spark.driver.{CodingRules, PartCopies}
+import carpool.spark.columnar.Shares
+import carpool.spark.driver.{CodingRules, ExpectedOutput, FixedCosts, PartCopies, ShareRules}
 import carpool.spark.plan.{JobPlan, Snapshot, Stage}
 
 /**
@@ -26,7 +29,7 @@ private final class Forecaster(pool: Pool, process: OneProcess, forced: Int) {
 
   /** Until a driver has gauged the link it is taken to be congested, as Carpool is meant for. */
   private val prices = new Prices(pool.journal.linkBytesPerSecond.orElse(1.0), cores)
-  private val estimator = new Estimator(process)
+  private val estimator = new Estimator(process, sharesOf)
 
   def of(job: Job): Forecast =
     try {
@@ -37,12 +40,27 @@ private final class Forecaster(pool: Pool, process: OneProcess, forced: Int) {
       val plan = JobPlan(process.session, job, tables, decide)
       if (plan.isRecursive)
         throw new UserError("a recursion's shuffles are known only once it has run")
-      new Forecast(
-        job.name,
-        null,
-        plan.stages.lineage.init.map(forecast(_, nodesFor(job, plan))).asJava
-      )
+      val earlier = pool.journal.job(job.name).toScala.flatMap(record => Option(record.output))
+      val shuffles = plan.stages.lineage.init.map { stage =>
+        forecast(stage, nodesFor(job, plan), ExpectedOutput.of(stage, plan.stages, earlier).toSeq)
+      }
+      new Forecast(job.name, null, shuffles.asJava)
     } catch { case NonFatal(e) => new Forecast(job.name, Failures.explain(e), java.util.List.of()) }
+
+  /** As a driver would choose them. Of a later stage, whose input is not known yet, none merge. */
+  private def sharesOf(stage: Stage): Shares = {
+    val chunks = stage.scans.flatMap(_.snapshot.chunks)
+    val isMirrored = loaded
+      .flatMap(_.segments.asScala.flatMap(_.layouts.asScala))
+      .exists(_.family == Family.MIRRORED)
+    val pairs = if (isMirrored) pool.spec.pairsOf(pod).asScala.toSeq else Nil
+    val rules = new ShareRules(
+      pool.spec.nodesOf(pod).asScala.toSeq.map(_.member),
+      pairs.map(_.members.asScala.toSeq.map(_.node))
+    )
+    if (chunks.isEmpty) Shares.unmerged(stage.partitions)
+    else rules.choose(stage, chunks.size, chunks.map(_.rows).sum.toDouble)
+  }
 
   private def decide(tables: Seq[Snapshot]) =
     new Decisions(Snapshot.partitionsFor(tables, cores), "", JobPlan.segmentsOf(tables))
@@ -57,7 +75,7 @@ private final class Forecaster(pool: Pool, process: OneProcess, forced: Int) {
     pool.spec.nodesOf(home.getOrElse[Int](pod)).asScala.toSeq
   }
 
-  private def forecast(stage: Stage, nodes: Seq[NodeSpec]): Forecast.Shuffle = {
+  private def forecast(stage: Stage, nodes: Seq[NodeSpec], outputs: Seq[ExpectedOutput]): Forecast.Shuffle = {
     val rules = new CodingRules(nodes)
     val estimate = estimator.of(stage)
     val segments = stage.scans.flatMap(_.snapshot.table.segments.asScala)
@@ -66,7 +84,12 @@ private final class Forecaster(pool: Pool, process: OneProcess, forced: Int) {
     val tableBytes = stage.scans.map(_.snapshot.bytes).sum
     val coding = rules
       .withoutTrial(stage, layout, tableBytes, forced, hasMulticast, prices)
-      .getOrElse(rules.cheapest(stage, layout.get, estimate.bytes, estimate.cpuSeconds, prices))
+      .getOrElse {
+        val chunks = stage.scans.map(_.snapshot.chunks.size).sum
+        val fixedCosts = FixedCosts(nodes.size, chunks, sharesOf(stage).count)
+        val size = CodingRules.Size(estimate.bytes, estimate.cpuSeconds, fixedCosts)
+        rules.cheapest(layout.get, rules.load(stage, layout.get), size, outputs, prices)
+      }
     def load(r: Int) = layout.fold(movedShare(rules))(rules.load(stage, _)(r))
     new Forecast.Shuffle(
       stage.shortId,

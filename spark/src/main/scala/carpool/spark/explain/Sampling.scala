@@ -6,6 +6,7 @@ import scala.collection.mutable
 
 import carpool.pool.StoredFile
 import carpool.spark.{OneProcess, Reference}
+import carpool.spark.columnar.Shares
 import carpool.spark.plan.{Snapshot, Stage}
 import carpool.spark.task.{BlockSource, Sample}
 
@@ -14,7 +15,7 @@ import carpool.spark.task.{BlockSource, Sample}
  *
  * @param shareOf how much of a table to take. It takes one chunk at least.
  */
-private final class Sampling(process: OneProcess, shareOf: Snapshot => Double)
+private final class Sampling(process: OneProcess, shareOf: Snapshot => Double, sharesOf: Stage => Shares)
     extends Reference(
       process.store.download,
       Files.createTempDirectory(process.scratch, "sample")
@@ -26,7 +27,7 @@ private final class Sampling(process: OneProcess, shareOf: Snapshot => Double)
 
   /** For each stored byte of its tables. The fastest input counts, since the first ran cold code. */
   def cpuNanosPerByte(stage: Stage): Double = run(stage)
-    .collect { case (Seq(Reference.FileSource(path)), sample) =>
+    .collect { case (Seq(Reference.FileSource(path, _)), sample) =>
       sample.cpuNanos.toDouble / Files.size(Path.of(path)).max(1)
     }
     .minOption
@@ -35,6 +36,9 @@ private final class Sampling(process: OneProcess, shareOf: Snapshot => Double)
   /** How many times their sample these tables are. */
   def scale(tables: Seq[Snapshot]): Double =
     tables.map(_.bytes).sum.max(1).toDouble / tables.flatMap(chunksOf).map(_.bytes).sum.max(1)
+
+  /** So that the sample's blocks are as large as the real stage's will be. */
+  override protected def shares(stage: Stage): Shares = sharesOf(stage)
 
   override def chunk(file: StoredFile): BlockSource =
     if (skipped(file)) Sampling.Skipped else super.chunk(file)

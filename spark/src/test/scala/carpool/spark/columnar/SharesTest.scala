@@ -35,7 +35,7 @@ class SharesTest {
     val pieces = encode(schema, shares, rows)
     for (partition <- 0 until shares.partitions) {
       val share = shares.shareOf(partition)
-      val slot = if (shares.size(share) == 1) BlockDecoder.NO_SLOT else shares.slotOf(partition)
+      val slot = shares.slotToRead(partition)
       val read = Using.resource(new BlockDecoder(schema, columns.toArray)) { decoder =>
         val batches = decoder.batches(new ByteArrayInputStream(pieces(share)), slot)
         canonical(StructType(columns.map(schema)), batches.flatMap(_.rowIterator.asScala))
