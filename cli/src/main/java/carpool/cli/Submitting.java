@@ -60,7 +60,7 @@ final class Submitting {
       }
       pool.journal().clock().follow(night);
       new NightWatch(local, pool, night, progress).await();
-      showNotesOfPrograms(pool, night);
+      showNotes(pool, night);
       if (night.jobs().size() == 1) {
         Printed.show(pool, night.jobs().get(0));
       }
@@ -81,13 +81,20 @@ final class Submitting {
     }
   }
 
-  /** A program's notes say what did not go as its code asked, such as a setting that it made. */
-  private static void showNotesOfPrograms(Pool pool, Night night) {
-    night.jobs().stream()
-        .filter(Job::isProgram)
-        .flatMap(job -> pool.journal().job(job.name()).stream())
-        .forEach(
-            job -> job.notes().forEach(note -> System.err.println(job.job().name() + ": " + note)));
+  /**
+   * A program's notes say what did not go as its code asked, such as a setting that it made. Of any
+   * other job only the warnings are shown.
+   */
+  private static void showNotes(Pool pool, Night night) {
+    for (Job job : night.jobs()) {
+      pool.journal().job(job.name()).stream()
+          .flatMap(
+              record ->
+                  job.isProgram()
+                      ? record.notes().stream()
+                      : record.stages().stream().flatMap(it -> it.fixedCostWarning().stream()))
+          .forEach(note -> System.err.println(job.name() + ": " + note));
+    }
   }
 
   /** Nobody watches a detached night, so this is the only chance to tell its user. */

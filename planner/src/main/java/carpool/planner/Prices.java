@@ -37,7 +37,8 @@ public record Prices(double linkBytesPerSecond, int cores) {
     return IntStream.rangeClosed(1, copies)
         .boxed()
         .min(
-            Comparator.comparing(r -> stageSeconds(r, bytes * load.applyAsDouble(r), bytes, cpuSeconds)))
+            Comparator.comparing(
+                r -> stageSeconds(r, bytes * load.applyAsDouble(r), bytes, cpuSeconds)))
         .orElseThrow();
   }
 

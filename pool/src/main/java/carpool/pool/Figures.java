@@ -15,7 +15,8 @@ import java.util.TreeSet;
  * @param shuffleBytes measured: all that the shuffle put on the link
  * @param computedShuffleBytes the code's load for the real unit sizes
  * @param theoryShuffleBytes the code's closed-form load
- * @param uncodedShuffleBytes the intermediate bytes that would change node at r=1
+ * @param uncodedShuffleBytes the intermediate bytes that would change node at r=1, if they were in
+ *     large blocks
  * @param frameHeaderBytes all that was not coded rows in the datagrams of frames, from Ethernet up
  * @param repairPulls the pulls of what should have come by multicast
  * @param mapMillis by class of node: the time that its cores spent mapping chunks, on average

@@ -1,5 +1,8 @@
 package carpool.pool;
 
+import java.util.Locale;
+import java.util.Optional;
+
 /**
  * How one stage of a job ran.
  *
@@ -16,4 +19,29 @@ public record StageReport(
     int sharedBy,
     Figures figures,
     double seconds,
-    StageSize size) {}
+    StageSize size) {
+  /** P6 promises that a shuffle sends at most this many times its computed load. */
+  public static final double P6_RATIO = 1.5;
+
+  /** P6 is not promised for a shuffle that is smaller than this. */
+  private static final long MIN_JUDGED_BYTES = 1_000_000;
+
+  /** For a coded stage that broke P6 without any fault: none of its bytes had to be sent again. */
+  public Optional<String> fixedCostWarning() {
+    long computed = figures.computedShuffleBytes();
+    double ratio = (double) (figures.shuffleBytes() - figures.pullBytes()) / computed;
+    boolean isJudged = computed > 0 && figures.shuffleBytes() * sharedBy > MIN_JUDGED_BYTES;
+    if (coding == 1 || !isJudged || figures.repairPulls() > 0 || ratio <= P6_RATIO) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        String.format(
+            Locale.ROOT,
+            "warning: at r=%d, the stage '%s' sent %.1f times its computed load, where P6 allows"
+                + " %.1f. It has too few rows for the fixed costs of coding on a pod this wide",
+            coding,
+            description,
+            ratio,
+            P6_RATIO));
+  }
+}

@@ -9,6 +9,7 @@ import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
 import scala.util.Using
 
+import carpool.planner.Limits.ENOUGH_PARTITIONS
 import carpool.pool.{Job, JobRecord, Pool, StoredFile, UserError}
 import carpool.spark.columnar.{BlockDecoder, BlockSink, Shares}
 import carpool.spark.plan.{Binder, JobPlan, Stage}
@@ -39,20 +40,25 @@ object ReferenceMain {
           application.write(session, Path.of(args(0)), folder)
         } else {
           val plan = JobPlan(session, record.job, tables, _ => decisions)
-          requireSameSampling(record, plan)
+          requireSameRanges(record, plan)
           reference.write(plan, folder)
         }
       }
     }
   }
 
-  /** The releases that recorded no choices drew a sort's sample from each chunk separately. */
-  private def requireSameSampling(record: JobRecord, plan: JobPlan): Unit = {
-    val isFromEarlierRelease =
-      record.state == JobRecord.State.COMPLETE && record.output.choices == null
-    if (
-      isFromEarlierRelease && plan.stages.lineage.exists(s => s.sample.nonEmpty && s.scans.nonEmpty)
-    )
+  /**
+   * The releases that recorded no choices drew a sort's sample from each chunk separately. Some
+   * later ones cut fewer ranges on a very wide pod.
+   */
+  private def requireSameRanges(record: JobRecord, plan: JobPlan): Unit = {
+    val sorts = plan.stages.lineage.filter(stage => stage.sample.nonEmpty && stage.scans.nonEmpty)
+    def hadOtherRanges(sort: Stage) = Option(record.output.choices).forall { choices =>
+      // A sort of no rows has no bounds.
+      val counts = choices.rangeBounds.asScala.map(_.values.size + 1)
+      sort.partitions > ENOUGH_PARTITIONS && !counts.exists(Set(1, sort.partitions))
+    }
+    if (record.state == JobRecord.State.COMPLETE && sorts.exists(hadOtherRanges))
       throw new UserError(
         s"job '${record.job.name}' was sorted by an earlier release of Carpool, which put the same " +
           "rows in other files: run the job again first"
@@ -126,7 +132,8 @@ private class Reference(download: (StoredFile, Path) => Unit, scratch: Path) ext
 }
 
 private object Reference {
-  final case class FileSource(path: String, override val slot: Int = BlockDecoder.NO_SLOT) extends BlockSource {
+  final case class FileSource(path: String, override val slot: Int = BlockDecoder.NO_SLOT)
+      extends BlockSource {
     override def open() = new BufferedInputStream(Files.newInputStream(Path.of(path)))
   }
 

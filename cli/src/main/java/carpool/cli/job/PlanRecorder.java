@@ -116,7 +116,12 @@ public final class PlanRecorder {
               .formatted(table.name(), SourceFiles.MAX_FILES));
     }
     List<Blob> chunks = segment.chunks().stream().map(Blob::of).toList();
-    return new Load(segment.id(), segment.load().source(), segment.load().estimatedBytes(), chunks);
+    return new Load(
+        segment.id(),
+        segment.load().source(),
+        segment.load().estimatedBytes(),
+        chunks,
+        segment.cores());
   }
 
   private byte[] contentOf(StoredFile file) throws IOException {

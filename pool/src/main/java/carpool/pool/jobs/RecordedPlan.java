@@ -86,8 +86,10 @@ public record RecordedPlan(String format, int version, List<RecordedJob> jobs) {
   /**
    * @param estimatedBytes see {@link carpool.pool.catalog.LoadRecord}
    * @param chunks consecutive runs of the source's rows
+   * @param cores see {@link carpool.pool.Segment}. It is 0 in the plans of earlier releases.
    */
-  public record Load(String id, SourceFiles source, long estimatedBytes, List<Blob> chunks) {
+  public record Load(
+      String id, SourceFiles source, long estimatedBytes, List<Blob> chunks, int cores) {
     public Load {
       Objects.requireNonNull(source);
       chunks = List.copyOf(chunks);

@@ -100,6 +100,9 @@ public final class PartitionedEncoder implements AutoCloseable {
       return;
     }
     int[] ends = shares.isMerged() ? rows.sortByGroup(groups()) : rows.sortByPartition(partitions);
+    if (sampler != null) {
+      sampler.expect(rows.count());
+    }
     // Emptied first, so that if the sink fails, closing does not send the same rows again.
     rows.clear();
     contentBytes = 0;

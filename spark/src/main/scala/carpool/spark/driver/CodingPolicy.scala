@@ -45,7 +45,8 @@ private final class CodingPolicy(cluster: Cluster) {
       val layout = inputs.layouts.values.maxBy(_.r)
       val fixedCosts = FixedCosts(cluster.nodes.size, inputs.count, inputs.shares.count)
       val size = CodingRules.Size(bytes, cpuSeconds, fixedCosts)
-      val coding = rules.cheapest(layout, rules.load(stage, layout), size, tactics.outputs, prices)
+      val coding =
+        CodingRules.cheapest(layout, rules.load(stage, layout), size, tactics.outputs, prices)
       log.info(s"r=${coding.r} for $label: ${CodingRules.figures(bytes, cpuSeconds, prices)}")
       coding
     }

@@ -53,6 +53,18 @@ private[spark] final class CodingRules(nodes: Seq[NodeSpec]) {
       if (r == 1) theory else theory * shareOfChunks + ofParts
     }
   }
+}
+
+private[spark] object CodingRules {
+
+  /** What a stage shuffles, what mapping it once takes, and what coding it costs besides. */
+  final case class Size(bytes: Double, cpuSeconds: Double, fixedCosts: FixedCosts)
+
+  /** A third copy of a mirrored table's map output would serve nobody. */
+  private def choices(layout: Layout): Seq[Int] =
+    if (layout.family == Family.MIRRORED) Seq(1, 2, 4) else 1 to layout.r
+
+  private val Small = "the link would carry its whole table in a moment"
 
   /**
    * The r at which a stage of this size would occupy the link and the cores least, among those at
@@ -74,25 +86,15 @@ private[spark] final class CodingRules(nodes: Seq[NodeSpec]) {
       if (layout.family != Family.MIRRORED || r != 2) 0.0
       else outputs.map(output => math.min(output.bytes(bytes), bytes * loadAt(r))).sum
     def best(among: Seq[Int]) =
-      among.minBy(r => prices.stageSeconds(r, bytes * loadAt(r) + secondCopies(r), bytes, cpuSeconds))
+      among.minBy(r =>
+        prices.stageSeconds(r, bytes * loadAt(r) + secondCopies(r), bytes, cpuSeconds)
+      )
     val r = best(choices(layout).filter(r => r == 1 || !fixedCosts.breakP6(r, bytes * loadAt(r))))
     val why =
       if (best(choices(layout)) == 1) "mapping twice would cost more than it saves"
       else "it has too few rows for the fixed costs of coding on a pod this wide"
     Coding(r, Option.when(r == 1)(s"$why: ${figures(bytes, cpuSeconds, prices)}"))
   }
-}
-
-private[spark] object CodingRules {
-
-  /** What a stage shuffles, what mapping it once takes, and what coding it costs besides. */
-  final case class Size(bytes: Double, cpuSeconds: Double, fixedCosts: FixedCosts)
-
-  /** A third copy of a mirrored table's map output would serve nobody. */
-  private def choices(layout: Layout): Seq[Int] =
-    if (layout.family == Family.MIRRORED) Seq(1, 2, 4) else 1 to layout.r
-
-  private val Small = "the link would carry its whole table in a moment"
 
   def figures(bytes: Double, cpuSeconds: Double, prices: Prices): String =
     f"${bytes / 1e6}%.1f MB for $cpuSeconds%.1f CPU seconds, on a link of " +

@@ -2,6 +2,7 @@ package carpool.spark.driver
 
 import scala.concurrent.Future
 import scala.jdk.CollectionConverters._
+import scala.jdk.OptionConverters._
 import scala.util.{Failure, Success, Try}
 import scala.util.chaining._
 
@@ -121,9 +122,10 @@ private final class Submission(
       case Failure(_: ProgramTries.Superseded) => Future.unit
       case Success(output) =>
         logInfo(s"job=$name has written its ${output.files.size} files")
-        val warnings = reports.flatMap(FixedCosts.warning).distinct
+        val warnings = reports.flatMap(_.fixedCostWarning.toScala).distinct
         log(warnings)
-        val notes = (Seq(NotRepeatable).filter(_ => !isRepeatable) ++ run.get.notes ++ warnings).asJava
+        val notes =
+          (Seq(NotRepeatable).filter(_ => !isRepeatable) ++ run.get.notes ++ warnings).asJava
         commit(decisions, charged)(_.withOutput(output).withNotes(notes))
       case _ if isIrreproducible(outcome) && mayStartAfresh =>
         val salt = s"${night.id} ${java.util.UUID.randomUUID()}"

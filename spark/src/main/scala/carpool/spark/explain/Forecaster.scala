@@ -75,7 +75,11 @@ private final class Forecaster(pool: Pool, process: OneProcess, forced: Int) {
     pool.spec.nodesOf(home.getOrElse[Int](pod)).asScala.toSeq
   }
 
-  private def forecast(stage: Stage, nodes: Seq[NodeSpec], outputs: Seq[ExpectedOutput]): Forecast.Shuffle = {
+  private def forecast(
+      stage: Stage,
+      nodes: Seq[NodeSpec],
+      outputs: Seq[ExpectedOutput]
+  ): Forecast.Shuffle = {
     val rules = new CodingRules(nodes)
     val estimate = estimator.of(stage)
     val segments = stage.scans.flatMap(_.snapshot.table.segments.asScala)
@@ -88,7 +92,7 @@ private final class Forecaster(pool: Pool, process: OneProcess, forced: Int) {
         val chunks = stage.scans.map(_.snapshot.chunks.size).sum
         val fixedCosts = FixedCosts(nodes.size, chunks, sharesOf(stage).count)
         val size = CodingRules.Size(estimate.bytes, estimate.cpuSeconds, fixedCosts)
-        rules.cheapest(layout.get, rules.load(stage, layout.get), size, outputs, prices)
+        CodingRules.cheapest(layout.get, rules.load(stage, layout.get), size, outputs, prices)
       }
     def load(r: Int) = layout.fold(movedShare(rules))(rules.load(stage, _)(r))
     new Forecast.Shuffle(

@@ -15,8 +15,11 @@ import carpool.spark.task.{BlockSource, Sample}
  *
  * @param shareOf how much of a table to take. It takes one chunk at least.
  */
-private final class Sampling(process: OneProcess, shareOf: Snapshot => Double, sharesOf: Stage => Shares)
-    extends Reference(
+private final class Sampling(
+    process: OneProcess,
+    shareOf: Snapshot => Double,
+    sharesOf: Stage => Shares
+) extends Reference(
       process.store.download,
       Files.createTempDirectory(process.scratch, "sample")
     ) {

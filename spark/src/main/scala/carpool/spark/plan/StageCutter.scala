@@ -57,6 +57,12 @@ private object StageCutter {
   private val FewRangesPerPartition = 4
   private val NarrowestRangeBytes = 256L << 10
 
+  /** A wide pod needs so many to code a sort well, and gains nothing from more. */
+  private val RangesPerCore = 4
+
+  /** The driver holds a sample of keys for each range, and each range becomes a file. */
+  private val MaxRanges = 16384
+
   /**
    * A chunk does not say which file a row was loaded from, unless a program had the paths stored with
    * it. Past a shuffle Spark does not know a row's file either, so only one stage matters.
@@ -85,11 +91,14 @@ private object StageCutter {
    * unequal to code well. Many narrow ranges, dealt to the owners in turn, even them out.
    */
   def narrowed(range: RangePartitioning, plan: SparkPlan): RangePartitioning = {
-    val bytes = plan.collect { case scan: ChunkScan => scan.snapshot.plannedBytes }.sum
+    val tables = plan.collect { case scan: ChunkScan => scan.snapshot }
+    val bytes = tables.map(_.plannedBytes).sum
+    val cores = tables.map(_.cores).maxOption.getOrElse(0)
+    val maxRanges = math.max(ENOUGH_PARTITIONS, math.min(RangesPerCore * cores, MaxRanges))
     def ranges(rangeBytes: Long, most: Int) = (bytes / rangeBytes / range.numPartitions).min(most)
     val factor = ranges(NarrowRangeBytes, MostRangesPerPartition)
       .max(ranges(NarrowestRangeBytes, FewRangesPerPartition))
-      .min(ENOUGH_PARTITIONS / range.numPartitions)
+      .min(maxRanges / range.numPartitions)
       .max(1)
     range.copy(numPartitions = range.numPartitions * factor.toInt)
   }

@@ -80,6 +80,9 @@ final class Snapshot(
     s"${table.name} ${read.mkString(" ")}"
   }
 
+  /** Those of a pod when the table was last loaded or appended to, or 0 if that is not known. */
+  def cores: Int = table.segments.asScala.lastOption.fold(0)(_.cores)
+
   def hasFolders: Boolean = table.segments.asScala.exists(!_.folders.isEmpty)
 
   def only(others: BitSet, rejected: Set[String] = rejectedFolders): Snapshot =
@@ -104,7 +107,7 @@ object Snapshot {
    * pod's present size counts only if that table records none.
    */
   def partitionsFor(tables: Seq[Snapshot], podCores: Int): Int = {
-    val sizes = tables.map(t => (t.bulk, t.table.segments.asScala.lastOption.fold(0)(_.cores)))
+    val sizes = tables.map(t => (t.bulk, t.cores))
     val (bulk, cores) = sizes.maxOption.getOrElse((0L, 0))
     carpool.planner.Limits.partitions(bulk, if (cores > 0) cores else podCores).toInt
   }

@@ -64,7 +64,14 @@ private final class RecordedInputs(
       new PartitionFolder(path, rows(path), java.util.List.of())
     }
     val chunks = load.chunks.asScala.map(_.toStoredFile).asJava
-    new Segment(load.id, java.util.List.of(RecordedInputs.OneMachine), chunks, 0, folders.asJava, 0)
+    new Segment(
+      load.id,
+      java.util.List.of(RecordedInputs.OneMachine),
+      chunks,
+      0,
+      folders.asJava,
+      load.cores
+    )
       .withLoad(new LoadRecord(load.estimatedBytes, load.source))
   }
 }

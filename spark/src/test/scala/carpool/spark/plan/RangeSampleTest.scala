@@ -42,22 +42,34 @@ class RangeSampleTest {
       assertEquals(Seq(ranges, ranges), plans.map(_.stages.inputs.head.partitions))
     }
 
-  private def plan(sql: String, table: Table) = JobPlan(
+  @Test def onlyAWidePodCutsMoreRangesThanAShuffleHasPartitionsAtMost(): Unit =
+    for ((cores, ranges) <- Seq(34 -> 1360, 1360 -> 5440)) {
+      val large = table(chunks = 10, bytes = 70L << 30, cores, estimatedBytes = 70L << 30)
+      val sort = plan("SELECT n FROM t ORDER BY n", large, partitions = 1360)
+      assertEquals(ranges, sort.stages.inputs.head.partitions)
+    }
+
+  private def plan(sql: String, table: Table, partitions: Int = 2) = JobPlan(
     spark.session,
     new Job("j", Job.SQL, sql),
     Seq(table),
-    read => new Decisions(2, "", JobPlan.segmentsOf(read))
+    read => new Decisions(partitions, "", JobPlan.segmentsOf(read))
   )
 
-  /** Two days of 500 rows, which the loader estimated at 2 MB. */
-  private def table(chunks: Int, bytes: Long): Table = {
+  /** Two days of 500 rows. */
+  private def table(
+      chunks: Int,
+      bytes: Long,
+      cores: Int = 2,
+      estimatedBytes: Long = 2000000
+  ): Table = {
     val files = (0 until chunks).map { i =>
       new StoredFile(s"$i", new Digest(0, i), bytes / chunks, 1000 / chunks, java.util.List.of())
     }
     val layout = Layout.complete(java.util.List.of(new Member(0, 1)), 1)
     val days = Seq(1, 2).map(day => new PartitionFolder(s"day=$day", 500, java.util.List.of()))
-    val segment = new Segment("s", java.util.List.of(layout), files.asJava, 0, days.asJava, 2)
-      .withLoad(new LoadRecord(2000000, null))
+    val segment = new Segment("s", java.util.List.of(layout), files.asJava, 0, days.asJava, cores)
+      .withLoad(new LoadRecord(estimatedBytes, null))
     new Table("t", StructType.fromDDL("n INT, day INT").json, java.util.List.of(segment))
   }
 }
