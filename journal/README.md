@@ -16,6 +16,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [Where the night's time goes, and the order of its work](night-order.md)
 - [The codes](codes.md)
 - [The block format of chunks and pieces](columnar-encoding.md)
+- [Shares: encoding an owner's partitions together](shares.md)
 - [Congestion control for multicast frames](congestion-control.md)
 - [The dashboard: where it runs, what it costs, and how good its estimate is](dashboard.md)
 - [The exchange: who knows what](exchange.md)

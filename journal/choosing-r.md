@@ -51,6 +51,20 @@ Only the last was run. It took 52.9 s at 472 Mbit/s against 50.0 before, on anot
 **Still open:** at 118 Mbit/s `auto` took 70.3 and 72.3 s, and r=4 took 63.9, with the same CPU time and 4% fewer bytes. A stage waits for its trial
 before it maps anything. With [a later order](night-order.md), one run of each showed no such gap.
 
+## Mirrored tables, and a wide pod's fixed costs
+
+A mirrored table runs at r=1, 2 or 4, and a forced r=3 runs at 2. The gain is 2 at both r=2 and r=4. But at r=2 only one partner hears the rows, so a large
+output must be copied or its rows sent again, and that is charged to r=2 for every job that writes straight from the stage. One large output among a shared scan's jobs is thus enough for r=4.
+
+An output's size is that of the job's last run. A trial cannot tell it: on two chunks, job 04 would find nearly every shipment undelivered, though its real output is
+1 MB. So on a first night, and for a program, the output is taken to be as large as the shuffle, or a tenth if the last stage aggregates or limits. That errs towards r=4, which costs maps and no bytes.
+
+A partial aggregate over small chunks combines badly. The trial maps real chunks into the real [shares](shares.md), so it sees the bytes that this leaves. Combining across chunks is not built:
+it would make the sums of doubles depend on which chunks a node maps.
+
+`FixedCosts` estimates what a stage sends whatever its rows: reports of map outputs, lists of sizes and the driver's calls. `auto` takes no r at which that is over half of
+the computed load. A forced run has no trial, so it is judged afterwards by what it measured: `run` and the report warn of a coded stage of over 1 MB that broke P6 with nothing to repair.
+
 ## The order
 
 [night-order.md](night-order.md) has what came after this. Twelve jobs run at once. Tasks are started only when their rows have arrived, so no core waits for the link.

@@ -1,6 +1,7 @@
 package carpool.spark.columnar;
 
 import carpool.link.Digest;
+import carpool.planner.BlockSizes;
 import java.io.Serializable;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -16,8 +17,7 @@ import java.util.stream.IntStream;
  * place among the partitions of its share. See journal/shares.md.
  */
 public final class Shares implements Serializable {
-  /** Every reducer reads its whole share, so this bounds how often a row is read in vain. */
-  public static final int MAX_PARTITIONS = 16;
+  public static final int MAX_PARTITIONS = BlockSizes.MAX_SHARE_PARTITIONS;
 
   private static final long serialVersionUID = 1;
 
