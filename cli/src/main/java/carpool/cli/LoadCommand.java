@@ -136,11 +136,15 @@ final class LoadCommand extends PoolCommand {
     String source = Location.toHadoop(path);
     var arguments = new ArrayList<>(List.of(local.dir().toString(), name, source));
     Optional<Storage> planned = PlannedTables.of(local.dir(), name);
-    int copies = coding.r() > 0 ? coding.r() : planned.map(Storage::copies).orElse(0);
+    boolean followsPlan = coding.r() == 0 && code != Code.mirrored;
+    int copies = followsPlan ? planned.map(Storage::copies).orElse(0) : coding.r();
     // More rows go where the rest of the table is.
     List<Integer> where =
         append || !pods.isEmpty() ? pods : planned.map(Storage::pods).orElse(pods);
     arguments.addAll(List.of("--coding", Integer.toString(copies)));
+    if (followsPlan && code == Code.auto) {
+      arguments.add("--planned");
+    }
     if (code != Code.auto) {
       arguments.addAll(List.of("--code", code.name().toUpperCase(Locale.ROOT)));
     } else if (coding.r() == 0 && pods.isEmpty()) {

@@ -100,6 +100,7 @@ final class UpCommand extends PoolCommand {
         var progress = new Progress()) {
       boolean isNew = !local.exists();
       PoolSpec spec = isNew ? create(local, request().orElseThrow()) : local.spec();
+      PoolSpec.upgrade(local.dir());
       shareExecutors(local, isNew, progress);
       if (forceQuorum) {
         spec.keepers().stream()

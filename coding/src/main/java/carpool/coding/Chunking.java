@@ -16,7 +16,7 @@ public final class Chunking {
   public static final long MAX_CHUNK_BYTES = 48L << 20;
 
   /** Smaller pieces compress worse, so a batch is not divided into chunks below this size. */
-  private static final long SMALL_CHUNK_BYTES = 1_500_000;
+  static final long SMALL_CHUNK_BYTES = 1_500_000;
 
   /** At a lower r, {@link Mappers} gains almost nothing from more chunks to a batch. */
   private static final int CHUNKS_PER_BATCH = 2;
@@ -25,6 +25,7 @@ public final class Chunking {
   private static final int CHUNKS_PER_NODE = 12;
 
   private static final int CONTROL_BYTES_PER_CHUNK_AND_NODE = 100;
+  private static final int TYPICAL_ROW_BYTES = 25;
   private static final int LEAST_MEAN_BATCH_ROWS = 250;
   private static final int TINY_TABLE_CHUNK_ROWS = 1_000;
   private static final int TINY_TABLE_CHUNKS_PER_NODE = 2;
@@ -41,6 +42,9 @@ public final class Chunking {
   public static List<Cut> cut(Layout layout, long rows, long bytes, long seed) {
     if (rows == 0) {
       return List.of();
+    }
+    if (layout.family() == Family.MIRRORED) {
+      return new MirroredChunking(layout, rows, bytes).cut(seed);
     }
     Random random = new Random(seed);
     List<Batch> batches = layout.batches();
@@ -117,6 +121,9 @@ public final class Chunking {
 
   /** About how many chunks {@link #cut} makes of a table with many rows, without making them. */
   public static double estimateCount(Layout layout, long bytes) {
+    if (layout.family() == Family.MIRRORED) {
+      return new MirroredChunking(layout, bytes / TYPICAL_ROW_BYTES, bytes).estimateCount();
+    }
     double batches = layout.batchCount();
     int nodes = layout.members().size();
     if (bytes / batches < 2 * controlBytes(nodes)) {

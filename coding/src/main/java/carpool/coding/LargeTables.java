@@ -26,10 +26,23 @@ public final class LargeTables {
   }
 
   /**
+   * Whether a table with this layout is better cut here. A mirrored one is only if its chunks come
+   * out larger than those of {@link MirroredChunking}, whose appends fill the batches in turn.
+   */
+  public static boolean isLarge(Layout layout, long tableBytes) {
+    return isLarge(tableBytes)
+        && (layout.family() != Family.MIRRORED
+            || chunkBytes(layout, tableBytes) > Chunking.MAX_CHUNK_BYTES);
+  }
+
+  /**
    * The largest at which units are equal enough: with 8 chunks in each at r=2, 16 at r=3 and 32 at
    * r=4, chance adds about 2% to the load, or less.
    */
   public static long chunkBytes(Layout layout, long tableBytes) {
+    if (layout.family() == Family.MIRRORED) {
+      return chunkBytes(layout.overPairs(), tableBytes);
+    }
     double unitBytes = tableBytes * layout.meanUnitShare() * layout.members().size();
     // With every chunk on every node, there are no units.
     double forUnits = unitBytes == 0 ? tableBytes : unitBytes / (2 << layout.r());

@@ -27,14 +27,13 @@ public final class LayoutChoice {
   private final long tableBytes;
 
   /**
-   * @param pairs the pod's. Only those of which both partners are members are used.
+   * @param pairs those that a mirrored layout may use. A partner need not be among the members.
    * @param hosts by node; if it is empty, all members count as being on one host
    */
   public LayoutChoice(
       List<Member> members, List<Pair> pairs, Map<Integer, String> hosts, long tableBytes) {
-    Set<Member> usable = Set.copyOf(members);
     this.members = members;
-    this.pairs = pairs.stream().filter(pair -> usable.containsAll(pair.members())).toList();
+    this.pairs = pairs;
     this.hosts = hosts;
     this.tableBytes = tableBytes;
   }

@@ -44,6 +44,13 @@ public final class Stripes {
     double chunkBytes = Math.max(LEAST_CHUNK_BYTES, Math.sqrt(bytes * CHUNK_COST_BYTES));
     chunkBytes = Math.min(chunkBytes, Chunking.MAX_CHUNK_BYTES);
     long leastRows = (long) Math.ceil(layout.batchCount() * chunkBytes / rowBytes);
+    if (layout.family() == Family.MIRRORED) {
+      leastRows = Math.max(leastRows, MirroredChunking.ampleRoundRows(layout));
+      return stripes(folderRows, leastRows).stream()
+          .map(count -> new MirroredChunking(layout, count, Math.round(count * rowBytes)))
+          .flatMap(stripe -> stripe.cut(seed).stream())
+          .toList();
+    }
     List<Batch> order = inEvenOrder(layout, new Random(seed));
     List<Cut> cuts = new ArrayList<>();
     for (long stripeRows : stripes(folderRows, leastRows)) {
@@ -115,7 +122,7 @@ public final class Stripes {
   }
 
   /** A batch that has several chunks gets them at even intervals, not one after the other. */
-  private static List<Batch> deal(List<Batch> order, long bytes, long wantedChunkBytes) {
+  static List<Batch> deal(List<Batch> order, long bytes, long wantedChunkBytes) {
     record Placed(double at, Batch chunk) {}
     List<Placed> placed = new ArrayList<>();
     double reached = 0;

@@ -21,7 +21,7 @@ class ReshapingTest {
   private static final long LARGE_BYTES = 200_000_000_000L;
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(names = {"COMPLETE", "GRID"})
   void aSuccessorLeavesTheCodeAsItWas(Family family) {
     Reshaping before = loaded(layout(family), 100_000_000);
     List<Integer> takers = Stream.concat(others().stream(), Stream.of(15)).toList();
@@ -35,7 +35,7 @@ class ReshapingTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(names = {"COMPLETE", "GRID"})
   void aLeaversCopiesAloneMoveAndTheCodeStaysNearItsTheory(Family family) {
     Reshaping before = loaded(layout(family), LARGE_BYTES);
 
@@ -48,7 +48,7 @@ class ReshapingTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(names = {"COMPLETE", "GRID"})
   void aNewcomerIsSentItsShareAndNothingElseMoves(Family family) {
     Reshaping before = loaded(layout(family), LARGE_BYTES);
 

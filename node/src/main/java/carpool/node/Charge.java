@@ -1,5 +1,6 @@
 package carpool.node;
 
+import carpool.coding.Family;
 import carpool.coding.Layout;
 import carpool.coding.Member;
 import carpool.pool.Inventory;
@@ -42,6 +43,19 @@ record Charge(PoolSpec pool, int pod, Set<Integer> live) {
           .toList();
     }
     int copies = Math.max(2, ours.get().r());
+    if (ours.get().family() == Family.MIRRORED) {
+      // A chunk can be coded if each of the four nodes of its batch has it, so each is a lane.
+      MirroredHolders wanted = new MirroredHolders(ours.get(), live);
+      return segment.chunks().stream()
+          .map(
+              chunk ->
+                  new Repair.Need(
+                      chunk,
+                      copies,
+                      wanted.of(chunk).stream().map(List::of).toList(),
+                      this::isOurs))
+          .toList();
+    }
     List<List<Integer>> lanes =
         ours.get().lanes().stream().map(lane -> lane.stream().map(Member::node).toList()).toList();
     return segment.chunks().stream()

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -41,6 +42,22 @@ public final class Mover implements AutoCloseable {
    *     one less too, once that holder has verified its own.
    */
   record Move(StoredFile file, int from, Optional<Integer> to) {
+    /** The moves, to be made in order, that turn some of a file's holders into others. */
+    static List<Move> between(StoredFile file, List<Integer> before, List<Integer> after) {
+      Iterator<Integer> givers = before.stream().filter(it -> !after.contains(it)).iterator();
+      Iterator<Integer> takers = after.stream().filter(it -> !before.contains(it)).iterator();
+      List<Move> moves = new ArrayList<>();
+      StoredFile current = file;
+      while (givers.hasNext() || takers.hasNext()) {
+        Optional<Integer> to = takers.hasNext() ? Optional.of(takers.next()) : Optional.empty();
+        // A move from a node to itself takes nothing away, and so adds a copy.
+        Move move = new Move(current, givers.hasNext() ? givers.next() : to.orElseThrow(), to);
+        moves.add(move);
+        current = current.withHolders(move.holdersAfter());
+      }
+      return moves;
+    }
+
     List<Integer> holdersAfter() {
       return applyTo(file);
     }

@@ -170,6 +170,9 @@ final class Replicator implements AutoCloseable {
       int changed = record(carryOut(repair, some), gone);
       LOG.info("gave new holders to {} of {} files; nodes {} are gone", changed, some.size(), gone);
     }
+    if (!due.isEmpty()) {
+      MirroredHolders.recordStandIns(pool, pod);
+    }
   }
 
   private Repair repair(PoolSpec spec, Peers peers, Set<Integer> gone) {

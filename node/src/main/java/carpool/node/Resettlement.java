@@ -1,5 +1,6 @@
 package carpool.node;
 
+import carpool.coding.Family;
 import carpool.coding.Layout;
 import carpool.coding.Member;
 import carpool.coding.Reshaping;
@@ -24,6 +25,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /**
@@ -52,23 +54,39 @@ public final class Resettlement {
     List<Member> owners = spec.nodesOf(newcomer.pod()).stream().map(NodeSpec::member).toList();
     // What a node can save is less than its share of the keys, so large pods are spared the sums.
     double cores = owners.stream().mapToDouble(Member::capacity).sum();
-    return newcomer.cores() / cores < LEAST_SAVING / 2
-        || reshape(
+    boolean mayPay = newcomer.cores() / cores >= LEAST_SAVING / 2;
+    return joinMirroredTables(newcomer)
+        && reshape(
             newcomer.pod(),
             before ->
                 Optional.of(before)
+                    .filter(it -> mayPay && !isMirrored(it))
                     .filter(it -> !it.isMember(newcomer.id()) && isWhole(it))
                     .flatMap(it -> it.with(newcomer.member(), domainsIn(spec, newcomer.pod())))
                     .filter(
                         after -> hasBegun(before, newcomer.id()) || pays(before, after, owners)));
   }
 
+  /**
+   * Gives the node's pair its share of each mirrored segment, after the node was added or its drain
+   * was called off. That always pays: a pair outside a layout is sent all its rows uncoded.
+   */
+  public boolean joinMirroredTables(NodeSpec node) throws InterruptedException {
+    PoolSpec spec = pool.lineup().fresh();
+    var planner = new MirroredPlanner(spec, node.pod(), willing(spec), domainsIn(spec, node.pod()));
+    boolean done =
+        reshape(
+            node.pod(),
+            before -> isMirrored(before) ? planner.with(before, node.id()) : Optional.empty());
+    MirroredHolders.recordStandIns(pool, node.pod());
+    return done && !(planner.isWaiting(node.id()) && hasMirroredTables(node.pod()));
+  }
+
   /** Moves all that a draining node holds: to its heir if it has one. */
   public boolean vacate(NodeSpec leaver) throws InterruptedException {
     PoolSpec spec = pool.lineup().fresh();
     Optional<Integer> heir = Optional.ofNullable(spec.changes().heirs().get(leaver.id()));
-    Set<Integer> willing = new HashSet<>(pool.membership().live());
-    willing.removeIf(node -> !spec.takesWork(node) || mover.refusals().containsKey(node));
+    Set<Integer> willing = willing(spec);
     List<StandIn> standIns = pool.standIns().of(leaver.id());
     if (heir.isPresent() && !(willing.contains(heir.get()) && takeBack(leaver.id(), heir.get()))) {
       return false;
@@ -80,19 +98,29 @@ public final class Resettlement {
                 Comparator.comparing((NodeSpec node) -> !heir.equals(Optional.of(node.id())))
                     .thenComparingInt(node -> Math.abs(node.cores() - leaver.cores())))
             .toList();
+    IntFunction<String> domains = domainsIn(spec, leaver.pod());
+    UnaryOperator<Reshaping> withoutLeaver =
+        segment -> segment.without(leaver.id(), fitFor(segment, takers, leaver, heir), domains);
+    var planner = new MirroredPlanner(spec, leaver.pod(), willing, domains);
     boolean reshaped =
         reshape(
             leaver.pod(),
             before ->
-                Optional.of(
-                    before.without(
-                        leaver.id(),
-                        fitFor(before, takers, leaver, heir),
-                        domainsIn(spec, leaver.pod()))));
-    return reshaped
-        && moveTheRest(leaver.id(), heir, willing, new Placement(spec))
-        && (heir.isEmpty()
-            || mover.carryOut(new SurplusCopies(pool, heir.get(), standIns).moves()));
+                isMirrored(before)
+                    ? planner
+                        .withoutLeavers(before)
+                        .or(
+                            () ->
+                                Optional.of(
+                                    withoutLeaver.apply(planner.unmirrored(before, leaver.id()))))
+                    : Optional.of(withoutLeaver.apply(before)));
+    boolean done =
+        reshaped
+            && moveTheRest(leaver.id(), heir, willing, new Placement(spec))
+            && (heir.isEmpty()
+                || mover.carryOut(new SurplusCopies(pool, heir.get(), standIns).moves()));
+    MirroredHolders.recordStandIns(pool, leaver.pod());
+    return done;
   }
 
   /** The files that still list the node. */
@@ -137,6 +165,23 @@ public final class Resettlement {
         FailureDomains.of(
             spec.nodesOf(pod).stream().filter(it -> spec.takesWork(it.id())).toList());
     return id -> domains.domainOf(spec.node(id));
+  }
+
+  private Set<Integer> willing(PoolSpec spec) {
+    Set<Integer> willing = new HashSet<>(pool.membership().live());
+    willing.removeIf(node -> !spec.takesWork(node) || mover.refusals().containsKey(node));
+    return willing;
+  }
+
+  private boolean hasMirroredTables(int pod) {
+    return pool.holdings().tables().stream()
+        .flatMap(table -> table.segments().stream())
+        .flatMap(segment -> segment.layoutIn(pool.spec(), pod).stream())
+        .anyMatch(layout -> layout.family() == Family.MIRRORED);
+  }
+
+  private static boolean isMirrored(Reshaping segment) {
+    return segment.layout().family() == Family.MIRRORED;
   }
 
   private static boolean isWhole(Reshaping segment) {
@@ -197,23 +242,33 @@ public final class Resettlement {
   }
 
   private boolean carryOut(List<Plan> plans) throws InterruptedException {
-    List<Move> moves = new ArrayList<>();
+    // A chunk of a mirrored layout may need several moves, and each builds on the one before.
+    List<List<Move>> rounds = new ArrayList<>();
     boolean possible = true;
     for (Plan plan : plans) {
       for (int i = 0; i < plan.before.chunks().size(); i++) {
         List<Integer> before = plan.before.chunks().get(i).holders();
         List<Integer> after = plan.after.chunks().get(i).holders();
-        Optional<Integer> from = before.stream().filter(n -> !after.contains(n)).findAny();
-        Optional<Integer> to = after.stream().filter(n -> !before.contains(n)).findAny();
         // A copy is given up only if the pod has become too small for it, not for a node's outage.
-        if (from.isPresent() && to.isEmpty() && after.size() < plan.after.layout().r()) {
+        if (after.size() < Math.min(before.size(), plan.after.layout().r())) {
           possible = false;
-        } else if (from.isPresent()) {
-          moves.add(new Move(plan.segment.chunks().get(i), from.get(), to));
+          continue;
+        }
+        List<Move> moves = Move.between(plan.segment.chunks().get(i), before, after);
+        for (int round = 0; round < moves.size(); round++) {
+          if (round == rounds.size()) {
+            rounds.add(new ArrayList<>());
+          }
+          rounds.get(round).add(moves.get(round));
         }
       }
     }
-    if (!mover.carryOut(moves) || !possible) {
+    for (List<Move> round : rounds) {
+      if (!mover.carryOut(round)) {
+        return false;
+      }
+    }
+    if (!possible) {
       return false;
     }
     Map<String, Plan> bySegment =

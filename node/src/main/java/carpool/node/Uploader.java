@@ -49,8 +49,17 @@ public final class Uploader implements Closeable {
 
   /**
    * @param bytes not empty
+   * @param holders those to send it to
+   * @param alwaysListed nodes that the result names even if they have no copy yet, unless they
+   *     refused it. They fetch one when they are back, and until then do not count towards the
+   *     blob's safety.
    */
-  public record Upload(String name, byte[] bytes, long rows, List<Integer> holders) {}
+  public record Upload(
+      String name, byte[] bytes, long rows, List<Integer> holders, List<Integer> alwaysListed) {
+    public Upload(String name, byte[] bytes, long rows, List<Integer> holders) {
+      this(name, bytes, rows, holders, List.of());
+    }
+  }
 
   /**
    * @param waiting the holders that it has not yet been sent to
@@ -60,6 +69,14 @@ public final class Uploader implements Closeable {
       List<Integer> holders = blob.stored().stream().sorted().toList();
       Offer offer = blob.offer();
       return new StoredFile(upload.name(), offer.digest(), offer.bytes(), upload.rows(), holders);
+    }
+
+    StoredFile result() {
+      Stream<Integer> later =
+          upload.alwaysListed().stream()
+              .filter(node -> !(blob.failures().get(node) instanceof RefusedException));
+      return file()
+          .withHolders(Stream.concat(blob.stored().stream(), later).distinct().sorted().toList());
     }
 
     List<Integer> next(int count) {
@@ -162,7 +179,7 @@ public final class Uploader implements Closeable {
       send(open.stream().filter(e -> multicast || e.blob().stored().isEmpty()).toList());
       relay(open.stream().filter(e -> !e.blob().stored().isEmpty()).toList());
     }
-    List<StoredFile> files = errands.stream().map(Errand::file).toList();
+    List<StoredFile> files = errands.stream().map(Errand::result).toList();
     files.forEach(file -> uploaded.put(file, file));
     return files;
   }

@@ -34,6 +34,7 @@ final class TestPool implements AutoCloseable {
   final Path dir;
   final PoolSpec spec;
   private final Map<Integer, Node> running = new HashMap<>();
+  private Patience patience = BRISK;
 
   /** Only describes the pool. Its addresses are random, so that tests can run side by side. */
   TestPool(Path dir, int size, long diskBytes) throws IOException {
@@ -79,6 +80,20 @@ final class TestPool implements AutoCloseable {
     PoolSecret.create(PoolSpec.secretDir(dir));
   }
 
+  /**
+   * Nodes that start after this replace any holder that is gone as soon as they would a last one.
+   */
+  void replaceSpareCopiesSoon() {
+    patience =
+        new Patience(
+            BRISK.lastCopy(),
+            BRISK.lastCopy(),
+            BRISK.garbage(),
+            BRISK.catchUp(),
+            BRISK.review(),
+            BRISK.scrub());
+  }
+
   /** Starts the nodes together, and returns when all have joined. */
   void start(int... ids) throws Exception {
     List<Future<Pool>> joining = new ArrayList<>();
@@ -93,7 +108,7 @@ final class TestPool implements AutoCloseable {
   }
 
   Node serve(int id) throws IOException {
-    running.put(id, Node.serve(dir, id, BRISK));
+    running.put(id, Node.serve(dir, id, patience));
     return running.get(id);
   }
 

@@ -25,7 +25,8 @@ final class Stored {
   Stored(long bytes, Layout layout, Map<Integer, Double> keyShares) {
     this.bytes = bytes;
     this.layout = layout;
-    this.chunkBytes = LargeTables.isLarge(bytes) ? LargeTables.chunkBytes(layout, bytes) : null;
+    this.chunkBytes =
+        LargeTables.isLarge(layout, bytes) ? LargeTables.chunkBytes(layout, bytes) : null;
     this.chunks =
         chunkBytes == null ? Chunking.estimateCount(layout, bytes) : (double) bytes / chunkBytes;
     this.heldShares = layout.heldShares();

@@ -5,7 +5,9 @@ import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,16 +45,22 @@ final class KnownSpec implements Supplier<PoolSpec> {
     return own.with(news.nodes(), news.keepers(), news.changes(), news.pairs());
   }
 
+  private static void save(Path poolDir, PoolSpec news) {
+    rewrite(
+        poolDir,
+        saved ->
+            saved.changes().count() < news.changes().count()
+                ? Optional.of(withNodesOf(news, saved))
+                : Optional.empty());
+  }
+
   /** Synchronized, because a file's lock does not keep threads apart. */
-  private static synchronized void save(Path poolDir, PoolSpec news) {
+  static synchronized void rewrite(Path poolDir, Function<PoolSpec, Optional<PoolSpec>> change) {
     try (FileChannel lock =
         FileChannel.open(
             poolDir.resolve("pool.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
       awaitLock(lock);
-      PoolSpec saved = PoolSpec.read(poolDir);
-      if (saved.changes().count() < news.changes().count()) {
-        withNodesOf(news, saved).write(poolDir);
-      }
+      change.apply(PoolSpec.read(poolDir)).ifPresent(changed -> changed.write(poolDir));
     } catch (IOException | UncheckedIOException | UserError e) {
       LOG.warn("cannot bring {} up to date: {}", PoolSpec.file(poolDir), e.toString());
     }

@@ -108,6 +108,16 @@ public record PoolSpec(
     }
   }
 
+  /**
+   * Adds the pairs to a file that an earlier release wrote. Until then every reader derives the
+   * same pairs from the nodes, but a later release might derive others.
+   */
+  public static void upgrade(Path poolDir) throws IOException {
+    if (!Json.MAPPER.readTree(file(poolDir).toFile()).has("pairs")) {
+      KnownSpec.rewrite(poolDir, Optional::of);
+    }
+  }
+
   /** Atomic and durable. */
   public void write(Path poolDir) {
     try {

@@ -54,7 +54,11 @@ public final class PoolChange implements AutoCloseable {
             "%s is in the pool, but lacks its share of the tables (%s). Run this again to finish."
                 .formatted(
                     node.name(),
-                    mover.refusals().getOrDefault(node.id(), "some chunks could not be read")));
+                    mover
+                        .refusals()
+                        .getOrDefault(
+                            node.id(),
+                            "some chunks could not be read, or its partner cannot take them")));
       }
     }
     new RackChange(pool, progress).spreadZooKeeper();
@@ -66,9 +70,12 @@ public final class PoolChange implements AutoCloseable {
     return takeOut(leaver(name), Optional.empty());
   }
 
-  public Moved cancelDrain(String name) {
-    pool.lineup().keep(pool.spec().node(name).id());
-    return moved(name + " takes work again.");
+  public Moved cancelDrain(String name) throws InterruptedException {
+    NodeSpec node = pool.spec().node(name);
+    pool.lineup().keep(node.id());
+    boolean isInPlace = new Resettlement(pool, mover).joinMirroredTables(node);
+    String rest = " Some mirrored chunks could not move back to it; run this again to finish.";
+    return moved(name + " takes work again." + (isInPlace ? "" : rest));
   }
 
   public Moved replace(String name, NewNode wanted) throws IOException, InterruptedException {

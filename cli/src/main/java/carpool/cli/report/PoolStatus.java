@@ -5,6 +5,7 @@ import carpool.cli.host.ProcessGroup;
 import carpool.cli.host.Roll;
 import carpool.cli.text.TextTable;
 import carpool.cli.text.Units;
+import carpool.coding.Pair;
 import carpool.pool.DriverAddress;
 import carpool.pool.NodeSpec;
 import carpool.pool.PoolSpec;
@@ -15,7 +16,9 @@ import com.fasterxml.jackson.databind.annotation.JsonNaming;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 
@@ -53,12 +56,15 @@ public record PoolStatus(
    *     there is no quorum to ask)
    * @param rack null in a pool that names no racks
    * @param pgid null unless it runs on this host
+   * @param partner the name of the other node of its pair; null for a spare and for a node that
+   *     drains
    */
   @JsonNaming(SnakeCaseStrategy.class)
   public record Node(
       String name,
       @JsonProperty("class") String nodeClass,
       int pod,
+      String partner,
       String state,
       String host,
       String rack,
@@ -85,6 +91,7 @@ public record PoolStatus(
             .filter(
                 at -> !at.belongsToNode() || state(spec.node(at.node()), local, roll).equals("up"))
             .toList();
+    Map<Integer, String> partners = partnerNames(spec);
     List<Node> nodes =
         spec.nodes().stream()
             .map(
@@ -93,6 +100,7 @@ public record PoolStatus(
                         node.name(),
                         node.nodeClass(),
                         node.pod(),
+                        partners.get(node.id()),
                         health(node, local, roll),
                         node.host(),
                         node.rack(),
@@ -126,6 +134,16 @@ public record PoolStatus(
                     new SharedProcesses(
                         crew.name(), crew.pods(), crew.dir(), local.group(crew).id().orElse(null)))
             .toList());
+  }
+
+  private static Map<Integer, String> partnerNames(PoolSpec spec) {
+    Map<Integer, String> names = new HashMap<>();
+    for (int pod : spec.pods()) {
+      for (Pair pair : spec.pairsOf(pod)) {
+        pair.nodes().forEach(id -> names.put(id, spec.node(pair.partnerOf(id).node()).name()));
+      }
+    }
+    return names;
   }
 
   /** A node that ZooKeeper hears from may still be of no use to its driver. */

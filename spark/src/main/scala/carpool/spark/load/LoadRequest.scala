@@ -23,7 +23,6 @@ import carpool.pool.catalog.{ReplacedSegments, TableDefinition}
  * @param definition for a table that this creates or replaces, or `None` to partition it by the
  *   source's `key=value` folders
  * @param inheritedFolders see [[carpool.pool.Segment]]
- * @param family the code to store it by, or `None` to choose one
  */
 final case class LoadRequest(
     poolDir: Path,
@@ -43,7 +42,7 @@ final case class LoadRequest(
     followLinks: Boolean = false,
     definition: Option[TableDefinition] = None,
     inheritedFolders: Seq[PartitionFolder] = Nil,
-    family: Option[Family] = None
+    code: CodeRequest = CodeRequest()
 ) {
 
   /** Rows may be somewhat larger than they were estimated before their chunk is divided. */
@@ -54,7 +53,7 @@ final case class LoadRequest(
 
 object LoadRequest {
   private val Usage =
-    "usage: POOLDIR TABLE PATH [--coding N] [--code FAMILY] [--format F] [--option K=V]... " +
+    "usage: POOLDIR TABLE PATH [--coding N] [--code FAMILY] [--planned] [--format F] [--option K=V]... " +
       "[--schema DDL] [--append] [--follow-links] [--pods K,L] [--chunk-bytes N]"
 
   /** `--coding 0` means auto. */
@@ -70,7 +69,12 @@ object LoadRequest {
       case "--coding" :: r :: rest if r.toIntOption.exists(_ >= 0) =>
         withOptions(request.copy(coding = r.toIntOption.filter(_ > 0)), rest)
       case "--code" :: family :: rest if Family.values.exists(_.name == family) =>
-        withOptions(request.copy(family = Some(Family.valueOf(family))), rest)
+        withOptions(
+          request.copy(code = request.code.copy(family = Some(Family.valueOf(family)))),
+          rest
+        )
+      case "--planned" :: rest =>
+        withOptions(request.copy(code = request.code.copy(isPlanned = true)), rest)
       case "--format" :: format :: rest => withOptions(request.copy(format = Some(format)), rest)
       case "--option" :: s"$key=$value" :: rest =>
         withOptions(request.copy(options = request.options + (key -> value)), rest)

@@ -11,6 +11,15 @@ import carpool.pool.{FailureDomains, NodeSpec, UserError}
 /** A live node, and what its disk budget has left. */
 final case class Room(node: NodeSpec, freeBytes: Long, volume: Volume)
 
+/**
+ * What was asked of a table's code, apart from its number of copies.
+ *
+ * @param family `None` for the one that suits best
+ * @param isPlanned whether both come from the night's plan and not from the user, so that the
+ *   load may take another code or fewer copies
+ */
+final case class CodeRequest(family: Option[Family] = None, isPlanned: Boolean = false)
+
 /** Decides how many copies of a table to store, and where. */
 object Placement {
   private val LeastCopies = Setting.LEAST_COPIES
@@ -32,51 +41,89 @@ object Placement {
    * The layout for the r that was asked for, or else for the highest that the disks allow. Nodes
    * without room for their share are left out, if the others can take it.
    *
-   * @param family the code that was asked for, or `None` for the best
-   * @param pairs the pod's
+   * @param pairs the pod's. A pair of which one partner is down keeps its place in a mirrored layout.
+   * @throws UserError
+   *   if the table or the disks do not allow what was asked for, saying what would fit
    */
   def choose(
       coding: Option[Int],
       tableBytes: Long,
       rooms: Seq[Room],
-      family: Option[Family] = None,
+      code: CodeRequest = CodeRequest(),
       pairs: Seq[Pair] = Nil
   ): Layout = {
     requireEnoughNodes(coding, rooms.size)
-    val members = rooms.map(_.node.member).asJava
-    val domains = FailureDomains.of(rooms.map(_.node).asJava)
-    val hosts = rooms.map(room => Int.box(room.node.id) -> domains.domainOf(room.node)).toMap.asJava
-
-    val storage = new Storage(members, pairs.asJava, hosts, tableBytes)
-    val free = rooms.map(room => Int.box(room.node.id) -> Long.box(room.freeBytes)).toMap.asJava
-    val best = coding.fold(storage.unplanned(free))(storage.withCopies)
-    val layout = family.fold(best) { asked =>
-      val r = coding.fold(if (asked == Family.MIRRORED) Layout.MIRRORED_COPIES else best.r)(
-        _.max(LeastCopies)
-      )
-      storage.choice.of(asked, r).toScala.getOrElse {
-        throw new UserError(
-          s"the ${asked.toString.toLowerCase} code cannot place $r copies on these ${rooms.size} nodes; leave out --code"
-        )
-      }
-    }
-    val held = layout.heldShares
-    val overfull = rooms
-      .map(room => room -> (held.getOrDefault(room.node.id, 0.0) * tableBytes).round)
-      .filter { case (room, bytes) => bytes > room.freeBytes }
-    overfull.headOption.fold(layout) { case (room, bytes) =>
-      try choose(coding, tableBytes, rooms.diff(overfull.map(_._1)), family, pairs)
-      catch { case _: UserError => throw doesNotFit(layout.r, room, bytes) }
+    val ids = rooms.map(_.node.id).toSet
+    val pod = new Candidates(tableBytes, rooms, pairs.filter(_.nodes.asScala.exists(ids(_))))
+    val copies = coding.map(_.max(LeastCopies))
+    val asked = pod.fit(copies, code)
+    (if (code.isPlanned) asked.orElse(pod.fit(copies, code.copy(family = None))) else asked) match {
+      case Right(layout) => layout
+      case Left(reason) =>
+        val fitting = (Setting.MOST_COPIES to LeastCopies by -1).filter { r =>
+          pod.fit(Some(r), CodeRequest()).isRight
+        }
+        val withoutCode =
+          if (code.family.isEmpty || code.isPlanned) "" else "leave out --code, and "
+        val remedy =
+          if (fitting.nonEmpty)
+            s"${withoutCode}use --coding ${fitting.mkString(" or ")}, which would fit"
+          else
+            s"not even $LeastCopies copies would fit, so give the nodes more disk or drop a table"
+        throw new UserError(s"$reason; $remedy")
     }
   }
 
-  private def doesNotFit(r: Int, room: Room, neededBytes: Long): UserError = {
-    val orFewer = if (r > LeastCopies) ", or use a lower --coding" else ""
-    new UserError(
-      s"the table does not fit: with $r copies, node ${room.node.name} would hold about " +
-        s"${Units.bytes(neededBytes)} and has ${Units.bytes(room.freeBytes)} free; " +
-        s"give the nodes more disk$orFewer"
-    )
+  /** The nodes that may hold a table. */
+  private final class Candidates(tableBytes: Long, rooms: Seq[Room], pairs: Seq[Pair]) {
+    private lazy val storage = {
+      val members = rooms.map(_.node.member).asJava
+      val domains = FailureDomains.of(rooms.map(_.node).asJava)
+      val hosts =
+        rooms.map(room => Int.box(room.node.id) -> domains.domainOf(room.node)).toMap.asJava
+      new Storage(members, pairs.asJava, hosts, tableBytes)
+    }
+
+    /** A layout whose holders all have room, or the reason why there is none. */
+    def fit(copies: Option[Int], code: CodeRequest): Either[String, Layout] =
+      layoutFor(copies, code).flatMap { layout =>
+        val held = layout.heldShares
+        def share(room: Room) = (held.getOrDefault(room.node.id, 0.0) * tableBytes).round
+        val (full, others) = rooms.partition(room => share(room) > room.freeBytes)
+        full.headOption.fold[Either[String, Layout]](Right(layout)) { room =>
+          val otherPairs = pairs.filterNot(pair => full.exists(it => pair.has(it.node.id)))
+          new Candidates(tableBytes, others, otherPairs).fit(copies, code).left.map { _ =>
+            s"the table does not fit: with ${layout.r} copies, node ${room.node.name} would hold " +
+              s"about ${Units.bytes(share(room))} and has ${Units.bytes(room.freeBytes)} of disk free"
+          }
+        }
+      }
+
+    private def layoutFor(copies: Option[Int], code: CodeRequest): Either[String, Layout] = {
+      val free = rooms.map(room => Int.box(room.node.id) -> Long.box(room.freeBytes)).toMap.asJava
+      def best =
+        try Some(copies.fold(storage.unplanned(free))(storage.withCopies))
+        catch { case _: IllegalArgumentException => None } // The pod is too wide for any code.
+      def nodes = Units.counted(rooms.size, "node")
+      code.family match {
+        case _ if !hasEnoughNodes(copies, rooms.size) => Left(s"$nodes are too few")
+        case Some(Family.MIRRORED) if copies.exists(_ != Layout.MIRRORED_COPIES) =>
+          Left(s"the mirrored code always has ${Layout.MIRRORED_COPIES} copies")
+        case Some(Family.MIRRORED) =>
+          val layout = storage.choice.of(Family.MIRRORED, Layout.MIRRORED_COPIES).toScala
+          layout.toRight(s"the mirrored code needs two pairs of nodes, and $nodes can be used")
+        case Some(family) =>
+          val tried = copies.fold(best.fold(LeastCopies)(_.r) to LeastCopies by -1)(r => r to r)
+          tried.flatMap(storage.choice.of(family, _).toScala).headOption.toRight {
+            s"the ${family.toString.toLowerCase} code has too many batches for ${tried.last} copies on $nodes"
+          }
+        case None =>
+          best.filter(layout => code.isPlanned || copies.forall(_ == layout.r)).toRight {
+            s"no code keeps ${copies.getOrElse(LeastCopies)} copies of ${Units.bytes(tableBytes)} on " +
+              s"$nodes: it would have too many batches for a table of that size"
+          }
+      }
+    }
   }
 
   private def leastCopies(coding: Option[Int]): Int = coding.fold(LeastCopies)(_.max(LeastCopies))

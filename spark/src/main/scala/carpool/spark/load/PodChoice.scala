@@ -3,7 +3,7 @@ package carpool.spark.load
 import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
 
-import carpool.coding.{Family, Layout}
+import carpool.coding.Layout
 import carpool.node.Volume
 import carpool.pool.{PoolSpec, Segment, Table, UserError}
 
@@ -17,7 +17,7 @@ final class PodChoice(
     rooms: Seq[Room],
     coding: Option[Int],
     tableBytes: Long,
-    family: Option[Family] = None
+    code: CodeRequest = CodeRequest()
 ) {
   private val pods = pool.pods.asScala.toSeq.map(_.toInt)
 
@@ -54,7 +54,7 @@ final class PodChoice(
         Room(node, freeBytes, beside.fold(new Volume(node.id, freeBytes))(_.volume))
       }
     val known = rooms.filterNot(room => absent.contains(room.node.pod))
-    val onceBack = new PodChoice(pool, known ++ guessed, coding, tableBytes, family)
+    val onceBack = new PodChoice(pool, known ++ guessed, coding, tableBytes, code)
     val possible = absent.flatMap(pod => onceBack.place(pod).toOption.map(pod -> _))
     onceBack.withinSharedDisks(present ++ possible).diff(present).map(_._2)
   }
@@ -117,7 +117,7 @@ final class PodChoice(
   private def place(pod: Int): Either[UserError, Layout] =
     try
       Right(
-        Placement.choose(coding, tableBytes, roomsOf(pod), family, pool.pairsOf(pod).asScala.toSeq)
+        Placement.choose(coding, tableBytes, roomsOf(pod), code, pool.pairsOf(pod).asScala.toSeq)
       )
     catch { case e: UserError => Left(e) }
 

@@ -11,7 +11,7 @@ import scala.util.{Try, Using}
 import org.apache.spark.sql.catalyst.util.CharVarcharUtils
 import org.apache.spark.sql.types.{DataType, Metadata, StructField, StructType}
 
-import carpool.coding.{Chunking, Cut, LargeTables, Layout, Stripes}
+import carpool.coding.{Chunking, Cut, Family, LargeTables, Layout, MirroredChunking, Stripes}
 import carpool.node.{StoreClient, Uploader}
 import carpool.node.Uploader.Upload
 import carpool.pool.{PartitionFolder, Catalog, Pool, Segment, StoredFile, Table}
@@ -72,7 +72,7 @@ final class TableLoad(
   def run(splits: Splits): String = store(splits.schema.json, TableDefinition.PLAIN) { uploader =>
     val (layouts, later) = place(rooms(uploader.stores), splits.bytes.sum)
     val cuts = inAll(layouts, Chunking.place(layouts.head, splits.bytes.toArray, seed))
-    val uploaded = upload(uploader, _ => ())(splits.cut(cuts, workers))
+    val uploaded = upload(uploader, layouts, _ => ())(splits.cut(cuts, workers))
     Seq(Draft(layouts, later, uploaded, Nil))
   }
 
@@ -83,7 +83,7 @@ final class TableLoad(
       request.fullChunkBytes.fold(new Cutter(source, survey))(new Cutter(source, survey, _))
     val (layouts, later) = place(rooms(uploader.stores), survey.estimatedBytes)
     val cuts = inAll(layouts, cut(layouts.head, survey))
-    val uploaded = upload(uploader, showStored(survey))(cutter.cut(cuts, workers))
+    val uploaded = upload(uploader, layouts, showStored(survey))(cutter.cut(cuts, workers))
     val isListed = request.recordsSource && source.fileCount <= SourceFiles.MAX_FILES
     val files = if (isListed) source.record(survey.slices) else null
     Draft(
@@ -140,7 +140,16 @@ final class TableLoad(
 
   /** The layouts to store by now, and those of the pods that are to catch up. */
   private def place(rooms: Seq[Room], bytes: Long): (Seq[Layout], Seq[Layout]) = {
-    val choice = new PodChoice(pool.spec, rooms, request.coding, bytes, request.family)
+    val staysMirrored = request.code.family.isEmpty &&
+      request.coding.forall(_ == Layout.MIRRORED_COPIES) &&
+      extended.flatMap(_.segments.asScala.lastOption).exists(_.layout.family == Family.MIRRORED)
+    val mirrored = CodeRequest(Some(Family.MIRRORED))
+    try place(rooms, bytes, if (staysMirrored) mirrored else request.code)
+    catch { case _: UserError if staysMirrored => place(rooms, bytes, request.code) }
+  }
+
+  private def place(rooms: Seq[Room], bytes: Long, code: CodeRequest) = {
+    val choice = new PodChoice(pool.spec, rooms, request.coding, bytes, code)
     def forNewTable = {
       val now = choice.forTable(None)
       (now, choice.catchingUpWith(now))
@@ -166,11 +175,23 @@ final class TableLoad(
   }
 
   /** @param encode hands each chunk to the function that it is given */
-  private def upload(uploader: Uploader, onStored: Seq[Chunk] => Unit)(
+  private def upload(uploader: Uploader, layouts: Seq[Layout], onStored: Seq[Chunk] => Unit)(
       encode: (Chunk => CompletableFuture[StoredFile]) => Seq[CompletableFuture[StoredFile]]
   ): Seq[StoredFile] = {
+    // Only a partner can take a partner's place in the code, so one that is down fetches later.
+    val partners = layouts.flatMap(_.pairs.asScala).flatMap(_.nodes.asScala).toSet
+    val down = partners -- pool.membership.live.asScala
     def store(chunks: Seq[Chunk]): Seq[StoredFile] = {
-      val uploads = chunks.map(c => new Upload(c.name, c.bytes, c.rows, c.holders))
+      val uploads = chunks.map { c =>
+        val holders = c.holders.asScala
+        new Upload(
+          c.name,
+          c.bytes,
+          c.rows,
+          holders.filterNot(down).asJava,
+          holders.filter(partners).asJava
+        )
+      }
       val files = uploader.uploadAll(uploads.asJava).asScala.toSeq
       onStored(chunks)
       files
@@ -199,10 +220,14 @@ final class TableLoad(
 
   private def cut(layout: Layout, survey: Survey): java.util.List[Cut] = {
     val (bytes, folderRows) = (survey.estimatedBytes, survey.folders.map(_.rows).toArray)
+    def mirrored = new MirroredChunking(layout, survey.rows, bytes)
     request.chunkBytes match {
       case Some(size) =>
         // Loads that run at once know of the same last segment, but read other paths.
         LargeTables.cut(layout, survey.rows, bytes, size, (seed, request.path).hashCode)
+      case _ if layout.family == Family.MIRRORED && extended.nonEmpty && !mirrored.isAmple =>
+        val stored = extended.get.chunks.asScala.map(chunk => new Cut(chunk.rows, chunk.holders))
+        mirrored.cutAppended(stored.asJava, (seed, request.path).hashCode)
       case _ if folderRows.isEmpty => Chunking.cut(layout, survey.rows, bytes, seed)
       case _ if extended.isEmpty => Stripes.cut(layout, folderRows, bytes, seed)
       case _ => Stripes.cutAppended(layout, folderRows, bytes, seed)
@@ -229,9 +254,14 @@ final class TableLoad(
     val pods = pool.spec.pods.size
     val where = if (pods == 1) "" else s" in ${layouts.size} of $pods pods"
     val short = chunks.count(_.holders.size < layouts.map(_.r).sum)
+    val down = layouts
+      .flatMap(_.pairs.asScala)
+      .flatMap(_.nodes.asScala)
+      .toSet -- pool.membership.live.asScala
     val remarks = Seq(s"${layouts.head.family.toString.toLowerCase} code") ++
       request.coding.filter(_ > r).map(asked => s"too many nodes for r=$asked") ++
       Option.when(short > 0)(s"${Units.counted(short, "chunk")} missed a holder") ++
+      Option.when(down.nonEmpty)(s"${Units.counted(down.size, "node")} will catch up") ++
       Option.when(podsBehind > 0)(s"${Units.counted(podsBehind, "pod")} will catch up")
     s"$done ${request.table}: ${Units.counted(chunks.map(_.rows).sum, "row")}, " +
       s"${Units.bytes(chunks.map(_.bytes).sum)} in ${Units.counted(chunks.size, "chunk")}, " +

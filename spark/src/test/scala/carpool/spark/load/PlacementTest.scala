@@ -1,15 +1,19 @@
 package carpool.spark.load
 
+import scala.jdk.CollectionConverters._
+
 import org.apache.spark.sql.types.StructType
 import org.assertj.core.api.Assertions.assertThat
 import org.junit.jupiter.api.Assertions.{assertEquals, assertThrows}
 import org.junit.jupiter.api.Test
 
+import carpool.coding.{Family, Pairing}
 import carpool.node.Volume
 import carpool.pool.{NodeSpec, Table, UserError}
 
 class PlacementTest {
   private val MB = 1000000L
+  private val Mirrored = CodeRequest(Some(Family.MIRRORED))
 
   @Test def autoTakesAsManyCopiesAsNodesAndDisksAllow(): Unit = {
     assertEquals(4, Placement.choose(None, 100 * MB, rooms(8, 1000 * MB)).r)
@@ -28,7 +32,29 @@ class PlacementTest {
       .contains("4 nodes", "--coding 3")
     assertThat(refusal(Placement.choose(Some(1), MB, rooms(1, 1000 * MB)))).contains("2 nodes")
     assertThat(refusal(Placement.choose(Some(4), 100 * MB, rooms(8, 40 * MB))))
-      .contains("does not fit", "50.0 MB", "40.0 MB", "lower --coding")
+      .contains("does not fit", "50.0 MB", "40.0 MB", "use --coding 3 or 2, which would fit")
+    assertThat(refusal(Placement.choose(Some(4), 100 * MB, rooms(8, 20 * MB))))
+      .contains("does not fit", "not even 2 copies")
+  }
+
+  @Test def aWidePodRefusesThreeCopiesOfASmallTableUnlessThatIsOnlyThePlans(): Unit = {
+    val wide = rooms(150, 1000 * MB)
+    def choose(r: Int, code: CodeRequest) = Placement.choose(Some(r), MB, wide, code, pairsOf(wide))
+    assertThat(refusal(choose(3, CodeRequest()))).contains("3 copies", "use --coding 4 or 2")
+    assertEquals(2, choose(3, CodeRequest(isPlanned = true)).r)
+    assertEquals(Family.MIRRORED, choose(4, CodeRequest()).family)
+    assertThat(refusal(choose(4, CodeRequest(Some(Family.GRID)))))
+      .contains("grid", "leave out --code")
+    assertThat(refusal(choose(2, Mirrored))).contains("always has 4 copies")
+  }
+
+  @Test def aPairKeepsItsPlaceWhileOnePartnerIsDownButNotWhileOneIsFull(): Unit = {
+    val all = rooms(8, 1000 * MB)
+    def holders(up: Seq[Room]) =
+      Placement.choose(None, MB, up, Mirrored, pairsOf(all)).members.asScala.map(_.node).toSeq
+    assertEquals(0 to 7, holders(all.drop(1)))
+    assertEquals(2 to 7, holders(all.drop(2)))
+    assertEquals(2 to 7, holders(all.updated(0, rooms(1, 0).head)))
   }
 
   @Test def aFullNodeIsLeftOut(): Unit = {
@@ -52,6 +78,9 @@ class PlacementTest {
       new Volume(id, freeBytes)
     )
   }
+
+  private def pairsOf(rooms: Seq[Room]) =
+    Pairing.of(rooms.map(_.node.member).asJava, java.util.List.of()).asScala.toSeq
 
   private def refusal(action: => Any): String =
     assertThrows(classOf[UserError], () => action).getMessage
