@@ -1,6 +1,5 @@
 package carpool.spark.driver
 
-import scala.collection.concurrent.TrieMap
 import scala.jdk.CollectionConverters._
 
 import carpool.coding.{Layout, Member, Ownership}
@@ -10,7 +9,10 @@ import carpool.spark.columnar.Shares
 import carpool.spark.plan.{Binder, Stage}
 import carpool.spark.task._
 
-/** A stage bound to this pod's data, with what each of its inputs reads and where that is. */
+/**
+ * A stage bound to this pod's data, with what each of its inputs reads and where that is. It is made
+ * off the loop, and works out beforehand what the loop will ask about each of up to 100,000 inputs.
+ */
 private final class StageInputs(
     cluster: Cluster,
     stage: Stage,
@@ -108,10 +110,18 @@ private final class StageInputs(
   def batchesOf(input: Int): Seq[Seq[Int]] =
     chunksOf(input).map(chunk => holdersHere(chunk.file)).filter(_.nonEmpty)
 
-  def bytes(input: Int): Long =
+  private val bytesByInput = Array.tabulate(count) { input =>
     chunksOf(input).map(_.file.bytes).sum + partitionsOf(input).map { case (s, p) =>
       s.bytes(p)
     }.sum
+  }
+
+  def bytes(input: Int): Long = bytesByInput(input)
+
+  /** The pod's holders of each input's largest chunk, if it reads any chunk. */
+  private val holdersByInput = reads.indices.map { input =>
+    chunksOf(input).maxByOption(_.file.bytes).map(chunk => holdersHere(chunk.file))
+  }
 
   /** How its output's partitions are grouped. A stage that writes files has none. */
   val shares: Shares = {
@@ -124,10 +134,9 @@ private final class StageInputs(
   }
 
   /** A chunk is read where it is stored. A partition is best read where it was sent. */
-  def candidates(input: Int): Seq[Int] = chunksOf(input).maxByOption(_.file.bytes) match {
-    case Some(chunk) =>
-      val holders =
-        Some(holdersHere(chunk.file)).filter(_.nonEmpty).getOrElse(cluster.nodes.map(_.id))
+  def candidates(input: Int): Seq[Int] = holdersByInput(input) match {
+    case Some(here) =>
+      val holders = if (here.nonEmpty) here else cluster.nodes.map(_.id)
       val (before, after) = holders.splitAt(input % holders.size)
       after ++ before
     case None =>
@@ -138,23 +147,26 @@ private final class StageInputs(
         partitionsOf(input).forall { case (from, p) => from.holders(p).contains(node) }
       }
       val dealtAs = largest.collect { case (from, `input`) => from.dealtAs(input) }
-      (complete ++ others ++ heir(dealtAs.getOrElse(input)) ++ cluster.nodes.map(_.id)).distinct
+      val best = (complete ++ others ++ heirs().map(_(dealtAs.getOrElse(input)))).distinct
+      best ++ cluster.nodes.iterator.map(_.id).filterNot(best.contains)
   }
 
-  /** Where the input goes if its owner is away: the node that later stages deal it to. */
-  private def heir(input: Int): Option[Int] = {
-    val live = cluster.pod.availableMembers.asScala.map(member => Int.box(member.node)).toSet
-    Option.when(live.nonEmpty)(deal(cluster.pod.members, live)(input))
+  private var lastHeirs = Option.empty[Heirs]
+
+  /**
+   * Where each input goes if its owner is away: the node that later stages deal it to. It is dealt
+   * again only when the available nodes have changed, for that takes as long as all the inputs do.
+   */
+  private def heirs(): Option[Array[Int]] = {
+    val (members, available) = (cluster.pod.members, cluster.pod.availableMembers)
+    if (!lastHeirs.exists(last => last.members == members && last.available == available)) {
+      val live = available.asScala.map(member => Int.box(member.node)).toSet.asJava
+      lastHeirs = Option.unless(live.isEmpty) {
+        Heirs(members, available, Ownership.dealToPairs(count, members, cluster.pod.pairs, live))
+      }
+    }
+    lastHeirs.map(_.byInput)
   }
-
-  /** Remembered, or asking about every input would take the square of their number. */
-  private val deals = TrieMap.empty[(java.util.List[Member], Set[Integer]), Array[Int]]
-
-  private def deal(members: java.util.List[Member], live: Set[Integer]) =
-    deals.getOrElseUpdate(
-      members -> live,
-      Ownership.dealToPairs(count, members, cluster.pod.pairs, live.asJava)
-    )
 
   def describe(input: Int): String = chunksOf(input).headOption
     .fold(s"partition $input of stage '$stage'")(c => s"${c.file.name} of table ${c.table}")
@@ -164,6 +176,12 @@ private object StageInputs {
 
   /** About what a value takes in a block. The exchange counts only bytes, and not rows. */
   private val BytesPerValue = 2
+
+  private final case class Heirs(
+      members: java.util.List[Member],
+      available: java.util.List[Member],
+      byInput: Array[Int]
+  )
 
   private final case class Chunk(table: String, file: StoredFile, layout: Option[Layout])
 }
