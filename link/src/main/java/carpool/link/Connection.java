@@ -17,7 +17,8 @@ import java.util.concurrent.CompletableFuture;
  * it stays failed. All its state belongs to one I/O thread.
  */
 final class Connection extends SimpleChannelInboundHandler<Message> {
-  private record Call(int requestBytes, Meter meter, CompletableFuture<byte[]> result) {}
+  private record Call(
+      int requestBytes, Meter meter, Runnable onEnd, CompletableFuture<byte[]> result) {}
 
   private final EventLoop loop = Sockets.LOOPS.next();
   private final Channel channel;
@@ -58,15 +59,20 @@ final class Connection extends SimpleChannelInboundHandler<Message> {
     return connection;
   }
 
-  /** As {@link Calls#call}. */
-  CompletableFuture<byte[]> call(byte[] request, Meter meter) {
+  /**
+   * As {@link Calls#call}.
+   *
+   * @param onEnd runs once the call no longer needs the connection, even if its caller has given up
+   */
+  CompletableFuture<byte[]> call(byte[] request, Meter meter, Runnable onEnd) {
     if (request.length > Calls.MAX_MESSAGE_BYTES) {
+      onEnd.run();
       return CompletableFuture.failedFuture(
           new RefusedException(
               RefusedException.UNEXPECTED,
               "a request of " + request.length + " bytes is too long"));
     }
-    Call call = new Call(request.length, meter, new CompletableFuture<>());
+    Call call = new Call(request.length, meter, onEnd, new CompletableFuture<>());
     loop.execute(() -> start(call, request));
     return call.result;
   }
@@ -96,7 +102,7 @@ final class Connection extends SimpleChannelInboundHandler<Message> {
     }
     meter(call, message.body().length);
     if (refusal == null) {
-      Threads.COMPLETIONS.execute(() -> call.result.complete(message.body()));
+      end(call, () -> call.result.complete(message.body()));
     } else {
       fail(call, refusal);
     }
@@ -156,6 +162,14 @@ final class Connection extends SimpleChannelInboundHandler<Message> {
   }
 
   private static void fail(Call call, RuntimeException cause) {
-    Threads.COMPLETIONS.execute(() -> call.result.completeExceptionally(cause));
+    end(call, () -> call.result.completeExceptionally(cause));
+  }
+
+  private static void end(Call call, Runnable completion) {
+    Threads.COMPLETIONS.execute(
+        () -> {
+          call.onEnd.run();
+          completion.run();
+        });
   }
 }

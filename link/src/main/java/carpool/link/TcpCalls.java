@@ -14,15 +14,29 @@ import java.util.function.IntFunction;
 
 /** Calls across the link, to the {@link CallServer#tcp} of any node. */
 public final class TcpCalls implements Calls, Closeable {
+  /** Enough for every node of a small pod, which then keeps all its connections. */
+  private static final Connections.Limits BETWEEN_NODES = new Connections.Limits(32, 20_000);
+
   private final SslContext tls;
   private final InetSocketAddress local;
   private final IntFunction<InetSocketAddress> nodes;
-  private final Connections connections = new Connections(this::connect);
+  private final Connections connections;
 
   /**
+   * For a process that calls all nodes again and again, such as a driver, or that soon ends. It
+   * keeps its connections open.
+   *
    * @param bindOrNull the address to call from, which on a shared host tells the nodes apart
    */
   public TcpCalls(PoolSecret secret, InetAddress bindOrNull, IntFunction<InetSocketAddress> nodes) {
+    this(secret, bindOrNull, nodes, Connections.Limits.NONE);
+  }
+
+  TcpCalls(
+      PoolSecret secret,
+      InetAddress bindOrNull,
+      IntFunction<InetSocketAddress> nodes,
+      Connections.Limits limits) {
     Epoll.ensureAvailability(); // Loads the native library, which making a channel does not.
     try {
       this.tls = Tls.forClient(secret);
@@ -31,6 +45,16 @@ public final class TcpCalls implements Calls, Closeable {
     }
     this.local = bindOrNull == null ? null : new InetSocketAddress(bindOrNull, 0);
     this.nodes = nodes;
+    connections = new Connections(this::connect, limits);
+  }
+
+  /**
+   * For a node's daemon. It closes idle connections, so that the nodes of a wide pod never form a
+   * full mesh: 600 of them would have 360,000.
+   */
+  public static TcpCalls forDaemon(
+      PoolSecret secret, InetAddress bind, IntFunction<InetSocketAddress> nodes) {
+    return new TcpCalls(secret, bind, nodes, BETWEEN_NODES);
   }
 
   @Override

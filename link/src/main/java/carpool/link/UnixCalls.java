@@ -19,7 +19,8 @@ public final class UnixCalls implements Calls, Closeable {
     DomainSocketAddress remote = new DomainSocketAddress(socket.toString());
     connections =
         new Connections(
-            node -> Connection.open(new EpollDomainSocketChannel(), remote.path(), remote, null));
+            node -> Connection.open(new EpollDomainSocketChannel(), remote.path(), remote, null),
+            Connections.Limits.NONE);
   }
 
   @Override

@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -191,6 +192,28 @@ class CallsTest {
   }
 
   @Test
+  void onlyTheConnectionsThatWereUsedLastStayOpen() throws IOException {
+    CompletableFuture<byte[]> slowAnswer = new CompletableFuture<>();
+    CallServer server = serve(request -> request.length == 0 ? slowAnswer : ECHO.handle(request));
+    Calls calls = callsTo(server.address(), new Connections.Limits(2, Integer.MAX_VALUE));
+    CompletableFuture<byte[]> slowCall = calls.call(9, new byte[0], meter);
+
+    assertThat(Stream.of(0, 1, 0, 2, 0, 1, 9).map(node -> opensAConnection(calls, node)))
+        .containsExactly(true, true, false, true, false, true, true);
+
+    slowAnswer.complete(HELLO);
+    assertThat(slowCall.join()).as("a connection in use is not closed").isEqualTo(HELLO);
+  }
+
+  @Test
+  void idleConnectionsAreClosedOnlyByANodeThatHasManyPeers() throws IOException {
+    Calls calls = callsTo(serve(ECHO).address(), new Connections.Limits(2, 0));
+
+    assertThat(Stream.of(0, 1, 0, 1, 2, 2, 1).map(node -> opensAConnection(calls, node)))
+        .containsExactly(true, true, false, false, true, true, true);
+  }
+
+  @Test
   void aPortInUseIsNamed() throws IOException {
     InetSocketAddress taken = (InetSocketAddress) serve(ECHO).address();
 
@@ -219,6 +242,18 @@ class CallsTest {
 
   private TcpCalls callsTo(SocketAddress server) {
     return keep(new TcpCalls(secret, ANY_PORT.getAddress(), node -> (InetSocketAddress) server));
+  }
+
+  private TcpCalls callsTo(SocketAddress server, Connections.Limits limits) {
+    return keep(
+        new TcpCalls(secret, ANY_PORT.getAddress(), node -> (InetSocketAddress) server, limits));
+  }
+
+  /** A connection's first answer is charged for its handshake. */
+  private static boolean opensAConnection(Calls calls, int node) {
+    Meter cost = new Meter();
+    calls.call(node, HELLO, cost).join();
+    return cost.bytes() > WireCost.HANDSHAKE_BYTES;
   }
 
   private <T extends Closeable> T keep(T closeable) {

@@ -152,7 +152,7 @@ final class Node implements AutoCloseable {
     InetAddress address = self.socketAddress().getAddress();
     IntFunction<InetSocketAddress> nodes = node -> spec.addressOf(node);
     Services services = new Services();
-    calls = resources.add(new TcpCalls(secret, address, nodes));
+    calls = resources.add(TcpCalls.forDaemon(secret, address, nodes));
     UdpFrames frames =
         resources.add(
             UdpFrames.open(
