@@ -9,15 +9,32 @@ package carpool.link;
  * @param missed bit i is set if turn - i was not heard
  * @param heldMicros how long the acker waited after hearing that turn
  * @param busy whether frames arrive faster than the acker can handle them
+ * @param pauseMillis the acker's own {@link BurstPause}, or {@link #NOT_SENDING}
  */
-record Ack(long session, int acker, long turn, long missed, int heldMicros, boolean busy) {
+record Ack(
+    long session,
+    int acker,
+    long turn,
+    long missed,
+    int heldMicros,
+    boolean busy,
+    int pauseMillis) {
+  static final int NOT_SENDING = -1;
+
   /** How many turns {@link #missed} covers: the bits of a varint. */
   static final int HISTORY = 63;
 
   static Ack read(byte[] bytes) {
     WireReader in = new WireReader(bytes);
     Ack ack =
-        new Ack(in.int64(), in.varint32(), in.varint(), in.varint(), in.varint32(), in.bool());
+        new Ack(
+            in.int64(),
+            in.varint32(),
+            in.varint(),
+            in.varint(),
+            in.varint32(),
+            in.bool(),
+            in.varint32() - 1);
     in.end();
     return ack;
   }
@@ -30,6 +47,7 @@ record Ack(long session, int acker, long turn, long missed, int heldMicros, bool
         .varint(missed)
         .varint(heldMicros)
         .bool(busy)
+        .varint(pauseMillis + 1L)
         .toBytes();
   }
 

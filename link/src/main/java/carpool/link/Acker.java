@@ -28,6 +28,9 @@ final class Acker {
 
   long lastProbeNanos;
 
+  /** The frame whose timeout prompted the last probe, which a repeated test is charged to. */
+  Frame probedFor;
+
   private long nextTurn;
   private long lastChosenNanos;
   private long lastHeardNanos;
@@ -66,6 +69,10 @@ final class Acker {
       lastStrikeNanos = nowNanos;
     }
     return wasAnswering;
+  }
+
+  boolean isAwaited() {
+    return !flights.isEmpty() || !inDoubt.isEmpty();
   }
 
   /** One silence is more often a wait for a processor than a loss. */

@@ -1,6 +1,5 @@
 package carpool.link;
 
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +17,7 @@ final class Ackers {
     Acker best = null;
     Acker resting = null;
     for (int node : receivers) {
-      Acker acker = byNode.computeIfAbsent(node, n -> new Acker(n, nowNanos));
+      Acker acker = get(node, nowNanos);
       if (acker.isAnswering()) {
         best = best == null || acker.goesBefore(best) ? acker : best;
       } else if (acker.isDueForTrial(nowNanos)) {
@@ -30,12 +29,17 @@ final class Ackers {
     return best != null ? best : resting;
   }
 
+  Acker get(int node, long nowNanos) {
+    return byNode.computeIfAbsent(node, n -> new Acker(n, nowNanos));
+  }
+
+  /** How many nodes this sender has had frames for. */
+  int count() {
+    return byNode.size();
+  }
+
   /** Null if that node was never a receiver. */
   Acker find(int node) {
     return byNode.get(node);
-  }
-
-  Collection<Acker> all() {
-    return byNode.values();
   }
 }

@@ -1,6 +1,7 @@
 package carpool.link;
 
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 
 /**
  * How many bytes a sender may have unacknowledged. A pure state machine that moves once a round:
@@ -11,6 +12,9 @@ import java.util.concurrent.TimeUnit;
  * long queue a loss cuts it as CUBIC does (RFC 9438), and it grows with the time since, as in H-TCP
  * (Leith, Shorten): so it holds its own against TCP, while many senders with small windows lose
  * little.
+ *
+ * <p>On a wide pod even the least windows of all senders together overflow the link's queue. So
+ * below the least window, a sender slows down further with a {@link BurstPause}.
  */
 final class CongestionWindow {
   private static final int MAX_BYTES = 2 << 20;
@@ -25,13 +29,25 @@ final class CongestionWindow {
   /** More loss than this is congestion even behind a short queue: the buffer may be shallow. */
   private static final double NOISE_LOSS_RATE = 0.03;
 
-  /** How long after a cut the window grows by only a tenth of a frame a round. */
-  private static final double CALM_SECONDS = 1;
+  /** For this long after a cut, the window grows by only {@link #MAX_CALM_FRAMES} a round. */
+  private static final double CALM_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final double MAX_CALM_FRAMES = 0.1;
+
+  /** On a wide pod each sender is slow, so there the calm also lasts for this many frames. */
+  private static final double CROWDED_CALM_FRAMES = 150;
+
+  /**
+   * On a wide pod a window of W frames grows by at most this times W squared in a calm round. A
+   * small window then loses no larger a share of its frames than a large one.
+   */
+  private static final double CROWDED_GROWTH = 0.0015;
 
   private static final double LOSS_RATE_GAIN = 1.0 / 256;
   private static final double IDLE_HALF_LIFE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final int frameBytes;
+  private final BurstPause pause;
   private double bytes;
   private long inFlightBytes;
   private double lossRate;
@@ -39,27 +55,43 @@ final class CongestionWindow {
   private long lastCutNanos;
   private long probingSinceNanos;
   private long lastActiveNanos;
+  private long framesSinceCut;
+  private boolean wasAnsweredSinceCut;
 
   private double bytesBeforeCut;
   private long probingBeforeCutNanos;
+  private long framesBeforeCut;
   private int reasonsForCut;
 
   private long roundStartNanos;
   private long roundPeakBytes;
   private long roundLeastTripNanos = Long.MAX_VALUE;
 
-  CongestionWindow(int frameBytes, long nowNanos) {
+  CongestionWindow(int frameBytes, IntSupplier peers, long nowNanos) {
     this.frameBytes = frameBytes;
     bytes = INITIAL_FRAMES * frameBytes;
+    pause = new BurstPause(MIN_FRAMES * frameBytes, peers, nowNanos);
     lastCutNanos = probingSinceNanos = lastActiveNanos = roundStartNanos = nowNanos;
   }
 
-  boolean isEmpty() {
-    return inFlightBytes == 0;
+  boolean hasRoom(long nowNanos) {
+    return inFlightBytes < bytes && pause.allowsSending(nowNanos);
   }
 
-  boolean hasRoom() {
-    return inFlightBytes < bytes;
+  long pauseLeftNanos(long nowNanos) {
+    return pause.leftNanos(nowNanos);
+  }
+
+  int pauseMillis(long nowNanos) {
+    return pause.millis(nowNanos);
+  }
+
+  /** A sender that does not pause yet starts to only if it is slow too, and behind a long queue. */
+  void onPeersPause(int millis) {
+    if (pause.isInUse() || millis > 0 && queueIsLong && mayPause()) {
+      bytes = MIN_FRAMES * frameBytes;
+      pause.moveTowards(millis);
+    }
   }
 
   void onSent(int wireBytes, long nowNanos) {
@@ -69,6 +101,7 @@ final class CongestionWindow {
       shrinkUnusedTo(bytes * Math.pow(0.5, idleNanos / IDLE_HALF_LIFE_NANOS));
       probingSinceNanos += idleNanos;
     }
+    pause.onSent(wireBytes, nowNanos);
     inFlightBytes += wireBytes;
     roundPeakBytes = Math.max(roundPeakBytes, inFlightBytes);
   }
@@ -76,15 +109,20 @@ final class CongestionWindow {
   /** Takes a round trip without the time that the acker held its ack. */
   void onRoundTrip(long nanos) {
     roundLeastTripNanos = Math.min(roundLeastTripNanos, nanos);
+    wasAnsweredSinceCut = true;
   }
 
   void onAcked(int wireBytes, long sentNanos, long nowNanos) {
     release(wireBytes, nowNanos);
     lossRate -= lossRate * LOSS_RATE_GAIN;
+    framesSinceCut++;
     if (sentNanos - roundStartNanos >= 0 && roundLeastTripNanos != Long.MAX_VALUE) {
       // The least of a round, because busy processors add delays that are not the link's.
       queueIsLong = roundLeastTripNanos > SHORT_ROUND_TRIP_NANOS;
-      if (roundPeakBytes >= bytes) {
+      if (pause.isInUse()) {
+        framesSinceCut = 0;
+        pause.onRound(Math.max(0, 1 - (double) roundLeastTripNanos / SHORT_ROUND_TRIP_NANOS));
+      } else if (roundPeakBytes >= bytes) {
         bytes = Math.min(MAX_BYTES, bytes + growth(nowNanos));
       } else {
         shrinkUnusedTo(Math.max(bytes * CUT, 2.0 * roundPeakBytes));
@@ -95,6 +133,14 @@ final class CongestionWindow {
 
   void onLost(int wireBytes, long sentNanos, long nowNanos) {
     release(wireBytes, nowNanos);
+    // Without any answer there is no round trip to judge by, and the queue may well be full.
+    if (mayPause() && (queueIsLong || !wasAnsweredSinceCut)) {
+      if (cut(sentNanos, nowNanos)) {
+        bytes = MIN_FRAMES * frameBytes;
+        pause.slowDown();
+      }
+      return;
+    }
     // What a long queue lost must not hold the window down once that queue has drained.
     if (!queueIsLong) {
       lossRate += (1 - lossRate) * LOSS_RATE_GAIN;
@@ -110,6 +156,8 @@ final class CongestionWindow {
     if (sentNanos - lastCutNanos < 0 && reasonsForCut > 0 && --reasonsForCut == 0) {
       bytes = Math.max(bytes, bytesBeforeCut);
       probingSinceNanos = probingBeforeCutNanos;
+      framesSinceCut = framesBeforeCut;
+      pause.undoSlowDown();
     }
   }
 
@@ -117,11 +165,18 @@ final class CongestionWindow {
   void release(int wireBytes, long nowNanos) {
     inFlightBytes -= wireBytes;
     lastActiveNanos = nowNanos;
+    if (inFlightBytes == 0) {
+      pause.onAllAnswered(nowNanos);
+    }
   }
 
-  /** Slows down, unless the frame that prompts it was sent before the last cut. */
-  void cut(long sentNanos, long nowNanos) {
-    if (sentNanos - lastCutNanos >= 0) {
+  /** Slows down and returns true, unless the frame that prompts it was sent before the last cut. */
+  boolean cut(long sentNanos, long nowNanos) {
+    boolean isNew = sentNanos - lastCutNanos >= 0;
+    if (isNew) {
+      framesBeforeCut = framesSinceCut;
+      framesSinceCut = 0;
+      wasAnsweredSinceCut = false;
       bytesBeforeCut = bytes;
       probingBeforeCutNanos = probingSinceNanos;
       reasonsForCut = 0;
@@ -130,6 +185,11 @@ final class CongestionWindow {
       startRound(nowNanos);
     }
     reasonsForCut++;
+    return isNew;
+  }
+
+  private boolean mayPause() {
+    return pause.isAllowed() && bytes <= INITIAL_FRAMES * frameBytes;
   }
 
   private boolean isCongested() {
@@ -142,8 +202,14 @@ final class CongestionWindow {
       // Small windows wait for the acker's timer, so their rounds are slow.
       return Math.max(bytes * FAST_GROWTH, MIN_FRAMES * frameBytes);
     }
-    double seconds = Math.max(0, (nowNanos - probingSinceNanos) / 1e9 - CALM_SECONDS);
-    return Math.min(bytes * FAST_GROWTH, frameBytes * (0.1 + 0.5 * seconds * seconds));
+    double calms = (nowNanos - probingSinceNanos) / CALM_NANOS;
+    double calmFrames = MAX_CALM_FRAMES;
+    if (queueIsLong && pause.isAllowed()) {
+      calms = Math.min(calms, framesSinceCut / CROWDED_CALM_FRAMES);
+      calmFrames = Math.min(calmFrames, CROWDED_GROWTH * Math.pow(bytes / frameBytes, 2));
+    }
+    double excess = Math.max(0, calms - 1);
+    return Math.min(bytes * FAST_GROWTH, frameBytes * calmFrames * (1 + 5 * excess * excess));
   }
 
   private void shrinkUnusedTo(double target) {

@@ -1,12 +1,12 @@
 package carpool.link;
 
 import java.net.InetSocketAddress;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 
 /**
@@ -14,10 +14,16 @@ import java.util.function.Supplier;
  * so that it runs the same over sockets and in a simulation. Not thread-safe.
  */
 final class Endpoint {
-  /** Where datagrams go: a frame's address depends on its receivers. */
+  /**
+   * Where datagrams go.
+   *
+   * @param group the multicast address that reaches some receivers
+   * @param node a node's own address
+   */
   record Network(
       int mtu,
-      Function<List<Integer>, InetSocketAddress> route,
+      Function<List<Integer>, InetSocketAddress> group,
+      IntFunction<InetSocketAddress> node,
       BiConsumer<byte[], InetSocketAddress> send) {
     int maxPayloadBytes() {
       return mtu - WireCost.IP_AND_UDP_BYTES - Header.USUAL_MAX_BYTES - DatagramCipher.TAG_BYTES;
@@ -40,7 +46,7 @@ final class Endpoint {
   /** The least recently heard comes first. */
   private final Map<Long, Peer> peers = new LinkedHashMap<>(16, 0.75f, true);
 
-  private final List<Peer> owedAnAck = new ArrayList<>();
+  private final Map<Long, Peer> owedAnAck = new LinkedHashMap<>();
   private long sequence;
 
   /**
@@ -61,7 +67,7 @@ final class Endpoint {
     this.network = network;
     this.inbox = inbox;
     cipher = new DatagramCipher(secret, session);
-    sender = new Sender(network.mtu, newFrames, this::sendFrame, nowNanos);
+    sender = new Sender(network.mtu, newFrames, new SealedWire(), nowNanos);
   }
 
   /** As {@link Sender#sendNext}. Call until false, after anything has happened. */
@@ -101,22 +107,38 @@ final class Endpoint {
       inbox.offer(body, nowNanos);
     }
     if (header.acker() == self) {
-      if (!peer.log.hasNews()) {
-        owedAnAck.add(peer);
-      }
+      owedAnAck.put(peer.session, peer);
       peer.log.record(header.turn(), length, crowded || inbox.isBusy(nowNanos), nowNanos);
-      sendDueAcks(nowNanos);
+      sendDueAcks(peer, nowNanos);
     }
   }
 
   /** Call every few milliseconds while {@link #needsTicks}. */
   void onTick(long nowNanos) {
-    sendDueAcks(nowNanos);
+    for (Peer peer : owedAnAck.values()) {
+      peer.log.onTick();
+      sendDueAcks(peer, nowNanos);
+    }
+    owedAnAck.values().removeIf(peer -> !peer.log.hasNews());
     sender.onTick(nowNanos);
   }
 
   boolean needsTicks() {
     return sender.isWaiting() || !owedAnAck.isEmpty();
+  }
+
+  /** As {@link Sender#pauseLeftNanos}. Call {@link #sendNext} when that has passed. */
+  long pauseLeftNanos(long nowNanos) {
+    return sender.pauseLeftNanos(nowNanos);
+  }
+
+  /** As {@link Sender#useMulticast}. */
+  void useMulticast(boolean use) {
+    sender.useMulticast(use);
+  }
+
+  boolean suspectsMulticast(long nowNanos) {
+    return sender.suspectsMulticast(nowNanos);
   }
 
   boolean hasDelivered() {
@@ -131,21 +153,33 @@ final class Endpoint {
     return peer;
   }
 
-  private void sendDueAcks(long nowNanos) {
-    for (int i = owedAnAck.size() - 1; i >= 0; i--) {
-      if (owedAnAck.get(i).log.isDue(nowNanos)) {
-        Peer peer = owedAnAck.remove(i);
-        Ack ack = peer.log.tell(peer.session, self, nowNanos);
-        byte[] datagram = cipher.seal(Header.ofAck(session, sequence++), ack.toBytes());
-        network.send.accept(datagram, peer.address);
-      }
+  private void sendDueAcks(Peer peer, long nowNanos) {
+    int pauseMillis = sender.pauseMillis(nowNanos);
+    for (Ack ack; (ack = peer.log.pollDue(peer.session, self, pauseMillis, nowNanos)) != null; ) {
+      byte[] datagram = cipher.seal(Header.ofAck(session, sequence++), ack.toBytes());
+      network.send.accept(datagram, peer.address);
     }
   }
 
-  private int sendFrame(Frame frame, int acker, long turn) {
-    Header header = new Header(frame.receivers(), session, sequence++, acker, turn);
-    byte[] datagram = cipher.seal(header, frame.payload());
-    network.send.accept(datagram, network.route.apply(frame.receivers()));
-    return WireCost.ofDatagram(datagram.length);
+  private final class SealedWire implements Sender.Wire {
+    @Override
+    public int send(Frame frame, int acker, long turn) {
+      InetSocketAddress to =
+          frame.isMulticast() ? network.group.apply(frame.receivers()) : network.node.apply(acker);
+      return send(
+          new Header(frame.receivers(), session, sequence++, acker, turn), frame.payload(), to);
+    }
+
+    @Override
+    public int sendMulticastTest(List<Integer> receivers, int acker, long turn) {
+      Header header = new Header(List.of(acker), session, sequence++, acker, turn);
+      return send(header, new byte[0], network.group.apply(receivers));
+    }
+
+    private int send(Header header, byte[] payload, InetSocketAddress to) {
+      byte[] datagram = cipher.seal(header, payload);
+      network.send.accept(datagram, to);
+      return WireCost.ofDatagram(datagram.length);
+    }
   }
 }

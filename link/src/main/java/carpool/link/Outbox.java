@@ -27,16 +27,16 @@ final class Outbox {
 
   private static final class Entry {
     final Transmission transmission;
-    final List<List<Integer>> audiences;
+    final List<Integer> receivers;
     final Progress progress;
     final int priority;
     final int frameCount;
     long arrival;
     int framesMade;
 
-    Entry(Transmission transmission, List<List<Integer>> audiences, Meter meter) {
+    Entry(Transmission transmission, Meter meter) {
       this.transmission = transmission;
-      this.audiences = audiences;
+      receivers = List.copyOf(transmission.receivers());
       progress = new Progress(meter, Threads.COMPLETIONS);
       priority = transmission.priority();
       frameCount = transmission.frameCount();
@@ -63,13 +63,15 @@ final class Outbox {
     this.onReady = onReady;
   }
 
-  /** As {@link Frames#send}, with a copy of each frame for each audience. */
-  CompletableFuture<Void> add(
-      Transmission transmission, List<List<Integer>> audiences, Meter meter) {
-    Entry entry = new Entry(transmission, audiences, meter);
+  /** As {@link Frames#send}. */
+  CompletableFuture<Void> add(Transmission transmission, Meter meter) {
+    Entry entry = new Entry(transmission, meter);
+    if (entry.receivers.stream().anyMatch(node -> node < 0 || node > Header.MAX_NODE)) {
+      throw new IllegalArgumentException("a frame cannot name the receivers " + entry.receivers);
+    }
     CompletableFuture<Void> result = entry.progress.result;
     synchronized (this) {
-      if (closed || entry.frameCount <= 0 || audiences.isEmpty()) {
+      if (closed || entry.frameCount <= 0 || entry.receivers.isEmpty()) {
         return CompletableFuture.completedFuture(null);
       }
       entry.arrival = arrivals++;
@@ -136,10 +138,10 @@ final class Outbox {
       if (payload.length > maxPayloadBytes) {
         throw new IllegalArgumentException("a frame of " + payload.length + " bytes is too long");
       }
-      entry.audiences.forEach(audience -> offer(new Frame(entry.progress, audience, payload, 0)));
+      offer(new Frame(entry.progress, entry.receivers, payload));
       return entry.framesMade < entry.frameCount;
     } catch (IOException | RuntimeException e) {
-      LOG.warn("Giving up a transmission to {}: {}", entry.audiences, e.toString());
+      LOG.warn("Giving up a transmission to {}: {}", entry.receivers, e.toString());
       return false;
     }
   }

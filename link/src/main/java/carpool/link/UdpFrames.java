@@ -7,17 +7,19 @@ import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * {@link Frames} over UDP. It runs an {@link Endpoint} on the sockets' I/O thread, between two
  * threads that may wait for the disk: the {@link Outbox}'s and the {@link Inbox}'s.
  */
 public final class UdpFrames implements Frames, Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(UdpFrames.class);
   private static final long TICK_MILLIS = 10;
 
   /** The I/O thread turns to its sockets this often, so that a large window does not deafen it. */
@@ -31,6 +33,7 @@ public final class UdpFrames implements Frames, Closeable {
   private final CountDownLatch firstDelivery = new CountDownLatch(1);
   private final boolean hasGroup;
   private volatile boolean useMulticast;
+  private boolean suspectsMulticast;
   private boolean tickScheduled;
   private boolean burstScheduled;
 
@@ -45,16 +48,12 @@ public final class UdpFrames implements Frames, Closeable {
     useMulticast = hasGroup;
     Endpoint.Network network =
         new Endpoint.Network(
-            sockets.mtu(),
-            receivers ->
-                useMulticast || receivers.size() > 1
-                    ? groupsOrNull.reaching(receivers)
-                    : nodes.apply(receivers.get(0)),
-            sockets::send);
+            sockets.mtu(), receivers -> groupsOrNull.reaching(receivers), nodes, sockets::send);
     maxPayloadBytes = network.maxPayloadBytes();
     outbox = new Outbox(maxPayloadBytes, () -> sockets.loop().execute(this::sendBurst));
     long session = new SecureRandom().nextLong();
     endpoint = new Endpoint(secret, self, session, network, outbox::poll, inbox, System.nanoTime());
+    endpoint.useMulticast(hasGroup);
   }
 
   /**
@@ -113,23 +112,16 @@ public final class UdpFrames implements Frames, Closeable {
 
   @Override
   public CompletableFuture<Void> send(Transmission transmission, Meter meter) {
-    List<Integer> receivers = List.copyOf(transmission.receivers());
-    if (receivers.stream().anyMatch(node -> node < 0 || node > Header.MAX_NODE)) {
-      throw new IllegalArgumentException("a frame cannot name the receivers " + receivers);
-    }
-    List<List<Integer>> audiences =
-        useMulticast && !receivers.isEmpty()
-            ? List.of(receivers)
-            : receivers.stream().map(List::of).toList();
-    return outbox.add(transmission, audiences, meter);
+    return outbox.add(transmission, meter);
   }
 
   /**
-   * Changes how later transmissions are sent, but not what is listened to. Frames that were opened
-   * without multicast stay so.
+   * Changes how frames are sent, also those that are queued, but not what is listened to. Frames
+   * that were opened without multicast stay so.
    */
   public void useMulticast(boolean use) {
     useMulticast = use && hasGroup;
+    endpoint.useMulticast(useMulticast);
   }
 
   /** The largest packet that is sent. */
@@ -160,14 +152,16 @@ public final class UdpFrames implements Frames, Closeable {
 
   private void sendBurst() {
     int sent = 0;
-    while (sent < FRAMES_PER_BURST && endpoint.sendNext(System.nanoTime())) {
+    long nowNanos = System.nanoTime();
+    while (sent < FRAMES_PER_BURST && endpoint.sendNext(nowNanos)) {
       sent++;
     }
     sockets.flush();
-    if (sent == FRAMES_PER_BURST && !burstScheduled) {
+    long pauseNanos = endpoint.pauseLeftNanos(nowNanos);
+    if ((sent == FRAMES_PER_BURST || pauseNanos > 0) && !burstScheduled) {
       burstScheduled = true;
-      // Unlike execute, schedule lets the loop read its sockets first.
-      sockets.loop().schedule(this::sendNextBurst, 0, TimeUnit.MILLISECONDS);
+      // Unlike execute, schedule lets the loop read its sockets first, even with no delay.
+      sockets.loop().schedule(this::sendNextBurst, pauseNanos, TimeUnit.NANOSECONDS);
     }
     if (endpoint.needsTicks() && !tickScheduled) {
       tickScheduled = true;
@@ -182,7 +176,15 @@ public final class UdpFrames implements Frames, Closeable {
 
   private void tick() {
     tickScheduled = false;
-    endpoint.onTick(System.nanoTime());
+    long nowNanos = System.nanoTime();
+    endpoint.onTick(nowNanos);
+    if (suspectsMulticast != endpoint.suspectsMulticast(nowNanos)) {
+      suspectsMulticast = !suspectsMulticast;
+      LOG.info(
+          suspectsMulticast
+              ? "Multicast has stopped reaching some nodes, so their frames go by unicast"
+              : "Frames go by multicast again");
+    }
     sendBurst();
   }
 

@@ -128,6 +128,91 @@ class FrameProtocolTest {
     assertThat(receiver.heard.cardinality()).isEqualTo(1000);
   }
 
+  @ParameterizedTest(name = "{0} nodes that stall for {2} ms")
+  @CsvSource({"60, 8900, 0, 15", "150, 6500, 20, 10"})
+  void aWidePodFillsTheLinkWithFewAcksAndRepairs(
+      int nodes, int frameBytes, int stallMillis, double seconds) {
+    SimulatedPod pod = new SimulatedPod(secret, 200, 9000, nodes);
+    pod.meanStallMillis = stallMillis;
+    pod.offerMirroredLoad(frameBytes, seconds);
+
+    pod.idle(3);
+    pod.startCountingOverhead();
+    double tookSeconds = 3 + pod.run();
+
+    assertThat(pod.payloadSeconds() / tookSeconds).isGreaterThan(0.9);
+    assertThat(pod.overhead()).as("once the senders have found their pace").isLessThan(0.02);
+    assertThat(pod.missed()).isZero();
+  }
+
+  @Test
+  void framesThatAreReadOutOfOrderAreNotRepeated() {
+    SimulatedPod pod = new SimulatedPod(secret, 10_000, 9000);
+    pod.readsInAnyOrder = true;
+    pod.meanStallMillis = 5;
+    pod.send(0, List.of(1, 2), 5000);
+
+    pod.run();
+
+    assertThat(pod.repairsPerFrame()).isZero();
+  }
+
+  @ParameterizedTest(name = "{0} nodes")
+  @CsvSource({"16", "150"})
+  void queuedFramesGoByUnicastWhileMulticastIsDown(int nodes) {
+    SimulatedPod pod = new SimulatedPod(secret, 200, 9000, nodes);
+    pod.offerMirroredLoad(6500, 4);
+    pod.idle(2);
+    pod.nodes.forEach(node -> node.hearsMulticast = false);
+
+    double tookSeconds = pod.run();
+
+    assertThat(tookSeconds).as("half of the frames, four times").isLessThan(2 * 4 + 3);
+    assertThat(pod.missed()).isLessThan(2 * nodes);
+    assertThat(pod.costPerPayloadByte()).isBetween(2.4, 3.1);
+    assertThat(pod.costCountingEachFrameOnce()).isBetween(1.0, 1.5);
+  }
+
+  @Test
+  void framesGoByMulticastAgainOnceItReturns() {
+    SimulatedPod pod = new SimulatedPod(secret, 100, 9000);
+    pod.nodes.forEach(node -> node.hearsMulticast = false);
+    pod.offerLoad(15, 0.5);
+    pod.run();
+    long extraBytesWhileDown = pod.meter.extraCopyBytes();
+
+    pod.nodes.forEach(node -> node.hearsMulticast = true);
+    pod.idle(1);
+    pod.offerLoad(15, 6);
+
+    assertThat(pod.run()).isLessThan(6.5);
+    assertThat(pod.meter.extraCopyBytes() - extraBytesWhileDown).isLessThan(5_000_000);
+    assertThat(pod.missed()).isZero();
+  }
+
+  @Test
+  void onlyTheReceiverThatHearsNoMulticastGetsCopies() {
+    SimulatedPod pod = new SimulatedPod(secret, 100, 9000);
+    pod.nodes.get(3).hearsMulticast = false;
+    pod.send(0, List.of(1, 2, 3, 4), 3000);
+
+    pod.run();
+
+    assertThat(pod.costPerPayloadByte()).isBetween(1.9, 2.3);
+    assertThat(pod.nodes.get(3).missed()).isLessThan(300);
+  }
+
+  @Test
+  void lossAloneIsNotTakenForTheEndOfMulticast() {
+    SimulatedPod pod = new SimulatedPod(secret, 100, 9000);
+    pod.lossRate = 0.05;
+    pod.offerLoad(15, 4);
+
+    pod.run();
+
+    assertThat(pod.meter.extraCopyBytes()).isZero();
+  }
+
   @Test
   void aCancelledTransmissionStops() {
     SimulatedPod pod = new SimulatedPod(secret, 100, 9000);

@@ -109,7 +109,7 @@ class FuzzTest {
   void authenticHeadersAndAcks() {
     Endpoint endpoint = busyEndpoint();
     DatagramCipher cipher = new DatagramCipher(secret, 7);
-    byte[] ack = new Ack(SESSION, 1, 3, 0b10, 500, true).toBytes();
+    byte[] ack = new Ack(SESSION, 1, 3, 0b10, 500, true, 20).toBytes();
     Fuzzer.fuzz(
         List.of(
             new Header(RECEIVERS, 7, 0, 0, 1000).toBytes(),
@@ -133,7 +133,8 @@ class FuzzTest {
 
   private Endpoint busyEndpoint() {
     Progress progress = new Progress(new Meter(), task -> {});
-    Endpoint.Network network = new Endpoint.Network(1500, receivers -> SOURCE, (bytes, to) -> {});
+    Endpoint.Network network =
+        new Endpoint.Network(1500, receivers -> SOURCE, node -> SOURCE, (bytes, to) -> {});
     return new Endpoint(
         secret,
         0,
@@ -141,7 +142,7 @@ class FuzzTest {
         network,
         () -> {
           progress.hold();
-          return new Frame(progress, RECEIVERS, new byte[9], 0);
+          return new Frame(progress, RECEIVERS, new byte[9]);
         },
         inbox,
         0);

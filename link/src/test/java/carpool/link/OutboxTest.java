@@ -66,7 +66,7 @@ class OutboxTest {
   }
 
   private CompletableFuture<Void> add(Transmission transmission) {
-    return outbox.add(transmission, List.of(RECEIVERS), new Meter());
+    return outbox.add(transmission, new Meter());
   }
 
   private List<Integer> take(int count) {

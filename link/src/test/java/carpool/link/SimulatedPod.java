@@ -9,19 +9,21 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
  * Real {@link Endpoint}s, in simulated time, behind a link like the one that tools/onelink makes.
  */
 final class SimulatedPod {
-  static final int NODES = 15;
-
+  private static final int USUAL_NODES = 15;
   private static final long STEP_NANOS = 250_000;
   private static final long TICK_NANOS = 10_000_000;
   private static final int STEPS_BETWEEN_STALLS = 40;
+  private static final int FRAME_HEADER_BYTES = 78;
+  private static final int MAX_EMPTY_DATAGRAM_BYTES = 55;
   private static final double QUEUE_SECONDS = 0.05;
-  private static final InetSocketAddress MULTICAST = new InetSocketAddress(NODES);
+  private static final InetSocketAddress MULTICAST = new InetSocketAddress(Header.MAX_NODE + 1);
 
   private record Packet(byte[] datagram, int from, InetSocketAddress to) {
     int wireBytes() {
@@ -33,12 +35,13 @@ final class SimulatedPod {
     final BitSet expected = new BitSet();
     final BitSet heard = new BitSet();
     boolean alive = true;
+    boolean hearsMulticast = true;
     double handledBytesPerSecond = Double.MAX_VALUE;
 
-    private final Queue<Frame> queued = new ArrayDeque<>();
+    private final Queue<Supplier<Frame>> queued = new ArrayDeque<>();
     private final Inbox inbox = new Inbox();
     private final Endpoint endpoint;
-    private final Queue<Packet> socket = new ArrayDeque<>();
+    private final List<Packet> socket = new ArrayList<>();
     private double handlerCreditBytes;
     private long stalledUntilNanos;
     private long nextTickNanos;
@@ -46,9 +49,22 @@ final class SimulatedPod {
     private Node(PoolSecret secret, int self, int mtu) {
       Endpoint.Network network =
           new Endpoint.Network(
-              mtu, receivers -> MULTICAST, (bytes, to) -> enqueue(new Packet(bytes, self, to)));
+              mtu,
+              receivers -> MULTICAST,
+              InetSocketAddress::new,
+              (bytes, to) -> enqueue(new Packet(bytes, self, to)));
       payloadBytes = network.maxPayloadBytes();
-      endpoint = new Endpoint(secret, self, random.nextLong(), network, queued::poll, inbox, 0);
+      endpoint =
+          new Endpoint(secret, self, random.nextLong(), network, this::nextFrame, inbox, -self);
+    }
+
+    private Frame nextFrame() {
+      if (queued.isEmpty()) {
+        return null;
+      }
+      Frame frame = queued.remove().get();
+      newFrameBytesSent += frame.payload().length + FRAME_HEADER_BYTES;
+      return frame;
     }
 
     int missed() {
@@ -62,10 +78,14 @@ final class SimulatedPod {
       if (meanStallMillis > 0 && random.nextInt(STEPS_BETWEEN_STALLS) == 0) {
         stalledUntilNanos = nowNanos + (long) (random.nextExponential() * meanStallMillis * 1e6);
       }
-      for (Packet packet; (packet = socket.poll()) != null; ) {
+      if (readsInAnyOrder) {
+        Collections.shuffle(socket, random);
+      }
+      for (Packet packet : socket) {
         InetSocketAddress source = new InetSocketAddress(packet.from);
         endpoint.onDatagram(packet.datagram, packet.datagram.length, source, false, nowNanos);
       }
+      socket.clear();
       if (nowNanos >= nextTickNanos) {
         nextTickNanos = nowNanos + TICK_NANOS;
         endpoint.onTick(nowNanos);
@@ -86,6 +106,9 @@ final class SimulatedPod {
   final Meter meter = new Meter();
   double lossRate;
 
+  /** As a node does whose frames wait on many sockets. */
+  boolean readsInAnyOrder;
+
   /** How long a node waits for a processor, after running for 10 ms on average. */
   double meanStallMillis;
 
@@ -95,14 +118,21 @@ final class SimulatedPod {
   private final List<CompletableFuture<Void>> unfinished = new ArrayList<>();
   private int payloadBytes;
   private int framesQueued;
+  private long payloadBytesQueued;
   private long framesSent;
+  private long bytesSent;
+  private long newFrameBytesSent;
   private long queuedBytes;
   private double linkCreditBytes;
   private long nowNanos;
 
   SimulatedPod(PoolSecret secret, int mbitPerSecond, int mtu) {
+    this(secret, mbitPerSecond, mtu, USUAL_NODES);
+  }
+
+  SimulatedPod(PoolSecret secret, int mbitPerSecond, int mtu, int nodeCount) {
     linkBytesPerSecond = mbitPerSecond * 1e6 / 8;
-    IntStream.range(0, NODES).forEach(node -> nodes.add(new Node(secret, node, mtu)));
+    IntStream.range(0, nodeCount).forEach(node -> nodes.add(new Node(secret, node, mtu)));
   }
 
   /**
@@ -110,22 +140,47 @@ final class SimulatedPod {
    */
   void offerLoad(int senders, double seconds) {
     for (int i = 0; (double) framesQueued * payloadBytes < seconds * linkBytesPerSecond; i++) {
-      List<Integer> others = new ArrayList<>(IntStream.range(0, NODES).boxed().toList());
+      List<Integer> others = new ArrayList<>(IntStream.range(0, nodes.size()).boxed().toList());
       others.remove(i % senders);
       Collections.shuffle(others, random);
       send(i % senders, others.subList(0, 4), 1 + random.nextInt(5));
     }
   }
 
+  /**
+   * Queues what a stage over mirrored pairs sends, to fill so many seconds: every node has a small
+   * frame for each other pair, and then single frames for two pairs each.
+   */
+  void offerMirroredLoad(int frameBytes, double seconds) {
+    int pairs = nodes.size() / 2;
+    int framesEach = (int) (seconds * linkBytesPerSecond / frameBytes / nodes.size());
+    for (int node = 0; node < nodes.size(); node++) {
+      MirroredTraffic traffic = new MirroredTraffic(node, pairs);
+      for (List<Integer> pair : traffic.otherPairs()) {
+        send(node, pair, 1, 2 * pairs);
+      }
+      for (int i = 0; i < framesEach; i++) {
+        send(node, traffic.nextReceivers(), 1, frameBytes);
+      }
+    }
+  }
+
   CompletableFuture<Void> send(int from, List<Integer> receivers, int frameCount) {
-    Numbered frames = new Numbered(receivers, 0, framesQueued, frameCount, payloadBytes);
+    return send(from, receivers, frameCount, payloadBytes);
+  }
+
+  private CompletableFuture<Void> send(
+      int from, List<Integer> receivers, int frameCount, int frameBytes) {
+    Numbered frames = new Numbered(receivers, 0, framesQueued, frameCount, frameBytes);
     Progress progress = new Progress(meter, Runnable::run);
     for (int i = 0; i < frameCount; i++) {
       progress.hold();
-      nodes.get(from).queued.add(new Frame(progress, receivers, frames.frame(i), 0));
+      int index = i;
+      nodes.get(from).queued.add(() -> new Frame(progress, receivers, frames.frame(index)));
     }
     receivers.forEach(n -> nodes.get(n).expected.set(framesQueued, framesQueued + frameCount));
     framesQueued += frameCount;
+    payloadBytesQueued += (long) frameCount * frameBytes;
     progress.release();
     unfinished.add(progress.result);
     return progress.result;
@@ -153,7 +208,29 @@ final class SimulatedPod {
   }
 
   double costPerPayloadByte() {
-    return meter.bytes() / ((double) framesQueued * payloadBytes);
+    return (double) meter.bytes() / payloadBytesQueued;
+  }
+
+  /** The time that the link needs for the payloads alone. */
+  double payloadSeconds() {
+    return payloadBytesQueued / linkBytesPerSecond;
+  }
+
+  double costCountingEachFrameOnce() {
+    return (double) (meter.bytes() - meter.extraCopyBytes()) / payloadBytesQueued;
+  }
+
+  /** Acks, probes and repeats, as a share of all that was sent. The link's drops count too. */
+  double overhead() {
+    return 1 - (double) newFrameBytesSent / bytesSent;
+  }
+
+  void startCountingOverhead() {
+    bytesSent = newFrameBytesSent = 0;
+  }
+
+  int missed() {
+    return nodes.stream().filter(node -> node.alive).mapToInt(Node::missed).sum();
   }
 
   void idle(double seconds) {
@@ -177,7 +254,8 @@ final class SimulatedPod {
   }
 
   private void enqueue(Packet packet) {
-    if (packet.to == MULTICAST) {
+    bytesSent += packet.wireBytes();
+    if (packet.datagram.length > MAX_EMPTY_DATAGRAM_BYTES) {
       framesSent++;
     }
     if (queuedBytes + packet.wireBytes() <= QUEUE_SECONDS * linkBytesPerSecond + (256 << 10)) {
@@ -188,8 +266,14 @@ final class SimulatedPod {
 
   /** A node's port is its number. */
   private void deliver(Packet packet) {
-    for (Node node : packet.to == MULTICAST ? nodes : List.of(nodes.get(packet.to.getPort()))) {
-      if (node.alive) {
+    boolean isMulticast = packet.to == MULTICAST;
+    List<Integer> receivers =
+        isMulticast
+            ? Header.read(new WireReader(packet.datagram)).receivers()
+            : List.of(packet.to.getPort());
+    for (int receiver : receivers) {
+      Node node = nodes.get(receiver);
+      if (node.alive && (node.hearsMulticast || !isMulticast)) {
         node.socket.add(packet);
       }
     }
