@@ -18,7 +18,8 @@ public interface Frames {
 
   /**
    * The block of nodes that this one is in. A frame whose receivers lie in at most two blocks is
-   * heard only by those blocks, so a sender should not let frames for other blocks share it.
+   * heard only by those blocks, so a sender should not let frames for other blocks share it. The
+   * answer can change when the pool gains or loses nodes, and two nodes may then disagree.
    */
   default int blockOf(int node) {
     return 0;

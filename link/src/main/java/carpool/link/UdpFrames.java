@@ -25,13 +25,16 @@ public final class UdpFrames implements Frames, Closeable {
   /** The I/O thread turns to its sockets this often, so that a large window does not deafen it. */
   private static final int FRAMES_PER_BURST = 32;
 
+  private final int self;
   private final UdpSockets sockets;
+  private final UdpSockets.Listener arrivals = new Arrivals();
   private final int maxPayloadBytes;
   private final Inbox inbox = new Inbox();
   private final Outbox outbox;
   private final Endpoint endpoint;
   private final CountDownLatch firstDelivery = new CountDownLatch(1);
   private final boolean hasGroup;
+  private volatile ChangingGroups groups;
   private volatile boolean useMulticast;
   private boolean suspectsMulticast;
   private boolean tickScheduled;
@@ -41,14 +44,20 @@ public final class UdpFrames implements Frames, Closeable {
       PoolSecret secret,
       int self,
       UdpSockets sockets,
-      Groups groupsOrNull,
+      Groups groups,
+      boolean hasGroup,
       IntFunction<InetSocketAddress> nodes) {
     this.sockets = sockets;
-    hasGroup = groupsOrNull != null;
+    this.self = self;
+    this.groups = ChangingGroups.settled(groups, System.nanoTime());
+    this.hasGroup = hasGroup;
     useMulticast = hasGroup;
     Endpoint.Network network =
         new Endpoint.Network(
-            sockets.mtu(), receivers -> groupsOrNull.reaching(receivers), nodes, sockets::send);
+            sockets.mtu(),
+            receivers -> this.groups.reaching(receivers, System.nanoTime()),
+            nodes,
+            sockets::send);
     maxPayloadBytes = network.maxPayloadBytes();
     outbox = new Outbox(maxPayloadBytes, () -> sockets.loop().execute(this::sendBurst));
     long session = new SecureRandom().nextLong();
@@ -74,16 +83,11 @@ public final class UdpFrames implements Frames, Closeable {
       throws IOException {
     InetAddress bind = bindOrNull == null ? addressThatLeadsTo(nodes.apply(0)) : bindOrNull;
     UdpSockets sockets = new UdpSockets(bind);
-    UdpFrames frames = new UdpFrames(secret, self, sockets, useMulticast ? groups : null, nodes);
+    UdpFrames frames = new UdpFrames(secret, self, sockets, groups, useMulticast, nodes);
     try {
-      UdpSockets.Listener listener = frames.new Arrivals();
       sockets.bind(
-          new InetSocketAddress(bind, self < 0 ? 0 : nodes.apply(self).getPort()), listener);
-      if (useMulticast && self >= 0) {
-        for (InetSocketAddress group : groups.joinedBy(self)) {
-          sockets.join(group, self, listener);
-        }
-      }
+          new InetSocketAddress(bind, self < 0 ? 0 : nodes.apply(self).getPort()), frames.arrivals);
+      frames.join(groups);
     } catch (IOException | RuntimeException e) {
       frames.close();
       throw e;
@@ -101,6 +105,11 @@ public final class UdpFrames implements Frames, Closeable {
   @Override
   public int mostReceiversAtOnce() {
     return useMulticast ? Header.USUAL_RECEIVERS : 1;
+  }
+
+  @Override
+  public int blockOf(int node) {
+    return groups.latest().blockOf(node);
   }
 
   @Override
@@ -124,6 +133,20 @@ public final class UdpFrames implements Frames, Closeable {
     endpoint.useMulticast(useMulticast);
   }
 
+  /** Takes up the addresses of a pool that has changed. Blocks while it joins the new ones. */
+  public synchronized void follow(Groups next) {
+    ChangingGroups changed = groups.changedTo(next, System.nanoTime());
+    groups = changed;
+    try {
+      join(next);
+    } catch (IOException e) {
+      LOG.warn("Some frames for this node will have to come by unicast: {}", e.getMessage());
+    }
+    CompletableFuture.delayedExecutor(
+            ChangingGroups.LINGER_SECONDS, TimeUnit.SECONDS, Threads.COMPLETIONS)
+        .execute(() -> leaveOldAddresses(changed));
+  }
+
   /** The largest packet that is sent. */
   public int mtu() {
     return sockets.mtu();
@@ -140,6 +163,20 @@ public final class UdpFrames implements Frames, Closeable {
     outbox.close();
     inbox.close();
     sockets.close();
+  }
+
+  private void join(Groups some) throws IOException {
+    if (hasGroup && self >= 0) {
+      for (InetSocketAddress group : some.joinedBy(self)) {
+        sockets.join(group, self, arrivals);
+      }
+    }
+  }
+
+  private synchronized void leaveOldAddresses(ChangingGroups unlessChangedAgain) {
+    if (groups == unlessChangedAgain && self >= 0 && !sockets.loop().isShuttingDown()) {
+      sockets.leaveAllBut(groups.latest().joinedBy(self));
+    }
   }
 
   /** Connecting a UDP socket sends nothing, but has the kernel choose a route. */

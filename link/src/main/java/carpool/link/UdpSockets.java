@@ -17,15 +17,20 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.NetworkInterface;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * A node's UDP sockets and their I/O thread. One has the node's own address and does all the
- * sending. Each of the others listens to a multicast address.
+ * sending. Each of the others listens to one multicast address, so a node of a wide pod has up to
+ * 82. One socket could join several, but Linux allows it only 20, and would then offer every
+ * datagram on the port to every such socket of the host.
  */
 final class UdpSockets {
   private static final Logger LOG = LoggerFactory.getLogger(UdpSockets.class);
@@ -51,7 +56,8 @@ final class UdpSockets {
   private final int mtu;
   private final EventLoopGroup loops;
   private final EventLoop loop;
-  private final List<Channel> sockets = new ArrayList<>();
+  private final List<Channel> sockets = new CopyOnWriteArrayList<>();
+  private final Map<InetSocketAddress, Channel> joined = new ConcurrentHashMap<>();
   private final byte[] received = new byte[MAX_DATAGRAM_BYTES];
   private volatile EpollDatagramChannel own;
 
@@ -85,13 +91,27 @@ final class UdpSockets {
     await(own.bind(address), address);
   }
 
-  /** Call after {@link #bind}. */
+  /** Call after {@link #bind}, and not on the I/O thread. Joining again does nothing. */
   void join(InetSocketAddress multicast, int node, Listener listener) throws IOException {
+    if (joined.containsKey(multicast)) {
+      return;
+    }
     EpollDatagramChannel socket = newSocket(listener);
     socket.config().setReuseAddress(true);
     SocketFilter.attach(socket, node);
     await(socket.bind(multicast), multicast);
     await(socket.joinGroup(multicast, device), multicast);
+    joined.put(multicast, socket);
+  }
+
+  void leaveAllBut(Set<InetSocketAddress> kept) {
+    for (InetSocketAddress multicast : Set.copyOf(joined.keySet())) {
+      if (!kept.contains(multicast)) {
+        Channel socket = joined.remove(multicast);
+        sockets.remove(socket);
+        socket.close();
+      }
+    }
   }
 
   /** Queues a datagram until {@link #flush}. One that cannot be sent counts as lost. */

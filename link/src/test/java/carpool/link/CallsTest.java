@@ -178,7 +178,8 @@ class CallsTest {
     }
 
     for (Connection attacker : attackers) {
-      assertThat(failureOf(attacker.call(HELLO, meter))).isInstanceOf(UnreachableException.class);
+      assertThat(failureOf(attacker.call(HELLO, meter, () -> {})))
+          .isInstanceOf(UnreachableException.class);
     }
     assertThat(handled).hasValue(0);
   }

@@ -148,7 +148,7 @@ class FrameProtocolTest {
   @Test
   void framesThatAreReadOutOfOrderAreNotRepeated() {
     SimulatedPod pod = new SimulatedPod(secret, 10_000, 9000);
-    pod.readsInAnyOrder = true;
+    pod.nodes.subList(1, 3).forEach(node -> node.readsInAnyOrder = true);
     pod.meanStallMillis = 5;
     pod.send(0, List.of(1, 2), 5000);
 

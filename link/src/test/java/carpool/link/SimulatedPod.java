@@ -36,6 +36,10 @@ final class SimulatedPod {
     final BitSet heard = new BitSet();
     boolean alive = true;
     boolean hearsMulticast = true;
+
+    /** As a node does whose frames wait on many sockets. */
+    boolean readsInAnyOrder;
+
     double handledBytesPerSecond = Double.MAX_VALUE;
 
     private final Queue<Supplier<Frame>> queued = new ArrayDeque<>();
@@ -105,9 +109,6 @@ final class SimulatedPod {
   final List<Node> nodes = new ArrayList<>();
   final Meter meter = new Meter();
   double lossRate;
-
-  /** As a node does whose frames wait on many sockets. */
-  boolean readsInAnyOrder;
 
   /** How long a node waits for a processor, after running for 10 ms on average. */
   double meanStallMillis;

@@ -31,6 +31,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Real sockets on the loopback device. {@link FrameProtocolTest} has loss and congestion. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class UdpFramesTest {
+  /** More than the 20 addresses that Linux lets one socket join. */
+  private static final int BLOCKS = 25;
+
   @TempDir static Path dir;
   private static PoolSecret secret;
 
@@ -75,6 +78,45 @@ class UdpFramesTest {
     assertThat(heard.get(1)).isEmpty();
     long once = (long) frames * client.maxPayloadBytes() * (multicast ? 1 : 3);
     assertThat(meter.bytes()).isGreaterThan(once);
+    assertThat(meter.bytes() - meter.extraCopyBytes())
+        .isGreaterThan((long) frames * client.maxPayloadBytes());
+    assertThat(meter.extraCopyBytes()).isGreaterThanOrEqualTo(multicast ? 0 : once * 2 / 3);
+  }
+
+  @Test
+  void framesReachReceiversInOneTwoOrThreeBlocks() throws Exception {
+    List<Integer> nodes = List.of(1, 24, 26, 30);
+    for (int node : nodes) {
+      open(secret, node, true);
+    }
+    UdpFrames sender = open(secret, 0, true);
+
+    sender.send(new Numbered(List.of(1, 26), 0, 0, 1, 100), meter).join();
+    sender.send(new Numbered(List.of(24, 30), 0, 0, 1, 100), meter).join();
+    sender.send(new Numbered(nodes, 0, 1, 1, 100), meter).join();
+
+    for (int node : nodes) {
+      awaitFrames(node, 2);
+    }
+    assertThat(nodes.stream().map(sender::blockOf)).containsExactly(1, 24, 1, 5);
+    assertThat(meter.extraCopyBytes()).isZero();
+  }
+
+  @Test
+  void nodesThatDisagreeAboutTheBlocksStillHearEachOther() throws Exception {
+    UdpFrames informed = open(secret, 30, true);
+    UdpFrames uninformed = open(secret, 31, true);
+    informed.follow(groups(BLOCKS + 1));
+
+    informed.send(new Numbered(List.of(31), 0, 0, 4, 100), meter).join();
+    uninformed.send(new Numbered(List.of(30), 0, 0, 4, 100), meter).join();
+
+    awaitFrames(30, 4);
+    awaitFrames(31, 4);
+    assertThat(informed.blockOf(30)).isNotEqualTo(uninformed.blockOf(30));
+    // A frame that fell back to unicast would not open these.
+    informed.firstDelivery().await();
+    uninformed.firstDelivery().await();
   }
 
   @Test
@@ -202,12 +244,27 @@ class UdpFramesTest {
             key,
             node,
             node < 0 ? null : address(node).getAddress(),
-            new Groups(multicastAddress(), n -> new InetSocketAddress("239.77.1." + n / 100, port)),
+            groups(BLOCKS),
             multicast,
             this::address,
             payload -> numbers.add(Numbered.numberOf(payload)));
     opened.add(frames);
     return frames;
+  }
+
+  /** Pods of a hundred nodes, which are dealt to the blocks in turn. */
+  private Groups groups(int blocks) {
+    return new Groups(
+        multicastAddress(),
+        node -> {
+          String prefix = "239." + (78 + node / 100) + ".";
+          Groups.Pod pod =
+              new Groups.Pod(
+                  new InetSocketAddress(prefix + "9.1", port),
+                  blocks,
+                  n -> new InetSocketAddress(prefix + n / 256 + "." + n % 256, port));
+          return new Groups.Place(pod, node % blocks);
+        });
   }
 
   private InetSocketAddress address(int node) {

@@ -45,6 +45,7 @@ final class Node implements AutoCloseable {
   private final Resources resources = new Resources();
   private final CompletableFuture<Void> retirement = new CompletableFuture<>();
   private TcpCalls calls;
+  private UdpFrames frames;
   private Upkeep upkeep;
   private KeeperSeat seat;
   private Candidacy candidacy;
@@ -126,7 +127,11 @@ final class Node implements AutoCloseable {
   }
 
   private void follow(PoolSpec latest) {
+    boolean hasChanged = !latest.equals(spec);
     spec = latest;
+    if (hasChanged) {
+      frames.follow(latest.multicastGroups());
+    }
     seat.follow(latest);
     if (!latest.has(self.id())) {
       retirement.complete(null);
@@ -153,13 +158,13 @@ final class Node implements AutoCloseable {
     IntFunction<InetSocketAddress> nodes = node -> spec.addressOf(node);
     Services services = new Services();
     calls = resources.add(TcpCalls.forDaemon(secret, address, nodes));
-    UdpFrames frames =
+    frames =
         resources.add(
             UdpFrames.open(
                 secret,
                 self.id(),
                 address,
-                PoolSpec.multicastGroups(() -> spec),
+                spec.multicastGroups(),
                 spec.multicast(),
                 nodes,
                 services));

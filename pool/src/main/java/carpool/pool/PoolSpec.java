@@ -6,10 +6,7 @@ import carpool.link.MalformedException;
 import java.io.IOException;
 import java.io.Serializable;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.UnknownHostException;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -20,8 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
@@ -326,34 +321,13 @@ public record PoolSpec(
     return new InetSocketAddress(multicastAddress, multicastPort);
   }
 
-  /** A pod's own address, for its exchange. They follow the pool's, within its /16. */
+  /** The address that all nodes of a pod listen to. */
   public InetSocketAddress multicastGroup(int pod) {
-    ByteBuffer address = ByteBuffer.wrap(multicastGroup().getAddress().getAddress());
-    address.putShort(2, (short) (address.getShort(2) + 1 + pod));
-    try {
-      return new InetSocketAddress(InetAddress.getByAddress(address.array()), multicastPort);
-    } catch (UnknownHostException e) {
-      throw new IllegalStateException("the address has kept its length", e);
-    }
+    return MulticastAddresses.ofPod(this, pod);
   }
 
+  /** All of the pool's multicast addresses. Keep the result, since it takes a while to derive. */
   public Groups multicastGroups() {
-    return multicastGroups(() -> this);
-  }
-
-  /** For a pool that may gain nodes. One that is not known yet hears the whole pool's address. */
-  public static Groups multicastGroups(Supplier<PoolSpec> latest) {
-    // Asked for every receiver of every frame.
-    Map<Integer, InetSocketAddress> byPod = new ConcurrentHashMap<>();
-    PoolSpec first = latest.get();
-    InetSocketAddress everyone = first.multicastGroup();
-    return new Groups(
-        everyone,
-        id ->
-            latest
-                .get()
-                .present(id)
-                .map(node -> byPod.computeIfAbsent(node.pod(), first::multicastGroup))
-                .orElse(everyone));
+    return MulticastAddresses.of(this);
   }
 }
