@@ -51,15 +51,20 @@ Every reducer of a share decodes all of it. Thread CPU nanoseconds a row, the le
 | Each partition apart | 390-490 | 80-100 |
 | Shares, jobs 23 and 04 | 330-460 | 340-490 |
 | Shares, job 24 | 440-520 | 620-930 |
-| A dividing pass instead: decode once, encode each partition in large blocks, decode those | | about 600, from 80 + 440 + 80 |
+| A dividing pass, by the sum of its steps: decode once, encode each partition in large blocks, decode those | | about 600, from 80 + 440 + 80 |
 
-A dividing pass would so cost more than the waste, except for a sort, and it would add a step that must be scheduled, stored and recovered. It is not built.
-The waste is bounded in two ways. A share has 16 partitions at most. And a partition that has 4,096 rows in one flush gets blocks of its own,
-which the others skip, as they skip any block that has none of their rows.
+So for a small share a dividing pass would cost more than the waste, except in a sort. The waste is bounded in two ways. A share has 16 partitions at most. And a partition
+that has 4,096 rows in one flush gets blocks of its own, which the others skip, as they skip any block that has none of their rows.
 
-**The waste is also in reading.** A reducer reads and verifies its whole share, blocks that it skips included: five times the shuffle's bytes
-on our pods, and up to 16 times for a sort. The page cache serves that while a share fits in memory, or while its reducers keep in step.
-For a stage of many terabytes on slow disks a dividing pass, which reads twice and writes once, would be better. That has not been measured.
+**Wrong guess: that CPU was the whole cost.** A reducer also reads and verifies its whole share, and the page cache serves that only while the share fits in it. The
+planner showed what that means at Larkspur's size: shares of 48 GB, each read 16 times by each job, for some 19 hours of disk.
+
+So a node does divide a share that has four partitions or more and is larger than a quarter of its memory (`DividedShares`). It is no step of the driver's. The reducers that
+want the share take runs of 8 MB from one verified stream, in turn, and append each partition's rows to a file of its own. When all runs are done, each reads its file, in the order of the runs and
+with a digest for each. The files serve every job of a shared scan, and go with the stage.
+
+Nothing depends on it. No row is handed on before the whole share is divided, so if that fails, or the disk lacks room for three times the share, a reducer reads the share as before.
+A damaged file fails its task, and the share is divided again. It has run only on small shares, with the limit lowered. A reducer that finds itself alone divides the whole share, and may be taken for a straggler.
 
 ## When partitions are merged
 
@@ -72,7 +77,7 @@ makes shares just large enough for 6,000 rows a block.
 - A stage of more than 2,048 partitions is always merged, because the driver keeps a size for every chunk and share.
 
 The choice does not depend on r, or on which nodes are up, so a later attempt finds its maps. It does depend on who the pod's members are. The shares are part of
-the name of the stage's data, so after a node is added or replaced, a merged stage that a new driver starts again may be mapped afresh.
+the name of the stage's data, so after the pod has changed, a merged stage that a new driver starts again may be mapped afresh.
 
 No plan depends on the size of a shuffle: there is no adaptive execution, broadcasts go by the tables' sizes, and hot keys and range bounds are drawn from
 rows. A stage that is brought to the driver has one partition. So shares cannot change an output.

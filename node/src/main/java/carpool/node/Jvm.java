@@ -222,7 +222,7 @@ public final class Jvm {
     return site.scratch().resolve("driver").toAbsolutePath();
   }
 
-  static Path executorTemp(SparkSite site) {
+  public static Path executorTemp(SparkSite site) {
     return site.scratch().resolve("executor").toAbsolutePath();
   }
 

@@ -26,7 +26,20 @@ public final class BlockSizes {
 
   private static final double MIN_ROWS_WITHOUT_PAIRS = 1e6;
 
+  /** Dividing reads a share, writes it and reads it again, so fewer readers gain nothing. */
+  private static final int MIN_DIVIDED_PARTITIONS = 4;
+
   private BlockSizes() {}
+
+  /** The page cache serves all the reducers of a share of up to this size. */
+  public static long maxUndividedBytes(long nodeMemoryBytes) {
+    return nodeMemoryBytes / 4;
+  }
+
+  /** Whether a node divides a share into its partitions once, before any reducer reads it. */
+  public static boolean isDivided(int sharePartitions, double shareBytes, long maxUndividedBytes) {
+    return sharePartitions >= MIN_DIVIDED_PARTITIONS && shareBytes > maxUndividedBytes;
+  }
 
   /** What a row takes in a block of so many, against a large block. Fitted to measurements. */
   public static double relativeBytes(double rows) {

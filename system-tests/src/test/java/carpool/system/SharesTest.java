@@ -18,6 +18,8 @@ class SharesTest {
 
   @BeforeAll
   void start() {
+    // Of the join's two sides, only the larger has shares that are divided before they are read.
+    pool.export("CARPOOL_EXECUTOR_OPTS", "-Dcarpool.share.bytes=800000");
     pool.up("--nodes", "2,2,0", "--share-executors");
     pool.load(Parcels.table(pool.oracle(), "parcels", 1_200_000, 0), 2);
   }
@@ -40,6 +42,8 @@ class SharesTest {
     FileTree output = pool.get("joined");
     pool.oracle().assertAnswers(output, sql);
     output.assertIdenticalTo(pool.reference("joined"));
+    assertThat(pool.folder().resolve("pool/crews/crew1/logs").files())
+        .anySatisfy(log -> assertThat(log).content().contains("divides share"));
   }
 
   @Test

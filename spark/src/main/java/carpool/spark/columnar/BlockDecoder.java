@@ -5,6 +5,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.NoSuchElementException;
 import org.apache.spark.sql.types.StructType;
@@ -24,6 +25,9 @@ public final class BlockDecoder implements AutoCloseable {
   /** In place of a slot, for blocks that are not those of a share of several partitions. */
   public static final int NO_SLOT = -1;
 
+  /** In place of a slot, for all the rows of a share. */
+  static final int ALL_SLOTS = -2;
+
   private final Codecs codecs = new Codecs();
   private final BlockStream stream = new BlockStream();
   private final DecodedColumn[] fields;
@@ -31,6 +35,7 @@ public final class BlockDecoder implements AutoCloseable {
   private final ColumnarBatch batch;
   private long[] ranks = new long[0];
   private int[] ownRows = new int[0];
+  private int[] slotsByRank = new int[0];
 
   /**
    * @param schema what the blocks were written with
@@ -64,6 +69,13 @@ public final class BlockDecoder implements AutoCloseable {
     return CollectionConverters.asScala(new Batches(slot));
   }
 
+  /** Of a row of the last batch, if it was read with {@link #ALL_SLOTS}. */
+  int slotOfRow(int row) {
+    long rank = slotsByRank.length == 1 ? 0 : ranks[row];
+    Input.require(rank >= 0 && rank < slotsByRank.length, "a row in no slot");
+    return slotsByRank[(int) rank];
+  }
+
   /** Frees native memory. */
   @Override
   public void close() {
@@ -88,11 +100,10 @@ public final class BlockDecoder implements AutoCloseable {
       }
       int present = stream.varint();
       Input.require(present > 0 && present >>> Shares.MAX_PARTITIONS == 0, "impossible slots");
-      if ((present >>> slot & 1) == 1) {
+      if (slot == ALL_SLOTS || (present >>> slot & 1) == 1) {
         return new Header(rows, present);
       }
-      int sections = rows > BlockFormat.SMALL_ROWS ? fields.length : Math.min(1, fields.length);
-      for (int i = Integer.bitCount(present) > 1 ? -1 : 0; i < sections; i++) {
+      for (int i = BlockFormat.sectionsOfSharedBlock(fields.length, rows, present); i > 0; i--) {
         stream.skipSection();
       }
     }
@@ -101,7 +112,15 @@ public final class BlockDecoder implements AutoCloseable {
 
   private void readBlock(Header header, int slot) throws IOException {
     int rows = header.rows;
-    int own = Integer.bitCount(header.presentSlots) > 1 ? findOwnRows(header, slot) : rows;
+    int own = rows;
+    if (Integer.bitCount(header.presentSlots) > 1) {
+      ranks = Buffers.atLeast(ranks, rows);
+      codecs.integers.read(stream.section(), ranks, rows);
+      own = slot == ALL_SLOTS ? rows : findOwnRows(header, slot);
+    }
+    if (slot == ALL_SLOTS) {
+      slotsByRank = BitSet.valueOf(new long[] {header.presentSlots}).stream().toArray();
+    }
     if (rows <= BlockFormat.SMALL_ROWS && fields.length > 0) {
       Input section = stream.section();
       for (DecodedColumn field : fields) {
@@ -125,10 +144,8 @@ public final class BlockDecoder implements AutoCloseable {
   }
 
   /** Fills {@link #ownRows}, and returns their number. */
-  private int findOwnRows(Header header, int slot) throws IOException {
-    ranks = Buffers.atLeast(ranks, header.rows);
+  private int findOwnRows(Header header, int slot) {
     ownRows = Buffers.atLeast(ownRows, header.rows);
-    codecs.integers.read(stream.section(), ranks, header.rows);
     int rank = BlockFormat.rankOfSlot(header.presentSlots, slot);
     int count = 0;
     for (int row = 0; row < header.rows; row++) {

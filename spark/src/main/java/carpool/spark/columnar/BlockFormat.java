@@ -29,6 +29,12 @@ final class BlockFormat {
 
   private BlockFormat() {}
 
+  /** Those of the columns, and the one that says which partition each row is in, if it has one. */
+  static int sectionsOfSharedBlock(int fields, int rows, int present) {
+    return (rows > SMALL_ROWS ? fields : Math.min(1, fields))
+        + (Integer.bitCount(present) > 1 ? 1 : 0);
+  }
+
   /** A slot's place among those that a shared block has, which are the bits of {@code present}. */
   static int rankOfSlot(int present, int slot) {
     return Integer.bitCount(present & (1 << slot) - 1);

@@ -50,6 +50,16 @@ final class BlockStream {
     return new Input(buffer, position - length, length);
   }
 
+  /** Appends the next section, with its length, as it is. */
+  void copySection(Output out) throws IOException {
+    int length = varint();
+    Input.require(fill(length), "it ends early");
+    out.varint(length);
+    System.arraycopy(buffer, position, out.reserve(length), out.size(), length);
+    out.advance(length);
+    position += length;
+  }
+
   void skipSection() throws IOException {
     int length = varint();
     int buffered = Math.min(length, limit - position);

@@ -12,8 +12,15 @@ import carpool.spark.task.PartitionSource
  */
 private final case class Shuffled(exchange: Shuffle, shares: Shares) {
   def source(partition: Int): PartitionSource = {
-    val share = exchange.`sealed`(shares.shareOf(partition))
-    PartitionSource(share, partition, shares.slotToRead(partition))
+    val share = shares.shareOf(partition)
+    val slot = shares.slotToRead(partition)
+    PartitionSource(
+      exchange.`sealed`(share),
+      partition,
+      slot,
+      shares.size(share),
+      exchange.bytes(share)
+    )
   }
 
   /** An estimate, unless the partition is a share by itself. */

@@ -91,7 +91,7 @@ private final class StageInputs(
   }
 
   def partitionsOf(input: Int): Seq[(Shuffled, Int)] = reads(input).collect {
-    case PartitionSource(share, partition, _) => shuffles(share.stage) -> partition
+    case read: PartitionSource => shuffles(read.share.stage) -> read.partition
   }
 
   /** The shuffles that it reads, if each input is the same partition of all and nothing else. */

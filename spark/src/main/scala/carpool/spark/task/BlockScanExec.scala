@@ -29,18 +29,22 @@ trait BlockSource extends Serializable {
   /** Which partition's rows to take, if the blocks are those of a share of several. */
   def slot: Int = BlockDecoder.NO_SLOT
 
+  /** The blocks of that partition alone, if the node has divided the share. */
+  protected def openDivided(stored: StructType, task: TaskContext): Option[InputStream] = None
+
   /** What it opens is closed when the task ends. */
   final def batches(
       stored: StructType,
       columns: Array[Int],
       task: TaskContext
   ): Iterator[ColumnarBatch] = {
-    val (in, decoder) = (open(), new BlockDecoder(stored, columns))
+    val (in, wanted) = openDivided(stored, task).fold(open() -> slot)(_ -> BlockDecoder.NO_SLOT)
+    val decoder = new BlockDecoder(stored, columns)
     task.addTaskCompletionListener[Unit] { _ =>
       decoder.close()
       in.close()
     }
-    new InterruptibleIterator(task, decoder.batches(in, slot))
+    new InterruptibleIterator(task, decoder.batches(in, wanted))
   }
 
   /** With all their columns. Each is valid until the next. */
@@ -53,9 +57,17 @@ final case class ChunkSource(file: StoredFile) extends BlockSource {
 }
 
 /** A reduce partition, which is all or part of a share. */
-final case class PartitionSource(share: SealedPartition, partition: Int, override val slot: Int)
-    extends BlockSource {
+final case class PartitionSource(
+    share: SealedPartition,
+    partition: Int,
+    override val slot: Int,
+    sharePartitions: Int,
+    shareBytes: Long
+) extends BlockSource {
   override def open(): InputStream = LocalNode.current.exchange.open(share)
+
+  override protected def openDivided(stored: StructType, task: TaskContext): Option[InputStream] =
+    LocalNode.current.dividedShares.open(this, stored, task)
 }
 
 /** Reads some columns of a table's chunks or of a stage's partitions, one source a partition. */

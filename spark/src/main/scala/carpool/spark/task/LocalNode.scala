@@ -35,6 +35,9 @@ final class LocalNode private (spec: NodeSpec) {
     () => ThreadLocalRandom.current().nextLong()
   )
 
+  private[task] val dividedShares =
+    new DividedShares(spec, () => await(store.stats(spec.id)).freeBytes)
+
   @volatile private var isFull = false
   private val tasks = new AtomicInteger
 
@@ -50,7 +53,9 @@ final class LocalNode private (spec: NodeSpec) {
   private def watchDisk(): Unit =
     (if (tasks.get > 0) measureDisk() else CompletableFuture.completedFuture(null))
       .whenCompleteAsync(
-        (_, _) => watchDisk(),
+        (_, _) =>
+          try dividedShares.sweep(isFull)
+          finally watchDisk(),
         CompletableFuture.delayedExecutor(500, MILLISECONDS)
       )
 
