@@ -32,6 +32,7 @@
     <curator.version>5.9.0</curator.version>
     <zookeeper.version>3.9.4</zookeeper.version>
     <slf4j.version>2.0.17</slf4j.version>
+    <protobuf.version>4.33.0</protobuf.version>
     <zstd.version>1.5.7-6</zstd.version>
   </properties>
 

@@ -3,7 +3,7 @@ package carpool.node;
 import carpool.link.Calls;
 import carpool.link.Meter;
 import carpool.link.Threads;
-import carpool.shuffle.protocol.Request;
+import carpool.shuffle.protocol.Messages;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -75,7 +75,7 @@ final class ConnectivityCheck {
                   };
               count.run();
               if (!passed.isDone()) {
-                byte[] echo = Request.Echo.FULL_SIZE.encode();
+                byte[] echo = Messages.encode(Messages.echo(Messages.FULL_SIZE_BYTES));
                 peers.stream()
                     .filter(peer -> !answered.contains(peer))
                     .forEach(

@@ -13,6 +13,7 @@ import carpool.pool.NodeSpec;
 import carpool.pool.Pool;
 import carpool.pool.PoolSpec;
 import carpool.pool.UserError;
+import carpool.shuffle.protocol.Messages;
 import carpool.shuffle.worker.ShuffleWorker;
 import com.sun.security.auth.module.UnixSystem;
 import java.io.File;
@@ -204,7 +205,7 @@ final class Node implements AutoCloseable {
                 frames,
                 disk,
                 resources.threads("disk", DISK_THREADS)));
-    services.add(ShuffleWorker.SERVICE, exchange);
+    services.add(Messages.SERVICE, exchange);
     Monitor monitor = new Monitor(self, exchange, copier);
     resources.add(new Chore("monitor", Monitor.SAMPLE_MILLIS, monitor::sample));
     services.addForCalls(Vitals.SERVICE, monitor.service(disk, mender::missingCopies));

@@ -9,6 +9,7 @@ import carpool.node.{ExitStatus, MulticastCheck, StoreClient}
 import carpool.pool._
 import carpool.shuffle.health.{Loop, Pod}
 import carpool.spark.Failures
+import carpool.spark.scheduler.MirroredPairs
 import org.apache.spark.scheduler.carpool.PinnedCluster
 import org.apache.spark.internal.Logging
 import org.apache.spark.sql.SparkSession
@@ -43,6 +44,7 @@ final class Cluster(val driver: Driver, val podId: Int, val attempt: Attempt) {
   implicit val onLoop: ExecutionContext = ExecutionContext.fromExecutor(loop, Cluster.abandon)
 
   val link = new LinkRate(this)
+  private[driver] val pairs = new MirroredPairs(pool, podId, pod)
   private[driver] val quarantine = new Quarantine(this)
 
   def background[T](body: => T): Future[T] = driver.background(body)

@@ -42,7 +42,7 @@ private final class Fetch(
 
   private def through(node: Int): Future[Array[Byte]] =
     from.deliver(node, java.util.List.of(0)).asScala.flatMap { _ =>
-      val partition = from.`sealed`(0)
+      val partition = from.handle(0)
       if (!home.contains(node)) from.read(node, 0, offset, most).asScala
       else
         cluster.background(

@@ -127,10 +127,20 @@ private final class JobRun(
   private def twinning(inputs: StageInputs): ReplicaWriterInput = new ReplicaWriterInput {
     private val shuffles = inputs.alignedShuffles.filter(_ => plan.isRepeatable)
 
-    override def pays(outputBytes: Long, taskMillis: Long): Boolean = shuffles.exists { all =>
-      val saved = outputBytes - all.map(_.exchange.tally.computedBytes).sum
-      tactics(last).prices.twinsPay(saved.toDouble, taskMillis / 1000.0)
-    }
+    override def holders(input: Int): java.util.List[Integer] = shuffles
+      .fold(Seq.empty[Int])(_.map(_.holders(input)).reduce(_ intersect _))
+      .map(Int.box)
+      .asJava
+
+    override def pays(outputBytes: Long, taskMillis: Long, isSent: Boolean): Boolean =
+      shuffles.exists { all =>
+        // A mirrored table's code serves only its pairs, so other nodes would get the rows uncoded.
+        val cost =
+          if (isSent) 0.0
+          else if (cluster.pod.pairs.isEmpty) all.map(_.exchange.tally.computedBytes).sum.toDouble
+          else all.map(_.exchange.tally.uncodedBytes).sum
+        tactics(last).prices.twinsPay(outputBytes - cost, taskMillis / 1000.0)
+      }
 
     override def regroup(twins: java.util.List[Integer]): java.util.List[Integer] = {
       val coarsest = shuffles.get.minBy(_.shares.count)
@@ -144,7 +154,7 @@ private final class JobRun(
     override def supply(twins: java.util.List[Integer]): CompletableFuture[java.lang.Long] = {
       val offers = shuffles.get.map { case Shuffled(exchange, shares) =>
         val byShare = (0 until shares.count).map(share => twins.get(shares.firstPartition(share)))
-        exchange.offerTo(new PartitionAssignment(byShare.asJava))
+        exchange.sendAgain(new PartitionAssignment(byShare.asJava))
       }
       CompletableFuture.allOf(offers: _*).thenApply(_ => offers.map(_.join.measuredBytes).sum)
     }

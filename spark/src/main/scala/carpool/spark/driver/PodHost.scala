@@ -76,7 +76,7 @@ private final class PodHost(
 
   override def memos(stage: Stage): Seq[Array[Byte]] = await {
     runs.started(stage).fold(Future.successful(Seq.empty[Array[Byte]])) {
-      _.ready.map(_.exchange.memos.asScala.toSeq)
+      _.ready.map(_.exchange.accumulatorUpdates.asScala.toSeq)
     }
   }
 

@@ -15,7 +15,7 @@ private final case class Shuffled(exchange: Shuffle, shares: Shares) {
     val share = shares.shareOf(partition)
     val slot = shares.slotToRead(partition)
     PartitionSource(
-      exchange.`sealed`(share),
+      exchange.handle(share),
       partition,
       slot,
       shares.size(share),

@@ -79,9 +79,10 @@ private final class StageRuns(cluster: Cluster) {
     StageRuns.all(needed.map(runs(_).ready)).zip(StageRuns.all(blocks)).flatMap {
       case (shuffles, bytes) =>
         val name = Digest.hasher().putDigest(stage.id)
-        shuffles.foreach(_.exchange.acceptedRoots.forEach(name.putDigest(_)))
+        shuffles.foreach(_.exchange.acceptedChecksums.forEach(name.putDigest(_)))
         val (earlier, fetched) = (needed.zip(shuffles).toMap, stage.fetched.zip(bytes).toMap)
         cluster.background {
+          cluster.pairs.refresh()
           val inputs = new StageInputs(cluster, stage, earlier, fetched)
           inputs.shares.qualify(name.finish()) -> inputs
         }

@@ -5,7 +5,7 @@ import java.io.InputStream
 import scala.jdk.CollectionConverters._
 
 import carpool.pool.StoredFile
-import carpool.shuffle.protocol.SealedPartition
+import carpool.shuffle.protocol.PartitionHandle
 import carpool.spark.columnar.BlockDecoder
 import carpool.spark.shipped.ShippedInput
 import org.apache.spark.{
@@ -58,7 +58,7 @@ final case class ChunkSource(file: StoredFile) extends BlockSource {
 
 /** A reduce partition, which is all or part of a share. */
 final case class PartitionSource(
-    share: SealedPartition,
+    share: PartitionHandle,
     partition: Int,
     override val slot: Int,
     sharePartitions: Int,

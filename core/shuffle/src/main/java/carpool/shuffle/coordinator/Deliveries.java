@@ -2,14 +2,17 @@ package carpool.shuffle.coordinator;
 
 import carpool.link.Digest;
 import carpool.link.RefusedException;
-import carpool.link.WireReader;
 import carpool.shuffle.health.Pod;
 import carpool.shuffle.health.StageFailure;
 import carpool.shuffle.health.StageFailure.Blame;
+import carpool.shuffle.protocol.ConfirmBundles;
+import carpool.shuffle.protocol.Confirmation;
 import carpool.shuffle.protocol.DiskBudget;
+import carpool.shuffle.protocol.FetchBundles;
 import carpool.shuffle.protocol.FetchResult;
-import carpool.shuffle.protocol.MapReport;
-import carpool.shuffle.protocol.Request;
+import carpool.shuffle.protocol.Messages;
+import carpool.shuffle.protocol.WantedBundle;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -21,113 +24,131 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
-/** Has nodes collect partitions, and remembers who has which. */
+/** Has nodes verify and fetch partitions, and remembers which node has which. */
 final class Deliveries {
-  private static final int MAX_ROUNDS = 5;
+  private static final int MAX_ATTEMPTS = 5;
 
-  private record Seat(int node, int partition) {}
+  private record Delivery(int node, int partition) {}
 
   private final Pod pod;
-  private final Digest stage;
+  private final ByteString stage;
   private final long session;
   private final MapOutputTracker outputs;
-  private final ShuffleMetrics tally;
-  private final Map<Seat, CompletableFuture<Void>> delivered = new HashMap<>();
+  private final ShuffleMetrics metrics;
+  private final Map<Delivery, CompletableFuture<Void>> delivered = new HashMap<>();
 
-  Deliveries(Pod pod, Digest stage, long session, MapOutputTracker outputs, ShuffleMetrics tally) {
+  Deliveries(
+      Pod pod, Digest stage, long session, MapOutputTracker outputs, ShuffleMetrics metrics) {
     this.pod = pod;
-    this.stage = stage;
+    this.stage = Messages.bytes(stage);
     this.session = session;
     this.outputs = outputs;
-    this.tally = tally;
+    this.metrics = metrics;
   }
 
   long session() {
     return session;
   }
 
-  /** Completes when the node has these partitions whole, given that it lacks only these inputs. */
-  CompletableFuture<Void> deliver(int node, List<Integer> partitions, List<Integer> inputs) {
+  /**
+   * Completes when the node has these partitions whole, given that it lacks only these inputs.
+   *
+   * @param pushed the inputs that frames should have brought it
+   */
+  CompletableFuture<Void> deliver(
+      int node, List<Integer> partitions, List<Integer> inputs, BitSet pushed) {
     List<Integer> lacking =
         partitions.stream()
-            .filter(p -> !isUnderWayOrDone(new Seat(node, p)))
+            .filter(p -> !isUnderWayOrDone(new Delivery(node, p)))
             .distinct()
             .sorted()
             .toList();
     if (!lacking.isEmpty()) {
-      CompletableFuture<Void> collected = collect(node, lacking, inputs, 1);
-      lacking.forEach(partition -> delivered.put(new Seat(node, partition), collected));
+      CompletableFuture<Void> fetched = fetch(node, lacking, inputs, pushed, 1);
+      lacking.forEach(partition -> delivered.put(new Delivery(node, partition), fetched));
     }
     return CompletableFuture.allOf(
         partitions.stream()
-            .map(partition -> delivered.get(new Seat(node, partition)))
+            .map(partition -> delivered.get(new Delivery(node, partition)))
             .toArray(CompletableFuture<?>[]::new));
   }
 
-  private boolean isUnderWayOrDone(Seat seat) {
-    return delivered.containsKey(seat) && !delivered.get(seat).isCompletedExceptionally();
+  private boolean isUnderWayOrDone(Delivery delivery) {
+    return delivered.containsKey(delivery) && !delivered.get(delivery).isCompletedExceptionally();
   }
 
   void forget(int node) {
-    delivered.keySet().removeIf(seat -> seat.node == node);
+    delivered.keySet().removeIf(delivery -> delivery.node == node);
   }
 
-  /**
-   * Completes with whether the node already had these inputs' bundles, and has now verified them.
-   * That takes a bit an input on the link, where collecting takes 25 bytes.
-   */
-  CompletableFuture<Boolean> confirm(int node, List<Integer> partitions, BitSet inputs) {
-    Digest roots =
-        Request.Confirm.digest(
-            inputs.stream().mapToObj(input -> outputs.of(input).accepted().root()).toList());
-    return pod.call(
-            node, new Request.Confirm(stage, session, partitions, inputs, roots), tally.control)
-        .handle((answer, failure) -> failure == null && new WireReader(answer).bool());
+  /** Completes with whether all that the node has of these inputs is of the accepted outputs. */
+  CompletableFuture<Boolean> confirm(
+      int node, List<Integer> partitions, BitSet received, BitSet mapped) {
+    ConfirmBundles.Builder confirm =
+        ConfirmBundles.newBuilder()
+            .setStage(stage)
+            .setSession(session)
+            .addAllPartitions(partitions)
+            .setReceivedInputs(Messages.bytes(received))
+            .setMappedInputs(Messages.bytes(mapped));
+    BitSet both = (BitSet) received.clone();
+    both.or(mapped);
+    confirm.setSum(Messages.bytes(outputs.sumOf(both)));
+    return pod.call(node, Messages.request().setConfirmBundles(confirm), metrics.control)
+        .thenApply(answer -> Messages.parse(Confirmation.parser(), answer).getConfirmed())
+        .exceptionally(failure -> false);
   }
 
   /** Completes when the node has verified these inputs' bundles, mapped again if need be. */
-  CompletableFuture<Void> collect(int node, List<Integer> partitions, List<Integer> inputs) {
-    return collect(node, partitions, inputs, 1);
+  CompletableFuture<Void> fetch(int node, List<Integer> partitions, List<Integer> inputs) {
+    return fetch(node, partitions, inputs, new BitSet(), 1);
   }
 
-  private CompletableFuture<Void> collect(
-      int node, List<Integer> partitions, List<Integer> inputs, int round) {
-    List<Request.Wanted> wanted = new ArrayList<>();
+  private CompletableFuture<Void> fetch(
+      int node, List<Integer> partitions, List<Integer> inputs, BitSet pushed, int attempt) {
+    FetchBundles.Builder fetch =
+        FetchBundles.newBuilder().setStage(stage).setSession(session).addAllPartitions(partitions);
     Map<Integer, Integer> versions = new HashMap<>();
     for (int input : inputs) {
-      MapReport accepted = outputs.of(input).accepted();
-      long bytes = accepted.bundleBytes(partitions);
-      if (bytes > 0) {
-        wanted.add(new Request.Wanted(input, accepted.root(), bytes, sources(input, node)));
+      AcceptedOutput output = outputs.of(input).accepted();
+      if (output.hasRowsFor(partitions)) {
+        fetch.addWanted(
+            WantedBundle.newBuilder()
+                .setInput(input)
+                .setChecksum(Messages.bytes(output.checksum))
+                .setLength(output.report().map(it -> it.bundleBytes(partitions)).orElse(0L))
+                .addAllSources(sources(input, node))
+                .setWasPushed(pushed.get(input)));
         versions.put(input, outputs.of(input).version());
       }
     }
-    if (wanted.isEmpty()) {
+    if (versions.isEmpty()) {
       return CompletableFuture.completedFuture(null);
-    } else if (round > MAX_ROUNDS || !pod.isReachable(node)) {
+    } else if (attempt > MAX_ATTEMPTS || !pod.isReachable(node)) {
       String message = pod.name(node) + " can't fetch rows from the other nodes";
       return CompletableFuture.failedFuture(new StageFailure(Blame.NODE, message));
     }
-    return pod.call(node, new Request.Collect(stage, session, partitions, wanted), tally.control)
+    return pod.call(node, Messages.request().setFetchBundles(fetch), metrics.control)
         .exceptionally(
             failure -> {
               throw new CompletionException(blame(node, failure));
             })
         .thenCompose(
             answer -> {
-              FetchResult collected = FetchResult.decode(answer);
-              tally.pullBytes += collected.wireBytes();
-              tally.pulls += collected.pulls();
-              tally.repairPulls += round == 1 ? collected.repairs() : collected.pulls();
-              CompletableFuture<Void> examined = pod.examine(node, collected.silent());
-              if (collected.lost().isEmpty()) {
+              FetchResult result = Messages.parse(FetchResult.parser(), answer);
+              metrics.add(
+                  attempt == 1 ? result : result.toBuilder().setRepairs(result.getPulls()).build());
+              CompletableFuture<Void> examined = pod.examine(node, result.getSilentList());
+              if (result.getLostCount() == 0) {
                 return CompletableFuture.completedFuture(null);
               }
               Map<Integer, Integer> lost = new TreeMap<>();
-              collected.lost().forEach(input -> lost.put(input, versions.get(input)));
+              result.getLostList().forEach(input -> lost.put(input, versions.get(input)));
               return examined
                   .thenCompose(ignored -> replace(node, lost))
-                  .thenCompose(ignored -> collect(node, partitions, collected.lost(), round + 1));
+                  .thenCompose(
+                      ignored ->
+                          fetch(node, partitions, result.getLostList(), pushed, attempt + 1));
             });
   }
 

@@ -1,57 +1,74 @@
 package carpool.shuffle.coordinator;
 
 import carpool.link.Digest;
-import carpool.shuffle.protocol.MapReport;
-import carpool.shuffle.protocol.RecoveryListing;
+import carpool.shuffle.protocol.ReceivedBundles;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.BiPredicate;
 
 /**
- * The bundles that nodes received under an earlier driver. They need not be offered again. There
- * may be one for every input and node, so each takes a bit.
+ * The bundles that nodes received under an earlier driver, which need not be pushed again. There
+ * may be one for every input and node, so each takes a bit. This is only a hint: an owner still
+ * verifies all that it has, and fetches what is wrong.
  */
 final class EarlierDeliveries {
   /** A share is the partitions of some of a node's bundles. They are numbered through the pod. */
   private final Map<Integer, Map<List<Integer>, Integer>> sharesByNode = new HashMap<>();
 
-  /** By input and then root, the shares of it that were received. */
-  private final Map<Integer, Map<Digest, BitSet>> received = new HashMap<>();
+  /** By input and the prefix of its checksum, the shares of it that were received. */
+  private final Map<Long, BitSet> received = new HashMap<>();
 
-  private int shares;
+  private final Map<Integer, Integer> countsByShare = new HashMap<>();
 
-  void add(int node, RecoveryListing.Received bundle) {
+  void add(int node, ReceivedBundles bundles) {
     int share =
         sharesByNode
             .computeIfAbsent(node, key -> new HashMap<>())
-            .computeIfAbsent(bundle.partitions(), key -> shares++);
-    received
-        .computeIfAbsent(bundle.input(), key -> new HashMap<>())
-        .computeIfAbsent(bundle.root(), key -> new BitSet())
-        .set(share);
+            .computeIfAbsent(List.copyOf(bundles.getPartitionsList()), key -> countsByShare.size());
+    int count = Math.min(bundles.getInputsCount(), bundles.getChecksumPrefixesCount());
+    countsByShare.merge(share, count, Integer::sum);
+    for (int i = 0; i < count; i++) {
+      long key = key(bundles.getInputs(i), bundles.getChecksumPrefixes(i));
+      received.computeIfAbsent(key, any -> new BitSet()).set(share);
+    }
   }
 
-  /** How many bundles of exactly these partitions the node has received. */
+  private static long key(int input, int checksumPrefix) {
+    return (long) input << Integer.SIZE | Integer.toUnsignedLong(checksumPrefix);
+  }
+
+  boolean isEmpty() {
+    return received.isEmpty();
+  }
+
+  /** Of how many outputs the node has received all of these partitions. */
   long count(int node, List<Integer> partitions) {
-    Integer share = sharesByNode.getOrDefault(node, Map.of()).get(partitions);
-    return share == null
-        ? 0
-        : received.values().stream()
-            .filter(byRoot -> byRoot.values().stream().anyMatch(shares -> shares.get(share)))
-            .count();
+    return Arrays.stream(sharesWith(node, partitions)).mapToLong(countsByShare::get).sum();
   }
 
-  boolean cover(int node, MapReport accepted, List<Integer> partitions) {
-    for (var byRoot : received.getOrDefault(accepted.input(), Map.of()).entrySet()) {
-      for (var share : sharesByNode.getOrDefault(node, Map.of()).entrySet()) {
-        if (byRoot.getValue().get(share.getValue())
-            && new RecoveryListing.Received(accepted.input(), byRoot.getKey(), share.getKey())
-                .covers(accepted.root(), partitions)) {
+  private int[] sharesWith(int node, List<Integer> partitions) {
+    return sharesByNode.getOrDefault(node, Map.of()).entrySet().stream()
+        .filter(
+            share -> !partitions.isEmpty() && Set.copyOf(share.getKey()).containsAll(partitions))
+        .mapToInt(Map.Entry::getValue)
+        .toArray();
+  }
+
+  /** Tells, for an input and its accepted checksum, whether the node has these partitions of it. */
+  BiPredicate<Integer, Digest> heldBy(int node, List<Integer> partitions) {
+    int[] shares = sharesWith(node, partitions);
+    return (input, checksum) -> {
+      BitSet held = shares.length == 0 ? null : received.get(key(input, (int) checksum.high()));
+      for (int i = 0; held != null && i < shares.length; i++) {
+        if (held.get(shares[i])) {
           return true;
         }
       }
-    }
-    return false;
+      return false;
+    };
   }
 }

@@ -1,12 +1,15 @@
 package carpool.shuffle.coordinator;
 
+import carpool.link.Digest;
 import carpool.shuffle.health.Pod;
 import carpool.shuffle.health.StageFailure;
 import carpool.shuffle.health.StageFailure.Blame;
+import carpool.shuffle.protocol.ChecksumSum;
 import carpool.shuffle.protocol.MapReport;
 import carpool.shuffle.tasks.TaskScheduler;
 import carpool.shuffle.tasks.Work;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +52,30 @@ final class MapOutputTracker implements TaskScheduler.Listener<MapReport> {
 
   Replicas of(int input) {
     return replicas.get(input);
+  }
+
+  int inputs() {
+    return replicas.size();
+  }
+
+  /** The inputs whose accepted output each node has. */
+  Map<Integer, BitSet> inputsByNode() {
+    Map<Integer, BitSet> inputs = new HashMap<>();
+    for (int input = 0; input < inputs(); input++) {
+      for (int node : of(input).nodes()) {
+        inputs.computeIfAbsent(node, key -> new BitSet()).set(input);
+      }
+    }
+    return inputs;
+  }
+
+  /** The {@link ChecksumSum} of these inputs' accepted outputs. */
+  Digest sumOf(BitSet inputs) {
+    ChecksumSum sum = new ChecksumSum();
+    for (int input = inputs.nextSetBit(0); input >= 0; input = inputs.nextSetBit(input + 1)) {
+      sum.addOutput(of(input).accepted().key);
+    }
+    return sum.value();
   }
 
   /** As {@link TaskScheduler#start(Map, Map)}. */

@@ -1,175 +1,200 @@
 package carpool.shuffle.coordinator;
 
+import carpool.coding.Family;
 import carpool.coding.Layout;
-import carpool.coding.Member;
 import carpool.shuffle.health.Pod;
 import carpool.shuffle.protocol.MapReport;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 
 /**
- * Gets rows moving towards their owners as inputs are accepted: in frames where several nodes have
- * them, and by early pulls where only one does. It also keeps the predicted loads.
+ * Moves a stage's rows to their owners as its outputs are accepted, and then has each owner verify
+ * what it has and fetch the rest.
+ *
+ * <p>Outputs that several nodes have are pushed in rounds of coded frames. So are all others if
+ * partners listen, because one frame then reaches both, and on a wide pod, which must do without a
+ * connection between every two nodes. Otherwise the owners fetch them: see {@link EarlyFetches}.
  */
 final class Pushes {
-  private static final long EARLY_PULL_BYTES = 16 << 20;
-
-  private final Pod pod;
-  private final Shuffle.Plan plan;
-  private final MapOutputTracker outputs;
-  private final Deliveries deliveries;
-  private final ShuffleMetrics tally;
-  private final PartitionAssignment seating;
-  private final Map<Integer, List<Integer>> shares;
-  private final EarlierDeliveries leftovers;
-  private final Waves waves;
-
-  /** By partition: its owner's part of the pod's capacity. */
-  private final double[] capacityShares;
-
-  private final Map<Integer, Double> keyShares = new TreeMap<>();
-  private final Map<Layout, Map<Integer, Double>> theoryLoads = new IdentityHashMap<>();
-  private final Map<Integer, List<Integer>> toPullByOwner = new TreeMap<>();
-  private final Map<Integer, BitSet> pulledByOwner = new HashMap<>();
-  private final List<CompletableFuture<?>> pulling = new ArrayList<>();
-  private long bytesToPull;
-
-  Pushes(
+  /** What the parts of one stage's delivery share. */
+  record Context(
       Pod pod,
       Shuffle.Plan plan,
       MapOutputTracker outputs,
+      ShuffleMetrics metrics,
+      EarlierDeliveries earlier,
+      List<Owner> owners) {
+    /** Is the input one that both partners of a pair should have mapped, or neither? */
+    boolean isMirrored(int input) {
+      return plan.r() > 1 && plan.layout(input).map(Layout::family).orElse(null) == Family.MIRRORED;
+    }
+  }
+
+  /** The inputs of one round, and how many of them are not yet accepted. */
+  private static final class PendingRound {
+    final BitSet pushed = new BitSet();
+    int awaited;
+  }
+
+  private final Context stage;
+  private final Deliveries deliveries;
+  private final PartitionAssignment assignment;
+  private final LoadForecast forecast;
+  private final EarlyFetches earlyFetches;
+  private final boolean pushesUncoded;
+  private final PendingRound[] roundsByInput;
+  private final List<CompletableFuture<?>> rounds = new ArrayList<>();
+  private final BitSet pushed = new BitSet();
+  private final Map<Integer, BitSet> receivedByNode = new HashMap<>();
+  private final Map<Integer, Integer> roundsByNode = new HashMap<>();
+
+  /** By partition. It is known once the rounds have shown which partners listened. */
+  private final Map<Integer, List<Integer>> holders = new HashMap<>();
+
+  /**
+   * @param mappersByInput the nodes that are expected to map each input
+   */
+  Pushes(
+      Context stage,
       Deliveries deliveries,
-      ShuffleMetrics tally,
-      PartitionAssignment seating,
-      EarlierDeliveries leftovers) {
-    this.pod = pod;
-    this.plan = plan;
-    this.outputs = outputs;
+      PartitionAssignment assignment,
+      SortedMap<Integer, List<Integer>> mappersByInput) {
+    this.stage = stage;
     this.deliveries = deliveries;
-    this.tally = tally;
-    this.seating = seating;
-    this.shares = seating.shares();
-    this.leftovers = leftovers;
-    this.waves = new Waves(pod, plan.id(), plan.priority(), shares, tally);
-    double podCapacity = pod.members().stream().mapToDouble(Member::capacity).sum();
-    this.capacityShares =
-        seating.owners().stream().mapToDouble(owner -> pod.capacity(owner) / podCapacity).toArray();
-    shares.forEach(
-        (owner, partitions) -> {
-          keyShares.put(owner, partitions.size() / (double) plan.partitions());
-          pulledByOwner.put(owner, new BitSet());
-        });
-  }
-
-  PartitionAssignment seating() {
-    return seating;
-  }
-
-  void expect(int input, List<Integer> mappers) {
-    plan.layout(input).ifPresent(layout -> waves.expect(input, layout, mappers));
-  }
-
-  void offer(int input) {
-    MapReport report = outputs.of(input).accepted();
-    List<Integer> mappers = outputs.of(input).nodes();
-    Layout layout = plan.layout(input).filter(any -> mappers.size() > 1).orElse(null);
-    predict(report, layout, mappers);
-    shares.forEach(
-        (owner, partitions) -> {
-          long bytes = report.bundleBytes(partitions);
-          if (bytes == 0 || mappers.contains(owner) || leftovers.cover(owner, report, partitions)) {
-            return;
-          }
-          if (layout != null) {
-            waves.want(input, layout, mappers, owner, bytes);
-          } else {
-            toPullByOwner.computeIfAbsent(owner, key -> new ArrayList<>()).add(input);
-            bytesToPull += bytes;
-            tally.computedBytes += bytes;
-          }
-        });
-    waves.settled(input);
-    if (bytesToPull >= EARLY_PULL_BYTES) {
-      pullEarly();
+    this.assignment = assignment;
+    this.forecast = new LoadForecast(stage.pod, assignment, stage.metrics);
+    this.earlyFetches = new EarlyFetches(stage, deliveries, assignment.shares());
+    this.pushesUncoded =
+        stage.owners.stream().anyMatch(owner -> owner.nodes().size() > 1)
+            || stage.pod.isWide() && stage.plan.partitions() > 1;
+    this.roundsByInput = new PendingRound[stage.outputs.inputs()];
+    for (List<Integer> inputs : RoundCutter.cut(mappersByInput)) {
+      PendingRound round = new PendingRound();
+      round.awaited = inputs.size();
+      inputs.forEach(input -> roundsByInput[input] = round);
     }
   }
 
-  private void predict(MapReport report, Layout layout, List<Integer> mappers) {
-    long[] pieceBytes = report.pieceBytes().toArray();
-    double uncoded = 0;
-    for (int partition = 0; partition < plan.partitions(); partition++) {
-      int owner = seating.owners().get(partition);
-      // Had one node mapped it, the odds that this was the owner follow the owner's capacity.
-      double stays =
-          mappers.size() > 1 ? capacityShares[partition] : mappers.contains(owner) ? 1 : 0;
-      uncoded += pieceBytes[partition] * (1 - stays);
+  /** Call it once for each input, when its output has been accepted. */
+  void add(int input) {
+    AcceptedOutput output = stage.outputs.of(input).accepted();
+    List<Integer> mappers = stage.outputs.of(input).nodes();
+    Layout layout = stage.plan.layout(input).filter(any -> mappers.size() > 1).orElse(null);
+    MapReport report = output.report().orElse(null);
+    if (report != null) {
+      forecast.add(report, layout, mappers);
     }
-    long bytes = Arrays.stream(pieceBytes).sum();
-    tally.uncodedBytes += uncoded;
-    tally.theoryBytes += layout == null ? uncoded : bytes * theoryLoad(layout, mappers.size());
+    PendingRound round = roundsByInput[input];
+    if (layout != null || pushesUncoded || report == null) {
+      round.pushed.set(input);
+      output.forgetSizes();
+    } else {
+      earlyFetches.add(report, mappers);
+    }
+    if (--round.awaited == 0 && !round.pushed.isEmpty()) {
+      pushed.or(round.pushed);
+      List<Integer> inputs = round.pushed.stream().boxed().toList();
+      rounds.add(new RoundCoordinator(stage, inputs).run().thenAccept(this::onRoundEnded));
+    }
   }
 
-  /** More than r nodes can have an output, if a chunk was copied after an earlier attempt. */
-  private double theoryLoad(Layout layout, int mappers) {
-    return theoryLoads
-        .computeIfAbsent(layout, key -> new HashMap<>())
-        .computeIfAbsent(Math.min(mappers, layout.r()), r -> layout.theoryLoad(r, keyShares));
+  private void onRoundEnded(Map<Integer, BitSet> received) {
+    received.forEach(
+        (node, inputs) -> {
+          receivedByNode.computeIfAbsent(node, key -> new BitSet()).or(inputs);
+          roundsByNode.merge(node, 1, Integer::sum);
+        });
   }
 
-  private void pullEarly() {
-    Map<Integer, List<Integer>> due = new TreeMap<>(toPullByOwner);
-    toPullByOwner.clear();
-    bytesToPull = 0;
-    due.forEach(
-        (owner, inputs) ->
-            pulling.add(
-                deliveries
-                    .collect(owner, shares.get(owner), inputs)
-                    .thenRun(() -> inputs.forEach(pulledByOwner.get(owner)::set))
-                    .exceptionally(failure -> null)));
-  }
-
-  /** Completes when every owner has collected its partitions, or has failed to. */
-  CompletableFuture<Void> finish(int inputs) {
-    pulling.add(waves.finish());
-    return CompletableFuture.allOf(pulling.toArray(CompletableFuture<?>[]::new))
+  /**
+   * Call it when all inputs are added. Completes when every owner has verified its partitions, or
+   * has failed to.
+   */
+  CompletableFuture<Void> finish() {
+    rounds.add(earlyFetches.await());
+    return all(rounds)
         .thenCompose(
-            ignored ->
-                CompletableFuture.allOf(
-                    shares.keySet().stream()
-                        .filter(pod::isAvailable)
-                        .map(owner -> deliverRest(owner, inputs))
-                        .toArray(CompletableFuture<?>[]::new)));
+            ignored -> {
+              Map<Integer, BitSet> mappedByNode = stage.outputs.inputsByNode();
+              List<CompletableFuture<?>> deliveries = new ArrayList<>();
+              sharesByHolder()
+                  .forEach(
+                      (node, partitions) -> {
+                        partitions.forEach(partition -> addHolder(partition, node));
+                        if (stage.pod.isAvailable(node)) {
+                          BitSet mapped = mappedByNode.getOrDefault(node, new BitSet());
+                          deliveries.add(deliverRest(node, partitions, mapped));
+                        }
+                      });
+              return all(deliveries);
+            });
   }
 
-  private CompletableFuture<Void> deliverRest(int owner, int inputs) {
-    BitSet done = pulledByOwner.get(owner);
-    BitSet had = (BitSet) waves.codedFor(owner).clone();
-    CompletableFuture<Boolean> confirmed = CompletableFuture.completedFuture(false);
-    if (!had.isEmpty()) {
-      IntStream.range(0, inputs)
-          .filter(i -> outputs.of(i).nodes().contains(owner))
-          .forEach(had::set);
-      confirmed = deliveries.confirm(owner, shares.get(owner), had);
+  /**
+   * The partitions that each node is to end up with. A partner that missed a round which the other
+   * heard gets none, since it would have to fetch them uncoded. If neither heard any round, each
+   * fetches only its own.
+   */
+  private Map<Integer, List<Integer>> sharesByHolder() {
+    Map<Integer, List<Integer>> shares = new TreeMap<>(assignment.shares());
+    for (Owner owner : stage.owners) {
+      int most = Collections.max(owner.nodes().stream().map(this::roundsHeardBy).toList());
+      for (int node : owner.nodes()) {
+        if (most > 0 && roundsHeardBy(node) == most && !owner.partitions().isEmpty()) {
+          shares.put(node, owner.partitions());
+        } else if (most > 0) {
+          shares.remove(node);
+        }
+      }
     }
+    return shares;
+  }
+
+  private int roundsHeardBy(int node) {
+    return roundsByNode.getOrDefault(node, 0);
+  }
+
+  private void addHolder(int partition, int node) {
+    List<Integer> nodes = holders.computeIfAbsent(partition, key -> new ArrayList<>());
+    nodes.add(assignment.owners().get(partition) == node ? 0 : nodes.size(), node);
+  }
+
+  private CompletableFuture<Void> deliverRest(int node, List<Integer> partitions, BitSet mapped) {
+    BitSet received = receivedByNode.getOrDefault(node, new BitSet());
+    receivedByNode.remove(node);
+    received.and(pushed);
+    received.andNot(mapped);
+    BitSet done = earlyFetches.fetchedBy(node);
+    CompletableFuture<Boolean> confirmed =
+        received.isEmpty()
+            ? CompletableFuture.completedFuture(false)
+            : deliveries.confirm(node, partitions, received, mapped);
     return confirmed
         .thenCompose(
             isConfirmed -> {
               if (isConfirmed) {
-                done.or(had);
+                done.or(received);
+                done.or(mapped);
               }
-              List<Integer> rest =
-                  IntStream.range(0, inputs).filter(i -> !done.get(i)).boxed().toList();
-              return deliveries.deliver(owner, shares.get(owner), rest);
+              done.flip(0, stage.outputs.inputs());
+              return deliveries.deliver(node, partitions, done.stream().boxed().toList(), pushed);
             })
         .exceptionally(failure -> null);
+  }
+
+  /** The nodes that the partition was sent to. The one that it was assigned to is first. */
+  List<Integer> holders(int partition) {
+    return holders.getOrDefault(partition, List.of(assignment.owners().get(partition)));
+  }
+
+  private static CompletableFuture<Void> all(List<CompletableFuture<?>> futures) {
+    return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));
   }
 }

@@ -4,18 +4,30 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * The other way to a second copy of an output: a twin is sent the same rows, coded, and writes the
- * same bytes. It is chosen late, when the first parts have shown how large the output is.
+ * The rows for replica writers: nodes that make an output's second copy by reducing the same rows
+ * into the same bytes. That is decided late, when the first parts have shown how large the output
+ * is.
  */
 public interface ReplicaWriterInput {
-  /** Given what the whole output is expected to weigh, and to take to write once. */
-  boolean pays(long outputBytes, long taskMillis);
+  /** The nodes that have all of an input's rows already. Both partners do, if both listened. */
+  List<Integer> holders(int input);
 
-  /** May change the twins that were chosen, so that inputs whose rows travel together have one. */
-  default List<Integer> regroup(List<Integer> twins) {
-    return twins;
+  /**
+   * Is writing twice cheaper than copying the files?
+   *
+   * @param outputBytes what the whole output is expected to weigh
+   * @param taskMillis how long it is expected to take to write once
+   * @param isSent whether the replica writers have their rows already
+   */
+  boolean pays(long outputBytes, long taskMillis, boolean isSent);
+
+  /**
+   * May change the writers that were chosen, so that inputs whose rows travel together have one.
+   */
+  default List<Integer> regroup(List<Integer> writers) {
+    return writers;
   }
 
-  /** Pushes each input's rows to its twin. Completes with the bytes that this put on the link. */
-  CompletableFuture<Long> supply(List<Integer> twins);
+  /** Sends each input's rows to its writer. Completes with the bytes that this put on the link. */
+  CompletableFuture<Long> supply(List<Integer> writers);
 }

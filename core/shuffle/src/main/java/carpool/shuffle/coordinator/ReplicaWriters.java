@@ -7,6 +7,7 @@ import carpool.shuffle.health.Pod;
 import carpool.shuffle.health.StageFailure;
 import carpool.shuffle.tasks.TaskScheduler;
 import carpool.shuffle.tasks.Work;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -16,43 +17,45 @@ import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
 /**
- * Decides whether a publication uses twins, and runs them. They are only an offer: a part whose
- * twin fails, lags or writes other bytes is copied as usual.
+ * Decides whether an output has replica writers, and runs them. They are best effort: a part whose
+ * replica writer fails, lags or writes other bytes is copied as usual.
  */
 final class ReplicaWriters implements TaskScheduler.Listener<Part> {
   private static final int SAMPLE_ONE_IN = 8;
 
   private final Pod pod;
   private final Work<Part> work;
-  private final ReplicaWriterInput twinning;
+  private final ReplicaWriterInput rows;
   private final boolean isNeeded;
-  private final ShuffleMetrics tally;
-  private final TaskScheduler.Listener<Part> publication;
+  private final ShuffleMetrics metrics;
+  private final TaskScheduler.Listener<Part> committer;
   private final IntConsumer secure;
-  private final TaskScheduler<Part> dispatch;
+  private final TaskScheduler<Part> scheduler;
   private final BitSet written = new BitSet();
-  private final BitSet twinIsOver = new BitSet();
+  private final BitSet replicaIsOver = new BitSet();
   private long sampledInputBytes;
   private long sampledOutputBytes;
   private boolean decided;
 
-  /** {@code secure} is given an input once it is written and its twin, if any, is over. */
+  /**
+   * {@code secure} is given an input once it is written and its replica writer, if any, is over.
+   */
   ReplicaWriters(
       Pod pod,
       Work<Part> work,
-      ReplicaWriterInput twinning,
+      ReplicaWriterInput rows,
       boolean isNeeded,
-      ShuffleMetrics tally,
-      TaskScheduler.Listener<Part> publication,
+      ShuffleMetrics metrics,
+      TaskScheduler.Listener<Part> committer,
       IntConsumer secure) {
     this.pod = pod;
     this.work = work;
-    this.twinning = twinning;
+    this.rows = rows;
     this.isNeeded = isNeeded;
-    this.tally = tally;
-    this.publication = publication;
+    this.metrics = metrics;
+    this.committer = committer;
     this.secure = secure;
-    this.dispatch = new TaskScheduler<>(pod, work, this);
+    this.scheduler = new TaskScheduler<>(pod, work, this);
   }
 
   /** The input has been written by its owner, whose tasks have taken this long so far. */
@@ -60,7 +63,7 @@ final class ReplicaWriters implements TaskScheduler.Listener<Part> {
     written.set(input);
     sampledInputBytes += work.bytes(input) + 1;
     sampledOutputBytes += partBytes;
-    if (twinIsOver.get(input)) {
+    if (replicaIsOver.get(input)) {
       secure.accept(input);
     } else if (!decided && written.cardinality() * SAMPLE_ONE_IN >= work.inputs()) {
       decided = true;
@@ -72,37 +75,62 @@ final class ReplicaWriters implements TaskScheduler.Listener<Part> {
     double scale =
         IntStream.range(0, work.inputs()).mapToDouble(input -> work.bytes(input) + 1).sum()
             / sampledInputBytes;
-    boolean pays = twinning.pays((long) (sampledOutputBytes * scale), (long) (taskMillis * scale));
-    List<Integer> twins = pays && !pod.availableMembers().isEmpty() ? choose() : List.of();
-    if (twins.isEmpty() || twins.contains(Ownership.NONE)) {
+    long outputBytes = (long) (sampledOutputBytes * scale);
+    Map<Integer, List<Integer>> partners = partnersThatListened();
+    if (!partners.isEmpty()) {
+      if (rows.pays(outputBytes, (long) (taskMillis * scale), true)) {
+        scheduler.offer(partners);
+      } else {
+        giveUp();
+      }
+      return;
+    }
+    boolean pays = rows.pays(outputBytes, (long) (taskMillis * scale), false);
+    List<Integer> writers = pays && !pod.availableMembers().isEmpty() ? choose() : List.of();
+    if (writers.isEmpty() || writers.contains(Ownership.NONE)) {
       giveUp();
       return;
     }
-    twins = twinning.regroup(twins);
+    writers = rows.regroup(writers);
     Map<Integer, List<Integer>> nodesByInput = new TreeMap<>();
-    for (int input = 0; input < twins.size(); input++) {
-      nodesByInput.put(input, List.of(twins.get(input)));
+    for (int input = 0; input < writers.size(); input++) {
+      nodesByInput.put(input, List.of(writers.get(input)));
     }
-    pod.onLoop(twinning.supply(twins))
+    pod.onLoop(rows.supply(writers))
         .whenComplete(
             (wireBytes, failure) -> {
               if (failure == null) {
-                tally.copyBytes += wireBytes;
-                dispatch.offer(nodesByInput);
+                metrics.copyBytes += wireBytes;
+                scheduler.offer(nodesByInput);
               } else {
                 giveUp();
               }
             });
   }
 
+  /** By input, a second node that has its rows. The inputs that have none will be copied. */
+  private Map<Integer, List<Integer>> partnersThatListened() {
+    Map<Integer, List<Integer>> partners = new TreeMap<>();
+    for (int input = 0; input < work.inputs(); input++) {
+      List<Integer> holders = new ArrayList<>(rows.holders(input));
+      if (holders.size() == 2
+          && holders.stream().allMatch(pod::isAvailable)
+          && pod.areApart(holders.get(0), holders.get(1))
+          && holders.remove(work.candidates(input).get(0))) {
+        partners.put(input, holders);
+      }
+    }
+    return partners;
+  }
+
   private List<Integer> choose() {
     int[] owners = IntStream.range(0, work.inputs()).map(i -> work.candidates(i).get(0)).toArray();
     List<Member> live = pod.availableMembers();
-    int[] twins =
+    int[] writers =
         isNeeded
             ? OutputHolders.twins(owners, live, pod::areApart)
             : Ownership.twins(owners, live, pod::areApart);
-    return Arrays.stream(twins).boxed().toList();
+    return Arrays.stream(writers).boxed().toList();
   }
 
   private void giveUp() {
@@ -110,18 +138,18 @@ final class ReplicaWriters implements TaskScheduler.Listener<Part> {
   }
 
   void stop() {
-    dispatch.stop();
+    scheduler.stop();
   }
 
   @Override
   public void onResult(int input, int node, Part part) {
-    publication.onResult(input, node, part);
+    committer.onResult(input, node, part);
   }
 
   @Override
   public void onSettled(int input) {
-    if (!twinIsOver.get(input)) {
-      twinIsOver.set(input);
+    if (!replicaIsOver.get(input)) {
+      replicaIsOver.set(input);
       if (written.get(input)) {
         secure.accept(input);
       }

@@ -4,29 +4,52 @@ import carpool.link.Digest;
 import carpool.shuffle.protocol.MapReport;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 
 /** The outputs that nodes have made of one input, and the one that is accepted. */
 final class Replicas {
-  private final Map<Digest, MapReport> reports = new LinkedHashMap<>();
-  private final Map<Digest, List<Integer>> nodesByRoot = new LinkedHashMap<>();
-  private Digest acceptedRoot;
+  /** Replicas that agree. There is more than one version only if the map is not deterministic. */
+  private static final class Version {
+    final Digest checksum;
+    MapReport report;
+    List<Integer> nodes = List.of();
+
+    Version(MapReport report) {
+      this.checksum = report.checksum();
+      this.report = report;
+    }
+  }
+
+  /** In the order in which they were first reported. */
+  private final List<Version> versions = new ArrayList<>(1);
+
+  private Digest acceptedChecksum;
+  private Version accepted;
+  private AcceptedOutput output;
   private int reported;
 
-  /** An earlier attempt accepted this root. */
-  void bind(Digest root) {
-    acceptedRoot = root;
+  /** An earlier attempt accepted the output that has this checksum. */
+  void bind(Digest checksum) {
+    acceptedChecksum = checksum;
   }
 
   void add(int node, MapReport report) {
-    reports.putIfAbsent(report.root(), report);
-    List<Integer> nodes = nodesByRoot.computeIfAbsent(report.root(), root -> new ArrayList<>());
-    if (!nodes.contains(node)) {
+    Version version = find(report.checksum());
+    if (version == null) {
+      version = new Version(report);
+      versions.add(version);
+    }
+    if (!version.nodes.contains(node)) {
+      List<Integer> nodes = new ArrayList<>(version.nodes);
       nodes.add(node);
+      nodes.sort(null);
+      version.nodes = List.copyOf(nodes);
     }
     reported++;
+  }
+
+  private Version find(Digest checksum) {
+    return versions.stream().filter(it -> it.checksum.equals(checksum)).findAny().orElse(null);
   }
 
   /** Grows with every report, so a caller can tell whether its news of a loss is out of date. */
@@ -34,30 +57,38 @@ final class Replicas {
     return reported;
   }
 
-  /** Accepts the majority's root, unless one already is. Do any nodes have the accepted output? */
+  /**
+   * Accepts the output that most nodes have, or in a tie the first, unless one is accepted already.
+   * Returns whether any node has the accepted output.
+   */
   boolean accept() {
-    if (acceptedRoot == null) {
-      nodesByRoot.keySet().stream()
-          .max(Comparator.comparingInt(root -> nodesByRoot.get(root).size()))
-          .ifPresent(root -> acceptedRoot = root);
+    if (accepted == null) {
+      accepted =
+          acceptedChecksum != null
+              ? find(acceptedChecksum)
+              : versions.stream().max(Comparator.comparingInt(it -> it.nodes.size())).orElse(null);
+      if (accepted != null) {
+        output = new AcceptedOutput(accepted.report);
+        versions.forEach(version -> version.report = null);
+      }
     }
     return !nodes().isEmpty();
   }
 
   boolean differ() {
-    return reports.size() > 1;
+    return versions.size() > 1;
   }
 
-  MapReport accepted() {
-    return reports.get(acceptedRoot);
+  AcceptedOutput accepted() {
+    return output;
   }
 
   /** Those that have the accepted output, ascending. A replica that differs is never among them. */
   List<Integer> nodes() {
-    return nodesByRoot.getOrDefault(acceptedRoot, List.of()).stream().sorted().toList();
+    return accepted == null ? List.of() : accepted.nodes;
   }
 
   void forgetNodes() {
-    nodesByRoot.remove(acceptedRoot);
+    accepted.nodes = List.of();
   }
 }

@@ -1,22 +1,25 @@
 package carpool.shuffle.coordinator;
 
+import carpool.coding.Family;
 import carpool.coding.Layout;
-import carpool.coding.Mappers;
-import carpool.coding.Member;
 import carpool.link.Digest;
 import carpool.shuffle.health.Pod;
 import carpool.shuffle.health.StageFailure;
 import carpool.shuffle.health.StageFailure.Blame;
+import carpool.shuffle.protocol.ChecksumSum;
 import carpool.shuffle.protocol.MapReport;
-import carpool.shuffle.protocol.RecoveryListing;
-import carpool.shuffle.protocol.Request;
-import carpool.shuffle.protocol.SealedPartition;
+import carpool.shuffle.protocol.Messages;
+import carpool.shuffle.protocol.PartitionHandle;
+import carpool.shuffle.protocol.PieceSizes;
+import carpool.shuffle.protocol.ReadPartition;
 import carpool.shuffle.tasks.Work;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -24,13 +27,17 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * One stage's exchange, as the driver runs it. In order: find what earlier attempts left; map the
- * rest on r nodes each; accept a root for every input; offer rows to their owners meanwhile; make
- * the roots durable; have the owners collect. After that any node can be given any partition.
+ * Coordinates one stage's shuffle, in the driver. In order, it finds what earlier attempts left,
+ * has the other inputs mapped on r nodes each, accepts one output for every input, pushes the rows
+ * to their owners, makes the accepted checksums durable, and has the owners verify what they got.
+ * After that any node can be given any partition.
  */
 public final class Shuffle {
   /** Owners are chosen once this part of the inputs has shown how large the partitions are. */
   private static final int SAMPLE_ONE_IN = 8;
+
+  /** The driver keeps the sample's piece sizes until then, so its size is bounded. */
+  private static final int MAX_SAMPLE_INPUTS = 2048;
 
   /**
    * @param r how many nodes map each input that has a layout
@@ -73,50 +80,50 @@ public final class Shuffle {
   private final Pod pod;
   private final Plan plan;
   private final Work<MapReport> work;
-  private final AcceptedChecksums roots;
+  private final AcceptedChecksums journal;
   private final List<Integer> inputs;
-  private final ShuffleMetrics tally = new ShuffleMetrics();
+  private final ShuffleMetrics metrics = new ShuffleMetrics();
   private final MapOutputTracker outputs;
   private final Deliveries deliveries;
   private final CompletableFuture<Void> ready = new CompletableFuture<>();
-  private final EarlierDeliveries leftovers = new EarlierDeliveries();
-  private final Map<Integer, List<Integer>> mappersByInput = new TreeMap<>();
+  private final SortedMap<Integer, List<Integer>> mappersByInput = new TreeMap<>();
   private final List<Integer> accepted = new ArrayList<>();
   private final long[] partitionBytes;
+  private final List<ChecksumSum> partitionChecksums;
 
-  /** Whether an earlier attempt got as far as making the roots durable. */
+  /** Whether an earlier attempt got as far as making the accepted checksums durable. */
   private boolean wasMapped;
 
-  private Pushes offers;
-  private List<Digest> seals;
+  private EarlierDeliveries earlier;
+  private Pushes pushes;
 
-  public Shuffle(Pod pod, Plan plan, Work<MapReport> work, AcceptedChecksums roots) {
+  public Shuffle(Pod pod, Plan plan, Work<MapReport> work, AcceptedChecksums journal) {
     this.pod = pod;
     this.plan = plan;
     this.work = work;
-    this.roots = roots;
+    this.journal = journal;
     this.inputs = IntStream.range(0, work.inputs()).boxed().toList();
     this.outputs =
-        new MapOutputTracker(pod, work, tally, this::onAccepted, ready::completeExceptionally);
-    this.deliveries = new Deliveries(pod, plan.id(), pod.newId(), outputs, tally);
+        new MapOutputTracker(pod, work, metrics, this::onAccepted, ready::completeExceptionally);
+    this.deliveries = new Deliveries(pod, plan.id(), pod.newId(), outputs, metrics);
     this.partitionBytes = new long[plan.partitions()];
+    this.partitionChecksums = Stream.generate(ChecksumSum::new).limit(plan.partitions()).toList();
   }
 
   /**
-   * Completes when the roots are durable and the owners that are up have their partitions, or fails
-   * with a {@link StageFailure}. The stage must have at least one input.
+   * Completes when the accepted checksums are durable and the owners that are up have their
+   * partitions, or fails with a {@link StageFailure}. The stage must have at least one input.
    */
   public CompletableFuture<Void> start() {
-    List<CompletableFuture<?>> findings = new ArrayList<>();
-    findings.add(pod.onLoop(roots.read()).thenAccept(known -> known.ifPresent(this::bind)));
-    for (Member member : pod.members()) {
-      if (pod.isReachable(member.node())) {
-        findings.add(survey(member.node(), 0).exceptionally(failure -> null));
-      }
-    }
     orFail(
-        CompletableFuture.allOf(findings.toArray(CompletableFuture<?>[]::new))
-            .thenRun(this::mapTheRest));
+        pod.onLoop(journal.read())
+            .thenAccept(known -> known.ifPresent(this::bind))
+            .thenAcceptBoth(
+                new StageRecovery(pod, plan.id(), metrics, this::reuse).run(),
+                (bound, delivered) -> {
+                  earlier = delivered;
+                  mapTheRest();
+                }));
     return ready;
   }
 
@@ -125,107 +132,78 @@ public final class Shuffle {
     inputs.forEach(input -> outputs.of(input).bind(known.get(input)));
   }
 
-  private CompletableFuture<Void> survey(int node, int firstInput) {
-    return pod.call(node, new Request.Survey(plan.id(), firstInput), tally.control)
-        .thenCompose(
-            answer -> {
-              RecoveryListing page = RecoveryListing.decode(answer);
-              reuse(node, page);
-              return page.nextInput() > firstInput
-                  ? survey(node, page.nextInput())
-                  : CompletableFuture.completedFuture(null);
-            });
-  }
-
-  private void reuse(int node, RecoveryListing holdings) {
-    holdings.received().forEach(bundle -> leftovers.add(node, bundle));
-    for (MapReport report : holdings.outputs()) {
-      if (report.input() < inputs.size() && report.pieceBytes().count() == plan.partitions()) {
-        outputs.of(report.input()).add(node, report);
-      }
+  private void reuse(int node, MapReport report) {
+    if (report.input() < inputs.size() && report.pieceBytes().count() == plan.partitions()) {
+      outputs.of(report.input()).add(node, report);
     }
   }
 
   private void mapTheRest() {
-    List<Integer> chunks = new ArrayList<>();
+    Map<Boolean, List<Integer>> byReuse =
+        inputs.stream().collect(Collectors.partitioningBy(input -> outputs.of(input).accept()));
+    MapperChoice choice = new MapperChoice(pod, plan, work, outputs);
+    Map<Integer, List<Integer>> unmapped = choice.choose(byReuse.get(false));
+    mappersByInput.putAll(unmapped);
     Map<Integer, List<Integer>> missingReplicas = new TreeMap<>();
-    for (int input : inputs) {
-      if (outputs.of(input).accept()) {
-        tally.mapsReused += outputs.of(input).nodes().size();
-        missingReplicas.put(input, missingReplicas(input));
-      } else if (plan.layout(input).isPresent() && !availableCandidates(input).isEmpty()) {
-        chunks.add(input);
-      } else {
-        mappersByInput.put(input, availableCandidates(input).stream().limit(1).toList());
-      }
+    for (int input : byReuse.get(true)) {
+      List<Integer> have = outputs.of(input).nodes();
+      List<Integer> more = wasMapped ? List.of() : choice.missingReplicas(input);
+      metrics.mapsReused += have.size();
+      missingReplicas.put(input, more);
+      mappersByInput.put(input, Stream.concat(have.stream(), more.stream()).sorted().toList());
     }
-    List<List<Integer>> chosen =
-        Mappers.choose(
-            chunks.stream().map(this::availableCandidates).toList(),
-            chunks.stream().mapToLong(work::bytes).toArray(),
-            plan.r,
-            pod.members().stream().collect(Collectors.toMap(Member::node, Member::capacity)));
-    for (int i = 0; i < chunks.size(); i++) {
-      mappersByInput.put(chunks.get(i), chosen.get(i));
-    }
-    Map<Integer, List<Integer>> unmapped = Map.copyOf(mappersByInput);
-    missingReplicas.forEach(
-        (input, more) ->
-            mappersByInput.put(
-                input,
-                Stream.concat(outputs.of(input).nodes().stream(), more.stream())
-                    .sorted()
-                    .toList()));
     outputs.start(unmapped, missingReplicas);
-  }
-
-  /**
-   * The nodes that should still map an input whose output is reused. An attempt that ended in the
-   * middle of the maps leaves many inputs on fewer than r nodes, and their rows would cross the
-   * link up to r times as often.
-   */
-  private List<Integer> missingReplicas(int input) {
-    List<Integer> have = outputs.of(input).nodes();
-    return wasMapped || outputs.of(input).differ() || plan.layout(input).isEmpty()
-        ? List.of()
-        : availableCandidates(input).stream()
-            .filter(node -> !have.contains(node))
-            .limit(Math.max(0, plan.r - have.size()))
-            .toList();
-  }
-
-  private List<Integer> availableCandidates(int input) {
-    return work.candidates(input).stream().filter(pod::isAvailable).toList();
   }
 
   private void onAccepted(int input) {
     accepted.add(input);
-    long[] pieceBytes = outputs.of(input).accepted().pieceBytes().toArray();
+    AcceptedOutput output = outputs.of(input).accepted();
+    PieceSizes pieceBytes = output.report().orElseThrow().pieceBytes();
     for (int partition = 0; partition < partitionBytes.length; partition++) {
-      partitionBytes[partition] += pieceBytes[partition];
+      long bytes = pieceBytes.get(partition);
+      partitionBytes[partition] += bytes;
+      partitionChecksums.get(partition).addPiece(output.key, partition, bytes);
     }
-    if (offers != null) {
-      offers.offer(input);
-    } else if (accepted.size() * SAMPLE_ONE_IN >= inputs.size()) {
-      PartitionAssignment seating =
+    if (pushes != null) {
+      pushes.add(input);
+    } else if (accepted.size() * SAMPLE_ONE_IN >= inputs.size()
+        || accepted.size() == MAX_SAMPLE_INPUTS) {
+      PartitionAssignment assignment =
           PartitionAssignment.choose(pod, plan, partitionBytes)
-              .orResumed(pod, plan, leftovers, inputs.size());
-      offers = new Pushes(pod, plan, outputs, deliveries, tally, seating, leftovers);
-      for (int each : inputs) {
-        offers.expect(each, mappersByInput.getOrDefault(each, outputs.of(each).nodes()));
-      }
-      accepted.forEach(offers::offer);
+              .orResumed(pod, plan, earlier, inputs.size());
+      pushes =
+          pushesTo(assignment, partnersListen() ? pod.pairs() : List.of(), deliveries, metrics);
+      accepted.forEach(pushes::add);
     }
     if (accepted.size() == inputs.size()) {
-      orFail(
-          CompletableFuture.allOf(seal(), offers.finish(inputs.size()))
-              .thenAccept(ready::complete));
+      orFail(CompletableFuture.allOf(makeDurable(), pushes.finish()).thenAccept(ready::complete));
     }
   }
 
-  private CompletableFuture<Void> seal() {
-    List<Digest> ours = acceptedRoots();
-    return pod.onLoop(roots.propose(ours))
+  /**
+   * Do the pod's pairs take part as pairs? They must for a mirrored table's code, and cannot for
+   * another's. Uncoded rows go to both partners where multicast makes that free.
+   */
+  private boolean partnersListen() {
+    return plan.partitions() > 1
+        && (plan.r() > 1 && !plan.layouts().isEmpty()
+            ? plan.layouts().values().stream().anyMatch(it -> it.family() == Family.MIRRORED)
+            : pod.hasMulticast());
+  }
+
+  private Pushes pushesTo(
+      PartitionAssignment assignment,
+      List<List<Integer>> pairs,
+      Deliveries through,
+      ShuffleMetrics counts) {
+    List<Owner> owners = Owner.all(assignment, pod.members(), pairs);
+    Pushes.Context context = new Pushes.Context(pod, plan, outputs, counts, earlier, owners);
+    return new Pushes(context, through, assignment, mappersByInput);
+  }
+
+  private CompletableFuture<Void> makeDurable() {
+    List<Digest> ours = acceptedChecksums();
+    return pod.onLoop(journal.propose(ours))
         .thenAccept(
             winner -> {
               if (!winner.equals(ours)) {
@@ -252,7 +230,7 @@ public final class Shuffle {
   }
 
   public ShuffleMetrics tally() {
-    return tally;
+    return metrics;
   }
 
   /**
@@ -260,8 +238,9 @@ public final class Shuffle {
    * inputs that are not mapped yet are taken to be like those that are.
    */
   public double partSent() {
-    double dueBytes = Math.max(tally.theoryBytes, tally.computedBytes);
-    double sent = dueBytes == 0 ? 0 : Math.min(1, (tally.frameBytes + tally.pullBytes) / dueBytes);
+    double dueBytes = Math.max(metrics.theoryBytes, metrics.computedBytes);
+    double sent =
+        dueBytes == 0 ? 0 : Math.min(1, (metrics.frameBytes + metrics.pullBytes) / dueBytes);
     return sent * accepted.size() / inputs.size();
   }
 
@@ -272,62 +251,48 @@ public final class Shuffle {
 
   // What follows is for after start() has completed.
 
-  public List<Digest> acceptedRoots() {
-    return inputs.stream().map(input -> outputs.of(input).accepted().root()).toList();
+  public List<Digest> acceptedChecksums() {
+    return inputs.stream().map(input -> outputs.of(input).accepted().checksum).toList();
   }
 
-  /** By input: the memo of its accepted output. */
-  public List<byte[]> memos() {
-    return inputs.stream().map(input -> outputs.of(input).accepted().memo()).toList();
+  /** By input: the accumulator updates of its accepted output. */
+  public List<byte[]> accumulatorUpdates() {
+    return inputs.stream().map(input -> outputs.of(input).accepted().accumulatorUpdates).toList();
   }
 
   public long bytes(int partition) {
     return partitionBytes[partition];
   }
 
-  /** Where the partition was sent. */
+  /** The first of the partition's {@link #holders}. */
   public int owner(int partition) {
-    return offers.seating().owners().get(partition);
+    return holders(partition).get(0);
   }
 
-  /** All the nodes that the partition was sent to, its owner first. */
+  /** The nodes that the partition was sent to: one, or both partners of a pair. */
   public List<Integer> holders(int partition) {
-    return List.of(owner(partition));
+    return pushes.holders(partition);
   }
 
   /** Sends every partition once more, to other nodes. Completes with what this cost. */
-  public CompletableFuture<ShuffleMetrics> offerTo(PartitionAssignment twins) {
+  public CompletableFuture<ShuffleMetrics> sendAgain(PartitionAssignment replicaWriters) {
     ShuffleMetrics apart = new ShuffleMetrics();
-    apart.isForTwins = true;
+    apart.isForReplicaWriters = true;
     Deliveries theirs = new Deliveries(pod, plan.id(), deliveries.session(), outputs, apart);
-    Pushes again = new Pushes(pod, plan, outputs, theirs, apart, twins, leftovers);
-    inputs.forEach(input -> again.expect(input, outputs.of(input).nodes()));
-    inputs.forEach(again::offer);
-    return again.finish(inputs.size()).thenApply(ignored -> apart);
+    Pushes again = pushesTo(replicaWriters, List.of(), theirs, apart);
+    inputs.forEach(again::add);
+    return again.finish().thenApply(ignored -> apart);
   }
 
-  public synchronized SealedPartition sealed(int partition) {
-    if (seals == null) {
-      seals = sealAll();
-    }
-    return new SealedPartition(plan.id(), deliveries.session(), partition, seals.get(partition));
-  }
-
-  /** All at once, which reads each input's sizes in order. They never change once accepted. */
-  private List<Digest> sealAll() {
-    List<Digest.Hasher> hashers = Stream.generate(Digest::hasher).limit(plan.partitions()).toList();
-    for (int input : inputs) {
-      MapReport report = outputs.of(input).accepted();
-      for (int p = 0; p < hashers.size(); p++) {
-        SealedPartition.include(hashers.get(p), input, report.root(), report.pieceBytes().get(p));
-      }
-    }
-    return hashers.stream().map(Digest.Hasher::finish).toList();
+  /** From any thread. */
+  public PartitionHandle handle(int partition) {
+    Digest checksum = partitionChecksums.get(partition).value();
+    return new PartitionHandle(plan.id(), deliveries.session(), partition, checksum);
   }
 
   /** Completes when the node has verified every piece of these partitions. */
   public CompletableFuture<Void> deliver(int node, List<Integer> partitions) {
-    return deliveries.deliver(node, partitions, inputs);
+    return deliveries.deliver(node, partitions, inputs, new BitSet());
   }
 
   /**
@@ -335,18 +300,25 @@ public final class Shuffle {
    * or to the first window that makes {@code most} bytes.
    */
   public CompletableFuture<byte[]> read(int node, int partition, long offset, int most) {
-    return read(node, sealed(partition), offset, most, new ByteArrayOutputStream());
+    return read(node, handle(partition), offset, most, new ByteArrayOutputStream());
   }
 
   private CompletableFuture<byte[]> read(
-      int node, SealedPartition sealed, long offset, int most, ByteArrayOutputStream rows) {
-    return pod.call(node, new Request.Read(sealed, offset + rows.size()), tally.control)
+      int node, PartitionHandle partition, long offset, int most, ByteArrayOutputStream rows) {
+    ReadPartition.Builder read =
+        ReadPartition.newBuilder()
+            .setStage(Messages.bytes(partition.stage()))
+            .setSession(partition.session())
+            .setPartition(partition.partition())
+            .setChecksum(Messages.bytes(partition.checksum()))
+            .setOffset(offset + rows.size());
+    return pod.call(node, Messages.request().setReadPartition(read), metrics.control)
         .thenCompose(
             window -> {
               rows.writeBytes(window);
-              return window.length < Request.Read.WINDOW_BYTES || rows.size() >= most
+              return window.length < Messages.READ_WINDOW_BYTES || rows.size() >= most
                   ? CompletableFuture.completedFuture(rows.toByteArray())
-                  : read(node, sealed, offset, most, rows);
+                  : read(node, partition, offset, most, rows);
             });
   }
 

@@ -1,6 +1,8 @@
 package carpool.shuffle.coordinator;
 
 import carpool.link.Meter;
+import carpool.shuffle.protocol.FetchResult;
+import carpool.shuffle.protocol.FrameCounts;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -16,8 +18,8 @@ public final class ShuffleMetrics {
   /** By node: how long its tasks that finished took, together. */
   public final Map<Integer, Long> taskMillis = new TreeMap<>();
 
-  /** Whether the rows go to twins, a second time. */
-  boolean isForTwins;
+  /** Whether the rows are sent a second time, to the nodes that write an output's second copy. */
+  boolean isForReplicaWriters;
 
   public long frameBytes;
   public long frameHeaderBytes;
@@ -30,6 +32,17 @@ public final class ShuffleMetrics {
   public long repairPulls;
   public long mapsRun;
   public long mapsReused;
+
+  void add(FrameCounts sent) {
+    frameBytes += sent.getWireBytes();
+    frameHeaderBytes += sent.getHeaderBytes();
+  }
+
+  void add(FetchResult fetched) {
+    pullBytes += fetched.getWireBytes();
+    pulls += fetched.getPulls();
+    repairPulls += fetched.getRepairs();
+  }
 
   public long measuredBytes() {
     return control.bytes() + frameBytes + pullBytes;

@@ -2,7 +2,8 @@ package carpool.shuffle.health;
 
 import carpool.coding.Member;
 import carpool.link.Meter;
-import carpool.shuffle.protocol.Request;
+import carpool.shuffle.protocol.Fill;
+import carpool.shuffle.protocol.Messages;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -36,7 +37,7 @@ public final class LinkGauge {
 
   private void count(CompletableFuture<Double> rate) {
     long startMillis = pod.loop().nowMillis();
-    receivedBytes = Request.Fill.BYTES;
+    receivedBytes = Messages.FILL_BYTES;
     Runnable finish =
         () -> {
           stopped = true;
@@ -47,7 +48,7 @@ public final class LinkGauge {
 
   private void keepAsking(int node) {
     if (!stopped) {
-      pod.call(node, new Request.Fill(), meter)
+      pod.call(node, Messages.request().setFill(Fill.getDefaultInstance()), meter)
           .thenAccept(
               answer -> {
                 receivedBytes += answer.length;

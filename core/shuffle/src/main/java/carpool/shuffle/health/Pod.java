@@ -4,7 +4,10 @@ import carpool.coding.Member;
 import carpool.link.Calls;
 import carpool.link.Digest;
 import carpool.link.Meter;
-import carpool.shuffle.protocol.Request;
+import carpool.shuffle.protocol.DropStages;
+import carpool.shuffle.protocol.Messages;
+import carpool.shuffle.protocol.Probe;
+import carpool.shuffle.protocol.ShuffleRequest;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -37,6 +40,8 @@ public final class Pod {
 
   /** A little longer than it takes a driver that is cut off to give up. */
   private static final long MAX_DOUBT_MILLIS = 8_000;
+
+  private static final int MAX_MESHED_NODES = 48;
 
   private static final long TICK_MILLIS = 250;
 
@@ -177,13 +182,13 @@ public final class Pod {
   }
 
   /** Completes on the loop, and fails once the node is excluded. */
-  public CompletableFuture<byte[]> call(int node, Request request, Meter meter) {
-    return await(List.of(node), calls.call(node, request.encode(), meter));
+  public CompletableFuture<byte[]> call(int node, ShuffleRequest.Builder request, Meter meter) {
+    return await(List.of(node), calls.call(node, Messages.encode(request), meter));
   }
 
   /** A call that tests a node's health, and so goes on while the node is excluded. */
-  CompletableFuture<byte[]> probe(int node, Request request, Meter meter) {
-    return onLoop(calls.call(node, request.encode(), meter));
+  CompletableFuture<byte[]> probe(int node, ShuffleRequest.Builder request, Meter meter) {
+    return onLoop(calls.call(node, Messages.encode(request), meter));
   }
 
   /** Completes on the loop as the transfer does, or fails once one of its nodes is excluded. */
@@ -301,15 +306,23 @@ public final class Pod {
             .toArray(CompletableFuture<?>[]::new));
   }
 
-  /** Has every node connect to every other, so that no shuffle waits or pays for the handshakes. */
+  /**
+   * Has every node connect to every other, so that no shuffle waits or pays for the handshakes. A
+   * wide pod does without, because its nodes send each other frames.
+   */
   public CompletableFuture<Void> introduce() {
-    List<Integer> nodes = reachableMembers();
+    List<Integer> nodes = isWide() ? List.of() : reachableMembers();
+    ShuffleRequest.Builder probe =
+        Messages.request().setProbe(Probe.newBuilder().addAllPeers(nodes));
     return CompletableFuture.allOf(
         nodes.stream()
-            .map(
-                node ->
-                    call(node, new Request.Probe(nodes, false), control).exceptionally(e -> null))
+            .map(node -> call(node, probe, control).exceptionally(failure -> null))
             .toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Are there too many nodes for each to keep a connection to every other? From any thread. */
+  public boolean isWide() {
+    return members().size() > MAX_MESHED_NODES;
   }
 
   /** Says where the driver runs. Rows that go to one node go there, for it may be their reader. */
@@ -500,7 +513,8 @@ public final class Pod {
 
   /** Has the nodes that answer delete these stages, or all but these. */
   public void drop(boolean allBut, List<Digest> stages) {
-    reachableMembers()
-        .forEach(node -> call(node, new Request.Drop(epoch, allBut, stages), control));
+    DropStages.Builder drop = DropStages.newBuilder().setEpoch(epoch).setAllBut(allBut);
+    stages.forEach(stage -> drop.addStages(Messages.bytes(stage)));
+    reachableMembers().forEach(node -> call(node, Messages.request().setDropStages(drop), control));
   }
 }

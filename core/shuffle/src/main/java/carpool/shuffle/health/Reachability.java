@@ -2,8 +2,11 @@ package carpool.shuffle.health;
 
 import carpool.coding.Member;
 import carpool.link.Meter;
-import carpool.link.WireReader;
-import carpool.shuffle.protocol.Request;
+import carpool.shuffle.protocol.Messages;
+import carpool.shuffle.protocol.Ping;
+import carpool.shuffle.protocol.Pong;
+import carpool.shuffle.protocol.Probe;
+import carpool.shuffle.protocol.ProbeResult;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -64,10 +67,16 @@ final class Reachability {
     }
     restedBeats = 0;
     pinging = true;
-    Request ping = new Request.Ping(epoch, pod.flows().sourcesForANode(), pod.excludedMembers());
-    CompletableFuture<byte[]> answer = pod.probe(node, ping, meter);
+    Ping.Builder ping =
+        Ping.newBuilder()
+            .setEpoch(epoch)
+            .setMaxSources(pod.flows().sourcesForANode())
+            .addAllExcluded(pod.excludedMembers());
+    CompletableFuture<byte[]> answer = pod.probe(node, Messages.request().setPing(ping), meter);
     if (!passedFullSize) {
-      answer = answer.thenCombine(pod.probe(node, Request.Echo.FULL_SIZE, meter), (it, echo) -> it);
+      answer =
+          answer.thenCombine(
+              pod.probe(node, Messages.echo(Messages.FULL_SIZE_BYTES), meter), (it, echo) -> it);
     }
     answer
         .thenApply(this::read)
@@ -76,14 +85,13 @@ final class Reachability {
 
   /** Passes on the node's traffic, and returns whether it had heard from this driver before. */
   private boolean read(byte[] answer) {
-    WireReader in = new WireReader(answer);
-    boolean knewUs = in.bool();
-    long totalBytes = in.varint();
+    Pong pong = Messages.parse(Pong.parser(), answer);
+    long totalBytes = pong.getWireBytes();
     if (epoch > 0 && trafficBytes >= 0) {
       pod.flows().recordTraffic(Math.max(0, totalBytes - trafficBytes));
     }
     trafficBytes = totalBytes;
-    return knewUs;
+    return pong.getKnewDriver();
   }
 
   void end() {
@@ -141,9 +149,10 @@ final class Reachability {
               .sorted(Comparator.comparing(peer -> !pod.areApart(node, peer)))
               .limit(MAX_WITNESSES)
               .toList();
+      Probe.Builder probe = Probe.newBuilder().addAllPeers(witnesses).setFullSize(true);
       examination =
-          pod.probe(node, new Request.Probe(witnesses, true), meter)
-              .thenApply(answer -> new WireReader(answer).ints())
+          pod.probe(node, Messages.request().setProbe(probe), meter)
+              .thenApply(answer -> Messages.parse(ProbeResult.parser(), answer).getSilentList())
               .thenApply(silent -> isManyOf(silent, witnesses))
               .exceptionally(failure -> cutOff)
               .thenAccept(this::examined);

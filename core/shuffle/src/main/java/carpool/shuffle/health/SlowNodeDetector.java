@@ -1,8 +1,10 @@
 package carpool.shuffle.health;
 
 import carpool.link.Meter;
-import carpool.shuffle.protocol.Request;
+import carpool.shuffle.protocol.Messages;
 import carpool.shuffle.protocol.Speed;
+import carpool.shuffle.protocol.SpeedTest;
+import carpool.shuffle.protocol.Speeds;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
@@ -32,7 +34,7 @@ final class SlowNodeDetector {
   /** A test takes a suspect, a node to compare it with, and one that measures both. */
   private static final int MIN_NODES = 3;
 
-  private static final int SCREENING_BYTES = Request.Echo.FULL_SIZE.bytes();
+  private static final int SCREENING_BYTES = Messages.FULL_SIZE_BYTES;
   private static final int SCREENING_MILLIS = 400;
   private static final long MIN_SUSPECT_MILLIS = 40;
   private static final long MIN_REST_MILLIS = 1_500;
@@ -146,12 +148,12 @@ final class SlowNodeDetector {
         .thenCompose(
             all -> {
               List<Speed> speeds =
-                  all.stream().sorted(Comparator.comparing(Speed::millis)).toList();
-              long medianMillis = speeds.get((speeds.size() - 1) / 2).millis();
+                  all.stream().sorted(Comparator.comparing(Speed::getMillis)).toList();
+              long medianMillis = speeds.get((speeds.size() - 1) / 2).getMillis();
               restAfterScreening(peers.size(), medianMillis);
               Speed slowest = speeds.get(speeds.size() - 1);
-              return slowest.millis() >= Math.max(MIN_SUSPECT_MILLIS, 2 * medianMillis)
-                  ? confirm(slowest.peer(), measurer, speeds.get(0).peer(), TESTS_TO_EXCLUDE)
+              return slowest.getMillis() >= Math.max(MIN_SUSPECT_MILLIS, 2 * medianMillis)
+                  ? confirm(slowest.getPeer(), measurer, speeds.get(0).getPeer(), TESTS_TO_EXCLUDE)
                   : CompletableFuture.completedFuture(null);
             });
   }
@@ -176,7 +178,7 @@ final class SlowNodeDetector {
     return measure(measurer, List.of(suspect, reference), TEST_BYTES, TEST_MILLIS)
         .thenCompose(
             speeds ->
-                speeds.get(0).bytes() < TEST_BYTES && isSlower(speeds, SLOWDOWN_TO_EXCLUDE)
+                speeds.get(0).getBytes() < TEST_BYTES && isSlower(speeds, SLOWDOWN_TO_EXCLUDE)
                     ? confirm(suspect, reference, measurer, testsLeft - 1)
                     : CompletableFuture.completedFuture(null));
   }
@@ -199,8 +201,9 @@ final class SlowNodeDetector {
     return measure(measurer, List.of(node, reference), RETEST_BYTES, RETEST_MILLIS)
         .thenAccept(
             speeds -> {
-              boolean keptUp = speeds.get(0).bytes() > 0 && !isSlower(speeds, SLOWDOWN_TO_READMIT);
-              if (speeds.get(0).bytes() == RETEST_BYTES || keptUp && hadRoom && linkHasRoom()) {
+              boolean keptUp =
+                  speeds.get(0).getBytes() > 0 && !isSlower(speeds, SLOWDOWN_TO_READMIT);
+              if (speeds.get(0).getBytes() == RETEST_BYTES || keptUp && hadRoom && linkHasRoom()) {
                 readmit(node);
               }
             });
@@ -219,7 +222,11 @@ final class SlowNodeDetector {
 
   /** Whether the first of two nodes was that many times slower than the second. */
   private static boolean isSlower(List<Speed> speeds, double factor) {
-    return factor * speeds.get(0).bytesPerMilli() < speeds.get(1).bytesPerMilli();
+    return factor * bytesPerMilli(speeds.get(0)) < bytesPerMilli(speeds.get(1));
+  }
+
+  private static double bytesPerMilli(Speed speed) {
+    return speed.getBytes() / (speed.getMillis() + 1.0);
   }
 
   private List<Integer> healthyNodes() {
@@ -228,7 +235,9 @@ final class SlowNodeDetector {
 
   private CompletableFuture<List<Speed>> measure(
       int measurer, List<Integer> peers, int bytes, int limitMillis) {
-    return pod.probe(measurer, new Request.SpeedTest(peers, bytes, limitMillis), new Meter())
-        .thenApply(Speed::decode);
+    SpeedTest.Builder test =
+        SpeedTest.newBuilder().addAllPeers(peers).setBytes(bytes).setLimitMillis(limitMillis);
+    return pod.probe(measurer, Messages.request().setSpeedTest(test), new Meter())
+        .thenApply(answer -> Messages.parse(Speeds.parser(), answer).getSpeedsList());
   }
 }

@@ -1,6 +1,6 @@
 package carpool.shuffle.health;
 
-import carpool.shuffle.protocol.Request;
+import carpool.shuffle.protocol.Messages;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -17,7 +17,7 @@ public final class TransferLimiter {
   private static final int MIN_COPIES = 4;
 
   private final Queue<Runnable> waitingCopies = new ArrayDeque<>();
-  private int sourcesForANode = Request.Ping.MAX_SOURCES;
+  private int sourcesForANode = Messages.MAX_FETCH_SOURCES;
   private int mostCopies = Integer.MAX_VALUE;
   private int copies;
   private double linkBytesPerSecond = Double.POSITIVE_INFINITY;
@@ -26,7 +26,7 @@ public final class TransferLimiter {
   void setLink(double bytesPerSecond, int nodes) {
     linkBytesPerSecond = bytesPerSecond;
     int affordable = (int) (bytesPerSecond / MIN_BYTES_PER_SECOND_FOR_A_FLOW);
-    sourcesForANode = Math.max(1, Math.min(Request.Ping.MAX_SOURCES, affordable / nodes));
+    sourcesForANode = Math.max(1, Math.min(Messages.MAX_FETCH_SOURCES, affordable / nodes));
     mostCopies = Math.max(MIN_COPIES, affordable / 2);
     startMore();
   }

@@ -3,40 +3,50 @@ package carpool.shuffle.protocol;
 import carpool.link.Digest;
 import carpool.link.WireReader;
 import carpool.link.WireWriter;
-import carpool.shuffle.worker.AccumulatorUpdates;
-import carpool.shuffle.worker.Bundle;
+import com.google.protobuf.ByteString;
 import java.util.List;
 
 /**
- * What a node tells the driver of one map output.
+ * What a node tells the driver of one map output. It travels as a {@link MapStatus}.
  *
- * @param root covers every piece's size and digest, so replicas agree exactly when their roots do
- * @param memo what its task left for the driver, or no bytes. Replicas need not agree on it.
+ * @param checksum covers every piece's size and checksum, so two replicas agree exactly when their
+ *     checksums do
+ * @param accumulatorUpdates what its task left for the driver. Replicas need not agree on it.
  */
-public record MapReport(int input, Digest root, PieceSizes pieceBytes, byte[] memo) {
-  public MapReport(int input, Digest root, long[] pieceBytes) {
-    this(input, root, new PieceSizes(pieceBytes), AccumulatorUpdates.NONE);
+public record MapReport(
+    int input, Digest checksum, PieceSizes pieceBytes, byte[] accumulatorUpdates) {
+  public MapReport(int input, Digest checksum, long[] pieceBytes) {
+    this(input, checksum, new PieceSizes(pieceBytes), new byte[0]);
   }
 
   public byte[] encode() {
-    return write(new WireWriter()).toBytes();
+    return toStatus().toByteArray();
   }
 
   public static MapReport decode(byte[] bytes) {
-    return read(new WireReader(bytes));
+    return of(Messages.parse(MapStatus.parser(), bytes));
   }
 
-  WireWriter write(WireWriter out) {
-    return PackedSizes.write(out.varint(input).digest(root), pieceBytes.toArray()).bytes(memo);
+  public MapStatus toStatus() {
+    byte[] sizes = PackedSizes.write(new WireWriter(), pieceBytes.toArray()).toBytes();
+    return MapStatus.newBuilder()
+        .setInput(input)
+        .setChecksum(Messages.bytes(checksum))
+        .setPieceSizes(ByteString.copyFrom(sizes))
+        .setAccumulatorUpdates(ByteString.copyFrom(accumulatorUpdates))
+        .build();
   }
 
-  static MapReport read(WireReader in) {
+  public static MapReport of(MapStatus status) {
     return new MapReport(
-        in.varint32(), in.digest(), new PieceSizes(PackedSizes.read(in)), in.bytes());
+        Messages.unsigned(status.getInput()),
+        Messages.digest(status.getChecksum()),
+        new PieceSizes(PackedSizes.read(new WireReader(status.getPieceSizes().toByteArray()))),
+        status.getAccumulatorUpdates().toByteArray());
   }
 
-  /** The size of the bundle of these partitions' pieces, or 0 if they are all empty. */
+  /** The length of the bundle of these partitions' pieces, or 0 if they are all empty. */
   public long bundleBytes(List<Integer> partitions) {
-    return Bundle.length(partitions.stream().mapToLong(pieceBytes::get).toArray());
+    return BundleFormat.length(input, partitions, pieceBytes::get);
   }
 }

@@ -10,19 +10,21 @@ import java.util.Optional;
 
 /**
  * Where a map output's file has what its task wanted a later driver to know, such as the values of
- * accumulators. That is outside the root, so replicas may differ in it, and has a digest of its
+ * accumulators. That is outside the checksum, so replicas may differ in it, and has a digest of its
  * own.
  *
  * @param length 0 if there is none
  */
-public record AccumulatorUpdates(long offset, long length) {
-  public static final byte[] NONE = {};
+record AccumulatorUpdates(long offset, long length) {
+  static final byte[] NONE = {};
 
-  /** A survey's page must fit a message. An output with a longer memo is mapped again. */
-  public static final int MAX_REUSED_BYTES = 1 << 20;
+  /** A listing's page must fit a message. An output with longer updates is mapped again. */
+  static final int MAX_REUSED_BYTES = 1 << 20;
 
-  static byte[] encode(byte[] memo) {
-    return memo.length == 0 ? NONE : new WireWriter().digest(Digest.of(memo)).bytes(memo).toBytes();
+  static byte[] encode(byte[] updates) {
+    return updates.length == 0
+        ? NONE
+        : new WireWriter().digest(Digest.of(updates)).bytes(updates).toBytes();
   }
 
   /** Empty if it is damaged, or too long. */
@@ -38,7 +40,7 @@ public record AccumulatorUpdates(long offset, long length) {
       files.read(file, offset, stored, 0, stored.length);
       WireReader in = new WireReader(stored);
       Digest digest = in.digest();
-      return Optional.of(in.bytes()).filter(memo -> Digest.of(memo).equals(digest));
+      return Optional.of(in.bytes()).filter(updates -> Digest.of(updates).equals(digest));
     } catch (IOException | MalformedException e) {
       return Optional.empty();
     }

@@ -1,12 +1,15 @@
 package carpool.shuffle.worker;
 
-import carpool.link.Meter;
+import carpool.link.Digest;
 import carpool.link.RefusedException;
-import carpool.link.UnreachableException;
-import carpool.link.WireReader;
+import carpool.shuffle.protocol.BundleLengths;
+import carpool.shuffle.protocol.BundleRange;
+import carpool.shuffle.protocol.FetchBundles;
 import carpool.shuffle.protocol.FetchResult;
-import carpool.shuffle.protocol.Piece;
-import carpool.shuffle.protocol.Request;
+import carpool.shuffle.protocol.MeasureBundles;
+import carpool.shuffle.protocol.Messages;
+import carpool.shuffle.protocol.ReadBundles;
+import carpool.shuffle.protocol.WantedBundle;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
@@ -15,210 +18,180 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 
 /**
- * Carries out one {@link Request.Collect}: multicast was an offer, and this is the guarantee. Loss,
- * damage, a crashed sender and a change of owner all look the same here. It works in rounds: pull
- * every gap, verify, and go round again with the next source for whatever is still not right.
+ * Carries out one {@link FetchBundles}. Frames are best effort, and this is the guarantee: a lost
+ * round, a damaged bundle and a change of owner all look the same here. It fetches each missing
+ * bundle, verifies it, and tries the next source for whatever is still not right.
  */
 final class BundleFetcher {
   /** A bundle that is not yet verified. */
   private static final class Item {
-    final Request.Wanted wanted;
-    final Region region;
+    final WantedBundle wanted;
+    final Digest checksum;
     final Deque<Integer> sources;
-    boolean shouldHaveCome;
-    boolean pulled;
+    long length;
+    Region region;
+    boolean isRepair;
 
-    Item(Request.Wanted wanted, Region region, boolean shouldHaveCome) {
+    Item(WantedBundle wanted) {
       this.wanted = wanted;
-      this.region = region;
-      this.sources = new ArrayDeque<>(wanted.sources());
-      this.shouldHaveCome = shouldHaveCome;
+      this.checksum = Messages.digest(wanted.getChecksum());
+      this.sources = new ArrayDeque<>(Messages.unsigned(wanted.getSourcesList()));
+      this.length = Messages.length(wanted.getLength());
+    }
+
+    BundleRange.Builder range() {
+      return BundleRange.newBuilder().setInput(wanted.getInput()).setChecksum(wanted.getChecksum());
     }
   }
 
-  private record Gap(Region region, Request.Slice slice) {}
-
-  private final Request.Collect request;
+  private final FetchBundles request;
+  private final List<Integer> partitions;
   private final StageStore store;
-  private final PullQueue pulls;
-  private final Executor shortlyAfter;
+  private final GapFetcher<BundleRange> fetcher;
   private final BooleanSupplier isSuperseded;
-  private final Meter meter = new Meter();
   private final List<Item> items = new ArrayList<>();
   private final List<Integer> lost = new ArrayList<>();
-  private final Set<Integer> failedSources = ConcurrentHashMap.newKeySet();
-  private final Set<Integer> silentSources = ConcurrentHashMap.newKeySet();
 
   /**
    * @param isSuperseded whether the driver that asked has been replaced. The next may choose other
-   *     owners, so no more is pulled then.
+   *     owners, so no more is fetched then.
    */
   BundleFetcher(
-      Request.Collect request,
-      StageStore store,
-      PullQueue pulls,
-      Executor shortlyAfter,
-      BooleanSupplier isSuperseded) {
-    this.isSuperseded = isSuperseded;
+      FetchBundles request, StageStore store, PullQueue pulls, BooleanSupplier isSuperseded) {
     this.request = request;
+    this.partitions = Messages.unsigned(request.getPartitionsList());
     this.store = store;
-    this.pulls = pulls;
-    this.shortlyAfter = shortlyAfter;
+    this.isSuperseded = isSuperseded;
+    ReadBundles read =
+        ReadBundles.newBuilder().setStage(request.getStage()).addAllPartitions(partitions).build();
+    this.fetcher =
+        new GapFetcher<>(
+            pulls,
+            ranges -> Messages.request().setReadBundles(read.toBuilder().addAllRanges(ranges)));
   }
 
-  CompletableFuture<FetchResult> run() throws IOException {
-    List<Region> offered = new ArrayList<>();
-    List<Request.Wanted> unoffered = new ArrayList<>();
-    for (Request.Wanted wanted : request.wanted()) {
-      store.accept(request.session(), wanted.input(), wanted.root());
-      if (request.partitions().stream()
-          .allMatch(p -> store.piece(wanted.input(), wanted.root(), p).isPresent())) {
-        continue;
-      }
-      Optional<Region> coded = store.claim(wanted.input(), request.partitions(), wanted.bytes());
-      if (coded.isPresent()) {
-        offered.add(coded.get());
-        items.add(new Item(wanted, coded.get(), true));
-      } else {
-        unoffered.add(wanted);
+  CompletableFuture<FetchResult> run() {
+    for (WantedBundle wanted : request.getWantedList()) {
+      Item item = new Item(wanted);
+      int input = Messages.unsigned(wanted.getInput());
+      store.accept(request.getSession(), input, item.checksum);
+      if (!partitions.stream().allMatch(p -> store.piece(input, item.checksum, p).isPresent())) {
+        item.isRepair = wanted.getWasPushed() || store.wasDamaged(input);
+        items.add(item);
       }
     }
-    // All or nothing: a collection that won't fit must not take what room is left.
-    store.reserve(unoffered.stream().mapToLong(Request.Wanted::bytes).sum());
-    for (Request.Wanted wanted : unoffered) {
-      Region region = store.inbox().allocate(wanted.bytes());
-      items.add(new Item(wanted, region, store.wasDamaged(wanted.input())));
-    }
-    return Region.lastFrames(offered, shortlyAfter)
-        .thenCompose(
-            ignored -> {
-              offered.forEach(Region::refuseFrames);
-              return round(items);
-            })
+    return measure()
+        .thenCompose(ignored -> fetch(allocate()))
         .thenApply(
             ignored ->
-                new FetchResult(
-                    meter.bytes(),
-                    items.stream().filter(item -> item.pulled).count(),
-                    items.stream().filter(item -> item.pulled && item.shouldHaveCome).count(),
-                    lost,
-                    silentSources.stream().sorted().toList()));
+                fetcher
+                    .result()
+                    .setPulls(items.size())
+                    .setRepairs(items.stream().filter(item -> item.isRepair).count())
+                    .addAllLost(lost)
+                    .build());
   }
 
-  private CompletableFuture<Void> round(List<Item> unverified) {
+  /** Asks the sources for the lengths that the coordinator did not know. */
+  private CompletableFuture<Void> measure() {
+    Map<Integer, List<Item>> bySource = new TreeMap<>();
+    for (Item item : items) {
+      item.sources.removeIf(fetcher::hasFailed);
+      if (item.length == 0 && !item.sources.isEmpty()) {
+        bySource.computeIfAbsent(item.sources.element(), key -> new ArrayList<>()).add(item);
+      }
+    }
+    if (bySource.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return CompletableFuture.allOf(
+            bySource.entrySet().stream()
+                .map(each -> measure(each.getKey(), each.getValue()))
+                .toArray(CompletableFuture<?>[]::new))
+        .thenCompose(ignored -> measure());
+  }
+
+  private CompletableFuture<Void> measure(int source, List<Item> unmeasured) {
+    MeasureBundles.Builder measure =
+        MeasureBundles.newBuilder().setStage(request.getStage()).addAllPartitions(partitions);
+    unmeasured.forEach(item -> measure.addBundles(item.range()));
+    return fetcher.call(
+        source,
+        Messages.request().setMeasureBundles(measure),
+        answer -> {
+          List<Long> lengths = Messages.parse(BundleLengths.parser(), answer).getLengthsList();
+          for (int i = 0; i < unmeasured.size(); i++) {
+            Item item = unmeasured.get(i);
+            item.length = i < lengths.size() ? Messages.length(lengths.get(i)) : 0;
+            if (item.length == 0) {
+              item.sources.remove(source);
+            }
+          }
+        });
+  }
+
+  /** It is all or nothing: a fetch that will not fit must not take the room that is left. */
+  private List<Item> allocate() {
+    try {
+      store.reserve(items.stream().mapToLong(item -> item.length).sum());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    items.forEach(item -> item.region = store.inbox().allocate(item.length));
+    return items;
+  }
+
+  private CompletableFuture<Void> fetch(List<Item> unverified) {
     if (unverified.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     } else if (isSuperseded.getAsBoolean()) {
       return CompletableFuture.failedFuture(
           new RefusedException(RefusedException.UNEXPECTED, "another driver has taken over"));
     }
-    List<Item> hopeful = new ArrayList<>();
-    Map<Integer, List<Gap>> gapsBySource = new TreeMap<>();
+    List<Item> asked = new ArrayList<>();
     for (Item item : unverified) {
-      item.sources.removeAll(failedSources);
-      long missing = item.region.missingBytes();
-      if (missing > 0 && item.sources.isEmpty()) {
-        lost.add(item.wanted.input());
-        continue;
-      }
-      hopeful.add(item);
-      if (missing > 0) {
-        // A source that only fills gaps is not to blame for a bad bundle, and gets another turn.
-        boolean onlyGaps = missing < item.region.length() && !item.pulled;
-        int source = onlyGaps ? item.sources.element() : item.sources.remove();
-        addGaps(item, gapsBySource.computeIfAbsent(source, key -> new ArrayList<>()));
-        item.pulled = true;
+      item.sources.removeIf(fetcher::hasFailed);
+      if (item.sources.isEmpty()) {
+        lost.add(item.wanted.getInput());
+      } else {
+        asked.add(item);
+        fetcher.want(
+            item.sources.remove(),
+            item.region,
+            gap -> item.range().setOffset(gap.offset()).setLength(gap.length()).build());
       }
     }
-    List<CompletableFuture<Void>> calls = new ArrayList<>();
-    gapsBySource.forEach((source, gaps) -> pullInBatches(source, gaps, calls));
-    return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
-        .thenCompose(ignored -> round(verify(hopeful)));
-  }
-
-  private static void addGaps(Item item, List<Gap> gaps) {
-    for (Map.Entry<Long, Long> gap : item.region.gaps().entrySet()) {
-      for (long at = gap.getKey(); at < gap.getValue(); at += Request.Pull.MAX_BYTES) {
-        int length = (int) Math.min(Request.Pull.MAX_BYTES, gap.getValue() - at);
-        Request.Slice slice =
-            new Request.Slice(item.wanted.input(), item.wanted.root(), at, length);
-        gaps.add(new Gap(item.region, slice));
-      }
-    }
-  }
-
-  private void pullInBatches(int source, List<Gap> gaps, List<CompletableFuture<Void>> calls) {
-    int first = 0;
-    long bytes = 0;
-    for (int i = 0; i < gaps.size(); i++) {
-      if (bytes + gaps.get(i).slice.length() > Request.Pull.MAX_BYTES) {
-        calls.add(pull(source, gaps.subList(first, i)));
-        first = i;
-        bytes = 0;
-      }
-      bytes += gaps.get(i).slice.length();
-    }
-    calls.add(pull(source, gaps.subList(first, gaps.size())));
-  }
-
-  private CompletableFuture<Void> pull(int source, List<Gap> gaps) {
-    List<Request.Slice> slices = gaps.stream().map(Gap::slice).toList();
-    Request.Pull pull = new Request.Pull(request.stage(), request.partitions(), slices);
-    return pulls
-        .pull(source, pull, meter, answer -> fill(gaps, new WireReader(answer)))
-        .exceptionally(
-            failure -> {
-              if (failure instanceof UncheckedIOException ourDisk) {
-                throw new CompletionException(ourDisk);
-              } else if (failure instanceof UnreachableException) {
-                silentSources.add(source);
-              }
-              failedSources.add(source);
-              return null;
-            });
-  }
-
-  private static void fill(List<Gap> gaps, WireReader answer) {
-    try {
-      for (Gap gap : gaps) {
-        byte[] bytes = answer.bytes();
-        if (bytes.length == gap.slice.length()) {
-          gap.region.write(gap.slice.offset(), bytes, 0, bytes.length);
-        }
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return fetcher.fetch().thenCompose(ignored -> fetch(verify(asked)));
   }
 
   /** Admits the bundles that are right, and returns the rest. */
   private List<Item> verify(List<Item> candidates) {
-    List<List<Piece>> right = new ArrayList<>();
+    List<Bundle> right = new ArrayList<>();
     List<Item> rest = new ArrayList<>();
     try (OpenFiles files = new OpenFiles()) {
       for (Item item : candidates) {
-        if (item.region.missingBytes() == 0) {
-          Optional<List<Piece>> pieces =
-              Bundle.verify(files, item.region, item.wanted, request.partitions());
-          if (pieces.isPresent()) {
-            right.add(pieces.get());
+        Region region = item.region;
+        if (region.isComplete()) {
+          long end = region.offset() + region.length();
+          Optional<Bundle> bundle =
+              Bundle.read(files, region.file(), region.offset(), end, partitions)
+                  .filter(found -> found.input() == item.wanted.getInput())
+                  .filter(found -> found.checksum().equals(item.checksum));
+          if (bundle.isPresent()) {
+            right.add(bundle.get());
             continue;
           }
-          item.region.forgetAll();
+          region.forgetAll();
         }
-        item.shouldHaveCome = true;
+        item.isRepair = true;
         rest.add(item);
       }
-      store.inbox().admit(request.partitions(), right);
+      store.inbox().admit(partitions, right);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

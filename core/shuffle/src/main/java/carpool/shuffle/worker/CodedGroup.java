@@ -1,116 +1,45 @@
 package carpool.shuffle.worker;
 
-import carpool.coding.Split;
-import carpool.coding.Xor;
-import carpool.link.MalformedException;
-import carpool.shuffle.protocol.Request;
-import java.io.IOException;
-import java.nio.file.NoSuchFileException;
+import carpool.coding.Group;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 
-/**
- * One member's part in a group. The fitted split lays every unit along one tape. A member sends a
- * stretch of the tape: the XOR of all units but its own. A receiver has all units but its own on
- * disk, so XORing those in again leaves its own.
- */
+/** What one member knows of one of its groups. Its {@link RoundMember} guards it. */
 final class CodedGroup {
-  private final List<Integer> members;
-  private final int self;
-  private final List<Unit> units = new ArrayList<>();
-  private final long[] unitBytes;
-  private final Split split;
+  /** A batch whose bundles are part of the unit of the member at this position. */
+  private record Source(int position, LocalBatch batch) {}
 
-  /** Where this member's own unit goes, by each bundle's offset in the unit. */
-  private final TreeMap<Long, Region> regions = new TreeMap<>();
+  final Group group;
 
-  /** Throws if the node has lost an output that the group counts on. */
-  CodedGroup(int node, Request.Group group, Map<Integer, List<Integer>> shares, StageStore store)
-      throws IOException {
-    this.members = group.members();
-    this.self = members.indexOf(node);
-    if (self < 0
-        || members.size() < 2
-        || group.units().get(self).size() != group.ownBundleBytes().size()) {
-      throw new MalformedException("a group does not fit its member");
-    }
-    unitBytes = new long[members.size()];
-    for (int member = 0; member < members.size(); member++) {
-      Unit unit = new Unit();
-      for (int input : member == self ? List.<Integer>of() : group.units().get(member)) {
-        MapOutput output =
-            store.newestOutput(input).orElseThrow(() -> new NoSuchFileException("map " + input));
-        Bundle.appendTo(unit, store.folder(), output, share(shares, member));
-      }
-      units.add(unit);
-      unitBytes[member] = unit.length();
-    }
-    for (int i = 0; i < group.ownBundleBytes().size(); i++) {
-      long bytes = group.ownBundleBytes().get(i);
-      int input = group.units().get(self).get(i);
-      regions.put(unitBytes[self], store.expect(input, share(shares, self), bytes));
-      unitBytes[self] += bytes;
-    }
-    split = Split.fit(unitBytes);
+  /** This member's position in the group. */
+  final int self;
+
+  /** By position. This member's own is 0 until another member has said what it is. */
+  final long[] unitBytes;
+
+  /** Where this member's own unit goes. It is null until the first bytes come. */
+  Region region;
+
+  private final List<Source> sources = new ArrayList<>(2);
+
+  CodedGroup(Group group, int self) {
+    this.group = group;
+    this.self = self;
+    this.unitBytes = new long[group.size()];
   }
 
-  private List<Integer> share(Map<Integer, List<Integer>> shares, int member) {
-    return shares.getOrDefault(members.get(member), List.of());
+  void add(int position, LocalBatch batch, long bytes) {
+    sources.add(new Source(position, batch));
+    unitBytes[position] += bytes;
   }
 
-  /** Where this member's stretch of the tape begins. */
-  long start() {
-    return split.start(self);
+  /** The batches that make up another member's unit, in the order that all members agree on. */
+  List<LocalBatch> batchesFor(int position) {
+    return sources.stream().filter(each -> each.position == position).map(Source::batch).toList();
   }
 
-  long end() {
-    return split.end(self);
-  }
-
-  /** The members whose units reach into this one's stretch. */
-  List<Integer> receivers() {
-    return split.receivers(self).mapToObj(members::get).toList();
-  }
-
-  /** A part of this member's stretch. */
-  byte[] encode(long tapeOffset, int length, OpenFiles files) throws IOException {
-    byte[] coded = new byte[length];
-    xorKnownUnits(self, tapeOffset, coded, files);
-    return coded;
-  }
-
-  /** Cancels what this member knows, in place, and stores the rest unverified. */
-  void receive(long tapeOffset, byte[] coded, OpenFiles files) throws IOException {
-    int sender = 0;
-    while (sender < members.size()
-        && (tapeOffset < split.start(sender) || tapeOffset > split.end(sender) - coded.length)) {
-      sender++;
-    }
-    if (sender == members.size() || sender == self || coded.length == 0) {
-      throw new MalformedException("a frame lies outside the other members' stretches");
-    }
-    xorKnownUnits(sender, tapeOffset, coded, files);
-    long offset = split.unitOffset(self, tapeOffset);
-    long count = Math.min(coded.length, unitBytes[self] - offset);
-    for (int done = 0; done < count; ) {
-      Map.Entry<Long, Region> bundle = regions.floorEntry(offset + done);
-      long within = offset + done - bundle.getKey();
-      int step = (int) Math.min(count - done, bundle.getValue().length() - within);
-      bundle.getValue().writeDecoded(within, coded, done, step);
-      done += step;
-    }
-  }
-
-  private void xorKnownUnits(int sender, long tapeOffset, byte[] target, OpenFiles files)
-      throws IOException {
-    byte[] known = new byte[target.length];
-    for (int member = 0; member < members.size(); member++) {
-      if (member != self && member != sender) {
-        int count = units.get(member).read(files, split.unitOffset(member, tapeOffset), known);
-        Xor.into(target, 0, known, 0, count);
-      }
-    }
+  /** The position of the member whose unit this one reports. It is the one before it, in a ring. */
+  int reportedPosition() {
+    return (self + group.size() - 1) % group.size();
   }
 }

@@ -8,8 +8,6 @@ import carpool.link.Digest;
 import carpool.link.MalformedException;
 import carpool.link.WireReader;
 import carpool.link.WireWriter;
-import carpool.shuffle.protocol.Piece;
-import carpool.shuffle.protocol.RecoveryListing;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -27,17 +25,19 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
- * The bundles that a node has received for one stage, in one file, with a log of those that passed
- * verification so that they outlive the daemon. Neither is synced: a reader checks every piece
- * again, and a damaged one is pulled anew. Thread-safe.
+ * The bundles that a node has received for one stage, in one file, with a log of them so that they
+ * outlive the daemon. Each is filed under the map output checksum that it implies, and is read only
+ * if that is the accepted one. Neither file is synced: a reader checks every piece again, and a
+ * damaged one is fetched anew. Thread-safe.
  */
 final class Inbox implements Closeable {
   private static final String NAME = "inbox";
 
-  private record Key(int input, Digest root) {}
+  /** These partitions of one map output are here. */
+  record Received(int input, Digest checksum, List<Integer> partitions) {}
 
   /** The pieces of one output that are here, and their partitions, ascending. */
-  private record Verified(int[] partitions, Pieces pieces) {
+  private record Stored(Digest checksum, int[] partitions, Pieces pieces) {
     Optional<Piece> piece(int partition) {
       int index = Arrays.binarySearch(partitions, partition);
       return index < 0 ? Optional.empty() : Optional.of(pieces.get(index));
@@ -47,7 +47,10 @@ final class Inbox implements Closeable {
   private final Path file;
   private final Path log;
   private final FileChannel channel;
-  private final Map<Key, Verified> verified = new LinkedHashMap<>();
+
+  /** By input, newest first. There is more than one only after damage, or if replicas differ. */
+  private final Map<Integer, List<Stored>> stored = new LinkedHashMap<>();
+
   private long end;
 
   Inbox(Path folder) throws IOException {
@@ -99,10 +102,11 @@ final class Inbox implements Closeable {
     }
   }
 
-  /** Records the pieces of bundles that passed verification. */
-  synchronized void admit(List<Integer> partitions, List<List<Piece>> bundles) throws IOException {
+  /** Records bundles that are whole. */
+  synchronized void admit(List<Integer> partitions, List<Bundle> bundles) throws IOException {
     WireWriter entries = new WireWriter();
-    for (List<Piece> pieces : bundles) {
+    for (Bundle bundle : bundles) {
+      List<Piece> pieces = bundle.pieces();
       remember(partitions, pieces);
       byte[] entry =
           new WireWriter().ints(partitions).list(pieces, (out, p) -> p.write(out)).toBytes();
@@ -123,38 +127,60 @@ final class Inbox implements Closeable {
 
   /** Edits, by partition, what is known of the output that the piece is of. */
   private void change(Piece piece, Consumer<Map<Integer, Piece>> edit) {
-    Key key = new Key(piece.input(), piece.root());
+    List<Stored> versions = stored.computeIfAbsent(piece.input(), key -> new ArrayList<>(1));
     Map<Integer, Piece> known = new TreeMap<>();
-    Verified before = verified.get(key);
-    for (int i = 0; before != null && i < before.partitions.length; i++) {
-      known.put(before.partitions[i], before.pieces.get(i));
+    for (Stored before : List.copyOf(versions)) {
+      if (before.checksum.equals(piece.checksum())) {
+        versions.remove(before);
+        for (int i = 0; i < before.partitions.length; i++) {
+          known.put(before.partitions[i], before.pieces.get(i));
+        }
+      }
     }
     edit.accept(known);
     int[] partitions = known.keySet().stream().mapToInt(Integer::intValue).toArray();
-    verified.put(
-        key, new Verified(partitions, new Pieces(key.input, key.root, NAME, known.values())));
+    Pieces pieces = new Pieces(piece.input(), piece.checksum(), NAME, known.values());
+    versions.add(0, new Stored(piece.checksum(), partitions, pieces));
   }
 
-  synchronized Optional<Piece> piece(int input, Digest root, int partition) {
-    return Optional.ofNullable(verified.get(new Key(input, root)))
-        .flatMap(all -> all.piece(partition));
+  synchronized Optional<Piece> piece(int input, Digest checksum, int partition) {
+    for (Stored version : stored.getOrDefault(input, List.of())) {
+      if (version.checksum.equals(checksum)) {
+        return version.piece(partition);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** The checksum of the latest output of this input of which all these partitions are here. */
+  synchronized Optional<Digest> newest(int input, List<Integer> partitions) {
+    return stored.getOrDefault(input, List.of()).stream()
+        .filter(
+            all -> partitions.stream().allMatch(p -> Arrays.binarySearch(all.partitions, p) >= 0))
+        .map(Stored::checksum)
+        .findFirst();
   }
 
   synchronized List<Piece> pieces() {
-    return verified.values().stream().flatMap(all -> all.pieces.stream()).toList();
+    return stored.values().stream()
+        .flatMap(List::stream)
+        .flatMap(all -> all.pieces.stream())
+        .toList();
   }
 
   synchronized void forget(Piece piece) {
     change(piece, known -> known.values().remove(piece));
   }
 
-  synchronized List<RecoveryListing.Received> received() {
-    List<RecoveryListing.Received> received = new ArrayList<>();
-    verified.forEach(
-        (key, all) ->
-            received.add(
-                new RecoveryListing.Received(
-                    key.input, key.root, Arrays.stream(all.partitions).boxed().toList())));
+  synchronized List<Received> received() {
+    List<Received> received = new ArrayList<>();
+    stored.forEach(
+        (input, versions) -> {
+          for (Stored version : versions) {
+            List<Integer> partitions = Arrays.stream(version.partitions).boxed().toList();
+            received.add(new Received(input, version.checksum, partitions));
+          }
+        });
     return received;
   }
 

@@ -1,20 +1,26 @@
 package carpool.shuffle.worker;
 
 import carpool.link.Digest;
-import carpool.link.WireReader;
+import carpool.shuffle.protocol.AdoptOutput;
+import carpool.shuffle.protocol.ChecksumSum;
+import carpool.shuffle.protocol.LocatePartition;
 import carpool.shuffle.protocol.MapReport;
-import carpool.shuffle.protocol.Piece;
-import carpool.shuffle.protocol.Request;
-import carpool.shuffle.protocol.SealedPartition;
+import carpool.shuffle.protocol.Messages;
+import carpool.shuffle.protocol.PartitionHandle;
+import carpool.shuffle.protocol.PieceLocations;
+import carpool.shuffle.protocol.ScrubStage;
+import carpool.shuffle.protocol.ShuffleRequest;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 
 /**
- * The exchange as a task sees it: the files of its own node, and blocking calls to its own daemon.
+ * The shuffle as a task sees it: the files of its own node, and blocking calls to its own daemon.
  * Nothing here crosses the link. Thread-safe.
  */
 public final class LocalShuffle {
@@ -40,7 +46,12 @@ public final class LocalShuffle {
   /** Completes the output and hands it to the daemon. */
   public MapReport keep(Digest stage, int input, MapOutputWriter output) throws IOException {
     MapReport report = output.finish(input);
-    daemon.apply(new Request.Adopt(stage, input, output.ticket()).encode());
+    AdoptOutput.Builder adopt =
+        AdoptOutput.newBuilder()
+            .setStage(Messages.bytes(stage))
+            .setInput(input)
+            .setTicket(output.ticket());
+    call(Messages.request().setAdoptOutput(adopt));
     return report;
   }
 
@@ -48,20 +59,37 @@ public final class LocalShuffle {
    * The partition's pieces end to end, in input order. Opening or reading it throws {@link
    * MissingPieceException} rather than give one byte that is not of the accepted outputs.
    */
-  public InputStream open(SealedPartition sealed) throws IOException {
-    Request locate = new Request.Locate(sealed.stage(), sealed.session(), sealed.partition());
-    List<Piece> pieces = new WireReader(daemon.apply(locate.encode())).list(Piece::read);
-    Digest.Hasher seal = Digest.hasher();
-    pieces.forEach(p -> SealedPartition.include(seal, p.input(), p.root(), p.length()));
-    if (!seal.finish().equals(sealed.seal())) {
-      throw new MissingPieceException(sealed, "is incomplete on this node");
+  public InputStream open(PartitionHandle handle) throws IOException {
+    ByteString stage = Messages.bytes(handle.stage());
+    LocatePartition.Builder locate =
+        LocatePartition.newBuilder()
+            .setStage(stage)
+            .setSession(handle.session())
+            .setPartition(handle.partition());
+    byte[] answer = call(Messages.request().setLocatePartition(locate));
+    List<Piece> pieces =
+        Messages.parse(PieceLocations.parser(), answer).getPiecesList().stream()
+            .map(Piece::of)
+            .sorted(Comparator.comparingInt(Piece::input))
+            .toList();
+    ChecksumSum sum = new ChecksumSum();
+    for (Piece piece : pieces) {
+      Digest output = ChecksumSum.outputKey(piece.input(), piece.checksum());
+      sum.addPiece(output, handle.partition(), piece.length());
+    }
+    if (!sum.value().equals(handle.checksum())) {
+      throw new MissingPieceException(handle, "is incomplete on this node");
     }
     return new PieceStream(
-        folder.resolve(sealed.stage().hex()),
+        folder.resolve(handle.stage().hex()),
         pieces,
         piece -> {
-          daemon.apply(new Request.Scrub(sealed.stage()).encode());
-          return new MissingPieceException(sealed, "has a damaged piece of input " + piece.input());
+          call(Messages.request().setScrubStage(ScrubStage.newBuilder().setStage(stage)));
+          return new MissingPieceException(handle, "has a damaged piece of input " + piece.input());
         });
+  }
+
+  private byte[] call(ShuffleRequest.Builder request) {
+    return daemon.apply(Messages.encode(request));
   }
 }

@@ -4,8 +4,8 @@ import carpool.link.Digest;
 import carpool.link.MalformedException;
 import carpool.link.WireReader;
 import carpool.link.WireWriter;
+import carpool.shuffle.protocol.BundleFormat;
 import carpool.shuffle.protocol.MapReport;
-import carpool.shuffle.protocol.Piece;
 import carpool.shuffle.protocol.PieceSizes;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -18,18 +18,18 @@ import java.util.Optional;
 /**
  * The file that mapping one input gave: its pieces in partition order, its {@link
  * AccumulatorUpdates}, a footer of their sizes and digests, and the footer's length. The footer's
- * digest is the root. The root is in the file's name, so a late attempt with other rows can never
- * replace an accepted output.
+ * digest is the checksum. The checksum is in the file's name, so a late attempt with other rows can
+ * never replace an accepted output.
  *
  * <p>These files are not synced: they can be made again, and every use checks a digest.
  */
-public record MapOutput(
-    int input, Digest root, List<Piece> pieces, AccumulatorUpdates memo, long fileBytes) {
+record MapOutput(
+    int input, Digest checksum, Pieces pieces, AccumulatorUpdates updates, long fileBytes) {
   static final String PREFIX = "map-";
   private static final int MAX_FOOTER_BYTES = 8 << 20;
 
-  static String fileName(int input, Digest root) {
-    return PREFIX + input + "-" + root.hex();
+  static String fileName(int input, Digest checksum) {
+    return PREFIX + input + "-" + checksum.hex();
   }
 
   static byte[] footer(long[] sizes, Digest[] digests) {
@@ -61,9 +61,9 @@ public record MapOutput(
       footer = new byte[footerBytes];
       files.read(file, footerEnd - footerBytes, footer, 0, footerBytes);
     }
-    Digest root = Digest.of(footer);
-    String name = fileName(input, root);
-    Piece empty = new Piece(input, root, name, 0, 0, Piece.EMPTY);
+    Digest checksum = Digest.of(footer);
+    String name = fileName(input, checksum);
+    Piece empty = new Piece(input, checksum, name, 0, 0, Piece.EMPTY);
     List<Piece> pieces = new ArrayList<>();
     long offset = 0;
     for (WireReader in = new WireReader(footer); in.remaining() > 0; ) {
@@ -71,28 +71,38 @@ public record MapOutput(
       if (size > footerEnd - footer.length - offset) {
         throw new MalformedException("a map output's pieces overrun its file");
       }
-      pieces.add(size == 0 ? empty : new Piece(input, root, name, offset, size, in.digest()));
+      pieces.add(size == 0 ? empty : new Piece(input, checksum, name, offset, size, in.digest()));
       offset += size;
     }
-    AccumulatorUpdates memo = new AccumulatorUpdates(offset, footerEnd - footer.length - offset);
-    return new MapOutput(input, root, new Pieces(input, root, name, pieces), memo, fileBytes);
+    AccumulatorUpdates updates = new AccumulatorUpdates(offset, footerEnd - footer.length - offset);
+    return new MapOutput(
+        input, checksum, new Pieces(input, checksum, name, pieces), updates, fileBytes);
   }
 
   String fileName() {
-    return fileName(input, root);
+    return fileName(input, checksum);
   }
 
-  /** Empty if it can't be reused, for want of its memo. */
+  /** Empty if it can't be reused, because its accumulator updates are lost. */
   public Optional<MapReport> report(Path folder) {
     PieceSizes sizes = new PieceSizes(pieces.stream().mapToLong(Piece::length).toArray());
-    return memo.read(folder.resolve(fileName()))
-        .map(read -> new MapReport(input, root, sizes, read));
+    return updates
+        .read(folder.resolve(fileName()))
+        .map(read -> new MapReport(input, checksum, sizes, read));
+  }
+
+  long bundleBytes(List<Integer> partitions) {
+    return BundleFormat.length(input, partitions, partition -> pieces.length(checked(partition)));
   }
 
   Piece piece(int partition) {
+    return pieces.get(checked(partition));
+  }
+
+  private int checked(int partition) {
     if (partition >= pieces.size()) {
       throw new MalformedException("a map output has no partition " + partition);
     }
-    return pieces.get(partition);
+    return partition;
   }
 }

@@ -63,7 +63,7 @@ public final class MapOutputWriter implements Closeable {
     }
   }
 
-  /** Any driver that uses the output gets these bytes, as {@link MapReport#memo}. */
+  /** Any driver that uses the output gets these bytes, as {@link MapReport#accumulatorUpdates}. */
   public void memo(byte[] bytes) {
     memo = bytes;
   }

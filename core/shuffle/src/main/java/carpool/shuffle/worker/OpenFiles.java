@@ -11,8 +11,8 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 
 /** Reads at any position of any file, keeping the last few open. Usable again after closing. */
-public final class OpenFiles implements Closeable {
-  private static final int MAX_OPEN = 32;
+final class OpenFiles implements Closeable {
+  private static final int MAX_OPEN = 128;
   private static final int BUFFER_BYTES = 128 << 10;
 
   private final Map<Path, FileChannel> open = new LinkedHashMap<>(16, 0.75f, true);

@@ -1,7 +1,6 @@
 package carpool.shuffle.worker;
 
 import carpool.link.Digest;
-import carpool.shuffle.protocol.Piece;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;

@@ -1,7 +1,6 @@
 package carpool.shuffle.worker;
 
 import carpool.link.Digest;
-import carpool.shuffle.protocol.Piece;
 import java.util.AbstractList;
 import java.util.Collection;
 import java.util.Objects;
@@ -16,14 +15,14 @@ final class Pieces extends AbstractList<Piece> implements RandomAccess {
   private static final int FIELDS = 4;
 
   private final int input;
-  private final Digest root;
+  private final Digest checksum;
   private final String file;
   private final long[] fields;
 
-  /** The pieces must all be of this input and root, and lie in this file. */
-  Pieces(int input, Digest root, String file, Collection<Piece> pieces) {
+  /** The pieces must all be of this input and checksum, and lie in this file. */
+  Pieces(int input, Digest checksum, String file, Collection<Piece> pieces) {
     this.input = input;
-    this.root = root;
+    this.checksum = checksum;
     this.file = file;
     this.fields = new long[FIELDS * pieces.size()];
     int at = 0;
@@ -39,7 +38,12 @@ final class Pieces extends AbstractList<Piece> implements RandomAccess {
   public Piece get(int index) {
     int at = FIELDS * Objects.checkIndex(index, size());
     Digest digest = new Digest(fields[at + 2], fields[at + 3]);
-    return new Piece(input, root, file, fields[at], fields[at + 1], digest);
+    return new Piece(input, checksum, file, fields[at], fields[at + 1], digest);
+  }
+
+  /** The length of a piece, without making an object of it. */
+  long length(int index) {
+    return fields[FIELDS * index + 1];
   }
 
   @Override

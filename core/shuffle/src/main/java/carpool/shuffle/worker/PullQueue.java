@@ -3,7 +3,8 @@ package carpool.shuffle.worker;
 import carpool.link.Calls;
 import carpool.link.Meter;
 import carpool.link.UnreachableException;
-import carpool.shuffle.protocol.Request;
+import carpool.shuffle.protocol.Messages;
+import carpool.shuffle.protocol.ShuffleRequest;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -29,7 +30,7 @@ final class PullQueue {
 
   private record Pull(
       int source,
-      Request.Pull request,
+      ShuffleRequest.Builder request,
       Meter meter,
       Consumer<byte[]> store,
       CompletableFuture<Void> done) {}
@@ -42,7 +43,7 @@ final class PullQueue {
   /** The source of each answer that is awaited. */
   private final Map<CompletableFuture<byte[]>, Integer> awaited = new LinkedHashMap<>();
 
-  private int mostSources = Request.Ping.MAX_SOURCES;
+  private int mostSources = Messages.MAX_FETCH_SOURCES;
 
   PullQueue(Calls calls, Executor diskThreads) {
     this.calls = calls;
@@ -75,7 +76,7 @@ final class PullQueue {
 
   /** Completes once {@code store} has taken the answer. */
   CompletableFuture<Void> pull(
-      int source, Request.Pull request, Meter meter, Consumer<byte[]> store) {
+      int source, ShuffleRequest.Builder request, Meter meter, Consumer<byte[]> store) {
     Pull pull = new Pull(source, request, meter, store, new CompletableFuture<>());
     synchronized (this) {
       waitingBySource.computeIfAbsent(source, key -> new ArrayDeque<>()).add(pull);
@@ -88,7 +89,7 @@ final class PullQueue {
     for (Pull next = takeNext(); next != null; next = takeNext()) {
       Pull pull = next;
       CompletableFuture<byte[]> answer =
-          calls.call(pull.source, pull.request.encode(), pull.meter).copy();
+          calls.call(pull.source, Messages.encode(pull.request), pull.meter).copy();
       synchronized (this) {
         awaited.put(answer, pull.source);
       }

@@ -1,20 +1,25 @@
 package carpool.shuffle.worker;
 
+import carpool.shuffle.protocol.Messages;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Collection;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 
-/** A place in the inbox for one bundle, and which of its bytes have yet to arrive. */
+/** A place in the inbox for one unit or bundle, and which of its bytes are missing. Thread-safe. */
 final class Region {
+  /** A range of a region that is small enough to fetch in one call. */
+  record Gap(Region region, long offset, int length) {}
+
   private final Inbox inbox;
   private final long offset;
   private final long length;
+
+  /** The start and end of each missing range. */
   private final TreeMap<Long, Long> gaps = new TreeMap<>();
+
   private boolean takesFrames = true;
 
   Region(Inbox inbox, long offset, long length) {
@@ -22,21 +27,6 @@ final class Region {
     this.offset = offset;
     this.length = length;
     forgetAll();
-  }
-
-  /** The senders are done, but frames may still be queued here. Waits while gaps are closing. */
-  static CompletableFuture<Void> lastFrames(Collection<Region> offered, Executor shortlyAfter) {
-    return lastFrames(offered, shortlyAfter, Long.MAX_VALUE);
-  }
-
-  private static CompletableFuture<Void> lastFrames(
-      Collection<Region> offered, Executor shortlyAfter, long missingBefore) {
-    long missing = offered.stream().mapToLong(Region::missingBytes).sum();
-    if (missing == 0 || missing == missingBefore) {
-      return CompletableFuture.completedFuture(null);
-    }
-    return CompletableFuture.completedFuture(null)
-        .thenComposeAsync(ignored -> lastFrames(offered, shortlyAfter, missing), shortlyAfter);
   }
 
   Path file() {
@@ -51,13 +41,24 @@ final class Region {
     return length;
   }
 
-  /** Each gap's start and end. */
-  synchronized SortedMap<Long, Long> gaps() {
-    return new TreeMap<>(gaps);
+  synchronized List<Gap> gaps() {
+    List<Gap> all = new ArrayList<>();
+    gaps.forEach(
+        (start, end) -> {
+          for (long at = start; at < end; at += Messages.MAX_FETCH_BYTES) {
+            all.add(new Gap(this, at, (int) Math.min(Messages.MAX_FETCH_BYTES, end - at)));
+          }
+        });
+    return all;
   }
 
-  synchronized long missingBytes() {
-    return gaps.entrySet().stream().mapToLong(gap -> gap.getValue() - gap.getKey()).sum();
+  synchronized boolean isComplete() {
+    return gaps.isEmpty();
+  }
+
+  /** How many bytes are there before the first gap. */
+  synchronized long completeBytes() {
+    return gaps.isEmpty() ? length : gaps.firstKey();
   }
 
   synchronized void forgetAll() {
@@ -65,25 +66,26 @@ final class Region {
     gaps.put(0L, length);
   }
 
-  /** From now on only pulls write here, so no late frame can change bytes that were verified. */
+  /** From now on only fetches write here, so no late frame can change bytes that were hashed. */
   synchronized void refuseFrames() {
     takesFrames = false;
   }
 
-  synchronized void writeDecoded(long position, byte[] bytes, int from, int count)
-      throws IOException {
-    if (takesFrames) {
-      write(position, bytes, from, count);
-    }
+  /** As {@link #write}, unless frames are refused. */
+  synchronized long writeDecoded(long position, byte[] bytes, int count) throws IOException {
+    return takesFrames ? write(position, bytes, count) : 0;
   }
 
-  synchronized void write(long position, byte[] bytes, int from, int count) throws IOException {
-    inbox.write(offset + position, bytes, from, count);
+  /** Returns how many of the bytes had been missing. */
+  synchronized long write(long position, byte[] bytes, int count) throws IOException {
+    inbox.write(offset + position, bytes, 0, count);
     long end = position + count;
+    long filled = 0;
     for (Map.Entry<Long, Long> gap = gaps.lowerEntry(end);
         gap != null && gap.getValue() > position;
         gap = gaps.lowerEntry(gap.getKey())) {
       gaps.remove(gap.getKey());
+      filled += Math.min(end, gap.getValue()) - Math.max(position, gap.getKey());
       if (gap.getValue() > end) {
         gaps.put(end, gap.getValue());
       }
@@ -91,5 +93,6 @@ final class Region {
         gaps.put(gap.getKey(), position);
       }
     }
+    return filled;
   }
 }

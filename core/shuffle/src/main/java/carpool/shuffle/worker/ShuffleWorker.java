@@ -11,25 +11,44 @@ import carpool.link.Frames;
 import carpool.link.MalformedException;
 import carpool.link.Meter;
 import carpool.link.RefusedException;
-import carpool.link.WireWriter;
+import carpool.shuffle.protocol.AdoptOutput;
+import carpool.shuffle.protocol.ConfirmBundles;
+import carpool.shuffle.protocol.Confirmation;
 import carpool.shuffle.protocol.DiskBudget;
+import carpool.shuffle.protocol.DropStages;
+import carpool.shuffle.protocol.FetchBundles;
 import carpool.shuffle.protocol.FetchResult;
-import carpool.shuffle.protocol.Piece;
-import carpool.shuffle.protocol.RecoveryListing;
-import carpool.shuffle.protocol.Request;
-import carpool.shuffle.protocol.Speed;
+import carpool.shuffle.protocol.FinishRound;
+import carpool.shuffle.protocol.ListStage;
+import carpool.shuffle.protocol.LocatePartition;
+import carpool.shuffle.protocol.MeasureBundles;
+import carpool.shuffle.protocol.Messages;
+import carpool.shuffle.protocol.OpenRound;
+import carpool.shuffle.protocol.PartitionHandle;
+import carpool.shuffle.protocol.PieceLocations;
+import carpool.shuffle.protocol.Ping;
+import carpool.shuffle.protocol.Pong;
+import carpool.shuffle.protocol.Probe;
+import carpool.shuffle.protocol.ProbeResult;
+import carpool.shuffle.protocol.ReadBundles;
+import carpool.shuffle.protocol.ReadPartition;
+import carpool.shuffle.protocol.ReadUnits;
+import carpool.shuffle.protocol.RoundFinished;
+import carpool.shuffle.protocol.RoundOpened;
+import carpool.shuffle.protocol.ShuffleRequest;
+import carpool.shuffle.protocol.StageListing;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -40,14 +59,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A node's side of the exchange: it keeps map outputs, sends and decodes frames, and pulls. It
- * decides nothing. The driver says what to do, in {@link Request}s, and nothing that is lost here
- * costs more than time.
+ * A node's side of the shuffle: it keeps map outputs, sends and decodes frames, and fetches what is
+ * missing. The coordinator in the driver says when, in the requests of {@code shuffle.proto}.
+ * Nothing that is lost here costs more than time.
  */
 public final class ShuffleWorker implements CallHandler, FrameHandler, Closeable {
-  public static final int SERVICE = 2;
-
-  /** How long a bundle's gaps must stay as they are before they are pulled. */
+  /** How long no frame must have come before a node stops waiting for a round's last frames. */
   public static final long LAST_FRAMES_MILLIS = 200;
 
   /** The folder, beside the stages, where the executor writes map outputs for adoption. */
@@ -68,10 +85,10 @@ public final class ShuffleWorker implements CallHandler, FrameHandler, Closeable
   private final Executor shortlyAfter;
   private final LongSupplier clockMillis;
   private final PullQueue pulls;
-  private final FrameRouter router = new FrameRouter();
-  private final OpenFiles filesBeingSent = new OpenFiles();
+  private final Rounds rounds = new Rounds();
   private final Map<Digest, StageStore> stages = new LinkedHashMap<>();
   private final AtomicLong latestEpoch = new AtomicLong();
+  private volatile List<Integer> excluded = List.of();
 
   public ShuffleWorker(
       int self, Path folder, Calls calls, Frames frames, DiskBudget budget, Executor diskThreads) {
@@ -139,171 +156,200 @@ public final class ShuffleWorker implements CallHandler, FrameHandler, Closeable
 
   @Override
   public void onFrame(byte[] payload) {
-    router.onFrame(payload);
+    rounds.onFrame(payload);
   }
 
   @Override
   public CompletableFuture<byte[]> handle(byte[] bytes) {
     try {
-      Request request = Request.decode(bytes);
-      if (request instanceof Request.Code code) {
-        return code(code);
-      } else if (request instanceof Request.Probe probe) {
-        return probe(probe);
-      } else if (request instanceof Request.SpeedTest test) {
-        return new SpeedTester(test, calls, shortlyAfter, clockMillis)
-            .run()
-            .thenApply(Speed::encode);
-      } else if (request instanceof Request.Confirm confirm) {
-        return new Confirmation(confirm, stage(confirm.stage()))
-            .run(shortlyAfter)
-            .thenApply(confirmed -> new WireWriter().bool(confirmed).toBytes());
-      } else if (request instanceof Request.Collect collect) {
-        long epoch = latestEpoch.get();
-        BooleanSupplier isSuperseded = () -> epoch > 0 && latestEpoch.get() > epoch;
-        return new BundleFetcher(collect, stage(collect.stage()), pulls, shortlyAfter, isSuperseded)
-            .run()
-            .thenApply(FetchResult::encode);
-      }
-      return CompletableFuture.completedFuture(answer(request));
+      return handle(Messages.decode(bytes));
     } catch (IOException | MalformedException | RefusedException e) {
       return CompletableFuture.failedFuture(e);
     }
   }
 
-  private byte[] answer(Request request) throws IOException {
-    if (request instanceof Request.Ping ping) {
-      long before = latestEpoch.getAndAccumulate(ping.epoch(), Math::max);
-      if (ping.epoch() > 0) {
-        pulls.limitSources(ping.sources());
-        if (ping.epoch() >= before) {
-          boolean isSuccessor = before > 0 && ping.epoch() > before;
-          pulls.abandon(source -> isSuccessor || ping.excluded().contains(source));
-        }
+  private CompletableFuture<byte[]> handle(ShuffleRequest request) throws IOException {
+    return switch (request.getBodyCase()) {
+      case LIST_STAGE -> now(list(request.getListStage()));
+      case OPEN_ROUND -> later(open(request.getOpenRound()));
+      case SEND_ROUND ->
+          later(rounds.get(request.getSendRound().getRound()).send(request.getSendRound()));
+      case FINISH_ROUND -> later(finish(request.getFinishRound()));
+      case CLOSE_ROUND -> run(() -> rounds.close(request.getCloseRound().getRound()));
+      case CONFIRM_BUNDLES -> now(confirm(request.getConfirmBundles()));
+      case FETCH_BUNDLES -> later(fetch(request.getFetchBundles()));
+      case READ_PARTITION -> now(read(request.getReadPartition()));
+      case DROP_STAGES -> run(() -> drop(request.getDropStages()));
+      case READ_UNITS -> {
+        ReadUnits read = request.getReadUnits();
+        yield now(ReadService.read(read, rounds.get(read.getRound())));
       }
-      long bytes = traffic.frames.bytes() + traffic.twinFrames.bytes() + traffic.pulls.bytes();
-      return new WireWriter().bool(before >= ping.epoch()).varint(bytes).toBytes();
-    } else if (request instanceof Request.Echo echo) {
-      return new byte[echo.bytes()];
-    } else if (request instanceof Request.Adopt adopt) {
-      Path file = folder.resolve(INCOMING).resolve(Long.toHexString(adopt.ticket()));
-      stage(adopt.stage()).adopt(file, adopt.input());
-    } else if (request instanceof Request.Survey survey) {
-      return known(survey.stage())
-          .map(store -> store.holdings(survey.firstInput()))
-          .orElse(RecoveryListing.NONE)
-          .encode();
-    } else if (request instanceof Request.Pull pull) {
-      return serve(pull);
-    } else if (request instanceof Request.Locate locate) {
-      List<Piece> pieces =
-          known(locate.stage())
-              .map(store -> store.locate(locate.session(), locate.partition()))
-              .orElse(List.of());
-      return new WireWriter().list(pieces, (out, piece) -> piece.write(out)).toBytes();
-    } else if (request instanceof Request.Read read) {
-      return serve(read);
-    } else if (request instanceof Request.Scrub scrub) {
-      stage(scrub.stage()).scrub();
-    } else if (request instanceof Request.Drop drop) {
-      drop(drop);
-    } else if (request instanceof Request.Fill) {
-      return new byte[Request.Fill.BYTES];
-    }
-    return NOTHING;
+      case MEASURE_BUNDLES -> {
+        MeasureBundles measure = request.getMeasureBundles();
+        yield now(ReadService.measure(measure, known(measure.getStage())));
+      }
+      case READ_BUNDLES -> {
+        ReadBundles read = request.getReadBundles();
+        yield now(ReadService.read(read, known(read.getStage())));
+      }
+      case ADOPT_OUTPUT -> run(() -> adopt(request.getAdoptOutput()));
+      case LOCATE_PARTITION -> now(locate(request.getLocatePartition()));
+      case SCRUB_STAGE -> run(() -> stage(request.getScrubStage().getStage()).scrub());
+      case PING -> now(ping(request.getPing()));
+      case ECHO -> now(new byte[request.getEcho().getPadding().size()]);
+      case PROBE -> later(probe(request.getProbe()));
+      case SPEED_TEST ->
+          later(new SpeedTester(request.getSpeedTest(), calls, shortlyAfter, clockMillis).run());
+      case FILL -> now(new byte[Messages.FILL_BYTES]);
+      case BODY_NOT_SET -> throw new MalformedException("this node knows no such request");
+    };
   }
 
-  private CompletableFuture<byte[]> probe(Request.Probe probe) {
-    byte[] ping = (probe.fullSize() ? Request.Echo.FULL_SIZE : new Request.Ping(0)).encode();
-    Map<Integer, CompletableFuture<byte[]>> pings = new TreeMap<>();
-    probe
-        .peers()
-        .forEach(peer -> pings.computeIfAbsent(peer, key -> calls.call(peer, ping, new Meter())));
-    return CompletableFuture.allOf(pings.values().toArray(CompletableFuture<?>[]::new))
-        .handle(
-            (ignored, failure) -> {
-              pings.values().removeIf(answer -> !answer.isCompletedExceptionally());
-              return new WireWriter().ints(List.copyOf(pings.keySet())).toBytes();
-            });
+  private interface Action {
+    void run() throws IOException;
   }
 
-  private CompletableFuture<byte[]> code(Request.Code code) throws IOException {
-    StageStore store = stage(code.stage());
-    Map<Integer, List<Integer>> shares = new HashMap<>();
-    code.shares().forEach(share -> shares.put(share.node(), share.partitions()));
-    SortedMap<Integer, CodedGroup> groups = new TreeMap<>();
-    for (Request.Group order : code.groups()) {
-      try {
-        groups.put(order.number(), new CodedGroup(self, order, shares, store));
-      } catch (IOException | RefusedException e) {
-        LOG.warn("Sitting out a group of stage {}: {}", code.stage(), e.toString());
-      }
+  private static CompletableFuture<byte[]> run(Action action) throws IOException {
+    action.run();
+    return now(NOTHING);
+  }
+
+  private static CompletableFuture<byte[]> now(byte[] answer) {
+    return CompletableFuture.completedFuture(answer);
+  }
+
+  private static CompletableFuture<byte[]> now(MessageLite answer) {
+    return now(answer.toByteArray());
+  }
+
+  private static CompletableFuture<byte[]> later(CompletableFuture<? extends MessageLite> answer) {
+    return answer.thenApply(MessageLite::toByteArray);
+  }
+
+  private StageListing list(ListStage request) {
+    Optional<StageStore> store = known(request.getStage());
+    if (store.isEmpty()) {
+      return StageListing.getDefaultInstance();
     }
-    Wave wave = new Wave(code.wave(), groups);
-    router.open(code.stage(), code.wave(), wave);
-    Meter meter = new Meter(code.forTwins() ? traffic.twinFrames : traffic.frames);
-    return CompletableFuture.allOf(
-            wave.transmissions(code.priority(), frames, filesBeingSent, meter).stream()
-                .map(transmission -> frames.send(transmission, meter))
-                .toArray(CompletableFuture<?>[]::new))
-        .handle(
-            (ignored, failure) ->
-                new WireWriter().varint(meter.bytes()).varint(meter.frameHeaderBytes()).toBytes());
+    List<Long> unfinished =
+        rounds.of(store.get()).stream()
+            .filter(id -> rounds.find(id).filter(Round::isUnfinished).isPresent())
+            .toList();
+    return StageLister.page(store.get(), Messages.unsigned(request.getFirstInput()))
+        .addAllUnfinishedRounds(unfinished)
+        .build();
+  }
+
+  private CompletableFuture<RoundOpened> open(OpenRound request) throws IOException {
+    Meter meter = request.getForReplicaWriters() ? traffic.twinFrames : traffic.frames;
+    StageStore store = stage(request.getStage());
+    Round round = new Round(self, request, store, frames, meter, shortlyAfter);
+    return rounds.add(request.getRound(), round).open();
+  }
+
+  private CompletableFuture<RoundFinished> finish(FinishRound request) {
+    return rounds.get(request.getRound()).finish(request, pulls, excluded);
+  }
+
+  private Confirmation confirm(ConfirmBundles request) throws IOException {
+    boolean confirmed =
+        stage(request.getStage())
+            .confirm(
+                request.getSession(),
+                request.getPartitionsList(),
+                Messages.bitmap(request.getReceivedInputs()),
+                Messages.bitmap(request.getMappedInputs()),
+                Messages.digest(request.getSum()));
+    return Confirmation.newBuilder().setConfirmed(confirmed).build();
+  }
+
+  private CompletableFuture<FetchResult> fetch(FetchBundles request) throws IOException {
+    long epoch = latestEpoch.get();
+    BooleanSupplier isSuperseded = () -> epoch > 0 && latestEpoch.get() > epoch;
+    return new BundleFetcher(request, stage(request.getStage()), pulls, isSuperseded).run();
   }
 
   /** Reads as this node's own tasks do, so every byte is verified. */
-  private byte[] serve(Request.Read read) throws IOException {
-    var local = new LocalShuffle(folder, request -> handle(request).join(), () -> 0);
-    try (InputStream in = local.open(read.sealed())) {
-      in.skipNBytes(read.offset());
-      return in.readNBytes(Request.Read.WINDOW_BYTES);
+  private byte[] read(ReadPartition request) throws IOException {
+    var local = new LocalShuffle(folder, call -> handle(call).join(), () -> 0);
+    PartitionHandle partition =
+        new PartitionHandle(
+            Messages.digest(request.getStage()),
+            request.getSession(),
+            Messages.unsigned(request.getPartition()),
+            Messages.digest(request.getChecksum()));
+    try (InputStream in = local.open(partition)) {
+      in.skipNBytes(request.getOffset());
+      return in.readNBytes(Messages.READ_WINDOW_BYTES);
     }
   }
 
-  private byte[] serve(Request.Pull pull) {
-    if (pull.slices().stream().mapToLong(Request.Slice::length).sum() > Request.Pull.MAX_BYTES) {
-      throw new MalformedException("a pull asks for too much");
-    }
-    Optional<StageStore> store = known(pull.stage());
-    WireWriter out = new WireWriter();
-    try (OpenFiles files = new OpenFiles()) {
-      for (Request.Slice slice : pull.slices()) {
-        out.bytes(store.map(s -> read(s, pull.partitions(), slice, files)).orElse(NOTHING));
+  private void adopt(AdoptOutput request) throws IOException {
+    Path file = folder.resolve(INCOMING).resolve(Long.toHexString(request.getTicket()));
+    stage(request.getStage()).adopt(file, Messages.unsigned(request.getInput()));
+  }
+
+  private PieceLocations locate(LocatePartition request) {
+    int partition = Messages.unsigned(request.getPartition());
+    PieceLocations.Builder locations = PieceLocations.newBuilder();
+    known(request.getStage())
+        .map(store -> store.locate(request.getSession(), partition))
+        .orElse(List.of())
+        .forEach(piece -> locations.addPieces(piece.toLocation()));
+    return locations.build();
+  }
+
+  private Pong ping(Ping ping) {
+    long before = latestEpoch.getAndAccumulate(ping.getEpoch(), Math::max);
+    if (ping.getEpoch() > 0) {
+      pulls.limitSources(ping.getMaxSources());
+      if (ping.getEpoch() >= before) {
+        boolean isSuccessor = before > 0 && ping.getEpoch() > before;
+        excluded = ping.getExcludedList();
+        pulls.abandon(source -> isSuccessor || ping.getExcludedList().contains(source));
       }
     }
-    return out.toBytes();
+    return Pong.newBuilder()
+        .setKnewDriver(before >= ping.getEpoch())
+        .setWireBytes(traffic.frames.bytes() + traffic.twinFrames.bytes() + traffic.pulls.bytes())
+        .build();
   }
 
-  private static byte[] read(
-      StageStore store, List<Integer> partitions, Request.Slice slice, OpenFiles files) {
-    Unit bundle = new Unit();
-    store
-        .output(slice.input(), slice.root())
-        .ifPresent(output -> Bundle.appendTo(bundle, store.folder(), output, partitions));
-    byte[] bytes = new byte[slice.length()];
-    try {
-      return bundle.read(files, slice.offset(), bytes) == bytes.length ? bytes : NOTHING;
-    } catch (IOException e) {
-      LOG.warn("Can't read the map output of input {}: {}", slice.input(), e.toString());
-      return NOTHING;
+  private CompletableFuture<ProbeResult> probe(Probe probe) {
+    byte[] echo =
+        Messages.encode(Messages.echo(probe.getFullSize() ? Messages.FULL_SIZE_BYTES : 0));
+    Map<Integer, CompletableFuture<byte[]>> answers = new TreeMap<>();
+    for (int peer : Messages.unsigned(probe.getPeersList())) {
+      answers.computeIfAbsent(peer, key -> calls.call(peer, echo, new Meter()));
     }
+    return CompletableFuture.allOf(answers.values().toArray(CompletableFuture<?>[]::new))
+        .handle(
+            (ignored, failure) -> {
+              answers.values().removeIf(answer -> !answer.isCompletedExceptionally());
+              return ProbeResult.newBuilder().addAllSilent(answers.keySet()).build();
+            });
   }
 
-  private synchronized void drop(Request.Drop drop) throws IOException {
-    if (drop.epoch() < latestEpoch.get()) {
+  private synchronized void drop(DropStages drop) throws IOException {
+    if (drop.getEpoch() < latestEpoch.get()) {
       return;
     }
+    List<Digest> named = drop.getStagesList().stream().map(Messages::digest).toList();
     for (Digest stage : List.copyOf(stages.keySet())) {
-      if (drop.stages().contains(stage) != drop.allBut()) {
-        router.close(stage);
-        stages.remove(stage).delete();
+      if (named.contains(stage) != drop.getAllBut()) {
+        StageStore store = stages.remove(stage);
+        rounds.of(store).forEach(rounds::close);
+        store.delete();
       }
     }
-    filesBeingSent.close();
   }
 
-  private synchronized Optional<StageStore> known(Digest stage) {
-    return Optional.ofNullable(stages.get(stage));
+  private synchronized Optional<StageStore> known(ByteString stage) {
+    return Optional.ofNullable(stages.get(Messages.digest(stage)));
+  }
+
+  private StageStore stage(ByteString stage) throws IOException {
+    return stage(Messages.digest(stage));
   }
 
   private synchronized StageStore stage(Digest stage) throws IOException {
@@ -315,10 +361,9 @@ public final class ShuffleWorker implements CallHandler, FrameHandler, Closeable
 
   @Override
   public synchronized void close() throws IOException {
-    for (Map.Entry<Digest, StageStore> stage : stages.entrySet()) {
-      router.close(stage.getKey());
-      stage.getValue().close();
+    for (StageStore store : stages.values()) {
+      rounds.of(store).forEach(rounds::close);
+      store.close();
     }
-    filesBeingSent.close();
   }
 }

@@ -3,15 +3,16 @@ package carpool.shuffle.worker;
 import carpool.link.Calls;
 import carpool.link.MalformedException;
 import carpool.link.Meter;
-import carpool.shuffle.protocol.Request;
+import carpool.shuffle.protocol.Messages;
 import carpool.shuffle.protocol.Speed;
-import java.util.ArrayList;
+import carpool.shuffle.protocol.SpeedTest;
+import carpool.shuffle.protocol.Speeds;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 
-/** Carries out one {@link Request.SpeedTest}. Thread-safe. */
+/** Carries out one {@link SpeedTest}. Thread-safe. */
 final class SpeedTester {
   private static final int MAX_BYTES = 4 << 20;
   private static final int MAX_LIMIT_MILLIS = 10_000;
@@ -24,17 +25,17 @@ final class SpeedTester {
     long millis;
   }
 
-  private final Request.SpeedTest test;
+  private final SpeedTest test;
   private final Calls calls;
   private final Executor shortlyAfter;
   private final LongSupplier clockMillis;
   private final long startMillis;
   private final List<Transfer> transfers;
-  private final CompletableFuture<List<Speed>> result = new CompletableFuture<>();
+  private final CompletableFuture<Speeds> result = new CompletableFuture<>();
 
-  SpeedTester(
-      Request.SpeedTest test, Calls calls, Executor shortlyAfter, LongSupplier clockMillis) {
-    if (test.bytes() > MAX_BYTES || test.limitMillis() > MAX_LIMIT_MILLIS) {
+  SpeedTester(SpeedTest test, Calls calls, Executor shortlyAfter, LongSupplier clockMillis) {
+    if (Messages.unsigned(test.getBytes()) > MAX_BYTES
+        || test.getLimitMillis() > MAX_LIMIT_MILLIS) {
       throw new MalformedException("a speed test asks for too much");
     }
     this.test = test;
@@ -42,16 +43,17 @@ final class SpeedTester {
     this.shortlyAfter = shortlyAfter;
     this.clockMillis = clockMillis;
     startMillis = clockMillis.getAsLong();
-    transfers = test.peers().stream().map(peer -> new Transfer()).toList();
+    transfers =
+        Messages.unsigned(test.getPeersList()).stream().map(peer -> new Transfer()).toList();
   }
 
-  CompletableFuture<List<Speed>> run() {
+  CompletableFuture<Speeds> run() {
     for (int echo = 0; echo < ECHOES_AT_ONCE; echo++) {
       for (int index = 0; index < transfers.size(); index++) {
         sendMore(index);
       }
     }
-    stopAfter(test.limitMillis());
+    stopAfter(test.getLimitMillis());
     return result;
   }
 
@@ -66,11 +68,11 @@ final class SpeedTester {
   /** An echo that fails is not repeated, so its peer does not finish. */
   private synchronized void sendMore(int index) {
     Transfer transfer = transfers.get(index);
-    int bytes = Math.min(MAX_ECHO_BYTES, test.bytes() - transfer.sentBytes);
+    int bytes = Math.min(MAX_ECHO_BYTES, test.getBytes() - transfer.sentBytes);
     if (bytes > 0 && !result.isDone()) {
       transfer.sentBytes += bytes;
       calls
-          .call(test.peers().get(index), new Request.Echo(bytes).encode(), new Meter())
+          .call(test.getPeersList().get(index), Messages.encode(Messages.echo(bytes)), new Meter())
           .thenRun(() -> returned(index, bytes));
     }
   }
@@ -86,17 +88,21 @@ final class SpeedTester {
   }
 
   private synchronized boolean isComplete() {
-    return transfers.stream().allMatch(transfer -> transfer.returnedBytes == test.bytes());
+    return transfers.stream().allMatch(transfer -> transfer.returnedBytes == test.getBytes());
   }
 
   private synchronized void finish() {
     long elapsedMillis = clockMillis.getAsLong() - startMillis;
-    List<Speed> speeds = new ArrayList<>();
+    Speeds.Builder speeds = Speeds.newBuilder();
     for (int index = 0; index < transfers.size(); index++) {
       Transfer transfer = transfers.get(index);
-      long millis = transfer.returnedBytes == test.bytes() ? transfer.millis : elapsedMillis;
-      speeds.add(new Speed(test.peers().get(index), transfer.returnedBytes, millis));
+      long millis = transfer.returnedBytes == test.getBytes() ? transfer.millis : elapsedMillis;
+      speeds.addSpeeds(
+          Speed.newBuilder()
+              .setPeer(test.getPeers(index))
+              .setBytes(transfer.returnedBytes)
+              .setMillis(millis));
     }
-    result.complete(speeds);
+    result.complete(speeds.build());
   }
 }

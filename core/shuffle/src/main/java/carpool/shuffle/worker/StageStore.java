@@ -6,17 +6,16 @@ import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import carpool.link.Digest;
 import carpool.link.MalformedException;
 import carpool.link.RefusedException;
+import carpool.shuffle.protocol.ChecksumSum;
 import carpool.shuffle.protocol.DiskBudget;
-import carpool.shuffle.protocol.Piece;
-import carpool.shuffle.protocol.RecoveryListing;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -30,8 +29,6 @@ import java.util.regex.Pattern;
 final class StageStore implements Closeable {
   private static final Pattern OUTPUT_NAME = Pattern.compile(MapOutput.PREFIX + "(\\d{1,9})-.*");
 
-  private record Arrival(int input, List<Integer> partitions) {}
-
   private final Path folder;
   private final DiskBudget budget;
   private final Inbox inbox;
@@ -39,7 +36,6 @@ final class StageStore implements Closeable {
   /** By input, newest first. There is more than one only if the map is not deterministic. */
   private final Map<Integer, List<MapOutput>> outputs = new TreeMap<>();
 
-  private final Map<Arrival, Region> arrivals = new LinkedHashMap<>();
   private final Map<Long, SortedMap<Integer, Digest>> acceptedBySession = new HashMap<>();
   private final Set<Integer> damagedInputs = new HashSet<>();
   private long reservedBytes;
@@ -90,7 +86,7 @@ final class StageStore implements Closeable {
     MapOutput output = MapOutput.read(file, input);
     reserve(output.fileBytes());
     Files.move(file, folder.resolve(output.fileName()), ATOMIC_MOVE, REPLACE_EXISTING);
-    output(input, output.root()).ifPresent(this::remove);
+    output(input, output.checksum()).ifPresent(this::remove);
     add(output);
   }
 
@@ -116,9 +112,9 @@ final class StageStore implements Closeable {
     }
   }
 
-  synchronized Optional<MapOutput> output(int input, Digest root) {
+  synchronized Optional<MapOutput> output(int input, Digest checksum) {
     return outputs.getOrDefault(input, List.of()).stream()
-        .filter(output -> output.root().equals(root))
+        .filter(output -> output.checksum().equals(checksum))
         .findFirst();
   }
 
@@ -127,33 +123,36 @@ final class StageStore implements Closeable {
     return outputs.getOrDefault(input, List.of()).stream().findFirst();
   }
 
-  /** Makes room for a bundle that frames will bring. */
-  synchronized Region expect(int input, List<Integer> partitions, long bytes) throws IOException {
-    reserve(bytes);
-    Region region = inbox.allocate(bytes);
-    arrivals.put(new Arrival(input, partitions), region);
-    return region;
+  /**
+   * Accepts what the node has of these inputs, if their checksums add up to the coordinator's sum.
+   * Every bundle implies the checksum of its map output, so all of them are then right. Otherwise
+   * nothing changes.
+   */
+  synchronized boolean confirm(
+      long session, List<Integer> partitions, BitSet received, BitSet mapped, Digest expectedSum) {
+    Map<Integer, Optional<Digest>> checksums = new HashMap<>();
+    received.stream().forEach(input -> checksums.put(input, inbox.newest(input, partitions)));
+    mapped.stream()
+        .forEach(input -> checksums.put(input, newestOutput(input).map(MapOutput::checksum)));
+    ChecksumSum sum = new ChecksumSum();
+    checksums.forEach(
+        (input, checksum) ->
+            checksum.ifPresent(c -> sum.addOutput(ChecksumSum.outputKey(input, c))));
+    if (!sum.value().equals(expectedSum)) {
+      return false;
+    }
+    checksums.forEach((input, checksum) -> checksum.ifPresent(c -> accept(session, input, c)));
+    return true;
   }
 
-  /** The place where frames have been bringing this bundle, unless it has been claimed. */
-  synchronized Optional<Region> arriving(int input, List<Integer> partitions) {
-    return Optional.ofNullable(arrivals.get(new Arrival(input, partitions)));
+  synchronized void accept(long session, int input, Digest checksum) {
+    acceptedBySession.computeIfAbsent(session, key -> new TreeMap<>()).put(input, checksum);
   }
 
-  /** Hands that place over, once, if it is for a bundle of this size. */
-  synchronized Optional<Region> claim(int input, List<Integer> partitions, long bytes) {
-    return Optional.ofNullable(arrivals.remove(new Arrival(input, partitions)))
-        .filter(region -> region.length() == bytes);
-  }
-
-  synchronized void accept(long session, int input, Digest root) {
-    acceptedBySession.computeIfAbsent(session, key -> new TreeMap<>()).put(input, root);
-  }
-
-  synchronized Optional<Piece> piece(int input, Digest root, int partition) {
-    return output(input, root)
+  synchronized Optional<Piece> piece(int input, Digest checksum, int partition) {
+    return output(input, checksum)
         .map(output -> output.piece(partition))
-        .or(() -> inbox.piece(input, root, partition));
+        .or(() -> inbox.piece(input, checksum, partition));
   }
 
   /** Those of the partition's pieces that are here. The reader checks that they are all. */
@@ -164,20 +163,7 @@ final class StageStore implements Closeable {
         .toList();
   }
 
-  synchronized RecoveryListing holdings(int firstInput) {
-    List<RecoveryListing.Received> received = new ArrayList<>(inbox.received());
-    arrivals.forEach(
-        (bundle, region) -> {
-          if (region.missingBytes() < region.length() / 2) {
-            received.add(
-                new RecoveryListing.Received(
-                    bundle.input, RecoveryListing.Received.UNVERIFIED, bundle.partitions));
-          }
-        });
-    return RecoveryListing.page(folder, allOutputs(), received, firstInput);
-  }
-
-  private synchronized List<MapOutput> allOutputs() {
+  synchronized List<MapOutput> allOutputs() {
     return outputs.values().stream().flatMap(List::stream).toList();
   }
 

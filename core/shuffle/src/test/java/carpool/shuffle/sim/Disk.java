@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 /** A machine's disk: the exchange's real files, in memory, and a model of the blob store. */
 final class Disk implements DiskBudget {
   /** A map output that was written and has not been harmed. */
-  record Mapped(Digest stage, int input, Digest root) {}
+  record Mapped(Digest stage, int input, Digest checksum) {}
 
   final Path stages;
   final Set<Mapped> mapped = new HashSet<>();

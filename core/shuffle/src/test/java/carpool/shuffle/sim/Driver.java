@@ -45,6 +45,8 @@ final class Driver {
   /** What the first stage's offers to twins cost. */
   final List<ShuffleMetrics> twinOffers = new ArrayList<>();
 
+  OutputCommitter committer;
+
   private final World world;
   private final Scenario scenario;
   private final Job job;
@@ -64,6 +66,7 @@ final class Driver {
       machine.disk.mapped.forEach(
           output -> mappedBefore.computeIfAbsent(output, key -> new HashSet<>()).add(machine));
     }
+    pod.setPairs(scenario.pairs());
     pollExecutors();
     program.schedule(START_MILLIS, () -> inJournal(this::readJob).thenAccept(Runnable::run));
   }
@@ -90,7 +93,7 @@ final class Driver {
         .thenCompose(
             first -> {
               Digest.Hasher id = Digest.hasher().putDigest(firstId);
-              first.acceptedRoots().forEach(id::putDigest);
+              first.acceptedChecksums().forEach(id::putDigest);
               return shuffle(
                   id.finish(), Optional.of(first), job.firstPartitions(), job.secondPartitions());
             })
@@ -153,7 +156,7 @@ final class Driver {
     if (scenario.codedTwins()) {
       ready =
           ready
-              .thenCompose(ignored -> shuffle.offerTo(twinsOf(shuffle, partitions)))
+              .thenCompose(ignored -> shuffle.sendAgain(twinsOf(shuffle, partitions)))
               .thenApply(tally -> earlier.isEmpty() && twinOffers.add(tally));
     }
     return ready.thenApply(ignored -> shuffle);
@@ -175,8 +178,8 @@ final class Driver {
         }
       }
       MapReport report = machine.local.keep(stage, input, output);
-      machine.disk.mapped.add(new Disk.Mapped(stage, input, report.root()));
-      world.promises.onMapped(report.root(), pieces);
+      machine.disk.mapped.add(new Disk.Mapped(stage, input, report.checksum()));
+      world.promises.onMapped(report.checksum(), pieces);
       return report;
     }
   }
@@ -207,17 +210,23 @@ final class Driver {
     ReplicaWriterInput twinning =
         new ReplicaWriterInput() {
           @Override
-          public boolean pays(long outputBytes, long taskMillis) {
+          public List<Integer> holders(int input) {
+            return last.holders(input);
+          }
+
+          @Override
+          public boolean pays(long outputBytes, long taskMillis, boolean isSent) {
             return scenario.twins();
           }
 
           @Override
           public CompletableFuture<Long> supply(List<Integer> twins) {
-            return last.offerTo(new PartitionAssignment(twins))
+            return last.sendAgain(new PartitionAssignment(twins))
                 .thenApply(ShuffleMetrics::measuredBytes);
           }
         };
-    return new OutputCommitter(pod, engine, twinning, new Copier(world, program), false)
+    committer = new OutputCommitter(pod, engine, twinning, new Copier(world, program), false);
+    return committer
         .start()
         .thenApply(
             parts -> new Journal.Outcome(last.id(), parts, program.informedUntilMillis(), null));

@@ -5,7 +5,7 @@ import carpool.shuffle.coordinator.Shuffle;
 import carpool.shuffle.health.StageFailure;
 import carpool.shuffle.health.StageFailure.Blame;
 import carpool.shuffle.protocol.DiskBudget;
-import carpool.shuffle.protocol.SealedPartition;
+import carpool.shuffle.protocol.PartitionHandle;
 import carpool.shuffle.tasks.Task;
 import carpool.shuffle.tasks.Work;
 import carpool.shuffle.worker.MissingPieceException;
@@ -122,7 +122,7 @@ final class Engine<R> implements Work<R> {
     if (earlier.isEmpty()) {
       return world.scenario.job().chunk(input);
     }
-    SealedPartition sealed = earlier.get().sealed(input);
+    PartitionHandle sealed = earlier.get().handle(input);
     ByteArrayOutputStream rows = new ByteArrayOutputStream();
     try (InputStream in = machine.local.open(sealed)) {
       in.transferTo(rows);

@@ -11,8 +11,9 @@ import carpool.shuffle.coordinator.AcceptedChecksums;
 import carpool.shuffle.coordinator.Shuffle;
 import carpool.shuffle.health.Pod;
 import carpool.shuffle.health.StageFailure;
+import carpool.shuffle.protocol.ChecksumSum;
 import carpool.shuffle.protocol.MapReport;
-import carpool.shuffle.protocol.SealedPartition;
+import carpool.shuffle.protocol.PartitionHandle;
 import carpool.shuffle.tasks.Task;
 import carpool.shuffle.tasks.Work;
 import java.util.HashMap;
@@ -37,8 +38,8 @@ class LargeStageTest {
   private static final int PARTITIONS = 8;
   private static final int LATE_MILLIS = 20_000;
 
-  /** It reads as an empty list, or as no bytes sent, wherever one is expected. */
-  private static final byte[] AGREED = new byte[8];
+  /** It reads as an answer with no fields set, whichever answer is expected. */
+  private static final byte[] AGREED = {};
 
   /** The tasks of this many nodes take far longer than the others'. */
   private int lateNodes;
@@ -93,15 +94,15 @@ class LargeStageTest {
         shuffle(inputs, partitions, i -> new MapReport(i, new Digest(0, i), sizes.apply(i)));
 
     await(shuffle.start()).join();
-    List<SealedPartition> sealed =
-        IntStream.range(0, partitions).mapToObj(shuffle::sealed).toList();
+    List<PartitionHandle> sealed =
+        IntStream.range(0, partitions).mapToObj(shuffle::handle).toList();
 
-    Digest.Hasher last = Digest.hasher();
+    ChecksumSum last = new ChecksumSum();
     for (int input = 0; input < inputs; input++) {
-      SealedPartition.include(
-          last, input, new Digest(0, input), sizes.apply(input)[partitions - 1]);
+      Digest output = ChecksumSum.outputKey(input, new Digest(0, input));
+      last.addPiece(output, partitions - 1, sizes.apply(input)[partitions - 1]);
     }
-    assertThat(sealed.get(partitions - 1).seal()).isEqualTo(last.finish());
+    assertThat(sealed.get(partitions - 1).checksum()).isEqualTo(last.value());
   }
 
   @Test

@@ -4,7 +4,9 @@ import carpool.link.RefusedException;
 import carpool.shuffle.health.Pod;
 import carpool.shuffle.health.StageFailure;
 import carpool.shuffle.health.StageFailure.Blame;
-import carpool.shuffle.protocol.Request;
+import carpool.shuffle.protocol.DropStages;
+import carpool.shuffle.protocol.Messages;
+import carpool.shuffle.protocol.ShuffleRequest;
 import carpool.shuffle.tasks.Task;
 import carpool.shuffle.worker.LocalShuffle;
 import carpool.shuffle.worker.ShuffleWorker;
@@ -31,6 +33,8 @@ final class Machine {
 
   /** Whether its executor takes tasks and never starts them. */
   boolean isExecutorStuck;
+
+  boolean hasBeenToldToSend;
 
   private final World world;
   private final long[] coreFreeAtMillis;
@@ -98,11 +102,15 @@ final class Machine {
   }
 
   CompletableFuture<byte[]> handle(byte[] bytes) {
-    Request request = Request.decode(bytes);
-    if (request instanceof Request.Ping ping) {
-      latestEpoch = Math.max(latestEpoch, ping.epoch());
-    } else if (request instanceof Request.Drop drop && drop.epoch() >= latestEpoch) {
-      disk.mapped.removeIf(output -> drop.stages().contains(output.stage()) != drop.allBut());
+    ShuffleRequest request = Messages.decode(bytes);
+    DropStages drop = request.getDropStages();
+    hasBeenToldToSend |= request.hasSendRound();
+    if (request.hasPing()) {
+      latestEpoch = Math.max(latestEpoch, request.getPing().getEpoch());
+    } else if (request.hasDropStages() && drop.getEpoch() >= latestEpoch) {
+      disk.mapped.removeIf(
+          output ->
+              drop.getStagesList().contains(Messages.bytes(output.stage())) != drop.getAllBut());
     }
     return exchange.handle(bytes).exceptionally(this::refuse);
   }

@@ -5,10 +5,12 @@ import carpool.link.Frames;
 import carpool.link.Meter;
 import carpool.link.Transmission;
 import carpool.link.UnreachableException;
-import carpool.shuffle.protocol.Request;
+import carpool.shuffle.protocol.Messages;
+import carpool.shuffle.protocol.ShuffleRequest.BodyCase;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiConsumer;
@@ -21,6 +23,8 @@ import java.util.function.Supplier;
 final class Network {
   private static final int CALL_OVERHEAD_BYTES = 300;
   private static final int FRAME_OVERHEAD_BYTES = 100;
+  private static final Set<BodyCase> PULLS =
+      Set.of(BodyCase.READ_BUNDLES, BodyCase.READ_UNITS, BodyCase.MEASURE_BUNDLES);
   private static final long PROBE_MILLIS = 500;
   private static final int MAX_SILENT_PROBES = 8;
 
@@ -164,7 +168,7 @@ final class Network {
   Calls callsOf(Program client) {
     return (node, request, meter) -> {
       Machine server = world.machines.get(node);
-      boolean isPull = Request.decode(events.traced(request)) instanceof Request.Pull;
+      boolean isPull = PULLS.contains(Messages.decode(events.traced(request)).getBodyCase());
       return ask(client, server.program(), () -> server.handle(request))
           .thenCompose(answer -> cross(client, node, request, answer))
           .thenApply(

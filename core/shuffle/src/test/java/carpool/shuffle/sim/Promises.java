@@ -3,7 +3,7 @@ package carpool.shuffle.sim;
 import carpool.link.Digest;
 import carpool.shuffle.coordinator.OutputCommitter;
 import carpool.shuffle.coordinator.ShuffleMetrics;
-import carpool.shuffle.protocol.SealedPartition;
+import carpool.shuffle.protocol.PartitionHandle;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -141,7 +141,7 @@ final class Promises {
   }
 
   /** A reducer was given these rows, and then either the end of its partition or an exception. */
-  void onRead(SealedPartition sealed, byte[] rows, boolean toTheEnd) {
+  void onRead(PartitionHandle sealed, byte[] rows, boolean toTheEnd) {
     byte[] right = Job.partition(accepted(sealed.stage()), sealed.partition());
     int mismatch = Arrays.mismatch(rows, right);
     require(
@@ -182,7 +182,7 @@ final class Promises {
     List<Set<Integer>> holdersOfEachOutput =
         mappedBefore.keySet().stream()
             .filter(output -> output.stage().equals(stage) && output.input() == input)
-            .filter(output -> output.root().equals(bound.orElse(output.root())))
+            .filter(output -> output.checksum().equals(bound.orElse(output.checksum())))
             .map(
                 output ->
                     mappedBefore.get(output).stream()

@@ -3,6 +3,7 @@ package carpool.shuffle.sim;
 import carpool.coding.Batch;
 import carpool.coding.Layout;
 import carpool.coding.Member;
+import carpool.coding.Pairing;
 import carpool.link.Digest;
 import carpool.shuffle.health.Pod;
 import java.util.ArrayList;
@@ -88,6 +89,36 @@ record Scenario(
     boolean twins = random.nextInt(3) == 0;
     return new Scenario(
         seed, nodes, layout, holders, r, twins, twins && random.nextBoolean(), job, strikes);
+  }
+
+  /**
+   * As {@link #of(long)}, with the same faults and job, but on a pod that stores the table
+   * mirrored. Half of these pods have an odd number of nodes, and so a spare.
+   */
+  static Scenario mirrored(long seed) {
+    Scenario plain = of(seed);
+    Random random = new Random(Digest.hasher().putLong(seed).putLong(seed).finish().low());
+    int r = new int[] {1, 2, 4, 4}[random.nextInt(4)];
+    return mirrored(seed, plain.nodes.size() + 2, r, plain.job, plain.strikes);
+  }
+
+  static Scenario mirrored(long seed, int count, int r, Job job, List<Strike> strikes) {
+    Scenario plain = of(seed, count, 2, 2, job, strikes);
+    List<Member> members = plain.nodes.stream().map(Pod.Node::member).toList();
+    Layout layout = Layout.mirrored(Pairing.of(members, List.of(id -> plain.nodes.get(id).host())));
+    List<Batch> batches = new ArrayList<>(layout.batches());
+    Collections.shuffle(batches, new Random(seed));
+    List<List<Integer>> holders =
+        IntStream.range(0, job.chunks())
+            .mapToObj(chunk -> batches.get(chunk % batches.size()).holders())
+            .toList();
+    return new Scenario(seed, plain.nodes, layout, holders, r, seed % 4 > 0, false, job, strikes);
+  }
+
+  List<List<Integer>> pairs() {
+    return layout.pairs().stream()
+        .map(pair -> pair.members().stream().map(Member::node).toList())
+        .toList();
   }
 
   private static List<Strike> strikes(Random random, List<Fault> faults, int count, int nodes) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ForkJoinPool;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -25,10 +26,20 @@ class SimulationTest {
 
   @Test
   void everyPromiseHoldsUnderEverySeed() throws Exception {
+    runEverySeed(Scenario::of);
+  }
+
+  @Test
+  void allPromisesHoldOnMirroredPairs() throws Exception {
+    runEverySeed(Scenario::mirrored);
+  }
+
+  private void runEverySeed(LongFunction<Scenario> scenarios) throws Exception {
     ForkJoinPool threads =
         new ForkJoinPool(Math.min(MAX_THREADS, Runtime.getRuntime().availableProcessors()));
     Stream<Long> seeds = LongStream.range(FIRST, FIRST + SEEDS).boxed().parallel();
-    List<AssertionError> failures = threads.submit(() -> seeds.flatMap(this::run).toList()).get();
+    List<AssertionError> failures =
+        threads.submit(() -> seeds.flatMap(seed -> run(scenarios.apply(seed))).toList()).get();
     threads.shutdown();
 
     counts.forEach((what, count) -> System.out.printf("%,14d %s%n", count, what));
@@ -41,9 +52,9 @@ class SimulationTest {
     }
   }
 
-  private Stream<AssertionError> run(long seed) {
+  private Stream<AssertionError> run(Scenario scenario) {
     try {
-      World world = World.run(Scenario.of(seed));
+      World world = World.run(scenario);
       String error = world.journal.outcome().orElseThrow().error();
       count(
           error == null ? "completed" : "failed: " + error.replaceAll("[0-9a-f]{32}|\\d+", "N"), 1);

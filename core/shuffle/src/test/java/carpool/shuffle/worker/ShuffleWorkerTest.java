@@ -1,6 +1,5 @@
 package carpool.shuffle.worker;
 
-import static carpool.shuffle.worker.TestNode.collection;
 import static carpool.shuffle.worker.TestNode.randomBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -8,19 +7,21 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import carpool.link.Calls;
 import carpool.link.Digest;
 import carpool.link.RefusedException;
-import carpool.link.WireReader;
+import carpool.shuffle.protocol.Confirmation;
 import carpool.shuffle.protocol.FetchResult;
 import carpool.shuffle.protocol.MapReport;
-import carpool.shuffle.protocol.RecoveryListing;
-import carpool.shuffle.protocol.Request;
-import carpool.shuffle.protocol.SealedPartition;
+import carpool.shuffle.protocol.MapStatus;
+import carpool.shuffle.protocol.Messages;
+import carpool.shuffle.protocol.PartitionHandle;
+import carpool.shuffle.protocol.RoundFinished;
+import carpool.shuffle.protocol.StageListing;
+import carpool.shuffle.protocol.WantedBundle;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -52,8 +53,12 @@ class ShuffleWorkerTest {
     }
   }
 
-  private FetchResult collect(MapReport report, int partition, Integer... sources) {
-    return FetchResult.decode(owner.ask(collection(report, partition, sources)));
+  private FetchResult fetch(MapReport report, int partition, Integer... sources) {
+    return owner.ask(TestNode.fetch(report, partition, sources), FetchResult.parser());
+  }
+
+  private StageListing list(int firstInput) {
+    return owner.ask(TestNode.list(firstInput), StageListing.parser());
   }
 
   private byte[] read(MapReport report, int partition) throws IOException {
@@ -74,7 +79,7 @@ class ShuffleWorkerTest {
     MapReport report = nodes.get(1).map(0, pieces);
 
     for (int partition : List.of(0, 2, 3)) {
-      assertThat(collect(report, partition, 1).lost()).isEmpty();
+      assertThat(fetch(report, partition, 1).getLostList()).isEmpty();
       assertThat(Arrays.mismatch(read(report, partition), pieces[partition])).isNegative();
     }
     assertThat(nodes.get(1).folder.resolve(ShuffleWorker.INCOMING)).isEmptyDirectory();
@@ -87,39 +92,40 @@ class ShuffleWorkerTest {
     try (MapOutputWriter output = owner.local.newOutput(1)) {
       output.append(0, ROWS, 0, ROWS.length);
       output.memo(memo);
-      assertThat(owner.local.keep(TestNode.STAGE, 0, output).root()).isEqualTo(plain.root());
+      assertThat(owner.local.keep(TestNode.STAGE, 0, output).checksum())
+          .isEqualTo(plain.checksum());
     }
-    Request survey = new Request.Survey(TestNode.STAGE, 0);
 
-    assertThat(RecoveryListing.decode(owner.ask(survey)).outputs().get(0).memo()).isEqualTo(memo);
+    assertThat(MapReport.of(list(0).getOutputs(0)).accumulatorUpdates()).isEqualTo(memo);
     Path stage = owner.folder.resolve(TestNode.STAGE.hex());
-    flip(stage.resolve(MapOutput.fileName(0, plain.root())), ROWS.length + 50);
-    assertThat(RecoveryListing.decode(owner.ask(survey)).outputs()).isEmpty();
+    flip(stage.resolve(MapOutput.fileName(0, plain.checksum())), ROWS.length + 50);
+    assertThat(list(0).getOutputsList()).isEmpty();
   }
 
   @Test
   void aSurveyOfALargeStageTellsOfEveryInputOnceOverSeveralPages() throws IOException {
-    byte[][] pieces = new byte[RecoveryListing.PAGE_PIECES / 4][0];
+    byte[][] pieces = new byte[StageLister.PAGE_PIECES / 4][0];
     pieces[7] = ROWS;
     for (int input = 0; input < 20; input += 2) {
       owner.map(input, pieces);
-      collect(nodes.get(1).map(input + 1, pieces), 7, 1);
+      fetch(nodes.get(1).map(input + 1, pieces), 7, 1);
     }
 
-    List<RecoveryListing> pages = new ArrayList<>();
+    List<StageListing> pages = new ArrayList<>();
     int first = 0;
     do {
-      pages.add(RecoveryListing.decode(owner.ask(new Request.Survey(TestNode.STAGE, first))));
-      first = pages.get(pages.size() - 1).nextInput();
+      pages.add(list(first));
+      first = pages.get(pages.size() - 1).getNextInput();
     } while (first > 0);
 
     assertThat(pages).hasSize(3);
-    assertThat(pages.stream().flatMap(page -> page.outputs().stream()).map(MapReport::input))
+    assertThat(
+            pages.stream().flatMap(page -> page.getOutputsList().stream()).map(MapStatus::getInput))
         .containsExactly(0, 2, 4, 6, 8, 10, 12, 14, 16, 18);
     assertThat(
             pages.stream()
-                .flatMap(page -> page.received().stream())
-                .map(RecoveryListing.Received::input))
+                .flatMap(page -> page.getReceivedList().stream())
+                .flatMap(bundles -> bundles.getInputsList().stream()))
         .containsExactly(1, 3, 5, 7, 9, 11, 13, 15, 17, 19);
   }
 
@@ -142,24 +148,24 @@ class ShuffleWorkerTest {
 
   @Test
   void theDriverReadsACollectedPartitionInWindows() throws IOException {
-    int window = Request.Read.WINDOW_BYTES;
+    int window = Messages.READ_WINDOW_BYTES;
     byte[] piece = randomBytes(window + 7, 1);
     MapReport report = nodes.get(1).map(0, piece);
-    SealedPartition sealed = TestNode.sealed(report, 0);
-    assertThat(owner.exchange.handle(new Request.Read(sealed, 0).encode()))
+    PartitionHandle sealed = TestNode.handle(report, 0);
+    assertThat(owner.exchange.handle(Messages.encode(TestNode.read(sealed, 0))))
         .isCompletedExceptionally();
 
-    collect(report, 0, 1);
+    fetch(report, 0, 1);
 
-    assertThat(Arrays.mismatch(owner.ask(new Request.Read(sealed, 0)), piece)).isEqualTo(window);
-    assertThat(owner.ask(new Request.Read(sealed, window)))
+    assertThat(Arrays.mismatch(owner.ask(TestNode.read(sealed, 0)), piece)).isEqualTo(window);
+    assertThat(owner.ask(TestNode.read(sealed, window)))
         .isEqualTo(Arrays.copyOfRange(piece, window, piece.length));
   }
 
   @Test
   void notOneByteOfALargePieceIsGivenIfItsLastWindowIsDamaged() throws IOException {
     MapReport report = nodes.get(1).map(0, randomBytes(9 << 20, 1));
-    collect(report, 0, 1);
+    fetch(report, 0, 1);
     flip(owner.file("inbox"), 9 << 20);
 
     try (InputStream in = owner.open(report, 0)) {
@@ -170,7 +176,7 @@ class ShuffleWorkerTest {
   @Test
   void damageAfterALargePieceWasVerifiedIsCaughtToo() throws IOException {
     MapReport report = nodes.get(1).map(0, randomBytes(9 << 20, 1));
-    collect(report, 0, 1);
+    fetch(report, 0, 1);
 
     try (InputStream in = owner.open(report, 0)) {
       assertThat(in.read()).isNotNegative();
@@ -182,11 +188,11 @@ class ShuffleWorkerTest {
   @Test
   void aStoredBundleThatRotsIsPulledAgainAsARepair() throws IOException {
     MapReport report = nodes.get(1).map(0, ROWS);
-    assertThat(collect(report, 0, 1).repairs()).isZero();
+    assertThat(fetch(report, 0, 1).getRepairs()).isZero();
     flip(owner.file("inbox"), 100);
 
     assertThatThrownBy(() -> read(report, 0)).isInstanceOf(MissingPieceException.class);
-    assertThat(collect(report, 0, 1).repairs()).isOne();
+    assertThat(fetch(report, 0, 1).getRepairs()).isOne();
     assertThat(read(report, 0)).isEqualTo(ROWS);
   }
 
@@ -194,10 +200,10 @@ class ShuffleWorkerTest {
   void aSourceWithADamagedOutputIsPassedOver() throws IOException {
     MapReport report = nodes.get(1).map(0, ROWS);
     nodes.get(2).map(0, ROWS);
-    flip(nodes.get(1).file(MapOutput.fileName(0, report.root())), 100);
+    flip(nodes.get(1).file(MapOutput.fileName(0, report.checksum())), 100);
 
-    assertThat(collect(report, 0, 1).lost()).containsExactly(0);
-    assertThat(collect(report, 0, 1, 2).repairs()).isOne();
+    assertThat(fetch(report, 0, 1).getLostList()).containsExactly(0);
+    assertThat(fetch(report, 0, 1, 2).getRepairs()).isOne();
     assertThat(read(report, 0)).isEqualTo(ROWS);
   }
 
@@ -207,69 +213,124 @@ class ShuffleWorkerTest {
     nodes.get(2).map(0, randomBytes(ROWS.length, 2));
     owner.map(0, randomBytes(ROWS.length, 3));
 
-    assertThat(collect(accepted, 0, 2).lost()).containsExactly(0);
+    assertThat(fetch(accepted, 0, 2).getLostList()).containsExactly(0);
     assertThatThrownBy(() -> read(accepted, 0)).isInstanceOf(MissingPieceException.class);
-    assertThat(collect(accepted, 0, 2, 1).lost()).isEmpty();
+    assertThat(fetch(accepted, 0, 2, 1).getLostList()).isEmpty();
     assertThat(read(accepted, 0)).isEqualTo(ROWS);
   }
 
-  /** Each node maps the inputs that are not its number, and the owner hears the others' frames. */
-  private MapReport offerInFrames(Consumer<List<byte[]>> mishap) throws IOException {
+  /**
+   * Each node maps the inputs that are not its number, and they run a round. The mishaps strike the
+   * frames of node 1. Returns the output that node 0 lacks.
+   */
+  private MapReport pushInFrames(Consumer<List<byte[]>> toSizes, Consumer<List<byte[]>> toSpans)
+      throws IOException {
     MapReport report = null;
     for (int node = 0; node < 3; node++) {
       nodes.get(node).map((node + 1) % 3, ROWS, ROWS, ROWS);
       MapReport second = nodes.get(node).map((node + 2) % 3, ROWS, ROWS, ROWS);
       report = second.input() == 0 ? second : report;
     }
-    List<Integer> members = List.of(0, 1, 2);
-    List<List<Integer>> units = members.stream().map(List::of).toList();
-    Request.Group group =
-        new Request.Group(0, members, units, List.of(report.bundleBytes(List.of(0))));
-    List<Request.Share> shares =
-        members.stream().map(node -> new Request.Share(node, List.of(node))).toList();
-    nodes.forEach(
-        node -> node.ask(new Request.Code(TestNode.STAGE, 0, 1, shares, List.of(group), false)));
-    mishap.accept(nodes.get(1).frames);
-    nodes.subList(1, 3).forEach(node -> node.frames.forEach(owner.exchange::onFrame));
+    // The lists of sizes reach the later nodes before those have opened the round.
+    for (int node = 0; node < 3; node++) {
+      nodes.get(node).ask(TestNode.openRound(node));
+      if (node == 1) {
+        toSizes.accept(nodes.get(node).frames);
+      }
+      nodes.get(node).deliverFrames(nodes);
+    }
+    IntStream.range(0, 3).forEach(node -> nodes.get(node).ask(TestNode.sendRound(node)));
+    toSpans.accept(nodes.get(1).frames);
+    nodes.forEach(node -> node.deliverFrames(nodes));
     return report;
   }
 
-  private boolean confirms(Digest rootOfFirstInput) {
-    Digest roots = Request.Confirm.digest(List.of(rootOfFirstInput));
-    BitSet first = BitSet.valueOf(new long[] {1});
-    Request confirm =
-        new Request.Confirm(TestNode.STAGE, TestNode.SESSION, List.of(0), first, roots);
-    return new WireReader(owner.ask(confirm)).bool();
+  private FetchResult finishRound() {
+    return owner.ask(TestNode.finishRound(), RoundFinished.parser()).getRepairs();
+  }
+
+  private boolean confirms(Digest checksumOfFirstInput) {
+    return owner.ask(TestNode.confirm(checksumOfFirstInput), Confirmation.parser()).getConfirmed();
   }
 
   @Test
-  void whatFramesBroughtIsConfirmedOnlyByTheRightRoots() throws IOException {
-    MapReport report = offerInFrames(frames -> {});
+  void whatFramesBroughtIsConfirmedOnlyByTheRightChecksums() throws IOException {
+    MapReport report = pushInFrames(sizes -> {}, spans -> {});
+    assertThat(finishRound().getPulls()).isZero();
 
     assertThat(confirms(new Digest(1, 1))).isFalse();
     assertThatThrownBy(() -> read(report, 0)).isInstanceOf(MissingPieceException.class);
-    assertThat(confirms(report.root())).isTrue();
+
+    assertThat(confirms(report.checksum())).isTrue();
     assertThat(read(report, 0)).isEqualTo(ROWS);
   }
 
   @Test
   void aFlippedFrameIsNotConfirmedButRepaired() throws IOException {
-    MapReport report = offerInFrames(frames -> frames.get(3)[50] ^= 1);
+    MapReport report = pushInFrames(sizes -> {}, spans -> spans.get(3)[50] ^= 1);
+    finishRound();
 
-    assertThat(confirms(report.root())).isFalse();
-    assertThat(collect(report, 0, 1).repairs()).isOne();
+    assertThat(confirms(report.checksum())).isFalse();
+    assertThat(owner.ask(TestNode.fetchPushed(report, 0, 1), FetchResult.parser()).getRepairs())
+        .isOne();
     assertThat(read(report, 0)).isEqualTo(ROWS);
   }
 
   @Test
-  void aCollectionThatDoesNotFitTakesNoRoom() {
-    List<Request.Wanted> wanted =
-        IntStream.range(0, 3)
-            .mapToObj(
-                input -> new Request.Wanted(input, TestNode.STAGE, DISK_BYTES / 2, List.of(1)))
-            .toList();
+  void theGapThatALostFrameLeavesIsFetchedFromTheGroup() throws IOException {
+    MapReport report = pushInFrames(sizes -> {}, spans -> spans.remove(0));
 
-    assertThatThrownBy(() -> owner.ask(new Request.Collect(TestNode.STAGE, 1, List.of(0), wanted)))
+    assertThat(finishRound().getRepairs()).isOne();
+    assertThat(confirms(report.checksum())).isTrue();
+    assertThat(read(report, 0)).isEqualTo(ROWS);
+  }
+
+  @Test
+  void aNodeThatMissedItsListOfSizesStillDecodesTheOthersFrames() throws IOException {
+    MapReport report = pushInFrames(List::clear, spans -> {});
+
+    finishRound();
+    assertThat(confirms(report.checksum())).isTrue();
+    assertThat(read(report, 0)).isEqualTo(ROWS);
+  }
+
+  @Test
+  void aFrameThatComesAfterTheRoundHasFinishedChangesNothing() throws IOException {
+    List<byte[]> late = new ArrayList<>();
+    MapReport report = pushInFrames(sizes -> {}, spans -> late.add(spans.get(3).clone()));
+    finishRound();
+    late.get(0)[50] ^= 1;
+    owner.exchange.onFrame(late.get(0));
+
+    assertThat(confirms(report.checksum())).isTrue();
+    assertThat(read(report, 0)).isEqualTo(ROWS);
+  }
+
+  @Test
+  void aRoundThatWasSentButNotFinishedIsListedForTheNextDriver() throws IOException {
+    pushInFrames(sizes -> {}, spans -> {});
+    assertThat(list(0).getUnfinishedRoundsList()).containsExactly(TestNode.ROUND);
+
+    finishRound();
+    assertThat(list(0).getUnfinishedRoundsList()).isEmpty();
+    assertThat(list(0).getReceived(0).getInputsList()).containsExactly(0);
+  }
+
+  @Test
+  void aRequestOfAnotherVersionIsRefused() {
+    assertThatThrownBy(() -> owner.ask(TestNode.ping(1).setVersion(Messages.VERSION + 1)))
+        .hasCauseInstanceOf(RefusedException.class)
+        .hasMessageContaining("version");
+  }
+
+  @Test
+  void aFetchThatDoesNotFitTakesNoRoom() {
+    WantedBundle.Builder[] wanted =
+        IntStream.range(0, 3)
+            .mapToObj(input -> TestNode.wanted(input, TestNode.STAGE, DISK_BYTES / 2, 1))
+            .toArray(WantedBundle.Builder[]::new);
+
+    assertThatThrownBy(() -> owner.ask(TestNode.fetch(0, wanted)))
         .hasCauseInstanceOf(RefusedException.class);
     assertThat(owner.freeBytes()).isEqualTo(DISK_BYTES);
   }
@@ -277,11 +338,11 @@ class ShuffleWorkerTest {
   @Test
   void onlyTheLatestDriverCanDelete() throws IOException {
     owner.map(0, ROWS);
-    owner.ask(new Request.Ping(2));
+    owner.ask(TestNode.ping(2));
 
-    owner.ask(new Request.Drop(1, true, List.of()));
+    owner.ask(TestNode.dropAll(1));
     assertThat(owner.freeBytes()).isLessThan(DISK_BYTES);
-    owner.ask(new Request.Drop(2, true, List.of()));
+    owner.ask(TestNode.dropAll(2));
     assertThat(owner.freeBytes()).isEqualTo(DISK_BYTES);
   }
 }

@@ -6,10 +6,26 @@ import carpool.link.Frames;
 import carpool.link.Meter;
 import carpool.link.RefusedException;
 import carpool.link.Transmission;
+import carpool.shuffle.protocol.ChecksumSum;
+import carpool.shuffle.protocol.ConfirmBundles;
 import carpool.shuffle.protocol.DiskBudget;
+import carpool.shuffle.protocol.DropStages;
+import carpool.shuffle.protocol.FetchBundles;
+import carpool.shuffle.protocol.FinishRound;
+import carpool.shuffle.protocol.ListStage;
 import carpool.shuffle.protocol.MapReport;
-import carpool.shuffle.protocol.Request;
-import carpool.shuffle.protocol.SealedPartition;
+import carpool.shuffle.protocol.MappedBatch;
+import carpool.shuffle.protocol.Messages;
+import carpool.shuffle.protocol.OpenRound;
+import carpool.shuffle.protocol.Participant;
+import carpool.shuffle.protocol.PartitionHandle;
+import carpool.shuffle.protocol.Ping;
+import carpool.shuffle.protocol.ReadPartition;
+import carpool.shuffle.protocol.SendRound;
+import carpool.shuffle.protocol.ShuffleRequest;
+import carpool.shuffle.protocol.WantedBundle;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Parser;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -20,11 +36,14 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 
 /** A node whose calls run at once, on the caller's thread, and whose frames go nowhere. */
 final class TestNode implements Closeable {
   static final Digest STAGE = new Digest(1, 2);
+  static final ByteString STAGE_ID = Messages.bytes(STAGE);
   static final long SESSION = 5;
+  static final long ROUND = 40;
 
   final Path folder;
   final ShuffleWorker exchange;
@@ -73,27 +92,116 @@ final class TestNode implements Closeable {
     }
   }
 
-  static Request.Collect collection(MapReport report, int partition, Integer... sources) {
-    List<Integer> partitions = List.of(partition);
-    Request.Wanted wanted =
-        new Request.Wanted(
-            report.input(), report.root(), report.bundleBytes(partitions), List.of(sources));
-    return new Request.Collect(STAGE, SESSION, partitions, List.of(wanted));
+  static WantedBundle.Builder wanted(int input, Digest checksum, long bytes, Integer... sources) {
+    return WantedBundle.newBuilder()
+        .setInput(input)
+        .setChecksum(Messages.bytes(checksum))
+        .setLength(bytes)
+        .addAllSources(List.of(sources));
   }
 
-  byte[] ask(Request request) {
-    return exchange.handle(request.encode()).join();
+  static ShuffleRequest.Builder fetch(int partition, WantedBundle.Builder... wanted) {
+    FetchBundles.Builder fetch =
+        FetchBundles.newBuilder().setStage(STAGE_ID).setSession(SESSION).addPartitions(partition);
+    Arrays.stream(wanted).forEach(fetch::addWanted);
+    return Messages.request().setFetchBundles(fetch);
+  }
+
+  static ShuffleRequest.Builder fetch(MapReport report, int partition, Integer... sources) {
+    long bytes = report.bundleBytes(List.of(partition));
+    return fetch(partition, wanted(report.input(), report.checksum(), bytes, sources));
+  }
+
+  /** As the coordinator asks after a round: it knows no length, and frames should have come. */
+  static ShuffleRequest.Builder fetchPushed(MapReport report, int partition, Integer... sources) {
+    return fetch(
+        partition, wanted(report.input(), report.checksum(), 0, sources).setWasPushed(true));
+  }
+
+  /** Three nodes own a partition each, and each has mapped the inputs that are not its number. */
+  static ShuffleRequest.Builder openRound(int node) {
+    OpenRound.Builder round =
+        OpenRound.newBuilder().setStage(STAGE_ID).setRound(ROUND).setInputCount(3);
+    for (int each = 0; each < 3; each++) {
+      round.addParticipants(Participant.newBuilder().addNodes(each).addPartitions(each));
+      if (each != node) {
+        List<Integer> mappers = Stream.of(each + 1, each + 2).map(it -> it % 3).sorted().toList();
+        round.addBatches(MappedBatch.newBuilder().addAllMappers(mappers).addInputs(each));
+      }
+    }
+    return Messages.request().setOpenRound(round);
+  }
+
+  static ShuffleRequest.Builder sendRound(int node) {
+    return Messages.request().setSendRound(SendRound.newBuilder().setRound(ROUND).addSenders(node));
+  }
+
+  static ShuffleRequest.Builder finishRound() {
+    return Messages.request().setFinishRound(FinishRound.newBuilder().setRound(ROUND));
+  }
+
+  /** For input 0, as received, and partition 0. */
+  static ShuffleRequest.Builder confirm(Digest checksum) {
+    ChecksumSum sum = new ChecksumSum();
+    sum.addOutput(ChecksumSum.outputKey(0, checksum));
+    return Messages.request()
+        .setConfirmBundles(
+            ConfirmBundles.newBuilder()
+                .setStage(STAGE_ID)
+                .setSession(SESSION)
+                .addPartitions(0)
+                .setReceivedInputs(ByteString.copyFrom(new byte[] {1}))
+                .setSum(Messages.bytes(sum.value())));
+  }
+
+  static ShuffleRequest.Builder list(int firstInput) {
+    return Messages.request()
+        .setListStage(ListStage.newBuilder().setStage(STAGE_ID).setFirstInput(firstInput));
+  }
+
+  static ShuffleRequest.Builder read(PartitionHandle partition, long offset) {
+    return Messages.request()
+        .setReadPartition(
+            ReadPartition.newBuilder()
+                .setStage(STAGE_ID)
+                .setSession(SESSION)
+                .setPartition(partition.partition())
+                .setChecksum(Messages.bytes(partition.checksum()))
+                .setOffset(offset));
+  }
+
+  static ShuffleRequest.Builder ping(long epoch) {
+    return Messages.request().setPing(Ping.newBuilder().setEpoch(epoch).setMaxSources(4));
+  }
+
+  static ShuffleRequest.Builder dropAll(long epoch) {
+    return Messages.request()
+        .setDropStages(DropStages.newBuilder().setEpoch(epoch).setAllBut(true));
+  }
+
+  byte[] ask(ShuffleRequest.Builder request) {
+    return exchange.handle(Messages.encode(request)).join();
+  }
+
+  <T> T ask(ShuffleRequest.Builder request, Parser<T> answer) {
+    return Messages.parse(answer, ask(request));
+  }
+
+  /** Gives these nodes the frames that this one has sent since it was last called. */
+  void deliverFrames(List<TestNode> receivers) {
+    receivers.forEach(receiver -> frames.forEach(receiver.exchange::onFrame));
+    frames.clear();
   }
 
   InputStream open(MapReport report, int partition) throws IOException {
-    return local.open(sealed(report, partition));
+    return local.open(handle(report, partition));
   }
 
-  static SealedPartition sealed(MapReport report, int partition) {
-    Digest.Hasher seal = Digest.hasher();
-    SealedPartition.include(
-        seal, report.input(), report.root(), report.pieceBytes().get(partition));
-    return new SealedPartition(STAGE, SESSION, partition, seal.finish());
+  static PartitionHandle handle(MapReport report, int partition) {
+    ChecksumSum sum = new ChecksumSum();
+    Digest output = ChecksumSum.outputKey(report.input(), report.checksum());
+    sum.addPiece(output, partition, report.pieceBytes().get(partition));
+    return new PartitionHandle(STAGE, SESSION, partition, sum.value());
   }
 
   Path file(String name) {

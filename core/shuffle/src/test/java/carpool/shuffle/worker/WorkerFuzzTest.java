@@ -3,7 +3,8 @@ package carpool.shuffle.worker;
 import static carpool.shuffle.worker.Fuzzer.fuzz;
 import static carpool.shuffle.worker.TestNode.SESSION;
 import static carpool.shuffle.worker.TestNode.STAGE;
-import static carpool.shuffle.worker.TestNode.collection;
+import static carpool.shuffle.worker.TestNode.STAGE_ID;
+import static carpool.shuffle.worker.TestNode.fetch;
 import static carpool.shuffle.worker.TestNode.randomBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,14 +15,31 @@ import carpool.link.RefusedException;
 import carpool.link.UnreachableException;
 import carpool.link.WireReader;
 import carpool.link.WireWriter;
+import carpool.shuffle.protocol.AdoptOutput;
+import carpool.shuffle.protocol.BundleRange;
+import carpool.shuffle.protocol.CloseRound;
+import carpool.shuffle.protocol.DropStages;
 import carpool.shuffle.protocol.FetchResult;
+import carpool.shuffle.protocol.Fill;
+import carpool.shuffle.protocol.LocatePartition;
 import carpool.shuffle.protocol.MapReport;
-import carpool.shuffle.protocol.Piece;
-import carpool.shuffle.protocol.RecoveryListing;
-import carpool.shuffle.protocol.Request;
-import carpool.shuffle.protocol.SealedPartition;
+import carpool.shuffle.protocol.MeasureBundles;
+import carpool.shuffle.protocol.Messages;
+import carpool.shuffle.protocol.PartitionHandle;
+import carpool.shuffle.protocol.PieceLocations;
+import carpool.shuffle.protocol.Probe;
+import carpool.shuffle.protocol.ReadBundles;
+import carpool.shuffle.protocol.ReadUnits;
+import carpool.shuffle.protocol.RoundFinished;
+import carpool.shuffle.protocol.ScrubStage;
+import carpool.shuffle.protocol.ShuffleRequest;
+import carpool.shuffle.protocol.Slices;
+import carpool.shuffle.protocol.SpeedTest;
+import carpool.shuffle.protocol.StageListing;
+import carpool.shuffle.protocol.UnitRange;
 import com.google.common.jimfs.Configuration;
 import com.google.common.jimfs.Jimfs;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.FileSystem;
@@ -29,14 +47,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -51,7 +67,7 @@ class WorkerFuzzTest {
   private static final byte[][] PIECES = {
     randomBytes(90, 0), randomBytes(70, 1), randomBytes(60, 2), {}
   };
-  private static final Request DROP_ALL = new Request.Drop(Long.MAX_VALUE, true, List.of());
+  private static final ShuffleRequest.Builder DROP_ALL = TestNode.dropAll(Long.MAX_VALUE);
 
   private final FileSystem disks = Jimfs.newFileSystem(Configuration.unix());
   private final List<TestNode> nodes = new ArrayList<>();
@@ -81,24 +97,31 @@ class WorkerFuzzTest {
         : CompletableFuture.failedFuture(new UnreachableException("no such node"));
   }
 
-  private Request.Code code(int member) {
-    List<Request.Share> shares =
-        MEMBERS.stream().map(n -> new Request.Share(n, List.of(n))).toList();
-    List<List<Integer>> units = MEMBERS.stream().map(List::of).toList();
-    List<Long> own = List.of(wanted.bundleBytes(List.of(member)));
-    return new Request.Code(
-        STAGE, 0, 40, shares, List.of(new Request.Group(1, MEMBERS, units, own)), false);
+  private BundleRange.Builder range(int input, long offset, int length) {
+    return BundleRange.newBuilder()
+        .setInput(input)
+        .setChecksum(Messages.bytes(wanted.checksum()))
+        .setOffset(offset)
+        .setLength(length);
   }
 
-  private Request.Confirm confirmation() {
-    Digest roots = Request.Confirm.digest(Collections.nCopies(3, wanted.root()));
-    return new Request.Confirm(STAGE, SESSION, List.of(0), BitSet.valueOf(new byte[] {7}), roots);
+  private static ShuffleRequest.Builder readBundles(
+      List<Integer> partitions, BundleRange.Builder range) {
+    return Messages.request()
+        .setReadBundles(
+            ReadBundles.newBuilder()
+                .setStage(STAGE_ID)
+                .addAllPartitions(partitions)
+                .addRanges(range));
   }
 
-  private Request.Pull pull() {
-    int bytes = (int) wanted.bundleBytes(List.of(0));
-    return new Request.Pull(
-        STAGE, List.of(0), List.of(new Request.Slice(0, wanted.root(), 0, bytes)));
+  private ShuffleRequest.Builder pull() {
+    return readBundles(List.of(0), range(0, 0, (int) wanted.bundleBytes(List.of(0))));
+  }
+
+  private static ShuffleRequest.Builder locate() {
+    return Messages.request()
+        .setLocatePartition(LocatePartition.newBuilder().setStage(STAGE_ID).setSession(SESSION));
   }
 
   private void resetOwner() throws IOException {
@@ -121,32 +144,59 @@ class WorkerFuzzTest {
 
   @Test
   void requests() throws IOException {
-    List<Request> seeds =
+    UnitRange.Builder ofUnit =
+        UnitRange.newBuilder().addAllMembers(MEMBERS).setOffset(4).setLength(30);
+    ShuffleRequest.Builder otherRound = TestNode.openRound(0);
+    otherRound.setOpenRound(otherRound.getOpenRound().toBuilder().setRound(TestNode.ROUND + 1));
+    List<ShuffleRequest.Builder> seeds =
         List.of(
-            new Request.Ping(3),
-            new Request.Adopt(STAGE, 7, 0xfff),
-            new Request.Survey(STAGE, 0),
-            code(0),
-            collection(wanted, 0, 1, 2),
-            confirmation(),
-            new Request.Pull(
-                STAGE, List.of(0, 3), List.of(new Request.Slice(1, wanted.root(), 4, 30))),
-            new Request.Locate(STAGE, SESSION, 0),
-            new Request.Scrub(STAGE),
-            new Request.Drop(9, false, List.of(STAGE)),
-            new Request.Fill(),
-            new Request.Read(new SealedPartition(STAGE, SESSION, 0, Digest.hasher().finish()), 0),
-            new Request.Echo(20),
-            new Request.SpeedTest(List.of(1, 8), 100, 400),
-            new Request.Probe(List.of(1, 8), true));
-    byte[] output = Files.readAllBytes(owner.file(MapOutput.fileName(1, wanted.root())));
+            TestNode.ping(3),
+            Messages.request()
+                .setAdoptOutput(
+                    AdoptOutput.newBuilder().setStage(STAGE_ID).setInput(7).setTicket(0xfff)),
+            TestNode.list(0),
+            otherRound,
+            TestNode.sendRound(0),
+            TestNode.finishRound(),
+            Messages.request().setCloseRound(CloseRound.newBuilder().setRound(TestNode.ROUND)),
+            Messages.request()
+                .setReadUnits(
+                    ReadUnits.newBuilder().setRound(TestNode.ROUND).setOwner(1).addRanges(ofUnit)),
+            fetch(wanted, 0, 1, 2),
+            TestNode.fetchPushed(wanted, 0, 1, 2),
+            TestNode.confirm(wanted.checksum()),
+            readBundles(List.of(0, 3), range(1, 4, 30)),
+            Messages.request()
+                .setMeasureBundles(
+                    MeasureBundles.newBuilder()
+                        .setStage(STAGE_ID)
+                        .addPartitions(1)
+                        .addBundles(range(1, 0, 0))),
+            locate(),
+            Messages.request().setScrubStage(ScrubStage.newBuilder().setStage(STAGE_ID)),
+            Messages.request()
+                .setDropStages(DropStages.newBuilder().setEpoch(9).addStages(STAGE_ID)),
+            Messages.request().setFill(Fill.getDefaultInstance()),
+            TestNode.read(new PartitionHandle(STAGE, SESSION, 0, new Digest(0, 0)), 0),
+            Messages.echo(20),
+            Messages.request()
+                .setSpeedTest(
+                    SpeedTest.newBuilder()
+                        .addAllPeers(List.of(1, 8))
+                        .setBytes(100)
+                        .setLimitMillis(400)),
+            Messages.request()
+                .setProbe(Probe.newBuilder().addAllPeers(List.of(1, 8)).setFullSize(true)));
+    byte[] output = Files.readAllBytes(owner.file(MapOutput.fileName(1, wanted.checksum())));
     fuzz(
-        seeds.stream().map(Request::encode).toList(),
+        seeds.stream().map(Messages::encode).toList(),
         input -> {
           resetOwner();
+          owner.ask(TestNode.openRound(0));
           Files.write(owner.folder.resolve(ShuffleWorker.INCOMING).resolve("fff"), output);
           Throwable failure =
               owner.exchange.handle(input).handle((answer, e) -> e).getNow(new Error("no answer"));
+          failure = failure instanceof CompletionException ? failure.getCause() : failure;
           if (failure != null) {
             assertThat(failure)
                 .isInstanceOfAny(
@@ -158,19 +208,27 @@ class WorkerFuzzTest {
 
   @Test
   void frames() throws IOException {
-    nodes.get(1).ask(code(1));
-    nodes.get(2).ask(code(2));
-    List<byte[]> frames = Stream.of(1, 2).flatMap(n -> nodes.get(n).frames.stream()).toList();
+    List<byte[]> frames = new ArrayList<>();
+    for (int node : MEMBERS) {
+      nodes.get(node).ask(TestNode.openRound(node));
+      frames.addAll(nodes.get(node).frames);
+      nodes.get(node).deliverFrames(nodes);
+    }
+    for (int node : List.of(1, 2)) {
+      nodes.get(node).ask(TestNode.sendRound(node));
+      frames.addAll(nodes.get(node).frames);
+    }
     fuzz(
         frames,
         input -> {
           resetOwner();
-          owner.ask(code(0));
+          owner.ask(TestNode.openRound(0));
           frames.forEach(owner.exchange::onFrame);
           owner.exchange.onFrame(input);
-          FetchResult collected = FetchResult.decode(owner.ask(collection(wanted, 0, 1)));
+          RoundFinished finished = owner.ask(TestNode.finishRound(), RoundFinished.parser());
+          FetchResult fetched = owner.ask(TestNode.fetchPushed(wanted, 0, 1), FetchResult.parser());
           assertThat(readsRight(owner)).isTrue();
-          return collected.pulls() == 0;
+          return finished.getRepairs().getPulls() + fetched.getPulls() == 0;
         });
   }
 
@@ -181,32 +239,41 @@ class WorkerFuzzTest {
 
   @Test
   void bundles() throws IOException {
-    byte[] bundle = new WireReader(nodes.get(1).ask(pull())).bytes();
+    byte[] bundle = nodes.get(1).ask(pull(), Slices.parser()).getSlices(0).toByteArray();
     fuzz(
         List.of(bundle),
-        input -> collects(new WireWriter().bytes(Arrays.copyOf(input, bundle.length)).toBytes()));
+        input ->
+            collects(
+                Slices.newBuilder()
+                    .addSlices(ByteString.copyFrom(Arrays.copyOf(input, bundle.length)))
+                    .build()
+                    .toByteArray()));
   }
 
   private boolean collects(byte[] answer) throws IOException {
     owner.ask(DROP_ALL);
     answers = real -> answer;
-    boolean verified = FetchResult.decode(owner.ask(collection(wanted, 0, 1))).lost().isEmpty();
+    boolean verified = owner.ask(fetch(wanted, 0, 1), FetchResult.parser()).getLostList().isEmpty();
     assertThat(readsRight(owner)).isEqualTo(verified);
     return verified;
   }
 
   @Test
   void replies() throws IOException {
-    byte[] collected = owner.ask(collection(wanted, 0, 9, 1));
-    byte[] located = owner.ask(new Request.Locate(STAGE, SESSION, 0));
+    byte[] collected = owner.ask(fetch(wanted, 0, 9, 1));
+    byte[] located = owner.ask(locate());
     List<Consumer<byte[]>> parsers =
         List.of(
-            FetchResult::decode,
-            RecoveryListing::decode,
+            bytes -> Messages.parse(FetchResult.parser(), bytes),
+            bytes ->
+                Messages.parse(StageListing.parser(), bytes)
+                    .getOutputsList()
+                    .forEach(MapReport::of),
             MapReport::decode,
-            bytes -> new WireReader(bytes).list(Piece::read));
+            bytes ->
+                Messages.parse(PieceLocations.parser(), bytes).getPiecesList().forEach(Piece::of));
     fuzz(
-        List.of(collected, owner.ask(new Request.Survey(STAGE, 0)), wanted.encode(), located),
+        List.of(collected, owner.ask(TestNode.list(0)), wanted.encode(), located),
         input -> {
           boolean accepted = false;
           for (Consumer<byte[]> parser : parsers) {
@@ -223,15 +290,15 @@ class WorkerFuzzTest {
 
   @Test
   void mapOutputs() throws IOException {
-    String name = MapOutput.fileName(0, wanted.root());
+    String name = MapOutput.fileName(0, wanted.checksum());
     byte[] output = Files.readAllBytes(nodes.get(1).file(name));
     fuzz(List.of(output), input -> restartsWith(Map.of(name, input)));
   }
 
   @Test
   void inboxLogs() throws IOException {
-    owner.ask(collection(wanted, 0, 1));
-    owner.ask(collection(wanted, 1, 1));
+    owner.ask(fetch(wanted, 0, 1));
+    owner.ask(fetch(wanted, 1, 1));
     byte[] inbox = Files.readAllBytes(owner.file("inbox"));
     byte[] log = Files.readAllBytes(owner.file("verified"));
     fuzz(List.of(log), input -> restartsWith(Map.of("inbox", inbox, "verified", input)));
@@ -240,7 +307,7 @@ class WorkerFuzzTest {
   /** With a right checksum, so that the mutations get as far as the entry's fields. */
   @Test
   void inboxLogEntries() throws IOException {
-    owner.ask(collection(wanted, 0, 1));
+    owner.ask(fetch(wanted, 0, 1));
     byte[] inbox = Files.readAllBytes(owner.file("inbox"));
     byte[] entry = new WireReader(Files.readAllBytes(owner.file("verified"))).bytes();
     fuzz(
@@ -259,8 +326,8 @@ class WorkerFuzzTest {
       Files.write(stage.resolve(file.getKey()), file.getValue());
     }
     try (TestNode node = new TestNode(0, folder, DISK_BYTES, this::call)) {
-      RecoveryListing.decode(node.ask(new Request.Survey(STAGE, 0)));
-      node.ask(collection(wanted, 0));
+      node.ask(TestNode.list(0), StageListing.parser()).getOutputsList().forEach(MapReport::of);
+      node.ask(fetch(wanted, 0));
       return readsRight(node);
     }
   }

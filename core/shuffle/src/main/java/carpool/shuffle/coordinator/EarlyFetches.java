@@ -1,0 +1,77 @@
+package carpool.shuffle.coordinator;
+
+import carpool.link.Digest;
+import carpool.shuffle.protocol.MapReport;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
+
+/**
+ * Has owners fetch the outputs that are not pushed, while other inputs are still being mapped. On a
+ * small pod that is how a stage with one mapper for each input is shuffled.
+ */
+final class EarlyFetches {
+  /** Each fetch costs a call to every owner, so outputs wait until they come to this much. */
+  private static final long MIN_BYTES = 16 << 20;
+
+  private final Pushes.Context stage;
+  private final Deliveries deliveries;
+  private final Map<Integer, List<Integer>> shares;
+  private final Map<Integer, BiPredicate<Integer, Digest>> heldByOwner = new HashMap<>();
+  private final Map<Integer, List<Integer>> dueByOwner = new TreeMap<>();
+  private final Map<Integer, BitSet> fetchedByOwner = new HashMap<>();
+  private final List<CompletableFuture<?>> fetching = new ArrayList<>();
+  private long dueBytes;
+
+  /**
+   * @param shares each owning node's partitions
+   */
+  EarlyFetches(Pushes.Context stage, Deliveries deliveries, Map<Integer, List<Integer>> shares) {
+    this.stage = stage;
+    this.deliveries = deliveries;
+    this.shares = shares;
+    shares.forEach((owner, share) -> heldByOwner.put(owner, stage.earlier().heldBy(owner, share)));
+  }
+
+  void add(MapReport report, List<Integer> mappers) {
+    shares.forEach(
+        (owner, partitions) -> {
+          long bytes = report.bundleBytes(partitions);
+          if (bytes > 0
+              && !mappers.contains(owner)
+              && !heldByOwner.get(owner).test(report.input(), report.checksum())) {
+            dueByOwner.computeIfAbsent(owner, key -> new ArrayList<>()).add(report.input());
+            dueBytes += bytes;
+            stage.metrics().computedBytes += bytes;
+          }
+        });
+    if (dueBytes >= MIN_BYTES) {
+      dueByOwner.forEach(this::fetch);
+      dueByOwner.clear();
+      dueBytes = 0;
+    }
+  }
+
+  private void fetch(int owner, List<Integer> inputs) {
+    fetching.add(
+        deliveries
+            .fetch(owner, shares.get(owner), inputs)
+            .thenRun(() -> inputs.forEach(fetchedBy(owner)::set))
+            .exceptionally(failure -> null));
+  }
+
+  /** Completes when the fetches that were started have ended, well or not. */
+  CompletableFuture<Void> await() {
+    return CompletableFuture.allOf(fetching.toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** The inputs of which the owner has verified its partitions. */
+  BitSet fetchedBy(int owner) {
+    return fetchedByOwner.computeIfAbsent(owner, key -> new BitSet());
+  }
+}

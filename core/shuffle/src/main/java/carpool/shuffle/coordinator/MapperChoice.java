@@ -1,0 +1,112 @@
+package carpool.shuffle.coordinator;
+
+import carpool.coding.Family;
+import carpool.coding.Layout;
+import carpool.coding.Mappers;
+import carpool.coding.Member;
+import carpool.shuffle.health.Pod;
+import carpool.shuffle.tasks.Work;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** Chooses the nodes that map each input of a stage, given the outputs that can be reused. */
+final class MapperChoice {
+  private final Pod pod;
+  private final Shuffle.Plan plan;
+  private final Work<?> work;
+  private final MapOutputTracker outputs;
+
+  /** The partners that leave this stage to the other half of their pair, if its r allows. */
+  private final Set<Integer> resting = new HashSet<>();
+
+  MapperChoice(Pod pod, Shuffle.Plan plan, Work<?> work, MapOutputTracker outputs) {
+    this.pod = pod;
+    this.plan = plan;
+    this.work = work;
+    this.outputs = outputs;
+    chooseRestingPartners();
+  }
+
+  /**
+   * A partner can cancel only what it has mapped, so at r=2 the same partner maps all of a pair's
+   * batches. It is the one that has more outputs already, or else it goes by the stage's priority,
+   * which gives a job's stages the same nodes and other jobs the others.
+   */
+  private void chooseRestingPartners() {
+    Map<Integer, Integer> reusedByNode = new HashMap<>();
+    for (int input = 0; input < work.inputs(); input++) {
+      outputs.of(input).nodes().forEach(node -> reusedByNode.merge(node, 1, Integer::sum));
+    }
+    for (List<Integer> pair : pod.pairs()) {
+      int byPriority = pair.get(Math.floorMod(plan.priority(), 2));
+      pair.stream()
+          .min(
+              Comparator.comparing(pod::isAvailable)
+                  .thenComparing(node -> reusedByNode.getOrDefault(node, 0))
+                  .thenComparing(node -> node == byPriority))
+          .ifPresent(resting::add);
+    }
+  }
+
+  /** For the inputs that have no output yet. One without mappers is to run wherever it can. */
+  Map<Integer, List<Integer>> choose(List<Integer> inputs) {
+    Map<Integer, List<Integer>> mappersByInput = new TreeMap<>();
+    List<Integer> toBalance = new ArrayList<>();
+    for (int input : inputs) {
+      if (plan.layout(input).isEmpty() || candidates(input).isEmpty()) {
+        mappersByInput.put(
+            input, work.candidates(input).stream().filter(pod::isAvailable).limit(1).toList());
+      } else if (plan.r() > 1 && isMirrored(input)) {
+        mappersByInput.put(input, candidates(input).stream().limit(plan.r()).sorted().toList());
+      } else {
+        toBalance.add(input);
+      }
+    }
+    List<List<Integer>> chosen =
+        Mappers.choose(
+            toBalance.stream().map(this::candidates).toList(),
+            toBalance.stream().mapToLong(work::bytes).toArray(),
+            plan.r(),
+            pod.members().stream().collect(Collectors.toMap(Member::node, Member::capacity)));
+    for (int i = 0; i < toBalance.size(); i++) {
+      mappersByInput.put(toBalance.get(i), chosen.get(i));
+    }
+    return mappersByInput;
+  }
+
+  /**
+   * The nodes that should still map an input whose output is reused. An attempt that ended in the
+   * middle of the maps leaves many inputs on fewer than r nodes, and their rows would cross the
+   * link up to r times as often.
+   */
+  List<Integer> missingReplicas(int input) {
+    List<Integer> have = outputs.of(input).nodes();
+    return outputs.of(input).differ() || plan.layout(input).isEmpty()
+        ? List.of()
+        : candidates(input).stream()
+            .filter(node -> !have.contains(node))
+            .limit(Math.max(0, plan.r() - have.size()))
+            .toList();
+  }
+
+  private boolean isMirrored(int input) {
+    return !pod.pairs().isEmpty()
+        && plan.layout(input).map(Layout::family).orElse(null) == Family.MIRRORED;
+  }
+
+  /** Those that are available, with a mirrored input's resting partners last. */
+  private List<Integer> candidates(int input) {
+    boolean isMirrored = isMirrored(input);
+    return work.candidates(input).stream()
+        .filter(pod::isAvailable)
+        .sorted(Comparator.comparing(node -> isMirrored && resting.contains(node)))
+        .toList();
+  }
+}

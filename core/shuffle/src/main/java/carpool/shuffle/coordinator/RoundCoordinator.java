@@ -1,0 +1,202 @@
+package carpool.shuffle.coordinator;
+
+import carpool.shuffle.health.Pod;
+import carpool.shuffle.protocol.CloseRound;
+import carpool.shuffle.protocol.FinishRound;
+import carpool.shuffle.protocol.Messages;
+import carpool.shuffle.protocol.RoundFinished;
+import carpool.shuffle.protocol.RoundOpened;
+import carpool.shuffle.protocol.RoundSent;
+import carpool.shuffle.protocol.SendRound;
+import carpool.shuffle.protocol.ShuffleRequest;
+import com.google.protobuf.Parser;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Leads the nodes through one round: they exchange the sizes of their units, send coded frames, and
+ * repair gaps. Each step starts when every node has ended the one before, or has failed. A round is
+ * best effort, so it never fails: owners later fetch whatever it did not bring.
+ */
+final class RoundCoordinator {
+  private static final Logger LOG = LoggerFactory.getLogger(RoundCoordinator.class);
+
+  /** A round that a node fails to open is planned again without it, this many times in all. */
+  private static final int MAX_PLANS = 3;
+
+  /** With fewer participants a round takes little memory, and it is left to go with its stage. */
+  private static final int MIN_PARTICIPANTS_TO_CLOSE = 24;
+
+  private final Pushes.Context stage;
+  private final Pod pod;
+  private final ShuffleMetrics metrics;
+  private final List<Integer> inputs;
+  private final Set<Integer> failed = new HashSet<>();
+  private final Map<Integer, BitSet> receivedByNode = new TreeMap<>();
+  private RoundPlan plan;
+  private long id;
+
+  /** By participant: what the sizes that it was told add up to, and what all its units do. */
+  private long[] listedBytes;
+
+  private long[] unitBytes;
+
+  /**
+   * @param inputs accepted, and ascending
+   */
+  RoundCoordinator(Pushes.Context stage, List<Integer> inputs) {
+    this.stage = stage;
+    this.pod = stage.pod();
+    this.metrics = stage.metrics();
+    this.inputs = inputs;
+  }
+
+  /** Completes with the inputs whose bundles came, for each owning node that lasted the round. */
+  CompletableFuture<Map<Integer, BitSet>> run() {
+    return open(1)
+        .thenCompose(ignored -> onEveryNode(this::send))
+        .thenCompose(ignored -> onEveryNode(this::finish))
+        .thenApply(
+            ignored -> {
+              if (plan.participantCount() >= MIN_PARTICIPANTS_TO_CLOSE) {
+                close();
+              }
+              return receivedByNode;
+            });
+  }
+
+  private CompletableFuture<Void> open(int plans) {
+    plan = new RoundPlan(stage, inputs, node -> pod.isAvailable(node) && !failed.contains(node));
+    id = pod.newId();
+    listedBytes = new long[plan.participantCount()];
+    unitBytes = new long[plan.participantCount()];
+    if (plan.hasNothingToSend()) {
+      plan.nodes().stream()
+          .filter(node -> plan.ownerNumber(node) >= 0)
+          .forEach(node -> receivedByNode.put(node, new BitSet()));
+    }
+    int failedBefore = failed.size();
+    return onEveryNode(this::openOn)
+        .thenCompose(
+            ignored -> {
+              if (failed.size() == failedBefore || plans == MAX_PLANS) {
+                return CompletableFuture.completedFuture(null);
+              }
+              close();
+              return open(plans + 1);
+            });
+  }
+
+  private CompletableFuture<?> openOn(int node) {
+    return call(
+            node, Messages.request().setOpenRound(plan.requestFor(node, id)), RoundOpened.parser())
+        .thenAccept(
+            opened -> {
+              metrics.add(opened.getSent());
+              add(opened.getListedBytesList(), listedBytes);
+              add(opened.getListedBytesList(), unitBytes);
+              add(opened.getUnlistedBytesList(), unitBytes);
+            });
+  }
+
+  private static void add(List<Long> values, long[] sums) {
+    for (int i = 0; i < Math.min(values.size(), sums.length); i++) {
+      sums[i] += values.get(i);
+    }
+  }
+
+  /** If the node fails, its partner sends its frames: all of them, for nobody knows which left. */
+  private CompletableFuture<?> send(int node) {
+    if (!plan.sends(node)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return sendFor(node, node)
+        .exceptionallyCompose(
+            failure -> {
+              recordFailure(node, failure);
+              return plan.partnersOf(node).stream()
+                  .filter(partner -> !failed.contains(partner))
+                  .findAny()
+                  .map(partner -> sendFor(node, partner))
+                  .orElse(CompletableFuture.completedFuture(null));
+            });
+  }
+
+  private CompletableFuture<Void> sendFor(int sender, int node) {
+    int owner = plan.ownerNumber(node);
+    SendRound.Builder send =
+        SendRound.newBuilder()
+            .setRound(id)
+            .addSenders(sender)
+            .setListedBytes(owner < 0 ? 0 : listedBytes[owner]);
+    return call(node, Messages.request().setSendRound(send), RoundSent.parser())
+        .thenAccept(
+            sent -> {
+              metrics.add(sent.getSent());
+              metrics.computedBytes +=
+                  pod.hasMulticast() ? sent.getComputedBytes() : sent.getComputedUnicastBytes();
+            });
+  }
+
+  private CompletableFuture<?> finish(int node) {
+    int owner = plan.ownerNumber(node);
+    FinishRound.Builder finish =
+        FinishRound.newBuilder().setRound(id).setUnitBytes(owner < 0 ? 0 : unitBytes[owner]);
+    return call(node, Messages.request().setFinishRound(finish), RoundFinished.parser())
+        .thenAccept(
+            finished -> {
+              metrics.add(finished.getRepairs());
+              if (owner >= 0) {
+                receivedByNode.put(node, Messages.bitmap(finished.getInputs()));
+              }
+              pod.examine(node, finished.getRepairs().getSilentList());
+            });
+  }
+
+  private void close() {
+    ShuffleRequest.Builder close =
+        Messages.request().setCloseRound(CloseRound.newBuilder().setRound(id));
+    onEveryNode(node -> pod.call(node, close, metrics.control).exceptionally(failure -> null));
+  }
+
+  private <T> CompletableFuture<T> call(
+      int node, ShuffleRequest.Builder request, Parser<T> answer) {
+    return pod.call(node, request, metrics.control).thenApply(it -> Messages.parse(answer, it));
+  }
+
+  /** Takes a step on each node of the round that has not failed. */
+  private CompletableFuture<Void> onEveryNode(IntFunction<CompletableFuture<?>> step) {
+    List<Integer> nodes = plan.hasNothingToSend() ? List.of() : plan.nodes();
+    return CompletableFuture.allOf(
+        nodes.stream()
+            .filter(node -> !failed.contains(node))
+            .map(
+                node ->
+                    step.apply(node)
+                        .exceptionally(
+                            failure -> {
+                              recordFailure(node, failure);
+                              return null;
+                            }))
+            .toList()
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  private void recordFailure(int node, Throwable failure) {
+    if (failed.add(node)) {
+      LOG.info(
+          "A round of stage {} goes on without {}: {}",
+          stage.plan().id(),
+          pod.name(node),
+          failure.getMessage());
+    }
+  }
+}

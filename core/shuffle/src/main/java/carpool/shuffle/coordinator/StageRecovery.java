@@ -1,0 +1,107 @@
+package carpool.shuffle.coordinator;
+
+import carpool.coding.Member;
+import carpool.link.Digest;
+import carpool.shuffle.health.Pod;
+import carpool.shuffle.protocol.FinishRound;
+import carpool.shuffle.protocol.ListStage;
+import carpool.shuffle.protocol.MapReport;
+import carpool.shuffle.protocol.Messages;
+import carpool.shuffle.protocol.RoundFinished;
+import carpool.shuffle.protocol.SendRound;
+import carpool.shuffle.protocol.ShuffleRequest;
+import carpool.shuffle.protocol.StageListing;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.IntFunction;
+
+/**
+ * Asks the nodes what earlier attempts left of a stage. Nodes go on sending a round after its
+ * driver has died, so such a round is first seen to its end. Its rows then need not be sent again.
+ */
+final class StageRecovery {
+  private final Pod pod;
+  private final Digest stage;
+  private final ShuffleMetrics metrics;
+  private final BiConsumer<Integer, MapReport> onOutput;
+  private final Set<Long> unfinishedRounds = new TreeSet<>();
+  private EarlierDeliveries deliveries;
+
+  /**
+   * @param onOutput is given each node and map output that is found, perhaps twice
+   */
+  StageRecovery(
+      Pod pod, Digest stage, ShuffleMetrics metrics, BiConsumer<Integer, MapReport> onOutput) {
+    this.pod = pod;
+    this.stage = stage;
+    this.metrics = metrics;
+    this.onOutput = onOutput;
+  }
+
+  /** Never fails: a node that does not answer has nothing. */
+  CompletableFuture<EarlierDeliveries> run() {
+    return listAll()
+        .thenCompose(
+            ignored ->
+                unfinishedRounds.isEmpty()
+                    ? CompletableFuture.completedFuture(null)
+                    : all(unfinishedRounds.stream().map(this::finish).toList())
+                        .thenCompose(finished -> listAll()))
+        .thenApply(ignored -> deliveries);
+  }
+
+  private CompletableFuture<Void> listAll() {
+    deliveries = new EarlierDeliveries();
+    return onEveryNode(node -> list(node, 0));
+  }
+
+  private CompletableFuture<Void> list(int node, int firstInput) {
+    ListStage.Builder list =
+        ListStage.newBuilder().setStage(Messages.bytes(stage)).setFirstInput(firstInput);
+    return call(node, Messages.request().setListStage(list))
+        .thenCompose(
+            answer -> {
+              StageListing page = Messages.parse(StageListing.parser(), answer);
+              page.getOutputsList().forEach(status -> onOutput.accept(node, MapReport.of(status)));
+              page.getReceivedList().forEach(bundles -> deliveries.add(node, bundles));
+              unfinishedRounds.addAll(page.getUnfinishedRoundsList());
+              return page.getNextInput() > firstInput
+                  ? list(node, page.getNextInput())
+                  : CompletableFuture.completedFuture(null);
+            });
+  }
+
+  private CompletableFuture<Void> finish(long round) {
+    ShuffleRequest.Builder await =
+        Messages.request().setSendRound(SendRound.newBuilder().setRound(round));
+    // Only the dead driver knew how much each node is due, so each waits until frames stop coming.
+    FinishRound.Builder finish =
+        FinishRound.newBuilder().setRound(round).setUnitBytes(Long.MAX_VALUE);
+    return onEveryNode(node -> call(node, await))
+        .thenCompose(
+            sent ->
+                onEveryNode(
+                    node ->
+                        call(node, Messages.request().setFinishRound(finish))
+                            .thenApply(answer -> Messages.parse(RoundFinished.parser(), answer))
+                            .thenAccept(finished -> metrics.add(finished.getRepairs()))));
+  }
+
+  private CompletableFuture<byte[]> call(int node, ShuffleRequest.Builder request) {
+    return pod.call(node, request, metrics.control);
+  }
+
+  private CompletableFuture<Void> onEveryNode(IntFunction<CompletableFuture<?>> step) {
+    List<Integer> nodes =
+        pod.members().stream().map(Member::node).filter(pod::isReachable).toList();
+    return all(nodes.stream().map(node -> step.apply(node).exceptionally(any -> null)).toList());
+  }
+
+  private static CompletableFuture<Void> all(Collection<? extends CompletableFuture<?>> futures) {
+    return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));
+  }
+}

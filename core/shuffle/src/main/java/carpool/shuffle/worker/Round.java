@@ -1,0 +1,204 @@
+package carpool.shuffle.worker;
+
+import carpool.coding.Group;
+import carpool.link.Frames;
+import carpool.link.MalformedException;
+import carpool.link.Meter;
+import carpool.link.RefusedException;
+import carpool.link.WireReader;
+import carpool.shuffle.protocol.FinishRound;
+import carpool.shuffle.protocol.Messages;
+import carpool.shuffle.protocol.OpenRound;
+import carpool.shuffle.protocol.Participant;
+import carpool.shuffle.protocol.RoundFinished;
+import carpool.shuffle.protocol.RoundOpened;
+import carpool.shuffle.protocol.RoundSent;
+import carpool.shuffle.protocol.SendRound;
+import carpool.shuffle.worker.FrameFormat.Span;
+import carpool.shuffle.worker.FrameFormat.UnitSize;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One round of a stage on this node: a set of accepted map outputs that is pushed to the owners in
+ * frames. The coordinator leads every node through three steps: {@link #open}, {@link #send} and
+ * {@link #finish}. A round is best effort, so losing any of it costs only time. Thread-safe.
+ *
+ * <p>A node is usually one participant. It is two if its pair owns partitions and it also sends,
+ * alone, inputs that its partner has not mapped.
+ */
+final class Round {
+  private static final Logger LOG = LoggerFactory.getLogger(Round.class);
+
+  /** The most nodes that a frame's header can name, and so the most that a pod can have. */
+  private static final int MAX_NODES = 8192;
+
+  private final int node;
+  private final OpenRound spec;
+  private final StageStore store;
+  private final Executor shortlyAfter;
+  private final OpenFiles files = new OpenFiles();
+  private final List<RoundMember> members = new ArrayList<>();
+  private final RoundSender sender;
+  private final Map<Integer, CompletableFuture<RoundSent>> sendingByNode = new TreeMap<>();
+  private CompletableFuture<RoundOpened> opening;
+  private CompletableFuture<RoundFinished> finishing;
+
+  /** Throws if the node has lost a map output that the round counts on. */
+  Round(
+      int node, OpenRound spec, StageStore store, Frames link, Meter traffic, Executor shortlyAfter)
+      throws IOException {
+    this.node = node;
+    this.spec = spec;
+    this.store = store;
+    this.shortlyAfter = shortlyAfter;
+    for (Participant participant : spec.getParticipantsList()) {
+      Messages.unsigned(participant.getPartitionsList());
+      participant.getNodesList().forEach(each -> Messages.below(MAX_NODES, each));
+    }
+    for (int number = 0; number < spec.getParticipantsCount(); number++) {
+      if (spec.getParticipants(number).getNodesList().contains(node)) {
+        members.add(new RoundMember(number, spec, store, files));
+      }
+    }
+    if (members.isEmpty()) {
+      throw new MalformedException("a round does not include this node");
+    }
+    this.sender = new RoundSender(node, spec, members, link, traffic);
+  }
+
+  boolean belongsTo(StageStore stage) {
+    return store == stage;
+  }
+
+  synchronized CompletableFuture<RoundOpened> open() {
+    if (opening == null) {
+      opening = sender.sendSizes();
+    }
+    return opening;
+  }
+
+  synchronized CompletableFuture<RoundSent> send(SendRound request) {
+    for (int each : request.getSendersList()) {
+      sendingByNode.computeIfAbsent(
+          each,
+          key ->
+              await(
+                      () -> owner().map(RoundMember::listedBytes).orElse(0L),
+                      request.getListedBytes())
+                  .thenCompose(ignored -> sender.sendSpans(each))
+                  .whenComplete((sent, failure) -> files.close()));
+    }
+    if (request.getSendersCount() > 0) {
+      return sendingByNode.get(request.getSenders(0));
+    }
+    return CompletableFuture.allOf(sendingByNode.values().toArray(CompletableFuture<?>[]::new))
+        .thenApply(ignored -> RoundSent.getDefaultInstance());
+  }
+
+  /**
+   * @param excluded nodes that are known not to answer
+   */
+  synchronized CompletableFuture<RoundFinished> finish(
+      FinishRound request, PullQueue pulls, List<Integer> excluded) {
+    if (finishing == null && owner().isEmpty()) {
+      finishing = CompletableFuture.completedFuture(RoundFinished.getDefaultInstance());
+    } else if (finishing == null) {
+      RoundMember owner = owner().get();
+      finishing =
+          await(owner::receivedBytes, request.getUnitBytes() - bytesKeptFor(owner))
+              .thenCompose(
+                  ignored -> new UnitRepairer(node, spec, owner, store, pulls).run(excluded))
+              .whenComplete((finished, failure) -> files.close());
+    }
+    return finishing;
+  }
+
+  /** Whether frames of it may have been sent whose bundles the inbox does not list yet. */
+  synchronized boolean isUnfinished() {
+    return !sendingByNode.isEmpty() && (finishing == null || !finishing.isDone());
+  }
+
+  /** The participant as which this node receives, unless it owns no partition. */
+  private Optional<RoundMember> owner() {
+    return members.stream().filter(each -> !each.partitionsOf(each.number()).isEmpty()).findAny();
+  }
+
+  /** What this node sends to its own pair. It has those rows, and gets no frames of them. */
+  private long bytesKeptFor(RoundMember owner) {
+    long bytes = 0;
+    for (RoundMember member : members) {
+      for (CodedGroup group : member == owner ? List.<CodedGroup>of() : member.groups()) {
+        int position = group.group.positionOf(owner.number());
+        bytes += position < 0 ? 0 : group.unitBytes[position];
+      }
+    }
+    return bytes;
+  }
+
+  /**
+   * The senders are done, but their frames may still be on the way or in a queue here. Completes
+   * once the count has reached what was sent, or has stopped growing.
+   */
+  private CompletableFuture<Void> await(LongSupplier count, long expected) {
+    return await(count, expected, -1);
+  }
+
+  private CompletableFuture<Void> await(LongSupplier count, long expected, long before) {
+    long now = count.getAsLong();
+    CompletableFuture<Void> done = CompletableFuture.completedFuture(null);
+    return now >= expected || now == before
+        ? done
+        : done.thenComposeAsync(ignored -> await(count, expected, now), shortlyAfter);
+  }
+
+  /** Takes a frame's records, but for other nodes' groups. What cannot be used will be fetched. */
+  void receive(int kind, WireReader records) {
+    try {
+      while (records.remaining() > 0) {
+        if (kind == FrameFormat.SIZES) {
+          UnitSize size = UnitSize.read(records);
+          members.forEach(member -> member.receive(size));
+        } else {
+          receive(Span.read(records), records);
+        }
+      }
+    } catch (IOException | MalformedException | RefusedException e) {
+      LOG.debug("Dropped a frame", e);
+    }
+  }
+
+  private void receive(Span span, WireReader coded) throws IOException {
+    Optional<RoundMember> owner = owner().filter(it -> span.group().positionOf(it.number()) >= 0);
+    if (owner.isPresent()) {
+      owner.get().receive(span, coded.bytes());
+    } else {
+      coded.skip(coded.varint32());
+    }
+  }
+
+  /** A range of another member's unit, or no bytes if this node cannot give it. */
+  byte[] read(Group group, int owner, long offset, int length) throws IOException {
+    for (RoundMember member : members) {
+      if (member.number() != owner && group.positionOf(member.number()) >= 0) {
+        return member.read(group, owner, offset, length);
+      }
+    }
+    return new byte[0];
+  }
+
+  void close() {
+    sender.stop();
+    members.forEach(RoundMember::refuseFrames);
+    files.close();
+  }
+}
