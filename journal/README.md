@@ -54,6 +54,8 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [Sick nodes, and losing the driver](sick-nodes.md)
 - [Simulating the exchange](simulation.md)
 - [Skew](skew.md)
+- [Loading and checking in shards](shards.md)
+- [Catalogs of a million chunks](large-catalogs.md)
 - [Two cores](small-hosts.md)
 - [A stable sort](stable-sort.md)
 - [The store and the daemon](store.md)

@@ -16,8 +16,10 @@ import java.time.format.DateTimeParseException;
 import java.time.temporal.TemporalAccessor;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
@@ -33,7 +35,8 @@ import picocli.CommandLine.Parameters;
     footer = {
       "  carpool drop scans",
       "  carpool drop scans --before 2026-03-01",
-      "  carpool drop scans --segment 3f2a91c0"
+      "  carpool drop scans --segment 3f2a91c0",
+      "  carpool drop scans --load-id 2026-03-09"
     })
 final class DropCommand extends PoolCommand {
   @Parameters(paramLabel = "TABLE", description = "The table's name.")
@@ -53,12 +56,26 @@ final class DropCommand extends PoolCommand {
       description = "Only these loads, as `carpool tables TABLE` names them.")
   private List<String> segments;
 
+  @Option(
+      names = "--load-id",
+      paramLabel = "ID",
+      description = "Only the stored shards of this unfinished load. The table stays as it is.")
+  private String loadId;
+
   @Override
   int run(LocalPool local) {
-    if (before != null && segments != null) {
-      throw new UserError("give --before or --segment, not both.");
+    if (Stream.of(before, segments, loadId).filter(Objects::nonNull).count() > 1) {
+      throw new UserError("give only one of --before, --segment and --load-id.");
     }
     try (Pool pool = connect(local)) {
+      if (loadId != null) {
+        if (!pool.shardedLoads().drop(table, loadId)) {
+          throw new UserError(
+              "%s has no unfinished load %s. `carpool tables` lists them."
+                  .formatted(table, loadId));
+        }
+        return ExitCode.OK;
+      }
       Table stored = TablesCommand.find(pool, table);
       if (before == null && segments == null) {
         pool.catalog().drop(table);

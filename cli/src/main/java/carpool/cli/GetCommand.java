@@ -10,6 +10,7 @@ import carpool.pool.JobRecord;
 import carpool.pool.Output;
 import carpool.pool.Pool;
 import carpool.pool.UserError;
+import carpool.pool.catalog.Shard;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,6 +51,13 @@ final class GetCommand extends PoolCommand {
           "Fail unless the output is this night's: an id or a name from `carpool history`.")
   private String night;
 
+  @Option(
+      names = "--shard",
+      paramLabel = "I/N",
+      description =
+          "Only every Nth file, from the Ith, so that N machines can share a large output. Each needs a DIR of its own.")
+  private Shard shard;
+
   @Override
   int run(LocalPool local) throws IOException, InterruptedException {
     try (Pool pool = connect(local)) {
@@ -63,6 +71,9 @@ final class GetCommand extends PoolCommand {
       Output output = record.completeOutput();
       pool.journal().claim(record.night()); // Until the pool is closed.
       Optional<Path> localFolder = Location.onThisMachine(target);
+      if (shard != null && (localFolder.isEmpty() || Location.isUri(target))) {
+        throw new UserError("with --shard, DIR must be the plain path of a local folder.");
+      }
       if (localFolder.isEmpty()) {
         List<String> arguments = List.of(local.dir().toString(), job, target);
         return Child.runWithHadoop("carpool.spark.hadoop.GetMain", arguments);
@@ -72,7 +83,10 @@ final class GetCommand extends PoolCommand {
           var progress = new Progress()) {
         new Download(
                 pool.spec(), pool.membership().live(), new StoreClient(calls), progress::update)
-            .into(folder.draft(), output.files(), file -> {});
+            .into(
+                folder.draft(),
+                shard == null ? output.files() : shard.of(output.files()),
+                file -> {});
         if (Location.isUri(target)) {
           Files.createFile(folder.draft().resolve("_SUCCESS")); // As in any Hadoop file system.
         }

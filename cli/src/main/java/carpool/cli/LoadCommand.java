@@ -5,6 +5,8 @@ import carpool.cli.plan.PlannedTables;
 import carpool.cli.plan.PlannedTables.Storage;
 import carpool.cli.setup.ChunkSize;
 import carpool.pool.Names;
+import carpool.pool.UserError;
+import carpool.pool.catalog.Shard;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -31,11 +33,12 @@ import picocli.CommandLine.Parameters;
       "  carpool load --pods 0,1 audits data/audits",
       "  carpool load --append scans data/scans/day=2026-03-08",
       "  carpool load --append --chunk-size 256m scans data/scans/day=2026-03-09",
+      "  carpool load --shard 17/200 --load-id 2026-03-09 scans /data/scans",
       "  carpool load scans hdfs://namenode:8020/logs/scans"
     },
     exitCodeListHeading = "%nExit status:%n",
     exitCodeList = {
-      "0:The rows are stored.",
+      "0:The rows are stored. With --shard, jobs see them once all shards are.",
       "1:The files or the request are wrong, or it is not known whether an append took effect.",
       "2:The command line is wrong.",
       "3:The pool is down or silent. It is safe to try again."
@@ -119,6 +122,21 @@ final class LoadCommand extends PoolCommand {
       description = "Also load what symbolic links lead to outside PATH. Default: refuse them.")
   private boolean followLinks;
 
+  @Option(
+      names = "--shard",
+      paramLabel = "I/N",
+      description = {
+        "PATH is one of N parts of about equal size, numbered from 0, which are loaded side by side.",
+        "The table changes once all are stored. A shard can safely be run again."
+      })
+  private Shard shard;
+
+  @Option(
+      names = "--load-id",
+      paramLabel = "ID",
+      description = "With --shard: the same for all shards of one load, and new for the next load.")
+  private String loadId;
+
   @Parameters(index = "0", paramLabel = "TABLE", description = "The name that jobs know it by.")
   private String table;
 
@@ -132,6 +150,10 @@ final class LoadCommand extends PoolCommand {
   @Override
   int run(LocalPool local) throws IOException, InterruptedException {
     String name = Names.table(table);
+    if ((shard == null) != (loadId == null) || "".equals(loadId)) {
+      throw new UserError(
+          "give --shard and --load-id together: the id keeps the shards of two loads apart.");
+    }
     requireRunning(local);
     String source = Location.toHadoop(path);
     var arguments = new ArrayList<>(List.of(local.dir().toString(), name, source));
@@ -159,6 +181,9 @@ final class LoadCommand extends PoolCommand {
     }
     if (append) {
       arguments.add("--append");
+    }
+    if (shard != null) {
+      arguments.addAll(List.of("--shard", shard.toString(), loadId));
     }
     if (followLinks) {
       arguments.add("--follow-links");

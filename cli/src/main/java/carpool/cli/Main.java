@@ -8,6 +8,7 @@ import carpool.node.checkup.Machine;
 import carpool.pool.UnavailableException;
 import carpool.pool.UserError;
 import carpool.pool.Variable;
+import carpool.pool.catalog.Shard;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -121,6 +122,7 @@ public final class Main {
         .registerConverter(ChunkSize.class, converter(ChunkSize::parse))
         .registerConverter(Coding.class, converter(Coding::parse))
         .registerConverter(LinkRate.class, converter(LinkRate::parse))
+        .registerConverter(Shard.class, converter(Shard::parse))
         .registerConverter(StandardNodes.class, converter(StandardNodes::parse))
         .setParameterExceptionHandler(Main::explainUsage)
         .setExecutionExceptionHandler(Main::explainFailure);

@@ -7,6 +7,7 @@ import carpool.cli.job.Shipping;
 import carpool.cli.job.Turn;
 import carpool.cli.night.NightOrder;
 import carpool.cli.report.PastNights;
+import carpool.cli.report.UnfinishedLoad;
 import carpool.cli.text.Progress;
 import carpool.cli.text.Units;
 import carpool.pool.Job;
@@ -52,6 +53,7 @@ final class Submitting {
         var progress = new Progress()) {
       // After Ctrl-C, the edited job need not wait until ZooKeeper has given this client up.
       Runtime.getRuntime().addShutdownHook(new Thread(pool::close));
+      UnfinishedLoad.allOf(pool).forEach(load -> System.err.println("warning: " + load.toText()));
       Night night = submit(pool, order, progress);
       if (detach) {
         System.out.println(night.id());

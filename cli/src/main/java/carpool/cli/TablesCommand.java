@@ -2,6 +2,7 @@ package carpool.cli;
 
 import carpool.cli.host.LocalPool;
 import carpool.cli.report.TableDescription;
+import carpool.cli.report.UnfinishedLoad;
 import carpool.cli.text.TextTable;
 import carpool.cli.text.Units;
 import carpool.pool.Json;
@@ -19,7 +20,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "tables",
-    description = "List the tables that are stored, or describe one.",
+    description = "List the stored tables and the unfinished loads, or describe a table.",
     footerHeading = "%nExample:%n",
     footer = "  carpool tables scans")
 final class TablesCommand extends PoolCommand {
@@ -60,7 +61,13 @@ final class TablesCommand extends PoolCommand {
       }
       List<Summary> tables =
           pool.catalog().tables().stream().map(table -> Summary.of(table, pool.spec())).toList();
-      System.out.print(json ? Json.pretty(Map.of("tables", tables)) + "\n" : toText(tables));
+      List<UnfinishedLoad> loads = UnfinishedLoad.allOf(pool);
+      if (json) {
+        System.out.println(Json.pretty(Map.of("tables", tables, "unfinished_loads", loads)));
+      } else {
+        System.out.print(toText(tables));
+        loads.forEach(load -> System.out.println(load.toText()));
+      }
       return ExitCode.OK;
     }
   }

@@ -11,6 +11,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * The repairs that fall to one pod's leader: its pod's copies of each chunk, and the safety of any
@@ -18,8 +20,11 @@ import java.util.Set;
  * its tables elsewhere, and needs nobody: other pods have them, or see to their safety.
  */
 record Charge(PoolSpec pool, int pod, Set<Integer> live) {
-  /** Shipped files and outputs come first: they have the fewest copies. */
-  List<Repair.Need> needs(Inventory inventory) {
+  /**
+   * Shipped files and outputs come first: they have the fewest copies. Only those that are due are
+   * kept in memory.
+   */
+  List<Repair.Need> needs(Inventory inventory, Predicate<Repair.Need> isDue) {
     List<Repair.Need> needs = new ArrayList<>();
     inventory.shipped().stream()
         .filter(this::fallsToUs)
@@ -27,20 +32,20 @@ record Charge(PoolSpec pool, int pod, Set<Integer> live) {
     inventory.outputs().stream()
         .filter(this::fallsToUs)
         .forEach(file -> needs.add(new Repair.Need(file, 2, List.of())));
+    needs.removeIf(isDue.negate());
     inventory.tables().stream()
         .flatMap(table -> table.segments().stream())
-        .forEach(segment -> needs.addAll(needs(segment)));
+        .forEach(segment -> needs(segment).filter(isDue).forEach(needs::add));
     return needs;
   }
 
-  private List<Repair.Need> needs(Segment segment) {
+  private Stream<Repair.Need> needs(Segment segment) {
     Optional<Layout> ours =
         segment.layoutIn(pool, pod).filter(its -> segment.layouts().size() == 1 || isViable(its));
     if (ours.isEmpty()) {
       return segment.chunks().stream()
           .filter(this::fallsToUs)
-          .map(chunk -> new Repair.Need(chunk, 0, List.of(), node -> false))
-          .toList();
+          .map(chunk -> new Repair.Need(chunk, 0, List.of(), node -> false));
     }
     int copies = Math.max(2, ours.get().r());
     if (ours.get().family() == Family.MIRRORED) {
@@ -53,14 +58,12 @@ record Charge(PoolSpec pool, int pod, Set<Integer> live) {
                       chunk,
                       copies,
                       wanted.of(chunk).stream().map(List::of).toList(),
-                      this::isOurs))
-          .toList();
+                      this::isOurs));
     }
     List<List<Integer>> lanes =
         ours.get().lanes().stream().map(lane -> lane.stream().map(Member::node).toList()).toList();
     return segment.chunks().stream()
-        .map(chunk -> new Repair.Need(chunk, copies, lanes, this::isOurs))
-        .toList();
+        .map(chunk -> new Repair.Need(chunk, copies, lanes, this::isOurs));
   }
 
   /** The last few nodes of a pod are not made to take in the whole table. */

@@ -71,7 +71,7 @@ final class Collector {
       throws IOException {
     List<Blob> blobs = store.list(); // First: the argument above depends on this order.
     Inventory inventory = freshInventory.get();
-    Map<Digest, List<StoredFile>> references = byDigest(inventory);
+    Map<Digest, List<StoredFile>> references = referencesTo(blobs, inventory);
     Map<Digest, Mark> standing = new HashMap<>();
     List<Blob> ripe = new ArrayList<>();
     inGrace = false;
@@ -89,7 +89,7 @@ final class Collector {
     }
     marks = standing;
     if (!ripe.isEmpty()) {
-      sweep(ripe, byDigest(wholeInventory.get()), holdsIntact);
+      sweep(ripe, referencesTo(ripe, wholeInventory.get()), holdsIntact);
     }
     return inventory;
   }
@@ -112,8 +112,10 @@ final class Collector {
     }
   }
 
-  private static Map<Digest, List<StoredFile>> byDigest(Inventory inventory) {
-    return inventory.files().stream().collect(Collectors.groupingBy(StoredFile::digest));
+  private static Map<Digest, List<StoredFile>> referencesTo(List<Blob> blobs, Inventory inventory) {
+    Set<Digest> digests = blobs.stream().map(Blob::digest).collect(Collectors.toSet());
+    return inventory.filesWithDigest(digests::contains).stream()
+        .collect(Collectors.groupingBy(StoredFile::digest));
   }
 
   private static Set<Integer> holders(Blob blob, Map<Digest, List<StoredFile>> references) {
@@ -152,7 +154,7 @@ final class Collector {
     long ageNanos = clockNanos.getAsLong() - mark.sinceNanos();
     if (blob.claimant() == Claimant.UNKNOWN
         && !onceReferenced.contains(blob.digest())
-        && inventory.files().isEmpty()) {
+        && !inventory.hasFiles()) {
       return ageNanos >= EMPTY_POOL_GRACE.toNanos();
     }
     // An inventory is read record by record, and could miss a reference that moves between two.

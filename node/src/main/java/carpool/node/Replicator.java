@@ -149,11 +149,12 @@ final class Replicator implements AutoCloseable {
     if (isAtRest) {
       retiredAtLastRest = spec.changes().retired().size();
     }
-    List<Repair.Need> needs = new Charge(spec, pod, roster.live()).needs(inventory);
     Peers peers = new Peers(client);
     Repair feared = repair(spec, peers, absent);
     Set<Copies> seen = new HashSet<>();
-    needs = needs.stream().filter(n -> feared.isDue(n) && seen.add(new Copies(n.file()))).toList();
+    List<Repair.Need> needs =
+        new Charge(spec, pod, roster.live())
+            .needs(inventory, n -> feared.isDue(n) && seen.add(new Copies(n.file())));
     if (isAtRest && needs.isEmpty()) {
       specAtLastRest = spec;
     }

@@ -138,7 +138,10 @@ public final class Resettlement {
         standIns.stream().collect(Collectors.groupingBy(StandIn::chunk));
     List<Move> moves = new ArrayList<>();
     for (Table table : pool.holdings().tables()) {
-      for (StoredFile chunk : table.chunks()) {
+      for (StoredFile chunk :
+          table.segments().stream()
+              .flatMap(it -> it.chunksWithDigest(byChunk::containsKey))
+              .toList()) {
         List<Integer> holders = chunk.holders();
         byChunk.getOrDefault(chunk.digest(), List.of()).stream()
             .filter(standIn -> holders.contains(standIn.node()))

@@ -66,7 +66,7 @@ final class Upkeep {
     Inventory inventory = awaitZooKeeper(() -> pool.holdings().inventoryOf(self.id()));
     long progressNanos = System.nanoTime();
     while (true) {
-      Mender.Outcome outcome = mender.mend(inventory.files());
+      Mender.Outcome outcome = mender.mend(inventory.filesHeldBy(self.id()));
       if (outcome.mended() > 0) {
         progressNanos = System.nanoTime();
       }
@@ -152,7 +152,7 @@ final class Upkeep {
             () -> pool.holdings().inventoryOf(self.id()),
             pool.holdings()::inventory,
             new Peers(client)::holdsIntact);
-    if (mender.mend(inventory.files()).missing() > 0) {
+    if (mender.mend(inventory.filesHeldBy(self.id())).missing() > 0) {
       if (returningHolders == null) {
         returningHolders = pool.membership().watchLive(this::promptIfCopiesAreMissing);
       }

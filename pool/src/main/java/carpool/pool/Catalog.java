@@ -103,7 +103,7 @@ public final class Catalog {
     transact(
         transaction -> {
           lease.guard(transaction);
-          return replace(transaction, read(table.name()), table);
+          return replace(transaction, table);
         });
   }
 
@@ -130,7 +130,7 @@ public final class Catalog {
 
   /** Creates the table or replaces it. Its chunks must be synced on their holders. */
   public void commit(Table table) {
-    transact(transaction -> replace(transaction, read(table.name()), table));
+    transact(transaction -> replace(transaction, table));
   }
 
   /**
@@ -165,27 +165,30 @@ public final class Catalog {
     transact(
         transaction -> {
           guard.accept(transaction);
-          Document<Table> current = read(addition.name());
-          Table table = current.optional().orElse(addition.withSegments(List.of()));
-          if (!table.schemaJson().equals(addition.schemaJson())) {
-            throw new UserError(
-                "table "
-                    + table.name()
-                    + " has other columns: append the same ones, or replace it by loading"
-                    + " without --append");
-          }
-          requireNewFiles(table, addition);
-          if (!table.segmentIds().containsAll(replaced.stored())) {
-            throw new UserError(
-                "part of %s was dropped or overwritten meanwhile: run this again"
-                    .formatted(table.name()));
-          }
-          List<Segment> segments =
-              new ArrayList<>(table.withoutSegments(replaced.stored()).segments());
-          segments.addAll(addition.segments());
-          Table after = table.withSegments(segments);
-          return write(transaction, current, TableChange.partial(after, addition, replaced.all()));
+          return append(transaction, addition, replaced);
         });
+  }
+
+  int append(Transaction transaction, Table addition, ReplacedSegments replaced) {
+    Document<Table> current = read(addition.name());
+    Table table = current.optional().orElse(addition.withSegments(List.of()));
+    if (!table.schemaJson().equals(addition.schemaJson())) {
+      throw new UserError(
+          "table "
+              + table.name()
+              + " has other columns: append the same ones, or replace it by loading"
+              + " without --append");
+    }
+    requireNewFiles(table, addition);
+    if (!table.segmentIds().containsAll(replaced.stored())) {
+      throw new UserError(
+          "part of %s was dropped or overwritten meanwhile: run this again"
+              .formatted(table.name()));
+    }
+    List<Segment> segments = new ArrayList<>(table.withoutSegments(replaced.stored()).segments());
+    segments.addAll(addition.segments());
+    Table after = table.withSegments(segments);
+    return write(transaction, current, TableChange.partial(after, addition, replaced.all()));
   }
 
   private static Stream<Long> fileStamps(Table table, Function<Segment, List<PartitionFolder>> of) {
@@ -269,6 +272,10 @@ public final class Catalog {
           }
           return current.value() != null;
         });
+  }
+
+  int replace(Transaction transaction, Table table) {
+    return replace(transaction, read(table.name()), table);
   }
 
   private int replace(Transaction transaction, Document<Table> current, Table nextOrNull) {

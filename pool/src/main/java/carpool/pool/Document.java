@@ -1,6 +1,8 @@
 package carpool.pool;
 
+import carpool.link.Digest;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -9,10 +11,12 @@ import java.util.Optional;
  * @param value null if there is none
  * @param version -1 if there is no node
  * @param parts the paths of the nodes that hold a large value
+ * @param pages the name of the node that holds each of its {@link Page}s
  */
-record Document<T>(String path, T value, int version, List<String> parts) {
+record Document<T>(
+    String path, T value, int version, List<String> parts, Map<Digest, String> pages) {
   static <T> Document<T> absent(String path) {
-    return new Document<>(path, null, -1, List.of());
+    return new Document<>(path, null, -1, List.of(), Map.of());
   }
 
   Optional<T> optional() {
@@ -20,6 +24,6 @@ record Document<T>(String path, T value, int version, List<String> parts) {
   }
 
   <U> Document<U> as(Class<U> type) {
-    return new Document<>(path, type.cast(value), version, parts);
+    return new Document<>(path, type.cast(value), version, parts, pages);
   }
 }

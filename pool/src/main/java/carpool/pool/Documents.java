@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.apache.zookeeper.data.Stat;
@@ -20,12 +21,14 @@ final class Documents {
 
   private final Session session;
   private final Writer writer;
+  private final PageCache pageCache;
   private Map<String, Document<?>> cache = new ConcurrentHashMap<>();
   private long cacheSessionId;
 
   Documents(Session session, Writer writer) {
     this.session = session;
     this.writer = writer;
+    pageCache = new PageCache(session);
   }
 
   <T> Document<T> read(String path, Class<T> type) {
@@ -78,10 +81,22 @@ final class Documents {
   void erase(Transaction transaction, String path) {
     Session.Node node = session.nodes(List.of(path)).get(path);
     if (node != null) {
-      transaction.add(session.delete(path, -1));
-      Envelope.parse(node.data())
-          .partPaths()
-          .forEach(part -> transaction.add(session.delete(part, -1)));
+      Envelope envelope = Envelope.parse(node.data());
+      delete(transaction, new Document<>(path, null, -1, envelope.partPaths(), envelope.pages()));
+    }
+  }
+
+  /** An {@link #erase} that applies only if the document is still as it was read. */
+  void eraseUnchanged(Transaction transaction, Document<?> document) {
+    delete(transaction, document);
+    transaction.touchFolderOf(document.path());
+  }
+
+  private void delete(Transaction transaction, Document<?> document) {
+    transaction.add(session.delete(document.path(), document.version()));
+    document.parts().forEach(part -> transaction.add(session.delete(part, -1)));
+    for (String page : document.pages().values()) {
+      transaction.add(session.delete(Paths.of(Paths.PARTS, page), -1));
     }
   }
 
@@ -100,7 +115,7 @@ final class Documents {
     long deadline = System.nanoTime() + session.patience().toNanos();
     for (boolean fresh = false; ; fresh = true) {
       Map<String, Document<?>> known = cache();
-      Transaction transaction = new Transaction(session, new Staging(session, writer));
+      Transaction transaction = new Transaction(session, new Staging(session, writer), pageCache);
       R result = body.apply(transaction);
       if (transaction.isEmpty()) {
         // Nothing will check that the reads were fresh, so they count only after a barrier.
@@ -147,9 +162,11 @@ final class Documents {
     while (node != null) {
       Envelope envelope = Envelope.parse(node.data());
       byte[] packed = content(envelope);
-      if (packed != null) {
-        T value = envelope.isRemoved() ? null : Envelope.unpack(packed, type);
-        return new Document<>(path, value, node.stat().getVersion(), envelope.partPaths());
+      Optional<Page.Index> pages = pageCache.load(envelope.pages());
+      if (packed != null && pages.isPresent()) {
+        T value = envelope.isRemoved() ? null : Envelope.unpack(packed, type, pages.get());
+        return new Document<>(
+            path, value, node.stat().getVersion(), envelope.partPaths(), envelope.pages());
       }
       long missedZxid = node.stat().getMzxid();
       node = session.nodes(List.of(path)).get(path);

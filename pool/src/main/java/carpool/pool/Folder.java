@@ -50,6 +50,11 @@ final class Folder<T> {
     return known.values().stream().filter(document -> document.value() != null).toList();
   }
 
+  /** Names the state of the folder that was last read, unless it is followed. */
+  synchronized long knownZxid() {
+    return knownZxid;
+  }
+
   private void compare() {
     long zxid = session.stat(path).getMzxid();
     if (zxid != knownZxid) {

@@ -7,22 +7,26 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
- * Every file that a table, a night's snapshot of one, a job or a job's output refers to, the output
- * that a queued or failed job kept included. A blob appears once for each reference, each with
- * holders of its own.
+ * Every file that a table, a night's snapshot of one, a stored shard, a job or a job's output
+ * refers to, the output that a queued or failed job kept included. A blob appears once for each
+ * reference, each with holders of its own.
  */
 public final class Holdings {
   private final Session session;
   private final Documents documents;
   private final JobStore store;
   private final Folder<Table> tables;
+  private final Folder<Table> shards;
   private final TableSnapshots snapshots;
   private final Folder<KeptOutput> outputs;
   private final Folder<Job> texts;
   private List<JobTag> tags;
   private long tagsZxid = -1;
+  private List<Document<Table>> storedShards;
+  private long shardsZxid = -1;
 
   Holdings(
       Session session,
@@ -35,6 +39,7 @@ public final class Holdings {
     this.store = store;
     this.tables = tables;
     this.snapshots = snapshots;
+    shards = new Folder<>(session, documents, Paths.SHARDS, Table.class);
     outputs = new Folder<>(session, documents, Paths.OUTPUTS, KeptOutput.class);
     texts = new Folder<>(session, documents, Paths.TEXTS, Job.class);
   }
@@ -69,7 +74,10 @@ public final class Holdings {
     return new Inventory(leases, unfinished(all), storedTables(), written, shipped);
   }
 
-  /** The latest tables, and after them the older versions that nights still read. Linearizable. */
+  /**
+   * The latest tables and the stored shards, and then the older versions that nights still read.
+   * Linearizable.
+   */
   public List<Table> tables() {
     session.barrier();
     return storedTables();
@@ -77,9 +85,24 @@ public final class Holdings {
 
   private List<Table> storedTables() {
     List<Table> all = new ArrayList<>();
-    tables.all().forEach(table -> all.add(table.value()));
+    shardsAndTables().forEach(table -> all.add(table.value()));
     snapshots.all().forEach(snapshot -> snapshot.value().tables().forEach(all::add));
     return all;
+  }
+
+  /**
+   * A change to a shard also raises the version of the tables' folder, so polling both takes one
+   * request. The tables are read last, or a shard that moves into its table could be missed.
+   */
+  private synchronized List<Document<Table>> shardsAndTables() {
+    List<Document<Table>> latest = tables.all();
+    long zxid = tables.knownZxid();
+    if (zxid != shardsZxid) {
+      storedShards = shards.all();
+      shardsZxid = zxid;
+      latest = tables.all();
+    }
+    return Stream.concat(latest.stream(), storedShards.stream()).toList();
   }
 
   private static Set<String> unfinished(List<JobTag> tags) {
@@ -105,7 +128,7 @@ public final class Holdings {
   public List<Holding> all() {
     session.barrier();
     List<Holding> all = new ArrayList<>();
-    for (Document<Table> table : tables.all()) {
+    for (Document<Table> table : shardsAndTables()) {
       String owner = "table " + table.value().name();
       table.value().chunks().forEach(chunk -> all.add(new Holding(owner, chunk, false)));
     }
@@ -139,7 +162,8 @@ public final class Holdings {
 
   /**
    * Gives each file the holders that {@code change} returns for it, atomically for each table and
-   * output. That rewrites the table's whole document, so change many files in one call.
+   * output. Each call passes over all files, and rewrites the pages that have changed, so change
+   * many neighbours at once.
    *
    * @param change may run several times for a file; its last result counts
    * @return how many references changed
@@ -147,9 +171,11 @@ public final class Holdings {
   public int replaceHolders(Function<StoredFile, List<Integer>> change) {
     session.barrier();
     int changed = 0;
-    for (Document<Table> table : tables.all()) {
-      if (countChanges(table.value().chunks(), change) > 0) {
-        changed += documents.transact(null, t -> changeTable(t, table.path(), change));
+    for (Folder<Table> folder : List.of(shards, tables)) {
+      for (Document<Table> table : folder.all()) {
+        if (countChanges(chunksOf(table.value()), change) > 0) {
+          changed += documents.transact(null, t -> changeTable(t, table.path(), change));
+        }
       }
     }
     for (Document<TableSnapshot> saved : snapshots.all()) {
@@ -183,6 +209,7 @@ public final class Holdings {
             table.withSegments(
                 table.segments().stream().map(it -> it.withLayouts(change.apply(it))).toList());
     session.barrier();
+    shards.all().forEach(shard -> update(shard, Table.class, relaid));
     tables.all().forEach(table -> update(table, Table.class, relaid));
     snapshots
         .all()
@@ -218,7 +245,7 @@ public final class Holdings {
       Transaction transaction, String path, Function<StoredFile, List<Integer>> change) {
     Document<Table> current = documents.read(path, Table.class);
     Table table = current.value();
-    int changes = table == null ? 0 : countChanges(table.chunks(), change);
+    int changes = table == null ? 0 : countChanges(chunksOf(table), change);
     if (changes > 0) {
       transaction.put(current, apply(table, change));
     }
@@ -235,13 +262,16 @@ public final class Holdings {
     return changes;
   }
 
-  private static List<StoredFile> chunksOf(TableSnapshot snapshot) {
-    return snapshot.tables().flatMap(table -> table.chunks().stream()).toList();
+  private static Stream<StoredFile> chunksOf(TableSnapshot snapshot) {
+    return snapshot.tables().flatMap(Holdings::chunksOf);
+  }
+
+  private static Stream<StoredFile> chunksOf(Table table) {
+    return table.segments().stream().flatMap(segment -> segment.chunks().stream());
   }
 
   private static Table apply(Table table, Function<StoredFile, List<Integer>> change) {
-    return table.withSegments(
-        table.segments().stream().map(it -> it.withChunks(apply(it.chunks(), change))).toList());
+    return table.withSegments(table.segments().stream().map(it -> it.withHolders(change)).toList());
   }
 
   private int changeOutput(
@@ -257,7 +287,12 @@ public final class Holdings {
 
   private static int countChanges(
       List<StoredFile> files, Function<StoredFile, List<Integer>> change) {
-    return (int) files.stream().filter(file -> !change.apply(file).equals(file.holders())).count();
+    return countChanges(files.stream(), change);
+  }
+
+  private static int countChanges(
+      Stream<StoredFile> files, Function<StoredFile, List<Integer>> change) {
+    return (int) files.filter(file -> !change.apply(file).equals(file.holders())).count();
   }
 
   private static List<StoredFile> apply(

@@ -1,14 +1,18 @@
 package carpool.pool;
 
+import carpool.link.Digest;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
  * What the pool must keep, and who may add to it. The leases and jobs are read first: whatever was
  * committed by one that is not listed is among the tables and outputs.
  *
- * @param tables the latest, and the older versions that unfinished nights read
+ * @param tables the latest, and the older versions that unfinished nights read, and the shards of
+ *     unfinished loads
  * @param outputs their files, those that queued and failed jobs kept from earlier runs included
  * @param shipped the files that came with jobs
  */
@@ -19,9 +23,36 @@ public record Inventory(
     List<StoredFile> outputs,
     List<StoredFile> shipped) {
 
-  /** A blob appears once for each reference, each with holders of its own. */
+  /**
+   * A blob appears once for each reference, each with holders of its own. There may be more of them
+   * than fit a daemon's heap, so a daemon asks for those that concern it.
+   */
   public List<StoredFile> files() {
-    Stream<StoredFile> chunks = tables.stream().flatMap(table -> table.chunks().stream());
-    return Stream.concat(chunks, Stream.concat(outputs.stream(), shipped.stream())).toList();
+    return filesWithDigest(digest -> true);
+  }
+
+  public List<StoredFile> filesHeldBy(int node) {
+    return files(segment -> segment.chunksHeldBy(node), file -> file.holders().contains(node));
+  }
+
+  public List<StoredFile> filesWithDigest(Predicate<Digest> isWanted) {
+    return files(
+        segment -> segment.chunksWithDigest(isWanted), file -> isWanted.test(file.digest()));
+  }
+
+  public boolean hasFiles() {
+    return !outputs.isEmpty()
+        || !shipped.isEmpty()
+        || segments().anyMatch(it -> !it.chunks().isEmpty());
+  }
+
+  private List<StoredFile> files(
+      Function<Segment, Stream<StoredFile>> chunksOf, Predicate<StoredFile> isWanted) {
+    Stream<StoredFile> others = Stream.concat(outputs.stream(), shipped.stream()).filter(isWanted);
+    return Stream.concat(segments().flatMap(chunksOf), others).toList();
+  }
+
+  private Stream<Segment> segments() {
+    return tables.stream().flatMap(table -> table.segments().stream());
   }
 }

@@ -30,8 +30,12 @@ public final class Json {
   private Json() {}
 
   public static byte[] toBytes(Object value) {
+    return toBytes(value, null);
+  }
+
+  static byte[] toBytes(Object value, Page.Index pagesOrNull) {
     try {
-      return MAPPER.writeValueAsBytes(value);
+      return MAPPER.writer().withAttribute(Page.Index.class, pagesOrNull).writeValueAsBytes(value);
     } catch (JsonProcessingException e) {
       throw new IllegalArgumentException("cannot be written as JSON: " + value.getClass(), e);
     }
@@ -52,9 +56,13 @@ public final class Json {
    * @throws MalformedException if the bytes are not a value of that type
    */
   public static <T> T fromBytes(byte[] json, Class<T> type) {
+    return fromBytes(json, type, null);
+  }
+
+  static <T> T fromBytes(byte[] json, Class<T> type, Page.Index pagesOrNull) {
     T value;
     try {
-      value = MAPPER.readValue(json, type);
+      value = MAPPER.readerFor(type).withAttribute(Page.Index.class, pagesOrNull).readValue(json);
     } catch (IOException e) {
       throw new MalformedException("not a " + type.getSimpleName() + ": " + e.getMessage());
     }

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -17,6 +18,7 @@ import java.util.stream.IntStream;
  * holders. So a holder is named by its place among its layout's members: pods of the same shape
  * then have the same list of places, which deflates to almost nothing.
  *
+ * @param pages all the chunks of a long segment, which then has no other chunks or places; or null
  * @param chunks with only those holders that are in no layout
  * @param places by layout, then by chunk
  * @param folders null in what an earlier release wrote
@@ -25,6 +27,7 @@ import java.util.stream.IntStream;
 record PackedSegment(
     String id,
     List<Layout> layouts,
+    List<PagedChunks.Run> pages,
     List<StoredFile> chunks,
     List<int[][]> places,
     long loadedAtMillis,
@@ -33,6 +36,10 @@ record PackedSegment(
     LoadRecord load,
     List<PartitionFolder> inheritedFolders) {
   static PackedSegment of(Segment segment) {
+    Optional<PagedChunks> paged = PagedChunks.of(segment.chunks());
+    if (paged.isPresent()) {
+      return of(segment, paged.get().runs(), List.of(), List.of());
+    }
     Set<Integer> placed = new HashSet<>();
     List<int[][]> places = new ArrayList<>();
     for (Layout layout : segment.layouts()) {
@@ -47,9 +54,15 @@ record PackedSegment(
         segment.chunks().stream()
             .map(c -> c.withHolders(c.holders().stream().filter(n -> !placed.contains(n)).toList()))
             .toList();
+    return of(segment, null, chunks, places);
+  }
+
+  private static PackedSegment of(
+      Segment segment, List<PagedChunks.Run> pages, List<StoredFile> chunks, List<int[][]> places) {
     return new PackedSegment(
         segment.id(),
         segment.layouts(),
+        pages,
         chunks,
         places,
         segment.loadedAtMillis(),
@@ -75,7 +88,7 @@ record PackedSegment(
     return new Segment(
         id,
         layouts,
-        whole,
+        pages == null ? whole : new PagedChunks(pages),
         loadedAtMillis,
         Objects.requireNonNullElse(folders, List.of()),
         cores,

@@ -13,6 +13,12 @@ final class Paths {
   /** By a random id: a {@link TableSnapshot}. */
   static final String SNAPSHOTS = "/snapshots";
 
+  /** By table: its unfinished loads. See {@link ShardedLoads}. */
+  static final String SHARDED_LOADS = "/sharded-loads";
+
+  /** By load and index: a {@link Table} of one stored shard. */
+  static final String SHARDS = "/shards";
+
   /** By job: the three documents of {@link JobStore}. */
   static final String JOBS = "/jobs";
 
@@ -92,9 +98,33 @@ final class Paths {
 
   static final List<String> FOLDERS =
       List.of(
-          TABLES, JOBS, TEXTS, OUTPUTS, TAGS, NIGHTS, DECIDED, EPOCHS, DRIVERS, TERMS, LEADERS,
-          LIVE, DRIVING, PARTS, STAGED, RECEIPTS, LEASES, LAST, REPLACED, LOGS, MARKS, CLAIMS,
-          STAND_INS, SNAPSHOTS, HEALTH);
+          TABLES,
+          JOBS,
+          TEXTS,
+          OUTPUTS,
+          TAGS,
+          NIGHTS,
+          DECIDED,
+          EPOCHS,
+          DRIVERS,
+          TERMS,
+          LEADERS,
+          LIVE,
+          DRIVING,
+          PARTS,
+          STAGED,
+          RECEIPTS,
+          LEASES,
+          LAST,
+          REPLACED,
+          LOGS,
+          MARKS,
+          CLAIMS,
+          STAND_INS,
+          SNAPSHOTS,
+          HEALTH,
+          SHARDED_LOADS,
+          SHARDS);
 
   private Paths() {}
 

@@ -28,6 +28,7 @@ public final class Pool implements Closeable {
   private final Watches watches;
   private final Catalog catalog;
   private final TableSnapshots snapshots;
+  private final ShardedLoads shardedLoads;
   private final Journal journal;
   private final Membership membership;
   private final Holdings holdings;
@@ -45,6 +46,7 @@ public final class Pool implements Closeable {
     Folder<Table> tables = new Folder<>(session, documents, Paths.TABLES, Table.class);
     snapshots = new TableSnapshots(session, documents, store, tables);
     catalog = new Catalog(session, documents, watches, tables, snapshots, store, null);
+    shardedLoads = new ShardedLoads(session, documents, catalog);
     journal = new Journal(session, documents, watches, store);
     membership = new Membership(session, documents, watches);
     lineup = new Lineup(session, documents, watches, spec);
@@ -114,6 +116,10 @@ public final class Pool implements Closeable {
 
   public TableSnapshots snapshots() {
     return snapshots;
+  }
+
+  public ShardedLoads shardedLoads() {
+    return shardedLoads;
   }
 
   public Journal journal() {

@@ -1,11 +1,14 @@
 package carpool.pool;
 
 import carpool.coding.Layout;
+import carpool.link.Digest;
 import carpool.pool.catalog.LoadRecord;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -39,9 +42,11 @@ public record Segment(
     folders = List.copyOf(folders);
     layouts = List.copyOf(layouts);
     chunks =
-        chunks.stream()
-            .map(chunk -> chunk.withHolders(chunk.holders().stream().sorted().toList()))
-            .toList();
+        chunks instanceof PagedChunks
+            ? chunks
+            : chunks.stream()
+                .map(chunk -> chunk.withHolders(chunk.holders().stream().sorted().toList()))
+                .toList();
   }
 
   public Segment(
@@ -80,6 +85,33 @@ public record Segment(
   public Segment withChunks(List<StoredFile> newChunks) {
     return new Segment(
         id, layouts, newChunks, loadedAtMillis, folders, cores, load, inheritedFolders);
+  }
+
+  /** The name of a loaded chunk that begins at this row of its segment. */
+  public static String chunkName(long firstRow) {
+    return "row-" + firstRow;
+  }
+
+  /** Like filtering {@link #chunks}, but quick for a million of them. */
+  public Stream<StoredFile> chunksHeldBy(int node) {
+    return chunks instanceof PagedChunks paged
+        ? paged.heldBy(node)
+        : chunks.stream().filter(chunk -> chunk.holders().contains(node));
+  }
+
+  /** Like filtering {@link #chunks}, but quick for a million of them. */
+  public Stream<StoredFile> chunksWithDigest(Predicate<Digest> isWanted) {
+    return chunks instanceof PagedChunks paged
+        ? paged.withDigest(isWanted)
+        : chunks.stream().filter(chunk -> isWanted.test(chunk.digest()));
+  }
+
+  Segment withHolders(Function<StoredFile, List<Integer>> change) {
+    Optional<List<StoredFile>> compact =
+        chunks instanceof PagedChunks paged ? paged.withHolders(change) : Optional.empty();
+    return withChunks(
+        compact.orElseGet(
+            () -> chunks.stream().map(it -> it.withHolders(change.apply(it))).toList()));
   }
 
   public Segment withLoad(LoadRecord newLoad) {

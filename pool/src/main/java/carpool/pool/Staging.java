@@ -47,10 +47,16 @@ final class Staging {
   Envelope add(byte[] packed) {
     List<String> names = new ArrayList<>();
     for (int start = 0; start < packed.length; start += PART_BYTES) {
-      names.add(partName(parts.size()));
-      parts.add(Arrays.copyOfRange(packed, start, Math.min(packed.length, start + PART_BYTES)));
+      names.add(
+          addPart(Arrays.copyOfRange(packed, start, Math.min(packed.length, start + PART_BYTES))));
     }
     return new Envelope(Session.EMPTY, names);
+  }
+
+  /** Returns its name. It must not be much larger than {@link #PART_BYTES}. */
+  String addPart(byte[] part) {
+    parts.add(part);
+    return partName(parts.size() - 1);
   }
 
   /** Writes the parts and then the transaction, with the contract of {@link Writer#write}. */

@@ -145,11 +145,9 @@ public final class TableSnapshots {
   }
 
   private Void erase(Transaction transaction, String path) {
-    int version = documents.read(path, TableSnapshot.class).version();
-    if (version >= 0) {
-      transaction.add(session.check(path, version));
-      documents.erase(transaction, path);
-      transaction.touchFolderOf(path);
+    Document<TableSnapshot> snapshot = documents.read(path, TableSnapshot.class);
+    if (snapshot.version() >= 0) {
+      documents.eraseUnchanged(transaction, snapshot);
     }
     return null;
   }

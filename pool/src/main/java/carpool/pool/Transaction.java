@@ -1,8 +1,11 @@
 package carpool.pool;
 
+import carpool.link.Digest;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.apache.zookeeper.Op;
 
@@ -16,21 +19,31 @@ final class Transaction {
 
   private final Session session;
   private final Staging staging;
+  private final PageCache pageCache;
   private final List<Op> ops = new ArrayList<>();
   private final Set<String> folders = new LinkedHashSet<>();
   private final List<Document<?>> written = new ArrayList<>();
   private int dataBytes;
 
-  Transaction(Session session, Staging staging) {
+  Transaction(Session session, Staging staging, PageCache pageCache) {
+    this.pageCache = pageCache;
     this.session = session;
     this.staging = staging;
   }
 
   /** Returns the version that the document will have. */
   <T> int put(Document<T> current, T value) {
-    byte[] packed = Envelope.pack(value);
+    Page.Index index = new Page.Index();
+    byte[] packed = Envelope.pack(value, index);
+    Map<Digest, String> pages = new LinkedHashMap<>();
+    for (Page page : index.byDigest.values()) {
+      String kept = current.pages().get(page.digest());
+      pages.put(page.digest(), kept != null ? kept : staging.addPart(page.deflated()));
+      pageCache.add(page);
+    }
     boolean fits = packed.length <= Staging.PART_BYTES - dataBytes;
-    return replace(current, value, fits ? new Envelope(packed, List.of()) : staging.add(packed));
+    Envelope envelope = fits ? new Envelope(packed, List.of()) : staging.add(packed);
+    return replace(current, value, envelope.withPages(pages));
   }
 
   /** The node stays, so that its versions never repeat and an old read can never pass for new. */
@@ -68,6 +81,9 @@ final class Transaction {
 
   /** Has the contract of {@link Writer#write}. */
   boolean commit(Fence fence) {
+    if (folders.contains(Paths.SHARDS)) {
+      folders.add(Paths.TABLES); // See Holdings.
+    }
     // A folder's version changes with any document in it, which spares readers asking for each.
     folders.forEach(folder -> ops.add(session.set(folder, Session.EMPTY, -1)));
     if (dataBytes + ops.stream().mapToLong(op -> op.getPath().length() + OP_OVERHEAD_BYTES).sum()
@@ -85,9 +101,18 @@ final class Transaction {
             ? session.create(current.path(), data)
             : session.set(current.path(), data, current.version()));
     current.parts().forEach(part -> ops.add(session.delete(part, -1)));
+    current
+        .pages()
+        .forEach(
+            (page, part) -> {
+              if (!envelope.pages().containsKey(page)) {
+                ops.add(session.delete(Paths.of(Paths.PARTS, part), -1));
+              }
+            });
     folders.add(Paths.folderOf(current.path()));
     int version = current.version() + 1;
-    written.add(new Document<>(current.path(), value, version, envelope.partPaths()));
+    written.add(
+        new Document<>(current.path(), value, version, envelope.partPaths(), envelope.pages()));
     return version;
   }
 }

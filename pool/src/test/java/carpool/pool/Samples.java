@@ -3,6 +3,7 @@ package carpool.pool;
 import carpool.coding.Layout;
 import carpool.coding.Member;
 import carpool.link.Digest;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
@@ -37,6 +38,25 @@ final class Samples {
   static Segment segment(String id, int chunks) {
     List<Member> members = List.of(new Member(0, 1), new Member(1, 2), new Member(2, 4));
     return new Segment(id, Layout.complete(members, 2), files(id, chunks));
+  }
+
+  /** As a load makes it on 600 nodes: each chunk is on two pairs of them. */
+  static Segment wideSegment(String id, int chunks) {
+    Random random = new Random(id.hashCode());
+    List<StoredFile> files = new ArrayList<>();
+    long row = 0;
+    while (files.size() < chunks) {
+      int rows = 20_000 + random.nextInt(200_000);
+      int pair = random.nextInt(300);
+      int other = (pair + 1 + random.nextInt(299)) % 300;
+      var digest = new Digest(random.nextLong(), random.nextLong());
+      List<Integer> holders = List.of(2 * pair, 2 * pair + 1, 2 * other, 2 * other + 1);
+      files.add(
+          new StoredFile("row-" + row, digest, 23L * rows + random.nextInt(rows), rows, holders));
+      row += rows;
+    }
+    List<Member> members = IntStream.range(0, 600).mapToObj(node -> new Member(node, 2)).toList();
+    return new Segment(id, Layout.complete(members, 2), files);
   }
 
   static Table table(String name, int chunks) {

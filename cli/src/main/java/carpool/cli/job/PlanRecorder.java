@@ -112,7 +112,7 @@ public final class PlanRecorder {
   private static Load loadOf(Segment segment, Table table) {
     if (segment.load() == null || segment.load().source() == null) {
       throw new UserError(
-          "some rows of table %s have no recorded source files: a program wrote them, or they were loaded by an earlier release, or from over %,d files at once. Load the table from files, or use `carpool reference` with the pool."
+          "some rows of table %s have no recorded source files: a program wrote them, or they were loaded by an earlier release, or from over %,d files at once, or in shards that were read with other options or from equal paths. Load the table from files, or use `carpool reference` with the pool."
               .formatted(table.name(), SourceFiles.MAX_FILES));
     }
     List<Blob> chunks = segment.chunks().stream().map(Blob::of).toList();

@@ -6,5 +6,10 @@ package carpool.pool.catalog;
  * @param estimatedBytes of one stored copy. Jobs are planned by it, because the true size varies
  *     with the chunks, and so with r and the pool.
  * @param source null if a program wrote the rows, or they came from too many files to list
+ * @param shards null unless it was loaded in shards
  */
-public record LoadRecord(long estimatedBytes, SourceFiles source) {}
+public record LoadRecord(long estimatedBytes, SourceFiles source, ShardFiles shards) {
+  public LoadRecord(long estimatedBytes, SourceFiles source) {
+    this(estimatedBytes, source, null);
+  }
+}

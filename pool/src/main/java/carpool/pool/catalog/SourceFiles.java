@@ -38,4 +38,9 @@ public record SourceFiles(
     folderColumns = List.copyOf(folderColumns);
     files = List.copyOf(files);
   }
+
+  SourceFiles withFiles(List<Entry> newFiles) {
+    return new SourceFiles(
+        format, options, mode, schemaJson, fileSchemaJson, folderColumns, newFiles);
+  }
 }

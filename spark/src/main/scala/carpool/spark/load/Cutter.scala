@@ -9,7 +9,7 @@ import scala.util.Using
 import org.apache.spark.sql.catalyst.InternalRow
 
 import carpool.coding.Cut
-import carpool.pool.UserError
+import carpool.pool.{Segment, UserError}
 import org.apache.spark.sql.execution.datasources.PartitionedFile
 
 /** A chunk, encoded and ready to be stored. */
@@ -20,7 +20,7 @@ final class Chunk(
     val holders: JList[Integer],
     namePrefix: String = ""
 ) {
-  def name: String = s"${namePrefix}row-$firstRow"
+  def name: String = namePrefix + Segment.chunkName(firstRow)
 }
 
 /**

@@ -60,7 +60,10 @@ object LoadMain {
     val load = new TableLoad(request, pool, pool.catalog, workers, progress)
     if (!request.followLinks)
       SourceLinks.confineTo(request.path, spark.join().sparkContext.hadoopConfiguration)
-    load.runOn(new SourceFinder(spark.join(), request.origin))
+    val finder = new SourceFinder(spark.join(), request.origin)
+    request.shard.fold(load.runOn(finder)) { case (shard, id) =>
+      new ShardLoad(request, shard, id, pool, load).runOn(finder)
+    }
   }.get
 
   private[load] def localSpark(threads: Int): SparkSession = SparkSession

@@ -4,7 +4,7 @@ import java.nio.file.Path
 
 import carpool.coding.Family
 import carpool.pool.{PartitionFolder, UserError}
-import carpool.pool.catalog.{ReplacedSegments, TableDefinition}
+import carpool.pool.catalog.{ReplacedSegments, Shard, TableDefinition}
 
 /**
  * What `carpool load` was asked to do.
@@ -23,6 +23,7 @@ import carpool.pool.catalog.{ReplacedSegments, TableDefinition}
  * @param definition for a table that this creates or replaces, or `None` to partition it by the
  *   source's `key=value` folders
  * @param inheritedFolders see [[carpool.pool.Segment]]
+ * @param shard with the id of its load, if other processes load the other shards
  */
 final case class LoadRequest(
     poolDir: Path,
@@ -42,6 +43,7 @@ final case class LoadRequest(
     followLinks: Boolean = false,
     definition: Option[TableDefinition] = None,
     inheritedFolders: Seq[PartitionFolder] = Nil,
+    shard: Option[(Shard, String)] = None,
     code: CodeRequest = CodeRequest()
 ) {
 
@@ -54,7 +56,7 @@ final case class LoadRequest(
 object LoadRequest {
   private val Usage =
     "usage: POOLDIR TABLE PATH [--coding N] [--code FAMILY] [--planned] [--format F] [--option K=V]... " +
-      "[--schema DDL] [--append] [--follow-links] [--pods K,L] [--chunk-bytes N]"
+      "[--schema DDL] [--append] [--follow-links] [--pods K,L] [--chunk-bytes N] [--shard I/N ID]"
 
   /** `--coding 0` means auto. */
   def parse(args: List[String]): LoadRequest = args match {
@@ -83,6 +85,8 @@ object LoadRequest {
         withOptions(request.copy(pods = Some(pods.split(",").toSeq.map(_.toInt))), rest)
       case "--chunk-bytes" :: bytes :: rest if bytes.toIntOption.exists(_ > 0) =>
         withOptions(request.copy(chunkBytes = bytes.toIntOption), rest)
+      case "--shard" :: shard :: id :: rest =>
+        withOptions(request.copy(shard = Some(Shard.parse(shard) -> id)), rest)
       case "--append" :: rest => withOptions(request.copy(append = true), rest)
       case "--follow-links" :: rest => withOptions(request.copy(followLinks = true), rest)
       case _ => throw new UserError(Usage)

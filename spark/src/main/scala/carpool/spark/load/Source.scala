@@ -61,6 +61,11 @@ final class Source private[load] (
 
   def fileCount: Int = files.size
 
+  /** A hash of each file's path, size and time. */
+  def stamps: Seq[Long] = files.map { file =>
+    Digest.of(s"${file.toPath} ${file.fileSize} ${file.modificationTime}".getBytes(UTF_8)).low
+  }
+
   /** Ranges of bytes that can be read side by side, in the table's order. They are the same on any machine, and so is the size that is estimated from them. */
   def slices: IndexedSeq[PartitionedFile] = {
     val even = files.map(_.length).sum / Source.WantedSlices

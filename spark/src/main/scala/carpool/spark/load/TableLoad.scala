@@ -14,7 +14,7 @@ import org.apache.spark.sql.types.{DataType, Metadata, StructField, StructType}
 import carpool.coding.{Chunking, Cut, Family, LargeTables, Layout, MirroredChunking, Stripes}
 import carpool.node.{StoreClient, Uploader}
 import carpool.node.Uploader.Upload
-import carpool.pool.{PartitionFolder, Catalog, Pool, Segment, StoredFile, Table}
+import carpool.pool.{PartitionFolder, Catalog, Lease, Pool, Segment, StoredFile, Table}
 import carpool.pool.{UnavailableException, UserError}
 import carpool.pool.catalog.{LoadRecord, SourceFiles, TableDefinition}
 import carpool.spark.plan.Snapshot
@@ -32,33 +32,46 @@ final class TableLoad(
 ) {
   import TableLoad.{Draft, Remainder}
 
-  private val existing = catalog.table(request.table).toScala
+  private[load] val existing = catalog.table(request.table).toScala
   private val extended = existing.filter(_ => request.append)
   Placement.requireEnoughNodes(request.coding, pool.membership.live.size)
 
   /** An append passes over the files that it has had before, so that it can safely be repeated. */
   def runOn(finder: SourceFinder): String = {
-    val loaded = extended.toSeq.flatMap(_.segments.asScala).flatMap(_.loadedFolders.asScala)
-    // Without their metadata, so that a length limit among the files' columns is the files' own.
-    val columns = extended.map(TableLoad.columnsOf(_).map(_.copy(metadata = Metadata.empty)))
-    val all = finder.find(columns.map(StructType(_)), loaded)
-    extended.foreach(TableLoad.requireSameLengthLimits(_, all.schema))
-    val fresh = all.without(loaded)
+    val all = find(finder)
+    val fresh = withoutLoaded(all)
     val known = Units.counted(all.fileCount - fresh.fileCount, "file")
     if (fresh.fileCount == all.fileCount) run(all)
     else if (fresh.fileCount == 0) s"nothing to append: ${request.table} has had the $known already"
     else s"${run(fresh)}; passed over $known that it has had already"
   }
 
+  private def loaded = extended.toSeq.flatMap(_.segments.asScala).flatMap(_.loadedFolders.asScala)
+
+  private[load] def withoutLoaded(source: Source): Source = source.without(loaded)
+
+  private[load] def find(finder: SourceFinder): Source = {
+    // Without their metadata, so that a length limit among the files' columns is the files' own.
+    val columns = extended.map(TableLoad.columnsOf(_).map(_.copy(metadata = Metadata.empty)))
+    val all = finder.find(columns.map(StructType(_)), loaded)
+    extended.foreach(TableLoad.requireSameLengthLimits(_, all.schema))
+    all
+  }
+
+  private[load] def schemaOf(source: Source): String =
+    extended.fold(source.schema.json)(TableLoad.schemaForAppend(_, source.schema))
+
+  private[load] def definitionOf(source: Source): TableDefinition = request.definition.getOrElse(
+    new TableDefinition(source.folderColumns.names.toSeq.asJava, java.util.Map.of())
+  )
+
   /**
    * Returns a line that says what was done.
    *
    * @param remainders further segments for the same commit
    */
-  def run(source: Source, remainders: Seq[Remainder] = Nil): String = {
-    val schemaJson = extended.fold(source.schema.json)(TableLoad.schemaForAppend(_, source.schema))
-    def byFolders = new TableDefinition(source.folderColumns.names.toSeq.asJava, java.util.Map.of())
-    store(schemaJson, request.definition.getOrElse(byFolders)) { uploader =>
+  def run(source: Source, remainders: Seq[Remainder] = Nil): String =
+    store(schemaOf(source), definitionOf(source)) { uploader =>
       remainders.map { case Remainder(rows, loadedAtMillis, folders) =>
         draft(rows, uploader).copy(
           inheritedFolders = folders,
@@ -66,23 +79,38 @@ final class TableLoad(
         )
       } :+ draft(source, uploader).copy(inheritedFolders = request.inheritedFolders)
     }
-  }
 
   /** Makes a new table, in which [[Splits.of]] finds each split again. */
   def run(splits: Splits): String = store(splits.schema.json, TableDefinition.PLAIN) { uploader =>
     val (layouts, later) = place(rooms(uploader.stores), splits.bytes.sum)
-    val cuts = inAll(layouts, Chunking.place(layouts.head, splits.bytes.toArray, seed))
+    val cuts = inAll(layouts, Chunking.place(layouts.head, splits.bytes.toArray, seed), seed)
     val uploaded = upload(uploader, layouts, _ => ())(splits.cut(cuts, workers))
     Seq(Draft(layouts, later, uploaded, Nil))
   }
 
   private def draft(source: Source, uploader: Uploader): Draft = {
+    val survey = surveyOf(source)
+    val (layouts, later) = place(rooms(uploader.stores), survey.estimatedBytes)
+    val folderRows = survey.folders.map(_.rows).toArray
+    val cuts = cut(layouts.head, survey.rows, survey.estimatedBytes, folderRows, seed, request.path)
+    draft(source, survey, layouts, later, inAll(layouts, cuts, seed), uploader)
+  }
+
+  private[load] def surveyOf(source: Source): Survey = {
     progress.show(s"${request.table}: counting rows")
-    val survey = Survey.of(source, workers)
+    Survey.of(source, workers)
+  }
+
+  private[load] def draft(
+      source: Source,
+      survey: Survey,
+      layouts: Seq[Layout],
+      later: Seq[Layout],
+      cuts: Seq[Cut],
+      uploader: Uploader
+  ): Draft = {
     val cutter =
       request.fullChunkBytes.fold(new Cutter(source, survey))(new Cutter(source, survey, _))
-    val (layouts, later) = place(rooms(uploader.stores), survey.estimatedBytes)
-    val cuts = inAll(layouts, cut(layouts.head, survey))
     val uploaded = upload(uploader, layouts, showStored(survey))(cutter.cut(cuts, workers))
     val isListed = request.recordsSource && source.fileCount <= SourceFiles.MAX_FILES
     val files = if (isListed) source.record(survey.slices) else null
@@ -102,29 +130,30 @@ final class TableLoad(
     Using.resource(new Uploader(pool)) { uploader =>
       val drafts = uploadWith(uploader)
       val lease = uploader.lease
-      // `drop --before` goes by this time, so one clock that is behind must not make new rows old.
-      val loadedAtMillis = math.max(System.currentTimeMillis(), lease.takenAtMillis)
-      val segments = drafts.map { draft =>
-        new Segment(
-          request.segmentPrefix + UUID.randomUUID,
-          (draft.layouts ++ draft.later).asJava,
-          draft.uploaded.map(uploader.latest).asJava,
-          draft.loadedAtMillis.getOrElse(loadedAtMillis),
-          draft.folders.asJava,
-          pool.spec.nodes.asScala.groupMapReduce(_.pod)(_.cores)(_ + _).values.max,
-          draft.load,
-          draft.inheritedFolders.asJava
-        )
-      }
+      val segments = drafts.map(segmentOf(_, uploader, lease))
       val table = new Table(request.table, schemaJson, definition, segments.asJava)
       request.replaceable match {
         case _ if request.append => appending(catalog.append(table, request.replaced, lease))
         case Some(ids) => catalog.commit(table, ids.asJava, lease)
         case None => catalog.commit(table, lease)
       }
-      val chunks = segments.last.chunks.asScala.toSeq
-      summary(drafts.last.layouts, drafts.last.later.size, chunks, uploader.wireBytes)
+      val done =
+        if (existing.isEmpty) "loaded" else if (request.append) "appended to" else "replaced"
+      s"$done ${request.table}: ${summary(drafts.last, segments.last, uploader.wireBytes)}"
     }
+
+  private[load] def segmentOf(draft: Draft, uploader: Uploader, lease: Lease): Segment =
+    new Segment(
+      request.segmentPrefix + UUID.randomUUID,
+      (draft.layouts ++ draft.later).asJava,
+      draft.uploaded.map(uploader.latest).asJava,
+      // `drop --before` goes by this time, so one clock that is behind must not make new rows old.
+      draft.loadedAtMillis.getOrElse(math.max(System.currentTimeMillis(), lease.takenAtMillis)),
+      draft.folders.asJava,
+      pool.spec.nodes.asScala.groupMapReduce(_.pod)(_.cores)(_ + _).values.max,
+      draft.load,
+      draft.inheritedFolders.asJava
+    )
 
   /** An append whose commit got no answer may have taken effect, so it is not safe to repeat. */
   private def appending(commit: => Unit): Unit =
@@ -139,7 +168,7 @@ final class TableLoad(
     }
 
   /** The layouts to store by now, and those of the pods that are to catch up. */
-  private def place(rooms: Seq[Room], bytes: Long): (Seq[Layout], Seq[Layout]) = {
+  private[load] def place(rooms: Seq[Room], bytes: Long): (Seq[Layout], Seq[Layout]) = {
     val staysMirrored = request.code.family.isEmpty &&
       request.coding.forall(_ == Layout.MIRRORED_COPIES) &&
       extended.flatMap(_.segments.asScala.lastOption).exists(_.layout.family == Family.MIRRORED)
@@ -163,7 +192,7 @@ final class TableLoad(
   }
 
   /** A node that is a member but does not answer would only make a poor holder. */
-  private def rooms(store: StoreClient): Seq[Room] = {
+  private[load] def rooms(store: StoreClient): Seq[Room] = {
     val asked = pool.membership.live.asScala.toSeq
       .filter(pool.spec.takesWork(_))
       .sorted
@@ -215,42 +244,45 @@ final class TableLoad(
    * Tables that are joined should not all have their first rows on the same nodes. Nor should
    * appends that are too small for every batch all fill the same few, night after night.
    */
-  private def seed: Long =
+  private[load] def seed: Long =
     extended.flatMap(_.segments.asScala.lastOption).fold(request.table)(_.id).hashCode.toLong
 
-  private def cut(layout: Layout, survey: Survey): java.util.List[Cut] = {
-    val (bytes, folderRows) = (survey.estimatedBytes, survey.folders.map(_.rows).toArray)
-    def mirrored = new MirroredChunking(layout, survey.rows, bytes)
+  /** @param name tells this load from others that run at once, and so have the same seed */
+  private[load] def cut(
+      layout: Layout,
+      rows: Long,
+      bytes: Long,
+      folderRows: Array[Long],
+      seed: Long,
+      name: String
+  ): java.util.List[Cut] = {
+    def mirrored = new MirroredChunking(layout, rows, bytes)
     request.chunkBytes match {
-      case Some(size) =>
-        // Loads that run at once know of the same last segment, but read other paths.
-        LargeTables.cut(layout, survey.rows, bytes, size, (seed, request.path).hashCode)
+      case Some(size) => LargeTables.cut(layout, rows, bytes, size, (seed, name).hashCode)
       case _ if layout.family == Family.MIRRORED && extended.nonEmpty && !mirrored.isAmple =>
         val stored = extended.get.chunks.asScala.map(chunk => new Cut(chunk.rows, chunk.holders))
-        mirrored.cutAppended(stored.asJava, (seed, request.path).hashCode)
-      case _ if folderRows.isEmpty => Chunking.cut(layout, survey.rows, bytes, seed)
+        mirrored.cutAppended(stored.asJava, (seed, name).hashCode)
+      case _ if folderRows.isEmpty => Chunking.cut(layout, rows, bytes, seed)
       case _ if extended.isEmpty => Stripes.cut(layout, folderRows, bytes, seed)
       case _ => Stripes.cutAppended(layout, folderRows, bytes, seed)
     }
   }
 
   /** Gives the cuts for the first layout their holders in all of them. */
-  private def inAll(layouts: Seq[Layout], cuts: java.util.List[Cut]): IndexedSeq[Cut] = {
+  private[load] def inAll(
+      layouts: Seq[Layout],
+      cuts: java.util.List[Cut],
+      seed: Long
+  ): IndexedSeq[Cut] = {
     val elsewhere = layouts.tail.map(Chunking.holdersIn(_, layouts.head, cuts, seed))
     cuts.asScala.toIndexedSeq.zipWithIndex.map { case (cut, i) =>
       new Cut(cut.rows, (cut.holders +: elsewhere.map(_.get(i))).flatMap(_.asScala).asJava)
     }
   }
 
-  private def summary(
-      layouts: Seq[Layout],
-      podsBehind: Int,
-      chunks: Seq[StoredFile],
-      wireBytes: Long
-  ): String = {
+  private[load] def summary(draft: Draft, segment: Segment, wireBytes: Long): String = {
+    val (layouts, podsBehind, chunks) = (draft.layouts, draft.later.size, segment.chunks.asScala)
     val r = layouts.head.r
-    val done =
-      if (existing.isEmpty) "loaded" else if (request.append) "appended to" else "replaced"
     val pods = pool.spec.pods.size
     val where = if (pods == 1) "" else s" in ${layouts.size} of $pods pods"
     val short = chunks.count(_.holders.size < layouts.map(_.r).sum)
@@ -263,7 +295,7 @@ final class TableLoad(
       Option.when(short > 0)(s"${Units.counted(short, "chunk")} missed a holder") ++
       Option.when(down.nonEmpty)(s"${Units.counted(down.size, "node")} will catch up") ++
       Option.when(podsBehind > 0)(s"${Units.counted(podsBehind, "pod")} will catch up")
-    s"$done ${request.table}: ${Units.counted(chunks.map(_.rows).sum, "row")}, " +
+    s"${Units.counted(chunks.map(_.rows).sum, "row")}, " +
       s"${Units.bytes(chunks.map(_.bytes).sum)} in ${Units.counted(chunks.size, "chunk")}, " +
       s"$r copies$where (${remarks.mkString("; ")}), ${Units.bytes(wireBytes)} on the link"
   }
@@ -272,7 +304,7 @@ final class TableLoad(
 object TableLoad {
 
   /** A segment that is uploaded but not committed. The pods of `later` are to catch up on it. */
-  private final case class Draft(
+  private[load] final case class Draft(
       layouts: Seq[Layout],
       later: Seq[Layout],
       uploaded: Seq[StoredFile],

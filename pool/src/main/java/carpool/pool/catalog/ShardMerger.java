@@ -1,0 +1,88 @@
+package carpool.pool.catalog;
+
+import carpool.pool.Segment;
+import carpool.pool.StoredFile;
+import carpool.pool.UserError;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** Makes one segment of a load's shards, as if one loader had read them all in order. */
+public final class ShardMerger {
+  private ShardMerger() {}
+
+  /**
+   * @param shards all of them, by index
+   * @throws UserError if two of them were given the same file
+   */
+  public static Segment merge(ShardedLoad load, List<Segment> shards) {
+    List<List<Long>> stamps =
+        shards.stream().map(it -> it.load().shards().stamps().get(0)).toList();
+    requireDistinctFiles(load, stamps);
+    List<Segment> filled = shards.stream().filter(it -> !it.chunks().isEmpty()).toList();
+    Segment first = filled.isEmpty() ? shards.get(0) : filled.get(0);
+    return new Segment(
+        load.key(),
+        first.layouts(),
+        renumbered(filled),
+        shards.stream().mapToLong(Segment::loadedAtMillis).max().orElseThrow(),
+        shards.stream().flatMap(it -> it.folders().stream()).toList(),
+        first.cores(),
+        new LoadRecord(
+            shards.stream().mapToLong(it -> it.load().estimatedBytes()).sum(),
+            sourceOf(filled.isEmpty() ? List.of(first) : filled),
+            new ShardFiles(load.id(), stamps)),
+        List.of());
+  }
+
+  /** The refusal of two shards that would load the same rows twice. */
+  public static UserError sameFile(ShardedLoad load, int shard, int other) {
+    return new UserError(
+        ("shards %d and %d of load %s were given the same file. A shard loads all of its PATH, so"
+                + " give each its own folder or glob, and start afresh after %s")
+            .formatted(
+                Math.min(shard, other), Math.max(shard, other), load.id(), load.dropCommand()));
+  }
+
+  private static void requireDistinctFiles(ShardedLoad load, List<List<Long>> stamps) {
+    Map<Long, Integer> shardOf = new HashMap<>();
+    for (int shard = 0; shard < stamps.size(); shard++) {
+      for (long stamp : stamps.get(shard)) {
+        Integer other = shardOf.put(stamp, shard);
+        if (other != null) {
+          throw sameFile(load, shard, other);
+        }
+      }
+    }
+  }
+
+  private static List<StoredFile> renumbered(List<Segment> shards) {
+    List<StoredFile> chunks = new ArrayList<>();
+    long row = 0;
+    for (Segment shard : shards) {
+      for (StoredFile chunk : shard.chunks()) {
+        String name = Segment.chunkName(row);
+        chunks.add(
+            new StoredFile(name, chunk.digest(), chunk.bytes(), chunk.rows(), chunk.holders()));
+        row += chunk.rows();
+      }
+    }
+    return chunks;
+  }
+
+  /** Null unless one reader could read them all again: alike, and each under a path of its own. */
+  private static SourceFiles sourceOf(List<Segment> shards) {
+    List<SourceFiles> sources = shards.stream().map(it -> it.load().source()).toList();
+    if (sources.stream().anyMatch(Objects::isNull)) {
+      return null;
+    }
+    List<SourceFiles.Entry> files = sources.stream().flatMap(it -> it.files().stream()).toList();
+    boolean canBeRead =
+        files.size() <= SourceFiles.MAX_FILES
+            && files.stream().map(SourceFiles.Entry::path).distinct().count() == files.size()
+            && sources.stream().map(it -> it.withFiles(List.of())).distinct().count() == 1;
+    return canBeRead ? sources.get(0).withFiles(files) : null;
+  }
+}

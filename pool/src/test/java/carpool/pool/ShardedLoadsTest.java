@@ -1,0 +1,117 @@
+package carpool.pool;
+
+import static carpool.pool.Samples.SCHEMA;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import carpool.pool.catalog.LoadRecord;
+import carpool.pool.catalog.ShardFiles;
+import carpool.pool.catalog.ShardedLoad;
+import carpool.pool.catalog.TableDefinition;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ShardedLoadsTest extends OneKeeper {
+  @Test
+  void twoHundredShardsCommitAtOnceAndMakeOneSegmentInTheirOrder() throws Exception {
+    List<Pool> clients = List.of(pool, keepers.connect(), keepers.connect(), keepers.connect());
+    List<Segment> shards = IntStream.range(0, 200).mapToObj(i -> shard(i, 225)).toList();
+    List<Callable<Boolean>> loaders =
+        IntStream.range(0, 200)
+            .<Callable<Boolean>>mapToObj(
+                i ->
+                    () ->
+                        load(
+                            clients.get(i % 4),
+                            proposal("a", 200, true),
+                            199 - i,
+                            shards.get(199 - i)))
+            .toList();
+    ExecutorService threads = Executors.newCachedThreadPool();
+    int completions = 0;
+    for (Future<Boolean> completed : threads.invokeAll(loaders)) {
+      completions += completed.get() ? 1 : 0;
+    }
+    threads.shutdown();
+
+    assertThat(completions).isOne();
+    Table table = keepers.connect().catalog().table("t").orElseThrow();
+    assertThat(table.segments()).hasSize(1);
+    assertThat(table.chunks().stream().map(StoredFile::digest).toList())
+        .isEqualTo(
+            shards.stream().flatMap(it -> it.chunks().stream()).map(StoredFile::digest).toList());
+    assertThat(pool.holdings().tables()).containsExactly(table);
+    assertThat(pool.shardedLoads().unfinished()).isEmpty();
+    assertThat(pool.shardedLoads().join(proposal("a", 200, true))).isEmpty();
+  }
+
+  @Test
+  void aStoredShardIsKeptAndRepairedButNotReadAndCanBeStoredAgain() {
+    pool.catalog().commit(Samples.table("t", 1));
+    load(pool, proposal("a", 2, false), 1, shard(7, 600));
+    assertThat(pool.holdings().inventory().files()).hasSize(1 + 600);
+    load(pool, proposal("a", 2, false), 1, shard(1, 3));
+    assertThat(pool.catalog().tables()).containsExactly(Samples.table("t", 1));
+    assertThat(pool.holdings().inventory().files()).hasSize(1 + 3);
+
+    StoredFile chunk = shard(1, 3).chunks().get(2);
+    assertThat(pool.holdings().replaceHolders(chunk, List.of(4, 5))).isTrue();
+    assertThat(load(pool, proposal("a", 2, false), 0, shard(0, 2))).isTrue();
+    List<StoredFile> chunks = pool.catalog().table("t").orElseThrow().chunks();
+    assertThat(chunks).hasSize(5);
+    assertThat(chunks.get(4).holders()).containsExactly(4, 5);
+  }
+
+  @Test
+  void theShardsOfTwoLoadsNeverMix() {
+    load(pool, proposal("monday", 2, true), 0, shard(0, 1));
+    assertThat(load(pool, proposal("tuesday", 2, true), 1, shard(1, 1))).isFalse();
+    assertThatThrownBy(() -> pool.shardedLoads().join(proposal("monday", 3, false)))
+        .hasMessageContaining("2 shards and --append");
+
+    ShardedLoad dropped = pool.shardedLoads().unfinished("t", "monday").orElseThrow();
+    assertThat(pool.shardedLoads().drop("t", "monday")).isTrue();
+    assertThat(load(pool, proposal("monday", 2, true), 1, shard(2, 1))).isFalse();
+    try (Lease lease = pool.catalog().lease()) {
+      assertThat(pool.shardedLoads().store(dropped, 0, shard(0, 1), lease)).isFalse();
+    }
+    assertThat(pool.catalog().tables()).isEmpty();
+    assertThat(pool.holdings().inventory().files()).hasSize(2);
+  }
+
+  @Test
+  void shardsThatShareAFileAreNotCommitted() {
+    load(pool, proposal("a", 2, false), 0, shard(5, 1));
+    assertThatThrownBy(() -> load(pool, proposal("a", 2, false), 1, shard(5, 1)))
+        .hasMessageContaining("shards 0 and 1 of load a were given the same file");
+    assertThat(pool.catalog().tables()).isEmpty();
+  }
+
+  /** Returns whether this shard completed the load. */
+  private static boolean load(Pool client, ShardedLoad proposal, int index, Segment shard) {
+    ShardedLoads loads = client.shardedLoads();
+    ShardedLoad load = loads.join(proposal).orElseThrow();
+    try (Lease lease = client.catalog().lease()) {
+      assertThat(loads.store(load, index, shard, lease)).isTrue();
+    }
+    return loads.complete(load).isPresent();
+  }
+
+  private static ShardedLoad proposal(String id, int shards, boolean append) {
+    String key = UUID.randomUUID().toString();
+    return new ShardedLoad(
+        "t", id, key, shards, append, Map.of(), SCHEMA, TableDefinition.PLAIN, null);
+  }
+
+  private static Segment shard(long file, int chunks) {
+    var files = new ShardFiles("a", List.of(List.of(file)));
+    return Samples.wideSegment("shard " + file, chunks).withLoad(new LoadRecord(1, null, files));
+  }
+}

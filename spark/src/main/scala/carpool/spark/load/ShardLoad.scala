@@ -1,0 +1,162 @@
+package carpool.spark.load
+
+import java.util.{Locale, UUID}
+
+import scala.jdk.CollectionConverters._
+import scala.jdk.OptionConverters._
+import scala.util.Using
+
+import org.apache.spark.sql.types.{DataType, StructType}
+
+import carpool.coding.{Layout, Shards}
+import carpool.link.Digest
+import carpool.node.Uploader
+import carpool.pool.{Pool, Segment, UserError}
+import carpool.pool.catalog.{LoadRecord, Shard, ShardFiles, ShardMerger, ShardedLoad}
+import carpool.pool.catalog.ShardedLoad.Cutting
+
+/**
+ * One `carpool load --shard`. It stores its own files as one stretch of the load's chunks, and
+ * completes the load if no other shard is missing. It can be repeated at any point.
+ */
+final class ShardLoad(request: LoadRequest, shard: Shard, id: String, pool: Pool, load: TableLoad) {
+  private val loads = pool.shardedLoads
+  private val name = s"shard $shard of load $id"
+
+  /** Returns what was done. */
+  def runOn(finder: SourceFinder): String = {
+    val all = load.find(finder)
+    val stamps = all.stamps.map(Long.box).asJava
+    if (loads.completed(request.table, id).isPresent) alreadyComplete(stamps)
+    else
+      Using.resource(new Uploader(pool)) { uploader =>
+        val source = load.withoutLoaded(all)
+        val survey = load.surveyOf(source)
+        lazy val ownCutting = proposeCutting(survey, stamps, uploader)
+        val isCut = loads.unfinished(request.table, id).toScala.exists(_.cutting != null)
+        val proposal = propose(source, if (isCut || survey.rows == 0) null else ownCutting)
+        loads.join(proposal).toScala.fold(alreadyComplete(stamps)) { agreed =>
+          requireSameColumns(agreed, source.schema)
+          val cutting = Option(agreed.cutting).getOrElse(ownCutting)
+          if (
+            cutting.proposer != shard.index && cutting.proposerStamp == stampOf(
+              stamps
+            ) && survey.rows > 0
+          )
+            throw ShardMerger.sameFile(agreed, shard.index, cutting.proposer)
+          requireSameNodes(agreed, cutting.layouts.asScala.toSeq)
+          val draft = upload(source, survey, cutting, uploader)
+          val files = new ShardFiles(id, java.util.List.of(stamps))
+          val record = new LoadRecord(draft.load.estimatedBytes, draft.load.source, files)
+          val lease = uploader.lease
+          val segment = load.segmentOf(draft.copy(load = record), uploader, lease)
+          if (!loads.store(agreed, shard.index, segment, lease)) alreadyComplete(stamps)
+          else {
+            val stored = load.summary(draft, segment, uploader.wireBytes)
+            s"stored $name: $stored\n${complete(agreed)}"
+          }
+        }
+      }
+  }
+
+  private def propose(source: Source, cuttingOrNull: Cutting): ShardedLoad = {
+    val options = Map(
+      "--coding" -> request.coding.mkString,
+      "--code" -> request.code.family.mkString.toLowerCase(Locale.ROOT),
+      "--pods" -> request.pods.toSeq.flatten.mkString(","),
+      "--chunk-size" -> request.chunkBytes.fold("")(bytes => Units.bytes(bytes.toLong)),
+      "key=value folders" -> source.folderColumns.names.mkString("/")
+    )
+    new ShardedLoad(
+      request.table,
+      id,
+      UUID.randomUUID.toString,
+      shard.count,
+      request.append,
+      options.asJava,
+      load.schemaOf(source),
+      load.definitionOf(source),
+      cuttingOrNull
+    )
+  }
+
+  /** Takes the other shards to be as large as this one. */
+  private def proposeCutting(
+      survey: Survey,
+      stamps: java.util.List[java.lang.Long],
+      uploader: Uploader
+  ) = {
+    val (rows, bytes) = (survey.rows * shard.count, survey.estimatedBytes * shard.count)
+    val (layouts, later) = load.place(load.rooms(uploader.stores), bytes)
+    val seed = (load.seed, id).hashCode.toLong
+    new Cutting(layouts.asJava, later.asJava, rows, bytes, seed, shard.index, stampOf(stamps))
+  }
+
+  private def upload(source: Source, survey: Survey, cutting: Cutting, uploader: Uploader) = {
+    val layouts = cutting.layouts.asScala.toSeq
+    val whole = load.cut(layouts.head, cutting.rows, cutting.bytes, Array.empty, cutting.seed, id)
+    val placed = load.inAll(layouts, whole, cutting.seed).asJava
+    val cuts = Shards.stretch(placed, shard.index, shard.count, survey.rows).asScala.toIndexedSeq
+    load.draft(source, survey, layouts, cutting.later.asScala.toSeq, cuts, uploader)
+  }
+
+  private def complete(agreed: ShardedLoad): String =
+    loads.complete(agreed).toScala.map(shards => completed(shards.asScala.toSeq)).getOrElse {
+      if (loads.unfinished(request.table, id).isPresent) {
+        val missing = Units.counted(loads.missing(agreed).size, "shard")
+        s"load $id lacks $missing, and no job sees any of its rows until all are stored"
+      } else if (loads.completed(request.table, id).isPresent) s"load $id is complete"
+      else throw dropped
+    }
+
+  private def completed(shards: Seq[Segment]): String = {
+    val rows = shards.map(_.chunks.asScala.map(_.rows).sum)
+    val chunks = Units.counted(shards.map(_.chunks.size).sum, "chunk")
+    val excess = rows.max.toDouble * rows.size / rows.sum.max(1)
+    val warning = Option.when(excess > ShardLoad.MaxEvenExcess)(
+      f"\nits largest shard has $excess%.1f times the mean, so coding will save less on this table"
+    )
+    s"load $id is complete: ${Units.counted(rows.sum, "row")} in $chunks${warning.mkString}"
+  }
+
+  private def alreadyComplete(stamps: java.util.List[java.lang.Long]): String = {
+    val had = loads.completed(request.table, id).orElseThrow(() => dropped).stamps
+    if (had.size != shard.count || had.get(shard.index) != stamps)
+      throw new UserError(
+        s"load $id of ${request.table} is complete, and its shard $shard did not have these " +
+          "files as they are now. Give a new load a new --load-id"
+      )
+    s"nothing to load: ${request.table} has $name already"
+  }
+
+  private def requireSameColumns(agreed: ShardedLoad, own: StructType): Unit = {
+    val columns = DataType.fromJson(agreed.schemaJson).asInstanceOf[StructType]
+    // An append's columns have been compared with the table's, which may have length limits.
+    val isTables = request.append && load.existing.exists(_.schemaJson == agreed.schemaJson)
+    if (!isTables && !DataType.equalsIgnoreCaseAndNullability(columns, own))
+      throw new UserError(
+        s"load $id was begun with the columns '${columns.toDDL}', but the files of shard $shard " +
+          s"have '${own.toDDL}'. Give every shard the same --schema; if the first was wrong, " +
+          s"start afresh after ${agreed.dropCommand}"
+      )
+  }
+
+  private def requireSameNodes(agreed: ShardedLoad, layouts: Seq[Layout]): Unit =
+    layouts.flatMap(_.members.asScala).map(_.node).find(!pool.spec.takesWork(_)).foreach { node =>
+      throw new UserError(
+        s"node ${pool.spec.node(node).name} was drained or replaced after load $id was begun. " +
+          s"Load all shards again after ${agreed.dropCommand}"
+      )
+    }
+
+  private def stampOf(stamps: java.util.List[java.lang.Long]): Long =
+    stamps.asScala.foldLeft(Digest.hasher)(_.putLong(_)).finish.low
+
+  private def dropped = new UserError(s"load $id of ${request.table} was dropped meanwhile")
+}
+
+private object ShardLoad {
+
+  /** A shard fills its batches whatever its size, so unequal shards make unequal units. */
+  private val MaxEvenExcess = 1.25
+}

@@ -1,0 +1,116 @@
+package carpool.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import carpool.system.harness.FileTree;
+import carpool.system.harness.Outcome;
+import carpool.system.harness.Report;
+import carpool.system.harness.TestPool;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** A table that several loaders store side by side, and an output that several clients fetch. */
+class ShardedLoadTest {
+  private static final String ROWS =
+      "SELECT i AS id, (hash(i) %% 50000)::INT AS parcel, md5(i::TEXT) AS note FROM range(%d, %d) t(i)";
+  private static final int SHARD_ROWS = 100_000;
+
+  private final TestPool pool = new TestPool("sharded-load");
+
+  @BeforeAll
+  void start() {
+    pool.up("--nodes", "5,0,0", "--share-executors");
+  }
+
+  @AfterAll
+  void stop() {
+    pool.close();
+  }
+
+  @Test
+  void theTableAppearsWholeInTheOrderOfItsShardsAndCodesWell() {
+    List<Path> shards = Stream.of(0, 1, 2).map(this::makeShard).toList();
+    Stream.of(1, 2)
+        .map(
+            i ->
+                CompletableFuture.supplyAsync(
+                    () -> load(i + "/3", shards.get(i)), task -> new Thread(task).start()))
+        .toList()
+        .forEach(loader -> loader.join().succeeds());
+    assertThat(pool.carpool("tables").succeeds().out()).contains("lacks 1 of 3 shards (0)");
+    Path copy = pool.job("copy", "SELECT * FROM scans");
+    pool.carpool("run", copy).failsSaying("lacks 1 of 3 shards", "there is no table");
+
+    // A stored shard outlives its loader and the pool's processes, and may be stored again.
+    pool.carpool("down").succeeds();
+    pool.carpool("up").succeeds();
+    assertThat(load("2/3", shards.get(2)).succeeds().out()).contains("lacks 1 shard");
+    assertThat(load("0/3", shards.get(0)).succeeds().out()).contains("complete: 300,000 rows");
+    assertThat(load("1/3", shards.get(1)).succeeds().out()).contains("nothing to load");
+    load("1/3", shards.get(2)).failsSaying("is complete", "new --load-id");
+
+    JsonNode segments = pool.carpool("tables", "scans", "--json").succeeds().json().get("segments");
+    assertThat(segments).hasSize(1);
+    String lagged = "SELECT id, lag(note) OVER (PARTITION BY parcel ORDER BY id) AS earlier FROM ";
+    Report report = pool.run(3, pool.job("lagged", lagged + "scans"));
+    assertThat(report.ratio("uncoded_shuffle_bytes", "shuffle_bytes")).isGreaterThan(2);
+    String all = ROWS.formatted(0, 3 * SHARD_ROWS);
+    pool.oracle().assertAnswers(pool.get("lagged"), lagged + "(" + all + ")");
+
+    pool.run(1, copy);
+    FileTree output = pool.get("copy");
+    pool.oracle()
+        .assertAnswers(
+            output, "SELECT rowid, id FROM output", "SELECT id AS place, id FROM (" + all + ")");
+    Path plan = pool.folder().root().resolve("plan.json");
+    pool.carpool("get-plan", "copy", plan).succeeds();
+    FileTree remade = pool.folder().resolve("remade");
+    pool.carpool("reference", "--plan", plan, "copy", remade.root()).succeeds();
+    remade.assertIdenticalTo(output);
+
+    Stream<Path> fetched =
+        Stream.of(0, 1)
+            .flatMap(
+                i -> {
+                  FileTree part = pool.folder().resolve("part" + i);
+                  pool.carpool("get", "--shard", i + "/2", "copy", part.root()).succeeds();
+                  return part.files().stream();
+                });
+    assertThat(fetched.map(Path::getFileName))
+        .containsExactlyInAnyOrderElementsOf(
+            output.files().stream().map(Path::getFileName).toList());
+  }
+
+  @Test
+  void shardsThatDoNotFitTogetherAreRefusedAndAnEmptyOneIsNot() {
+    Path some = pool.oracle().makeTable("few_rows", ROWS.formatted(0, 10));
+    Path none = pool.oracle().makeTable("no_rows", ROWS.formatted(0, 0));
+    Path other = pool.oracle().makeTable("one_column", "SELECT 1 AS id");
+    pool.carpool("load", "--shard", "0/2", "small", some).failsSaying("--load-id");
+    Object[] load = {"load", "--load-id", "a", "small", "--shard"};
+    pool.carpool(load, "1/2", some).succeeds();
+    pool.carpool(load, "0/2", some).failsSaying("the same file");
+    pool.carpool(load, "0/2", other).failsSaying("was begun with the columns");
+    pool.carpool("drop", "small", "--load-id", "a").succeeds();
+
+    assertThat(pool.carpool(load, "0/2", none).succeeds().out()).contains("lacks 1 shard");
+    assertThat(pool.carpool(load, "1/2", some).succeeds().out())
+        .contains("complete: 10 rows", "2.0 times the mean");
+  }
+
+  private Path makeShard(int index) {
+    return pool.oracle()
+        .makeTable("shard" + index, ROWS.formatted(index * SHARD_ROWS, (index + 1) * SHARD_ROWS));
+  }
+
+  private Outcome load(String shard, Path files) {
+    return pool.carpool(
+        "load", "--append", "--coding", 3, "--shard", shard, "--load-id", "monday", "scans", files);
+  }
+}
