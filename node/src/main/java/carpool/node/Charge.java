@@ -24,7 +24,7 @@ record Charge(PoolSpec pool, int pod, Set<Integer> live) {
    * Shipped files and outputs come first: they have the fewest copies. Only those that are due are
    * kept in memory.
    */
-  List<Repair.Need> needs(Inventory inventory, Predicate<Repair.Need> isDue) {
+  List<Repair.Need> needs(Inventory inventory, Predicate<Repair.Need> isWanted) {
     List<Repair.Need> needs = new ArrayList<>();
     inventory.shipped().stream()
         .filter(this::fallsToUs)
@@ -32,10 +32,10 @@ record Charge(PoolSpec pool, int pod, Set<Integer> live) {
     inventory.outputs().stream()
         .filter(this::fallsToUs)
         .forEach(file -> needs.add(new Repair.Need(file, 2, List.of())));
-    needs.removeIf(isDue.negate());
+    needs.removeIf(isWanted.negate());
     inventory.tables().stream()
         .flatMap(table -> table.segments().stream())
-        .forEach(segment -> needs(segment).filter(isDue).forEach(needs::add));
+        .forEach(segment -> needs(segment).filter(isWanted).forEach(needs::add));
     return needs;
   }
 

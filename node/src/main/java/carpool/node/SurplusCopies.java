@@ -30,7 +30,7 @@ record SurplusCopies(Pool pool, int returned, List<StandIn> standIns) {
     // With only this pod's nodes counted as live, all that the node holds falls to this pod.
     Set<Integer> members = spec.nodesOf(pod).stream().map(NodeSpec::id).collect(Collectors.toSet());
     return new Charge(spec, pod, members)
-        .needs(inventory).stream()
+        .needs(inventory, need -> need.file().holders().contains(returned)).stream()
             .flatMap(need -> undo(need, recorded, placement).stream())
             .toList();
   }

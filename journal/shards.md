@@ -1,0 +1,44 @@
+# Loading and checking in shards
+
+## The problem
+
+Three billion rows are 77 GB of Parquet. No machine of a rented fleet holds them, or job 23's output, and one loader would keep 200 machines
+waiting. Appends from 200 machines would each give all 44,850 batches a chunk, come in any order, and be read by jobs one by one.
+
+## Dividing the batches
+
+| | |
+|---|---|
+| Loaders announce their rows, wait for each other, and cut exactly as one would | Exact for any sizes. But loaders that run one after another would wait for ever. Not built |
+| Each deals large chunks to batches by chance, as `--chunk-size` does | With one chunk a batch, over a third of the batches get none. Not built |
+| **Each cuts the whole load alike, and fills its own stretch** | Chosen. The first loader records the layout, a seed and its own size times the number of shards |
+
+In `ShardsTest`, 200 loaders on 300 pairs give every batch its share to within 1%, with at most 199 more chunks than one loader would make.
+The price is that unequal shards make unequal batches.
+
+That caught the generator. Its scans thin out towards both ends of the log, so consecutive ranges of row numbers would be very unequal.
+A shard is therefore 31 ranges, dealt in turn. Without shards it writes the same bytes as before, which we compared at 2 million rows.
+
+## Committing
+
+A stored shard is a document of its own, which daemons treat as a table and jobs do not see. So 200 loaders do not contend, and a shard is safe
+when its loader has gone. Whoever finds all shards stored moves them into the table in one transaction, as **one segment**. A segment for each
+would have repeated the layout 200 times, and let `drop --segment` remove a shard.
+
+`--load-id` is required. Without it, the shards that a failed load left yesterday would complete today's. It also stays in the segment,
+so a shard that is repeated after the commit adds nothing.
+
+## Checking
+
+The outputs' side is easy: each machine fetches every Nth file and sums its rows' hashes. DuckDB's side is not, since a window over a billion rows fits neither
+the memory nor the disk of one machine. So each job runs unchanged on **slices** of its tables, by a key that `night/slices.ini` gives, and the results are
+added up or merged. The self-test compares all 40 with the unsliced job, and plants nine kinds of wrong output.
+
+We first had DuckDB generate the rows afresh for every slice, expecting the filter to make that cheap. It did not: a tenth of the scans cost
+2.6 to 3.5 µs for each row of the whole table, against 4.7 for all of them, on an overloaded host. That would be some 250 core-hours for the night.
+Now one pass keeps five slices on disk, with only the job's columns.
+
+Floating-point values are compared exactly. Rounding before hashing only moves the boundary at which two values differ, and a tolerance on a column's sum
+hides a wrong row among a billion. The night's jobs never add such values up. A second checksum leaves them out, so the verdict can say when only they differ.
+
+## The rehearsal
