@@ -20,6 +20,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [Congestion control for multicast frames](congestion-control.md)
 - [The dashboard: where it runs, what it costs, and how good its estimate is](dashboard.md)
 - [The exchange: who knows what](exchange.md)
+- [Rounds: a shuffle in which nobody lists the groups](shuffle-rounds.md)
 - [A shuffle of twice the memory](depth.md)
 - [What a small stage costs, and what slowness costs](fixed-costs.md)
 - [Predicting a job's shuffles](explain.md)

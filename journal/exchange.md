@@ -1,5 +1,7 @@
 # The exchange: who knows what
 
+**The first section describes the first version.** Nodes now form the groups themselves: see [shuffle-rounds.md](shuffle-rounds.md).
+
 The design's rule is that multicast is an offer and pull is the guarantee. This is how it was made concrete.
 
 ## The driver decides, and nodes only obey

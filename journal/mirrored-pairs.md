@@ -6,7 +6,7 @@ A wide pod gains next to nothing today, and a large output crosses the link twic
 its second copy. The plan for wide pods joins like nodes into pairs and runs the complete code at r=2 over the pairs. Both partners store and
 map the same chunks, so both can decode the same frames and write the same file. Until now that had been computed but never run.
 
-**This page records an experiment. The product does not have mirrored pairs yet.** Commit 3db863f put them on the present exchange, in
+**This page records the experiment that came before [the present shuffle](shuffle-rounds.md).** Commit 3db863f put pairs on the first version's exchange, in
 about 160 lines, and the next commit removed them.
 
 ## What was built

@@ -1,6 +1,5 @@
 package carpool.coding;
 
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -165,28 +164,13 @@ public record Layout(Family family, int r, List<List<Member>> lanes) {
   }
 
   /**
-   * The sorted members, the owner among them, of the group that serves {@code owner} a chunk that
-   * exactly {@code mappers} have mapped. Every other member is a mapper.
-   *
-   * <p>In a grid, a mapper in the owner's lane is left out, which merges the owner's needs from all
-   * of its lane into one unit. With only two mappers that would leave a single sender and no gain,
-   * so both stay.
+   * The members of the group in which {@code owner} is sent its rows of a chunk that exactly {@code
+   * mappers} have mapped. See {@link Group#serving}.
    *
    * @param owner not a mapper; it need not be a member of this layout
    */
   public List<Integer> group(List<Integer> mappers, int owner) {
-    if (mappers.contains(owner)) {
-      throw new IllegalArgumentException("node " + owner + " has mapped the chunk itself");
-    }
-    List<Integer> group = new ArrayList<>(mappers);
-    if (mergesLanes(mappers.size())) {
-      for (Member neighbour : laneOf(owner)) {
-        group.remove(Integer.valueOf(neighbour.node()));
-      }
-    }
-    group.add(owner);
-    group.sort(null);
-    return List.copyOf(group);
+    return Group.serving(owner, mappers, this::laneOf).members();
   }
 
   /**
@@ -234,15 +218,16 @@ public record Layout(Family family, int r, List<List<Member>> lanes) {
     return positions.stream().flatMap(i -> lanes.get(i).stream()).map(Member::node).toList();
   }
 
-  private List<Member> laneOf(int node) {
-    for (List<Member> lane : lanes) {
-      for (Member member : lane) {
+  /** Counted from 1. Only a grid has lanes in this sense. */
+  public int laneOf(int node) {
+    for (int lane = 0; family == Family.GRID && lane < lanes.size(); lane++) {
+      for (Member member : lanes.get(lane)) {
         if (member.node() == node) {
-          return lane;
+          return lane + 1;
         }
       }
     }
-    return List.of();
+    return Group.NO_LANE;
   }
 
   private Map<Integer, Double> byNode(double[] valuesInMemberOrder) {

@@ -25,10 +25,10 @@ final class MapOutputTracker implements TaskScheduler.Listener<MapReport> {
 
   private final Pod pod;
   private final Work<MapReport> work;
-  private final ShuffleMetrics tally;
+  private final ShuffleMetrics metrics;
   private final IntConsumer onAccepted;
   private final Consumer<StageFailure> onFailure;
-  private final TaskScheduler<MapReport> dispatch;
+  private final TaskScheduler<MapReport> scheduler;
   private final List<Replicas> replicas = new ArrayList<>();
   private final Map<Integer, Loss> beingReplaced = new HashMap<>();
   private StageFailure failure;
@@ -36,15 +36,15 @@ final class MapOutputTracker implements TaskScheduler.Listener<MapReport> {
   MapOutputTracker(
       Pod pod,
       Work<MapReport> work,
-      ShuffleMetrics tally,
+      ShuffleMetrics metrics,
       IntConsumer onAccepted,
       Consumer<StageFailure> onFailure) {
     this.pod = pod;
     this.work = work;
-    this.tally = tally;
+    this.metrics = metrics;
     this.onAccepted = onAccepted;
     this.onFailure = onFailure;
-    this.dispatch = new TaskScheduler<>(pod, work, this);
+    this.scheduler = new TaskScheduler<>(pod, work, this);
     for (int input = 0; input < work.inputs(); input++) {
       replicas.add(new Replicas());
     }
@@ -81,7 +81,7 @@ final class MapOutputTracker implements TaskScheduler.Listener<MapReport> {
   /** As {@link TaskScheduler#start(Map, Map)}. */
   void start(
       Map<Integer, List<Integer>> mappersByInput, Map<Integer, List<Integer>> extraReplicas) {
-    dispatch.start(mappersByInput, extraReplicas);
+    scheduler.start(mappersByInput, extraReplicas);
   }
 
   /**
@@ -105,21 +105,21 @@ final class MapOutputTracker implements TaskScheduler.Listener<MapReport> {
             waits.add(beingReplaced.get(input).replaced);
           }
         });
-    dispatch.redo(lostFrom);
+    scheduler.redo(lostFrom);
     return CompletableFuture.allOf(waits.toArray(CompletableFuture<?>[]::new));
   }
 
   @Override
   public void onResult(int input, int node, MapReport report) {
     of(input).add(node, report);
-    tally.mapsRun++;
-    tally.ranOn.add(node);
-    tally.control.add(report.encode().length);
+    metrics.mapsRun++;
+    metrics.ranOn.add(node);
+    metrics.control.add(report.encode().length);
   }
 
   @Override
   public void onTimed(int node, long millis) {
-    tally.taskMillis.merge(node, millis, Long::sum);
+    metrics.taskMillis.merge(node, millis, Long::sum);
   }
 
   @Override
@@ -144,7 +144,7 @@ final class MapOutputTracker implements TaskScheduler.Listener<MapReport> {
   public void onFailure(StageFailure reason) {
     if (failure == null) {
       failure = reason;
-      dispatch.stop();
+      scheduler.stop();
       onFailure.accept(reason);
       List.copyOf(beingReplaced.values())
           .forEach(loss -> loss.replaced.completeExceptionally(reason));

@@ -21,8 +21,8 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * A job's last stage: has every part written, and synced on two nodes that can't fail together.
- * ReplicaWriters that wrote the same bytes are those two. Otherwise the part is copied.
+ * A job's last stage: has every part written, and synced on two nodes that can't fail together. Two
+ * writers that wrote the same bytes are those two. Otherwise the part is copied.
  */
 public final class OutputCommitter implements TaskScheduler.Listener<Part> {
   private static final long RETRY_MILLIS = 500;
@@ -56,11 +56,11 @@ public final class OutputCommitter implements TaskScheduler.Listener<Part> {
 
   private final Pod pod;
   private final Work<Part> work;
-  private final ReplicaWriters twins;
+  private final ReplicaWriters replicaWriters;
   private final Copier copier;
   private final boolean isNeeded;
-  private final TaskScheduler<Part> dispatch;
-  private final ShuffleMetrics tally = new ShuffleMetrics();
+  private final TaskScheduler<Part> scheduler;
+  private final ShuffleMetrics metrics = new ShuffleMetrics();
   private final List<Progress> parts = new ArrayList<>();
   private final Map<Integer, Kept> safe = new TreeMap<>();
   private final Map<Integer, Long> copiedBytesByNode = new HashMap<>();
@@ -74,13 +74,14 @@ public final class OutputCommitter implements TaskScheduler.Listener<Part> {
    *     that its shuffle codes well, and not just to share the work evenly.
    */
   public OutputCommitter(
-      Pod pod, Work<Part> work, ReplicaWriterInput twinning, Copier copier, boolean isNeeded) {
+      Pod pod, Work<Part> work, ReplicaWriterInput replicaRows, Copier copier, boolean isNeeded) {
     this.pod = pod;
     this.work = work;
-    this.twins = new ReplicaWriters(pod, work, twinning, isNeeded, tally, this, this::secure);
+    this.replicaWriters =
+        new ReplicaWriters(pod, work, replicaRows, isNeeded, metrics, this, this::secure);
     this.copier = copier;
     this.isNeeded = isNeeded;
-    this.dispatch = new TaskScheduler<>(pod, work, this);
+    this.scheduler = new TaskScheduler<>(pod, work, this);
   }
 
   /** Completes with what may be committed, in input order, or with a {@link StageFailure}. */
@@ -91,12 +92,12 @@ public final class OutputCommitter implements TaskScheduler.Listener<Part> {
       nodesByInput.put(
           input, work.candidates(input).stream().limit(1).filter(pod::isAvailable).toList());
     }
-    dispatch.start(nodesByInput);
+    scheduler.start(nodesByInput);
     return done;
   }
 
   public ShuffleMetrics tally() {
-    return tally;
+    return metrics;
   }
 
   /** The share of its parts that are on two nodes, from 0 to 1. */
@@ -111,19 +112,19 @@ public final class OutputCommitter implements TaskScheduler.Listener<Part> {
   @Override
   public void onResult(int input, int node, Part part) {
     parts.get(input).copies.put(node, new Copy(part, pod.outages(node)));
-    tally.ranOn.add(node);
+    metrics.ranOn.add(node);
   }
 
   @Override
   public void onSettled(int input) {
     long bytes = bestHeld(input).map(kept -> kept.part.bytes()).orElse(0L);
-    twins.onWritten(input, bytes, dispatch.taskMillis());
+    replicaWriters.onWritten(input, bytes, scheduler.taskMillis());
   }
 
   @Override
   public void onFailure(StageFailure failure) {
-    dispatch.stop();
-    twins.stop();
+    scheduler.stop();
+    replicaWriters.stop();
     done.completeExceptionally(failure);
   }
 
@@ -146,7 +147,7 @@ public final class OutputCommitter implements TaskScheduler.Listener<Part> {
       List<Integer> losers = List.copyOf(progress.losers);
       progress.losers.clear();
       progress.copies.clear();
-      dispatch.redo(Map.of(input, losers));
+      scheduler.redo(Map.of(input, losers));
     }
   }
 
@@ -197,13 +198,13 @@ public final class OutputCommitter implements TaskScheduler.Listener<Part> {
     copiedBytesByNode.merge(target, held.part.bytes(), Long::sum);
     pairs.add(held.holders.get(0), target, held.part.bytes());
     List<Integer> ends = List.of(target, held.holders.get(0));
-    pod.flows()
+    pod.transferLimiter()
         .copy(() -> pod.await(ends, copier.copy(target, held.part, held.holders)))
         .handle(
             (wireBytes, failure) -> {
               if (failure == null) {
-                tally.copyBytes += wireBytes;
-                pod.flows().recordTraffic(wireBytes);
+                metrics.copyBytes += wireBytes;
+                pod.transferLimiter().recordTraffic(wireBytes);
                 progress.copies.put(target, copy);
               } else {
                 StageFailure refusal = StageFailure.of(failure, Blame.NODE);

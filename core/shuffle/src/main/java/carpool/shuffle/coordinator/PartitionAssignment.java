@@ -13,13 +13,13 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
- * Who owns each partition. It only says where rows are sent first: any node can collect any
- * partition later.
+ * Who owns each partition. It only says where rows are sent first: any node can fetch any partition
+ * later.
  *
  * @param owners by partition
  */
 public record PartitionAssignment(List<Integer> owners) {
-  /** A partition this many times the mean is worth seating by size for. */
+  /** A partition this many times the mean is worth assigning by size for. */
   private static final double HOT = 1.8;
 
   /** The share of a stage's inputs from which resending costs more than fetching uncoded. */
@@ -38,19 +38,19 @@ public record PartitionAssignment(List<Integer> owners) {
     Set<Integer> liveNodes = live.stream().map(Member::node).collect(Collectors.toSet());
     double mean = Arrays.stream(sampledBytes).average().orElse(0);
     int[] owners =
-        plan.seatsBySize() && Arrays.stream(sampledBytes).anyMatch(bytes -> bytes > HOT * mean)
+        plan.assignsBySize() && Arrays.stream(sampledBytes).anyMatch(bytes -> bytes > HOT * mean)
             ? Ownership.bySize(sampledBytes, live)
             : deal(pod, plan, liveNodes);
     return new PartitionAssignment(Arrays.stream(owners).boxed().toList());
   }
 
   /**
-   * This seating, or the one with every member if an earlier driver had sent much of the stage by
-   * that. Giving a lost node's partitions to others changes their bundles, which would all be sent
-   * again, and hardly coded. It is cheaper to fetch just the lost node's partitions later.
+   * This assignment, or the one with every member if an earlier driver had sent much of the stage
+   * by that. Giving a lost node's partitions to others changes their bundles, which would all be
+   * sent again, and hardly coded. It is cheaper to fetch just the lost node's partitions later.
    */
   PartitionAssignment orResumed(
-      Pod pod, Shuffle.Plan plan, EarlierDeliveries leftovers, int inputs) {
+      Pod pod, Shuffle.Plan plan, EarlierDeliveries delivered, int inputs) {
     Set<Integer> all = pod.members().stream().map(Member::node).collect(Collectors.toSet());
     PartitionAssignment earlier =
         new PartitionAssignment(Arrays.stream(deal(pod, plan, all)).boxed().toList());
@@ -64,8 +64,8 @@ public record PartitionAssignment(List<Integer> owners) {
                     || share.getValue().equals(ours.get(share.getKey())));
     long gained = 0;
     for (int node : changed.keySet()) {
-      gained += leftovers.count(node, changed.get(node));
-      gained -= leftovers.count(node, ours.getOrDefault(node, List.of()));
+      gained += delivered.count(node, changed.get(node));
+      gained -= delivered.count(node, ours.getOrDefault(node, List.of()));
     }
     return gained > WORTH_RESUMING * inputs * changed.size() ? earlier : this;
   }

@@ -79,7 +79,7 @@ final class ReplicaWriters implements TaskScheduler.Listener<Part> {
     Map<Integer, List<Integer>> partners = partnersThatListened();
     if (!partners.isEmpty()) {
       if (rows.pays(outputBytes, (long) (taskMillis * scale), true)) {
-        scheduler.offer(partners);
+        scheduler.startOptional(partners);
       } else {
         giveUp();
       }
@@ -101,7 +101,7 @@ final class ReplicaWriters implements TaskScheduler.Listener<Part> {
             (wireBytes, failure) -> {
               if (failure == null) {
                 metrics.copyBytes += wireBytes;
-                scheduler.offer(nodesByInput);
+                scheduler.startOptional(nodesByInput);
               } else {
                 giveUp();
               }

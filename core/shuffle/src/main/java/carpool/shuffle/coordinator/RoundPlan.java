@@ -10,7 +10,6 @@ import carpool.shuffle.protocol.OpenRound;
 import carpool.shuffle.protocol.Participant;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
@@ -145,15 +144,9 @@ final class RoundPlan {
     return laneNumbers.computeIfAbsent(
         layout,
         key -> {
-          List<Integer> laneOf = new ArrayList<>(Collections.nCopies(participants.size(), 0));
-          for (int lane = 0; lane < layout.lanes().size(); lane++) {
-            for (var member : layout.lanes().get(lane)) {
-              if (participantsByNode.containsKey(member.node())) {
-                laneOf.set(participantsByNode.get(member.node()), lane + 1);
-              }
-            }
-          }
-          Lanes found = Lanes.newBuilder().addAllLane(laneOf).build();
+          Lanes.Builder builder = Lanes.newBuilder();
+          participants.forEach(each -> builder.addLane(layout.laneOf(each.getNodes(0))));
+          Lanes found = builder.build();
           if (!lanes.contains(found)) {
             lanes.add(found);
           }

@@ -42,7 +42,7 @@ public final class Shuffle {
   /**
    * @param r how many nodes map each input that has a layout
    * @param priority of its frames; lower goes first
-   * @param seatsBySize whether owners may be chosen by the partitions' sizes
+   * @param assignsBySize whether owners may be chosen by the partitions' sizes
    * @param layouts by input, for those that are chunks of a table, or parts of an output
    * @param dealtAs for each partition, the number of the reduce partition whose owner it gets
    */
@@ -51,7 +51,7 @@ public final class Shuffle {
       int partitions,
       int r,
       int priority,
-      boolean seatsBySize,
+      boolean assignsBySize,
       Map<Integer, Layout> layouts,
       List<Integer> dealtAs) {
     /** For a stage whose partitions are the reduce partitions themselves. */
@@ -60,14 +60,14 @@ public final class Shuffle {
         int partitions,
         int r,
         int priority,
-        boolean seatsBySize,
+        boolean assignsBySize,
         Map<Integer, Layout> layouts) {
       this(
           id,
           partitions,
           r,
           priority,
-          seatsBySize,
+          assignsBySize,
           layouts,
           IntStream.range(0, partitions).boxed().toList());
     }

@@ -71,7 +71,7 @@ public final class Pod {
   private final long epoch;
   private final Map<Integer, State> states = new ConcurrentSkipListMap<>();
   private final Meter control = new Meter();
-  private final TransferLimiter flows = new TransferLimiter();
+  private final TransferLimiter transferLimiter = new TransferLimiter();
   private final PendingTransfers transfers = new PendingTransfers();
   private final SlowNodeDetector slowNodes = new SlowNodeDetector(this, transfers);
   private List<Integer> excludedMembers = List.of();
@@ -356,7 +356,7 @@ public final class Pod {
 
   /** The link's rate, or the pod's share of it. */
   public void setLink(double bytesPerSecond) {
-    flows.setLink(bytesPerSecond, members().size());
+    transferLimiter.setLink(bytesPerSecond, members().size());
   }
 
   /** Without multicast, the computed load counts a frame once for each of its receivers. */
@@ -368,8 +368,8 @@ public final class Pod {
     return hasMulticast;
   }
 
-  public TransferLimiter flows() {
-    return flows;
+  public TransferLimiter transferLimiter() {
+    return transferLimiter;
   }
 
   public boolean isIdle() {

@@ -70,7 +70,7 @@ final class Reachability {
     Ping.Builder ping =
         Ping.newBuilder()
             .setEpoch(epoch)
-            .setMaxSources(pod.flows().sourcesForANode())
+            .setMaxSources(pod.transferLimiter().sourcesForANode())
             .addAllExcluded(pod.excludedMembers());
     CompletableFuture<byte[]> answer = pod.probe(node, Messages.request().setPing(ping), meter);
     if (!passedFullSize) {
@@ -88,7 +88,7 @@ final class Reachability {
     Pong pong = Messages.parse(Pong.parser(), answer);
     long totalBytes = pong.getWireBytes();
     if (epoch > 0 && trafficBytes >= 0) {
-      pod.flows().recordTraffic(Math.max(0, totalBytes - trafficBytes));
+      pod.transferLimiter().recordTraffic(Math.max(0, totalBytes - trafficBytes));
     }
     trafficBytes = totalBytes;
     return pong.getKnewDriver();

@@ -103,7 +103,7 @@ final class SlowNodeDetector {
 
   void tick() {
     long now = pod.loop().nowMillis();
-    traffic.add(new Sample(now, pod.flows().trafficBytes()));
+    traffic.add(new Sample(now, pod.transferLimiter().trafficBytes()));
     while (traffic.element().atMillis < now - TRAFFIC_WINDOW_MILLIS) {
       traffic.remove();
     }
@@ -133,7 +133,7 @@ final class SlowNodeDetector {
   private boolean linkHasRoom() {
     long bytes = traffic.getLast().trafficBytes - traffic.getFirst().trafficBytes;
     long millis = traffic.getLast().atMillis - traffic.getFirst().atMillis;
-    return millis > 0 && bytes * 1000.0 / millis < pod.flows().linkBytesPerSecond() / 2;
+    return millis > 0 && bytes * 1000.0 / millis < pod.transferLimiter().linkBytesPerSecond() / 2;
   }
 
   private CompletableFuture<Void> screen() {
@@ -160,7 +160,8 @@ final class SlowNodeDetector {
 
   /** One long screening may be the measuring node's own fault, so it takes two to rest longer. */
   private void restAfterScreening(int peers, long medianMillis) {
-    double linkMillis = 2000.0 * peers * SCREENING_BYTES / pod.flows().linkBytesPerSecond();
+    double linkMillis =
+        2000.0 * peers * SCREENING_BYTES / pod.transferLimiter().linkBytesPerSecond();
     long queueMillis = Math.min(medianMillis, lastMedianMillis) / 2;
     long restMillis = (long) (REST_FACTOR * Math.max(linkMillis, queueMillis));
     screenAtMillis = pod.loop().nowMillis() + Math.max(MIN_REST_MILLIS, restMillis);

@@ -11,7 +11,7 @@ public final class StageFailure extends RuntimeException {
     NODE,
     /** The node has no room. Another node may do, and this one should be left alone for a while. */
     DISK,
-    /** The task's input was not intact on the node. It can be collected there again. */
+    /** The task's input was not intact on the node. It can be fetched there again. */
     INPUT,
     /** No holder of a file that the task reads gave it. That is no fault of the task's node. */
     GONE,

@@ -15,8 +15,8 @@ final class MissingInputTimeout {
   private long sinceMillis;
   private long lastMillis;
 
-  /** A task has finished, so the stage still gets on. */
-  void end() {
+  /** Call it when a task has finished, which shows that the stage is making progress. */
+  void reset() {
     deniedNodes.clear();
   }
 
@@ -25,9 +25,9 @@ final class MissingInputTimeout {
    * not enough, for it may be the one that is cut off. Nor are two brief faults that fall, far
    * apart, within one long task.
    */
-  boolean isHopelessAfter(int deniedNode, long nowMillis) {
+  boolean recordFailure(int deniedNode, long nowMillis) {
     if (nowMillis - lastMillis > MAX_MILLIS) {
-      end();
+      reset();
     }
     lastMillis = nowMillis;
     if (deniedNodes.isEmpty()) {

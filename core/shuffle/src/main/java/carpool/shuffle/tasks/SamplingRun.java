@@ -23,9 +23,9 @@ public final class SamplingRun<R> implements TaskScheduler.Listener<R> {
       Pod pod, Work<R> work, List<Integer> inputs) {
     Map<Integer, List<Integer>> anywhere = new TreeMap<>();
     inputs.forEach(input -> anywhere.put(input, new ArrayList<>()));
-    SamplingRun<R> trial = new SamplingRun<>(anywhere.size());
-    new TaskScheduler<>(pod, work, trial).start(anywhere);
-    return trial.done;
+    SamplingRun<R> sampling = new SamplingRun<>(anywhere.size());
+    new TaskScheduler<>(pod, work, sampling).start(anywhere);
+    return sampling.done;
   }
 
   @Override

@@ -43,7 +43,7 @@ public final class TaskScheduler<R> {
     /** The input has a result and no other is awaited. Called again after each {@link #redo}. */
     void onSettled(int input);
 
-    /** The dispatch has stopped. */
+    /** The scheduler has stopped. */
     void onFailure(StageFailure failure);
   }
 
@@ -66,8 +66,8 @@ public final class TaskScheduler<R> {
   private final Set<Integer> unplaced = new HashSet<>();
 
   private final Map<Task<R>, Attempt> attempts = new LinkedHashMap<>();
-  private final StragglerDetector pace;
-  private final MissingInputTimeout drought = new MissingInputTimeout();
+  private final StragglerDetector stragglers;
+  private final MissingInputTimeout missingInput = new MissingInputTimeout();
   private boolean advancing;
   private boolean ticking;
   private boolean stopped;
@@ -75,7 +75,7 @@ public final class TaskScheduler<R> {
   public TaskScheduler(Pod pod, Work<R> work, Listener<R> listener) {
     this.pod = pod;
     this.work = work;
-    this.pace = new StragglerDetector(pod.sharesAnExecutor());
+    this.stragglers = new StragglerDetector(pod.sharesAnExecutor());
     this.listener = listener;
     for (int input = 0; input < work.inputs(); input++) {
       inputs.add(new InputState<>());
@@ -114,14 +114,14 @@ public final class TaskScheduler<R> {
   }
 
   /** Like {@link #start}, but an input is settled even if its nodes give no result. */
-  public void offer(Map<Integer, List<Integer>> nodesByInput) {
+  public void startOptional(Map<Integer, List<Integer>> nodesByInput) {
     inputs.forEach(input -> input.hasResult = true);
     begin(nodesByInput);
   }
 
   /** How long the tasks that finished took, together. */
   public long taskMillis() {
-    return pace.totalMillis();
+    return stragglers.totalMillis();
   }
 
   /** These inputs' results are gone from the nodes named. */
@@ -247,7 +247,7 @@ public final class TaskScheduler<R> {
     if (failure == null && task.startedAtMillis() != Task.NOT_STARTED) {
       chargeLag(task, attempt, true);
       long millis = pod.loop().nowMillis() - task.startedAtMillis();
-      pace.record(attempt.bytes, millis);
+      stragglers.record(attempt.bytes, millis);
       listener.onTimed(task.node(), millis);
     }
     if (task.startedAtMillis() != Task.NOT_STARTED) {
@@ -256,7 +256,7 @@ public final class TaskScheduler<R> {
     withdraw(task);
     if (failure == null) {
       pod.succeeded(task.node());
-      drought.end();
+      missingInput.reset();
       for (int i = 0; i < results.size() && !stopped; i++) {
         inputs.get(task.inputs().get(i)).hasResult = true;
         listener.onResult(task.inputs().get(i), task.node(), results.get(i));
@@ -300,7 +300,7 @@ public final class TaskScheduler<R> {
       if (failure.blame() == Blame.JOB && input.jobFailures >= MAX_JOB_FAILURES) {
         fail(new StageFailure(Blame.FINAL, failure.getMessage()));
       } else if (failure.blame() == Blame.GONE
-          && drought.isHopelessAfter(task.node(), pod.loop().nowMillis())) {
+          && missingInput.recordFailure(task.node(), pod.loop().nowMillis())) {
         fail(
             "the work on %s cannot go on: %s"
                 .formatted(work.describe(index), failure.getMessage()));
@@ -368,14 +368,15 @@ public final class TaskScheduler<R> {
     attempts.forEach(
         (task, attempt) -> {
           if (task.startedAtMillis() != Task.NOT_STARTED && pod.canWork(task.node())) {
-            pace.expectedMillis(attempt.bytes)
+            stragglers
+                .expectedMillis(attempt.bytes)
                 .ifPresent(
                     expected ->
                         lagsByNode.merge(
                             task.node(), now - task.startedAtMillis() - expected, Math::max));
           }
         });
-    pace.recordLags(lagsByNode.values(), pod.members().size());
+    stragglers.recordLags(lagsByNode.values(), pod.members().size());
   }
 
   private boolean isBetterElsewhere(Task<R> task) {
@@ -390,7 +391,7 @@ public final class TaskScheduler<R> {
 
   /** A task that is merely on time so far earns its node no credit until it has finished. */
   private void chargeLag(Task<R> task, Attempt attempt, boolean finished) {
-    OptionalLong allowed = pace.allowedMillis(attempt.bytes);
+    OptionalLong allowed = stragglers.allowedMillis(attempt.bytes);
     if (allowed.isEmpty()) {
       return;
     }

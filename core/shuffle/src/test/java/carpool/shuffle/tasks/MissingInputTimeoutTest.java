@@ -6,26 +6,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class MissingInputTimeoutTest {
-  private final MissingInputTimeout drought = new MissingInputTimeout();
+  private final MissingInputTimeout timeout = new MissingInputTimeout();
 
   @Test
   void itTakesTwoNodesAndTime() {
-    assertThat(drought.isHopelessAfter(1, 0)).isFalse();
-    assertThat(drought.isHopelessAfter(1, MAX_MILLIS)).isFalse();
-    assertThat(drought.isHopelessAfter(2, MAX_MILLIS)).isTrue();
+    assertThat(timeout.recordFailure(1, 0)).isFalse();
+    assertThat(timeout.recordFailure(1, MAX_MILLIS)).isFalse();
+    assertThat(timeout.recordFailure(2, MAX_MILLIS)).isTrue();
   }
 
   @Test
   void twoBriefFaultsWhileTasksAreLongAreNoDrought() {
-    drought.isHopelessAfter(1, 0);
-    assertThat(drought.isHopelessAfter(2, 2 * MAX_MILLIS)).isFalse();
+    timeout.recordFailure(1, 0);
+    assertThat(timeout.recordFailure(2, 2 * MAX_MILLIS)).isFalse();
   }
 
   @Test
   void aTaskThatFinishesStartsTheWaitAnew() {
-    drought.isHopelessAfter(1, 0);
-    drought.end();
-    assertThat(drought.isHopelessAfter(2, MAX_MILLIS)).isFalse();
-    assertThat(drought.isHopelessAfter(1, MAX_MILLIS + 1)).isFalse();
+    timeout.recordFailure(1, 0);
+    timeout.reset();
+    assertThat(timeout.recordFailure(2, MAX_MILLIS)).isFalse();
+    assertThat(timeout.recordFailure(1, MAX_MILLIS + 1)).isFalse();
   }
 }
