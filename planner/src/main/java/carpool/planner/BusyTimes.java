@@ -10,7 +10,7 @@ final class BusyTimes {
   private final Hardware hardware;
   private final Map<Resource, Double> seconds = new EnumMap<>(Resource.class);
 
-  private double cachedShare = 1;
+  private DiskTraffic disk = DiskTraffic.NONE;
 
   BusyTimes(Hardware hardware, List<PodNight> pods, int jobsAtOnce) {
     this.hardware = hardware;
@@ -28,9 +28,9 @@ final class BusyTimes {
     return seconds;
   }
 
-  /** The share of the reads that the page cache serves, in the pod where that is least. */
-  double cachedShare() {
-    return cachedShare;
+  /** Of all pods together. */
+  DiskTraffic disk() {
+    return disk;
   }
 
   private void addCores(PodNight night) {
@@ -40,13 +40,13 @@ final class BusyTimes {
     }
   }
 
-  private void addDisks(PodNight night, double cachedInPod) {
-    cachedShare = Math.min(cachedShare, cachedInPod);
-    DiskTraffic traffic = night.cost().disk().withCachedShare(cachedInPod);
+  private void addDisks(PodNight night, double cachedShare) {
+    DiskTraffic traffic = night.cost().disk().withCachedShare(cachedShare);
+    disk = disk.plus(traffic);
     for (Member member : night.pod.members) {
       Speeds speeds = night.pod.machine(member.node()).speeds();
       double share = night.pod.keyShare(member.node());
-      atLeast(Resource.DISKS, share * speeds.diskSeconds(traffic.bytes(), traffic.seeks()));
+      atLeast(Resource.DISKS, share * speeds.diskSeconds(traffic.diskBytes(), traffic.seeks()));
     }
   }
 
@@ -57,7 +57,7 @@ final class BusyTimes {
       double share = night.pod.keyShare(member.node());
       double multicastHeard =
           hardware.network().snooping()
-              ? cost.multicastBytes() * night.pod.heardShare(member.node())
+              ? cost.multicastBytes() * night.pod.heardShare()
               : multicastBytesOfAllPods;
       double heardBytes = multicastHeard + share * (cost.linkBytes() - cost.multicastBytes());
       double sentBytes = share * cost.linkBytes();

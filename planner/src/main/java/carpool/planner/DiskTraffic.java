@@ -3,14 +3,26 @@ package carpool.planner;
 import java.util.EnumMap;
 import java.util.Map;
 
-/** What some work reads from and writes to the disks of all nodes together. Immutable. */
+/** What some work reads from and writes to the files of all nodes together. Immutable. */
 final class DiskTraffic {
   static final DiskTraffic NONE = new DiskTraffic(Map.of());
 
-  private record Amount(double readBytes, double writtenBytes, double seeks) {
+  /**
+   * @param cachedBytes the part of the reads that the page cache serves
+   * @param seeks those of the other reads
+   */
+  private record Amount(double readBytes, double cachedBytes, double writtenBytes, double seeks) {
     Amount plus(Amount other) {
       return new Amount(
-          readBytes + other.readBytes, writtenBytes + other.writtenBytes, seeks + other.seeks);
+          readBytes + other.readBytes,
+          cachedBytes + other.cachedBytes,
+          writtenBytes + other.writtenBytes,
+          seeks + other.seeks);
+    }
+
+    Amount withCachedShare(double share) {
+      double cached = cachedBytes + (readBytes - cachedBytes) * share;
+      return new Amount(readBytes, cached, writtenBytes, seeks * (1 - share));
     }
   }
 
@@ -21,12 +33,12 @@ final class DiskTraffic {
   }
 
   DiskTraffic plusRead(DiskUse use, double bytes, double seeks) {
-    return plus(new DiskTraffic(Map.of(use, new Amount(bytes, 0, seeks))));
+    return plus(new DiskTraffic(Map.of(use, new Amount(bytes, 0, 0, seeks))));
   }
 
   /** Writes count no seeks, because the kernel collects them into long runs. */
   DiskTraffic plusWritten(DiskUse use, double bytes) {
-    return plus(new DiskTraffic(Map.of(use, new Amount(0, bytes, 0))));
+    return plus(new DiskTraffic(Map.of(use, new Amount(0, 0, bytes, 0))));
   }
 
   DiskTraffic plus(DiskTraffic other) {
@@ -36,20 +48,18 @@ final class DiskTraffic {
     return new DiskTraffic(sum);
   }
 
-  /** What is left for the disks if the page cache serves this share of the reads. */
-  DiskTraffic withCachedShare(double cachedShare) {
-    double missed = 1 - cachedShare;
-    Map<DiskUse, Amount> left = new EnumMap<>(DiskUse.class);
-    amounts.forEach(
-        (use, amount) ->
-            left.put(
-                use,
-                new Amount(amount.readBytes * missed, amount.writtenBytes, amount.seeks * missed)));
-    return new DiskTraffic(left);
+  /** The same, if the page cache serves this share of the reads that so far reach the disks. */
+  DiskTraffic withCachedShare(double share) {
+    Map<DiskUse, Amount> cached = new EnumMap<>(DiskUse.class);
+    amounts.forEach((use, amount) -> cached.put(use, amount.withCachedShare(share)));
+    return new DiskTraffic(cached);
   }
 
-  double bytes() {
-    return amounts.values().stream().mapToDouble(a -> a.readBytes + a.writtenBytes).sum();
+  /** What reaches the disks. */
+  double diskBytes() {
+    return amounts.values().stream()
+        .mapToDouble(it -> it.readBytes - it.cachedBytes + it.writtenBytes)
+        .sum();
   }
 
   double seeks() {
@@ -64,6 +74,7 @@ final class DiskTraffic {
                 use,
                 new Plan.DiskWork(
                     Math.round(amount.readBytes),
+                    Math.round(amount.cachedBytes),
                     Math.round(amount.writtenBytes),
                     Math.round(amount.seeks))));
     return work;

@@ -8,9 +8,6 @@ import java.util.Map;
 
 /** The most that a pod's night takes of its nodes' disks and memory, with so many jobs at once. */
 final class Footprint {
-  /** An executor's heap grows to the rest of a node's memory. */
-  private static final double PAGE_CACHE_SHARE_OF_MEMORY = 0.25;
-
   private final PodNight night;
   private final PodModel pod;
 
@@ -61,10 +58,8 @@ final class Footprint {
    * The share of the pod's files that its page caches hold, and so of the reads that they serve.
    */
   double cachedShare() {
-    List<ClassUse> uses = uses();
-    double memoryBytes = uses.stream().mapToDouble(ClassUse::memoryBytes).sum();
-    double fileBytes = uses.stream().mapToDouble(ClassUse::usedDiskBytes).sum();
-    return Math.min(1, PAGE_CACHE_SHARE_OF_MEMORY * memoryBytes / Math.max(1, fileBytes));
+    double fileBytes = uses().stream().mapToDouble(ClassUse::usedDiskBytes).sum();
+    return Math.min(1, pod.pageCacheBytes / Math.max(1, fileBytes));
   }
 
   private ClassUse use(int node, double outputBytes) {

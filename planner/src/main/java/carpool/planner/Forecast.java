@@ -153,8 +153,7 @@ public final class Forecast {
         Math.round(computedBytes),
         uncodedByR,
         total.cpuSeconds(),
-        total.disk().byUse(),
-        busy.cachedShare(),
+        busy.disk().byUse(),
         busy.seconds(),
         calibration.makespanSeconds(busy.seconds(), running));
   }

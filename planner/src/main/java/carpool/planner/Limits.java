@@ -31,12 +31,23 @@ public final class Limits {
 
   private static final long LEAST_DAEMON_HEAP_BYTES = 256L << 20;
 
+  private static final int MIN_PAIRS_FOR_BLOCKS = 32;
+  private static final int PAIRS_PER_BLOCK = 3;
+  private static final int MAX_BLOCKS = 80;
+
   private Limits() {}
 
   /** Of each shuffle of a job: whole rounds of the pod's cores. */
   public static long partitions(long largestTableBytes, int cores) {
     long rounds = largestTableBytes / (PARTITION_BYTES * cores) + 1;
     return cores * Math.min(rounds, Math.max(1, ENOUGH_PARTITIONS / cores));
+  }
+
+  /** Into how many blocks a pod's pairs are cut, with a multicast address for every two blocks. */
+  static int multicastBlocks(int pairs) {
+    return pairs < MIN_PAIRS_FOR_BLOCKS
+        ? 1
+        : Math.min(MAX_BLOCKS, (pairs + PAIRS_PER_BLOCK - 1) / PAIRS_PER_BLOCK);
   }
 
   public static long driverHeapBytes(long nodeMemoryBytes) {

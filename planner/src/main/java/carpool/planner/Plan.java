@@ -78,7 +78,6 @@ public record Plan(
    *     counted only once
    * @param uncodedBytesByR the bytes that would change node at r=1, by the r that they run at
    * @param disk what all nodes together read from their files and write to them
-   * @param cachedShare the share of those reads that the page cache serves
    * @param busySeconds how long the night would take if that resource alone were the limit
    * @param seconds the makespan
    */
@@ -89,7 +88,6 @@ public record Plan(
       Map<Integer, Long> uncodedBytesByR,
       double cpuSeconds,
       Map<DiskUse, DiskWork> disk,
-      double cachedShare,
       Map<Resource, Double> busySeconds,
       double seconds) {
     public Resource bottleneck() {
@@ -100,8 +98,11 @@ public record Plan(
       return busySeconds.get(resource);
     }
 
+    /** What reaches the disks. */
     public long diskBytes() {
-      return disk.values().stream().mapToLong(it -> it.readBytes() + it.writtenBytes()).sum();
+      return disk.values().stream()
+          .mapToLong(it -> it.readBytes() - it.cachedBytes() + it.writtenBytes())
+          .sum();
     }
 
     public long diskSeeks() {
@@ -109,7 +110,11 @@ public record Plan(
     }
   }
 
-  public record DiskWork(long readBytes, long writtenBytes, long seeks) {}
+  /**
+   * @param cachedBytes the part of the reads that the page cache serves
+   * @param seeks those of the other reads
+   */
+  public record DiskWork(long readBytes, long cachedBytes, long writtenBytes, long seeks) {}
 
   /** Moving data into the pool or out of it. */
   public record Transfer(long linkBytes, double seconds) {}

@@ -39,27 +39,37 @@ final class PodCosts {
     boolean twice = isWrittenTwice(job);
     int writers = twice ? 2 : 1;
     Cost cost = tasks(job.cpuSeconds() * writers).plus(twice ? resend(job) : copy(job));
-    DiskTraffic disk = DiskTraffic.NONE;
     for (Workload.Stage stage : job.stages()) {
-      StageModel input = pod.stage(job, stage);
-      int readers = stage.feedsOutput() ? writers : 1;
-      double seeks = input.inputs() * pod.partitions(job);
-      double droppedBytes = input.bytes() * (input.shares().readers() - 1) * readers;
-      disk =
-          disk.plusRead(DiskUse.REDUCE, input.bytes() * readers, seeks * readers)
-              .plusRead(DiskUse.REST_OF_SHARE, droppedBytes, 0);
-      cost =
-          cost.plus(Cost.ofCpu(droppedBytes * decodedShare(stage) / DECODED_BYTES_PER_CPU_SECOND));
+      Cost reading = read(pod.stage(job, stage), pod.partitions(job));
+      cost = cost.plus(twice && stage.feedsOutput() ? reading.plus(reading) : reading);
     }
     double spilledBytes = Spills.bytes(pod, job) * writers;
-    return cost.plus(Cost.ofCpu(Spills.cpuSeconds(spilledBytes)))
-        .plus(
-            Cost.ofDisk(
-                disk.plusRead(DiskUse.SCAN, scannedBytes(job.tables()) * writers, 0)
-                    .plusWritten(DiskUse.SPILL, spilledBytes)
-                    .plusRead(DiskUse.SPILL, spilledBytes, 0)
-                    .plusWritten(DiskUse.OUTPUT, 2 * job.outputBytes())
-                    .plusRead(DiskUse.OUTPUT, 4 * job.outputBytes(), 0)));
+    DiskTraffic disk =
+        DiskTraffic.NONE
+            .plusRead(DiskUse.SCAN, scannedBytes(job.tables()) * writers, 0)
+            .plusWritten(DiskUse.SPILL, spilledBytes)
+            .plusRead(DiskUse.SPILL, spilledBytes, 0)
+            .plusWritten(DiskUse.OUTPUT, 2 * job.outputBytes())
+            .plusRead(DiskUse.OUTPUT, 4 * job.outputBytes(), 0);
+    return cost.plus(Cost.ofCpu(Spills.cpuSeconds(spilledBytes))).plus(Cost.ofDisk(disk));
+  }
+
+  /**
+   * A reducer reads its share's pieces in the order of their inputs, with a seek for each. The
+   * reducers of one share run at about the same time but not in step, so the page cache serves the
+   * later ones as far as it holds a partition for each core.
+   */
+  private Cost read(StageModel stage, long partitions) {
+    double others = stage.shares().readers() - 1;
+    double droppedBytes = stage.bytes() * others;
+    double runningBytes = stage.bytes() * pod.cores / partitions;
+    DiskTraffic disk =
+        DiskTraffic.NONE
+            .plusRead(DiskUse.REST_OF_SHARE, droppedBytes, stage.pieces() * others)
+            .withCachedShare(Math.min(1, pod.pageCacheBytes / runningBytes))
+            .plusRead(DiskUse.REDUCE, stage.bytes(), stage.pieces());
+    double decodedBytes = droppedBytes * decodedShare(stage.stage());
+    return Cost.ofDisk(disk).plus(Cost.ofCpu(decodedBytes / DECODED_BYTES_PER_CPU_SECOND));
   }
 
   private double decodedShare(Workload.Stage stage) {

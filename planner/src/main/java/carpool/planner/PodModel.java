@@ -17,10 +17,14 @@ import java.util.function.IntToDoubleFunction;
 
 /** How one pod would store the tables and run the shuffles. */
 final class PodModel {
+  /** An executor's heap grows to the rest of a node's memory. */
+  private static final double PAGE_CACHE_SHARE_OF_MEMORY = 0.25;
+
   final int id;
   final List<Member> members;
   final List<Pair> pairs;
   final int cores;
+  final double pageCacheBytes;
   final Shared shared;
   final Prices prices;
 
@@ -54,6 +58,9 @@ final class PodModel {
     this.shared = shared;
     this.members = nodes.stream().map(hardware::member).toList();
     this.cores = nodes.stream().mapToInt(node -> machine(node).cores()).sum();
+    this.pageCacheBytes =
+        PAGE_CACHE_SHARE_OF_MEMORY
+            * nodes.stream().mapToDouble(node -> machine(node).memoryBytes()).sum();
     this.prices = new Prices(hardware.network().linkBytesPerSecond() / shared.busyPods(), cores);
     nodes.forEach(node -> hosts.put(node, machine(node).host()));
     this.pairs = Pairing.of(members, List.of(hosts::get));
@@ -112,9 +119,15 @@ final class PodModel {
     return keyShares.getOrDefault(node, 0.0);
   }
 
-  /** The share of the pod's multicast frames that the node's card hears. */
-  double heardShare(int node) {
-    return 1;
+  /**
+   * The share of the pod's multicast frames that one card hears. A frame for two owners goes only
+   * to their two blocks of nodes, and one for more owners goes to the whole pod.
+   */
+  double heardShare() {
+    double ownBlock = 1.0 / Limits.multicastBlocks(pairs.size());
+    return stored.values().stream().allMatch(table -> table.ownersPerFrame() <= 2)
+        ? 1 - (1 - ownBlock) * (1 - ownBlock)
+        : 1;
   }
 
   /** The share of the partitions that each node owns, or each pair in a mirrored pod. */

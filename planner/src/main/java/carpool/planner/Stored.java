@@ -46,6 +46,15 @@ final class Stored {
         .filter(r -> r != 3 || layout.family() != Family.MIRRORED);
   }
 
+  /** How many owners a coded frame serves at the full r. */
+  int ownersPerFrame() {
+    return switch (layout.family()) {
+      case COMPLETE -> layout.r();
+      case GRID -> Math.max(2, layout.r() - 1);
+      case MIRRORED -> 2;
+    };
+  }
+
   /** The closed-form load, by which a driver chooses r. */
   double load(int r) {
     return loads[r - 1];

@@ -97,13 +97,23 @@ class ForecastTest {
   @Test
   void disksServeOnlyTheReadsThatThePageCacheDoesNot() {
     Plan.Night night = mirrored(4, MULTICAST, job("a", 0)).night();
-    long written = night.disk().values().stream().mapToLong(Plan.DiskWork::writtenBytes).sum();
-    double read = (night.diskBytes() - written) * (1 - night.cachedShare());
-    double seeks = night.diskSeeks() * (1 - night.cachedShare());
+    Plan.DiskWork scan = night.disk().get(DiskUse.SCAN);
 
-    assertThat(night.cachedShare()).isBetween(0.1, 0.3);
+    // The caches have 80 GB, for 160 GB of table, as much map output, and 72 GB of inboxes.
+    assertThat((double) scan.cachedBytes() / scan.readBytes()).isBetween(0.19, 0.21);
     assertThat(night.busySeconds(Resource.DISKS))
-        .isCloseTo(((read + written) / 1e8 + seeks / 100) / NODES, withinPercentage(1));
+        .isCloseTo(
+            (night.diskBytes() / 1e8 + night.diskSeeks() / 100.0) / NODES, withinPercentage(1));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"40, 0.95, 1.0", "150, 0.07, 0.1", "600, 0.02, 0.03"})
+  void aCardOfAWidePodHearsFewOfItsFrames(int nodes, double least, double most) {
+    Stage wide = new Stage("scan", List.of("logs"), 10 * BYTES, 100, true);
+    Job job = new Job("a", List.of(wide), List.of(), 0, 1);
+    Plan.Night night = mirrored(nodes, 4, MULTICAST, job).night();
+
+    assertThat(night.busySeconds(Resource.CARDS) * 1e8 / night.linkBytes()).isBetween(least, most);
   }
 
   @Test
@@ -138,14 +148,18 @@ class ForecastTest {
   }
 
   private static Plan mirrored(int coding, Network network, Job... jobs) {
+    return mirrored(NODES, coding, network, jobs);
+  }
+
+  private static Plan mirrored(int count, int coding, Network network, Job... jobs) {
     List<Machine> nodes = new ArrayList<>();
-    for (int node = 0; node < NODES; node++) {
+    for (int node = 0; node < count; node++) {
       nodes.add(new Machine("a", "host" + node, 4, 8 * GB, 1000 * GB, new Speeds(1e8, 100, 1e8)));
     }
     return Forecast.of(
-        new Hardware(nodes, network, 4 * NODES, 1),
+        new Hardware(nodes, network, 4 * count, 1),
         new Workload(Map.of("logs", BYTES), List.of(jobs)),
-        new int[NODES],
+        new int[count],
         new Setting(4, Family.MIRRORED, coding),
         Calibration.fitted());
   }

@@ -72,7 +72,7 @@ public record AdviceText(Advice advice) {
         Shuffles:  %s sent, for an uncoded %s
         Cards:     %s
         Cores:     %s of processor time; the busiest alone take %s
-        Disks:     %s and %s seeks, with %s of the reads cached; %s
+        Disks:     %s and %s seeks; %s
         Loading:   %s and %s more, if all the tables are loaded first
         Fetching:  %s and %s more, if all the outputs are fetched afterwards
         """
@@ -87,7 +87,6 @@ public record AdviceText(Advice advice) {
             Units.duration(night.busySeconds(Resource.CORES)),
             Units.bytes(night.diskBytes()),
             Units.count(night.diskSeeks()),
-            Units.percent(night.cachedShare()),
             timeIfKnown(night, Resource.DISKS, "disk_speed"),
             Units.bytes(plan.load().linkBytes()),
             Units.duration(plan.load().seconds()),
@@ -166,7 +165,7 @@ public record AdviceText(Advice advice) {
   }
 
   private static TextTable disks(Plan plan) {
-    var table = new TextTable("ALL DISKS", ">READ", ">WRITTEN", ">SEEKS");
+    var table = new TextTable("ALL DISKS", ">READ", ">OF WHICH CACHED", ">WRITTEN", ">SEEKS");
     plan.night()
         .disk()
         .forEach(
@@ -174,6 +173,7 @@ public record AdviceText(Advice advice) {
                 table.row(
                     name(use),
                     Units.bytes(work.readBytes()),
+                    Units.bytes(work.cachedBytes()),
                     Units.bytes(work.writtenBytes()),
                     Units.count(work.seeks())));
     return table;
