@@ -7,10 +7,10 @@ import java.util.Set;
 
 /** What a pod's shuffles and reducers take of the network, the cores and the disks. */
 final class PodCosts {
-  /** Of blocks of a few hundred rows, as journal/columnar-encoding.md measured it. */
-  private static final double DECODED_BYTES_PER_CPU_SECOND = 165e6;
+  /** Of blocks of a few hundred rows, as journal/shares.md measured it. */
+  private static final double DECODED_BYTES_PER_CPU_SECOND = 300e6;
 
-  /** A job decodes only its own columns of a shared scan: there, 3 of 12 took this much. */
+  /** A job decodes only its own columns of a shared scan. Three of twelve took this much. */
   private static final double DECODED_SHARE_OF_A_SHARED_SCAN = 0.25;
 
   private final PodModel pod;

@@ -1,5 +1,6 @@
 package carpool.planner;
 
+import static java.util.Comparator.comparingDouble;
 import static java.util.Comparator.comparingLong;
 
 import carpool.coding.Family;
@@ -69,7 +70,9 @@ final class PodModel {
     this.isMirrored = layouts.values().stream().anyMatch(it -> it.family() == Family.MIRRORED);
     dealKeys();
     this.ownerShares = ownerShares();
-    layouts.forEach((table, it) -> stored.put(table, new Stored(bytesOf(table), it, keyShares)));
+    layouts.forEach(
+        (table, it) ->
+            stored.put(table, new Stored(bytesOf(table), it, keyShares, hardware.loaders())));
     this.uncodedLoad = keyShares.values().stream().mapToDouble(share -> share * (1 - share)).sum();
   }
 
@@ -192,12 +195,12 @@ final class PodModel {
     if (!shared.hardware().network().multicast() || prices.isTooSmallToCode(table.bytes)) {
       return 1;
     }
-    IntToDoubleFunction load =
-        r ->
-            table.codings().anyMatch(possible -> possible == r)
-                ? table.load(r) + secondCopyBytes(stage, table, r, bytes) / Math.max(1, bytes)
-                : Double.POSITIVE_INFINITY;
-    return prices.cheapestR(table.layout.r(), load, bytes, stage.cpuSeconds());
+    IntToDoubleFunction seconds =
+        r -> {
+          double linkBytes = bytes * table.load(r) + secondCopyBytes(stage, table, r, bytes);
+          return prices.stageSeconds(r, linkBytes, bytes, stage.cpuSeconds());
+        };
+    return table.codings().boxed().min(comparingDouble(seconds::applyAsDouble)).orElseThrow();
   }
 
   /** What the second copies of outputs cost because only one partner of each pair listens. */

@@ -1,9 +1,5 @@
 package carpool.planner;
 
-import java.util.Comparator;
-import java.util.function.IntToDoubleFunction;
-import java.util.stream.IntStream;
-
 /**
  * Puts the link and the cores on one scale, so that one can be spent to save the other. A driver
  * decides by these rules, and the planner foresees its decisions by them.
@@ -26,20 +22,6 @@ public record Prices(double linkBytesPerSecond, int cores) {
   /** Whether the link would carry a stage's whole input before its r could be chosen. */
   public boolean isTooSmallToCode(double tableBytes) {
     return seconds(tableBytes, 0) < TRIAL_SECONDS;
-  }
-
-  /**
-   * The r at which a stage occupies the link and the cores least.
-   *
-   * @param load the share of its bytes that crosses the link, by r
-   */
-  public int cheapestR(int copies, IntToDoubleFunction load, double bytes, double cpuSeconds) {
-    return IntStream.rangeClosed(1, copies)
-        .boxed()
-        .min(
-            Comparator.comparing(
-                r -> stageSeconds(r, bytes * load.applyAsDouble(r), bytes, cpuSeconds)))
-        .orElseThrow();
   }
 
   /**

@@ -15,6 +15,15 @@ record ShareModel(double count, double readers, double blockRows) {
   private static final double MAX_ROWS_AT_ONCE = 220_000;
 
   /**
+   * Blocks store the steps between rising ids and times, and the steps are longer the more shares
+   * divide the rows. In journal/shares.md a row grows by one byte from 30 shares to 300.
+   */
+  private static final double STEP_BYTES_PER_DOUBLING = 0.3;
+
+  /** Sizes are taken to come from a small pod. */
+  private static final int MEASURED_SHARES = 34;
+
+  /**
    * @param inputBytes of all the stage's inputs, as stored
    * @param ownerShares each owner's share of the partitions
    */
@@ -43,9 +52,14 @@ record ShareModel(double count, double readers, double blockRows) {
    * row also says which partition it belongs to.
    */
   double growth(double measuredBlockRows) {
-    double slotBytes = Math.log(readers) / Math.log(256);
     double ratio =
         BlockSizes.relativeBytes(blockRows) / BlockSizes.relativeBytes(measuredBlockRows);
-    return Math.max(1, ratio) + slotBytes / BYTES_PER_ROW;
+    double slotBytes = log2(readers) / Byte.SIZE;
+    double stepBytes = STEP_BYTES_PER_DOUBLING * Math.max(0, log2(count / MEASURED_SHARES));
+    return Math.max(1, ratio) + (slotBytes + stepBytes) / BYTES_PER_ROW;
+  }
+
+  private static double log2(double value) {
+    return Math.log(value) / Math.log(2);
   }
 }

@@ -1,8 +1,6 @@
 package carpool.planner;
 
-import carpool.coding.Chunking;
 import carpool.coding.Family;
-import carpool.coding.LargeTables;
 import carpool.coding.Layout;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -18,17 +16,18 @@ final class Stored {
 
   private final Map<Integer, Double> heldShares;
   private final double[] loads;
+  private final double lostGain;
 
   /** The share of a stage's bytes whose owners hold the chunk that they come from. */
   private final double ownShare;
 
-  Stored(long bytes, Layout layout, Map<Integer, Double> keyShares) {
+  Stored(long bytes, Layout layout, Map<Integer, Double> keyShares, int loaders) {
     this.bytes = bytes;
     this.layout = layout;
-    this.chunkBytes =
-        LargeTables.isLarge(layout, bytes) ? LargeTables.chunkBytes(layout, bytes) : null;
-    this.chunks =
-        chunkBytes == null ? Chunking.estimateCount(layout, bytes) : (double) bytes / chunkBytes;
+    ChunkModel cut = ChunkModel.of(layout, bytes, loaders);
+    this.chunkBytes = cut.plannedBytes();
+    this.chunks = cut.count();
+    this.lostGain = cut.lostGain();
     this.heldShares = layout.heldShares();
     this.loads =
         IntStream.rangeClosed(1, layout.r())
@@ -66,13 +65,9 @@ final class Stored {
     return 1 - ownShare * (pairsMapAll ? 1 : (double) r / layout.r());
   }
 
-  /**
-   * With fewer chunks than batches, some groups lack a unit and gain less. The form is exact for
-   * groups of three with equal chunks.
-   */
+  /** What is sent, given that the batches are not all evenly filled. */
   double expectedLoad(int r) {
-    double emptyBatches = Math.max(0, 1 - chunks / layout.batchCount());
-    return load(r) + (missedShare(r) - load(r)) * emptyBatches * emptyBatches;
+    return load(r) + (missedShare(r) - load(r)) * lostGain;
   }
 
   double heldShare(int node) {

@@ -133,9 +133,9 @@ class ForecastTest {
 
     assertThat(shares.count()).isEqualTo(300);
     assertThat(shares.readers()).isCloseTo(4, withinPercentage(1));
-    // Measured: 28.8 bytes a row in blocks of 300 and 32.7 in blocks of 100, against 23.1.
+    // The encoder made 30.2 bytes of these rows, and 23.5 in a small pod's blocks of 3,833.
     assertThat(shares.blockRows()).isBetween(200.0, 250.0);
-    assertThat(23.1 * shares.growth(30_000)).isBetween(28.8, 30.5);
+    assertThat(23.5 * shares.growth(3_833)).isCloseTo(30.2, withinPercentage(5));
   }
 
   /** Blocks are a little smaller than those that the sizes are taken to be of. */
