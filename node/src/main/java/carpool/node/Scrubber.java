@@ -1,12 +1,10 @@
 package carpool.node;
 
+import carpool.planner.Limits;
 import java.util.concurrent.TimeUnit;
 
 /** Finds the blobs that have rotted or vanished. The store reports them, and they are mended. */
 final class Scrubber {
-  /** A tenth of what a spinning disk can read. */
-  private static final long BYTES_A_SECOND = 16 << 20;
-
   /** What a seek costs, in bytes. */
   private static final long MIN_CHARGE_BYTES = 64 << 10;
 
@@ -21,7 +19,7 @@ final class Scrubber {
     for (BlobStore.Blob blob : store.list()) {
       store.verify(blob.digest());
       long chargedBytes = Math.max(blob.bytes(), MIN_CHARGE_BYTES);
-      TimeUnit.MILLISECONDS.sleep(chargedBytes * 1000 / BYTES_A_SECOND);
+      TimeUnit.MILLISECONDS.sleep(chargedBytes * 1000 / Limits.SCRUB_BYTES_PER_SECOND);
     }
   }
 

@@ -46,7 +46,11 @@ final class BusyTimes {
     for (Member member : night.pod.members) {
       Speeds speeds = night.pod.machine(member.node()).speeds();
       double share = night.pod.keyShare(member.node());
-      atLeast(Resource.DISKS, share * speeds.diskSeconds(traffic.diskBytes(), traffic.seeks()));
+      // The scrubber reads all night, at its own pace, and takes its turns among the other reads.
+      double scrubbing =
+          (1 - cachedShare) * Limits.SCRUB_BYTES_PER_SECOND / speeds.diskBytesPerSecond();
+      double ownSeconds = share * speeds.diskSeconds(traffic.diskBytes(), traffic.seeks());
+      atLeast(Resource.DISKS, ownSeconds * (1 + scrubbing));
     }
   }
 

@@ -10,21 +10,28 @@ import java.util.List;
 
 /**
  * What a pod's driver and daemons must remember, with so many jobs at once and all their stages at
- * their peak. journal/large-stages.md says how the constants were measured.
+ * their peak. journal/large-stages.md and journal/planner-disks.md say how the constants were
+ * measured.
  */
 final class Heaps {
   /** The rest of a heap is for new objects, and for the collector to work in. */
   private static final double USABLE_SHARE = 0.6;
 
   private static final long IDLE_DRIVER_BYTES = 256L << 20;
-  private static final int DRIVER_BYTES_PER_INPUT = 3_000;
+
+  /** Of this, 1,700 were measured in the exchange. The rest is a guess for Spark's side. */
+  private static final int DRIVER_BYTES_PER_INPUT = 3_700;
+
+  /** These two are kept only for a stage that its owners fetch. */
   private static final int DRIVER_BYTES_PER_PIECE = 3;
+
   private static final int DRIVER_BYTES_PER_BUNDLE = 50;
-  private static final int DRIVER_BYTES_PER_UNIT = 150;
 
-  /** For each input and core: a piece in a map output and in a unit, or one in the inbox. */
-  private static final int DAEMON_BYTES_PER_MAPPED_PIECE = 75;
+  /** A pod with more nodes pushes all its stages in frames. */
+  private static final int MAX_FETCHING_NODES = 48;
 
+  private static final int DAEMON_BYTES_PER_UNIT = 250;
+  private static final int DAEMON_BYTES_PER_MAPPED_PIECE = 32;
   private static final int DAEMON_BYTES_PER_RECEIVED_PIECE = 36;
   private static final int DAEMON_BYTES_PER_INPUT = 600;
 
@@ -53,18 +60,16 @@ final class Heaps {
   }
 
   private void add(StageModel stage) {
-    int r = stage.r();
-    double count = stage.inputs();
-    double pieces = stage.pieces();
-    double bundles = count * pod.members.size();
-    double units = r > 1 ? Math.min(bundles, 1 / stage.table().layout.meanUnitShare()) : 0;
-    inputs += count;
-    pieceBytes += pieces * (r * DAEMON_BYTES_PER_MAPPED_PIECE + DAEMON_BYTES_PER_RECEIVED_PIECE);
-    driverBytes +=
-        count * DRIVER_BYTES_PER_INPUT
-            + pieces * DRIVER_BYTES_PER_PIECE
-            + bundles * DRIVER_BYTES_PER_BUNDLE
-            + units * DRIVER_BYTES_PER_UNIT;
+    inputs += stage.inputs();
+    pieceBytes +=
+        stage.pieces() * stage.r() * DAEMON_BYTES_PER_MAPPED_PIECE
+            + stage.pieces() * stage.receivers() * DAEMON_BYTES_PER_RECEIVED_PIECE
+            + stage.units() * stage.receivers() * DAEMON_BYTES_PER_UNIT;
+    driverBytes += stage.inputs() * DRIVER_BYTES_PER_INPUT;
+    if (!stage.needsMulticast() && pod.members.size() <= MAX_FETCHING_NODES) {
+      driverBytes +=
+          stage.pieces() * DRIVER_BYTES_PER_PIECE + stage.bundles() * DRIVER_BYTES_PER_BUNDLE;
+    }
   }
 
   /** What is needed beside what is allowed, whether it is more or not. */

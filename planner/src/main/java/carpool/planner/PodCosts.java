@@ -1,6 +1,5 @@
 package carpool.planner;
 
-import carpool.coding.Chunking;
 import carpool.planner.Workload.Job;
 import java.util.List;
 import java.util.Set;
@@ -27,10 +26,9 @@ final class PodCosts {
 
   /** From the stage's input until its owners have verified their inboxes. */
   Cost shuffle(StageModel stage) {
-    double controlBytes = stage.inputs() * Chunking.controlBytes(pod.members.size());
     return tasks(stage.stage().cpuSeconds() * stage.r())
         .plus(frames(stage))
-        .plus(Cost.ofUnicast(controlBytes))
+        .plus(Cost.ofUnicast(stage.reportBytes()))
         .plus(Cost.ofDisk(stage.diskTraffic(scannedBytes(stage.stage().tables()))));
   }
 
@@ -84,12 +82,16 @@ final class PodCosts {
         && pod.prices.twinsPay(job.outputBytes() - resentBytes, job.cpuSeconds());
   }
 
-  /** The shuffles that a second writer lacks. A partner that has listened lacks nothing. */
+  /**
+   * The shuffles that a second writer lacks. A partner that has listened lacks nothing, and in a
+   * mirrored pod no other node can decode.
+   */
   List<StageModel> resent(Job job) {
     return job.stages().stream()
         .filter(Workload.Stage::feedsOutput)
         .map(stage -> pod.stage(job, stage))
         .filter(stage -> stage.receivers() == 1)
+        .map(stage -> pod.isMirrored ? stage.uncoded() : stage)
         .toList();
   }
 
@@ -104,12 +106,13 @@ final class PodCosts {
   }
 
   private Cost frames(StageModel stage) {
-    double wireFactor = network.wireFactor(calibration);
-    double sentBytes = stage.sentBytes(network.multicast()) * wireFactor;
+    double onceBytes = (stage.frameBytes() + stage.headerBytes()) * network.wireFactor(calibration);
+    double copies =
+        stage.frameBytes() == 0 ? 1 : stage.sentBytes(network.multicast()) / stage.frameBytes();
     return new Cost(
-        sentBytes,
-        network.multicast() && stage.needsMulticast() ? sentBytes : 0,
-        sentBytes - stage.frameBytes() * wireFactor,
+        onceBytes * copies,
+        network.multicast() && stage.needsMulticast() ? onceBytes : 0,
+        onceBytes * (copies - 1),
         0,
         DiskTraffic.NONE);
   }

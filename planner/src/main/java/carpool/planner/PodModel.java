@@ -161,7 +161,16 @@ final class PodModel {
       double sent = uncodedBytes(stage);
       var shares = ShareModel.of(stage.bytes(), partitions, partitions, ownerShares, isMirrored);
       return new StageModel(
-          stage, null, 1, receivers(1), stage.bytes(), sent, sent, partitions, shares);
+          stage,
+          null,
+          1,
+          receivers(null, 1),
+          stage.bytes(),
+          sent,
+          sent,
+          partitions,
+          shares,
+          ownerShares.length);
     }
     double inputs = stage.tables().stream().mapToDouble(name -> stored(name).chunks).sum();
     var shares = ShareModel.of(table.bytes, table.chunks, partitions, ownerShares, isMirrored);
@@ -171,17 +180,25 @@ final class PodModel {
         stage,
         table,
         r,
-        receivers(r),
+        receivers(table, r),
         bytes,
         bytes * table.missedShare(r),
         bytes * table.expectedLoad(r),
         inputs,
-        shares);
+        shares,
+        ownerShares.length);
   }
 
-  /** At r=2 only one partner maps, so only that one can decode. */
-  private int receivers(int r) {
-    return isMirrored && r != 2 ? 2 : 1;
+  /**
+   * Uncoded rows go to both partners where multicast makes that free. Coded frames can be decoded
+   * only by a partner that has mapped, and at r=2 just one of them has.
+   */
+  private int receivers(Stored table, int r) {
+    boolean bothListen =
+        r == 1
+            ? isMirrored && shared.hardware().network().multicast()
+            : r == Layout.MIRRORED_COPIES && table.layout.family() == Family.MIRRORED;
+    return bothListen ? 2 : 1;
   }
 
   /**
@@ -205,7 +222,7 @@ final class PodModel {
 
   /** What the second copies of outputs cost because only one partner of each pair listens. */
   private double secondCopyBytes(Stage stage, Stored table, int r, double bytes) {
-    if (table.layout.family() != Family.MIRRORED || receivers(r) == 2) {
+    if (table.layout.family() != Family.MIRRORED || receivers(table, r) == 2) {
       return 0;
     }
     return shared.workload().jobs().stream()

@@ -101,7 +101,7 @@ public record Advice(List<Plan> ranked, double windowSeconds) {
           "a pod starts %s jobs at once, but its disks hold the shuffles of %s: run that many at a time"
               .formatted(count, most);
       case DRIVER_HEAP ->
-          "the driver, which tracks each chunk's rows for each partition, would need a heap of %s; on a %s node it has %s"
+          "the driver, which tracks each chunk of each running stage, would need a heap of %s; on a %s node it has %s"
               .formatted(bytes, subject, room);
       case DAEMON_HEAP ->
           "the lists of chunks and of their pieces would take %s of a daemon's heap; on a %s node it has %s"
