@@ -14,9 +14,11 @@ public enum DiskUse {
   INBOX,
   /** A receiver reads its inbox to check it. */
   VERIFY,
+  /** A node reads a large share, and writes a file for each of its partitions. */
+  DIVIDE,
   /** Every job reads the whole of each of its shuffles, also one that it shares with others. */
   REDUCE,
-  /** Each reducer also reads the other partitions of its share, and drops their rows. */
+  /** A reducer also reads the other partitions of a share that is not divided, and drops them. */
   REST_OF_SHARE,
   /** Sorts and aggregates write the rows that do not fit in memory, and read them back. */
   SPILL,

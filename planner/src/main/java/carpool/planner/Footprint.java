@@ -16,7 +16,7 @@ final class Footprint {
    */
   private final Map<Stored, Double> mappedBytes = new LinkedHashMap<>();
 
-  /** Inboxes, spills and later stages' outputs lie with the owners, by their shares of the keys. */
+  /** Inboxes, divided shares, spills and later stages' outputs lie with the owners of the keys. */
   private double ownedShuffleBytes;
 
   /** The rows of the largest partition of any job, in a task's memory. */
@@ -30,7 +30,10 @@ final class Footprint {
     double spilledBytes = 0;
     for (Job job : running) {
       if (night.costs.isWrittenTwice(job)) {
-        night.costs.resent(job).forEach(stage -> ownedShuffleBytes += stage.inboxBytes());
+        night
+            .costs
+            .resent(job)
+            .forEach(stage -> ownedShuffleBytes += stage.inboxBytes() + stage.dividedBytes());
       }
       spilledBytes = Math.max(spilledBytes, Spills.peakBytes(pod, job));
       taskBytes = Math.max(taskBytes, Spills.taskBytes(pod, job));
@@ -39,7 +42,7 @@ final class Footprint {
   }
 
   private void add(StageModel stage) {
-    ownedShuffleBytes += stage.inboxBytes();
+    ownedShuffleBytes += stage.inboxBytes() + stage.dividedBytes();
     if (stage.table() == null) {
       ownedShuffleBytes += stage.bytes();
     } else {

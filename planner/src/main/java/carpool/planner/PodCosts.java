@@ -12,6 +12,9 @@ final class PodCosts {
   /** A job decodes only its own columns of a shared scan. Three of twelve took this much. */
   private static final double DECODED_SHARE_OF_A_SHARED_SCAN = 0.25;
 
+  /** To decode a row and encode it again takes 520 ns there, and it has about 27 bytes. */
+  private static final double DIVIDED_BYTES_PER_CPU_SECOND = 52e6;
+
   private final PodModel pod;
   private final Calibration calibration;
   private final Network network;
@@ -24,10 +27,11 @@ final class PodCosts {
     this.sharedStages = pod.shared.workload().sharedStages();
   }
 
-  /** From the stage's input until its owners have verified their inboxes. */
+  /** From the stage's input until its owners have verified their inboxes and divided them. */
   Cost shuffle(StageModel stage) {
     return tasks(stage.stage().cpuSeconds() * stage.r())
         .plus(frames(stage))
+        .plus(divide(stage))
         .plus(Cost.ofUnicast(stage.reportBytes()))
         .plus(Cost.ofDisk(stage.diskTraffic(scannedBytes(stage.stage().tables()))));
   }
@@ -52,20 +56,34 @@ final class PodCosts {
     return cost.plus(Cost.ofCpu(Spills.cpuSeconds(spilledBytes))).plus(Cost.ofDisk(disk));
   }
 
+  /** Partners take a share's partitions in turn, so each of them divides all of it. */
+  private Cost divide(StageModel stage) {
+    double copies = stage.dividedShare() * stage.receivers();
+    DiskTraffic disk =
+        DiskTraffic.NONE
+            .plusRead(DiskUse.DIVIDE, stage.bytes() * copies, stage.pieces() * copies)
+            .plusWritten(DiskUse.DIVIDE, stage.dividedBytes());
+    return Cost.ofDisk(disk)
+        .plus(Cost.ofCpu(stage.bytes() * copies / DIVIDED_BYTES_PER_CPU_SECOND));
+  }
+
   /**
-   * A reducer reads its share's pieces in the order of their inputs, with a seek for each. The
-   * reducers of one share run at about the same time but not in step, so the page cache serves the
-   * later ones as far as it holds a partition for each core.
+   * A reducer reads its own file of a divided share. Of another share it reads all pieces, in the
+   * order of their inputs and with a seek for each. The reducers of one share run at about the same
+   * time but not in step, so the page cache serves the later ones as far as it holds a partition
+   * for each core.
    */
   private Cost read(StageModel stage, long partitions) {
-    double others = stage.shares().readers() - 1;
+    double undivided = 1 - stage.dividedShare();
+    double others = undivided * (stage.shares().readers() - 1);
     double droppedBytes = stage.bytes() * others;
+    double ownBytes = stage.bytes() * undivided + stage.dividedBytes() / stage.receivers();
     double runningBytes = stage.bytes() * pod.cores / partitions;
     DiskTraffic disk =
         DiskTraffic.NONE
             .plusRead(DiskUse.REST_OF_SHARE, droppedBytes, stage.pieces() * others)
             .withCachedShare(Math.min(1, pod.pageCacheBytes / runningBytes))
-            .plusRead(DiskUse.REDUCE, stage.bytes(), stage.pieces());
+            .plusRead(DiskUse.REDUCE, ownBytes, stage.pieces() * undivided);
     double decodedBytes = droppedBytes * decodedShare(stage.stage());
     return Cost.ofDisk(disk).plus(Cost.ofCpu(decodedBytes / DECODED_BYTES_PER_CPU_SECOND));
   }
@@ -97,7 +115,7 @@ final class PodCosts {
 
   private Cost resend(Job job) {
     return resent(job).stream()
-        .map(stage -> frames(stage).plus(Cost.ofDisk(stage.deliveryTraffic())))
+        .map(stage -> frames(stage).plus(divide(stage)).plus(Cost.ofDisk(stage.deliveryTraffic())))
         .reduce(Cost.NONE, Cost::plus);
   }
 

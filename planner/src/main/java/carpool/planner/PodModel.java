@@ -170,7 +170,8 @@ final class PodModel {
           sent,
           partitions,
           shares,
-          ownerShares.length);
+          ownerShares.length,
+          dividedShare(stage.bytes(), partitions, shares));
     }
     double inputs = stage.tables().stream().mapToDouble(name -> stored(name).chunks).sum();
     var shares = ShareModel.of(table.bytes, table.chunks, partitions, ownerShares, isMirrored);
@@ -186,7 +187,20 @@ final class PodModel {
         bytes * table.expectedLoad(r),
         inputs,
         shares,
-        ownerShares.length);
+        ownerShares.length,
+        dividedShare(bytes, partitions, shares));
+  }
+
+  private double dividedShare(double bytes, long partitions, ShareModel shares) {
+    double divided = 0;
+    for (Member member : members) {
+      double keyShare = keyShare(member.node());
+      long owned = Math.round(keyShare * partitions * (isMirrored ? 2 : 1));
+      int size = (int) Math.min(shares.size(), owned);
+      long limitBytes = BlockSizes.maxUndividedBytes(machine(member.node()).memoryBytes());
+      divided += BlockSizes.isDivided(size, bytes / partitions * size, limitBytes) ? keyShare : 0;
+    }
+    return Math.min(1, divided);
   }
 
   /**

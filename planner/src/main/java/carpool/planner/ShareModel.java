@@ -3,11 +3,12 @@ package carpool.planner;
 /**
  * How a stage's partitions would be merged into shares.
  *
+ * @param size the most partitions in a share
  * @param count how many shares there are
  * @param readers how many reducers read a byte: the partitions of its share, on average
  * @param blockRows how many rows are encoded together
  */
-record ShareModel(double count, double readers, double blockRows) {
+record ShareModel(int size, double count, double readers, double blockRows) {
   /** Sizes count bytes and not rows. A row of the benchmark's largest table takes this many. */
   private static final double BYTES_PER_ROW = 20;
 
@@ -39,8 +40,8 @@ record ShareModel(double count, double readers, double blockRows) {
       count += Math.ceil(owned / size);
       readers += share * Math.min(size, owned);
     }
-    var merged = new ShareModel(count, readers, rowsAtOnce / count);
-    var apart = new ShareModel(partitions, 1, rowsAtOnce / partitions);
+    var merged = new ShareModel(size, count, readers, rowsAtOnce / count);
+    var apart = new ShareModel(1, partitions, 1, rowsAtOnce / partitions);
     double saving =
         1 - BlockSizes.relativeBytes(merged.blockRows) / BlockSizes.relativeBytes(apart.blockRows);
     return BlockSizes.mergingPays(partitions, saving, rows, hasPairs) ? merged : apart;

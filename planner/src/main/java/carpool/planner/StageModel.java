@@ -12,6 +12,7 @@ import carpool.planner.Workload.Stage;
  * @param deliveredBytes the part of that which its owners have not mapped themselves
  * @param frameBytes what the code sends for that, with each frame counted once
  * @param inputs how many chunks or partitions it maps
+ * @param dividedShare the share of its bytes that lies in shares so large that nodes divide them
  * @param owners how many nodes or pairs its partitions are dealt to
  */
 record StageModel(
@@ -24,7 +25,8 @@ record StageModel(
     double frameBytes,
     double inputs,
     ShareModel shares,
-    int owners) {
+    int owners,
+    double dividedShare) {
 
   /** A mapper's report has its checksum, and a few bits for the size of each piece. */
   private static final double REPORT_BYTES = 50;
@@ -65,7 +67,22 @@ record StageModel(
   /** The same rows, as they are sent to nodes that can cancel nothing. */
   StageModel uncoded() {
     return new StageModel(
-        stage, table, 1, 1, bytes, deliveredBytes, deliveredBytes, inputs, shares, owners);
+        stage,
+        table,
+        1,
+        1,
+        bytes,
+        deliveredBytes,
+        deliveredBytes,
+        inputs,
+        shares,
+        owners,
+        dividedShare);
+  }
+
+  /** What all receivers together write by dividing shares. Their blocks are large again. */
+  double dividedBytes() {
+    return stage.bytes() * dividedShare * receivers;
   }
 
   /** One for each input and share. */

@@ -130,6 +130,19 @@ class ForecastTest {
   }
 
   @Test
+  void bothPartnersDivideAShareThatOutgrowsThePageCache() {
+    Stage huge = new Stage("scan", List.of("logs"), 100 * BYTES, 100, true);
+    Job job = new Job("a", List.of(huge), List.of(), 0, 1);
+    Map<DiskUse, Plan.DiskWork> large = mirrored(4, MULTICAST, job).night().disk();
+    Map<DiskUse, Plan.DiskWork> small = mirrored(4, MULTICAST, job("a", 0)).night().disk();
+
+    assertShare(large.get(DiskUse.DIVIDE).writtenBytes(), 200);
+    assertThat(large.get(DiskUse.REST_OF_SHARE).readBytes()).isLessThan(1_000);
+    assertShare(small.get(DiskUse.DIVIDE).writtenBytes(), 0);
+    assertShare(small.get(DiskUse.REST_OF_SHARE).readBytes(), 15);
+  }
+
+  @Test
   void smallBlocksMakeRowsLarger() {
     double[] pairs = IntStream.range(0, 300).mapToDouble(pair -> 1.0 / 300).toArray();
     ShareModel shares = ShareModel.of(60e9, 44_850, 1_200, pairs, true);
