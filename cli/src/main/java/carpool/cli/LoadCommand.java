@@ -51,7 +51,7 @@ final class LoadCommand extends PoolCommand {
     text
   }
 
-  private enum Code {
+  enum Code {
     auto,
     mirrored,
     complete,

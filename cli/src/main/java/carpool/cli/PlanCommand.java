@@ -4,8 +4,10 @@ import carpool.cli.plan.Advice;
 import carpool.cli.plan.AdviceText;
 import carpool.cli.setup.PoolFile;
 import carpool.cli.setup.WhatIf;
+import carpool.coding.Family;
 import carpool.pool.UserError;
 import java.nio.file.Path;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -45,6 +47,14 @@ final class PlanCommand implements Callable<Integer> {
   private Coding coding;
 
   @Option(
+      names = "--code",
+      paramLabel = "CODE",
+      defaultValue = "auto",
+      description =
+          "Predict a night whose tables are loaded with this: ${COMPLETION-CANDIDATES}. Default: auto.")
+  private LoadCommand.Code code;
+
+  @Option(
       names = "--no-multicast",
       description = "Predict a night in which every frame goes by unicast.")
   private boolean noMulticast;
@@ -57,9 +67,11 @@ final class PlanCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
+    Family family =
+        code == LoadCommand.Code.auto ? null : Family.valueOf(code.name().toUpperCase(Locale.ROOT));
     Advice advice =
         pods.applyTo(PoolFile.read(poolFile))
-            .advice(new WhatIf(coding.r(), noMulticast, jobs))
+            .advice(new WhatIf(family, coding.r(), noMulticast, jobs))
             .orElseThrow(
                 () -> new UserError(poolFile + " has no [night] to plan: see docs/planning.md."));
     System.out.print(json ? advice.toJson() : new AdviceText(advice).toString());

@@ -34,22 +34,23 @@ final class BusyTimes {
   }
 
   private void addCores(PodNight night) {
+    double cpuSeconds = night.onBusierSide(Cost::cpuSeconds);
     for (Member member : night.pod.members) {
-      double cpuSeconds = night.cost().cpuSeconds() * night.pod.keyShare(member.node());
-      atLeast(Resource.CORES, cpuSeconds / night.pod.machine(member.node()).cores());
+      double share = night.pod.keyShare(member.node());
+      atLeast(Resource.CORES, share * cpuSeconds / night.pod.machine(member.node()).cores());
     }
   }
 
   private void addDisks(PodNight night, double cachedShare) {
-    DiskTraffic traffic = night.cost().disk().withCachedShare(cachedShare);
-    disk = disk.plus(traffic);
+    disk = disk.plus(night.cost().disk().withCachedShare(cachedShare));
+    double bytes = night.onBusierSide(it -> it.disk().withCachedShare(cachedShare).diskBytes());
+    double seeks = night.onBusierSide(it -> it.disk().withCachedShare(cachedShare).seeks());
     for (Member member : night.pod.members) {
       Speeds speeds = night.pod.machine(member.node()).speeds();
-      double share = night.pod.keyShare(member.node());
       // The scrubber reads all night, at its own pace, and takes its turns among the other reads.
       double scrubbing =
           (1 - cachedShare) * Limits.SCRUB_BYTES_PER_SECOND / speeds.diskBytesPerSecond();
-      double ownSeconds = share * speeds.diskSeconds(traffic.diskBytes(), traffic.seeks());
+      double ownSeconds = night.pod.keyShare(member.node()) * speeds.diskSeconds(bytes, seeks);
       atLeast(Resource.DISKS, ownSeconds * (1 + scrubbing));
     }
   }

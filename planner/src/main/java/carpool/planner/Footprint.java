@@ -26,7 +26,13 @@ final class Footprint {
     this.night = night;
     this.pod = night.pod;
     List<Job> running = night.heaviest(jobsAtOnce);
-    night.stagesOf(running).forEach(this::add);
+    List<StageModel> stages = night.stagesOf(running);
+    stages.forEach(this::add);
+    ownedShuffleBytes +=
+        PodNight.imbalance(
+            stages.stream()
+                .filter(StageModel::isOneSided)
+                .mapToDouble(it -> it.bytes() * it.r() + it.inboxBytes() + it.dividedBytes()));
     double spilledBytes = 0;
     for (Job job : running) {
       if (night.costs.isWrittenTwice(job)) {

@@ -29,6 +29,7 @@ public final class Planner {
           new Setting(Setting.MOST_COPIES, Family.MIRRORED, Setting.AUTO),
           new Setting(Setting.MOST_COPIES, Family.GRID, Setting.AUTO),
           new Setting(Setting.LEAST_COPIES, 1),
+          new Setting(Setting.MOST_COPIES, Family.MIRRORED, 1),
           new Setting(Setting.LEAST_COPIES, 2),
           new Setting(Setting.MOST_COPIES, Family.MIRRORED, 2));
 

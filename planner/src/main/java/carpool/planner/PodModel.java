@@ -158,33 +158,34 @@ final class PodModel {
         stage.tables().stream().map(this::stored).max(comparingLong(it -> it.bytes)).orElse(null);
     long partitions = partitions(job);
     if (table == null) {
-      double sent = uncodedBytes(stage);
       var shares = ShareModel.of(stage.bytes(), partitions, partitions, ownerShares, isMirrored);
-      return new StageModel(
-          stage,
-          null,
-          1,
-          receivers(null, 1),
-          stage.bytes(),
-          sent,
-          sent,
-          partitions,
-          shares,
-          ownerShares.length,
-          dividedShare(stage.bytes(), partitions, shares));
+      return model(stage, null, stage.bytes(), partitions, partitions, shares);
     }
-    double inputs = stage.tables().stream().mapToDouble(name -> stored(name).chunks).sum();
+    double chunks = stage.tables().stream().mapToDouble(name -> stored(name).chunks).sum();
     var shares = ShareModel.of(table.bytes, table.chunks, partitions, ownerShares, isMirrored);
     double bytes = stage.bytes() * shares.growth(stage.blockRows());
-    int r = coding(stage, table, bytes);
+    return model(stage, table, bytes, chunks, partitions, shares);
+  }
+
+  private StageModel model(
+      Stage stage, Stored table, double bytes, double inputs, long partitions, ShareModel shares) {
+    int r = table == null ? 1 : coding(stage, table, bytes);
+    int receivers = receivers(table, r);
+    double delivered;
+    if (r == 1 && receivers == 2) {
+      delivered = 1; // A mapper's own partner needs the rows too.
+    } else {
+      delivered = table == null ? uncodedLoad : table.missedShare(r);
+    }
+    double sent = r == 1 ? delivered : table.expectedLoad(r);
     return new StageModel(
         stage,
         table,
         r,
-        receivers(table, r),
+        receivers,
         bytes,
-        bytes * table.missedShare(r),
-        bytes * table.expectedLoad(r),
+        bytes * delivered,
+        bytes * sent,
         inputs,
         shares,
         ownerShares.length,

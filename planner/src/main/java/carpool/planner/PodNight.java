@@ -10,8 +10,11 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.DoubleStream;
 
 /** The jobs and tables that one pod has been given so far. */
 final class PodNight {
@@ -20,6 +23,7 @@ final class PodNight {
   final List<Job> jobs = new ArrayList<>();
   final Set<String> tables = new TreeSet<>();
   private final Map<String, StageModel> stagesById = new LinkedHashMap<>();
+  private final Map<String, Cost> oneSidedCosts = new LinkedHashMap<>();
   private Cost cost = Cost.NONE;
 
   PodNight(PodModel pod) {
@@ -36,14 +40,42 @@ final class PodNight {
   }
 
   void add(Job job) {
-    cost = cost.plus(costOf(job));
+    for (Stage each : job.stages()) {
+      StageModel stage = pod.stage(job, each);
+      if (stagesById.putIfAbsent(each.id(), stage) == null) {
+        charge(costs.shuffle(stage), Optional.of(stage));
+      }
+    }
+    Optional<StageModel> largest =
+        stagesOf(List.of(job)).stream().max(Comparator.comparingDouble(StageModel::bytes));
+    charge(costs.reduceAndWrite(job), largest.filter(any -> !costs.isWrittenTwice(job)));
     jobs.add(job);
     job.allTables().forEach(tables::add);
-    job.stages().forEach(stage -> stagesById.putIfAbsent(stage.id(), pod.stage(job, stage)));
+  }
+
+  /**
+   * @param where the stage on whose nodes the work is done
+   */
+  private void charge(Cost more, Optional<StageModel> where) {
+    cost = cost.plus(more);
+    where
+        .filter(StageModel::isOneSided)
+        .ifPresent(stage -> oneSidedCosts.merge(stage.stage().id(), more, Cost::plus));
   }
 
   Cost cost() {
     return cost;
+  }
+
+  /** A measure of the cost, as large as if every node worked as hard as the busier partners do. */
+  double onBusierSide(ToDoubleFunction<Cost> measure) {
+    return measure.applyAsDouble(cost)
+        + imbalance(oneSidedCosts.values().stream().mapToDouble(measure));
+  }
+
+  /** By how much two partners typically differ, if each amount falls to one of them by chance. */
+  static double imbalance(DoubleStream amounts) {
+    return Math.sqrt(amounts.map(amount -> amount * amount).sum());
   }
 
   /** All the copies of its tables. */

@@ -21,8 +21,12 @@ public record Setting(int copies, Family code, int coding) {
     this(copies, null, coding);
   }
 
-  /** What giving both {@code load} and {@code run} this {@code --coding} does. */
-  public static Setting forced(int coding) {
-    return new Setting(Math.max(LEAST_COPIES, coding), coding);
+  /**
+   * What giving both {@code load} and {@code run} this {@code --coding} does. A mirrored table has
+   * four copies, whatever r its jobs run at.
+   */
+  public static Setting forced(Family code, int coding) {
+    boolean hasMost = coding == AUTO || code == Family.MIRRORED;
+    return new Setting(hasMost ? MOST_COPIES : Math.max(LEAST_COPIES, coding), code, coding);
   }
 }

@@ -1,5 +1,6 @@
 package carpool.planner;
 
+import carpool.coding.Family;
 import carpool.planner.Workload.Stage;
 
 /**
@@ -93,6 +94,11 @@ record StageModel(
   /** Whether a frame of it has several receivers. */
   boolean needsMulticast() {
     return r > 1 || receivers > 1;
+  }
+
+  /** Whether one partner of each pair does all its work, and that of the jobs that read it. */
+  boolean isOneSided() {
+    return r == 2 && table.layout.family() == Family.MIRRORED;
   }
 
   double inboxBytes() {

@@ -22,13 +22,13 @@ class ForecastTest {
   private static final Network MULTICAST = new Network(1e7, true);
   private static final Stage SCAN = new Stage("scan", List.of("logs"), BYTES, 100, true);
 
-  /** A pair holds a tenth of the table, and maps half of that at r=1. */
+  /** A pair holds a tenth of the table. At r=1 even those rows are sent, to the partner. */
   @ParameterizedTest
   @CsvSource({
     // r, frames, sent from disk, cancelled, inboxes
     "4, 0.45, 0.9, 1.8, 1.8",
     "2, 0.45, 0.9, 0.9, 0.9",
-    "1, 0.975, 0.975, 0, 1.95"
+    "1, 1, 1, 0, 2"
   })
   void aMirroredStageMovesWhatTheExchangeDoes(
       int r, double frames, double sent, double cancelled, double inboxes) {
@@ -49,7 +49,7 @@ class ForecastTest {
     Job large = job("a", BYTES);
 
     assertShare(mirrored(4, MULTICAST, large).night().linkBytes(), 0.47);
-    assertShare(mirrored(1, MULTICAST, large).night().linkBytes(), 1.0);
+    assertShare(mirrored(1, MULTICAST, large).night().linkBytes(), 1.02);
     assertThat(mirrored(2, MULTICAST, large).night().linkBytes()).isGreaterThan(BYTES * 9 / 10);
     assertShare(mirrored(4, MULTICAST, large).night().disk().get(DiskUse.REDUCE).readBytes(), 2);
   }
@@ -60,6 +60,14 @@ class ForecastTest {
         .containsOnlyKeys(4);
     assertThat(mirrored(Setting.AUTO, MULTICAST, job("a", 0)).night().uncodedBytesByR())
         .containsOnlyKeys(2);
+  }
+
+  @Test
+  void aLoneStageAtRTwoHasOnlyHalfOfTheCores() {
+    Plan.Night night = mirrored(2, MULTICAST, job("a", 0)).night();
+
+    assertThat(night.busySeconds(Resource.CORES))
+        .isCloseTo(night.cpuSeconds() / (4 * NODES / 2), withinPercentage(1));
   }
 
   @Test

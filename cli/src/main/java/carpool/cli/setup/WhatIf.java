@@ -1,5 +1,6 @@
 package carpool.cli.setup;
 
+import carpool.coding.Family;
 import carpool.planner.Hardware;
 import carpool.planner.Plan;
 import carpool.planner.Planner;
@@ -15,16 +16,17 @@ import java.util.regex.PatternSyntaxException;
 /**
  * A particular way to run a pool file's night, which {@code carpool plan} is asked to predict.
  *
+ * @param code what {@code load} is given, or null
  * @param coding what both {@code load} and {@code run} are given, or {@link Setting#AUTO}
  * @param jobs a glob of the names of the jobs to run, or null for all
  */
-public record WhatIf(int coding, boolean noMulticast, String jobs) {
-  static final WhatIf NONE = new WhatIf(Setting.AUTO, false, null);
+public record WhatIf(Family code, int coding, boolean noMulticast, String jobs) {
+  static final WhatIf NONE = new WhatIf(null, Setting.AUTO, false, null);
 
   List<Plan> rank(Hardware hardware, Workload night, List<int[]> divisions) {
-    return coding == Setting.AUTO
+    return code == null && coding == Setting.AUTO
         ? Planner.rank(hardware, choose(night), divisions)
-        : Planner.rank(hardware, choose(night), divisions, List.of(Setting.forced(coding)));
+        : Planner.rank(hardware, choose(night), divisions, List.of(Setting.forced(code, coding)));
   }
 
   private Workload choose(Workload night) {
