@@ -33,13 +33,19 @@ final class Inbox {
   private int bytes;
   private boolean closed;
 
-  /** Drops the payload if there is no room. */
+  /** Drops the payload if there is no room. Call {@link #flush} after a batch of these. */
   synchronized void offer(byte[] payload, long nowNanos) {
     Entry entry = new Entry(payload, nowNanos);
     if (bytes + entry.bytes() <= CAPACITY_BYTES) {
       entries.add(entry);
       offered++;
       bytes += entry.bytes();
+    }
+  }
+
+  /** Wakes the handler's thread, which is too costly to do for each frame. */
+  synchronized void flush() {
+    if (!entries.isEmpty()) {
       notifyAll();
     }
   }

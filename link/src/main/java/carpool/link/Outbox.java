@@ -9,6 +9,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,10 +35,10 @@ final class Outbox {
     long arrival;
     int framesMade;
 
-    Entry(Transmission transmission, Meter meter) {
+    Entry(Transmission transmission, Progress progress) {
       this.transmission = transmission;
       receivers = List.copyOf(transmission.receivers());
-      progress = new Progress(meter, Threads.COMPLETIONS);
+      this.progress = progress;
       priority = transmission.priority();
       frameCount = transmission.frameCount();
     }
@@ -45,6 +46,7 @@ final class Outbox {
 
   private final int maxPayloadBytes;
   private final Runnable onReady;
+  private final Executor completions;
   private final Set<CompletableFuture<Void>> unfinished = ConcurrentHashMap.newKeySet();
   private final Queue<Entry> entries =
       new PriorityQueue<>(
@@ -57,15 +59,17 @@ final class Outbox {
 
   /**
    * @param onReady told when {@link #poll} has a frame again
+   * @param completions completes the results of {@link #add}
    */
-  Outbox(int maxPayloadBytes, Runnable onReady) {
+  Outbox(int maxPayloadBytes, Runnable onReady, Executor completions) {
+    this.completions = completions;
     this.maxPayloadBytes = maxPayloadBytes;
     this.onReady = onReady;
   }
 
   /** As {@link Frames#send}. */
   CompletableFuture<Void> add(Transmission transmission, Meter meter) {
-    Entry entry = new Entry(transmission, meter);
+    Entry entry = new Entry(transmission, new Progress(meter, completions));
     if (entry.receivers.stream().anyMatch(node -> node < 0 || node > Header.MAX_NODE)) {
       throw new IllegalArgumentException("a frame cannot name the receivers " + entry.receivers);
     }
@@ -77,7 +81,9 @@ final class Outbox {
       entry.arrival = arrivals++;
       entries.add(entry);
       unfinished.add(result);
-      notifyAll();
+      if (readyBytes < READY_BYTES / 2) {
+        notifyAll();
+      }
     }
     result.whenComplete((done, cancelled) -> unfinished.remove(result));
     return result;
@@ -88,7 +94,7 @@ final class Outbox {
     Frame frame = ready.poll();
     if (frame != null) {
       readyBytes -= weight(frame);
-      if (readyBytes < READY_BYTES / 2) {
+      if (readyBytes < READY_BYTES / 2 && !entries.isEmpty()) {
         notifyAll();
       }
     }

@@ -30,6 +30,7 @@ public final class UdpFrames implements Frames, Closeable {
   private final UdpSockets.Listener arrivals = new Arrivals();
   private final int maxPayloadBytes;
   private final Inbox inbox = new Inbox();
+  private final BatchingExecutor completions;
   private final Outbox outbox;
   private final Endpoint endpoint;
   private final CountDownLatch firstDelivery = new CountDownLatch(1);
@@ -59,7 +60,9 @@ public final class UdpFrames implements Frames, Closeable {
             nodes,
             sockets::send);
     maxPayloadBytes = network.maxPayloadBytes();
-    outbox = new Outbox(maxPayloadBytes, () -> sockets.loop().execute(this::sendBurst));
+    completions = new BatchingExecutor(sockets.loop()::inEventLoop, Threads.COMPLETIONS);
+    outbox =
+        new Outbox(maxPayloadBytes, () -> sockets.loop().execute(this::sendBurst), completions);
     long session = new SecureRandom().nextLong();
     endpoint = new Endpoint(secret, self, session, network, outbox::poll, inbox, System.nanoTime());
     endpoint.useMulticast(hasGroup);
@@ -194,6 +197,7 @@ public final class UdpFrames implements Frames, Closeable {
       sent++;
     }
     sockets.flush();
+    completions.flush();
     long pauseNanos = endpoint.pauseLeftNanos(nowNanos);
     if ((sent == FRAMES_PER_BURST || pauseNanos > 0) && !burstScheduled) {
       burstScheduled = true;
@@ -233,6 +237,7 @@ public final class UdpFrames implements Frames, Closeable {
 
     @Override
     public void afterBatch() {
+      inbox.flush();
       if (endpoint.hasDelivered()) {
         firstDelivery.countDown();
       }

@@ -38,6 +38,9 @@ final class UdpSockets {
   private static final int MAX_DATAGRAM_BYTES = MAX_MTU + Header.MAX_BITMAP_BYTES;
   private static final int ROUTER_HOPS = 8;
 
+  /** How many datagrams one call of recvmmsg may read. */
+  private static final int DATAGRAMS_PER_CALL = 16;
+
   /** The kernel grants no more than net.core.rmem_max and wmem_max. */
   private static final int SOCKET_BUFFER_BYTES = 8 << 20;
 
@@ -140,9 +143,10 @@ final class UdpSockets {
         .config()
         .setReceiveBufferSize(SOCKET_BUFFER_BYTES)
         .setSendBufferSize(SOCKET_BUFFER_BYTES)
+        .setMaxDatagramPayloadSize(MAX_DATAGRAM_BYTES)
         .setRecvByteBufAllocator(
-            new FixedRecvByteBufAllocator(MAX_DATAGRAM_BYTES)
-                .maxMessagesPerRead(SocketBacklog.BATCH_DATAGRAMS));
+            new FixedRecvByteBufAllocator(DATAGRAMS_PER_CALL * MAX_DATAGRAM_BYTES)
+                .maxMessagesPerRead(SocketBacklog.BATCH_DATAGRAMS / DATAGRAMS_PER_CALL));
     socket
         .pipeline()
         .addLast(new Reader(listener, new SocketBacklog(socket.config().getReceiveBufferSize())));

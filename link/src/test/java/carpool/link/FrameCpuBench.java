@@ -17,8 +17,8 @@ import java.util.concurrent.CompletableFuture;
  */
 final class FrameCpuBench {
   private static final long GBIT_BYTES = 125_000_000;
-  private static final int GBITS_A_ROUND = 4;
-  private static final int ROUNDS = 5;
+  private static final int GBITS_A_ROUND = 2;
+  private static final int ROUNDS = 8;
   private static final int QUEUED_TRANSMISSIONS = 256;
 
   private FrameCpuBench() {}
@@ -72,17 +72,18 @@ final class FrameCpuBench {
     }
   }
 
-  /** The kernel's time is included, and the compilers' and the garbage collector's is not. */
+  /** With the kernel's time. The rest is callbacks, the garbage collector and the compilers. */
   private static Map<String, Double> cpuSecondsByThread() {
     ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     Map<String, Double> seconds = new TreeMap<>();
     for (ThreadInfo thread : threads.dumpAllThreads(false, false, 0)) {
       String name = thread.getThreadName().replaceAll("-\\d.*", "");
-      seconds.merge(
-          name.startsWith("frames") ? name : "others",
-          threads.getThreadCpuTime(thread.getThreadId()) / 1e9,
-          Double::sum);
+      if (name.startsWith("frames")) {
+        seconds.merge(name, threads.getThreadCpuTime(thread.getThreadId()) / 1e9, Double::sum);
+      }
     }
+    double all = ProcessHandle.current().info().totalCpuDuration().orElseThrow().toMillis() / 1e3;
+    seconds.put("rest", all - seconds.values().stream().mapToDouble(Double::doubleValue).sum());
     return seconds;
   }
 

@@ -16,7 +16,7 @@ class OutboxTest {
   private static final List<Integer> RECEIVERS = List.of(1);
 
   private final Semaphore ready = new Semaphore(0);
-  private final Outbox outbox = new Outbox(1000, ready::release);
+  private final Outbox outbox = new Outbox(1000, ready::release, Threads.COMPLETIONS);
 
   @AfterEach
   void close() {
