@@ -2,6 +2,7 @@ package carpool.pool;
 
 import static java.util.Objects.requireNonNullElse;
 
+import carpool.pool.jobs.UnicastCopies;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Map;
@@ -36,12 +37,15 @@ public record Figures(
     long mapsReused,
     Map<String, Long> mapMillis,
     Set<Integer> mappedOn,
-    Set<Integer> reducedOn) {
+    Set<Integer> reducedOn,
+    UnicastCopies unicastCopies) {
 
   public static final Figures NONE =
-      new Figures(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, Map.of(), Set.of(), Set.of());
+      new Figures(
+          0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, Map.of(), Set.of(), Set.of(), UnicastCopies.NONE);
 
   public Figures {
+    unicastCopies = requireNonNullElse(unicastCopies, UnicastCopies.NONE);
     mapMillis = sum(requireNonNullElse(mapMillis, Map.of()), Map.of());
     mappedOn = union(mappedOn, Set.of());
     reducedOn = union(reducedOn, Set.of());
@@ -63,7 +67,8 @@ public record Figures(
         mapsReused + other.mapsReused,
         sum(mapMillis, other.mapMillis),
         union(mappedOn, other.mappedOn),
-        union(reducedOn, other.reducedOn));
+        union(reducedOn, other.reducedOn),
+        unicastCopies.plus(other.unicastCopies));
   }
 
   /** For work that will be done again. Its bytes were sent, but no uncoded run needed them. */
@@ -83,7 +88,18 @@ public record Figures(
         mapsReused,
         mapMillis,
         mappedOn,
-        reducedOn);
+        reducedOn,
+        unicastCopies);
+  }
+
+  /** The shuffle's bytes with each frame counted once. Without multicast, no meter shows this. */
+  public long countedShuffleBytes() {
+    return shuffleBytes - unicastCopies.shuffleBytes();
+  }
+
+  /** The computed load with each frame counted once. */
+  public long countedComputedBytes() {
+    return computedShuffleBytes - unicastCopies.computedBytes();
   }
 
   /** How many nodes both mapped and reduced. */

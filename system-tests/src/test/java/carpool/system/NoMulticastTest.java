@@ -26,6 +26,12 @@ class NoMulticastTest {
       pool.oracle().assertAnswers(pool.get("forced"), Parcels.job("parcels"));
       assertThat(night.figure("computed_shuffle_bytes")).isGreaterThan(1_000_000);
       assertThat(night.ratio("shuffle_bytes", "computed_shuffle_bytes")).isBetween(1.0, 1.5);
+      assertThat(night.ratio("counted_shuffle_bytes", "counted_computed_shuffle_bytes"))
+          .isBetween(1.0, 1.5);
+      assertThat(night.ratio("shuffle_bytes", "counted_shuffle_bytes"))
+          .as("a frame has up to three receivers")
+          .isBetween(2.0, 3.0);
+      assertThat(pool.carpool("report").succeeds().out()).contains("counted, not metered");
     }
   }
 }

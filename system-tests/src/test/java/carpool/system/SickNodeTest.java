@@ -8,6 +8,7 @@ import carpool.system.harness.Host;
 import carpool.system.harness.Meanwhile;
 import carpool.system.harness.Outcome;
 import carpool.system.harness.Parcels;
+import carpool.system.harness.Report;
 import carpool.system.harness.TestNode;
 import carpool.system.harness.TestPool;
 import java.nio.file.Path;
@@ -89,6 +90,22 @@ class SickNodeTest {
     runAndCheck();
 
     assertThat(stateOf(sick)).isIn("unreachable", "slow");
+  }
+
+  /** The firewall lets the first part of the stage's multicasts through, and drops the rest. */
+  @Test
+  void multicastThatStopsInMidStageCostsNoMoreThanSendingEachReceiverItsCopy() {
+    runAndCheck();
+    long healthyBytes = pool.report().figure("shuffle_bytes");
+    drop("ip daddr 224.0.0.0/4 meta l4proto udp quota over %d bytes".formatted(healthyBytes / 3));
+
+    runAndCheck();
+
+    Report struck = pool.report();
+    assertThat(struck.figure("shuffle_bytes")).isBetween(healthyBytes, 3 * healthyBytes);
+    assertThat(struck.figure("counted_shuffle_bytes"))
+        .as("some frames went by unicast")
+        .isLessThan(struck.figure("shuffle_bytes"));
   }
 
   /** TCP can take two minutes to resend after a partition. Here the old connection never does. */

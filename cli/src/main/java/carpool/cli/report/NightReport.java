@@ -54,7 +54,17 @@ public record NightReport(List<JobRecord> jobs) {
                 Units.count(total.mapsReused()),
                 total.nodesUsed(),
                 Units.bytes(total.outputCopyBytes()))
+        + countedOnce(total)
         + remarks;
+  }
+
+  private static String countedOnce(Figures total) {
+    if (total.unicastCopies().shuffleBytes() == 0) {
+      return "";
+    }
+    return "Frames went by unicast, with a copy for each receiver. With each frame counted once, %s were shuffled and %s computed: that is counted, not metered.\n"
+        .formatted(
+            Units.bytes(total.countedShuffleBytes()), Units.bytes(total.countedComputedBytes()));
   }
 
   public Figures total() {
@@ -123,6 +133,8 @@ public record NightReport(List<JobRecord> jobs) {
     figures.mapMillis().forEach((nodeClass, millis) -> mapSeconds.put(nodeClass, millis / 1000.0));
     return json.put("shuffle_bytes", figures.shuffleBytes())
         .put("computed_shuffle_bytes", figures.computedShuffleBytes())
+        .put("counted_shuffle_bytes", figures.countedShuffleBytes())
+        .put("counted_computed_shuffle_bytes", figures.countedComputedBytes())
         .put("theory_shuffle_bytes", figures.theoryShuffleBytes())
         .put("uncoded_shuffle_bytes", figures.uncodedShuffleBytes())
         .put("output_copy_bytes", figures.outputCopyBytes())

@@ -1,6 +1,7 @@
 package carpool.spark.driver
 
 import carpool.pool.{Figures, NodeSpec}
+import carpool.pool.jobs.UnicastCopies
 import carpool.shuffle.coordinator.ShuffleMetrics
 import scala.jdk.CollectionConverters._
 import carpool.spark.plan.Stage
@@ -34,7 +35,8 @@ private object Accounts {
       if (stage.countsAsMaps) tally.mapsReused else 0,
       if (stage.scans.nonEmpty) millisByClass(tally, nodes) else java.util.Map.of(),
       if (stage.scans.nonEmpty) tally.ranOn else nobody,
-      if (stage.inputs.nonEmpty) tally.ranOn else nobody
+      if (stage.inputs.nonEmpty) tally.ranOn else nobody,
+      new UnicastCopies(tally.extraCopyBytes, tally.computedExtraCopyBytes)
     )
   }
 
@@ -67,7 +69,8 @@ private object Accounts {
         nodeClass -> Long.box(part(_.mapMillis.getOrDefault(nodeClass, 0L)))
       }.asJava,
       total.mappedOn,
-      total.reducedOn
+      total.reducedOn,
+      new UnicastCopies(part(_.unicastCopies.shuffleBytes), part(_.unicastCopies.computedBytes))
     )
   }
 
@@ -89,7 +92,8 @@ private object Accounts {
       maps,
       tally.mapMillis,
       tally.mappedOn,
-      tally.reducedOn
+      tally.reducedOn,
+      tally.unicastCopies
     )
   }
 }

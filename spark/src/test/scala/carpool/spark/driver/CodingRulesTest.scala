@@ -63,7 +63,8 @@ class CodingRulesTest {
         0,
         none.mapMillis,
         none.mappedOn,
-        none.reducedOn
+        none.reducedOn,
+        none.unicastCopies
       )
       new StageReport("", "", r, null, 1, figures, 0, null).fixedCostWarning.isPresent
     }

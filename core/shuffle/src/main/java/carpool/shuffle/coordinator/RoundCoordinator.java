@@ -141,8 +141,10 @@ final class RoundCoordinator {
         .thenAccept(
             sent -> {
               metrics.add(sent.getSent());
-              metrics.computedBytes +=
+              long computedBytes =
                   pod.hasMulticast() ? sent.getComputedBytes() : sent.getComputedUnicastBytes();
+              metrics.computedBytes += computedBytes;
+              metrics.computedExtraCopyBytes += computedBytes - sent.getComputedBytes();
             });
   }
 

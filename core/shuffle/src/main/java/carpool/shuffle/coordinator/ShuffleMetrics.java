@@ -33,9 +33,16 @@ public final class ShuffleMetrics {
   public long mapsRun;
   public long mapsReused;
 
+  /** The part of {@link #frameBytes} that multicast would have saved. */
+  public long extraCopyBytes;
+
+  /** The part of {@link #computedBytes} that multicast would have saved. */
+  public long computedExtraCopyBytes;
+
   void add(FrameCounts sent) {
     frameBytes += sent.getWireBytes();
     frameHeaderBytes += sent.getHeaderBytes();
+    extraCopyBytes += sent.getExtraCopyBytes();
   }
 
   void add(FetchResult fetched) {

@@ -1,6 +1,5 @@
 package carpool.shuffle.worker;
 
-import carpool.coding.Group;
 import carpool.coding.Split;
 import carpool.link.Frames;
 import carpool.link.Meter;
@@ -24,12 +23,6 @@ import java.util.concurrent.CopyOnWriteArrayList;
  * know the same, so they take turns, by a rule that needs no agreement. Thread-safe.
  */
 final class RoundSender {
-  /**
-   * On a wider pod, partners change turns only every few participants. Neighbours have the same
-   * multicast address, so their small spans can then share a frame.
-   */
-  private static final int MAX_TURNS = 90;
-
   /** The varint of a span's length. */
   private static final int MAX_LENGTH_BYTES = 3;
 
@@ -39,6 +32,7 @@ final class RoundSender {
   private final OpenRound round;
   private final List<RoundMember> members;
   private final Frames link;
+  private final BlockOrder order;
   private final Meter traffic;
   private final List<FrameSender> senders = new CopyOnWriteArrayList<>();
 
@@ -50,6 +44,7 @@ final class RoundSender {
     this.round = round;
     this.members = members;
     this.link = link;
+    this.order = new BlockOrder(round.getParticipantsList(), link);
     this.traffic = traffic;
   }
 
@@ -63,7 +58,7 @@ final class RoundSender {
         int position = group.reportedPosition();
         int owner = group.group.member(position);
         long bytes = group.unitBytes[position];
-        if (bytes == 0 || whoseTurn(member, owner) != node) {
+        if (bytes == 0 || whoseTurn(member, order.turnOf(owner)) != node) {
           continue;
         } else if (group.group.isCoded()) {
           listedBytes[owner] += bytes;
@@ -73,7 +68,7 @@ final class RoundSender {
         }
       }
     }
-    sizes.sort(Comparator.comparingInt(Size::owner));
+    sizes.sort(Comparator.comparingInt(size -> order.rankOf(size.owner)));
     Meter meter = new Meter(traffic);
     FramePacker packer =
         new FramePacker(link, FrameFormat.SIZES, round.getRound(), Integer.MIN_VALUE, meter);
@@ -117,8 +112,10 @@ final class RoundSender {
     RoundSent.Builder sent = RoundSent.newBuilder();
     List<Runnable> steps = new ArrayList<>();
     for (RoundMember member : members) {
-      for (CodedGroup group : member.groups()) {
-        if (whoseTurn(member, turnOf(group.group)) == sender) {
+      List<CodedGroup> groups = member.groups();
+      order.sort(groups);
+      for (CodedGroup group : groups) {
+        if (whoseTurn(member, order.turnOf(group.group)) == sender) {
           steps.add(() -> addSpans(packer, member, group, sent));
         }
       }
@@ -183,17 +180,9 @@ final class RoundSender {
               return FrameCounts.newBuilder()
                   .setWireBytes(meter.bytes())
                   .setHeaderBytes(meter.frameHeaderBytes())
+                  .setExtraCopyBytes(meter.extraCopyBytes())
                   .build();
             });
-  }
-
-  private int turnOf(Group group) {
-    int participantsInATurn = 1 + round.getParticipantsCount() / MAX_TURNS;
-    int turn = 0;
-    for (int position = 0; position < group.size(); position++) {
-      turn += group.member(position) / participantsInATurn;
-    }
-    return turn;
   }
 
   private int whoseTurn(RoundMember member, int turn) {
