@@ -60,10 +60,8 @@ final class NightRunner(cluster: Cluster) {
     }
     cluster.multicast.check()
     Thread.sleep(2 * Cluster.ExecutorPollMillis)
-    if (cluster.nodes.size <= MaxNodesInFullMesh) {
-      val introduced = Future(cluster.pod.introduce().asScala).flatten
-      while (!introduced.isCompleted && !jobsWait) Thread.sleep(20)
-    }
+    val introduced = Future(cluster.pod.introduce().asScala).flatten
+    while (!introduced.isCompleted && !jobsWait) Thread.sleep(20)
   }
 
   /** Blocks. The pod that is likely to lead also gauges the link. */
@@ -285,10 +283,6 @@ private object NightRunner {
   private val log = LoggerFactory.getLogger(classOf[NightRunner])
   private val MostExecutorWaitMillis = 45000L
   private val MinExecutorGraceMillis = 2000L
-
-  /** In a larger pod, nodes connect to each other only when they have something to fetch. */
-  private val MaxNodesInFullMesh = 32
-
   private val ProgressMillis = 5000L
   private val SweepMillis = 10000L
 }

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -69,7 +69,13 @@ public final class Pod {
   private final Calls calls;
   private final RandomGenerator random;
   private final long epoch;
-  private final Map<Integer, State> states = new ConcurrentSkipListMap<>();
+  private final Map<Integer, State> states = new ConcurrentHashMap<>();
+
+  // These three follow from the states. They are asked for so often that they are kept.
+  private volatile List<Integer> watched = List.of();
+  private volatile List<Member> members = List.of();
+  private volatile boolean isOnOneHost;
+
   private final Meter control = new Meter();
   private final TransferLimiter transferLimiter = new TransferLimiter();
   private final PendingTransfers transfers = new PendingTransfers();
@@ -105,7 +111,8 @@ public final class Pod {
     this.epoch = epoch;
     nodes.forEach(node -> watch(node, true));
     neighbours.forEach(node -> watch(node, false));
-    loop.execute(() -> states.values().forEach(state -> state.reachability.beat()));
+    summarize();
+    loop.execute(() -> watched.forEach(node -> states.get(node).reachability.beat()));
     loop.execute(this::tick);
   }
 
@@ -140,6 +147,15 @@ public final class Pod {
     states.put(node.member.node(), state);
   }
 
+  /** Call after a node has been added or retired. */
+  private void summarize() {
+    watched = states.keySet().stream().sorted().toList();
+    List<State> all = watched.stream().map(states::get).toList();
+    members = all.stream().filter(it -> it.isMember).map(it -> it.node.member).toList();
+    isOnOneHost =
+        all.stream().filter(it -> !it.hasRetired).map(it -> it.node.host).distinct().count() <= 1;
+  }
+
   /** Makes a node a member, unless it is known. Stages that start later give it its share. */
   public void admit(Node node) {
     begin(node, true);
@@ -153,6 +169,7 @@ public final class Pod {
   private void begin(Node node, boolean isMember) {
     if (!states.containsKey(node.member.node())) {
       watch(node, isMember);
+      summarize();
       states.get(node.member.node()).reachability.beat();
     }
   }
@@ -171,6 +188,7 @@ public final class Pod {
     states.get(node).isMember = false;
     states.get(node).hasRetired = true;
     states.get(node).reachability.end();
+    summarize();
   }
 
   public Loop loop() {
@@ -202,10 +220,7 @@ public final class Pod {
 
   /** From any thread. */
   public List<Member> members() {
-    return states.values().stream()
-        .filter(state -> state.isMember)
-        .map(state -> state.node.member)
-        .toList();
+    return members;
   }
 
   boolean isMember(int node) {
@@ -213,7 +228,7 @@ public final class Pod {
   }
 
   public List<Integer> membersAndNeighbours() {
-    return List.copyOf(states.keySet());
+    return watched;
   }
 
   List<Integer> reachableMembers() {
@@ -235,11 +250,8 @@ public final class Pod {
 
   /** From any thread. Would copies on these two nodes outlive the loss of any one machine? */
   public boolean areApart(int one, int other) {
-    String host = states.get(one).node.host;
     return one != other
-        && (!host.equals(states.get(other).node.host)
-            || states.values().stream()
-                .allMatch(state -> state.hasRetired || state.node.host.equals(host)));
+        && (isOnOneHost || !states.get(one).node.host.equals(states.get(other).node.host));
   }
 
   /** Does its daemon answer, and is it not known to be cut off from the others or too slow? */

@@ -1,11 +1,16 @@
 package carpool.shuffle.health;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import carpool.coding.Member;
 import carpool.link.Meter;
 import carpool.shuffle.protocol.Messages;
 import carpool.shuffle.protocol.Speed;
 import carpool.shuffle.protocol.SpeedTest;
 import carpool.shuffle.protocol.Speeds;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
@@ -24,7 +29,8 @@ import org.slf4j.LoggerFactory;
  * link explains any delay, and has no room for tests. Then one node times a small exchange with all
  * the others. The slowest is excluded if it is several times slower than a healthy peer in two
  * larger tests, made by different nodes. Each test compares nodes at the same moment, so whatever
- * slows all of them excludes none.
+ * slows all of them excludes none. A wide pod is screened in fixed teams, side by side, so that no
+ * node connects to all the others.
  */
 final class SlowNodeDetector {
   private static final Logger LOG = LoggerFactory.getLogger(SlowNodeDetector.class);
@@ -42,6 +48,11 @@ final class SlowNodeDetector {
   /** Screening takes at most one part in this many of the link's time. */
   private static final int REST_FACTOR = 50;
 
+  /** A wide pod's screening sends far more, and is mostly in vain. */
+  private static final int WIDE_REST_FACTOR = 500;
+
+  private static final int TEAM_NODES = 16;
+
   private static final int TEST_BYTES = 256 << 10;
   private static final int TEST_MILLIS = 600;
   private static final int TESTS_TO_EXCLUDE = 2;
@@ -56,6 +67,23 @@ final class SlowNodeDetector {
   private static final long MAX_RETEST_MILLIS = 32_000;
 
   private record Sample(long atMillis, long trafficBytes) {}
+
+  /**
+   * @param speeds of the measuring node's peers, fastest first
+   */
+  private record Screening(int measurer, List<Speed> speeds) {
+    long medianMillis() {
+      return speeds.get((speeds.size() - 1) / 2).getMillis();
+    }
+
+    Speed slowest() {
+      return speeds.get(speeds.size() - 1);
+    }
+
+    boolean hasSuspect() {
+      return slowest().getMillis() >= Math.max(MIN_SUSPECT_MILLIS, 2 * medianMillis());
+    }
+  }
 
   private static final class Exclusion {
     /** Whether it is used all the same, for work that no other node can do. */
@@ -142,20 +170,50 @@ final class SlowNodeDetector {
     if (nodes.size() < MIN_NODES || exclusions.size() >= Math.max(1, pod.members().size() / 4)) {
       return CompletableFuture.completedFuture(null);
     }
-    int measurer = nodes.get(Math.floorMod(turn++, nodes.size()));
-    List<Integer> peers = nodes.stream().filter(node -> node != measurer).toList();
+    List<Integer> members = pod.members().stream().map(Member::node).toList();
+    int teamCount = pod.isWide() ? members.size() / TEAM_NODES : 1;
+    int thisTurn = turn++;
+    List<Screening> screenings = new ArrayList<>();
+    CompletableFuture<?>[] teams =
+        nodes.stream()
+            .collect(groupingBy(node -> members.indexOf(node) % teamCount, TreeMap::new, toList()))
+            .values()
+            .stream()
+            .filter(team -> team.size() >= MIN_NODES)
+            .map(team -> screen(team, thisTurn).thenAccept(screenings::add))
+            .toArray(CompletableFuture<?>[]::new);
+    return CompletableFuture.allOf(teams)
+        .exceptionally(aMeasurerFailed -> null)
+        .thenCompose(done -> followUp(screenings));
+  }
+
+  private CompletableFuture<Screening> screen(List<Integer> team, int thisTurn) {
+    int measurer = team.get(Math.floorMod(thisTurn, team.size()));
+    List<Integer> peers = team.stream().filter(node -> node != measurer).toList();
     return measure(measurer, peers, SCREENING_BYTES, SCREENING_MILLIS)
-        .thenCompose(
-            all -> {
-              List<Speed> speeds =
-                  all.stream().sorted(Comparator.comparing(Speed::getMillis)).toList();
-              long medianMillis = speeds.get((speeds.size() - 1) / 2).getMillis();
-              restAfterScreening(peers.size(), medianMillis);
-              Speed slowest = speeds.get(speeds.size() - 1);
-              return slowest.getMillis() >= Math.max(MIN_SUSPECT_MILLIS, 2 * medianMillis)
-                  ? confirm(slowest.getPeer(), measurer, speeds.get(0).getPeer(), TESTS_TO_EXCLUDE)
-                  : CompletableFuture.completedFuture(null);
-            });
+        .thenApply(all -> all.stream().sorted(Comparator.comparing(Speed::getMillis)).toList())
+        .thenApply(speeds -> new Screening(measurer, speeds));
+  }
+
+  /** Tests the slowest suspect of all teams again, if there is one. */
+  private CompletableFuture<Void> followUp(List<Screening> screenings) {
+    if (!screenings.isEmpty()) {
+      screenings.sort(Comparator.comparing(Screening::medianMillis));
+      restAfterScreening(
+          screenings.stream().mapToInt(team -> team.speeds.size()).sum(),
+          screenings.get(screenings.size() / 2).medianMillis());
+    }
+    return screenings.stream()
+        .filter(Screening::hasSuspect)
+        .max(Comparator.comparing(team -> team.slowest().getMillis()))
+        .map(
+            team ->
+                confirm(
+                    team.slowest().getPeer(),
+                    team.measurer,
+                    team.speeds.get(0).getPeer(),
+                    TESTS_TO_EXCLUDE))
+        .orElse(CompletableFuture.completedFuture(null));
   }
 
   /** One long screening may be the measuring node's own fault, so it takes two to rest longer. */
@@ -163,7 +221,8 @@ final class SlowNodeDetector {
     double linkMillis =
         2000.0 * peers * SCREENING_BYTES / pod.transferLimiter().linkBytesPerSecond();
     long queueMillis = Math.min(medianMillis, lastMedianMillis) / 2;
-    long restMillis = (long) (REST_FACTOR * Math.max(linkMillis, queueMillis));
+    int linkFactor = pod.isWide() ? WIDE_REST_FACTOR : REST_FACTOR;
+    long restMillis = (long) Math.max(linkFactor * linkMillis, REST_FACTOR * queueMillis);
     screenAtMillis = pod.loop().nowMillis() + Math.max(MIN_REST_MILLIS, restMillis);
     lastMedianMillis = medianMillis;
   }

@@ -1,5 +1,6 @@
 package carpool.shuffle.tasks;
 
+import carpool.coding.Member;
 import carpool.shuffle.health.Pod;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -15,6 +16,12 @@ final class TaskCutter {
   private static final long SMALL_TASK_BYTES = 1 << 20;
 
   private static final long LARGE_TASK_BYTES = 24 << 20;
+
+  /**
+   * Beyond about this many for a stage, tasks grow instead. The driver keeps a few kilobytes for
+   * each task, and looks at every unfinished one four times a second.
+   */
+  private static final int MAX_TASKS = 20_000;
 
   private TaskCutter() {}
 
@@ -34,7 +41,9 @@ final class TaskCutter {
       Pod pod, Work<?> work, int node, List<Integer> inputs) {
     long total = inputs.stream().mapToLong(input -> work.bytes(input) + 1).sum();
     long cores = (long) Math.ceil(pod.capacity(node));
-    long rounds = (total - 1) / (LARGE_TASK_BYTES * cores) + 1;
+    double podCores = pod.members().stream().mapToDouble(Member::capacity).sum();
+    long maxRounds = (long) Math.ceil(MAX_TASKS / podCores);
+    long rounds = Math.min(maxRounds, (total - 1) / (LARGE_TASK_BYTES * cores) + 1);
     long count = Math.min(cores * rounds, (total - 1) / SMALL_TASK_BYTES + 1);
     Map<Long, List<Integer>> shares = new TreeMap<>();
     long before = 0;

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -37,6 +38,29 @@ class SickNodeTest {
   void aSlowNodeStaysExcludedUntilItIsWell() {
     assertExcludedAndReadmitted(
         world -> world.network.throttle(victim(world), SLOW_BYTES_PER_SECOND));
+  }
+
+  @Test
+  void aWidePodFindsItsSlowNodeByScreeningInTeams() {
+    int nodes = 64;
+    Job job = new Job(8, 8, 2, 1_000, false, 0, 0);
+    List<Scenario.Strike> strikes = List.of(new Scenario.Strike(Fault.FRAME_DUPLICATION, 0, 0, 1));
+    for (long seed = 0; seed < 3; seed++) {
+      World.run(
+          Scenario.mirrored(seed, nodes, 4, job, strikes),
+          world -> {},
+          world -> {
+            Pod pod = world.driver().pod;
+            world.network.throttle(victim(world), SLOW_BYTES_PER_SECOND);
+            CompletableFuture<Void> overdue =
+                pod.await(List.of(victim(world)), new CompletableFuture<>());
+            world.runFor(15_000);
+
+            assertThat(IntStream.range(0, nodes).filter(pod::isSlow))
+                .containsExactly(victim(world));
+            assertThat(overdue).isCompletedExceptionally();
+          });
+    }
   }
 
   @Test
