@@ -64,6 +64,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [Queries that nobody here wrote: TPC-H and TPC-DS](tpc.md)
 - [The output's second copy](twins.md)
 - [Mirrored pairs: can a partner listen?](mirrored-pairs.md)
+- [What one wide pod costs, outside its shuffle](wide-pod-costs.md)
 - [Mirrored tables: pairs, chunks, appends and replacement](mirrored-tables.md)
 - [A window operator in generated code](window-operator.md)
 - [ZooKeeper: what it doesn't give, and what we added](zookeeper.md)
