@@ -7,6 +7,7 @@ import carpool.cli.chaos.Kind;
 import carpool.cli.chaos.Role;
 import carpool.cli.chaos.Summary;
 import carpool.cli.host.LinkRate;
+import carpool.cli.setup.PoolRequest;
 import carpool.cli.setup.StandardNodes;
 import carpool.pool.UserError;
 import java.io.IOException;
@@ -37,6 +38,7 @@ import picocli.CommandLine.Spec;
       "  carpool chaos --faults 200 --seed 7",
       "  carpool chaos --only partition,one_way",
       "  carpool chaos --nodes 6,6,0 --pods 3 --on pod,leading_pod --lasting 100",
+      "  carpool chaos --nodes 3,7,3 --racks 3 --mirrored --share-executors",
       "  carpool chaos --python /opt/venv/bin/python --jar --changes",
       "  carpool chaos --check chaos-7/history.jsonl"
     })
@@ -46,6 +48,8 @@ final class ChaosCommand implements Callable<Integer> {
 
   /** With fewer, some pod has two keepers, and ZooKeeper does not outlive it. */
   private static final int FEWEST_PODS_TO_LOSE_ONE = 3;
+
+  private static final int FEWEST_RACKS = 3;
 
   private static final int FEWEST_ROWS = 10_000;
 
@@ -72,7 +76,8 @@ final class ChaosCommand implements Callable<Integer> {
       names = "--on",
       paramLabel = "ROLE",
       split = ",",
-      description = "Some of: ${COMPLETION-CANDIDATES}. The last two need three pods.")
+      description =
+          "Some of: ${COMPLETION-CANDIDATES}. A whole pod needs three pods, a rack three racks, and a pair --mirrored.")
   private Set<Role> roles = EnumSet.allOf(Role.class);
 
   @Option(
@@ -90,6 +95,14 @@ final class ChaosCommand implements Callable<Integer> {
 
   @Option(names = "--pods", paramLabel = "N", description = "As for `up`. Default: 1.")
   private int pods = 1;
+
+  @Option(names = "--racks", paramLabel = "N", description = "As for `up`. Default: none.")
+  private Integer racks;
+
+  @Option(
+      names = "--mirrored",
+      description = "Store the main table on mirrored pairs, and run jobs at r=4 too.")
+  private boolean mirrored;
 
   @Option(
       names = "--no-night-files",
@@ -149,6 +162,11 @@ final class ChaosCommand implements Callable<Integer> {
       throw new UserError(
           "chaos needs at least %d nodes and %d rows.".formatted(FEWEST_NODES, FEWEST_ROWS));
     }
+    if (racks != null && racks < FEWEST_RACKS) {
+      throw new UserError(
+          "give --racks %d or more: with fewer, a pool cannot work without one."
+              .formatted(FEWEST_RACKS));
+    }
     return testbed == null ? enterNamespaces() : run();
   }
 
@@ -167,7 +185,9 @@ final class ChaosCommand implements Callable<Integer> {
     Files.writeString(file, "");
     System.err.println("Seed " + seed + ". The history and the logs go to " + results + ".");
     roles.removeIf(role -> role.isPod() && pods < FEWEST_PODS_TO_LOSE_ONE);
+    roles.removeIf(role -> role == Role.RACK && racks == null || role == Role.PAIR && !mirrored);
     roles.removeIf(role -> role == Role.LEADER && shareExecutors);
+    PoolRequest request = nodes.on(StandardNodes.hostMemoryBytes());
     var settings =
         new Chaos.Settings(
             seed,
@@ -176,8 +196,9 @@ final class ChaosCommand implements Callable<Integer> {
             roles,
             lastingPercent,
             Duration.ofMinutes(minutes),
-            nodes.on(StandardNodes.hostMemoryBytes()).inPods(pods),
+            (racks == null ? request : request.inRacks(racks)).inPods(pods),
             rows,
+            mirrored,
             !noNightFiles,
             python,
             jar,

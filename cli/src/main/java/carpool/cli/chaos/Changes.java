@@ -8,6 +8,7 @@ import java.util.Random;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.Lock;
+import java.util.stream.Stream;
 
 /**
  * An operator who exchanges one node after another for a new one: by {@code replace}, or by {@code
@@ -39,8 +40,9 @@ final class Changes implements Routine {
     NodeSpec old = Workload.pick(testbed.nodes(), random);
     String name = "new" + port.get();
     String address = "--address=" + Switch.address(port.get());
-    var replace = List.of("replace", old.name(), name, address);
-    var add = List.of("add", name, address, "--class=" + old.nodeClass(), "--pod=" + old.pod());
+    var replace = inRackOf(old, "replace", old.name(), name, address);
+    var add =
+        inRackOf(old, "add", name, address, "--class=" + old.nodeClass(), "--pod=" + old.pod());
     boolean gone;
     if (observer.keepers().contains(old.id())) {
       gone = replaceKeeper(client, old, name, replace);
@@ -52,6 +54,11 @@ final class Changes implements Routine {
     if (gone) {
       testbed.retire(old);
     }
+  }
+
+  private static List<String> inRackOf(NodeSpec old, String... command) {
+    return Stream.concat(Stream.of(command), Stream.ofNullable(old.rack()).map("--rack="::concat))
+        .toList();
   }
 
   private boolean replaceKeeper(Client client, NodeSpec old, String name, List<String> command)

@@ -19,6 +19,7 @@ import java.util.stream.Collectors;
 public final class Chaos {
   /**
    * @param storm after which no further fault is begun
+   * @param mirrored whether the main table is stored on mirrored pairs
    * @param python an interpreter that has PySpark, or null to run no Python
    */
   public record Settings(
@@ -30,6 +31,7 @@ public final class Chaos {
       Duration storm,
       PoolRequest nodes,
       int rows,
+      boolean mirrored,
       boolean nightFiles,
       String python,
       boolean jar,

@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
@@ -89,11 +88,15 @@ final class Client {
     Thread.sleep(millis);
   }
 
+  /**
+   * @param coding a value of {@code --coding}, or {@link Workload#MIRRORED}
+   */
   boolean load(String table, Ledger rows, boolean append, String coding)
       throws IOException, InterruptedException {
     Path source = folder.resolve("rows");
     rows.write(source);
-    List<String> command = new ArrayList<>(List.of("load", "--coding", coding, "--format", "json"));
+    List<String> command = new ArrayList<>(List.of("load", "--format", "json"));
+    command.addAll(List.of(coding.equals(Workload.MIRRORED) ? "--code" : "--coding", coding));
     command.addAll(append ? List.of("--append") : List.of());
     command.addAll(List.of("--schema", Ledger.SCHEMA, table, source.toString()));
     loading = true;
@@ -226,8 +229,7 @@ final class Client {
     if (files.isPresent()) {
       List<StoredFile> parts = observer.job(job).output().files();
       long rows = parts.stream().mapToLong(StoredFile::rows).sum();
-      int copies =
-          parts.stream().mapToInt(part -> Set.copyOf(part.holders()).size()).min().orElse(0);
+      int copies = parts.stream().mapToInt(observer::separateCopies).min().orElse(0);
       history.add(new Event.Fetched(job, query.name(), files.get(), rows, query.rows(), copies));
     }
     return files.isPresent();

@@ -45,13 +45,14 @@ final class DriverFaults {
     // A crew has every pod's driver, and any driver may lose its session with a ZooKeeper server.
     if (role == Role.DRIVER && nodes.isEmpty()
         || role == Role.KEEPER
-        || role == Role.KEEPER_LEADER) {
+        || role == Role.KEEPER_LEADER
+        || role == Role.RACK) {
       spells.addAll(driverAtRisk.values());
     }
     for (NodeSpec node : nodes) {
       if (leaders.contains(node.id())) {
         spells.add(driverAtRisk.get(node.pod()));
-        if ((role.isNode() || role.isPod()) && ENDING_A_PROGRAM.contains(blow.kind())) {
+        if ((role.isNode() || role.isSeveralNodes()) && ENDING_A_PROGRAM.contains(blow.kind())) {
           spells.add(programStruck.get(node.pod()));
         }
       }

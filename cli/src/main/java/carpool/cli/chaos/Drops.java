@@ -87,6 +87,7 @@ final class Drops implements Routine {
       throws IOException, InterruptedException {
     Table submitted = rig.observer().table(TABLE);
     var podsAway = rig.weather().watchPods();
+    var pairsAway = rig.weather().watchPairs();
     Change change = CHANGES.get(nights++ % CHANGES.size());
     client.gate().close();
     boolean isSubmitted = run(client, List.of("--again", "--detach"));
@@ -98,7 +99,9 @@ final class Drops implements Routine {
     JobRecord.State state = awaitEnd(client);
     if (isChanged || state != JobRecord.State.COMPLETE) {
       Input input = pool -> submitted.chunks();
-      boolean excused = podsAway.get().stream().anyMatch(pod -> rig.observer().needs(input, pod));
+      boolean excused =
+          podsAway.get().stream().anyMatch(pod -> rig.observer().needs(input, pod))
+              || pairsAway.get().stream().anyMatch(pair -> rig.observer().needs(input, pair));
       rig.history().add(new Event.Outlasted(QUEUED, change.name(), state, excused));
     }
     if (state == JobRecord.State.COMPLETE) {

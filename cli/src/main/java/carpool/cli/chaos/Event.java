@@ -41,6 +41,8 @@ public sealed interface Event {
     OWN_FAULT,
     /** A whole pod was away, with every copy of a file that the command reads. */
     INPUT_AWAY,
+    /** Both nodes of a pair were away, and the command named a file that only they hold. */
+    PAIR_AWAY,
     /** A program that was not restartable lost its driver or its process, and listed its writes. */
     HAD_WRITTEN,
     /** It was a plain rerun of such a program, and was refused with the same list. */
@@ -105,7 +107,7 @@ public sealed interface Event {
    * What {@code get} gave.
    *
    * @param expectedRows counted from the data as it was made, without Spark
-   * @param copies of the file that has the fewest, by the journal
+   * @param copies of the file that has the fewest, by the journal. Those in one rack count once.
    */
   record Fetched(String job, String query, Digest files, long rows, long expectedRows, int copies)
       implements Event {}
@@ -177,7 +179,7 @@ public sealed interface Event {
    * is fetched afterwards, and must be that of the table as it was at the job's submission.
    *
    * @param state in which the job ended
-   * @param excused meanwhile a pod was away with every copy of a file that the job reads
+   * @param excused meanwhile a pod or a pair was away with every copy of a file that the job reads
    */
   record Outlasted(String job, String change, JobRecord.State state, boolean excused)
       implements Event {}

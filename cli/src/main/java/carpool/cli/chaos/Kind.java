@@ -27,15 +27,20 @@ public enum Kind {
   /** False for what is over at once, and for a client, whose own commands would have to wait. */
   boolean canLast(Role role) {
     return switch (this) {
-      case KILL -> role.isNode() || role.isPod() || role == Role.DAEMON;
+      case KILL -> role.isNode() || role.isSeveralNodes() || role == Role.DAEMON;
       case WIPED_DISK, OLD_DISK, FLIPPED_BITS -> false;
       default -> role != Role.CLIENT;
     };
   }
 
   boolean canStrike(Role role) {
-    if (role.isPod()) {
-      return this == KILL || this == PAUSE || this == PARTITION || this == ONE_WAY;
+    if (role.isSeveralNodes()) {
+      // Only a rack may lose its disks: both copies of an output can be in one pod or pair.
+      return this == KILL
+          || this == PAUSE
+          || this == PARTITION
+          || this == ONE_WAY
+          || this == WIPED_DISK && role == Role.RACK;
     }
     return switch (this) {
       case KILL, PAUSE, SLOW -> true;

@@ -1,6 +1,7 @@
 package carpool.cli.chaos;
 
 import carpool.cli.host.Deadline;
+import carpool.pool.NodeSpec;
 import carpool.pool.UserError;
 import java.io.IOException;
 import java.time.Duration;
@@ -109,6 +110,9 @@ final class Nemesis {
     untilHealed.addAll(weather.driverFaults().spellsOf(blow, victim.nodes(), leaders));
     if (blow.role().isPod()) {
       untilHealed.add(weather.podAway(victim.nodes().get(0).pod()));
+    }
+    if (blow.role() == Role.PAIR) {
+      untilHealed.add(weather.pairAway(victim.nodes().stream().map(NodeSpec::id).toList()));
     }
     long startMillis = System.currentTimeMillis();
     untilLifted.forEach(Spell::begin);

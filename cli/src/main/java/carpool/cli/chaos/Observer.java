@@ -7,6 +7,7 @@ import carpool.pool.Holding;
 import carpool.pool.JobRecord;
 import carpool.pool.NodeSpec;
 import carpool.pool.Pool;
+import carpool.pool.PoolSpec;
 import carpool.pool.ServerCheck;
 import carpool.pool.StoredFile;
 import carpool.pool.Table;
@@ -76,6 +77,37 @@ final class Observer {
   /** Whether one of the input's files has all its copies in that pod. */
   boolean needs(Input input, int pod) {
     return input.files(pool).stream().anyMatch(file -> file.inPod(pool.spec(), pod).equals(file));
+  }
+
+  /** Whether one of the input's files has all its copies on these nodes. */
+  boolean needs(Input input, List<Integer> nodes) {
+    return input.files(pool).stream().anyMatch(file -> nodes.containsAll(file.holders()));
+  }
+
+  /** Whether the message names a stored file that has all its copies on these nodes. */
+  boolean namesAFileHeldOnlyBy(String message, List<Integer> nodes) {
+    return pool.holdings().all().stream()
+        .map(Holding::file)
+        .filter(file -> file.bytes() > 0 && nodes.containsAll(file.holders()))
+        .anyMatch(file -> message.contains(file.name()) || message.contains(file.digest().hex()));
+  }
+
+  List<List<NodeSpec>> pairs() {
+    PoolSpec spec = pool.spec();
+    return spec.pods().stream()
+        .flatMap(pod -> spec.pairsOf(pod).stream())
+        .map(pair -> pair.nodes().stream().map(spec::node).toList())
+        .toList();
+  }
+
+  /** How many of the file's copies are apart: in a pool with several racks, one for each rack. */
+  int separateCopies(StoredFile file) {
+    PoolSpec spec = pool.spec();
+    return (int)
+        file.holders().stream()
+            .map(id -> spec.racks().size() > 1 ? spec.node(id).rack() : id.toString())
+            .distinct()
+            .count();
   }
 
   /** Of the pods that have a driver. A new driver has a new epoch. */
@@ -183,6 +215,9 @@ final class Observer {
       StoredFile file = holding.file();
       if (file.holders().size() < 2) {
         return Optional.of(file.name() + " of " + holding.owner() + " has one holder");
+      }
+      if (separateCopies(file) < 2) {
+        return Optional.of(file.name() + " of " + holding.owner() + " lies in one rack");
       }
       for (int id : file.holders()) {
         if (testbed.nodes().stream()

@@ -1,6 +1,9 @@
 package carpool.cli.chaos;
 
-/** Whom a fault strikes: the first four are single processes, the next four whole nodes. */
+/**
+ * Whom a fault strikes: the first four are single processes, the next four whole nodes, and the
+ * rest several nodes at once.
+ */
 public enum Role {
   CLIENT,
   DRIVER,
@@ -16,13 +19,21 @@ public enum Role {
   /** All nodes of a pod, if ZooKeeper keeps its quorum without them. */
   POD,
   /** The same, of the pod whose driver hands jobs to the others. */
-  LEADING_POD;
+  LEADING_POD,
+  /** All nodes of a rack, in a pool of three racks or more. */
+  RACK,
+  /** Both partners of a pair, if ZooKeeper keeps its quorum without them. */
+  PAIR;
 
   boolean isNode() {
-    return compareTo(WORKER) >= 0 && !isPod();
+    return compareTo(WORKER) >= 0 && !isSeveralNodes();
   }
 
   public boolean isPod() {
+    return this == POD || this == LEADING_POD;
+  }
+
+  boolean isSeveralNodes() {
     return compareTo(POD) >= 0;
   }
 }

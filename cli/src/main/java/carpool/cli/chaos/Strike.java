@@ -2,6 +2,7 @@ package carpool.cli.chaos;
 
 import carpool.cli.host.LinkRate;
 import carpool.cli.host.ProcessStat;
+import carpool.pool.NodeSpec;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -66,26 +67,29 @@ final class Strike {
         disk().makeRoom();
         yield evidence(full ? 1 : 0, "write refused for lack of space");
       }
-      case WIPED_DISK -> evidence(whileDown(disk()::wipe), "files deleted");
-      case OLD_DISK -> evidence(whileDown(disk()::restore), "old files put back");
+      case WIPED_DISK -> evidence(whileDown(NodeDisk::wipe), "files deleted");
+      case OLD_DISK -> evidence(whileDown(NodeDisk::restore), "old files put back");
       case FLIPPED_BITS -> evidence(disk().flipBits(random), "files damaged");
     };
   }
 
   private interface DiskChange {
-    int apply() throws IOException, InterruptedException;
+    int apply(NodeDisk disk) throws IOException, InterruptedException;
   }
 
   private long whileDown(DiskChange change) throws IOException, InterruptedException {
     testbed.kill(victim.nodes());
-    int files = change.apply();
+    int files = 0;
+    for (NodeSpec node : victim.nodes()) {
+      files += change.apply(testbed.disk(node));
+    }
     testbed.ensureRunning(victim.nodes());
     return files;
   }
 
   private long kill() throws IOException, InterruptedException {
     long killed = victim.processes().stream().filter(ProcessHandle::destroyForcibly).count();
-    if (blow.role().isNode() || blow.role().isPod() || blow.role() == Role.DAEMON) {
+    if (blow.role().isNode() || blow.role().isSeveralNodes() || blow.role() == Role.DAEMON) {
       hold.await();
       testbed.ensureRunning(victim.nodes());
     }

@@ -99,6 +99,7 @@ final class Terminal {
     Testbed testbed = rig.testbed();
     var builder = new ProcessBuilder(concat(testbed.onMachine(testbed.clientPort()), line));
     BooleanSupplier wasStruck = ownFault.watch();
+    Supplier<List<List<Integer>>> pairsAway = rig.weather().watchPairs();
     long startMillis = System.currentTimeMillis();
     lastCallBeganAtMillis = startMillis;
     idle = false;
@@ -109,6 +110,11 @@ final class Terminal {
     Excuse excuse = null;
     if (ending != Ending.SUCCEEDED) {
       excuse = wasStruck.getAsBoolean() ? Excuse.OWN_FAULT : pleaHolds.test(said) ? plea : null;
+      if (excuse == null
+          && pairsAway.get().stream()
+              .anyMatch(pair -> rig.observer().namesAFileHeldOnlyBy(said, pair))) {
+        excuse = Excuse.PAIR_AWAY;
+      }
       if (excuse == null) {
         System.err.printf("%tT %s's %s %s: %s%n", endMillis, name, command.get(0), ending, said);
       }

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * @param nodes none for a client or a crew, and several for a pod
+ * @param nodes none for a client or a crew, and several for a pod, a rack or a pair
  * @param ports on the switch
  * @param roots the processes to strike
  * @param withChildren whether their descendants are struck too

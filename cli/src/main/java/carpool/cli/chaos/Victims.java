@@ -7,8 +7,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 
 /** Finds who has a role at this moment. No node suffers two faults at once. */
 final class Victims {
@@ -49,6 +51,12 @@ final class Victims {
     if (role.isPod()) {
       return pods(role == Role.LEADING_POD);
     }
+    if (role == Role.RACK) {
+      return racks();
+    }
+    if (role == Role.PAIR) {
+      return pairs();
+    }
     if (testbed.crewDaemon().isPresent() && (role == Role.DRIVER || role == Role.EXECUTOR)) {
       return testbed
           .crewDaemon()
@@ -86,20 +94,43 @@ final class Victims {
     List<Victim> victims = new ArrayList<>();
     for (int pod : testbed.pods()) {
       List<NodeSpec> nodes = testbed.nodes().stream().filter(node -> node.pod() == pod).toList();
-      long keepers = nodes.stream().filter(node -> observer.keepers().contains(node.id())).count();
-      if (leading == (pod == testbed.pods().get(0)) && keepers <= 1) {
-        var daemons = nodes.stream().flatMap(node -> testbed.daemon(node).stream()).toList();
-        victims.add(Victim.on("pod " + pod, nodes, daemons, true));
+      if (leading == (pod == testbed.pods().get(0)) && leavesAQuorum(nodes)) {
+        victims.add(allOf("pod " + pod, nodes));
       }
     }
     return victims;
+  }
+
+  /** None is spared for ZooKeeper's sake: the pool must have put its servers in different racks. */
+  private List<Victim> racks() {
+    Map<String, List<NodeSpec>> byRack = new TreeMap<>();
+    testbed
+        .nodes()
+        .forEach(node -> byRack.computeIfAbsent(node.rack(), rack -> new ArrayList<>()).add(node));
+    return byRack.entrySet().stream().map(rack -> allOf(rack.getKey(), rack.getValue())).toList();
+  }
+
+  private List<Victim> pairs() {
+    return observer.pairs().stream()
+        .filter(pair -> testbed.nodes().containsAll(pair) && leavesAQuorum(pair))
+        .map(pair -> allOf(pair.get(0).name() + " and " + pair.get(1).name(), pair))
+        .toList();
+  }
+
+  private boolean leavesAQuorum(List<NodeSpec> lost) {
+    return lost.stream().filter(node -> observer.keepers().contains(node.id())).count() <= 1;
+  }
+
+  private Victim allOf(String name, List<NodeSpec> nodes) {
+    var daemons = nodes.stream().flatMap(node -> testbed.daemon(node).stream()).toList();
+    return Victim.on(name, nodes, daemons, true);
   }
 
   private boolean hasRole(NodeSpec node, Role role, boolean leads)
       throws IOException, InterruptedException {
     boolean keeps = observer.keepers().contains(node.id());
     return switch (role) {
-      case CLIENT, POD, LEADING_POD -> false;
+      case CLIENT, POD, LEADING_POD, RACK, PAIR -> false;
       case EXECUTOR, DAEMON -> true;
       case DRIVER, LEADER -> leads;
       case WORKER -> !leads && !keeps;

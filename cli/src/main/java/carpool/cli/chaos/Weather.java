@@ -1,9 +1,12 @@
 package carpool.cli.chaos;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -11,6 +14,7 @@ import java.util.stream.Collectors;
 final class Weather {
   private final Spell anyFault = new Spell();
   private final Map<Integer, Spell> podAway;
+  private final Map<List<Integer>, Spell> pairAway = new ConcurrentHashMap<>();
   private final DriverFaults driverFaults;
   private final Lock longAbsence = new ReentrantLock(true);
 
@@ -37,6 +41,20 @@ final class Weather {
         podAway.keySet().stream()
             .collect(Collectors.toMap(pod -> pod, pod -> podAway(pod).watch()));
     return () -> watches.keySet().stream().filter(pod -> watches.get(pod).getAsBoolean()).toList();
+  }
+
+  Spell pairAway(List<Integer> nodes) {
+    return pairAway.computeIfAbsent(nodes, pair -> new Spell());
+  }
+
+  /** Tells, when it is asked, which pairs were away at any time since now. */
+  Supplier<List<List<Integer>>> watchPairs() {
+    Map<List<Integer>, BooleanSupplier> watches = new HashMap<>();
+    pairAway.forEach((pair, spell) -> watches.put(pair, spell.watch()));
+    return () ->
+        pairAway.keySet().stream()
+            .filter(pair -> !watches.containsKey(pair) || watches.get(pair).getAsBoolean())
+            .toList();
   }
 
   /**

@@ -13,14 +13,21 @@ final class Workload {
   /** For P6, a code whose load on these few nodes is still large enough to be judged. */
   static final List<String> CALM_OPTIONS = List.of("--coding", "2");
 
+  static final String MIRRORED = "mirrored";
+
   private static final String SCANS = "scans";
   private static final String FEED = "feed";
   private static final String ARCHIVED = "archived_";
   private static final List<String> RUN_CODINGS = List.of("auto", "auto", "1", "2", "3");
   private static final List<String> LOAD_CODINGS = List.of("auto", "2", "3");
+  private static final List<String> MIRRORED_RUN_CODINGS = List.of("auto", "4", "4", "1", "2");
+  private static final List<String> MIRRORED_LOAD_CODINGS =
+      List.of("auto", "2", MIRRORED, MIRRORED);
   private static final int LEAST_FEED_PARCELS = 10_000;
   private static final long READER_REST_MILLIS = 3_000;
 
+  private final boolean mirrored;
+  private final List<String> runCodings;
   private final Ledger scans;
   private final Query audit;
   private final Query pairs;
@@ -33,6 +40,8 @@ final class Workload {
   private int feedEditions;
 
   Workload(Chaos.Settings settings, Rig rig, Threads threads) throws IOException {
+    mirrored = settings.mirrored();
+    runCodings = mirrored ? MIRRORED_RUN_CODINGS : RUN_CODINGS;
     scans = new Ledger(0, settings.rows() / Ledger.ROWS_A_PARCEL);
     audit = Query.audit("audit", SCANS, scans.rows());
     pairs = Query.pairs(SCANS, scans.rows());
@@ -81,8 +90,8 @@ final class Workload {
   boolean prepare(Client client) throws IOException, InterruptedException {
     Query heavy = Query.heavy(SCANS, scans.rows());
     boolean ran =
-        client.load(SCANS, scans, false, "3")
-            && client.run(archive, List.of("--coding", "3"), Input.NONE)
+        client.load(SCANS, scans, false, mirrored ? MIRRORED : "3")
+            && client.run(archive, List.of("--coding", mirrored ? "4" : "3"), Input.NONE)
             && client.run(Map.of(heavy.name(), heavy), CALM_OPTIONS, Input.NONE);
     if (ran) {
       client.measure(heavy.name());
@@ -117,16 +126,20 @@ final class Workload {
   }
 
   static List<String> runOptions(Random random) {
-    List<String> options = new ArrayList<>(List.of("--coding", pick(RUN_CODINGS, random)));
+    return runOptions(RUN_CODINGS, random);
+  }
+
+  private static List<String> runOptions(List<String> codings, Random random) {
+    List<String> options = new ArrayList<>(List.of("--coding", pick(codings, random)));
     options.addAll(random.nextInt(4) > 0 ? List.of("--again") : List.of());
     options.addAll(random.nextInt(5) == 0 ? List.of("--no-share") : List.of());
     return options;
   }
 
   /** Every pod stores the main table. */
-  private static void night(Client client, Random random, Map<String, Query> jobs)
+  private void night(Client client, Random random, Map<String, Query> jobs)
       throws IOException, InterruptedException {
-    if (client.run(jobs, runOptions(random), Input.NONE)) {
+    if (client.run(jobs, runOptions(runCodings, random), Input.NONE)) {
       for (var job : jobs.entrySet()) {
         client.get(job.getKey(), job.getValue());
       }
@@ -137,10 +150,12 @@ final class Workload {
   private void feed(Client client, Random random) throws IOException, InterruptedException {
     var rows = new Ledger(nextFeedParcel, LEAST_FEED_PARCELS + random.nextInt(LEAST_FEED_PARCELS));
     boolean append = nextFeedParcel > 0 && random.nextBoolean();
-    if (client.load(FEED, rows, append, pick(LOAD_CODINGS, random)) || nextFeedParcel > 0) {
+    if (client.load(
+            FEED, rows, append, pick(mirrored ? MIRRORED_LOAD_CODINGS : LOAD_CODINGS, random))
+        || nextFeedParcel > 0) {
       nextFeedParcel += rows.parcels();
     }
-    auditFeed(client, List.of("--coding", pick(RUN_CODINGS, random)));
+    auditFeed(client, List.of("--coding", pick(runCodings, random)));
   }
 
   /** Each load cuts its own chunks, so each output needs a reference of its own. */
