@@ -71,9 +71,11 @@ private final class Supplies(cluster: Cluster, planner: JobPlanner) {
   /** Blocks. Whether a chunk has lost all the holders that the plan knows, but was copied in time. */
   private def anyHasMoved(chunks: Seq[StoredFile], live: java.util.Set[Integer]): Boolean = {
     def isHeld(file: StoredFile) = file.holders.asScala.exists(live.contains)
-    val stranded = chunks.filterNot(isHeld).map(_.digest).toSet
+    // Another file with the same bytes is no help: a new plan would still name the stranded one.
+    def key(file: StoredFile) = (file.name, file.digest)
+    val stranded = chunks.filterNot(isHeld).map(key).toSet
     stranded.nonEmpty &&
-    pool.holdings.all.asScala.map(_.file).exists(file => stranded(file.digest) && isHeld(file))
+    pool.holdings.all.asScala.map(_.file).exists(file => stranded(key(file)) && isHeld(file))
   }
 
   /** Blocks. Its output was confirmed, and may have been read, so only the same bytes will do. */
