@@ -66,5 +66,6 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [Mirrored pairs: can a partner listen?](mirrored-pairs.md)
 - [What one wide pod costs, outside its shuffle](wide-pod-costs.md)
 - [Mirrored tables: pairs, chunks, appends and replacement](mirrored-tables.md)
+- [Racks as failure domains](racks.md)
 - [A window operator in generated code](window-operator.md)
 - [ZooKeeper: what it doesn't give, and what we added](zookeeper.md)

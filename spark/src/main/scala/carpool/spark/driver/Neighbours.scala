@@ -22,7 +22,7 @@ private object Neighbours {
     val elsewhere = others
       .filterNot(node => domains.size >= EnoughDomains || domains(domainOf(node)))
       .sortBy(node => MurmurHash3.stringHash(node.name, pod))
-      .distinctBy(_.host)
+      .distinctBy(node => (node.rack, node.host))
     val turn = elsewhere.groupBy(domainOf).values.flatMap(_.zipWithIndex).toMap
     elsewhere.sortBy(turn).take(Most)
   }
