@@ -42,6 +42,7 @@ final class RacksCommand extends PoolCommand {
       var change = new RackChange(pool, progress);
       described.ifPresent(change::assign);
       change.spreadZooKeeper();
+      change.moveMirroredTables();
       change.awaitCopies();
       progress.print(RackLoss.of(pool.lineup().fresh()).toText());
     }

@@ -82,6 +82,17 @@ public final class Resettlement {
     return done && !(planner.isWaiting(node.id()) && hasMirroredTables(node.pod()));
   }
 
+  /** Moves the pod's mirrored segments to its present pairs, after racks have changed those. */
+  public boolean followPairs(int pod) throws InterruptedException {
+    PoolSpec spec = pool.lineup().fresh();
+    var planner = new MirroredPlanner(spec, pod, willing(spec), domainsIn(spec, pod));
+    boolean done =
+        reshape(
+            pod, before -> isMirrored(before) ? planner.withoutLeavers(before) : Optional.empty());
+    MirroredHolders.recordStandIns(pool, pod);
+    return done;
+  }
+
   /** Moves all that a draining node holds: to its heir if it has one. */
   public boolean vacate(NodeSpec leaver) throws InterruptedException {
     PoolSpec spec = pool.lineup().fresh();

@@ -57,7 +57,8 @@ public final class Lineup {
    * Gives all nodes their racks at once, and pairs them anew.
    *
    * @param racks gives them by node id, or refuses by throwing; may run repeatedly
-   * @param podsThatKeepPairs those with a table that is stored by the present pairs
+   * @param podsThatKeepPairs those with a mirrored table. To move little of it, only partners that
+   *     share a rack are parted there.
    */
   public PoolSpec assignRacks(
       Function<PoolSpec, Map<Integer, String>> racks, Set<Integer> podsThatKeepPairs) {
@@ -68,6 +69,10 @@ public final class Lineup {
           draft.pairs =
               pool.pairs().stream()
                   .filter(pair -> podsThatKeepPairs.contains(pool.node(pair.get(0)).pod()))
+                  .filter(
+                      pair ->
+                          byNode.isEmpty()
+                              || !byNode.get(pair.get(0)).equals(byNode.get(pair.get(1))))
                   .toList();
         });
   }

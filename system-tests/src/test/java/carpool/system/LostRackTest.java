@@ -6,6 +6,7 @@ import carpool.system.harness.FileTree;
 import carpool.system.harness.Parcels;
 import carpool.system.harness.TestNode;
 import carpool.system.harness.TestPool;
+import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +40,10 @@ class LostRackTest {
   void racksAddedToTheFileAreNotIgnored() {
     pool.up("--pool", poolFile(false));
     pool.load(Parcels.table(pool.oracle(), "older", ROWS, 0), 2);
+    Path mirrored = Parcels.table(pool.oracle(), "mirrored", ROWS + 16, 0);
+    pool.carpool("load", "--code", "mirrored", "mirrored", mirrored).succeeds();
     runAndKeep("older");
+    assertThat(partners()).containsEntry("n0", "n1");
 
     pool.carpool("up", "--pool", poolFile(true)).failsSaying("other racks", "carpool racks");
     assertThat(pool.carpool("racks", "--pool", poolFile(true)).succeeds().err())
@@ -47,6 +51,16 @@ class LostRackTest {
 
     assertThat(pool.nodes().stream().filter(TestNode::isKeeper).map(TestNode::rack))
         .containsExactly("rack0", "rack1", "rack2");
+    Map<String, String> racks =
+        pool.nodes().stream().collect(Collectors.toMap(TestNode::name, TestNode::rack));
+    assertThat(partners())
+        .hasSize(NODES)
+        .allSatisfy(
+            (node, partner) -> assertThat(racks.get(node)).isNotEqualTo(racks.get(partner)));
+    JsonNode held = pool.carpool("tables", "mirrored", "--json").json().findValue("held_bytes");
+    partners()
+        .forEach(
+            (node, partner) -> assertThat(held.required(node)).isEqualTo(held.required(partner)));
     pool.up("--pool", poolFile(true));
   }
 
@@ -54,8 +68,6 @@ class LostRackTest {
   @Order(2)
   void everyTableAndOutputOutlivesTheDriversRackAndJobsGoOn() {
     pool.load(Parcels.table(pool.oracle(), "plain", ROWS + 8, 0), 2);
-    Path mirrored = Parcels.table(pool.oracle(), "mirrored", ROWS + 16, 0);
-    pool.carpool("load", "--code", "mirrored", "mirrored", mirrored).succeeds();
     runAndKeep("plain");
     runAndKeep("mirrored");
 
@@ -75,6 +87,12 @@ class LostRackTest {
     pool.oracle().assertAnswers(pool.get("afterwards"), query);
     assertThat(pool.nodes())
         .allMatch(node -> node.state().equals("down") == node.rack().equals(rack));
+  }
+
+  private Map<String, String> partners() {
+    return pool.nodes().stream()
+        .collect(
+            Collectors.toMap(TestNode::name, node -> node.json().required("partner").asText()));
   }
 
   /** The output has a file on every node. */

@@ -3,8 +3,13 @@ package carpool.cli.change;
 import carpool.cli.host.Deadline;
 import carpool.cli.setup.PoolRequest;
 import carpool.cli.text.Progress;
+import carpool.cli.text.Units;
 import carpool.coding.Family;
+import carpool.link.TcpCalls;
 import carpool.node.ExposedFiles;
+import carpool.node.Mover;
+import carpool.node.Resettlement;
+import carpool.node.StoreClient;
 import carpool.pool.ApplicationSpec;
 import carpool.pool.JobRecord;
 import carpool.pool.Pool;
@@ -23,6 +28,7 @@ import java.util.stream.Collectors;
  */
 public record RackChange(Pool pool, Progress progress) {
   private static final long POLL_MILLIS = 1_000;
+  private static final int MAX_PASSES = 5;
   private static final Duration MAX_TIME_WITHOUT_PROGRESS = Duration.ofMinutes(5);
 
   /**
@@ -65,6 +71,26 @@ public record RackChange(Pool pool, Progress progress) {
                     "ZooKeeper's servers still share a rack, because %s, and run `carpool racks`."
                         .formatted(reason)))
         .spreadOverRacks();
+  }
+
+  /** Mirrored tables follow the nodes' new partners. */
+  public void moveMirroredTables() throws InterruptedException {
+    try (TcpCalls calls = pool.newCalls(null)) {
+      for (int pod : podsWithMirroredTables(pool.lineup().fresh())) {
+        try (var mover =
+            new Mover(
+                pool,
+                new StoreClient(calls),
+                tally -> progress.update("moved " + Units.bytes(tally.bytes())))) {
+          for (int pass = 1; !new Resettlement(pool, mover).followPairs(pod); pass++) {
+            if (pass == MAX_PASSES) {
+              throw new UserError(
+                  "some mirrored chunks could not move to their new pairs. Start the nodes that are down, or make room, and run `carpool racks` again.");
+            }
+          }
+        }
+      }
+    }
   }
 
   /** The pods' leaders make the copies. A load that began earlier may still add to their work. */

@@ -32,8 +32,7 @@ record RackFindings(PoolSpec spec, Consumer<Finding> findings) {
               CHECK,
               "%d nodes share a rack with their partner".formatted(together.size()),
               together,
-              "Nothing is at risk, but their outputs must be copied to another rack. Either one rack has"
-                  + " over half of the pod,\nor the racks were named after a mirrored table was loaded."));
+              "Nothing is at risk, but their outputs must be copied to another rack. It comes of a rack that has\nover half of a pod's nodes, so add nodes in the other racks."));
     }
   }
 
