@@ -44,6 +44,21 @@ The first version of the last rule lost rows in three ways, which a review found
 Recording which tables each job has read would let blind overwrites through. We did not: rows also travel between jobs through files, which we cannot see.
 A rename loses nothing itself, but it is refused too, since it usually begins a swap whose last step drops the old table.
 
+## Two overwrites of a partition that is new
+
+An overwrite of partitions names the segments that it removes, and its commit checked only that those were still there. Two overwrites of a new partition remove
+nothing, so both were appends. `racing_writes.py` holds one write in its query while another commits. On the old code it also showed an overwrite that brought
+a dropped table back, and two `CREATE TABLE ... AS` statements that both kept their rows.
+
+| Option | |
+|---|---|
+| Refuse the commit if the table has gained any segment | Jobs that write different days side by side would fail |
+| Store each segment's partition values | Older segments have none, and an overwrite's condition may name any column |
+| **Scan the segments that the table has gained, as part of the commit** | Chosen (`AppendCondition`). It costs nothing unless writes overlap |
+
+The same hook refuses to create a table that exists by then. Spark plans `saveAsTable` alike in its default mode and in append mode, so we cannot refuse the one without
+failing jobs that append to a table on its first night. Both still append.
+
 ## Running a night again
 
 A name has one job and one output, and the later night expects the tables of its own time. So a planned job is compared with the later snapshot when

@@ -1,8 +1,10 @@
 package carpool.pool;
 
+import carpool.pool.catalog.AppendCondition;
 import carpool.pool.catalog.Databases;
 import carpool.pool.catalog.ReplacedSegments;
 import carpool.pool.catalog.TableDefinition;
+import carpool.pool.jobs.WriteLog.Write;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -139,7 +141,8 @@ public final class Catalog {
    * @throws UserError if the table has another schema, or has had any of the segment's files
    */
   public void append(String name, String schemaJson, Segment segment) {
-    append(new Table(name, schemaJson, List.of(segment)), ReplacedSegments.NONE, transaction -> {});
+    Table addition = new Table(name, schemaJson, List.of(segment));
+    append(addition, ReplacedSegments.NONE, AppendCondition.NONE, transaction -> {});
   }
 
   /**
@@ -157,20 +160,36 @@ public final class Catalog {
    * @throws UserError also if the table has lost a segment that is to be replaced
    */
   public void append(Table addition, ReplacedSegments replaced, Lease lease) {
-    append(addition, replaced, lease::guard);
+    append(addition, replaced, AppendCondition.NONE, lease);
   }
 
-  private void append(Table addition, ReplacedSegments replaced, Consumer<Transaction> guard) {
+  /** The same, only if the table meets a condition at the moment of the commit. */
+  public void append(
+      Table addition, ReplacedSegments replaced, AppendCondition condition, Lease lease) {
+    append(addition, replaced, condition, lease::guard);
+  }
+
+  private void append(
+      Table addition,
+      ReplacedSegments replaced,
+      AppendCondition condition,
+      Consumer<Transaction> guard) {
     session.barrier();
     transact(
         transaction -> {
           guard.accept(transaction);
-          return append(transaction, addition, replaced);
+          Document<Table> current = read(addition.name());
+          condition.require(current.optional());
+          return append(transaction, current, addition, replaced);
         });
   }
 
   int append(Transaction transaction, Table addition, ReplacedSegments replaced) {
-    Document<Table> current = read(addition.name());
+    return append(transaction, read(addition.name()), addition, replaced);
+  }
+
+  private int append(
+      Transaction transaction, Document<Table> current, Table addition, ReplacedSegments replaced) {
     Table table = current.optional().orElse(addition.withSegments(List.of()));
     if (!table.schemaJson().equals(addition.schemaJson())) {
       throw new UserError(
@@ -241,7 +260,9 @@ public final class Catalog {
           Table seen = asTheWriterReadsIt(old.value());
           return write(
               transaction, vacant, TableChange.whole(renamed(old.value(), to), renamed(seen, to)));
-        });
+        },
+        transaction ->
+            List.of(new Write("rename table", Names.table(from) + " to " + Names.table(to))));
   }
 
   private static Table renamed(Table table, String name) {
@@ -343,6 +364,14 @@ public final class Catalog {
   }
 
   private <R> R transact(Function<Transaction, R> change) {
+    return transact(change, transaction -> CatalogWrites.of(transaction, documents));
+  }
+
+  /**
+   * @param describe gives the entries for a program's log of writes, once the change has been made
+   */
+  private <R> R transact(
+      Function<Transaction, R> change, Function<Transaction, List<Write>> describe) {
     if (mandate == null) {
       return documents.transact(null, change);
     }
@@ -352,7 +381,7 @@ public final class Catalog {
           session.barrier();
           R result = change.apply(transaction);
           new ProgramTry(session, documents, jobs, mandate)
-              .record(transaction, CatalogWrites.of(transaction, documents));
+              .record(transaction, describe.apply(transaction));
           return result;
         });
   }

@@ -10,6 +10,9 @@ import java.util.stream.Stream;
 
 /** Reads the tables of releases that did not store a {@link TableDefinition}. */
 public final class LegacyTables {
+  /** The key in a column's metadata by which those releases marked a partition column. */
+  public static final String PARTITION_FLAG = "carpool.partition";
+
   private static final String LEGACY = "carpool.legacy";
   private static final String RENAMED = "carpool.renamed";
 
@@ -37,7 +40,7 @@ public final class LegacyTables {
         Json.fromBytes(schemaJson.getBytes(StandardCharsets.UTF_8), JsonNode.class)
             .path("fields")
             .valueStream()
-            .filter(field -> field.path("metadata").has("carpool.partition"))
+            .filter(field -> field.path("metadata").has(PARTITION_FLAG))
             .map(field -> field.path("name").asText())
             .toList();
     if (columns.isEmpty()) {

@@ -182,6 +182,8 @@ class TableSnapshotsTest extends OneKeeper {
 
     assertThat(seenBy("writer")).isEqualTo("u=ab");
     assertThat(describe(catalog.tables())).isEqualTo("u=b");
+    assertThat(journal.job("writer").orElseThrow().program().writes().describe().strip())
+        .isEqualTo("confirmed: rename table t to u");
   }
 
   @Test

@@ -71,6 +71,38 @@ class TableChangesTest {
   }
 
   @Test
+  void aWriteThatAnotherOvertakesNeverLeavesTheRowsOfBoth() {
+    Path gates = pool.folder().root().resolve("gates");
+
+    Outcome run = pool.carpool("run", PROGRAMS.resolve("racing_writes.py"), "--", gates);
+
+    assertThat(run.succeeds().out().lines())
+        .containsExactly(
+            "same: would lose them: 2:1",
+            "other: done: 1:2 2:1 2:3",
+            "append: would lose them: 1:2 2:1 2:3 2:4",
+            "drop: dropped or replaced:",
+            "create: ALREADY_EXISTS: 2",
+            "ignore: done: 2");
+  }
+
+  /** The program also overwrites a partition dynamically, and logs a warning. */
+  @Test
+  void columnsKeepTheirMetadataAsInStockSpark() {
+    Outcome run = pool.carpool("run", PROGRAMS.resolve("column_metadata.py")).succeeds();
+
+    String metadata =
+        """
+        {"day": {"comment": "of the scan", "key": true}, \
+        "weight": {"comment": "net", "range": {"max": 9}, "unit": "g"}}""";
+    assertThat(run.out().lines()).containsExactly(metadata, metadata);
+    assertThat(pool.report().json().toString()).doesNotContain("not deterministic");
+    assertThat(pool.carpool("logs", "column_metadata").out())
+        .contains("WARN Scale: uncalibrated")
+        .containsOnlyOnce("WARN");
+  }
+
+  @Test
   void temporaryViewsAreListedAndPartitionCommandsSayWhatToDoInstead() {
     Object[] statements = {
       "CREATE DATABASE shown",

@@ -25,7 +25,8 @@ import org.apache.spark.carpool.TransportGuard
 /** Runs one application, and exits with its status. Its host says which. */
 object ApplicationMain {
   def main(args: Array[String]): Unit = {
-    sys.props ++= Seq("carpool.log" -> "error", "carpool.log.spark" -> "error")
+    // The warnings of the program and of Spark belong in the job's log. Ours would only be noise.
+    sys.props ++= Seq("carpool.log" -> "error", "carpool.log.noisy" -> "error")
     Settings.neutraliseJvm()
     TransportGuard.install()
     val status =

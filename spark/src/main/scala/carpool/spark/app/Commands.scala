@@ -3,7 +3,7 @@ package carpool.spark.app
 import carpool.pool.UserError
 import carpool.spark.plan.StoredTable
 import carpool.spark.tables.{NamedPartition, TableShape}
-import org.apache.spark.sql.{classic, AnalysisException, Row, SparkSession}
+import org.apache.spark.sql.{classic, AnalysisException, Row, SaveMode, SparkSession}
 import org.apache.spark.sql.catalyst.analysis.{
   NoSuchTableException,
   PersistedView,
@@ -82,7 +82,10 @@ private object Commands {
       else write
 
     case create @ CreateTableAsSelect(Named(), _, _, spec: TableSpec, options, _, _) =>
-      create.copy(tableSpec = TableShape.withOverwriteModeOf(options, spec))
+      create.copy(
+        tableSpec = TableShape.withOverwriteModeOf(options, spec),
+        writeOptions = options + (PoolTable.ModeOption -> modeOf(create).name)
+      )
     case replace @ ReplaceTableAsSelect(Named(), _, _, spec: TableSpec, options, _, _) =>
       replace.copy(tableSpec = TableShape.withOverwriteModeOf(options, spec))
 
@@ -134,6 +137,15 @@ private object Commands {
       overwrite.ofThoseIn(query)
     } else overwrite.where(target.output, NamedPartition.condition(target, table.shape), query)
   }
+
+  /**
+   * What the statement does if someone else creates the table while its query runs. Spark gives
+   * `saveAsTable` in append mode the same plan as in its default mode, so both append.
+   */
+  private def modeOf(create: CreateTableAsSelect): SaveMode =
+    if (create.ignoreIfExists) SaveMode.Ignore
+    else if (create.origin.sqlText.nonEmpty) SaveMode.ErrorIfExists
+    else SaveMode.Append
 
   private def changesRowsOfOurs(plan: LogicalPlan): Boolean = plan match {
     case _: DeleteFromTable | _: UpdateTable | _: MergeIntoTable =>

@@ -2,10 +2,12 @@ package carpool.spark.app
 
 import scala.collection.immutable.BitSet
 import scala.jdk.CollectionConverters._
+import scala.jdk.OptionConverters._
 import scala.util.Try
 
-import carpool.pool.{LegacyTables, PartitionFolder, UserError}
-import carpool.spark.plan.{FolderPaths, Snapshot, StoredTable}
+import carpool.pool.{LegacyTables, PartitionFolder, Table, UserError}
+import carpool.pool.catalog.AppendCondition
+import carpool.spark.plan.{FolderPaths, KnownDeterministic, Snapshot, StoredTable}
 import org.apache.spark.sql.{Encoders, SaveMode}
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions._
@@ -20,12 +22,14 @@ import org.apache.spark.sql.classic.{Dataset, SparkSession}
  * @param folders the loaded partition folders whose rows it replaces. `load --append` must go on
  *   passing over their files, so the new segment inherits them.
  * @param droppedIds further segments with rows to replace, which only the night's snapshot still has
+ * @param condition what must still be true of the table when the rows are added to it
  */
 private final case class Rewrite(
     segmentIds: Set[String],
     spared: List[SparedRows],
     folders: Seq[PartitionFolder],
-    droppedIds: Set[String] = Set.empty
+    droppedIds: Set[String] = Set.empty,
+    condition: AppendCondition = AppendCondition.NONE
 )
 
 private object Rewrite {
@@ -77,7 +81,7 @@ private final class PartitionOverwrite(session: SparkSession, table: PoolTable.S
     val isDoomed = EqualNullSafe(condition, Literal.TrueLiteral)
     def scan(places: BitSet) = StoredTable(new Snapshot(snapshot.table, places), columns)
     // Not a filter, which could leave chunks out and so change their numbers.
-    val chunk = SparkPartitionID()
+    val chunk = KnownDeterministic(SparkPartitionID())
     val found = distinct(If(isDoomed, chunk, BitwiseNot(chunk)), scan(snapshot.places)).toSet
     def hasDoomed(place: Int) = found(place)
     def hasSpared(place: Int) = found(~place)
@@ -107,8 +111,31 @@ private final class PartitionOverwrite(session: SparkSession, table: PoolTable.S
       }
     }.unzip
     val (storedIds, droppedIds) = (touched.map(_._1.id).toSet, gone.map(_._1.id).toSet)
-    val rewrite = Rewrite(storedIds, spared.flatten.toList, folders.flatten, droppedIds)
+    val unchanged = new NoRowsAdded(isDoomed, columns)
+    val rewrite = Rewrite(storedIds, spared.flatten.toList, folders.flatten, droppedIds, unchanged)
     Application.current.writes.toTable(session, query, shape, SaveMode.Append, rewrite)
+  }
+
+  /**
+   * Refuses the commit if others have added rows to the same partitions since the table was scanned.
+   * Those rows would stay beside the new ones. Rows that they added to other partitions do no harm.
+   */
+  private final class NoRowsAdded(isDoomed: Expression, columns: Seq[Attribute])
+      extends AppendCondition {
+    private var scannedIds = latest.segmentIds.toSet
+
+    override def require(table: java.util.Optional[Table]): Unit = {
+      val now = Application.current.tables.requireAlike(latest, table.toScala).table
+      val unseen = now.withSegments(now.segments.asScala.filterNot(it => scannedIds(it.id)).asJava)
+      def rows = StoredTable(new Snapshot(unseen), columns)
+      if (!unseen.chunks.isEmpty && distinct(isDoomed, rows).contains(true)) {
+        throw new UserError(
+          s"rows were added to the same partitions of ${shape.name} during this overwrite, which " +
+            "would lose them: run it again"
+        )
+      }
+      scannedIds ++= unseen.segmentIds.asScala
+    }
   }
 
   /** Whether the folder's own values settle that the test holds for all of its rows. */

@@ -53,7 +53,7 @@ final class PoolCatalog extends StagingTableCatalog with SupportsNamespaces {
     null // Spark loads it if it needs it.
   }
 
-  /** If another job makes the table meanwhile, it keeps the rows of both. */
+  /** If another job makes the table meanwhile, [[PoolTable.ModeOption]] says what happens. */
   override def stageCreate(id: Identifier, info: TableInfo): StagedTable =
     new PoolTable.Staged(described(id, info), SaveMode.Append)
 

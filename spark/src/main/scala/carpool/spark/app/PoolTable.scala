@@ -24,7 +24,13 @@ private sealed abstract class PoolTable(val shape: TableShape, mode: SaveMode)
 
   override def columns(): Array[Column] =
     shape.columns.fields.map { field =>
-      Column.create(field.name, field.dataType, true, field.getComment().orNull, null)
+      Column.create(
+        field.name,
+        field.dataType,
+        true,
+        field.getComment().orNull,
+        field.metadata.json
+      )
     }
 
   override def properties(): java.util.Map[String, String] = shape.definition.properties
@@ -36,7 +42,8 @@ private sealed abstract class PoolTable(val shape: TableShape, mode: SaveMode)
 
   override def capabilities(): java.util.Set[TableCapability] = Set(V1_BATCH_WRITE, TRUNCATE).asJava
 
-  override def newWriteBuilder(info: LogicalWriteInfo): WriteBuilder = builder(mode)
+  override def newWriteBuilder(info: LogicalWriteInfo): WriteBuilder =
+    builder(Option(info.options.get(PoolTable.ModeOption)).fold(mode)(SaveMode.valueOf))
 
   private def builder(how: SaveMode): WriteBuilder = new SupportsTruncate {
     override def truncate(): WriteBuilder = builder(SaveMode.Overwrite)
@@ -51,6 +58,9 @@ private sealed abstract class PoolTable(val shape: TableShape, mode: SaveMode)
 }
 
 private object PoolTable {
+
+  /** The write option by which [[Commands]] says what to do if someone else creates the table first. */
+  val ModeOption = "carpool.saveMode"
 
   /** [[Extensions]] turns it into a scan. */
   final case class Stored(snapshot: Snapshot)

@@ -8,13 +8,14 @@ import scala.jdk.OptionConverters._
 import scala.util.Using
 
 import carpool.pool.{ApplicationSpec, Job, PartitionFolder, Pool, Segment, Table, UserError}
-import carpool.pool.catalog.ReplacedSegments
+import carpool.pool.catalog.{AppendCondition, ReplacedSegments}
 import carpool.spark.load.{LoadRequest, Progress, Source, TableLoad, Workers}
 import carpool.spark.load.TableLoad.Remainder
 import carpool.spark.plan.{Snapshot, StoredTable}
 import carpool.spark.shipped.Launch
 import carpool.spark.tables.TableShape
 import com.google.common.cache.CacheBuilder
+import org.apache.spark.sql.catalyst.analysis.TableAlreadyExistsException
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 
 /**
@@ -41,13 +42,15 @@ private final class Tables(pool: Pool, job: Job, launch: Launch) {
   /** What an overwrite of some partitions applies to: the table with everyone's changes. */
   def latest(seen: Snapshot): Snapshot =
     if (launch.isReference) seen
-    else {
+    else requireAlike(seen, catalog.table(seen.table.name).toScala)
+
+  /** Gives `now`, provided that it has the columns and the definition that the program has seen. */
+  def requireAlike(seen: Snapshot, now: Option[Table]): Snapshot = now
+    .map(new Snapshot(_))
+    .filter(it => it.schema == seen.schema && it.table.definition == seen.table.definition)
+    .getOrElse {
       val name = seen.table.name
-      def isAlike(now: Snapshot) =
-        now.schema == seen.schema && now.table.definition == seen.table.definition
-      catalog.table(name).toScala.map(new Snapshot(_)).filter(isAlike).getOrElse {
-        throw new UserError(s"table $name was dropped or replaced meanwhile: run this again")
-      }
+      throw new UserError(s"table $name was dropped or replaced meanwhile: run this again")
     }
 
   /** The segments of `seen` that are gone from `latest`, but that this program still reads. */
@@ -82,10 +85,23 @@ private final class Tables(pool: Pool, job: Job, launch: Launch) {
     changing(table.name)(load(wish)(_.run(source)))
   }
 
+  /** Throws [[TableAlreadyExistsException]] if someone else has created the table first. */
+  def create(table: TableShape, source: Source): Unit = {
+    val isNew: AppendCondition =
+      now => if (now.isPresent) throw new TableAlreadyExistsException(table.name)
+    // Loading would otherwise begin by comparing the columns with those of the other table.
+    isNew.require(catalog.table(table.name))
+    append(table, source, Rewrite.Nothing.copy(condition = isNew), Nil)
+  }
+
   /** In the same step it removes the rewritten segments, and adds their `spared` rows again. */
   def append(table: TableShape, source: Source, rewrite: Rewrite, spared: Seq[Remainder]): Unit = {
     val replaced = new ReplacedSegments(rewrite.segmentIds.asJava, rewrite.droppedIds.asJava)
-    val wish = writing(table, rewrite.folders).copy(append = true, replaced = replaced)
+    val wish = writing(table, rewrite.folders).copy(
+      append = true,
+      replaced = replaced,
+      condition = rewrite.condition
+    )
     changing(table.name)(load(wish)(_.run(source, spared)))
   }
 

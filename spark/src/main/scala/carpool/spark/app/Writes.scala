@@ -11,6 +11,7 @@ import carpool.spark.programs.StagedCommitProtocol
 import carpool.spark.tables.TableShape
 import org.apache.spark.carpool.Internals
 import org.apache.spark.sql.{classic, SaveMode, SparkSession}
+import org.apache.spark.sql.catalyst.analysis.TableAlreadyExistsException
 import org.apache.spark.sql.catalyst.plans.logical.{LocalRelation, LogicalPlan}
 import org.apache.spark.sql.execution.SQLExecution
 import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationCommand
@@ -76,8 +77,14 @@ private final class Writes(application: Application) {
   ): Unit =
     if (launch.isReference) tables.replay(table.name)
     else {
-      if (mode == SaveMode.Overwrite) tables.overwrite(table, source, rewrite)
-      else tables.append(table, source, rewrite, spared)
+      mode match {
+        case SaveMode.Overwrite => tables.overwrite(table, source, rewrite)
+        case SaveMode.Append => tables.append(table, source, rewrite, spared)
+        case SaveMode.ErrorIfExists => tables.create(table, source)
+        case SaveMode.Ignore =>
+          try tables.create(table, source)
+          catch { case _: TableAlreadyExistsException => () }
+      }
       CacheRenewal(SparkSession.active, tables)
     }
 

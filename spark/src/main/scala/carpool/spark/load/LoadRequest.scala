@@ -4,7 +4,7 @@ import java.nio.file.Path
 
 import carpool.coding.Family
 import carpool.pool.{PartitionFolder, UserError}
-import carpool.pool.catalog.{ReplacedSegments, Shard, TableDefinition}
+import carpool.pool.catalog.{AppendCondition, ReplacedSegments, Shard, TableDefinition}
 
 /**
  * What `carpool load` was asked to do.
@@ -18,6 +18,7 @@ import carpool.pool.catalog.{ReplacedSegments, Shard, TableDefinition}
  * @param recordsSource whether the files are the user's, which a recorded plan can read again
  * @param segmentPrefix lets the caller know the new segment again by its id
  * @param replaced the segments that an append removes in the same step
+ * @param condition what an append requires of the table as it commits
  * @param replaceable the ids of the only segments that a load without `append` may remove, or `None`
  *   for any
  * @param definition for a table that this creates or replaces, or `None` to partition it by the
@@ -37,6 +38,7 @@ final case class LoadRequest(
     recordsSource: Boolean = false,
     segmentPrefix: String = "",
     replaced: ReplacedSegments = ReplacedSegments.NONE,
+    condition: AppendCondition = AppendCondition.NONE,
     replaceable: Option[Set[String]] = None,
     pods: Option[Seq[Int]] = None,
     chunkBytes: Option[Int] = None,

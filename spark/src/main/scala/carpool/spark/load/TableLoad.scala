@@ -133,7 +133,8 @@ final class TableLoad(
       val segments = drafts.map(segmentOf(_, uploader, lease))
       val table = new Table(request.table, schemaJson, definition, segments.asJava)
       request.replaceable match {
-        case _ if request.append => appending(catalog.append(table, request.replaced, lease))
+        case _ if request.append =>
+          appending(catalog.append(table, request.replaced, request.condition, lease))
         case Some(ids) => catalog.commit(table, ids.asJava, lease)
         case None => catalog.commit(table, lease)
       }

@@ -59,7 +59,7 @@ class Stage(
 
   /** Spark calls a row's file name random only so that the optimiser leaves it in its place. */
   def isDeterministic: Boolean = plan.collect { case step => step.expressions }.flatten.forall {
-    _.transform { case _: InputFileName => Literal("") }.deterministic
+    _.transform { case _: InputFileName | _: KnownDeterministic => Literal("") }.deterministic
   }
 
   /** Whether a report has its tasks among the maps that were run or reused. */

@@ -4,7 +4,7 @@ import java.util.Locale
 
 import scala.jdk.CollectionConverters._
 
-import carpool.pool.UserError
+import carpool.pool.{LegacyTables, UserError}
 import carpool.pool.catalog.TableDefinition
 import carpool.spark.plan.Snapshot
 import org.apache.spark.sql.catalyst.expressions.{Alias, EqualTo, If, Literal, OctetLength}
@@ -12,7 +12,7 @@ import org.apache.spark.sql.catalyst.plans.logical.{LogicalPlan, Project, TableS
 import org.apache.spark.sql.catalyst.util.CharVarcharUtils
 import org.apache.spark.sql.connector.catalog.{TableCatalog, TableInfo}
 import org.apache.spark.sql.connector.expressions.Transform
-import org.apache.spark.sql.types.{StringType, StructField, StructType}
+import org.apache.spark.sql.types.{MetadataBuilder, StringType, StructField, StructType}
 
 /**
  * What a program knows of a table besides its rows.
@@ -32,10 +32,7 @@ final case class TableShape(name: String, columns: StructType, definition: Table
 
   /** The columns as the catalog keeps them: CHAR and VARCHAR are strings, noted in their metadata. */
   def stored: StructType = CharVarcharUtils.replaceCharVarcharWithStringInSchema(
-    StructType(columns.map { column =>
-      val bare = StructField(column.name, column.dataType)
-      column.getComment().fold(bare)(bare.withComment)
-    })
+    StructType(columns.map(_.copy(nullable = true)))
   )
 
   /**
@@ -89,9 +86,14 @@ object TableShape {
 
   def of(snapshot: Snapshot): TableShape = TableShape(
     snapshot.table.name,
-    CharVarcharUtils.getRawSchema(snapshot.schema),
+    StructType(CharVarcharUtils.getRawSchema(snapshot.schema).map(withoutLegacyFlag)),
     snapshot.table.definition
   )
+
+  private def withoutLegacyFlag(column: StructField): StructField = {
+    val metadata = new MetadataBuilder().withMetadata(column.metadata)
+    column.copy(metadata = metadata.remove(LegacyTables.PARTITION_FLAG).build())
+  }
 
   /** As in Spark, a table keeps the `partitionOverwriteMode` of the write that made it. */
   def withOverwriteModeOf(writeOptions: Map[String, String], table: TableSpec): TableSpec =
