@@ -383,3 +383,7 @@ Someone who wrote none of these changes read every edit to a fault test or a che
 
 The simulation's invariant for P5 now allows a new driver to add replicas: on other nodes, once on each, up to r in all, and before the roots are durable.
 That was judged acceptable. All other changes were as strict as before.
+
+`HAD_WRITTEN` was then still too wide, because it was kept by pod. A fault on an earlier driver's node counted, as did one in a pod that the job had left,
+and one on any ZooKeeper server. Now `TryWatch` notes where each try runs, and only a fault on the last try's own node or driver counts, if it had not healed
+when that try began. We kept one indirect case, and made it need evidence: a fault on a ZooKeeper server, after which that node had another session and its pod another driver.

@@ -3,12 +3,14 @@ package carpool.pool;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.apache.zookeeper.data.Stat;
 
 /**
  * Which nodes are up, who leads each pod, and where its driver is. Watching and standing for
@@ -77,6 +79,13 @@ public final class Membership {
     Set<Integer> live = new TreeSet<>();
     session.children(Paths.LIVE).forEach(path -> live.add(Integer.valueOf(Paths.nameOf(path))));
     return live;
+  }
+
+  /** The id of the ZooKeeper session by which the node is live, if it is. */
+  public OptionalLong sessionOf(int node) {
+    session.sync();
+    Stat entry = session.stat(Paths.of(Paths.LIVE, node));
+    return entry == null ? OptionalLong.empty() : OptionalLong.of(entry.getEphemeralOwner());
   }
 
   public Subscription watchLive(Runnable listener) {

@@ -7,7 +7,6 @@ import carpool.pool.ApplicationSpec;
 import carpool.pool.Figures;
 import carpool.pool.JobRecord;
 import carpool.pool.Json;
-import carpool.pool.Posting;
 import carpool.pool.StoredFile;
 import carpool.pool.security.CodeInSql;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -20,10 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
 
 /** A user who types one command after another. What it learns from each is recorded. */
 final class Client {
@@ -198,19 +194,8 @@ final class Client {
     return observer.job(job);
   }
 
-  /**
-   * Tells, when it is asked, whether a fault since now cost the program its driver or its process.
-   */
-  BooleanSupplier watchLossOf(String job) {
-    DriverFaults.Watch faults = driverFaults.watch();
-    Map<Integer, Long> epochs = observer.epochs();
-    return () -> {
-      Posting posting = observer.job(job).posting();
-      Map<Integer, Long> now = observer.epochs();
-      return Stream.concat(posting.formerPods().stream(), Stream.of(posting.pod()))
-          .anyMatch(
-              pod -> faults.explainsLoss(pod, !Objects.equals(epochs.get(pod), now.get(pod))));
-    };
+  TryWatch watchTriesOf(String job) {
+    return new TryWatch(job, observer, driverFaults);
   }
 
   void answered(String job, String expected, String given) throws IOException {

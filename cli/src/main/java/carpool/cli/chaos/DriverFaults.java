@@ -1,77 +1,73 @@
 package carpool.cli.chaos;
 
+import carpool.pool.DriverAddress;
 import carpool.pool.NodeSpec;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
  * The faults that can cost a program its driver or its own process, which runs on the same node.
+ * Thread-safe.
  */
 final class DriverFaults {
   /** A program stops itself when its node is cut off, and cannot go on without scratch space. */
   private static final Set<Kind> ENDING_A_PROGRAM =
       Set.of(Kind.KILL, Kind.PAUSE, Kind.PARTITION, Kind.ONE_WAY, Kind.FULL_DISK);
 
-  /** Tells whether the faults since it was made explain why a pod has lost a program. */
-  interface Watch {
-    boolean explainsLoss(int pod, boolean hasNewEpoch);
+  /**
+   * What has been observed since one try of a program began.
+   *
+   * @param node where the try ran, or {@link DriverAddress#CREW}
+   * @param lostDriver whether the driver that started it has been replaced
+   * @param lostSession whether that node has lost its ZooKeeper session
+   */
+  record Loss(int node, boolean lostDriver, boolean lostSession) {}
+
+  private record Fault(Blow blow, Set<Integer> nodes, Spell untilHealed) {
+    boolean explains(Loss loss) {
+      Role role = blow.role();
+      if (blow.isMild() || role == Role.EXECUTOR) {
+        return false;
+      }
+      if (nodes.contains(loss.node)) {
+        boolean isWholeNode = role.isNode() || role.isSeveralNodes();
+        return loss.lostDriver || isWholeNode && ENDING_A_PROGRAM.contains(blow.kind());
+      }
+      if (role == Role.DRIVER && nodes.isEmpty()) {
+        return loss.lostDriver && loss.node == DriverAddress.CREW;
+      }
+      // A node whose session expires with its ZooKeeper server may lose its pod to another node.
+      boolean takesAKeeper = role == Role.KEEPER || role == Role.KEEPER_LEADER || role == Role.RACK;
+      return takesAKeeper && loss.lostSession && loss.lostDriver;
+    }
   }
 
-  private final Map<Integer, Spell> driverAtRisk;
-  private final Map<Integer, Spell> programStruck;
-
-  DriverFaults(List<Integer> pods) {
-    driverAtRisk = pods.stream().collect(Collectors.toMap(pod -> pod, pod -> new Spell()));
-    programStruck = pods.stream().collect(Collectors.toMap(pod -> pod, pod -> new Spell()));
-  }
+  private final List<Fault> faults = new ArrayList<>();
 
   /**
-   * The spells that last from this blow until the pool has healed.
+   * Records a blow that is about to strike.
    *
    * @param nodes the victim's, which are none for a client or a crew
-   * @param leaders the ids of the nodes that run a driver
+   * @return the spell that the caller begins now, and ends when the pool has healed
    */
-  List<Spell> spellsOf(Blow blow, List<NodeSpec> nodes, Set<Integer> leaders) {
-    Role role = blow.role();
-    if (blow.isMild() || role == Role.EXECUTOR) {
-      return List.of();
-    }
-    List<Spell> spells = new ArrayList<>();
-    // A crew has every pod's driver, and any driver may lose its session with a ZooKeeper server.
-    if (role == Role.DRIVER && nodes.isEmpty()
-        || role == Role.KEEPER
-        || role == Role.KEEPER_LEADER
-        || role == Role.RACK) {
-      spells.addAll(driverAtRisk.values());
-    }
-    for (NodeSpec node : nodes) {
-      if (leaders.contains(node.id())) {
-        spells.add(driverAtRisk.get(node.pod()));
-        if ((role.isNode() || role.isSeveralNodes()) && ENDING_A_PROGRAM.contains(blow.kind())) {
-          spells.add(programStruck.get(node.pod()));
-        }
-      }
-    }
-    return spells;
+  synchronized Spell record(Blow blow, List<NodeSpec> nodes) {
+    Set<Integer> ids = nodes.stream().map(NodeSpec::id).collect(Collectors.toSet());
+    Fault fault = new Fault(blow, ids, new Spell());
+    faults.add(fault);
+    return fault.untilHealed;
   }
 
-  Watch watch() {
-    Map<Integer, BooleanSupplier> wasAtRisk = watch(driverAtRisk);
-    Map<Integer, BooleanSupplier> wasStruck = watch(programStruck);
-    return (pod, hasNewEpoch) ->
-        wasAtRisk.containsKey(pod)
-            && (hasNewEpoch && wasAtRisk.get(pod).getAsBoolean()
-                || wasStruck.get(pod).getAsBoolean());
+  /** Tells, when it is asked, whether a fault that has not healed by now explains a loss. */
+  synchronized Predicate<Loss> watch() {
+    Set<Fault> healed =
+        faults.stream().filter(fault -> fault.untilHealed.isOver()).collect(Collectors.toSet());
+    return loss -> all().stream().anyMatch(it -> !healed.contains(it) && it.explains(loss));
   }
 
-  private static Map<Integer, BooleanSupplier> watch(Map<Integer, Spell> spells) {
-    Map<Integer, BooleanSupplier> watches = new HashMap<>();
-    spells.forEach((pod, spell) -> watches.put(pod, spell.watch()));
-    return watches;
+  private synchronized List<Fault> all() {
+    return List.copyOf(faults);
   }
 }

@@ -88,10 +88,9 @@ final class Nemesis {
       List<Victim> candidates = victims.of(blow);
       if (!candidates.isEmpty()) {
         Victim victim = candidates.get(random.nextInt(candidates.size()));
-        Set<Integer> leaders = blow.isMild() ? Set.of() : observer.leaders();
         Set<Phase> phases = await(blow.phase());
         if (victims.take(victim)) {
-          return strike(blow, victim, leaders, phases);
+          return strike(blow, victim, phases);
         }
       }
       Thread.sleep(10 * POLL_MILLIS);
@@ -99,7 +98,7 @@ final class Nemesis {
     throw new UserError("nobody had the role " + blow.role() + ". Try more --nodes.");
   }
 
-  private Event.Fault strike(Blow blow, Victim victim, Set<Integer> leaders, Set<Phase> phases)
+  private Event.Fault strike(Blow blow, Victim victim, Set<Phase> phases)
       throws IOException, InterruptedException {
     List<Spell> untilLifted =
         clients.stream()
@@ -107,7 +106,7 @@ final class Nemesis {
             .map(client -> client.terminal().ownFault())
             .toList();
     List<Spell> untilHealed = new ArrayList<>(List.of(weather.anyFault()));
-    untilHealed.addAll(weather.driverFaults().spellsOf(blow, victim.nodes(), leaders));
+    untilHealed.add(weather.driverFaults().record(blow, victim.nodes()));
     if (blow.role().isPod()) {
       untilHealed.add(weather.podAway(victim.nodes().get(0).pod()));
     }

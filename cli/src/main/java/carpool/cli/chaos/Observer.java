@@ -10,8 +10,10 @@ import carpool.pool.Pool;
 import carpool.pool.PoolSpec;
 import carpool.pool.ServerCheck;
 import carpool.pool.StoredFile;
+import carpool.pool.Subscription;
 import carpool.pool.Table;
 import carpool.pool.UserError;
+import carpool.pool.jobs.ProgramState;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -21,6 +23,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -51,6 +54,20 @@ final class Observer {
 
   JobRecord job(String name) {
     return pool.journal().job(name).orElseThrow();
+  }
+
+  ProgramState programState(String job) {
+    return pool.journal().job(job).map(JobRecord::program).orElse(ProgramState.NONE);
+  }
+
+  /** The listener runs once now, and then after changes to any job. */
+  Subscription watchJobs(Runnable listener) {
+    return pool.journal().watch(listener);
+  }
+
+  /** The ZooKeeper session by which the node is live, if it is. */
+  OptionalLong sessionOf(int node) {
+    return pool.membership().sessionOf(node);
   }
 
   Table table(String name) {

@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.spi.ToolProvider;
 import java.util.stream.Collectors;
@@ -254,14 +253,17 @@ final class Program implements Resumable {
 
   private boolean callUnrestartable(Client client, List<String> options)
       throws IOException, InterruptedException {
-    BooleanSupplier wasLost = client.watchLossOf(job);
-    Predicate<String> isExplicit =
-        said ->
-            said.contains("was not started again") && listsAppend(said) && wasLost.getAsBoolean();
-    return client
-        .terminal()
-        .call(command(client, options), Excuse.HAD_WRITTEN, isExplicit)
-        .isPresent();
+    try (TryWatch tries = client.watchTriesOf(job)) {
+      Predicate<String> isExplicit =
+          said ->
+              said.contains("was not started again")
+                  && listsAppend(said)
+                  && tries.lossIsExplained();
+      return client
+          .terminal()
+          .call(command(client, options), Excuse.HAD_WRITTEN, isExplicit)
+          .isPresent();
+    }
   }
 
   private boolean isRefusal(String said) {

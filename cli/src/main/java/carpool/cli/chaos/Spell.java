@@ -15,6 +15,11 @@ final class Spell {
     ended++;
   }
 
+  /** Whether the condition has held, and no longer does. */
+  synchronized boolean isOver() {
+    return begun > 0 && ended == begun;
+  }
+
   /** Tells, when it is asked, whether the condition held at any time since now. */
   synchronized BooleanSupplier watch() {
     long over = ended;

@@ -15,12 +15,11 @@ final class Weather {
   private final Spell anyFault = new Spell();
   private final Map<Integer, Spell> podAway;
   private final Map<List<Integer>, Spell> pairAway = new ConcurrentHashMap<>();
-  private final DriverFaults driverFaults;
+  private final DriverFaults driverFaults = new DriverFaults();
   private final Lock longAbsence = new ReentrantLock(true);
 
   Weather(List<Integer> pods) {
     podAway = pods.stream().collect(Collectors.toMap(pod -> pod, pod -> new Spell()));
-    driverFaults = new DriverFaults(pods);
   }
 
   Spell anyFault() {

@@ -2,55 +2,85 @@ package carpool.cli.chaos;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import carpool.cli.chaos.DriverFaults.Loss;
+import carpool.pool.DriverAddress;
 import carpool.pool.NodeSpec;
 import java.util.List;
-import java.util.Set;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
+/** The program ran on {@link #HOME}. */
 class DriverFaultsTest {
-  private static final NodeSpec LEADER = node(0, 0);
-  private static final NodeSpec WORKER = node(1, 0);
-  private static final NodeSpec OTHER_LEADER = node(2, 1);
+  private static final NodeSpec HOME = node(0, 0);
+  private static final NodeSpec SAME_POD = node(1, 0);
+  private static final NodeSpec OTHER_POD = node(2, 1);
+
+  private static final Loss SAME_DRIVER = new Loss(HOME.id(), false, false);
+  private static final Loss NEW_DRIVER = new Loss(HOME.id(), true, false);
+  private static final Loss NEW_DRIVER_AND_SESSION = new Loss(HOME.id(), true, true);
 
   @Test
   void aFaultElsewhereExplainsNothingEvenIfTheDriverChanged() {
-    assertThat(after(Kind.KILL, Role.WORKER, WORKER).explainsLoss(0, true)).isFalse();
-    assertThat(after(Kind.KILL, Role.CLIENT).explainsLoss(0, true)).isFalse();
-    assertThat(after(Kind.KILL, Role.EXECUTOR, LEADER).explainsLoss(0, true)).isFalse();
-    assertThat(after(Kind.KILL, Role.LEADER, OTHER_LEADER).explainsLoss(0, true)).isFalse();
-  }
-
-  @Test
-  void aMildFaultOnTheDriversNodeExplainsNothing() {
-    assertThat(after(Kind.SLOW, Role.LEADER, LEADER).explainsLoss(0, true)).isFalse();
-  }
-
-  @Test
-  void aFaultOnTheDriverOrZooKeeperExplainsALossOnlyIfTheDriverChanged() {
-    for (DriverFaults.Watch watch :
+    for (Predicate<Loss> explains :
         List.of(
-            after(Kind.PAUSE, Role.DRIVER, LEADER),
-            after(Kind.PAUSE, Role.DRIVER),
-            after(Kind.THROTTLE, Role.LEADER, LEADER),
-            after(Kind.PARTITION, Role.KEEPER_LEADER, WORKER))) {
-      assertThat(watch.explainsLoss(0, true)).isTrue();
-      assertThat(watch.explainsLoss(0, false)).isFalse();
+            after(Kind.KILL, Role.WORKER, SAME_POD),
+            after(Kind.KILL, Role.CLIENT),
+            after(Kind.KILL, Role.EXECUTOR, HOME),
+            after(Kind.KILL, Role.LEADER, OTHER_POD),
+            after(Kind.KILL, Role.LEADER, SAME_POD),
+            after(Kind.PAUSE, Role.DRIVER, SAME_POD),
+            after(Kind.PAUSE, Role.DRIVER))) {
+      assertThat(explains).rejects(SAME_DRIVER, NEW_DRIVER, NEW_DRIVER_AND_SESSION);
     }
   }
 
   @Test
-  void aFaultOnTheProgramsOwnProcessNeedsNoNewDriver() {
-    assertThat(after(Kind.PAUSE, Role.LEADER, LEADER).explainsLoss(0, false)).isTrue();
+  void aMildFaultOnTheDriversNodeExplainsNothing() {
+    assertThat(after(Kind.SLOW, Role.LEADER, HOME)).rejects(NEW_DRIVER_AND_SESSION);
   }
 
-  private static DriverFaults.Watch after(Kind kind, Role role, NodeSpec... nodes) {
-    var faults = new DriverFaults(List.of(0, 1));
-    DriverFaults.Watch watch = faults.watch();
-    var blow = new Blow(kind, role, Phase.MAP, 1_000, false, 0);
-    faults
-        .spellsOf(blow, List.of(nodes), Set.of(LEADER.id(), OTHER_LEADER.id()))
-        .forEach(Spell::begin);
-    return watch;
+  @Test
+  void aFaultOnTheDriverExplainsALossOnlyIfTheDriverChanged() {
+    assertThat(after(Kind.PAUSE, Role.DRIVER, HOME)).accepts(NEW_DRIVER).rejects(SAME_DRIVER);
+    assertThat(after(Kind.THROTTLE, Role.LEADER, HOME)).accepts(NEW_DRIVER).rejects(SAME_DRIVER);
+    assertThat(after(Kind.PAUSE, Role.DRIVER))
+        .accepts(new Loss(DriverAddress.CREW, true, false))
+        .rejects(new Loss(DriverAddress.CREW, false, false));
+  }
+
+  @Test
+  void aFaultOnAnotherKeeperMustHaveCostTheNodeItsSessionAndItsDriver() {
+    assertThat(after(Kind.PARTITION, Role.KEEPER_LEADER, SAME_POD))
+        .accepts(NEW_DRIVER_AND_SESSION)
+        .rejects(SAME_DRIVER, NEW_DRIVER, new Loss(HOME.id(), false, true));
+  }
+
+  @Test
+  void aFaultOnTheProgramsOwnProcessNeedsNoNewDriver() {
+    assertThat(after(Kind.PAUSE, Role.LEADER, HOME)).accepts(SAME_DRIVER);
+  }
+
+  @Test
+  void aFaultThatHadHealedBeforeTheTryBeganExplainsNothing() {
+    var faults = new DriverFaults();
+    Spell spell = faults.record(blow(Kind.KILL, Role.LEADER), List.of(HOME));
+    spell.begin();
+    Predicate<Loss> begunDuring = faults.watch();
+    spell.end();
+
+    assertThat(begunDuring).accepts(NEW_DRIVER);
+    assertThat(faults.watch()).rejects(NEW_DRIVER);
+  }
+
+  private static Predicate<Loss> after(Kind kind, Role role, NodeSpec... nodes) {
+    var faults = new DriverFaults();
+    Predicate<Loss> explains = faults.watch();
+    faults.record(blow(kind, role), List.of(nodes)).begin();
+    return explains;
+  }
+
+  private static Blow blow(Kind kind, Role role) {
+    return new Blow(kind, role, Phase.MAP, 1_000, false, 0);
   }
 
   private static NodeSpec node(int id, int pod) {
