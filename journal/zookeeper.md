@@ -67,6 +67,9 @@ the heir was missing from the live nodes, no node had refused a copy, and the he
 A driver had the same race: it published itself as ready before its pod was among those that take jobs. Making the test wait would have hidden both.
 Now `Presence.establish` returns once the entry exists, and the same runs failed 0 times in 150. `MembershipTest` holds back the requests, and fails every time on the old code.
 
+Repeating the unit tests of `link`, `pool` and `node`, eight classes at a time on four cores, found one more race: `CandidacyTest` twice found a receipt too many.
+A pool that was closed during a write deleted only its idle receipts. It now refuses new writes, and waits for those under way (`WriterTest`).
+
 ## Size and traffic
 
 Documents are deflated JSON. Beyond 128 KB they are first written as parts, and the `multi` swaps only their names. A table of

@@ -24,12 +24,15 @@ import org.apache.zookeeper.data.Stat;
 final class Writer {
   private static final List<Code> CONFLICTS =
       List.of(Code.BADVERSION, Code.NODEEXISTS, Code.NONODE);
+  private static final long CONNECTION_CHECK_MILLIS = 50;
 
   /** The version is -1 until the node exists. */
   private record Receipt(String path, int version) {}
 
   private final Session session;
   private final Deque<Receipt> idle = new ConcurrentLinkedDeque<>();
+  private int writesUnderWay;
+  private boolean released;
 
   Writer(Session session) {
     this.session = session;
@@ -43,12 +46,17 @@ final class Writer {
    * @throws FencedException if the fence stopped it
    */
   boolean write(Fence fence, List<Op> ops) {
-    Receipt receipt = idle.poll();
-    if (receipt == null) {
-      String name = Long.toUnsignedString(UUID.randomUUID().getLeastSignificantBits(), 36);
-      receipt = new Receipt(Paths.of(Paths.RECEIPTS, name), -1);
+    beginWrite();
+    try {
+      Receipt receipt = idle.poll();
+      if (receipt == null) {
+        String name = Long.toUnsignedString(UUID.randomUUID().getLeastSignificantBits(), 36);
+        receipt = new Receipt(Paths.of(Paths.RECEIPTS, name), -1);
+      }
+      return session.retrying(new Write(receipt, fence, ops));
+    } finally {
+      endWrite();
     }
-    return session.retrying(new Write(receipt, fence, ops));
   }
 
   /** Deletes the receipts of clients that died. A live client that loses one makes another. */
@@ -62,10 +70,37 @@ final class Writer {
     }
   }
 
-  /** Deletes our receipts without waiting: closing the session next flushes the requests. */
+  /**
+   * Refuses further writes, and deletes our receipts. A write that is under way has one too, so this
+   * waits for it while ZooKeeper is in reach. Closing the session next flushes the deletions.
+   */
   void release() {
+    stopWriting();
     for (Receipt receipt = idle.poll(); receipt != null; receipt = idle.poll()) {
       session.tryWrite(List.of(session.delete(receipt.path(), -1)));
+    }
+  }
+
+  private synchronized void beginWrite() {
+    if (released) {
+      throw new UnavailableException("the pool was closed", null);
+    }
+    writesUnderWay++;
+  }
+
+  private synchronized void endWrite() {
+    writesUnderWay--;
+    notifyAll();
+  }
+
+  private synchronized void stopWriting() {
+    released = true;
+    try {
+      while (writesUnderWay > 0 && session.isConnected()) {
+        wait(CONNECTION_CHECK_MILLIS);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
     }
   }
 
