@@ -17,6 +17,12 @@ A script that names no `minPartitions` gets enough of them. On 5 equal nodes at 
 For `input_file_name()` the table gets a column of paths, and a filter that is always true tells Spark each row's. So the function
 works wherever it stands in the query.
 
+An empty split used to have no chunk, and so no holders, and was mapped on one node whatever r was. That made `ProgramsTest` fail twice on a busy host: one map ran
+again after the driver's node was killed. Load alone did not reproduce it (four runs, at load averages of 80 to 290), and the straggling replica that we suspected never appeared.
+The nodes' folders showed the cause: the test's file has an empty third split, which only `mid3` had mapped. With the driver moved to `mid3`, the first run failed in the
+same way, so load probably mattered only by changing who won the election. Excusing the map would have weakened the test. Now an empty split is stored as one row that stands for no
+record, and the same run maps nothing again.
+
 ## Accumulators
 
 | | For | Against |

@@ -71,8 +71,8 @@ final class Writer {
   }
 
   /**
-   * Refuses further writes, and deletes our receipts. A write that is under way has one too, so this
-   * waits for it while ZooKeeper is in reach. Closing the session next flushes the deletions.
+   * Refuses further writes, and deletes our receipts. A write that is under way has one too, so
+   * this waits for it while ZooKeeper is in reach. Closing the session next flushes the deletions.
    */
   void release() {
     stopWriting();

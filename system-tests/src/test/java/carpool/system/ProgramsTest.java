@@ -73,6 +73,25 @@ class ProgramsTest {
     assertThat(stage(job, "count at").figure("maps_run")).as("an action's reducers").isZero();
   }
 
+  /** With one copy of its output, the test above would fail whenever the driver's node had it. */
+  @Test
+  void aSplitWithoutLinesIsMappedOnAsManyNodesAsAnyOther() {
+    String script =
+        """
+        import sys
+        from pyspark import SparkContext
+        lines = SparkContext.getOrCreate().textFile(sys.argv[1], 4)
+        print(lines.getNumPartitions(), lines.distinct().collect())
+        """;
+    Path text = pool.folder().write("one-line.txt", "a long line\n");
+
+    Outcome run =
+        pool.carpool("run", "--coding", 2, pool.folder().write("sparse.py", script), "--", text);
+
+    assertThat(run.succeeds().out()).isEqualTo("4 ['a long line']\n");
+    assertThat(stage(pool.report().job("sparse"), "RDD shuffle 0").figure("maps_run")).isEqualTo(8);
+  }
+
   @Test
   void whatAProgramCachesIsComputedOnceAndLargeValuesTravelBothWays() {
     Path checkpoints = pool.folder().root().resolve("checkpoints");

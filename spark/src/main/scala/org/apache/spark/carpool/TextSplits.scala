@@ -43,12 +43,15 @@ final class TextSplits private (rdd: RDD[_], format: Class[_], settings: Configu
   }
 
   override def foreachRow(split: Int)(visit: InternalRow => Unit): Unit = InlineTask.run {
-    rdd.compute(rdd.partitions(split), TaskContext.get()).foreach {
-      case (offset: LongWritable, line: Text) =>
-        visit(InternalRow(offset.get, null, line.copyBytes))
-      case (key: Text, value: Text) => visit(InternalRow(null, key.copyBytes, value.copyBytes))
-      case other => throw new IllegalStateException(s"$format gave $other")
-    }
+    val records = rdd.compute(rdd.partitions(split), TaskContext.get())
+    if (!records.hasNext) visit(NoRecord)
+    else
+      records.foreach {
+        case (offset: LongWritable, line: Text) =>
+          visit(InternalRow(offset.get, null, line.copyBytes))
+        case (key: Text, value: Text) => visit(InternalRow(null, key.copyBytes, value.copyBytes))
+        case other => throw new IllegalStateException(s"$format gave $other")
+      }
   }
 
   private def fitsATable: Boolean = stretches.size <= MostSplits &&
@@ -59,6 +62,12 @@ final class TextSplits private (rdd: RDD[_], format: Class[_], settings: Configu
 object TextSplits {
   private val Schema =
     new StructType().add("offset", LongType).add("key", BinaryType).add("value", BinaryType)
+
+  /**
+   * The only row of an empty split. Without a chunk the split would have no holders, so it would be
+   * mapped on one node only, and again if that node were lost.
+   */
+  private val NoRecord = InternalRow(null, null, null)
 
   private val Formats = Set[Class[_]](
     classOf[mapred.TextInputFormat],
@@ -140,6 +149,7 @@ object TextSplits {
     override def compute(split: Partition, task: TaskContext): Iterator[(Any, Text)] = Iterator
       .unfold(0)(n => sources.byKey.get(key(split.index, n)).map(_ -> (n + 1)))
       .flatMap(_.rows(Schema, task))
+      .filterNot(_.isNullAt(2))
       .map { row =>
         val key =
           if (row.isNullAt(0)) new Text(row.getBinary(1)) else new LongWritable(row.getLong(0))
