@@ -68,7 +68,8 @@ A driver had the same race: it published itself as ready before its pod was amon
 Now `Presence.establish` returns once the entry exists, and the same runs failed 0 times in 150. `MembershipTest` holds back the requests, and fails every time on the old code.
 
 Repeating the unit tests of `link`, `pool` and `node`, eight classes at a time on four cores, found one more race: `CandidacyTest` twice found a receipt too many.
-A pool that was closed during a write deleted only its idle receipts. It now refuses new writes, and waits for those under way (`WriterTest`).
+A pool that was closed during a write deleted only its idle receipts. It now refuses new writes, and waits for those under way (`WriterTest`). Repeated alone, that case
+failed 19 times in 123 before, and 0 times in 129 after.
 
 ## Size and traffic
 
