@@ -11,6 +11,8 @@ a pair that has no node there. A property test shows that this gives the most pa
 
 The pairs are stored in the pool's spec, because any function of the present nodes would pair many of them anew when one leaves. A draining node's place
 goes to its replacement at once, but is stored only when it has left, so `drain --cancel` has nothing to undo in the spec.
+At first a replacement was paired like any added node until the drain began. If it shared a rack with the spare or with another replacement, that split a
+healthy pair for good. It now stays single until it takes its place.
 
 ## When `load` chooses them
 

@@ -76,6 +76,6 @@ final class MirroredPlanner {
   }
 
   private int successorOf(int node) {
-    return spec.changes().replacementOf(node).orElse(node);
+    return spec.takesWork(node) ? node : spec.changes().replacementOf(node).orElse(node);
   }
 }

@@ -288,7 +288,12 @@ public final class Resettlement {
     Map<String, Plan> bySegment =
         plans.stream().collect(Collectors.toMap(plan -> plan.segment.id(), plan -> plan));
     pool.holdings().replaceLayouts(segment -> relaid(segment, bySegment.get(segment.id())));
-    return true;
+    // Another command may have changed a layout meanwhile, and then the plan was not applied to it.
+    return pool.holdings().tables().stream()
+        .flatMap(table -> table.segments().stream())
+        .filter(segment -> bySegment.containsKey(segment.id()))
+        .allMatch(
+            segment -> segment.layouts().contains(bySegment.get(segment.id()).after.layout()));
   }
 
   private static List<Layout> relaid(Segment segment, Plan planOrNull) {

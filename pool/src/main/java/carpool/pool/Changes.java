@@ -11,7 +11,7 @@ import java.util.Optional;
  * @param count of all changes, so that the newer of two descriptions is known
  * @param ofKeepers how many of them changed the keepers
  * @param draining nodes that still serve what they have, and are given nothing new
- * @param heirs for each node that is or was being replaced, the one that takes its place
+ * @param heirs for each node that is, was or is about to be replaced, the one that takes its place
  * @param retired nodes that have left. Their ids are never used again.
  */
 public record Changes(

@@ -45,10 +45,19 @@ public final class Lineup {
    * @param node makes it, with {@link PoolSpec#nextId}, or refuses by throwing; may run repeatedly
    */
   public PoolSpec add(String name, Function<PoolSpec, NodeSpec> node) {
+    return add(name, node, Optional.empty());
+  }
+
+  /**
+   * @param replaced the node whose place in a pair the new one is to take, once that drains
+   */
+  public PoolSpec add(String name, Function<PoolSpec, NodeSpec> node, Optional<Integer> replaced) {
     return change(
         (pool, draft) -> {
           if (pool.nodes().stream().noneMatch(other -> other.name().equals(name))) {
-            draft.nodes.add(node.apply(pool));
+            NodeSpec added = node.apply(pool);
+            draft.nodes.add(added);
+            replaced.filter(pool::has).ifPresent(old -> draft.heirs.put(old, added.id()));
           }
         });
   }
@@ -127,6 +136,11 @@ public final class Lineup {
             draft.nodes.remove(pool.node(node));
             draft.retired.add(pool.node(node));
             draft.pairs = pool.pairsWithout(node);
+            // It may have been added to replace a node whose drain never began.
+            draft
+                .heirs
+                .entrySet()
+                .removeIf(it -> it.getValue() == node && pool.takesWork(it.getKey()));
           }
         });
   }

@@ -21,12 +21,14 @@ import java.util.function.Consumer;
 final class PodPairs {
   private final Map<Integer, NodeSpec> nodes = new HashMap<>();
   private final List<Pair> pairs = new ArrayList<>();
+  private final Changes changes;
 
   /**
    * @param nodes the pod's
    * @param stored the pairs of all pods, as node ids
    */
-  PodPairs(List<NodeSpec> nodes, List<List<Integer>> stored) {
+  PodPairs(List<NodeSpec> nodes, List<List<Integer>> stored, Changes changes) {
+    this.changes = changes;
     nodes.forEach(node -> this.nodes.put(node.id(), node));
     stored.stream()
         .filter(this.nodes.keySet()::containsAll)
@@ -35,11 +37,14 @@ final class PodPairs {
 
   /** The stored form of every pod's pairs, after {@code change} and with all nodes paired. */
   static List<List<Integer>> ofAllPods(
-      List<NodeSpec> nodes, List<List<Integer>> stored, Consumer<PodPairs> change) {
+      List<NodeSpec> nodes,
+      List<List<Integer>> stored,
+      Changes changes,
+      Consumer<PodPairs> change) {
     List<List<Integer>> all = new ArrayList<>();
     for (List<NodeSpec> pod :
         nodes.stream().collect(groupingBy(NodeSpec::pod, TreeMap::new, toList())).values()) {
-      PodPairs pairs = new PodPairs(pod, stored);
+      PodPairs pairs = new PodPairs(pod, stored, changes);
       change.accept(pairs);
       pairs.completed().forEach(pair -> all.add(pair.nodes()));
     }
@@ -47,14 +52,17 @@ final class PodPairs {
   }
 
   /** Takes a node out. Its replacement, if it has one, leaves its own pair and takes that place. */
-  void remove(int leaver, Optional<Integer> replacement) {
+  void remove(int leaver) {
     nodes.remove(leaver);
     Optional<Pair> vacated = pairs.stream().filter(pair -> pair.has(leaver)).findAny();
     if (vacated.isEmpty()) {
       return;
     }
     Optional<Integer> taker =
-        replacement.filter(id -> !vacated.get().has(id)).filter(nodes::containsKey);
+        changes
+            .replacementOf(leaver)
+            .filter(id -> !vacated.get().has(id))
+            .filter(nodes::containsKey);
     if (taker.isPresent()) {
       pairs.removeIf(pair -> pair.has(taker.get()));
       pairs.set(pairs.indexOf(vacated.get()), vacated.get().replacing(leaver, member(taker.get())));
@@ -63,13 +71,18 @@ final class PodPairs {
     }
   }
 
-  /** The pairs that remain, and then new ones of the nodes that have no partner. */
+  /**
+   * The pairs that remain, and then new ones of the nodes that have no partner. A node that waits
+   * to replace another stays single, or pairs might be split and chunks moved only to be moved
+   * back.
+   */
   List<Pair> completed() {
-    Set<Integer> paired = new HashSet<>();
-    pairs.forEach(pair -> paired.addAll(pair.nodes()));
+    Set<Integer> taken = new HashSet<>();
+    pairs.forEach(pair -> taken.addAll(pair.nodes()));
+    nodes.keySet().forEach(node -> changes.replacementOf(node).ifPresent(taken::add));
     List<Member> single =
         nodes.values().stream()
-            .filter(node -> !paired.contains(node.id()))
+            .filter(node -> !taken.contains(node.id()))
             .map(NodeSpec::member)
             .toList();
     return Pairing.extend(

@@ -54,7 +54,8 @@ public record PoolSpec(
         throw new IllegalArgumentException("node ids must ascend");
       }
     }
-    pairs = PodPairs.ofAllPods(nodes, Objects.requireNonNullElse(pairs, List.of()), pod -> {});
+    pairs =
+        PodPairs.ofAllPods(nodes, Objects.requireNonNullElse(pairs, List.of()), changes, pod -> {});
   }
 
   /** A pool that has not changed yet. */
@@ -287,20 +288,20 @@ public record PoolSpec(
   }
 
   /**
-   * The pod's pairs. Every node that takes work is in one, except for at most one spare. A node
-   * that drains has already given its place to its replacement, and gets it back if the drain is
-   * called off. So while chunks move, a table's layout may still name other pairs than these.
+   * The pod's pairs. Every node that takes work is in one, except for at most one spare and those
+   * that wait to replace another. A node that drains has already given its place to its
+   * replacement, and gets it back if the drain is called off. So while chunks move, a table's
+   * layout may still name other pairs than these.
    */
   public List<Pair> pairsOf(int pod) {
-    PodPairs current = new PodPairs(nodesOf(pod), pairs);
-    changes.draining().forEach(node -> current.remove(node, changes.replacementOf(node)));
+    PodPairs current = new PodPairs(nodesOf(pod), pairs, changes);
+    changes.draining().forEach(current::remove);
     return current.completed();
   }
 
   /** The value of {@link #pairs} once a draining node has left for good. */
   List<List<Integer>> pairsWithout(int leaver) {
-    return PodPairs.ofAllPods(
-        nodes, pairs, pod -> pod.remove(leaver, changes.replacementOf(leaver)));
+    return PodPairs.ofAllPods(nodes, pairs, changes, pod -> pod.remove(leaver));
   }
 
   /**

@@ -6,9 +6,13 @@ import static carpool.pool.Samples.table;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import carpool.coding.Pair;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -46,6 +50,40 @@ class LineupTest {
     keepers.spec.write(keepers.dir);
     keepers.connect();
     assertThat(PoolSpec.read(keepers.dir)).isEqualTo(changed);
+  }
+
+  @Test
+  void replacementsThatOverlapTakeTheirPredecessorsPlacesAndDisturbNoOtherPair() {
+    Lineup lineup = pool.lineup();
+    lineup.add("a", spec -> newNode(spec, "a"));
+    lineup.add("b", spec -> newNode(spec, "b"));
+    List<List<Integer>> before = pairs();
+
+    lineup.add("c", spec -> newNode(spec, "c"), Optional.of(3));
+    lineup.add("d", spec -> newNode(spec, "d"), Optional.of(4));
+    assertThat(pairs()).isEqualTo(before);
+    lineup.drain(3, Optional.of(7));
+    lineup.retire(3);
+    lineup.drain(4, Optional.of(8));
+    lineup.retire(4);
+
+    assertThat(pairs())
+        .isEqualTo(
+            before.stream()
+                .map(pair -> pair.stream().map(id -> id == 3 || id == 4 ? id + 4 : id).toList())
+                .toList());
+  }
+
+  @Test
+  void aPoolFileWithoutPairsIsGivenThem() throws IOException {
+    Path file = PoolSpec.file(keepers.dir);
+    JsonNode written = Json.MAPPER.readTree(file.toFile());
+    Json.MAPPER.writeValue(file.toFile(), written.<ObjectNode>deepCopy().without("pairs"));
+
+    PoolSpec.upgrade(keepers.dir);
+
+    assertThat(Json.MAPPER.readTree(file.toFile())).isEqualTo(written);
+    assertThat(written.required("pairs")).hasSize(2);
   }
 
   @Test
@@ -94,7 +132,15 @@ class LineupTest {
     assertThat(keepers.connectTo(3).catalog().table("t")).contains(table("t", 2));
   }
 
+  private List<List<Integer>> pairs() {
+    return pool.lineup().fresh().pairsOf(0).stream().map(Pair::nodes).toList();
+  }
+
   private static NodeSpec newNode(PoolSpec pool) {
-    return new NodeSpec(pool.nextId(), "new", "mid", 0, "host", "127.0.0.1", 9300, 2, 1, 1, "/");
+    return newNode(pool, "new");
+  }
+
+  private static NodeSpec newNode(PoolSpec pool, String name) {
+    return new NodeSpec(pool.nextId(), name, "mid", 0, "host", "127.0.0.1", 9300, 2, 1, 1, "/");
   }
 }

@@ -125,7 +125,10 @@ public final class PoolChange implements AutoCloseable {
       throws IOException, InterruptedException {
     NodeSpec node =
         pool.lineup()
-            .add(wanted.name(), spec -> wanted.toSpec(spec, model, local.dir()))
+            .add(
+                wanted.name(),
+                spec -> wanted.toSpec(spec, model, local.dir()),
+                model.map(NodeSpec::id))
             .node(wanted.name());
     wanted.requireSame(node);
     if (node.isOnLoopback()) {
