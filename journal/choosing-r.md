@@ -62,8 +62,9 @@ An output's size is that of the job's last run. A trial cannot tell it: on two c
 A partial aggregate over small chunks combines badly. The trial maps real chunks into the real [shares](shares.md), so it sees the bytes that this leaves. Combining across chunks is not built:
 it would make the sums of doubles depend on which chunks a node maps.
 
-`FixedCosts` estimates what a stage sends whatever its rows: reports of map outputs, lists of sizes and the driver's calls. `auto` takes no r at which that is over half of
-the computed load. A forced run has no trial, so it is judged afterwards by what it measured: `run` and the report warn of a coded stage of over 1 MB that broke P6 with nothing to repair.
+`FixedCosts` estimates what a stage sends whatever its rows: reports of map outputs, lists of sizes and the driver's calls. `auto` takes no r at which that, with 5% for the frames' headers,
+is over half of the computed load. The estimate was fitted to one run, on 30 nodes, in which an aggregate sent 168 kB beyond its computed 550 kB. It has not been checked on a wider pod.
+A forced run has no trial, so it is judged afterwards by what it measured: `run` and the report warn of a coded stage of over 1 MB that broke P6 with nothing to repair.
 
 ## The order
 

@@ -28,6 +28,9 @@ These come from the product's encoder alone, on one file of a table of 100M rows
 is the chunk of a table of three billion rows, but such a table has wider values, which this leaves out. The figures for job 23 apart agree with the
 prototype's 32.7 bytes at 100 rows and 26 at 1,000.
 
+One run on a real pool of 30 mirrored nodes, with 9.5M rows in 15 shares, shuffled 9.9 bytes a row for job 23, 10.1 for job 24 and 8.5 for job 04, at gains of 2.0 to 2.1.
+Job 24's sample of keys took 0.23 MB of its 96.
+
 ## The order of the rows in a block
 
 **Wrong guess: that rows should be grouped by partition**, with a count for each, since that costs a byte for each partition and not bits for each

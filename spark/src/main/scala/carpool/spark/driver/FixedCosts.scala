@@ -17,13 +17,17 @@ private[spark] final case class FixedCosts(nodes: Int, inputs: Int, shares: Int)
   }
 
   def breakP6(r: Int, computedBytes: Double): Boolean =
-    bytes(r) > (StageReport.P6_RATIO - 1) * computedBytes
+    bytes(r) > (StageReport.P6_RATIO - WireFactor) * computedBytes
 }
 
 private[spark] object FixedCosts {
+
+  /** With their headers and acknowledgements, frames take this many times the computed load. */
+  private val WireFactor = 1.05
+
   private val ReportBytes = 50.0
   private val ReportBytesPerShare = 1.5
   private val ListBytesPerOwner = 3.0
-  private val CallBytes = 2000.0
+  private val CallBytes = 3000.0
   private val CallBytesPerNode = 6.0
 }
