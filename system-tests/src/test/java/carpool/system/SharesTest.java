@@ -6,11 +6,16 @@ import carpool.system.harness.FileTree;
 import carpool.system.harness.Parcels;
 import carpool.system.harness.Report;
 import carpool.system.harness.TestPool;
+import java.nio.file.Path;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 
 /** Jobs whose partitions are so many that each owner's are encoded together. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class SharesTest {
   private static final String MANY_PARTITIONS = "SET spark.sql.shuffle.partitions = 200;\n";
 
@@ -20,7 +25,7 @@ class SharesTest {
   void start() {
     // Of the join's two sides, only the larger has shares that are divided before they are read.
     pool.export("CARPOOL_EXECUTOR_OPTS", "-Dcarpool.share.bytes=800000");
-    pool.up("--nodes", "2,2,0", "--share-executors");
+    pool.up("--nodes", "2,4,0", "--share-executors");
     pool.load(Parcels.table(pool.oracle(), "parcels", 1_200_000, 0), 2);
   }
 
@@ -57,5 +62,21 @@ class SharesTest {
     for (String figure : new String[] {"computed_shuffle_bytes", "uncoded_shuffle_bytes"}) {
       assertThat((double) many.figure(figure) / few.figure(figure)).as(figure).isBetween(0.9, 1.15);
     }
+  }
+
+  /** It runs last, because a mirrored table makes the pod deal all its partitions to pairs. */
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void aSortOnMirroredPairsGivesTheBytesOfTheReferenceAtAnyR() {
+    Path table = Parcels.table(pool.oracle(), "mirrored", 200_000, 0);
+    pool.carpool("load", "--code", "mirrored", "mirrored", table).succeeds();
+    // The keys have ties, whose order is that of the table.
+    Path job = pool.job("sorted", MANY_PARTITIONS + "SELECT * FROM mirrored ORDER BY parcel");
+
+    pool.run(4, job);
+    FileTree reference = pool.reference("sorted");
+    pool.get("sorted").assertIdenticalTo(reference);
+    pool.carpool("run", "--again", "--coding", 2, job).succeeds();
+    pool.get("sorted").assertIdenticalTo(reference);
   }
 }
