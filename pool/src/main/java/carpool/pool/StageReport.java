@@ -31,7 +31,8 @@ public record StageReport(
     long computed = figures.computedShuffleBytes();
     double ratio = (double) (figures.shuffleBytes() - figures.pullBytes()) / computed;
     boolean isJudged = computed > 0 && figures.shuffleBytes() * sharedBy > MIN_JUDGED_BYTES;
-    if (coding == 1 || !isJudged || figures.repairPulls() > 0 || ratio <= P6_RATIO) {
+    boolean hadFault = figures.repairPulls() > 0 || figures.unicastCopies().wereUnplanned();
+    if (coding == 1 || !isJudged || hadFault || ratio <= P6_RATIO) {
       return Optional.empty();
     }
     return Optional.of(

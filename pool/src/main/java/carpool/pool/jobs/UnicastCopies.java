@@ -10,6 +10,11 @@ package carpool.pool.jobs;
 public record UnicastCopies(long shuffleBytes, long computedBytes) {
   public static final UnicastCopies NONE = new UnicastCopies(0, 0);
 
+  /** Whether multicast stopped during a stage whose load was computed for a network that has it. */
+  public boolean wereUnplanned() {
+    return shuffleBytes > 0 && computedBytes == 0;
+  }
+
   public UnicastCopies plus(UnicastCopies other) {
     return new UnicastCopies(
         shuffleBytes + other.shuffleBytes, computedBytes + other.computedBytes);

@@ -5,6 +5,7 @@ import scala.jdk.CollectionConverters._
 import carpool.coding.{Layout, Member, Pair}
 import carpool.planner.Prices
 import carpool.pool.{Figures, StageReport}
+import carpool.pool.jobs.UnicastCopies
 import carpool.spark.driver.ExpectedOutput.{AsLastTime, Unknown}
 import org.junit.jupiter.api.Assertions._
 import org.junit.jupiter.api.Test
@@ -46,7 +47,7 @@ class CodingRulesTest {
   }
 
   @Test def aCodedStageThatBrokeP6WithoutAFaultWarns(): Unit = {
-    def warns(r: Int, sent: Long, computed: Long, repairs: Long = 0) = {
+    def warns(r: Int, sent: Long, computed: Long, repairs: Long = 0, copies: Long = 0) = {
       val none = Figures.NONE
       val figures = new Figures(
         sent,
@@ -64,13 +65,14 @@ class CodingRulesTest {
         none.mapMillis,
         none.mappedOn,
         none.reducedOn,
-        none.unicastCopies
+        new UnicastCopies(copies, 0)
       )
       new StageReport("", "", r, null, 1, figures, 0, null).fixedCostWarning.isPresent
     }
     assertTrue(warns(4, 8000000, 4000000))
     assertFalse(warns(4, 5000000, 4000000))
     assertFalse(warns(1, 8000000, 4000000))
+    assertFalse(warns(4, 8000000, 4000000, copies = 3000000))
     assertFalse(warns(4, 8000, 4000))
     assertFalse(warns(4, 8000000, 4000000, repairs = 1))
   }
