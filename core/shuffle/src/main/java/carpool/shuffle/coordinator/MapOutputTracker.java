@@ -31,6 +31,7 @@ final class MapOutputTracker implements TaskScheduler.Listener<MapReport> {
   private final TaskScheduler<MapReport> scheduler;
   private final List<Replicas> replicas = new ArrayList<>();
   private final Map<Integer, Loss> beingReplaced = new HashMap<>();
+  private final ChecksumSum acceptedSum = new ChecksumSum();
   private StageFailure failure;
 
   MapOutputTracker(
@@ -69,11 +70,17 @@ final class MapOutputTracker implements TaskScheduler.Listener<MapReport> {
     return inputs;
   }
 
-  /** The {@link ChecksumSum} of these inputs' accepted outputs. */
+  /**
+   * The {@link ChecksumSum} of these inputs' outputs, once all are accepted. Every owner asks about
+   * nearly all inputs, so the few others are taken away from the total.
+   */
   Digest sumOf(BitSet inputs) {
     ChecksumSum sum = new ChecksumSum();
-    for (int input = inputs.nextSetBit(0); input >= 0; input = inputs.nextSetBit(input + 1)) {
-      sum.addOutput(of(input).accepted().key);
+    sum.addOutput(acceptedSum.value());
+    for (int input = inputs.nextClearBit(0);
+        input < inputs();
+        input = inputs.nextClearBit(input + 1)) {
+      sum.removeOutput(of(input).accepted().key);
     }
     return sum.value();
   }
@@ -136,6 +143,7 @@ final class MapOutputTracker implements TaskScheduler.Listener<MapReport> {
     } else if (beingReplaced.containsKey(input)) {
       beingReplaced.remove(input).replaced.complete(null);
     } else {
+      acceptedSum.addOutput(of(input).accepted().key);
       onAccepted.accept(input);
     }
   }

@@ -23,6 +23,11 @@ public final class ChecksumSum {
     low += outputKey.low();
   }
 
+  public void removeOutput(Digest outputKey) {
+    high -= outputKey.high();
+    low -= outputKey.low();
+  }
+
   /** Adds one piece of a map output. A piece without rows is never sent, and counts for nothing. */
   public void addPiece(Digest outputKey, int partition, long bytes) {
     if (bytes > 0) {
