@@ -16,7 +16,7 @@ final class BusyTimes {
     this.hardware = hardware;
     Cost total = pods.stream().map(PodNight::cost).reduce(Cost.NONE, Cost::plus);
     seconds.put(Resource.LINK, total.linkBytes() / hardware.network().linkBytesPerSecond());
-    seconds.put(Resource.CORES, total.cpuSeconds() / hardware.realCores());
+    seconds.put(Resource.CORES, total.cpuSeconds() / hardware.coreSpeed() / hardware.realCores());
     for (PodNight night : pods) {
       addCores(night);
       addDisks(night, new Footprint(night, jobsAtOnce).cachedShare());
@@ -34,7 +34,7 @@ final class BusyTimes {
   }
 
   private void addCores(PodNight night) {
-    double cpuSeconds = night.onBusierSide(Cost::cpuSeconds);
+    double cpuSeconds = night.onBusierSide(Cost::cpuSeconds) / hardware.coreSpeed();
     for (Member member : night.pod.members) {
       double share = night.pod.keyShare(member.node());
       atLeast(Resource.CORES, share * cpuSeconds / night.pod.machine(member.node()).cores());

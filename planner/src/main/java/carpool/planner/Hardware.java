@@ -12,8 +12,14 @@ import java.util.stream.IntStream;
  * @param realCores how many cores the hosts have together, which may be fewer than their nodes
  *     claim
  * @param loaders how many clients load at once
+ * @param coreSpeed of one core, where 1 is the speed of those on which the jobs were measured
  */
-public record Hardware(List<Machine> nodes, Network network, int realCores, int loaders) {
+public record Hardware(
+    List<Machine> nodes, Network network, int realCores, int loaders, double coreSpeed) {
+  public Hardware(List<Machine> nodes, Network network, int realCores, int loaders) {
+    this(nodes, network, realCores, loaders, 1);
+  }
+
   public Hardware {
     nodes = List.copyOf(nodes);
   }

@@ -97,7 +97,7 @@ final class PodCosts {
     double resentBytes =
         resent(job).stream().mapToDouble(stage -> stage.sentBytes(network.multicast())).sum();
     return job.stages().stream().anyMatch(Workload.Stage::feedsOutput)
-        && pod.prices.twinsPay(job.outputBytes() - resentBytes, job.cpuSeconds());
+        && pod.prices.twinsPay(job.outputBytes() - resentBytes, pod.onOwnCores(job.cpuSeconds()));
   }
 
   /**

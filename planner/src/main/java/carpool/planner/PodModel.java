@@ -140,6 +140,11 @@ final class PodModel {
         : members.stream().mapToDouble(member -> keyShare(member.node())).toArray();
   }
 
+  /** What this pod's driver would measure for work that took so long when it was sized. */
+  double onOwnCores(double cpuSeconds) {
+    return cpuSeconds / shared.hardware().coreSpeed();
+  }
+
   double uncodedBytes(Stage stage) {
     return stage.bytes() * uncodedLoad;
   }
@@ -230,7 +235,7 @@ final class PodModel {
     IntToDoubleFunction seconds =
         r -> {
           double linkBytes = bytes * table.load(r) + secondCopyBytes(stage, table, r, bytes);
-          return prices.stageSeconds(r, linkBytes, bytes, stage.cpuSeconds());
+          return prices.stageSeconds(r, linkBytes, bytes, onOwnCores(stage.cpuSeconds()));
         };
     return table.codings().boxed().min(comparingDouble(seconds::applyAsDouble)).orElseThrow();
   }

@@ -32,6 +32,7 @@ record NightRequest(
     Map<String, Speeds> speeds,
     double windowSeconds,
     Integer realCores,
+    double coreSpeed,
     int loaders) {
   private static final Pattern DURATION = Pattern.compile("(\\d{1,6}(?:\\.\\d+)?) ?([smh])");
   private static final double MOST_TABLE_BYTES = 1e17;
@@ -59,6 +60,11 @@ record NightRequest(
           @JsonProperty("real_cores")
           Integer realCores,
       @JsonPropertyDescription(
+              "Of one core: 0.5 if it is half as fast as those on which the sizes were measured."
+                  + " Default: 1.")
+          @JsonProperty("core_speed")
+          Double coreSpeed,
+      @JsonPropertyDescription(
               "How many clients load at once, each a part of the files. Default: 1.")
           Integer loaders) {
 
@@ -75,8 +81,9 @@ record NightRequest(
       }
       double factor = requireNonNullElse(scale, 1.0);
       int clients = requireNonNullElse(loaders, 1);
-      if (!(factor > 0) || clients < 1 || requireNonNullElse(realCores, 1) < 1) {
-        throw new UserError("scale, loaders and real_cores must be above 0.");
+      double speed = requireNonNullElse(coreSpeed, 1.0);
+      if (!(factor > 0) || !(speed > 0) || clients < 1 || requireNonNullElse(realCores, 1) < 1) {
+        throw new UserError("scale, loaders, real_cores and core_speed must be above 0.");
       }
       if (mtu != null && mtu < MIN_MTU) {
         throw new UserError("mtu must be at least " + MIN_MTU + ", not " + mtu + ".");
@@ -95,6 +102,7 @@ record NightRequest(
           speeds,
           seconds(requireNonNullElse(window, "4h")),
           realCores,
+          speed,
           clients);
     }
   }
@@ -110,7 +118,8 @@ record NightRequest(
             machines,
             new Network(link.bytesPerSecond(), multicast && !whatIf.noMulticast(), snooping, mtu),
             requireNonNullElse(realCores, machines.stream().mapToInt(Machine::cores).sum()),
-            loaders);
+            loaders,
+            coreSpeed);
     return new Advice(whatIf.rank(hardware, workload, divisions), windowSeconds);
   }
 
