@@ -78,7 +78,8 @@ public final class OutputCommitter implements TaskScheduler.Listener<Part> {
     this.pod = pod;
     this.work = work;
     this.replicaWriters =
-        new ReplicaWriters(pod, work, replicaRows, isNeeded, metrics, this, this::secure);
+        new ReplicaWriters(
+            pod, work, replicaRows, isNeeded, metrics, this::onReplicaWritten, this::secure);
     this.copier = copier;
     this.isNeeded = isNeeded;
     this.scheduler = new TaskScheduler<>(pod, work, this);
@@ -93,6 +94,7 @@ public final class OutputCommitter implements TaskScheduler.Listener<Part> {
           input, work.candidates(input).stream().limit(1).filter(pod::isAvailable).toList());
     }
     scheduler.start(nodesByInput);
+    replaceLostCopies();
     return done;
   }
 
@@ -113,6 +115,11 @@ public final class OutputCommitter implements TaskScheduler.Listener<Part> {
   public void onResult(int input, int node, Part part) {
     parts.get(input).copies.put(node, new Copy(part, pod.outages(node)));
     metrics.ranOn.add(node);
+  }
+
+  private void onReplicaWritten(int input, int node, Part part) {
+    onResult(input, node, part);
+    scheduler.acceptResult(input, node);
   }
 
   @Override
@@ -241,6 +248,25 @@ public final class OutputCommitter implements TaskScheduler.Listener<Part> {
     } else {
       progress.refused.clear();
       pod.loop().schedule(RETRY_MILLIS, () -> secure(input));
+    }
+  }
+
+  /**
+   * Copies the parts that have lost a holder while others are still being written, since the link
+   * is idle then. Repeats itself until the stage ends.
+   */
+  private void replaceLostCopies() {
+    if (done.isDone()) {
+      return;
+    }
+    pod.loop().schedule(RETRY_MILLIS, this::replaceLostCopies);
+    for (Kept kept : List.copyOf(safe.values())) {
+      if (!pod.isInDoubt()
+          && kept.holders.stream().anyMatch(pod::isExcluded)
+          && bestHeld(kept.input).filter(left -> !isSafe(left)).isPresent()) {
+        safe.remove(kept.input);
+        secure(kept.input);
+      }
     }
   }
 

@@ -23,12 +23,17 @@ import java.util.stream.IntStream;
 final class ReplicaWriters implements TaskScheduler.Listener<Part> {
   private static final int SAMPLE_ONE_IN = 8;
 
+  /** Is given each part that a replica writer has written. */
+  interface Results {
+    void add(int input, int node, Part part);
+  }
+
   private final Pod pod;
   private final Work<Part> work;
   private final ReplicaWriterInput rows;
   private final boolean isNeeded;
   private final ShuffleMetrics metrics;
-  private final TaskScheduler.Listener<Part> committer;
+  private final Results results;
   private final IntConsumer secure;
   private final TaskScheduler<Part> scheduler;
   private final BitSet written = new BitSet();
@@ -46,14 +51,14 @@ final class ReplicaWriters implements TaskScheduler.Listener<Part> {
       ReplicaWriterInput rows,
       boolean isNeeded,
       ShuffleMetrics metrics,
-      TaskScheduler.Listener<Part> committer,
+      Results results,
       IntConsumer secure) {
     this.pod = pod;
     this.work = work;
     this.rows = rows;
     this.isNeeded = isNeeded;
     this.metrics = metrics;
-    this.committer = committer;
+    this.results = results;
     this.secure = secure;
     this.scheduler = new TaskScheduler<>(pod, work, this);
   }
@@ -143,7 +148,7 @@ final class ReplicaWriters implements TaskScheduler.Listener<Part> {
 
   @Override
   public void onResult(int input, int node, Part part) {
-    committer.onResult(input, node, part);
+    results.add(input, node, part);
   }
 
   @Override

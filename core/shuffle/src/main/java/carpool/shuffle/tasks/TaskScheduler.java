@@ -139,6 +139,22 @@ public final class TaskScheduler<R> {
     advance();
   }
 
+  /**
+   * The node has made this input's result for another scheduler. Tasks on other nodes are still
+   * awaited, but the input is not run again if they fail, nor a second time on this node.
+   */
+  public void acceptResult(int index, int node) {
+    InputState<R> input = inputs.get(index);
+    input.hasResult = true;
+    changed.add(index);
+    for (Task<R> task : List.copyOf(input.running)) {
+      if (task.node() == node && task.inputs().stream().allMatch(it -> inputs.get(it).hasResult)) {
+        withdraw(task);
+      }
+    }
+    advance();
+  }
+
   public void stop() {
     stopped = true;
     List.copyOf(attempts.keySet()).forEach(this::withdraw);
