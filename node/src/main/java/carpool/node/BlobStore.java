@@ -58,6 +58,7 @@ final class BlobStore {
   private final long device;
   private final AtomicLong counter = new AtomicLong();
   private final Map<Digest, Blob> blobs = new HashMap<>();
+  private final ScratchDigests scratchDigests = new ScratchDigests();
   private long damagesFound;
 
   /** Sweeps {@code scratch}, and reserves the space of what is in {@code folder}. */
@@ -173,12 +174,25 @@ final class BlobStore {
     DurableFiles.sync(folder);
   }
 
-  /** See {@link StoreClient#keep}. */
-  void keep(String scratchName, Digest digest, long bytes) throws IOException {
-    if (!isScratchName(scratchName)) {
+  private Path scratchFile(String name) {
+    if (!isScratchName(name)) {
       throw new RefusedException(StoreClient.BAD_REQUEST, "not the name of a scratch file");
     }
-    Path source = scratch.resolve(scratchName);
+    return scratch.resolve(name);
+  }
+
+  /** See {@link StoreClient#hashSoFar}. */
+  void hashSoFar(String scratchName) throws IOException {
+    Path file = scratchFile(scratchName);
+    if (!Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)) {
+      throw new RefusedException(StoreClient.ABSENT, "there is no scratch file " + scratchName);
+    }
+    scratchDigests.advance(file);
+  }
+
+  /** See {@link StoreClient#keep}. */
+  void keep(String scratchName, Digest digest, long bytes) throws IOException {
+    Path source = scratchFile(scratchName);
     boolean written = Files.isRegularFile(source, LinkOption.NOFOLLOW_LINKS);
     try {
       if (confirm(digest, Claimant.ANY)) {
@@ -188,8 +202,9 @@ final class BlobStore {
         throw new RefusedException(StoreClient.ABSENT, "there is no scratch file " + scratchName);
       }
       try (Draft draft = draft(digest, bytes)) {
+        ScratchDigests.Progress hashed = scratchDigests.take(source);
         Files.move(source, draft.path(), StandardCopyOption.ATOMIC_MOVE);
-        if (Files.size(draft.path()) != bytes || !matches(draft.path(), digest)) {
+        if (Files.size(draft.path()) != bytes || !hashed.matches(draft.path(), digest)) {
           throw new RefusedException(
               StoreClient.CORRUPT, "scratch file " + scratchName + " does not match its digest");
         }

@@ -46,6 +46,15 @@ public final class StoreClient {
   }
 
   /**
+   * Has the node read what has been appended to a scratch file, while that is still in its page
+   * cache. {@link #keep} then reads only the rest. The file may only grow until it is kept.
+   */
+  public CompletableFuture<Void> hashSoFar(int node, String scratchName) {
+    return ask(
+        node, StoreOp.HASH_SO_FAR.request().string(scratchName), new Meter(), answer -> null);
+  }
+
+  /**
    * Turns a file in the node's {@code scratch/} into a verified, synced blob. The file is consumed,
    * even if it is refused.
    */

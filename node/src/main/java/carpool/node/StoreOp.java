@@ -25,7 +25,9 @@ enum StoreOp {
   /** upload, first frame, the bytes of consecutive frames → nothing. */
   FILL,
   /** nothing → the fields of {@link StoreStats}. */
-  STATS;
+  STATS,
+  /** scratch name → nothing. */
+  HASH_SO_FAR;
 
   /** The first byte of the store's requests and frames. */
   static final int SERVICE = 1;

@@ -113,6 +113,7 @@ final class StoreService implements CallHandler, FrameHandler {
       case OFFER -> offer(in.list(Offer::read));
       case FILL -> fill(in, request);
       case STATS -> this::stats;
+      case HASH_SO_FAR -> hashSoFar(in.string());
     };
   }
 
@@ -130,6 +131,13 @@ final class StoreService implements CallHandler, FrameHandler {
   private Work keep(String scratchName, Digest digest, long bytes) {
     return () -> {
       store.keep(scratchName, digest, bytes);
+      return DONE;
+    };
+  }
+
+  private Work hashSoFar(String scratchName) {
+    return () -> {
+      store.hashSoFar(scratchName);
       return DONE;
     };
   }

@@ -46,6 +46,9 @@ final class Upkeep {
   private long retryNanos = FIRST_RETRY_NANOS;
   private long damagesSeen;
 
+  /** As of the last review. */
+  private volatile boolean areJobsRunning;
+
   /** Only a node that has lacked a copy hears of every other that comes or goes. */
   private Subscription returningHolders;
 
@@ -80,7 +83,7 @@ final class Upkeep {
 
   /** Starts the background work, which ends with {@code resources}. */
   void begin(Pool pool, BooleanSupplier leads, Resources resources) {
-    Scrubber scrubber = new Scrubber(store);
+    Scrubber scrubber = new Scrubber(store, () -> areJobsRunning);
     resources.add(pool.catalog().watch(() -> prompted.set(true)));
     Replicator replicator =
         resources.add(
@@ -152,6 +155,7 @@ final class Upkeep {
             () -> pool.holdings().inventoryOf(self.id()),
             pool.holdings()::inventory,
             new Peers(client)::holdsIntact);
+    areJobsRunning = !inventory.unfinishedJobs().isEmpty();
     if (mender.mend(inventory.filesHeldBy(self.id())).missing() > 0) {
       if (returningHolders == null) {
         returningHolders = pool.membership().watchLive(this::promptIfCopiesAreMissing);
@@ -161,7 +165,6 @@ final class Upkeep {
     if (collector.hasGarbageInGrace()) {
       return patience.garbage().toNanos();
     }
-    return patience.review().toNanos()
-        * (inventory.unfinishedJobs().isEmpty() ? 1 : NIGHT_SLOWDOWN);
+    return patience.review().toNanos() * (areJobsRunning ? NIGHT_SLOWDOWN : 1);
   }
 }

@@ -23,7 +23,9 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -91,6 +93,27 @@ class StoreTest {
         .usingRecursiveComparison()
         .ignoringFields("volume")
         .isEqualTo(new StoreStats(BYTES.length, 19_000_000 - BYTES.length, 1, 0, true, null));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 0, 2000})
+  void aFileThatIsHashedAsItGrowsIsKeptOnlyIfBothHalvesAreRight(int wrongByte) throws IOException {
+    TestStore node = nodes.get(0);
+    byte[] bytes = BYTES.clone();
+    if (wrongByte >= 0) {
+      bytes[wrongByte] ^= 1;
+    }
+    Path file = Files.write(node.scratch.resolve("part"), Arrays.copyOf(bytes, 1000));
+    await(client.hashSoFar(0, "part"));
+    await(client.hashSoFar(0, "part"));
+    Files.write(file, Arrays.copyOfRange(bytes, 1000, bytes.length), StandardOpenOption.APPEND);
+
+    if (wrongByte >= 0) {
+      assertRefused(StoreClient.CORRUPT, () -> await(client.keep(0, "part", DIGEST, BYTES.length)));
+    } else {
+      await(client.keep(0, "part", DIGEST, BYTES.length));
+      assertThat(node.file(DIGEST)).hasBinaryContent(BYTES);
+    }
   }
 
   @Test

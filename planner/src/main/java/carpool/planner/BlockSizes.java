@@ -29,6 +29,12 @@ public final class BlockSizes {
   /** Dividing reads a share, writes it and reads it again, so fewer readers gain nothing. */
   private static final int MIN_DIVIDED_PARTITIONS = 4;
 
+  /** From so many jobs on, dividing a share costs less than each job's reading all its columns. */
+  private static final int MANY_JOBS = 4;
+
+  /** A share stays in the page cache from one job to the next only if about so many like it fit. */
+  private static final int CACHED_SHARES = 16;
+
   private BlockSizes() {}
 
   /** The page cache serves all the reducers of a share of up to this size. */
@@ -36,9 +42,15 @@ public final class BlockSizes {
     return nodeMemoryBytes / 4;
   }
 
-  /** Whether a node divides a share into its partitions once, before any reducer reads it. */
-  public static boolean isDivided(int sharePartitions, double shareBytes, long maxUndividedBytes) {
-    return sharePartitions >= MIN_DIVIDED_PARTITIONS && shareBytes > maxUndividedBytes;
+  /**
+   * Whether a node divides a share into its partitions once, before any reducer reads it.
+   *
+   * @param jobs how many read the share
+   */
+  public static boolean isDivided(
+      int sharePartitions, double shareBytes, int jobs, long maxUndividedBytes) {
+    long limitBytes = jobs >= MANY_JOBS ? maxUndividedBytes / CACHED_SHARES : maxUndividedBytes;
+    return sharePartitions >= MIN_DIVIDED_PARTITIONS && shareBytes > limitBytes;
   }
 
   /** What a row takes in a block of so many, against a large block. Fitted to measurements. */

@@ -49,7 +49,9 @@ final class BusyTimes {
       Speeds speeds = night.pod.machine(member.node()).speeds();
       // The scrubber reads all night, at its own pace, and takes its turns among the other reads.
       double scrubbing =
-          (1 - cachedShare) * Limits.SCRUB_BYTES_PER_SECOND / speeds.diskBytesPerSecond();
+          (1 - cachedShare)
+              * Limits.SCRUB_BYTES_PER_SECOND_DURING_JOBS
+              / speeds.diskBytesPerSecond();
       double ownSeconds = night.pod.keyShare(member.node()) * speeds.diskSeconds(bytes, seeks);
       atLeast(Resource.DISKS, ownSeconds * (1 + scrubbing));
     }

@@ -8,6 +8,8 @@ public final class Limits {
   /** A daemon checks its stored files at this rate: a tenth of what a spinning disk can read. */
   public static final long SCRUB_BYTES_PER_SECOND = 16 << 20;
 
+  public static final long SCRUB_BYTES_PER_SECOND_DURING_JOBS = 2 << 20;
+
   public static final long DAEMON_BYTES = 280L << 20;
 
   /** What a Spark process takes beside its heap: classes, compiled code, buffers and stacks. */

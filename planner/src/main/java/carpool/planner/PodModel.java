@@ -194,17 +194,19 @@ final class PodModel {
         inputs,
         shares,
         ownerShares.length,
-        dividedShare(bytes, partitions, shares));
+        dividedShare(stage, bytes, partitions, shares));
   }
 
-  private double dividedShare(double bytes, long partitions, ShareModel shares) {
+  private double dividedShare(Stage stage, double bytes, long partitions, ShareModel shares) {
+    int jobs = shared.workload().jobsThatRead(stage);
     double divided = 0;
     for (Member member : members) {
       double keyShare = keyShare(member.node());
       long owned = Math.round(keyShare * partitions * (isMirrored ? 2 : 1));
       int size = (int) Math.min(shares.size(), owned);
       long limitBytes = BlockSizes.maxUndividedBytes(machine(member.node()).memoryBytes());
-      divided += BlockSizes.isDivided(size, bytes / partitions * size, limitBytes) ? keyShare : 0;
+      divided +=
+          BlockSizes.isDivided(size, bytes / partitions * size, jobs, limitBytes) ? keyShare : 0;
     }
     return Math.min(1, divided);
   }

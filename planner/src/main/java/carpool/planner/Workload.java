@@ -89,6 +89,13 @@ public record Workload(Map<String, Long> tableBytes, List<Job> jobs) {
     jobs = List.copyOf(jobs);
   }
 
+  int jobsThatRead(Stage stage) {
+    return (int)
+        jobs.stream()
+            .filter(job -> job.stages().stream().anyMatch(it -> it.id().equals(stage.id())))
+            .count();
+  }
+
   /** The ids of the stages that several jobs read. */
   Set<String> sharedStages() {
     Set<String> seen = new HashSet<>();

@@ -107,7 +107,7 @@ class ForecastTest {
     Plan.Night night = mirrored(4, MULTICAST, job("a", 0)).night();
     Plan.DiskWork scan = night.disk().get(DiskUse.SCAN);
 
-    double withScrubbing = 1 + 0.8 * Limits.SCRUB_BYTES_PER_SECOND / 1e8;
+    double withScrubbing = 1 + 0.8 * Limits.SCRUB_BYTES_PER_SECOND_DURING_JOBS / 1e8;
 
     // The caches have 80 GB, for 160 GB of table, as much map output, and 72 GB of inboxes.
     assertThat((double) scan.cachedBytes() / scan.readBytes()).isBetween(0.19, 0.21);

@@ -14,7 +14,8 @@ public enum Variable {
   CARPOOL_DRIVER_OPTS("JVM flags for drivers, such as `-Xmx16g` or `-Dcarpool.log=debug`."),
   CARPOOL_EXECUTOR_OPTS(
       "JVM flags for executors. With `-Dcarpool.share.bytes=N` a node divides shares of over N bytes"
-          + " before it reduces them. Default: a quarter of its memory."),
+          + " before it reduces them, or of a sixteenth of that if four jobs read them."
+          + " Default: a quarter of its memory."),
   CARPOOL_APPLICATION_OPTS("JVM flags for the process of each PySpark or jar job."),
   CARPOOL_CLIENT_OPTS("JVM flags for what a command starts, such as `load` and `reference`."),
   CARPOOL_CLASSPATH("More jars for `load` and `get`, for another Hadoop file system."),

@@ -77,7 +77,11 @@ private class Reference(download: (StoredFile, Path) => Unit, scratch: Path) ext
     val target = folder.toString
     Reference.inOrder(rows, rows.partitions.indices) { (input, all) =>
       if (format.isWritten(input, all)) {
-        format.write(all, Path.of(target, format.fileName(input)), new Counters)
+        format.write(
+          all,
+          Files.newOutputStream(Path.of(target, format.fileName(input))),
+          new Counters
+        )
       }
     }
   }

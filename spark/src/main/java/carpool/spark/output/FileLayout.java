@@ -2,8 +2,7 @@ package carpool.spark.output;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -31,8 +30,8 @@ final class FileLayout implements Closeable {
   private final ColumnPages pages;
   private final List<RowGroup> rowGroups = new ArrayList<>();
 
-  FileLayout(Path file) throws IOException {
-    out = new PositionedOutput(Files.newOutputStream(file));
+  FileLayout(OutputStream file) throws IOException {
+    out = new PositionedOutput(file);
     out.write(ParquetFileWriter.MAGIC);
     pages = new ColumnPages(out);
   }

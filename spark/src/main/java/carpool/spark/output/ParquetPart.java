@@ -2,7 +2,7 @@ package carpool.spark.output;
 
 import carpool.pool.UserError;
 import java.io.IOException;
-import java.nio.file.Path;
+import java.io.OutputStream;
 import java.util.HashSet;
 import java.util.Locale;
 import java.util.Set;
@@ -74,15 +74,21 @@ public final class ParquetPart {
   }
 
   /**
-   * Creates or replaces the file, without syncing it. No rows make a valid, empty file.
+   * Writes a whole file, and closes it. No rows make a valid, empty file.
    *
    * @return the number of rows
    * @throws UserError if {@link #check} does
    */
-  public static long write(Iterator<InternalRow> rows, StructType schema, Path file)
+  public static long write(Iterator<InternalRow> rows, StructType schema, OutputStream file)
       throws IOException {
-    check(schema);
-    Shredder shredder = new Shredder(schema);
+    try (file) {
+      check(schema);
+      return write(rows, new Shredder(schema), file);
+    }
+  }
+
+  private static long write(Iterator<InternalRow> rows, Shredder shredder, OutputStream file)
+      throws IOException {
     try (FileLayout layout = new FileLayout(file)) {
       long total = 0;
       while (rows.hasNext()) {

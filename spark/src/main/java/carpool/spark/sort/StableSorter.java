@@ -118,9 +118,9 @@ public final class StableSorter extends MemoryConsumer {
   /** Moves a run to a new file at the end of {@link #spills}, and gives all memory back. */
   private Run write(Run run) {
     task.killTaskIfInterrupted();
-    SpillFile file = new SpillFile();
+    SpillFile file = new SpillFile(order.schema());
     spills.add(file);
-    task.taskMetrics().incDiskBytesSpilled(file.write(run, order.fields()));
+    task.taskMetrics().incDiskBytesSpilled(file.write(run));
     task.taskMetrics().incMemoryBytesSpilled(used);
     freeMemory(used);
     return file;

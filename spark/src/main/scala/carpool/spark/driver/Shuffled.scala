@@ -9,8 +9,10 @@ import carpool.spark.task.PartitionSource
 /**
  * A stage whose rows have been shuffled, as the stages that read it see it. They ask by reduce
  * partition, while the exchange knows only shares.
+ *
+ * @param jobs how many read it
  */
-private final case class Shuffled(exchange: Shuffle, shares: Shares) {
+private final case class Shuffled(exchange: Shuffle, shares: Shares, jobs: Int) {
   def source(partition: Int): PartitionSource = {
     val share = shares.shareOf(partition)
     val slot = shares.slotToRead(partition)
@@ -19,7 +21,8 @@ private final case class Shuffled(exchange: Shuffle, shares: Shares) {
       partition,
       slot,
       shares.size(share),
-      exchange.bytes(share)
+      exchange.bytes(share),
+      jobs
     )
   }
 

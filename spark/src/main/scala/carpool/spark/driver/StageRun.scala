@@ -73,7 +73,7 @@ private final class StageRun(
       seconds = (cluster.loop.nowMillis - startMillis) / 1000.0
       log.info(s"$label is shuffled, after $seconds s")
       size = Some(work.size((0 until shares.count).map(started.bytes).sum))
-      Shuffled(started, shares)
+      Shuffled(started, shares, tactics.jobs.size)
     }
   }
 

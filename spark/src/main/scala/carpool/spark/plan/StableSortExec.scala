@@ -11,6 +11,7 @@ import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.codegen.{CodegenContext, ExprCode}
 import org.apache.spark.sql.catalyst.plans.physical.Partitioning
+import org.apache.spark.sql.catalyst.types.DataTypeUtils
 import org.apache.spark.sql.execution._
 
 /** Sorts each partition. Unlike `SortExec`, it keeps equal rows in their order of arrival. */
@@ -113,6 +114,12 @@ final class StableSorters(boundOrder: Seq[SortOrder], input: Seq[Attribute]) ext
     // Most sorts never compare two rows, and need not generate the code for it.
     lazy val ordering = RowOrdering.create(boundOrder, input)
     val complete = leading.size == boundOrder.size
-    new RowOrder(input.size, ordering.compare(_, _), keyRow, keys.asJava, complete)
+    new RowOrder(
+      DataTypeUtils.fromAttributes(input),
+      ordering.compare(_, _),
+      keyRow,
+      keys.asJava,
+      complete
+    )
   }
 }

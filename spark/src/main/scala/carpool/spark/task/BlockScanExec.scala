@@ -29,8 +29,12 @@ trait BlockSource extends Serializable {
   /** Which partition's rows to take, if the blocks are those of a share of several. */
   def slot: Int = BlockDecoder.NO_SLOT
 
-  /** The blocks of that partition alone, if the node has divided the share. */
-  protected def openDivided(stored: StructType, task: TaskContext): Option[InputStream] = None
+  /** The blocks of that partition alone, with at least these columns, if the node has divided the share. */
+  protected def openDivided(
+      stored: StructType,
+      columns: Array[Int],
+      task: TaskContext
+  ): Option[InputStream] = None
 
   /** What it opens is closed when the task ends. */
   final def batches(
@@ -38,7 +42,8 @@ trait BlockSource extends Serializable {
       columns: Array[Int],
       task: TaskContext
   ): Iterator[ColumnarBatch] = {
-    val (in, wanted) = openDivided(stored, task).fold(open() -> slot)(_ -> BlockDecoder.NO_SLOT)
+    val (in, wanted) =
+      openDivided(stored, columns, task).fold(open() -> slot)(_ -> BlockDecoder.NO_SLOT)
     val decoder = new BlockDecoder(stored, columns)
     task.addTaskCompletionListener[Unit] { _ =>
       decoder.close()
@@ -56,18 +61,27 @@ final case class ChunkSource(file: StoredFile) extends BlockSource {
   override def open(): InputStream = LocalNode.current.chunk(file)
 }
 
-/** A reduce partition, which is all or part of a share. */
+/**
+ * A reduce partition, which is all or part of a share.
+ *
+ * @param jobs how many read its stage
+ */
 final case class PartitionSource(
     share: PartitionHandle,
     partition: Int,
     override val slot: Int,
     sharePartitions: Int,
-    shareBytes: Long
+    shareBytes: Long,
+    jobs: Int
 ) extends BlockSource {
   override def open(): InputStream = LocalNode.current.exchange.open(share)
 
-  override protected def openDivided(stored: StructType, task: TaskContext): Option[InputStream] =
-    LocalNode.current.dividedShares.open(this, stored, task)
+  override protected def openDivided(
+      stored: StructType,
+      columns: Array[Int],
+      task: TaskContext
+  ): Option[InputStream] =
+    LocalNode.current.dividedShares.open(this, stored, columns, task)
 }
 
 /** Reads some columns of a table's chunks or of a stage's partitions, one source a partition. */

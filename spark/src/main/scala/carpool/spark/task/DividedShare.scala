@@ -1,28 +1,19 @@
 package carpool.spark.task
 
-import java.io.{
-  ByteArrayInputStream,
-  IOException,
-  InputStream,
-  RandomAccessFile,
-  SequenceInputStream
-}
+import java.io.{ByteArrayInputStream, IOException, InputStream, SequenceInputStream}
 import java.nio.file.{Files, Path}
 import java.util.concurrent.locks.ReentrantLock
 
-import scala.collection.mutable
 import scala.jdk.CollectionConverters._
-import scala.util.Using
 
-import carpool.link.Digest
 import carpool.shuffle.health.StageFailure
 import carpool.shuffle.health.StageFailure.Blame
 import carpool.shuffle.worker.Folders
-import carpool.spark.columnar.{BlockRuns, ShareDivider}
+import carpool.spark.columnar.{BlockRuns, ColumnSplit, ShareDivider}
 import org.apache.spark.sql.types.StructType
 
 /**
- * A share that is divided into a file for each of its partitions, so that each reducer need not read
+ * A share that is divided into [[ColumnFiles]] for each of its partitions, so that each reducer need not read
  * all of it. The tasks that want it divide it together: each takes the next run of blocks from one
  * stream, so the share is read once and in order. Thread-safe.
  *
@@ -35,7 +26,6 @@ private final class DividedShare(
     openShare: () => InputStream,
     runBytes: Int = DividedShare.RunBytes
 ) {
-  import DividedShare._
 
   /** Guards the stream, which is slow to read. The object's own monitor guards the rest. */
   private val reading = new ReentrantLock
@@ -43,8 +33,9 @@ private final class DividedShare(
   private var runsTaken = 0
   private var isAllTaken = false
 
-  private val fileBytes = new Array[Long](partitions)
-  private val extentsByRun = mutable.TreeMap.empty[Int, IndexedSeq[Extent]]
+  private val split = new ColumnSplit(schema.size)
+  private val files = IndexedSeq.tabulate(partitions)(new ColumnFiles(folder, _, split))
+  private var runsWritten = 0
   @volatile private var discarded = false
 
   def isDiscarded: Boolean = discarded
@@ -58,17 +49,35 @@ private final class DividedShare(
   def divide(check: () => Unit): Boolean = {
     while (!discarded && { check(); orDiscard(divideNextRun()) }) {}
     synchronized {
-      while (!discarded && extentsByRun.size < runsTaken) wait()
+      while (!discarded && runsWritten < runsTaken) wait()
       !discarded
     }
   }
 
-  /** The partition's blocks, once [[divide]] has returned true. Each extent is verified. */
-  def open(slot: Int): InputStream = {
-    val extents = synchronized(extentsByRun.values.map(_(slot)).toVector).filter(_.length > 0)
-    val streams = extents.iterator.map(extent => new ByteArrayInputStream(read(slot, extent)))
+  /**
+   * The partition's blocks, once [[divide]] has returned true. They are verified, and only these
+   * columns of them can be decoded.
+   *
+   * @param onRead is told how many bytes each read of the files gave
+   */
+  def open(slot: Int, columns: Array[Int], onRead: Long => Unit): InputStream = {
+    val own = files(slot)
+    val reader = new own.Reader(columns)
+    def read() =
+      try reader.next()
+      catch {
+        case e: IOException =>
+          discard()
+          throw new StageFailure(Blame.INPUT, s"a partition's file in $folder cannot be read: $e")
+      }
+    val streams = Iterator
+      .unfold(())(_ => Option.when(reader.hasNext)(read() -> ()))
+      .tapEach(blocks => onRead(blocks.length))
+      .map(new ByteArrayInputStream(_))
     // Closing a SequenceInputStream would read all that is left.
-    new SequenceInputStream(streams.asJavaEnumeration) { override def close(): Unit = () }
+    new SequenceInputStream(streams.asJavaEnumeration) {
+      override def close(): Unit = reader.close()
+    }
   }
 
   /** Deletes the files. Tasks that are reading them fail, and are run again. */
@@ -84,11 +93,18 @@ private final class DividedShare(
   }
 
   private def divideNextRun(): Boolean = takeRun().exists { case (number, run) =>
-    val divided = ShareDivider.divide(schema, partitions, run).asScala.toIndexedSeq
-    val extents = divided.zipWithIndex.map { case (blocks, slot) => append(slot, blocks) }
+    val partsBySlot = for {
+      (blocks, slot) <- ShareDivider.divide(schema, partitions, run).asScala.zipWithIndex
+      if blocks.nonEmpty
+    } yield slot -> split.split(blocks)
     synchronized {
-      extentsByRun(number) = extents
-      notifyAll()
+      // Runs are written in their order, so that every file is read from its start to its end.
+      while (!discarded && runsWritten < number - 1) wait()
+      if (!discarded) {
+        for ((slot, parts) <- partsBySlot) files(slot).append(parts)
+        runsWritten += 1
+        notifyAll()
+      }
     }
     true
   }
@@ -114,36 +130,6 @@ private final class DividedShare(
     stream = None
   }
 
-  private def append(slot: Int, blocks: Array[Byte]): Extent = {
-    val (file, offset) = synchronized {
-      if (discarded) throw new IOException("the divided share was discarded")
-      fileBytes(slot) += blocks.length
-      new RandomAccessFile(fileOf(slot), "rw") -> (fileBytes(slot) - blocks.length)
-    }
-    Using.resource(file) { _ =>
-      file.seek(offset)
-      file.write(blocks)
-    }
-    Extent(offset, blocks.length, Digest.of(blocks))
-  }
-
-  private def read(slot: Int, extent: Extent): Array[Byte] =
-    try
-      Using.resource(new RandomAccessFile(fileOf(slot), "r")) { file =>
-        val blocks = new Array[Byte](extent.length)
-        file.seek(extent.offset)
-        file.readFully(blocks)
-        if (Digest.of(blocks) != extent.digest) throw new IOException("its bytes have changed")
-        blocks
-      }
-    catch {
-      case e: IOException =>
-        discard()
-        throw new StageFailure(Blame.INPUT, s"a partition's file in $folder cannot be read: $e")
-    }
-
-  private def fileOf(slot: Int) = folder.resolve(slot.toString).toFile
-
   private def orDiscard[T](step: => T): T =
     try step
     catch {
@@ -163,7 +149,4 @@ private object DividedShare {
 
   /** Enough rows to fill a large block for each of 16 partitions. */
   private val RunBytes = 8 << 20
-
-  /** Where one run's rows for a partition lie in that partition's file. */
-  private final case class Extent(offset: Long, length: Int, digest: Digest)
 }

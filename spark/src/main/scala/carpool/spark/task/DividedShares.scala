@@ -21,10 +21,18 @@ import org.apache.spark.sql.types.StructType
 private final class DividedShares(node: NodeSpec, freeDiskBytes: () => Long) extends Logging {
   private val shares = new ConcurrentHashMap[AnyRef, (PartitionSource, DividedShare)]
 
-  /** The partition's own blocks, or none if the task should read its whole share. */
-  def open(source: PartitionSource, schema: StructType, task: TaskContext): Option[InputStream] =
+  /** The partition's own blocks with these columns, or none if the task should read its whole share. */
+  def open(
+      source: PartitionSource,
+      schema: StructType,
+      columns: Array[Int],
+      task: TaskContext
+  ): Option[InputStream] =
     find(source, schema).flatMap { share =>
-      try Option.when(share.divide(() => Tasks.throwIfStopped(task)))(share.open(source.slot))
+      try
+        Option.when(share.divide(() => Tasks.throwIfStopped(task))) {
+          share.open(source.slot, columns, Tasks.countInput(task, _))
+        }
       catch {
         case e: IOException =>
           logWarning(s"${node.name} could not divide a share of stage ${source.share.stage}", e)
@@ -60,6 +68,7 @@ private final class DividedShares(node: NodeSpec, freeDiskBytes: () => Long) ext
   private def isLarge(source: PartitionSource) = BlockSizes.isDivided(
     source.sharePartitions,
     source.shareBytes.toDouble,
+    source.jobs,
     java.lang.Long.getLong("carpool.share.bytes", BlockSizes.maxUndividedBytes(node.memoryBytes))
   )
 }

@@ -1,6 +1,6 @@
 package carpool.spark.task
 
-import java.io.{ByteArrayInputStream, IOException, InputStream}
+import java.io.{ByteArrayInputStream, IOException, InputStream, OutputStream}
 import java.nio.file.{Files, Path}
 import java.util.concurrent.{
   CompletableFuture,
@@ -89,10 +89,13 @@ final class LocalNode private (spec: NodeSpec) {
     } catch { case _: IOException => None }
 
   /** Has `write` make a file and count its rows, and returns once the daemon has synced it. */
-  def keep(write: Path => Long): Part = withScratchFile { file =>
-    val rows = write(file)
-    val part = new Part(Digest.of(file), Files.size(file), rows)
-    await(store.keep(spec.id, file.getFileName.toString, part.digest, part.bytes))
+  def keep(write: OutputStream => Long): Part = withScratchFile { file =>
+    val name = file.getFileName.toString
+    val out =
+      new HashedOutput(Files.newOutputStream(file), () => await(store.hashSoFar(spec.id, name)))
+    val rows = Using.resource(out)(write)
+    val part = new Part(out.digest, Files.size(file), rows)
+    await(store.keep(spec.id, name, part.digest, part.bytes))
     part
   }
 

@@ -1,7 +1,6 @@
 package carpool.spark.task
 
-import java.io.BufferedOutputStream
-import java.nio.file.{Files, Path}
+import java.io.{BufferedOutputStream, OutputStream}
 import java.util.zip.{Deflater, GZIPOutputStream}
 
 import scala.util.Using
@@ -20,8 +19,8 @@ sealed trait PartFormat extends Serializable {
 
   def isWritten(input: Int, rows: Iterator[InternalRow]): Boolean
 
-  /** Returns how many rows it wrote. */
-  def write(rows: Iterator[InternalRow], file: Path, counters: Counters): Long
+  /** Closes the file, and returns how many rows it wrote. */
+  def write(rows: Iterator[InternalRow], file: OutputStream, counters: Counters): Long
 }
 
 object PartFormat {
@@ -32,7 +31,7 @@ object PartFormat {
     override def isWritten(input: Int, rows: Iterator[InternalRow]): Boolean =
       input == 0 || rows.hasNext
 
-    override def write(rows: Iterator[InternalRow], file: Path, counters: Counters): Long =
+    override def write(rows: Iterator[InternalRow], file: OutputStream, counters: Counters): Long =
       ParquetPart.write(rows, columns, file)
   }
 
@@ -46,8 +45,12 @@ object PartFormat {
 
     override def isWritten(input: Int, rows: Iterator[InternalRow]): Boolean = true
 
-    override def write(rows: Iterator[InternalRow], file: Path, counters: Counters): Long = {
-      val gzip = new GZIPOutputStream(Files.newOutputStream(file), BufferBytes) {
+    override def write(
+        rows: Iterator[InternalRow],
+        file: OutputStream,
+        counters: Counters
+    ): Long = {
+      val gzip = new GZIPOutputStream(file, BufferBytes) {
         `def`.setLevel(Deflater.BEST_SPEED)
       }
       Using.resource(new BufferedOutputStream(gzip, BufferBytes))(Lines.write(rows, _, counters))

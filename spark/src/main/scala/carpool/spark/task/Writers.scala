@@ -1,5 +1,7 @@
 package carpool.spark.task
 
+import java.nio.file.Files
+
 import scala.util.Using
 
 import carpool.link.Digest
@@ -142,5 +144,5 @@ final case class PartWriter(format: PartFormat) extends InputWriter[Written] {
 /** Writes each input as an output file would be written, deletes it, and gives its row count. */
 final case class ScrapWriter(schema: StructType) extends InputWriter[Long] {
   override def open(node: LocalNode): InputWriter.Open[Long] = (_, rows) =>
-    node.withScratchFile(ParquetPart.write(rows, schema, _))
+    node.withScratchFile(file => ParquetPart.write(rows, schema, Files.newOutputStream(file)))
 }

@@ -1,5 +1,6 @@
 package carpool.spark.output
 
+import java.io.ByteArrayOutputStream
 import java.lang.management.ManagementFactory
 import java.nio.file.{Files, Path}
 import java.sql.DriverManager
@@ -18,7 +19,7 @@ import org.apache.spark.sql.catalyst.util.GenericArrayData
 import org.apache.spark.sql.types._
 import org.apache.spark.unsafe.types.UTF8String
 import org.junit.jupiter.api.{AfterAll, Test, TestInstance}
-import org.junit.jupiter.api.Assertions.{assertEquals, assertFalse, assertThrows, assertTrue}
+import org.junit.jupiter.api.Assertions.{assertEquals, assertThrows, assertTrue}
 import org.junit.jupiter.api.io.TempDir
 
 /** Run both here and in a second JVM. */
@@ -33,7 +34,7 @@ object SampleParts {
     )
     for (((schema, rows), i) <- parts.zipWithIndex) yield {
       val file = dir.resolve(s"$i.parquet")
-      ParquetPart.write(rows, schema, file)
+      ParquetPart.write(rows, schema, Files.newOutputStream(file))
       file
     }
   }
@@ -56,7 +57,10 @@ class ParquetPartTest {
 
   private def write(dir: Path, schema: StructType, rows: Seq[InternalRow]): Path = {
     val file = Files.createTempFile(dir, "part-", ".parquet")
-    assertEquals(rows.size.toLong, ParquetPart.write(rows.iterator, schema, file))
+    assertEquals(
+      rows.size.toLong,
+      ParquetPart.write(rows.iterator, schema, Files.newOutputStream(file))
+    )
     file
   }
 
@@ -129,19 +133,22 @@ class ParquetPartTest {
     assertEquals(1L, duckDbCount(s"""FROM '$file' WHERE "a.b" = 2 AND "NULL" IS NULL"""))
   }
 
-  @Test def whatStockSparkRefusesIsAUserError(@TempDir dir: Path): Unit = {
-    val file = dir.resolve("part.parquet")
+  @Test def whatStockSparkRefusesIsAUserError(): Unit = {
     val refused = Seq(
       StructType.fromDDL("id int, ID int") -> "two columns named `ID`",
       new StructType().add("gap", ArrayType(CalendarIntervalType)) -> "`gap`",
       new StructType().add("none", new StructType()) -> "`none`",
       new StructType() -> "no columns"
     )
+    val written = new ByteArrayOutputStream
     for ((schema, expected) <- refused) {
       val error =
-        assertThrows(classOf[UserError], () => ParquetPart.write(Iterator.empty, schema, file))
+        assertThrows(
+          classOf[UserError],
+          () => ParquetPart.write(Iterator.empty, schema, written)
+        )
       assertTrue(error.getMessage.contains(expected), error.getMessage)
-      assertFalse(Files.exists(file))
+      assertEquals(0, written.size)
     }
   }
 

@@ -14,12 +14,15 @@ import scala.util.{Random, Try, Using}
 import carpool.shuffle.health.StageFailure
 import carpool.spark.columnar.{BlockDecoder, PartitionedEncoder, RandomRows, Shares}
 import carpool.spark.columnar.RandomRows.{canonical, Everything}
+import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.types.StructType
 import org.junit.jupiter.api.Assertions._
 import org.junit.jupiter.api.Test
 import org.junit.jupiter.api.io.TempDir
 
 class DividedShareTest {
   private val Partitions = 5
+  private val AllColumns = Everything.indices.toArray
 
   /** Blocks of all sizes, some of one partition. Partition 3 has no rows. */
   private val blocks = Seq(1, 700, 3, 64, 65, 2, 300, 1, 900).zipWithIndex.map {
@@ -50,8 +53,9 @@ class DividedShareTest {
   }
 
   private def assertRows(share: DividedShare, slot: Int): Unit =
-    Using.resource(new BlockDecoder(Everything, Everything.indices.toArray)) { decoder =>
-      val read = decoder.batches(share.open(slot)).flatMap(_.rowIterator.asScala)
+    Using.resource(new BlockDecoder(Everything, AllColumns)) { decoder =>
+      val read =
+        decoder.batches(share.open(slot, AllColumns, _ => ())).flatMap(_.rowIterator.asScala)
       val expected = blocks.flatten.collect { case (`slot`, row) => row }
       assertTrue(canonical(Everything, read) == canonical(Everything, expected), s"slot $slot")
     }
@@ -66,6 +70,25 @@ class DividedShareTest {
       assertRows(share, slot)
     }
     assertEquals(1, timesOpened.get)
+  }
+
+  @Test def aReaderOfFewColumnsReadsOnlyTheirFiles(@TempDir folder: Path): Unit = {
+    val share = shareIn(folder)
+    share.divide(() => ())
+    Files.delete(folder.resolve("share/1-1"))
+    for (columns <- Seq(Array(Everything.size - 1, 2), Array.empty[Int])) {
+      val schema = StructType(columns.map(Everything(_)))
+      val expected = blocks.flatten.collect { case (1, row) =>
+        InternalRow.fromSeq(
+          columns.toSeq.map(column => row.get(column, Everything(column).dataType))
+        )
+      }
+      Using.resources(new BlockDecoder(Everything, columns), share.open(1, columns, _ => ())) {
+        (decoder, in) =>
+          val read = decoder.batches(in).flatMap(_.rowIterator.asScala)
+          assertTrue(canonical(schema, read) == canonical(schema, expected))
+      }
+    }
   }
 
   @Test def anotherTaskGoesOnWhereAKilledOneStopped(@TempDir folder: Path): Unit = {
@@ -97,11 +120,12 @@ class DividedShareTest {
   @Test def aDamagedFileFailsItsReaderAndIsDiscarded(@TempDir folder: Path): Unit = {
     val share = shareIn(folder)
     share.divide(() => ())
-    val file = folder.resolve("share/2")
+    val file = folder.resolve("share/2-3")
     val bytes = Files.readAllBytes(file)
     Files.write(file, bytes.updated(bytes.length / 2, (bytes(bytes.length / 2) ^ 1).toByte))
 
-    val failure = assertThrows(classOf[StageFailure], () => share.open(2).readAllBytes())
+    val failure =
+      assertThrows(classOf[StageFailure], () => share.open(2, AllColumns, _ => ()).readAllBytes())
     assertEquals(StageFailure.Blame.INPUT, failure.blame)
     assertFalse(share.divide(() => ()))
   }

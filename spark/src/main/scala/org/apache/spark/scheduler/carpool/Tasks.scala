@@ -59,4 +59,8 @@ object Tasks {
       task.taskMemoryManager().cleanUpAllAllocatedMemory()
     }
   }
+
+  /** Adds to what Spark's UI and event log show as the task's input. */
+  def countInput(task: TaskContext, bytes: Long): Unit =
+    task.taskMetrics().inputMetrics.incBytesRead(bytes)
 }
