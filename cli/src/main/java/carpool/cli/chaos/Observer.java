@@ -27,6 +27,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -101,12 +102,21 @@ final class Observer {
     return input.files(pool).stream().anyMatch(file -> nodes.containsAll(file.holders()));
   }
 
-  /** Whether the message names a stored file that has all its copies on these nodes. */
+  /**
+   * Whether the message names a stored file that has all its copies on these nodes. Files of
+   * different jobs have the same names, so it must name the file's holders too.
+   */
   boolean namesAFileHeldOnlyBy(String message, List<Integer> nodes) {
     return pool.holdings().all().stream()
         .map(Holding::file)
         .filter(file -> file.bytes() > 0 && nodes.containsAll(file.holders()))
+        .filter(file -> file.holders().stream().allMatch(node -> namesNode(message, node)))
         .anyMatch(file -> message.contains(file.name()) || message.contains(file.digest().hex()));
+  }
+
+  private boolean namesNode(String message, int node) {
+    String name = Pattern.quote(pool.spec().node(node).name());
+    return Pattern.compile("\\b(" + name + "|node " + node + ")\\b").matcher(message).find();
   }
 
   List<List<NodeSpec>> pairs() {

@@ -102,6 +102,16 @@ record Scenario(
     return mirrored(seed, plain.nodes.size() + 2, r, plain.job, plain.strikes);
   }
 
+  /** The strikes of {@link #mirrored} never reach its last two nodes. These spare the first two. */
+  static Scenario mirroredWithOtherVictims(long seed) {
+    Scenario same = mirrored(seed);
+    List<Strike> moved =
+        same.strikes.stream()
+            .map(it -> new Strike(it.fault, it.node + 2, it.atMillis, it.forMillis))
+            .toList();
+    return mirrored(seed, same.nodes.size(), same.r, same.job, moved);
+  }
+
   static Scenario mirrored(long seed, int count, int r, Job job, List<Strike> strikes) {
     Scenario plain = of(seed, count, 2, 2, job, strikes);
     List<Member> members = plain.nodes.stream().map(Pod.Node::member).toList();

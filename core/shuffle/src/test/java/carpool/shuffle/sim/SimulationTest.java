@@ -34,6 +34,11 @@ class SimulationTest {
     runEverySeed(Scenario::mirrored);
   }
 
+  @Test
+  void thePromisesHoldWhenThePairsOtherNodesAreStruck() throws Exception {
+    runEverySeed(Scenario::mirroredWithOtherVictims);
+  }
+
   private void runEverySeed(LongFunction<Scenario> scenarios) throws Exception {
     ForkJoinPool threads =
         new ForkJoinPool(Math.min(MAX_THREADS, Runtime.getRuntime().availableProcessors()));
@@ -79,6 +84,10 @@ class SimulationTest {
   }
 
   private static List<Digest> traces() {
-    return LongStream.range(0, 30).mapToObj(s -> World.run(Scenario.of(s)).events.trace()).toList();
+    return Stream.concat(
+            LongStream.range(0, 30).mapToObj(Scenario::of),
+            LongStream.range(0, 10).mapToObj(Scenario::mirrored))
+        .map(scenario -> World.run(scenario).events.trace())
+        .toList();
   }
 }
