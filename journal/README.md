@@ -17,6 +17,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [The codes](codes.md)
 - [The block format of chunks and pieces](columnar-encoding.md)
 - [Shares: encoding an owner's partitions together](shares.md)
+- [Codebooks: one model for all of a stage's blocks](codebooks.md)
 - [Congestion control for multicast frames](congestion-control.md)
 - [Frames on a wide pod: pacing, addresses, and multicast that stops](wide-pod-frames.md)
 - [The dashboard: where it runs, what it costs, and how good its estimate is](dashboard.md)

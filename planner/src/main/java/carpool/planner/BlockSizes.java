@@ -12,6 +12,12 @@ public final class BlockSizes {
   /** Sizes that do not say how they were measured are taken to be of blocks this large. */
   public static final int USUAL_ROWS = 2_000;
 
+  /**
+   * What the benchmark's log takes with a codebook, against ordinary blocks of {@link #USUAL_ROWS}.
+   * Other data may gain more, or nothing. See journal/codebooks.md.
+   */
+  public static final double CODEBOOK_RELATIVE_BYTES = 0.8;
+
   /** A block of more rows than this is hardly smaller for each of them. */
   private static final int ENOUGH_ROWS = 6_000;
 
@@ -35,7 +41,15 @@ public final class BlockSizes {
   /** A share stays in the page cache from one job to the next only if about so many like it fit. */
   private static final int CACHED_SHARES = 16;
 
+  /** Each node is sent a stage's codebook twice, and training it takes seconds. */
+  private static final double MIN_CODEBOOK_ROWS_PER_NODE = 200_000;
+
   private BlockSizes() {}
+
+  /** Whether a stage that shuffles so many of a table's rows tries a codebook. */
+  public static boolean codebookPays(double rows, int nodes, boolean hasPairs) {
+    return hasPairs && rows >= MIN_CODEBOOK_ROWS_PER_NODE * nodes;
+  }
 
   /** The page cache serves all the reducers of a share of up to this size. */
   public static long maxUndividedBytes(long nodeMemoryBytes) {

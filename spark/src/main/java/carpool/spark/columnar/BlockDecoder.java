@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.NoSuchElementException;
+import java.util.stream.IntStream;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.sql.vectorized.ColumnVector;
 import org.apache.spark.sql.vectorized.ColumnarBatch;
@@ -33,6 +34,7 @@ public final class BlockDecoder implements AutoCloseable {
   private final DecodedColumn[] fields;
   private final boolean[] wanted;
   private final ColumnarBatch batch;
+  private final CodebookBlockReader codebookBlocks;
   private long[] ranks = new long[0];
   private int[] ownRows = new int[0];
   private int[] slotsByRank = new int[0];
@@ -53,6 +55,7 @@ public final class BlockDecoder implements AutoCloseable {
       vectors[i] = fields[columns[i]];
     }
     batch = new ColumnarBatch(vectors);
+    codebookBlocks = new CodebookBlockReader(fields, IntStream.of(columns).max().orElse(-1) + 1);
   }
 
   /**
@@ -66,6 +69,7 @@ public final class BlockDecoder implements AutoCloseable {
   /** The same for the blocks of a share, of which only the rows in this slot are wanted. */
   public scala.collection.Iterator<ColumnarBatch> batches(InputStream in, int slot) {
     stream.reset(in);
+    codebookBlocks.reset();
     return CollectionConverters.asScala(new Batches(slot));
   }
 
@@ -82,12 +86,26 @@ public final class BlockDecoder implements AutoCloseable {
     codecs.close();
   }
 
-  private record Header(int rows, int presentSlots) {}
+  /**
+   * Of an ordinary block, or of one section of a block with a codebook, which counts its own rows.
+   */
+  private record Header(int rows, int presentSlots, boolean hasCodebook) {}
 
   /** Skips the blocks that have no row in the slot. Returns null at the end of the stream. */
   private Header findBlock(int slot) throws IOException {
-    while (stream.hasMore()) {
+    while (true) {
+      int sectionSlot = codebookBlocks.findSection(stream, slot);
+      if (sectionSlot != 0) {
+        return new Header(0, sectionSlot, true);
+      }
+      if (!stream.hasMore()) {
+        return null;
+      }
       int version = stream.u8();
+      if (version == BlockFormat.CODEBOOK_VERSION) {
+        codebookBlocks.begin(stream);
+        continue;
+      }
       int expected = slot == NO_SLOT ? BlockFormat.VERSION : BlockFormat.SHARED_VERSION;
       if (version != expected) {
         throw new MalformedException(
@@ -96,30 +114,33 @@ public final class BlockDecoder implements AutoCloseable {
       int rows = stream.varint();
       Input.require(rows >= 1 && rows <= BlockFormat.MAX_ROWS, "an impossible number of rows");
       if (slot == NO_SLOT) {
-        return new Header(rows, 1);
+        return new Header(rows, 1, false);
       }
       int present = stream.varint();
       Input.require(present > 0 && present >>> Shares.MAX_PARTITIONS == 0, "impossible slots");
       if (slot == ALL_SLOTS || (present >>> slot & 1) == 1) {
-        return new Header(rows, present);
+        return new Header(rows, present, false);
       }
       for (int i = BlockFormat.sectionsOfSharedBlock(fields.length, rows, present); i > 0; i--) {
         stream.skipSection();
       }
     }
-    return null;
   }
 
   private void readBlock(Header header, int slot) throws IOException {
+    if (slot == ALL_SLOTS) {
+      slotsByRank = BitSet.valueOf(new long[] {header.presentSlots}).stream().toArray();
+    }
+    if (header.hasCodebook) {
+      batch.setNumRows(codebookBlocks.read(stream.section()));
+      return;
+    }
     int rows = header.rows;
     int own = rows;
     if (Integer.bitCount(header.presentSlots) > 1) {
       ranks = Buffers.atLeast(ranks, rows);
       codecs.integers.read(stream.section(), ranks, rows);
       own = slot == ALL_SLOTS ? rows : findOwnRows(header, slot);
-    }
-    if (slot == ALL_SLOTS) {
-      slotsByRank = BitSet.valueOf(new long[] {header.presentSlots}).stream().toArray();
     }
     if (rows <= BlockFormat.SMALL_ROWS && fields.length > 0) {
       Input section = stream.section();

@@ -7,6 +7,9 @@ final class BlockFormat {
   /** Starts a block of a share that has several partitions. Only shuffles have such blocks. */
   static final int SHARED_VERSION = 0x81;
 
+  /** Starts a block that is written with its stage's codebook. Only shuffles have such blocks. */
+  static final int CODEBOOK_VERSION = 0x82;
+
   /** Enough rows to pay for dictionaries, and few enough that a decoded batch stays in cache. */
   static final int MAX_ROWS = 16_384;
 
@@ -33,6 +36,15 @@ final class BlockFormat {
   static int sectionsOfSharedBlock(int fields, int rows, int present) {
     return (rows > SMALL_ROWS ? fields : Math.min(1, fields))
         + (Integer.bitCount(present) > 1 ? 1 : 0);
+  }
+
+  /** A bit for each slot that any of the first {@code count} rows has. */
+  static int presentSlots(long[] slots, int count) {
+    int present = 0;
+    for (int i = 0; i < count; i++) {
+      present |= 1 << slots[i];
+    }
+    return present;
   }
 
   /** A slot's place among those that a shared block has, which are the bits of {@code present}. */

@@ -19,15 +19,28 @@ public final class BlockRuns {
   public byte[] next(int minBytes) throws IOException {
     Output run = new Output();
     while (run.size() < minBytes && stream.hasMore()) {
-      run.u8(stream.u8());
-      int rows = stream.varint();
-      int present = stream.varint();
-      run.varint(rows);
-      run.varint(present);
-      for (int i = BlockFormat.sectionsOfSharedBlock(fields, rows, present); i > 0; i--) {
+      for (int i = copyHeader(run); i > 0; i--) {
         stream.copySection(run);
       }
     }
     return Arrays.copyOf(run.bytes(), run.size());
+  }
+
+  /** Returns the number of the block's sections. */
+  private int copyHeader(Output run) throws IOException {
+    int version = stream.u8();
+    run.u8(version);
+    if (version == BlockFormat.CODEBOOK_VERSION) {
+      run.word(stream.word());
+      return Integer.bitCount(copyVarint(run));
+    }
+    int rows = copyVarint(run);
+    return BlockFormat.sectionsOfSharedBlock(fields, rows, copyVarint(run));
+  }
+
+  private int copyVarint(Output run) throws IOException {
+    int value = stream.varint();
+    run.varint(value);
+    return value;
   }
 }

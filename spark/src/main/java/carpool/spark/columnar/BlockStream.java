@@ -30,6 +30,12 @@ final class BlockStream {
     return buffer[position++] & 0xff;
   }
 
+  long word() throws IOException {
+    Input.require(fill(Long.BYTES), "it ends early");
+    position += Long.BYTES;
+    return Buffers.word(buffer, position - Long.BYTES);
+  }
+
   int varint() throws IOException {
     long value = 0;
     for (int i = 0; ; i++) {

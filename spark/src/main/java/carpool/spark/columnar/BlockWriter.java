@@ -29,10 +29,7 @@ final class BlockWriter implements AutoCloseable {
    * @param slots the slot of each of the block's rows, from index 0. Its contents are lost.
    */
   Output writeShared(byte[] bytes, long[] rows, int from, int count, long[] slots) {
-    int present = 0;
-    for (int i = 0; i < count; i++) {
-      present |= 1 << slots[i];
-    }
+    int present = BlockFormat.presentSlots(slots, count);
     begin(BlockFormat.SHARED_VERSION, count);
     block.varint(present);
     if (Integer.bitCount(present) > 1) {

@@ -3,6 +3,7 @@ package carpool.spark.columnar;
 import static carpool.spark.columnar.Spans.length;
 import static carpool.spark.columnar.Spans.offset;
 
+import carpool.spark.columnar.codebook.ColumnValues;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Arrays;
@@ -73,6 +74,21 @@ final class DecodedColumn extends ColumnVector {
     if (nullCount > 0) {
       spreadValues(nulls, rows, present);
     }
+  }
+
+  /** Replaces the contents by those of the column, whose arrays it uses from now on. */
+  void show(ColumnValues column) {
+    values = column.values();
+    nulls = column.nulls();
+    bytes = column.text();
+    nullCount = 0;
+    for (int row = 0; row < column.count(); row++) {
+      nullCount += nulls[row];
+    }
+  }
+
+  Shape shape() {
+    return shape;
   }
 
   /** Keeps only the first {@code count} of these rows, which are in ascending order. */

@@ -29,6 +29,10 @@ final class Input {
     return bytes;
   }
 
+  int remaining() {
+    return end - position;
+  }
+
   /** Consumes that many bytes, and says where in {@link #bytes} they start. */
   int take(long count) {
     require(count >= 0 && count <= end - position, "a section ends early");

@@ -43,6 +43,11 @@ final class Output {
     target[size++] = (byte) value;
   }
 
+  void word(long value) {
+    Buffers.putWord(reserve(Long.BYTES), size, value);
+    size += Long.BYTES;
+  }
+
   void raw(byte[] source, int length) {
     System.arraycopy(source, 0, reserve(length), size, length);
     size += length;

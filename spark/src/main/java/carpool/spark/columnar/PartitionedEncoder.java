@@ -1,5 +1,6 @@
 package carpool.spark.columnar;
 
+import carpool.spark.columnar.codebook.Codebook;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -35,6 +36,7 @@ public final class PartitionedEncoder implements AutoCloseable {
   private final int fields;
   private long[] slots = new long[0];
   private BlockSizeSampler sampler;
+  private CodebookBlockWriter codebookWriter;
   private UnsafeProjection toUnsafe;
 
   // Adding a row is one copy. Columns are gathered at the flush, a block at a time and so in cache.
@@ -116,6 +118,11 @@ public final class PartitionedEncoder implements AutoCloseable {
     }
   }
 
+  /** Writes the blocks from now on with a codebook, which was trained on rows of this schema. */
+  public void use(Codebook codebook) {
+    codebookWriter = new CodebookBlockWriter(Shape.ofFields(schema), codebook);
+  }
+
   /** Has the blocks that are written from now on sampled, for {@link #blockSizeSample}. */
   public void startSampling() {
     if (sampler == null) {
@@ -182,20 +189,37 @@ public final class PartitionedEncoder implements AutoCloseable {
   }
 
   private void writeBlock(int share, int from, int count) {
-    Output block;
-    if (shares.size(share) == 1) {
-      block = writer.write(rows.bytes(), rows.sortedRows(), from, count);
-    } else {
-      slots = Buffers.atLeast(slots, count);
-      int[] partitionOfRow = rows.sortedPartitions();
-      for (int i = 0; i < count; i++) {
-        slots[i] = shares.slotOf(partitionOfRow[from + i]);
-      }
-      block = writer.writeShared(rows.bytes(), rows.sortedRows(), from, count, slots);
-    }
+    Output block = encodeBlock(share, from, count);
     if (sampler != null) {
       sampler.offer(rows.bytes(), rows.sortedRows(), from, count, block.size());
     }
     sink.write(share, block.bytes(), 0, block.size());
+  }
+
+  /** Rows that are unlike the codebook's sample are tried both ways, and the smaller block wins. */
+  private Output encodeBlock(int share, int from, int count) {
+    boolean isShared = shares.size(share) > 1;
+    slots = Buffers.atLeast(slots, count);
+    if (isShared) {
+      int[] partitionOfRow = rows.sortedPartitions();
+      for (int i = 0; i < count; i++) {
+        slots[i] = shares.slotOf(partitionOfRow[from + i]);
+      }
+    }
+    Output withCodebook = null;
+    if (codebookWriter != null) {
+      if (!isShared) {
+        Arrays.fill(slots, 0, count, 0);
+      }
+      withCodebook = codebookWriter.write(rows.bytes(), rows.sortedRows(), from, count, slots);
+      if (withCodebook != null && !codebookWriter.isPoor(withCodebook, count)) {
+        return withCodebook;
+      }
+    }
+    Output ordinary =
+        isShared
+            ? writer.writeShared(rows.bytes(), rows.sortedRows(), from, count, slots)
+            : writer.write(rows.bytes(), rows.sortedRows(), from, count);
+    return withCodebook != null && withCodebook.size() < ordinary.size() ? withCodebook : ordinary;
   }
 }

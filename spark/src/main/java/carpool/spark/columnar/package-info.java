@@ -8,6 +8,7 @@
  * block   = version:u8 rows:varint section+   one section a column, so that readers can skip it;
  *                                             a small block has one section for all its columns
  * shared  = version:u8 rows:varint present:varint [ranks:section] section+
+ * booked  = version:u8 codebook:u64 present:varint (length:varint rows:varint stream)+
  * section = length:varint column+ padding
  * column  = ALL_NULL | [SOME_NULL bitmap] values      of the rows that are not null
  * values  = integers | doubles | strings              see the codec of each name
@@ -19,6 +20,10 @@
  * share}, in the order in which they came. {@code present} has a bit for the slot of each partition
  * that has rows in it. If there are several, {@code ranks} says for each row which of them it is
  * in.
+ *
+ * <p>A booked block is written with a {@linkplain carpool.spark.columnar.codebook codebook}. It has
+ * one section for each partition that is present, so a reader decodes no rows but its own. A piece
+ * may mix such blocks with the others.
  *
  * <p>Every encoding of values starts with a tag byte that differs from the two null markers, so a
  * column without nulls pays nothing for them. {@link carpool.spark.columnar.BlockFormat} has the

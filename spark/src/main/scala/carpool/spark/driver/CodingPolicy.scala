@@ -5,6 +5,7 @@ import scala.jdk.CollectionConverters._
 import scala.jdk.FutureConverters._
 
 import carpool.shuffle.tasks.SamplingRun
+import carpool.spark.columnar.codebook.Codebook
 import carpool.spark.plan.Stage
 import carpool.spark.task.{Sample, SampleWriter}
 import org.slf4j.LoggerFactory
@@ -19,21 +20,32 @@ private final class CodingPolicy(cluster: Cluster) {
 
   private def rules = new CodingRules(cluster.nodes)
 
-  def choose(stage: Stage, inputs: StageInputs, tactics: Tactics): Future[Coding] = {
+  def choose(
+      stage: Stage,
+      inputs: StageInputs,
+      codebook: Option[Codebook],
+      tactics: Tactics
+  ): Future[Coding] = {
     import tactics.{coding => forced, prices}
     val layout = inputs.layouts.values.maxByOption(_.r)
     val tableBytes = inputs.layouts.keys.toSeq.map(inputs.bytes).sum
     rules
       .withoutTrial(stage, layout, tableBytes, forced, cluster.multicast.works, prices)
-      .fold(byTrial(stage, inputs, tableBytes, tactics))(Future.successful)
+      .fold(byTrial(stage, inputs, codebook, tableBytes, tactics))(Future.successful)
   }
 
-  private def byTrial(stage: Stage, inputs: StageInputs, tableBytes: Long, tactics: Tactics) = {
+  private def byTrial(
+      stage: Stage,
+      inputs: StageInputs,
+      codebook: Option[Codebook],
+      tableBytes: Long,
+      tactics: Tactics
+  ) = {
     val prices = tactics.prices
     val label = StageLabel(tactics.jobs, stage.id, stage)
     val chunks = inputs.layouts.keys.toIndexedSeq.sorted
     val tried = (0 until Trials).map(i => chunks((2 * i + 1) * chunks.size / (2 * Trials)))
-    val writer = SampleWriter(stage.schema, inputs.bound.router, inputs.shares)
+    val writer = SampleWriter(stage.schema, inputs.bound.router, inputs.shares, codebook)
     val work =
       new SparkWork[Sample, Sample](cluster, s"trial of $label", -1, inputs, writer, identity)
     SamplingRun.run(cluster.pod, work, tried.map(Int.box).asJava).asScala.map { samples =>

@@ -4,6 +4,7 @@ import scala.jdk.CollectionConverters._
 
 import carpool.shuffle.coordinator.Shuffle
 import carpool.spark.columnar.Shares
+import carpool.spark.columnar.codebook.Codebook
 import carpool.spark.task.PartitionSource
 
 /**
@@ -12,7 +13,12 @@ import carpool.spark.task.PartitionSource
  *
  * @param jobs how many read it
  */
-private final case class Shuffled(exchange: Shuffle, shares: Shares, jobs: Int) {
+private final case class Shuffled(
+    exchange: Shuffle,
+    shares: Shares,
+    codebook: Option[Codebook],
+    jobs: Int
+) {
   def source(partition: Int): PartitionSource = {
     val share = shares.shareOf(partition)
     val slot = shares.slotToRead(partition)

@@ -133,7 +133,7 @@ private final class SparkWork[W, R](
       sc.setCallSite(title)
       val inputs = tasks.map(task => task.node -> task.inputs.asScala.map(_.toInt).toSeq)
       val job = sc.submitJob(
-        new TaskRDD(sc, stage.bound.rows, writer, inputs),
+        new TaskRDD(sc, stage.bound.rows, writer, stage.codebooksRead, inputs),
         new TaskRDD.First[Outcome[W]],
         tasks.indices,
         (index, outcome: Outcome[W]) =>

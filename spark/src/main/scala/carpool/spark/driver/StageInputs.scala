@@ -6,6 +6,7 @@ import carpool.coding.{Layout, Member, Ownership}
 import carpool.pool.{Segment, StoredFile, Table}
 import carpool.shuffle.tasks.Reruns
 import carpool.spark.columnar.Shares
+import carpool.spark.columnar.codebook.Codebook
 import carpool.spark.plan.{Binder, Stage}
 import carpool.spark.task._
 
@@ -72,6 +73,12 @@ private final class StageInputs(
 
   def count: Int = reads.size
 
+  /** At most so many inputs, evenly spread, since a table's rows are often in order of time. */
+  def spread(wanted: Int): Seq[Int] =
+    (0L until wanted).map(i => ((2 * i + 1) * count / (2 * wanted)).toInt).distinct
+
+  def codebooksRead: Seq[Codebook] = stage.inputs.flatMap(earlier(_).codebook).toList
+
   def tables: Seq[String] = stage.scans.map(_.snapshot.table.name).distinct
 
   private def holdersHere(file: StoredFile): Seq[Int] =
@@ -123,9 +130,10 @@ private final class StageInputs(
     chunksOf(input).maxByOption(_.file.bytes).map(chunk => holdersHere(chunk.file))
   }
 
+  val chunkRows: Long = reads.indices.iterator.flatMap(chunksOf).map(_.file.rows).sum
+
   /** How its output's partitions are grouped. A stage that writes files has none. */
   val shares: Shares = {
-    val chunkRows = reads.indices.iterator.flatMap(chunksOf).map(_.file.rows).sum
     val shuffledRows = stage.inputs.map { from =>
       val bytes = (0 until from.partitions).map(earlier(from).bytes).sum
       bytes.toDouble / (BytesPerValue * math.max(1, from.schema.size))

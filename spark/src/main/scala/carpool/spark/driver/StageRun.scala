@@ -7,11 +7,13 @@ import scala.jdk.CollectionConverters._
 import scala.jdk.FutureConverters._
 
 import carpool.link.{Digest, WireReader, WireWriter}
+import carpool.planner.BlockSizes
 import carpool.pool.{Figures, StageReport, StageSize}
 import carpool.shuffle.coordinator.{AcceptedChecksums, Shuffle}
 import carpool.shuffle.health.StageFailure
 import carpool.shuffle.health.StageFailure.Blame
 import carpool.shuffle.protocol.MapReport
+import carpool.spark.columnar.codebook.Codebook
 import carpool.spark.plan.Stage
 import carpool.spark.task.{PieceWriter, RowsBroadcast}
 import org.slf4j.LoggerFactory
@@ -37,12 +39,18 @@ private final class StageRun(
 
   /** Completes when later stages can read it. */
   val ready: Future[Shuffled] = for {
-    (id, inputs) <- prepared
-    chosen <- policy.choose(stage, inputs, tactics)
-    done <- start(id, inputs, chosen)
+    (name, inputs) <- prepared
+    codebook <- Codebooks.train(cluster, stage, inputs, StageLabel(tactics.jobs, stage.id, stage))
+    chosen <- policy.choose(stage, inputs, codebook, tactics)
+    done <- start(codebook.fold(name)(_.qualify(name)), inputs, codebook, chosen)
   } yield done
 
-  private def start(id: Digest, inputs: StageInputs, chosen: Coding): Future[Shuffled] = {
+  private def start(
+      id: Digest,
+      inputs: StageInputs,
+      codebook: Option[Codebook],
+      chosen: Coding
+  ): Future[Shuffled] = {
     if (cancelled) throw new StageFailure(Blame.FINAL, "the stage was cancelled")
     coding = chosen
     val layouts = inputs.layouts.map { case (input, layout) => Int.box(input) -> layout }.asJava
@@ -58,8 +66,8 @@ private final class StageRun(
         layouts,
         (0 until shares.count).map(share => Int.box(shares.firstPartition(share))).asJava
       )
-    val sampled = (0 until SampledInputs).map(i => (2 * i + 1) * inputs.count / (2 * SampledInputs))
-    val writer = PieceWriter(id, stage.schema, inputs.bound.router, shares, sampled.toSet)
+    val sampled = inputs.spread(SampledInputs).toSet
+    val writer = PieceWriter(id, stage.schema, inputs.bound.router, shares, codebook, sampled)
     val label = StageLabel(tactics.jobs, id, stage)
     val work = new SparkWork(cluster, label, tactics.priority, inputs, writer, MapReport.decode)
     val started = new Shuffle(cluster.pod, plan, work, new StageRun.JournalledRoots(cluster, id))
@@ -72,8 +80,10 @@ private final class StageRun(
     started.start().asScala.map { _ =>
       seconds = (cluster.loop.nowMillis - startMillis) / 1000.0
       log.info(s"$label is shuffled, after $seconds s")
-      size = Some(work.size((0 until shares.count).map(started.bytes).sum))
-      Shuffled(started, shares, tactics.jobs.size)
+      // The planner starts from what ordinary blocks take, and allows for a codebook itself.
+      val shrunk = if (codebook.isEmpty) 1 else BlockSizes.CODEBOOK_RELATIVE_BYTES
+      size = Some(work.size(((0 until shares.count).map(started.bytes).sum / shrunk).round))
+      Shuffled(started, shares, codebook, tactics.jobs.size)
     }
   }
 

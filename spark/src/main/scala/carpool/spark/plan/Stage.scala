@@ -62,6 +62,9 @@ class Stage(
     _.transform { case _: InputFileName | _: KnownDeterministic => Literal("") }.deterministic
   }
 
+  /** Whether an input may be run once more and left unfinished, and would give the same rows. */
+  def mayBeSampled: Boolean = isDeterministic && !plan.exists(_.isInstanceOf[PipeExec])
+
   /** Whether a report has its tasks among the maps that were run or reused. */
   def countsAsMaps: Boolean = true
 

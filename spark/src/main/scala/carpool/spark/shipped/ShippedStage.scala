@@ -39,6 +39,9 @@ final class ShippedStage(
 
   override def isDeterministic: Boolean = spec.isDeterministic
 
+  /** An unfinished input would add too little to the program's accumulators. */
+  override def mayBeSampled: Boolean = false
+
   /** An action runs again on purpose. Unless it reads a table, it is a reducer that writes no file. */
   override def countsAsMaps: Boolean = !spec.isAction || scans.nonEmpty
 

@@ -1,6 +1,7 @@
 package carpool.spark.task
 
 import java.io.IOException
+import java.lang.ref.Reference
 
 import scala.util.Using
 
@@ -9,6 +10,7 @@ import carpool.shuffle.health.StageFailure.Blame
 import carpool.shuffle.worker.MissingPieceException
 import carpool.spark.Failures
 import carpool.spark.columnar.BlockSizeSample
+import carpool.spark.columnar.codebook.Codebook
 import org.apache.spark.{Partition, SparkContext, TaskContext, TaskKilledException}
 import org.apache.spark.scheduler.carpool.Tasks
 import org.apache.spark.internal.Logging
@@ -28,11 +30,14 @@ final case class Outcome[R](
 /**
  * One partition for each task: it runs some of a stage's inputs in turn. A failure comes back as a
  * value, because the driver and not Spark decides whether and where to try again.
+ *
+ * @param codebooks those of the shuffles that it reads. Blocks find them by id while they are held.
  */
 final class TaskRDD[R](
     sc: SparkContext,
     rows: RDD[InternalRow],
     writer: InputWriter[R],
+    codebooks: Seq[Codebook],
     @transient private val nodesAndInputs: Seq[(Int, Seq[Int])]
 ) extends RDD[Outcome[R]](sc, Nil) {
   private val inputs = rows.getNumPartitions
@@ -63,7 +68,10 @@ final class TaskRDD[R](
       case e @ (_: Exception | _: SparkOutOfMemoryError | _: StackOverflowError) =>
         TaskRDD.logFailure(split.asInstanceOf[TaskRDD.Inputs], task, e)
         Iterator(Outcome(Some(TaskRDD.blame(e)), Nil))
-    } finally TaskNotes.takePrinted()
+    } finally {
+      TaskNotes.takePrinted()
+      Reference.reachabilityFence(codebooks)
+    }
 }
 
 object TaskRDD extends Logging {

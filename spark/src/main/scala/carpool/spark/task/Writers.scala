@@ -2,12 +2,20 @@ package carpool.spark.task
 
 import java.nio.file.Files
 
+import scala.jdk.CollectionConverters._
 import scala.util.Using
 
 import carpool.link.Digest
 import carpool.shuffle.coordinator.Part
 import carpool.shuffle.worker.MapOutputWriter
-import carpool.spark.columnar.{BlockSink, BlockSizeSample, PartitionedEncoder, Shares}
+import carpool.spark.columnar.{
+  BlockSink,
+  BlockSizeSample,
+  CodebookSample,
+  PartitionedEncoder,
+  Shares
+}
+import carpool.spark.columnar.codebook.Codebook
 import carpool.spark.output.ParquetPart
 import carpool.spark.stream.Counters
 import org.apache.spark.sql.catalyst.InternalRow
@@ -42,10 +50,16 @@ trait RowsWithMemo extends Iterator[InternalRow] {
 }
 
 /** Turns an input's rows into blocks for their partitions' shares. For one thread. */
-final class RoutedEncoder(schema: StructType, router: Router, shares: Shares, sink: BlockSink)
-    extends AutoCloseable {
+final class RoutedEncoder(
+    schema: StructType,
+    router: Router,
+    shares: Shares,
+    sink: BlockSink,
+    codebook: Option[Codebook] = None
+) extends AutoCloseable {
   private val route = router.open()
   private val encoder = new PartitionedEncoder(schema, shares, sink)
+  codebook.foreach(encoder.use)
 
   def encode(input: Int, rows: Iterator[InternalRow]): Unit = {
     route.begin(input)
@@ -73,12 +87,13 @@ final case class PieceWriter(
     schema: StructType,
     router: Router,
     shares: Shares,
+    codebook: Option[Codebook],
     sampled: Set[Int]
 ) extends InputWriter[Array[Byte]] {
 
   override def open(node: LocalNode): InputWriter.Open[Array[Byte]] =
     new InputWriter.Open[Array[Byte]] with BlockSink {
-      private val encoder = new RoutedEncoder(schema, router, shares, this)
+      private val encoder = new RoutedEncoder(schema, router, shares, this, codebook)
       private var output: MapOutputWriter = _
 
       override def write(share: Int, bytes: Array[Byte], offset: Int, length: Int): Unit =
@@ -106,15 +121,19 @@ final case class PieceWriter(
 final case class Sample(cpuNanos: Long, outputBytes: Long)
 
 /** Maps an input for the figures alone. The fastest pass counts, since the first run cold code. */
-final case class SampleWriter(schema: StructType, router: Router, shares: Shares)
-    extends InputWriter[Sample] {
+final case class SampleWriter(
+    schema: StructType,
+    router: Router,
+    shares: Shares,
+    codebook: Option[Codebook]
+) extends InputWriter[Sample] {
   override def passes: Int = 3
 
   override def open(node: LocalNode): InputWriter.Open[Sample] = new InputWriter.Open[Sample] {
     private var bytes = 0L
     private var fastest = Map.empty[Int, Long].withDefaultValue(Long.MaxValue)
     private val encoder =
-      new RoutedEncoder(schema, router, shares, (_, _, _, length) => bytes += length)
+      new RoutedEncoder(schema, router, shares, (_, _, _, length) => bytes += length, codebook)
 
     override def write(input: Int, rows: Iterator[InternalRow]): Sample = {
       val start = TaskNotes.cpuNanos
@@ -125,6 +144,20 @@ final case class SampleWriter(schema: StructType, router: Router, shares: Shares
     }
 
     override def close(): Unit = encoder.close()
+  }
+}
+
+/** Gives some of the blocks of an input's first rows, for the training of a codebook. */
+final case class BlockSampleWriter(schema: StructType, router: Router, shares: Shares)
+    extends InputWriter[Seq[Array[Byte]]] {
+
+  override def open(node: LocalNode): InputWriter.Open[Seq[Array[Byte]]] = { (input, rows) =>
+    val blocks = new java.util.ArrayList[Array[Byte]]
+    val sink: BlockSink = (_, bytes, offset, length) =>
+      blocks.add(bytes.slice(offset, offset + length))
+    val firstFlush = rows.takeWhile(_ => blocks.isEmpty)
+    Using.resource(new RoutedEncoder(schema, router, shares, sink))(_.encode(input, firstFlush))
+    CodebookSample.thin(blocks).asScala.toVector
   }
 }
 
