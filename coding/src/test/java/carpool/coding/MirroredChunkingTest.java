@@ -47,6 +47,20 @@ class MirroredChunkingTest {
   }
 
   @Test
+  void thePaddingOfSomeChunksIsForeseenWithoutListingTheirGroups() {
+    Layout widest = mirrored(80, 400, 120);
+
+    assertThat(padding(WIDE, loaded(WIDE, 100_000_000))).isBetween(1.0, 1.001);
+    assertThat(padding(WIDE, appended(WIDE, 28, 28))).isBetween(1.0, 1.1);
+    assertThat(padding(widest, loaded(widest, 30_000_000))).isBetween(1.95, 2.0);
+  }
+
+  private static double padding(Layout layout, List<Cut> cuts) {
+    return MirroredPadding.of(
+        layout, cuts.stream().map(cut -> new Batch(cut.holders(), cut.rows())).toList());
+  }
+
+  @Test
   void aTableTooSmallForEveryBatchHasAFewLargeChunksOnAllNodes() {
     Layout layout = mirrored(80, 400, 120);
 

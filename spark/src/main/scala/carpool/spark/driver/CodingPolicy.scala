@@ -48,19 +48,21 @@ private final class CodingPolicy(cluster: Cluster) {
     val writer = SampleWriter(stage.schema, inputs.bound.router, inputs.shares, codebook)
     val work =
       new SparkWork[Sample, Sample](cluster, s"trial of $label", -1, inputs, writer, identity)
-    SamplingRun.run(cluster.pod, work, tried.map(Int.box).asJava).asScala.map { samples =>
-      val scaled = samples.asScala.toSeq.map { case (input, sample) =>
-        val scale = tableBytes.toDouble / inputs.bytes(input)
-        (sample.outputBytes * scale, sample.cpuNanos * scale / 1e9)
-      }
-      val (bytes, cpuSeconds) = (scaled.map(_._1).sum / scaled.size, scaled.map(_._2).min)
-      val layout = inputs.layouts.values.maxBy(_.r)
-      val fixedCosts = FixedCosts(cluster.nodes.size, inputs.count, inputs.shares.count)
-      val size = CodingRules.Size(bytes, cpuSeconds, fixedCosts)
-      val coding =
-        CodingRules.cheapest(layout, rules.load(stage, layout), size, tactics.outputs, prices)
-      log.info(s"r=${coding.r} for $label: ${CodingRules.figures(bytes, cpuSeconds, prices)}")
-      coding
+    val (layout, rulesNow) = (inputs.layouts.values.maxBy(_.r), rules)
+    val load = cluster.background(rulesNow.load(stage, layout))
+    SamplingRun.run(cluster.pod, work, tried.map(Int.box).asJava).asScala.zip(load).map {
+      case (samples, loadAt) =>
+        val scaled = samples.asScala.toSeq.map { case (input, sample) =>
+          val scale = tableBytes.toDouble / inputs.bytes(input)
+          (sample.outputBytes * scale, sample.cpuNanos * scale / 1e9)
+        }
+        val (bytes, cpuSeconds) = (scaled.map(_._1).sum / scaled.size, scaled.map(_._2).min)
+        val fixedCosts = FixedCosts(cluster.nodes.size, inputs.count, inputs.shares.count)
+        val size = CodingRules.Size(bytes, cpuSeconds, fixedCosts)
+        val coding =
+          CodingRules.cheapest(layout, loadAt, size, tactics.outputs, prices)
+        log.info(s"r=${coding.r} for $label: ${CodingRules.figures(bytes, cpuSeconds, prices)}")
+        coding
     }
   }
 }

@@ -2,7 +2,7 @@ package carpool.spark.driver
 
 import scala.jdk.CollectionConverters._
 
-import carpool.coding.{Family, Layout}
+import carpool.coding.{Batch, Family, Layout, MirroredPadding}
 import carpool.planner.Prices
 import carpool.pool.NodeSpec
 import carpool.spark.plan.Stage
@@ -48,9 +48,15 @@ private[spark] final class CodingRules(nodes: Seq[NodeSpec]) {
     val shareOfChunks = 1 - stage.parts.map(_.bytes).sum / allBytes
     // An output's pairs of holders may be too few for the closed form to hold.
     val ofParts = new PartCopies(nodes).codedBytes(stage.parts, keyShares) / allBytes
+    val padding =
+      if (layout.family != Family.MIRRORED) 1
+      else {
+        val chunks = stage.scans.map(_.snapshot).filter(_.partFormat.isEmpty).flatMap(_.chunks)
+        MirroredPadding.of(layout, chunks.map(c => new Batch(c.holders, c.bytes.toDouble)).asJava)
+      }
     r => {
       val theory = layout.theoryLoad(r, keyShares)
-      if (r == 1) theory else theory * shareOfChunks + ofParts
+      if (r == 1) theory else theory * padding * shareOfChunks + ofParts
     }
   }
 }
