@@ -62,7 +62,7 @@ final class UdpSockets {
   private final List<Channel> sockets = new CopyOnWriteArrayList<>();
   private final Map<InetSocketAddress, Channel> joined = new ConcurrentHashMap<>();
   private final byte[] received = new byte[MAX_DATAGRAM_BYTES];
-  private volatile EpollDatagramChannel own;
+  private volatile DatagramWriter writer;
 
   UdpSockets(InetAddress address) throws IOException {
     // All of 127/8 is local, though the device lists only 127.0.0.1.
@@ -89,7 +89,8 @@ final class UdpSockets {
   }
 
   void bind(InetSocketAddress address, Listener listener) throws IOException {
-    own = newSocket(listener);
+    EpollDatagramChannel own = newSocket(listener);
+    writer = new DatagramWriter(own, EpollDatagramChannel.isSegmentedDatagramPacketSupported());
     own.config().setNetworkInterface(device).setTimeToLive(ROUTER_HOPS);
     await(own.bind(address), address);
   }
@@ -119,13 +120,11 @@ final class UdpSockets {
 
   /** Queues a datagram until {@link #flush}. One that cannot be sent counts as lost. */
   void send(byte[] datagram, InetSocketAddress to) {
-    DatagramPacket packet =
-        new DatagramPacket(own.alloc().ioBuffer(datagram.length).writeBytes(datagram), to);
-    own.write(packet, own.voidPromise());
+    writer.write(datagram, to);
   }
 
   void flush() {
-    own.flush();
+    writer.flush();
   }
 
   /** Returns once the addresses are free. */
