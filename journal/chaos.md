@@ -387,3 +387,5 @@ That was judged acceptable. All other changes were as strict as before.
 `HAD_WRITTEN` was then still too wide, because it was kept by pod. A fault on an earlier driver's node counted, as did one in a pod that the job had left,
 and one on any ZooKeeper server. Now `TryWatch` notes where each try runs, and only a fault on the last try's own node or driver counts, if it had not healed
 when that try began. We kept one indirect case, and made it need evidence: a fault on a ZooKeeper server, after which that node had another session and its pod another driver.
+
+## Wide mirrored pods

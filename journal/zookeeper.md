@@ -33,6 +33,23 @@ start empty, since an empty catalog would disown every blob. A server whose log 
 the same daemon. With one keeper's file system filled under load, the longest write took 1.6 s, the daemon lived, and
 the keeper answered 1.2 s after space was freed.
 
+## A gap in the leader's log
+
+**Problem.** In a [chaos run on 37 nodes](chaos.md#wide-mirrored-pods), a keeper came back with an old disk, caught up, and from then on lacked some
+confirmed writes. Its clients saw a live node as absent and the pod as leaderless. Had it been elected and sent the others a snapshot, those writes would have been lost.
+
+**Cause.** A member that catches up by snapshot goes on appending to its log, which then has a gap. If it later leads, ZooKeeper 3.9.4 serves a member
+that is far behind from that log, and does not look for gaps. The follower only logs "First digest mismatch". The transaction that it named was the first after the leader's
+own snapshot, which is how we found this. It takes two members that missed the same writes, so one of them must have an old disk. `Admission` cannot see it, since the log's end is right.
+
+| Option | |
+|---|---|
+| Always send a snapshot (`forceSnapshotSync`) | Every election would copy the whole catalog. |
+| Set a keeper's data aside when its digest differs | It finds the damage only afterwards. Not built. |
+| **Never send from the log on disk (`snapshotSizeFactor=-1`)** | Chosen. The last 500 writes still come from memory, which has no gaps, and a member further behind gets a snapshot. |
+
+`KeeperTest` makes such a gap. Before the change, the keeper with the old disk served without a confirmed table.
+
 ## Once, and only from the current attempt
 
 After a lost reply, ZooKeeper's client cannot know whether a write was applied. Every write is one `multi` that first raises

@@ -49,6 +49,9 @@ final class Peer extends QuorumPeer {
           Map.entry("preAllocSize", "1024"),
           Map.entry("snapCount", "20000"),
           Map.entry("snapSizeLimitInKb", "65536"),
+          // A member that was sent a snapshot has a gap in its log, which ZooKeeper would pass on
+          // to one with an old disk. With this, whoever is far behind gets a snapshot instead.
+          Map.entry("snapshotSizeFactor", "-1"),
           // Closing a TLS socket blocks while its peer is silent, which is just when it is closed.
           Map.entry("leader.closeSocketAsync", "true"),
           Map.entry("learner.closeSocketAsync", "true"),

@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
+import org.apache.zookeeper.server.quorum.LearnerHandler;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -80,6 +81,37 @@ class KeeperTest {
     }
     assertThat(keepers.keeper(1).peer().isAlive()).isTrue();
     assertThat(keepers.anyServes()).isFalse();
+  }
+
+  @Test
+  void anOldDiskCatchesUpFromALeaderWhoseLogHasAGap() throws IOException {
+    keepers.connect().catalog().commit(table("earlier", 1));
+    keepers.closeClients();
+    keepers.stop(0);
+    keepers.backUp(0);
+    keepers.startAll();
+    keepers.stop(2);
+    // ZooKeeper would send from its log only if that is much smaller than a snapshot.
+    keepers.connectTo(0).catalog().commit(table("large", 250_000));
+    keepers.connectTo(0).catalog().commit(confirmed);
+    System.setProperty(LearnerHandler.FORCE_SNAP_SYNC, "true");
+    try {
+      keepers.startAll();
+    } finally {
+      System.clearProperty(LearnerHandler.FORCE_SNAP_SYNC);
+    }
+    keepers.connectTo(2).catalog().commit(table("later", 1));
+    keepers.closeClients();
+    for (int leader; (leader = keepers.leader()) != 2; keepers.startAll()) {
+      keepers.stop(leader);
+    }
+
+    keepers.stop(0);
+    keepers.restore(0);
+    keepers.startAll();
+
+    assertThat(keepers.leader()).isEqualTo(2);
+    assertThat(keepers.connectTo(0).catalog().table("confirmed")).contains(confirmed);
   }
 
   @Test
