@@ -212,6 +212,7 @@ public final class Jvm {
   private static long executorHeapBytes(NodeSpec node, String driverUrl) {
     long left = node.memoryBytes() - Limits.DAEMON_BYTES - Limits.OFF_HEAP_BYTES;
     left -= Limits.OFF_HEAP_BYTES_A_CORE * node.cores();
+    left -= Limits.shuffleBufferBytes(node.memoryBytes());
     if (driverUrl.endsWith("@" + node.address() + ":" + node.driverPort())) {
       left -= Limits.driverHeapBytes(node.memoryBytes()) + Limits.OFF_HEAP_BYTES;
     }

@@ -6,6 +6,7 @@ import carpool.link.PoolSecret;
 import carpool.link.TcpCalls;
 import carpool.link.UdpFrames;
 import carpool.node.checkup.Checkup;
+import carpool.planner.Limits;
 import carpool.pool.Crew;
 import carpool.pool.DurableFiles;
 import carpool.pool.Membership;
@@ -204,6 +205,8 @@ final class Node implements AutoCloseable {
                 calls,
                 frames,
                 disk,
+                Long.getLong(
+                    "carpool.shuffle.buffer.bytes", Limits.shuffleBufferBytes(self.memoryBytes())),
                 resources.threads("disk", DISK_THREADS)));
     services.add(Messages.SERVICE, exchange);
     Monitor monitor = new Monitor(self, exchange, copier);

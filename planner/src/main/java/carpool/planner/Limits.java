@@ -36,6 +36,8 @@ public final class Limits {
 
   private static final long LEAST_DAEMON_HEAP_BYTES = 256L << 20;
 
+  private static final long MIN_MEMORY_FOR_A_SHUFFLE_BUFFER = 15L << 30;
+  private static final long MAX_TASK_BUFFER_BYTES = 256L << 20;
   private static final int MIN_PAIRS_FOR_BLOCKS = 32;
   private static final int PAIRS_PER_BLOCK = 3;
   private static final int MAX_BLOCKS = 80;
@@ -61,6 +63,19 @@ public final class Limits {
 
   public static long daemonHeapBytes(long nodeMemoryBytes) {
     return Math.max(LEAST_DAEMON_HEAP_BYTES, nodeMemoryBytes / 4);
+  }
+
+  /**
+   * The part of a daemon's heap in which it codes and verifies large shuffles, so that its disk
+   * works in long runs. A node with little memory has none, since the runs would be short.
+   */
+  public static long shuffleBufferBytes(long nodeMemoryBytes) {
+    return nodeMemoryBytes < MIN_MEMORY_FOR_A_SHUFFLE_BUFFER ? 0 : nodeMemoryBytes / 8;
+  }
+
+  /** How much a task may hold of a map output that it writes, or of a partition that it reads. */
+  public static long taskBufferBytes(long nodeMemoryBytes, int cores) {
+    return Math.min(MAX_TASK_BUFFER_BYTES, nodeMemoryBytes / cores / 16);
   }
 
   /** The part of a disk that a node leaves to its logs and ZooKeeper. */

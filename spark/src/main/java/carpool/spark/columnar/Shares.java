@@ -1,5 +1,8 @@
 package carpool.spark.columnar;
 
+import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.List;
 import carpool.link.Digest;
 import carpool.planner.BlockSizes;
 import java.io.Serializable;
@@ -13,7 +16,7 @@ import java.util.stream.IntStream;
  * owner, whose rows a mapper encodes together because apart they would be too few to encode well.
  * The exchange sees only shares: they are what it calls partitions. Immutable.
  *
- * <p>Shares are numbered in the order of their first partitions. A partition's <em>slot</em> is its
+ * <p>An owner's shares have consecutive numbers, so they lie side by side in a map output. A partition's <em>slot</em> is its
  * place among the partitions of its share. See journal/shares.md.
  */
 public final class Shares implements Serializable {
@@ -57,17 +60,19 @@ public final class Shares implements Serializable {
       throw new IllegalArgumentException("a share cannot have " + size + " partitions");
     }
     int[] shares = new int[owners.length];
-    Map<Integer, Integer> dealtByOwner = new HashMap<>();
-    Map<Integer, Integer> openShareByOwner = new HashMap<>();
-    int count = 0;
+    Map<Integer, List<Integer>> partitionsByOwner = new LinkedHashMap<>();
     for (int partition = 0; partition < owners.length; partition++) {
-      int earlier = dealtByOwner.merge(owners[partition], 1, Integer::sum) - 1;
-      if (earlier % size == 0) {
-        openShareByOwner.put(owners[partition], count++);
-      }
-      shares[partition] = openShareByOwner.get(owners[partition]);
+      partitionsByOwner.computeIfAbsent(owners[partition], key -> new ArrayList<>()).add(partition);
     }
-    return new Shares(shares);
+    int count = 0;
+    for (List<Integer> owned : partitionsByOwner.values()) {
+      for (int i = 0; i < owned.size(); i++) {
+        shares[owned.get(i)] = count + i / size;
+      }
+      count += (owned.size() + size - 1) / size;
+    }
+    // Shares of one partition each must keep its number, which is what unmerged means to a reader.
+    return count == owners.length ? unmerged(count) : new Shares(shares);
   }
 
   public int partitions() {

@@ -15,6 +15,7 @@ import scala.util.{DynamicVariable, Using}
 
 import carpool.link.{Digest, Meter, RefusedException, UnixCalls}
 import carpool.node.StoreClient
+import carpool.planner.Limits
 import carpool.pool.{NodeSpec, StoredFile}
 import carpool.shuffle.coordinator.Part
 import carpool.shuffle.health.StageFailure
@@ -32,7 +33,9 @@ final class LocalNode private (spec: NodeSpec) {
   val exchange = new LocalShuffle(
     spec.stages,
     request => await(calls.call(spec.id, request, new Meter)),
-    () => ThreadLocalRandom.current().nextLong()
+    () => ThreadLocalRandom.current().nextLong(),
+    // An executor that many nodes share has less heap than their memories add up to.
+    math.min(Limits.taskBufferBytes(spec.memoryBytes, spec.cores), Runtime.getRuntime.maxMemory / 64)
   )
 
   private[task] val dividedShares =

@@ -51,9 +51,9 @@ class SharesTest {
   }
 
   @Test def eachOwnersPartitionsAreCutIntoSharesInOrder(): Unit = {
-    assertEquals(Seq(0, 1, 0, 1, 0, 1, 2, 0, 1, 3), (0 until 10).map(shares.shareOf))
+    assertEquals(Seq(0, 2, 0, 2, 0, 2, 3, 0, 2, 1), (0 until 10).map(shares.shareOf))
     assertEquals(Seq(0, 0, 1, 1, 2, 2, 0, 3, 3, 0), (0 until 10).map(shares.slotOf))
-    assertEquals(Seq(0, 1, 6, 9), (0 until 4).map(SerializationUtils.clone(shares).firstPartition))
+    assertEquals(Seq(0, 9, 1, 6), (0 until 4).map(SerializationUtils.clone(shares).firstPartition))
   }
 
   @Test def otherSharesGiveAStageAnotherName(): Unit = {

@@ -1,8 +1,12 @@
 package carpool.shuffle.coordinator;
 
+import carpool.link.UnreachableException;
 import carpool.shuffle.health.Pod;
 import carpool.shuffle.protocol.CloseRound;
+import carpool.shuffle.protocol.FetchResult;
+import carpool.shuffle.protocol.FinishPass;
 import carpool.shuffle.protocol.FinishRound;
+import carpool.shuffle.protocol.LoadPass;
 import carpool.shuffle.protocol.Messages;
 import carpool.shuffle.protocol.RoundFinished;
 import carpool.shuffle.protocol.RoundOpened;
@@ -11,6 +15,7 @@ import carpool.shuffle.protocol.SendRound;
 import carpool.shuffle.protocol.ShuffleRequest;
 import com.google.protobuf.Parser;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +23,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,6 +32,8 @@ import org.slf4j.LoggerFactory;
  * Leads the nodes through one round: they exchange the sizes of their units, send coded frames, and
  * repair gaps. Each step starts when every node has ended the one before, or has failed. A round is
  * best effort, so it never fails: owners later fetch whatever it did not bring.
+ *
+ * <p>A large round is sent and repaired in passes, so many that each fits in the nodes' buffers.
  */
 final class RoundCoordinator {
   private static final Logger LOG = LoggerFactory.getLogger(RoundCoordinator.class);
@@ -35,14 +44,24 @@ final class RoundCoordinator {
   /** With fewer participants a round takes little memory, and it is left to go with its stage. */
   private static final int MIN_PARTICIPANTS_TO_CLOSE = 24;
 
+  /** Passes are not quite equal, so the mean one fills only this part of a buffer. */
+  private static final double BUFFER_FILL = 0.9;
+
+  /** A round that fills less of every buffer than this is left to the page cache. */
+  private static final double MIN_BUFFERED_FILL = 0.25;
+
+  private record Load(long mappedBytes, long passBufferBytes) {}
+
   private final Pushes.Context stage;
   private final Pod pod;
   private final ShuffleMetrics metrics;
   private final List<Integer> inputs;
   private final Set<Integer> failed = new HashSet<>();
   private final Map<Integer, BitSet> receivedByNode = new TreeMap<>();
+  private final Map<Integer, Load> loadsByNode = new HashMap<>();
   private RoundPlan plan;
   private long id;
+  private boolean isBuffered;
 
   /** By participant: what the sizes that it was told add up to, and what all its units do. */
   private long[] listedBytes;
@@ -62,11 +81,11 @@ final class RoundCoordinator {
   /** Completes with the inputs whose bundles came, for each owning node that lasted the round. */
   CompletableFuture<Map<Integer, BitSet>> run() {
     return open(1)
-        .thenCompose(ignored -> onEveryNode(this::send))
+        .thenCompose(ignored -> sendAll())
         .thenCompose(ignored -> onEveryNode(this::finish))
         .thenApply(
             ignored -> {
-              if (plan.participantCount() >= MIN_PARTICIPANTS_TO_CLOSE) {
+              if (isBuffered || plan.participantCount() >= MIN_PARTICIPANTS_TO_CLOSE) {
                 close();
               }
               return receivedByNode;
@@ -76,6 +95,7 @@ final class RoundCoordinator {
   private CompletableFuture<Void> open(int plans) {
     plan = new RoundPlan(stage, inputs, node -> pod.isAvailable(node) && !failed.contains(node));
     id = pod.newId();
+    loadsByNode.clear();
     listedBytes = new long[plan.participantCount()];
     unitBytes = new long[plan.participantCount()];
     if (plan.hasNothingToSend()) {
@@ -101,6 +121,7 @@ final class RoundCoordinator {
         .thenAccept(
             opened -> {
               metrics.add(opened.getSent());
+              loadsByNode.put(node, new Load(opened.getMappedBytes(), opened.getPassBufferBytes()));
               add(opened.getListedBytesList(), listedBytes);
               add(opened.getListedBytesList(), unitBytes);
               add(opened.getUnlistedBytesList(), unitBytes);
@@ -113,28 +134,65 @@ final class RoundCoordinator {
     }
   }
 
-  /** If the node fails, its partner sends its frames: all of them, for nobody knows which left. */
-  private CompletableFuture<?> send(int node) {
-    if (!plan.sends(node)) {
-      return CompletableFuture.completedFuture(null);
+  private CompletableFuture<Void> sendAll() {
+    double fill = loadsByNode.keySet().stream().mapToDouble(this::bufferFill).max().orElse(0);
+    isBuffered = fill > MIN_BUFFERED_FILL;
+    if (!isBuffered) {
+      return send(0);
     }
-    return sendFor(node, node)
-        .exceptionallyCompose(
-            failure -> {
-              recordFailure(node, failure);
-              return plan.partnersOf(node).stream()
-                  .filter(partner -> !failed.contains(partner))
-                  .findAny()
-                  .map(partner -> sendFor(node, partner))
-                  .orElse(CompletableFuture.completedFuture(null));
-            });
+    // More passes than participants would only add empty ones.
+    int passes = (int) Math.min(plan.participantCount(), Math.ceil(fill / BUFFER_FILL));
+    return all(IntStream.range(0, passes).mapToObj(pass -> runPass(pass, passes)));
   }
 
-  private CompletableFuture<Void> sendFor(int sender, int node) {
+  /** How many times the node's part of the round would fill a pass's buffer, if it has one. */
+  private double bufferFill(int node) {
+    Load load = loadsByNode.get(node);
+    int owner = plan.ownerNumber(node);
+    double bytes = load.mappedBytes + (owner < 0 ? 0 : unitBytes[owner]);
+    return load.passBufferBytes <= 0 ? 0 : bytes / load.passBufferBytes;
+  }
+
+  private CompletableFuture<?> runPass(int pass, int passes) {
+    LoadPass load = LoadPass.newBuilder().setRound(id).setPass(pass).setPasses(passes).build();
+    return pod.passQueue()
+        .run(
+            stage.plan().priority(),
+            slot -> {
+              ShuffleRequest.Builder request =
+                  Messages.request().setLoadPass(load.toBuilder().setSlot(slot));
+              return onEveryNode(node -> pod.call(node, request, metrics.control));
+            },
+            () -> send(pass).thenCompose(sent -> onEveryNode(node -> finishPass(node, pass))));
+  }
+
+  private CompletableFuture<Void> send(int pass) {
+    return all(plan.nodes().stream().filter(plan::sends).map(node -> send(node, pass)));
+  }
+
+  /** If the node fails, its partner sends its frames: all of them, for nobody knows which left. */
+  private CompletableFuture<?> send(int node, int pass) {
+    CompletableFuture<Void> own =
+        failed.contains(node)
+            ? CompletableFuture.failedFuture(new UnreachableException("it has left the round"))
+            : sendFor(node, node, pass);
+    return own.exceptionallyCompose(
+        failure -> {
+          recordFailure(node, failure);
+          return plan.partnersOf(node).stream()
+              .filter(partner -> !failed.contains(partner))
+              .findAny()
+              .map(partner -> orRecordFailure(partner, sendFor(node, partner, pass)))
+              .orElse(CompletableFuture.completedFuture(null));
+        });
+  }
+
+  private CompletableFuture<Void> sendFor(int sender, int node, int pass) {
     int owner = plan.ownerNumber(node);
     SendRound.Builder send =
         SendRound.newBuilder()
             .setRound(id)
+            .setPass(pass)
             .addSenders(sender)
             .setListedBytes(owner < 0 ? 0 : listedBytes[owner]);
     return call(node, Messages.request().setSendRound(send), RoundSent.parser())
@@ -148,6 +206,17 @@ final class RoundCoordinator {
             });
   }
 
+  private CompletableFuture<?> finishPass(int node, int pass) {
+    FinishPass.Builder finish = FinishPass.newBuilder().setRound(id).setPass(pass);
+    return call(node, Messages.request().setFinishPass(finish), FetchResult.parser())
+        .thenAccept(repairs -> onRepairs(node, repairs));
+  }
+
+  private void onRepairs(int node, FetchResult repairs) {
+    metrics.add(repairs);
+    pod.examine(node, repairs.getSilentList());
+  }
+
   private CompletableFuture<?> finish(int node) {
     int owner = plan.ownerNumber(node);
     FinishRound.Builder finish =
@@ -155,11 +224,10 @@ final class RoundCoordinator {
     return call(node, Messages.request().setFinishRound(finish), RoundFinished.parser())
         .thenAccept(
             finished -> {
-              metrics.add(finished.getRepairs());
               if (owner >= 0) {
                 receivedByNode.put(node, Messages.bitmap(finished.getInputs()));
               }
-              pod.examine(node, finished.getRepairs().getSilentList());
+              onRepairs(node, finished.getRepairs());
             });
   }
 
@@ -177,19 +245,24 @@ final class RoundCoordinator {
   /** Takes a step on each node of the round that has not failed. */
   private CompletableFuture<Void> onEveryNode(IntFunction<CompletableFuture<?>> step) {
     List<Integer> nodes = plan.hasNothingToSend() ? List.of() : plan.nodes();
-    return CompletableFuture.allOf(
+    return all(
         nodes.stream()
             .filter(node -> !failed.contains(node))
-            .map(
-                node ->
-                    step.apply(node)
-                        .exceptionally(
-                            failure -> {
-                              recordFailure(node, failure);
-                              return null;
-                            }))
-            .toList()
-            .toArray(CompletableFuture<?>[]::new));
+            .map(node -> orRecordFailure(node, step.apply(node))));
+  }
+
+  private CompletableFuture<Void> orRecordFailure(int node, CompletableFuture<?> step) {
+    return step.handle(
+        (result, failure) -> {
+          if (failure != null) {
+            recordFailure(node, failure);
+          }
+          return null;
+        });
+  }
+
+  private static CompletableFuture<Void> all(Stream<? extends CompletableFuture<?>> futures) {
+    return CompletableFuture.allOf(futures.toList().toArray(CompletableFuture<?>[]::new));
   }
 
   private void recordFailure(int node, Throwable failure) {

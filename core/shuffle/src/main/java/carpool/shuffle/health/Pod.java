@@ -77,6 +77,7 @@ public final class Pod {
   private volatile boolean isOnOneHost;
 
   private final Meter control = new Meter();
+  private final PassQueue passQueue = new PassQueue();
   private final TransferLimiter transferLimiter = new TransferLimiter();
   private final PendingTransfers transfers = new PendingTransfers();
   private final SlowNodeDetector slowNodes = new SlowNodeDetector(this, transfers);
@@ -378,6 +379,10 @@ public final class Pod {
 
   public boolean hasMulticast() {
     return hasMulticast;
+  }
+
+  public PassQueue passQueue() {
+    return passQueue;
   }
 
   public TransferLimiter transferLimiter() {

@@ -28,6 +28,10 @@ public final class Messages {
   public static final int MAX_FETCH_BYTES = 256 << 10;
 
   public static final int READ_WINDOW_BYTES = 4 << 20;
+
+  /** So many passes are under way in a pod at once: one uses the disks, and the other the link. */
+  public static final int PASS_SLOTS = 2;
+
   public static final int FILL_BYTES = 48 << 10;
 
   /** An echo of this size fills a packet in each direction, even with jumbo frames. */

@@ -42,22 +42,26 @@ record Bundle(List<Piece> pieces) {
     if (pieces.stream().allMatch(piece -> piece.length() == 0)) {
       return;
     }
-    WireWriter header = new WireWriter().varint(output.input());
-    header.digest(masked(output.checksum(), partitions, pieces));
-    pieces.forEach(piece -> header.varint(piece.length()));
-    unit.append(header.toBytes());
+    unit.append(header(partitions, pieces));
     Path file = folder.resolve(output.fileName());
     pieces.forEach(piece -> unit.append(file, piece.offset(), piece.length()));
   }
 
+  /** What comes before these pieces, which are all of one map output. */
+  static byte[] header(List<Integer> partitions, List<Piece> pieces) {
+    WireWriter header = new WireWriter().varint(pieces.get(0).input());
+    header.digest(masked(pieces.get(0).checksum(), partitions, pieces));
+    pieces.forEach(piece -> header.varint(piece.length()));
+    return header.toBytes();
+  }
+
   /** Reads and hashes the bundle that starts at this offset, if it ends by {@code limit}. */
   static Optional<Bundle> read(
-      OpenFiles files, Path file, long offset, long limit, List<Integer> partitions) {
+      ByteSource source, long offset, long limit, List<Integer> partitions) {
     long headerBytes = Math.min(limit - offset, BundleFormat.maxHeaderBytes(partitions.size()));
     byte[] header = new byte[(int) headerBytes];
-    String name = file.getFileName().toString();
     try {
-      files.read(file, offset, header, 0, header.length);
+      source.read(offset, header, 0, header.length);
       WireReader in = new WireReader(header);
       int input = in.varint32();
       Digest tag = in.digest();
@@ -68,8 +72,8 @@ record Bundle(List<Piece> pieces) {
         if (size > limit - position) {
           return Optional.empty();
         }
-        Digest digest = size == 0 ? Piece.EMPTY : files.digest(file, position, size);
-        pieces.add(new Piece(input, tag, name, position, size, digest));
+        Digest digest = size == 0 ? Piece.EMPTY : source.digest(position, size);
+        pieces.add(new Piece(input, tag, Inbox.NAME, position, size, digest));
         position += size;
       }
       Digest checksum = masked(tag, partitions, pieces);

@@ -179,7 +179,7 @@ final class BundleFetcher {
         if (region.isComplete()) {
           long end = region.offset() + region.length();
           Optional<Bundle> bundle =
-              Bundle.read(files, region.file(), region.offset(), end, partitions)
+              Bundle.read(region.source(files), region.offset(), end, partitions)
                   .filter(found -> found.input() == item.wanted.getInput())
                   .filter(found -> found.checksum().equals(item.checksum));
           if (bundle.isPresent()) {

@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +32,9 @@ import java.util.stream.IntStream;
  * damaged one is fetched anew. Thread-safe.
  */
 final class Inbox implements Closeable {
-  private static final String NAME = "inbox";
+  static final String NAME = "inbox";
+
+  private static final int WRITE_BYTES = 256 << 10;
 
   /** These partitions of one map output are here. */
   record Received(int input, Digest checksum, List<Integer> partitions) {}
@@ -90,9 +93,49 @@ final class Inbox implements Closeable {
     return end;
   }
 
-  synchronized Region allocate(long length) {
+  Region allocate(long length) {
+    return new Region(this, extend(length), length);
+  }
+
+  /** Returns where the new bytes start. */
+  private synchronized long extend(long length) {
     end += length;
-    return new Region(this, end - length, length);
+    return end - length;
+  }
+
+  /**
+   * Writes bundles that lie in a buffer to the file, in one run, and returns them as they lie
+   * there. The pieces go by partition and then by input, which is how reducers will read them.
+   */
+  List<Bundle> append(ByteSource buffer, List<Bundle> bundles) throws IOException {
+    List<List<Piece>> moved =
+        bundles.stream()
+            .sorted(Comparator.comparingInt(Bundle::input))
+            .<List<Piece>>map(bundle -> new ArrayList<>(bundle.pieces()))
+            .toList();
+    long bytes = moved.stream().flatMap(List::stream).mapToLong(Piece::length).sum();
+    long position = extend(bytes);
+    byte[] pending = new byte[(int) Math.min(bytes, WRITE_BYTES)];
+    int pendingBytes = 0;
+    for (int index = 0; !moved.isEmpty() && index < moved.get(0).size(); index++) {
+      for (List<Piece> pieces : moved) {
+        Piece piece = pieces.get(index);
+        pieces.set(index, piece.movedTo(position + pendingBytes));
+        for (long done = 0; done < piece.length(); ) {
+          int count = (int) Math.min(pending.length - pendingBytes, piece.length() - done);
+          buffer.read(piece.offset() + done, pending, pendingBytes, count);
+          done += count;
+          pendingBytes += count;
+          if (pendingBytes == pending.length) {
+            write(position, pending, 0, pendingBytes);
+            position += pendingBytes;
+            pendingBytes = 0;
+          }
+        }
+      }
+    }
+    write(position, pending, 0, pendingBytes);
+    return moved.stream().map(Bundle::new).toList();
   }
 
   void write(long position, byte[] bytes, int from, int count) throws IOException {

@@ -27,12 +27,17 @@ public final class LocalShuffle {
   private final Path folder;
   private final Function<byte[], byte[]> daemon;
   private final LongSupplier tickets;
+  private final long bufferBytes;
 
   /**
    * @param folder the one that the node's {@link ShuffleWorker} was given
    * @param tickets never the same twice on this node
+   * @param bufferBytes how much a task may hold in memory to spare the disk, of a map output that
+   *     it writes or of a partition that it reads
    */
-  public LocalShuffle(Path folder, Function<byte[], byte[]> daemon, LongSupplier tickets) {
+  public LocalShuffle(
+      Path folder, Function<byte[], byte[]> daemon, LongSupplier tickets, long bufferBytes) {
+    this.bufferBytes = bufferBytes;
     this.folder = folder;
     this.daemon = daemon;
     this.tickets = tickets;
@@ -40,7 +45,7 @@ public final class LocalShuffle {
 
   public MapOutputWriter newOutput(int partitions) {
     Path incoming = folder.resolve(ShuffleWorker.INCOMING);
-    return new MapOutputWriter(incoming, tickets.getAsLong(), partitions);
+    return new MapOutputWriter(incoming, tickets.getAsLong(), partitions, bufferBytes);
   }
 
   /** Completes the output and hands it to the daemon. */
@@ -83,6 +88,7 @@ public final class LocalShuffle {
     return new PieceStream(
         folder.resolve(handle.stage().hex()),
         pieces,
+        bufferBytes,
         piece -> {
           call(Messages.request().setScrubStage(ScrubStage.newBuilder().setStage(stage)));
           return new MissingPieceException(handle, "has a damaged piece of input " + piece.input());

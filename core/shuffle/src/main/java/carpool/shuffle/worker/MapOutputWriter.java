@@ -22,7 +22,7 @@ import java.util.List;
  * bounded memory. For one thread. Closing it removes whatever the daemon has not adopted.
  */
 public final class MapOutputWriter implements Closeable {
-  private static final int MAX_HELD_BYTES = 16 << 20;
+  private static final int MIN_HELD_BYTES = 16 << 20;
   private static final int BUFFER_BYTES = 64 << 10;
 
   /** In memory until it is spilled. */
@@ -37,11 +37,14 @@ public final class MapOutputWriter implements Closeable {
   private final Path spill;
   private final List<List<Block>> blocks = new ArrayList<>();
   private final List<Block> held = new ArrayList<>();
+  private final long maxHeldBytes;
   private long heldBytes;
   private long spilledBytes;
   private byte[] memo = AccumulatorUpdates.NONE;
 
-  MapOutputWriter(Path incoming, long ticket, int partitions) {
+  /** An output that is larger than {@code bufferBytes} is written twice, first to a spill file. */
+  MapOutputWriter(Path incoming, long ticket, int partitions, long bufferBytes) {
+    this.maxHeldBytes = Math.max(MIN_HELD_BYTES, bufferBytes);
     this.ticket = ticket;
     this.file = incoming.resolve(Long.toHexString(ticket));
     this.spill = incoming.resolve(Long.toHexString(ticket) + ".spill");
@@ -58,7 +61,7 @@ public final class MapOutputWriter implements Closeable {
     blocks.get(partition).add(block);
     held.add(block);
     heldBytes += length;
-    if (heldBytes > MAX_HELD_BYTES) {
+    if (heldBytes > maxHeldBytes) {
       spill();
     }
   }

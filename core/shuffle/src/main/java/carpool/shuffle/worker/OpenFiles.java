@@ -1,6 +1,5 @@
 package carpool.shuffle.worker;
 
-import carpool.link.Digest;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
@@ -11,13 +10,13 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 
 /** Reads at any position of any file, keeping the last few open. Usable again after closing. */
-final class OpenFiles implements Closeable {
+final class OpenFiles implements FileReader, Closeable {
   private static final int MAX_OPEN = 128;
-  private static final int BUFFER_BYTES = 128 << 10;
 
   private final Map<Path, FileChannel> open = new LinkedHashMap<>(16, 0.75f, true);
 
-  synchronized void read(Path file, long position, byte[] target, int offset, int length)
+  @Override
+  public synchronized void read(Path file, long position, byte[] target, int offset, int length)
       throws IOException {
     FileChannel channel = channel(file);
     ByteBuffer buffer = ByteBuffer.wrap(target, offset, length);
@@ -26,17 +25,6 @@ final class OpenFiles implements Closeable {
         throw new EOFException(file + " is too short");
       }
     }
-  }
-
-  public Digest digest(Path file, long position, long length) throws IOException {
-    byte[] buffer = new byte[(int) Math.min(length, BUFFER_BYTES)];
-    Digest.Hasher hasher = Digest.hasher();
-    for (long done = 0; done < length; done += buffer.length) {
-      int count = (int) Math.min(buffer.length, length - done);
-      read(file, position + done, buffer, 0, count);
-      hasher.put(buffer, 0, count);
-    }
-    return hasher.finish();
   }
 
   private FileChannel channel(Path file) throws IOException {

@@ -68,9 +68,13 @@ record Piece(int input, Digest checksum, String file, long offset, long length, 
     return new Piece(input, other, file, offset, length, digest);
   }
 
+  Piece movedTo(long position) {
+    return new Piece(input, checksum, file, position, length, digest);
+  }
+
   boolean isIntact(Path folder, OpenFiles files) {
     try {
-      return length == 0 || files.digest(folder.resolve(file), offset, length).equals(digest);
+      return length == 0 || files.in(folder.resolve(file)).digest(offset, length).equals(digest);
     } catch (IOException e) {
       return false;
     }

@@ -15,6 +15,9 @@ import java.util.function.Function;
  * Reads pieces end to end, a window at a time. Every window is checked in memory, after its last
  * read from disk. A piece larger than a window is first read through once, which verifies it and
  * gives each window's digest.
+ *
+ * <p>A large partition has too many pieces to seek each of them. The inbox has them in a few runs,
+ * each in input order, so the next pieces are prefetched together, with one seek for each run.
  */
 public final class PieceStream extends InputStream {
   private static final int WINDOW_BYTES = 4 << 20;
@@ -26,15 +29,25 @@ public final class PieceStream extends InputStream {
   private final Function<Piece, IOException> onDamage;
   private final OpenFiles files = new OpenFiles();
   private final byte[] buffer;
+  private final long prefetchBytes;
+  private PageBuffer prefetchBuffer;
+  private FileReader reader = files;
+
+  /** How many of the next pieces the last prefetch covered. */
+  private int prefetched;
+
   private Piece piece;
   private Iterator<Window> windows = List.<Window>of().iterator();
   private int position;
   private int limit;
 
-  PieceStream(Path folder, List<Piece> pieces, Function<Piece, IOException> onDamage) {
+  PieceStream(
+      Path folder, List<Piece> pieces, long bufferBytes, Function<Piece, IOException> onDamage) {
     this.folder = folder;
     this.pieces = new ArrayDeque<>(pieces);
     this.onDamage = onDamage;
+    boolean isLarge = pieces.stream().mapToLong(Piece::length).sum() > bufferBytes;
+    this.prefetchBytes = isLarge ? bufferBytes : 0;
     long longest = pieces.stream().mapToLong(Piece::length).max().orElse(0);
     this.buffer = new byte[(int) Math.min(longest, WINDOW_BYTES)];
   }
@@ -47,7 +60,7 @@ public final class PieceStream extends InputStream {
     Piece whole = new Piece(0, digest, file.getFileName().toString(), 0, bytes, digest);
     PieceStream in =
         new PieceStream(
-            file.getParent(), List.of(whole), any -> new IOException(file + " is damaged"));
+            file.getParent(), List.of(whole), 0, any -> new IOException(file + " is damaged"));
     try {
       in.fill();
       return in;
@@ -92,6 +105,7 @@ public final class PieceStream extends InputStream {
     }
     try {
       if (!windows.hasNext()) {
+        prefetch();
         piece = pieces.remove();
         windows = windows().iterator();
       }
@@ -104,6 +118,27 @@ public final class PieceStream extends InputStream {
       IOException damaged = onDamage.apply(piece);
       damaged.initCause(e);
       throw damaged;
+    }
+  }
+
+  /** Call it before each piece. */
+  private void prefetch() {
+    if (prefetchBytes > 0 && --prefetched <= 0) {
+      List<Piece> next = new ArrayList<>();
+      long bytes = 0;
+      for (Piece each : pieces) {
+        bytes += each.length();
+        if (bytes > prefetchBytes) {
+          break;
+        }
+        next.add(each);
+      }
+      prefetchBuffer =
+          prefetchBuffer == null
+              ? new PageBuffer(prefetchBytes)
+              : new PageBuffer(prefetchBytes, prefetchBuffer.release());
+      reader = new Prefetch(folder, next, prefetchBuffer, files);
+      prefetched = next.size();
     }
   }
 
@@ -123,7 +158,7 @@ public final class PieceStream extends InputStream {
   }
 
   private Digest load(long offset, int length) throws IOException {
-    files.read(folder.resolve(piece.file()), offset, buffer, 0, length);
+    reader.read(folder.resolve(piece.file()), offset, buffer, 0, length);
     return Digest.of(buffer, 0, length);
   }
 

@@ -2,18 +2,24 @@ package carpool.shuffle.worker;
 
 import carpool.shuffle.protocol.Messages;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
-/** A place in the inbox for one unit or bundle, and which of its bytes are missing. Thread-safe. */
+/**
+ * A place for one unit or bundle, in the inbox or in a buffer, and which of its bytes are missing.
+ * Thread-safe.
+ */
 final class Region {
   /** A range of a region that is small enough to fetch in one call. */
   record Gap(Region region, long offset, int length) {}
 
+  /** One of these two is null. */
   private final Inbox inbox;
+
+  private final PageBuffer buffer;
   private final long offset;
   private final long length;
 
@@ -23,14 +29,29 @@ final class Region {
   private boolean takesFrames = true;
 
   Region(Inbox inbox, long offset, long length) {
+    this(inbox, null, offset, length);
+  }
+
+  Region(PageBuffer buffer, long offset, long length) {
+    this(null, buffer, offset, length);
+  }
+
+  private Region(Inbox inbox, PageBuffer buffer, long offset, long length) {
+    this.buffer = buffer;
     this.inbox = inbox;
     this.offset = offset;
     this.length = length;
     forgetAll();
   }
 
-  Path file() {
-    return inbox.file();
+  /** Empty if it lies in the inbox's file. */
+  Optional<PageBuffer> buffer() {
+    return Optional.ofNullable(buffer);
+  }
+
+  /** What its offset is an offset in. */
+  ByteSource source(FileReader files) {
+    return buffer != null ? buffer : files.in(inbox.file());
   }
 
   long offset() {
@@ -78,7 +99,11 @@ final class Region {
 
   /** Returns how many of the bytes had been missing. */
   synchronized long write(long position, byte[] bytes, int count) throws IOException {
-    inbox.write(offset + position, bytes, 0, count);
+    if (buffer != null) {
+      buffer.write(offset + position, bytes, 0, count);
+    } else {
+      inbox.write(offset + position, bytes, 0, count);
+    }
     long end = position + count;
     long filled = 0;
     for (Map.Entry<Long, Long> gap = gaps.lowerEntry(end);

@@ -6,7 +6,10 @@ import carpool.link.MalformedException;
 import carpool.link.Meter;
 import carpool.link.RefusedException;
 import carpool.link.WireReader;
+import carpool.shuffle.protocol.FetchResult;
+import carpool.shuffle.protocol.FinishPass;
 import carpool.shuffle.protocol.FinishRound;
+import carpool.shuffle.protocol.LoadPass;
 import carpool.shuffle.protocol.Messages;
 import carpool.shuffle.protocol.OpenRound;
 import carpool.shuffle.protocol.Participant;
@@ -18,11 +21,14 @@ import carpool.shuffle.worker.FrameFormat.Span;
 import carpool.shuffle.worker.FrameFormat.UnitSize;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
@@ -33,6 +39,10 @@ import org.slf4j.LoggerFactory;
  * frames. The coordinator leads every node through three steps: {@link #open}, {@link #send} and
  * {@link #finish}. A round is best effort, so losing any of it costs only time. Thread-safe.
  *
+ * <p>A large round is sent in passes, each of which fits in memory: {@link #load} reads what a pass
+ * needs of the map outputs in long runs, and {@link #finishPass} verifies the units that came and
+ * only then writes them. A small round is a single pass over the files, which the page cache has.
+ *
  * <p>A node is usually one participant. It is two if its pair owns partitions and it also sends,
  * alone, inputs that its partner has not mapped.
  */
@@ -42,6 +52,11 @@ final class Round {
   /** The most nodes that a frame's header can name, and so the most that a pod can have. */
   private static final int MAX_NODES = 8192;
 
+  /** Nobody adds up what is due in one pass, so a node waits until its frames stop coming. */
+  private static final long UNKNOWN_BYTES = Long.MAX_VALUE;
+
+  private record Sending(Pass pass, int sender) {}
+
   private final int node;
   private final OpenRound spec;
   private final StageStore store;
@@ -49,25 +64,38 @@ final class Round {
   private final OpenFiles files = new OpenFiles();
   private final List<RoundMember> members = new ArrayList<>();
   private final RoundSender sender;
-  private final Map<Integer, CompletableFuture<RoundSent>> sendingByNode = new TreeMap<>();
+  private final PassBuffers buffers;
+  private final Passes passes;
+  private final List<PageBuffer> taken = new CopyOnWriteArrayList<>();
+  private final Map<Pass, CompletableFuture<Void>> loading = new HashMap<>();
+  private final Map<Sending, CompletableFuture<RoundSent>> sending = new LinkedHashMap<>();
+  private final Map<Pass, CompletableFuture<RoundFinished>> finishingPasses = new LinkedHashMap<>();
   private CompletableFuture<RoundOpened> opening;
   private CompletableFuture<RoundFinished> finishing;
 
   /** Throws if the node has lost a map output that the round counts on. */
   Round(
-      int node, OpenRound spec, StageStore store, Frames link, Meter traffic, Executor shortlyAfter)
+      int node,
+      OpenRound spec,
+      StageStore store,
+      PassBuffers buffers,
+      Frames link,
+      Meter traffic,
+      Executor shortlyAfter)
       throws IOException {
     this.node = node;
     this.spec = spec;
     this.store = store;
     this.shortlyAfter = shortlyAfter;
+    this.buffers = buffers;
+    this.passes = new Passes(spec.getParticipantsList(), files);
     for (Participant participant : spec.getParticipantsList()) {
       Messages.unsigned(participant.getPartitionsList());
       participant.getNodesList().forEach(each -> Messages.below(MAX_NODES, each));
     }
     for (int number = 0; number < spec.getParticipantsCount(); number++) {
       if (spec.getParticipants(number).getNodesList().contains(node)) {
-        members.add(new RoundMember(number, spec, store, files));
+        members.add(new RoundMember(number, spec, store, passes));
       }
     }
     if (members.isEmpty()) {
@@ -82,26 +110,53 @@ final class Round {
 
   synchronized CompletableFuture<RoundOpened> open() {
     if (opening == null) {
-      opening = sender.sendSizes();
+      long mappedBytes = members.stream().mapToLong(RoundMember::mappedBytes).sum();
+      opening =
+          sender
+              .sendSizes()
+              .thenApply(
+                  opened ->
+                      opened.toBuilder()
+                          .setMappedBytes(mappedBytes)
+                          .setPassBufferBytes(buffers.slotBytes())
+                          .build());
     }
     return opening;
   }
 
+  synchronized CompletableFuture<Void> load(LoadPass request, Executor diskThreads) {
+    passes.divide(request.getPasses());
+    return loading.computeIfAbsent(
+        passes.get(request.getPass()),
+        pass -> {
+          PageBuffer buffer = buffers.take(request.getSlot());
+          taken.add(buffer);
+          return CompletableFuture.runAsync(() -> prefetch(pass, buffer), diskThreads);
+        });
+  }
+
+  private void prefetch(Pass pass, PageBuffer buffer) {
+    List<Piece> pieces = members.stream().flatMap(each -> each.piecesIn(pass).stream()).toList();
+    pass.use(buffer, new Prefetch(store.folder(), pieces, buffer, files));
+    files.close();
+  }
+
   synchronized CompletableFuture<RoundSent> send(SendRound request) {
+    Pass pass = passes.get(request.getPass());
     for (int each : request.getSendersList()) {
-      sendingByNode.computeIfAbsent(
-          each,
+      sending.computeIfAbsent(
+          new Sending(pass, each),
           key ->
               await(
                       () -> owner().map(RoundMember::listedBytes).orElse(0L),
                       request.getListedBytes())
-                  .thenCompose(ignored -> sender.sendSpans(each))
+                  .thenCompose(ignored -> sender.sendSpans(each, pass))
                   .whenComplete((sent, failure) -> files.close()));
     }
     if (request.getSendersCount() > 0) {
-      return sendingByNode.get(request.getSenders(0));
+      return sending.get(new Sending(pass, request.getSenders(0)));
     }
-    return CompletableFuture.allOf(sendingByNode.values().toArray(CompletableFuture<?>[]::new))
+    return CompletableFuture.allOf(sending.values().toArray(CompletableFuture<?>[]::new))
         .thenApply(ignored -> RoundSent.getDefaultInstance());
   }
 
@@ -110,22 +165,70 @@ final class Round {
    */
   synchronized CompletableFuture<RoundFinished> finish(
       FinishRound request, PullQueue pulls, List<Integer> excluded) {
-    if (finishing == null && owner().isEmpty()) {
-      finishing = CompletableFuture.completedFuture(RoundFinished.getDefaultInstance());
+    if (finishing == null && !passes.isDivided()) {
+      long dueBytes = request.getUnitBytes() - owner().map(this::bytesKeptFor).orElse(0L);
+      finishing = finish(passes.get(0), dueBytes, pulls, excluded);
     } else if (finishing == null) {
-      RoundMember owner = owner().get();
-      finishing =
-          await(owner::receivedBytes, request.getUnitBytes() - bytesKeptFor(owner))
-              .thenCompose(
-                  ignored -> new UnitRepairer(node, spec, owner, store, pulls).run(excluded))
-              .whenComplete((finished, failure) -> files.close());
+      finishing = CompletableFuture.completedFuture(RoundFinished.getDefaultInstance());
+      for (Pass pass : passes.all()) {
+        if (hasBegun(pass)) {
+          boolean isReported = finishingPasses.containsKey(pass);
+          finishing =
+              finishing.thenCombine(
+                  finish(pass, UNKNOWN_BYTES, pulls, excluded),
+                  (sum, one) ->
+                      add(sum, isReported ? one.toBuilder().clearRepairs().build() : one));
+        }
+      }
     }
     return finishing;
   }
 
+  private boolean hasBegun(Pass pass) {
+    return finishingPasses.containsKey(pass)
+        || pass.receivedBytes() > 0
+        || sending.keySet().stream().anyMatch(each -> each.pass == pass);
+  }
+
+  private static RoundFinished add(RoundFinished some, RoundFinished more) {
+    BitSet inputs = Messages.bitmap(some.getInputs());
+    inputs.or(Messages.bitmap(more.getInputs()));
+    FetchResult repairs = more.getRepairs();
+    return RoundFinished.newBuilder()
+        .setInputs(Messages.bytes(inputs))
+        .setRepairs(
+            some.getRepairs().toBuilder()
+                .setWireBytes(some.getRepairs().getWireBytes() + repairs.getWireBytes())
+                .setPulls(some.getRepairs().getPulls() + repairs.getPulls())
+                .setRepairs(some.getRepairs().getRepairs() + repairs.getRepairs())
+                .addAllSilent(repairs.getSilentList()))
+        .build();
+  }
+
+  synchronized CompletableFuture<FetchResult> finishPass(
+      FinishPass request, PullQueue pulls, List<Integer> excluded) {
+    return finish(passes.get(request.getPass()), UNKNOWN_BYTES, pulls, excluded)
+        .thenApply(RoundFinished::getRepairs);
+  }
+
+  private CompletableFuture<RoundFinished> finish(
+      Pass pass, long dueBytes, PullQueue pulls, List<Integer> excluded) {
+    return finishingPasses.computeIfAbsent(
+        pass,
+        key ->
+            owner().isEmpty() || pass.isEvicted()
+                ? CompletableFuture.completedFuture(RoundFinished.getDefaultInstance())
+                : await(pass::receivedBytes, dueBytes)
+                    .thenCompose(
+                        ignored ->
+                            new UnitRepairer(node, spec, owner().get(), store, pulls)
+                                .run(pass, excluded))
+                    .whenComplete((finished, failure) -> files.close()));
+  }
+
   /** Whether frames of it may have been sent whose bundles the inbox does not list yet. */
   synchronized boolean isUnfinished() {
-    return !sendingByNode.isEmpty() && (finishing == null || !finishing.isDone());
+    return !sending.isEmpty() && (finishing == null || !finishing.isDone());
   }
 
   /** The participant as which this node receives, unless it owns no partition. */
@@ -198,7 +301,8 @@ final class Round {
 
   void close() {
     sender.stop();
-    members.forEach(RoundMember::refuseFrames);
+    passes.all().forEach(pass -> members.forEach(member -> member.refuseFrames(pass)));
+    taken.forEach(buffers::release);
     files.close();
   }
 }

@@ -31,23 +31,22 @@ final class RoundMember {
   private final int self;
   private final List<Participant> participants;
   private final StageStore store;
-  private final OpenFiles files;
+  private final Passes passes;
   private final Map<Group, CodedGroup> groups = new LinkedHashMap<>();
   private final Map<Group, Unit[]> recentUnits = new LinkedHashMap<>(16, 0.75f, true);
   private long listedBytes;
-  private long receivedBytes;
-  private boolean takesFrames = true;
+  private long mappedBytes;
 
   /**
    * Works out the groups in which this participant has something to send.
    *
    * @param self its number in the round
    */
-  RoundMember(int self, OpenRound round, StageStore store, OpenFiles files) throws IOException {
+  RoundMember(int self, OpenRound round, StageStore store, Passes passes) throws IOException {
     this.self = self;
     this.participants = round.getParticipantsList();
     this.store = store;
-    this.files = files;
+    this.passes = passes;
     for (MappedBatch batch : round.getBatchesList()) {
       if (batch.getMappersList().contains(self)) {
         join(batch.getMappersList(), lanesOf(round, batch), new LocalBatch(batch, store));
@@ -77,6 +76,7 @@ final class RoundMember {
       }
       if (bytes > 0 && group.positionOf(self) >= 0) {
         stateOf(group).add(group.positionOf(owner), batch, bytes);
+        mappedBytes += bytes;
       }
     }
   }
@@ -97,6 +97,33 @@ final class RoundMember {
     return new ArrayList<>(groups.values());
   }
 
+  synchronized List<CodedGroup> groups(Pass pass) {
+    List<CodedGroup> chosen = groups();
+    chosen.removeIf(group -> passes.of(group.group) != pass);
+    return chosen;
+  }
+
+  /** The bytes of all the units that it knows. */
+  long mappedBytes() {
+    return mappedBytes;
+  }
+
+  /** The pieces of the units that it knows in this pass. It will send or cancel them. */
+  List<Piece> piecesIn(Pass pass) {
+    List<Piece> pieces = new ArrayList<>();
+    for (CodedGroup group : groups(pass)) {
+      for (int position = 0; position < group.group.size(); position++) {
+        int owner = group.group.member(position);
+        for (LocalBatch batch : group.batchesFor(position)) {
+          for (MapOutput output : batch.outputsFor(owner)) {
+            partitionsOf(owner).forEach(partition -> pieces.add(output.piece(partition)));
+          }
+        }
+      }
+    }
+    return pieces;
+  }
+
   synchronized long[] unitBytes(CodedGroup group) {
     return group.unitBytes.clone();
   }
@@ -104,11 +131,6 @@ final class RoundMember {
   /** The sum of the sizes that other members have listed for this one. */
   synchronized long listedBytes() {
     return listedBytes;
-  }
-
-  /** How many bytes of its own units have come in frames. */
-  synchronized long receivedBytes() {
-    return receivedBytes;
   }
 
   synchronized void receive(FrameFormat.UnitSize size) {
@@ -119,8 +141,7 @@ final class RoundMember {
 
   /** Records the size of this member's own unit, and returns whether that was news. */
   private boolean learn(Group group, long bytes) {
-    Messages.below(participants.size(), group.member(group.size() - 1));
-    if (!takesFrames || bytes == 0) {
+    if (!passes.of(group).takesFrames() || bytes == 0) {
       return false;
     }
     CodedGroup state = stateOf(group);
@@ -157,16 +178,14 @@ final class RoundMember {
     if (group.isPresent()) {
       xorKnownUnits(group.get(), split, sender, span.offset(), coded);
       long filled = regionOf(group.get()).writeDecoded(offset, coded, (int) count);
-      synchronized (this) {
-        receivedBytes += filled;
-      }
+      passes.of(span.group()).addReceived(filled);
     }
   }
 
   /** Empty if the sender's units are not those that this member knows, so it could not cancel. */
   private synchronized Optional<CodedGroup> readyFor(Span span, int sender) {
     learn(span.group(), span.unitBytes()[span.group().positionOf(self)]);
-    CodedGroup group = takesFrames ? groups.get(span.group()) : null;
+    CodedGroup group = passes.of(span.group()).takesFrames() ? groups.get(span.group()) : null;
     for (int position = 0; group != null && position < group.unitBytes.length; position++) {
       if (position != sender && span.unitBytes()[position] != group.unitBytes[position]) {
         group = null;
@@ -179,19 +198,20 @@ final class RoundMember {
   synchronized Region regionOf(CodedGroup group) throws IOException {
     if (group.region == null) {
       store.reserve(group.unitBytes[group.self]);
-      group.region = store.inbox().allocate(group.unitBytes[group.self]);
-      if (!takesFrames) {
+      Pass pass = passes.of(group.group);
+      group.region = pass.allocate(group.unitBytes[group.self], store.inbox());
+      if (!pass.takesFrames()) {
         group.region.refuseFrames();
       }
     }
     return group.region;
   }
 
-  /** Ignores all later frames, and returns the groups in which this member has a unit. */
-  synchronized List<CodedGroup> refuseFrames() {
-    takesFrames = false;
+  /** Ignores the pass's later frames, and returns its groups in which this member has a unit. */
+  synchronized List<CodedGroup> refuseFrames(Pass pass) {
+    pass.refuseFrames();
     List<CodedGroup> own =
-        groups.values().stream().filter(group -> group.unitBytes[group.self] > 0).toList();
+        groups(pass).stream().filter(group -> group.unitBytes[group.self] > 0).toList();
     own.stream().filter(group -> group.region != null).forEach(it -> it.region.refuseFrames());
     return own;
   }
@@ -206,7 +226,7 @@ final class RoundMember {
     int position = group.positionOf(owner);
     return state != null
             && position >= 0
-            && unitsOf(state)[position].read(files, offset, bytes) == length
+            && unitsOf(state)[position].read(passes.of(group).mapOutputs(), offset, bytes) == length
         ? bytes
         : new byte[0];
   }
@@ -214,6 +234,7 @@ final class RoundMember {
   private void xorKnownUnits(CodedGroup group, Split split, int sender, long offset, byte[] target)
       throws IOException {
     Unit[] units = unitsOf(group);
+    FileReader files = passes.of(group.group).mapOutputs();
     byte[] known = new byte[target.length];
     for (int position = 0; position < units.length; position++) {
       if (position != group.self && position != sender) {

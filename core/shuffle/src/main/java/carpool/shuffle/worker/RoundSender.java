@@ -105,14 +105,14 @@ final class RoundSender {
   }
 
   /** Sends the spans that are this sender's to send. That is this node, or its partner. */
-  CompletableFuture<RoundSent> sendSpans(int sender) {
+  CompletableFuture<RoundSent> sendSpans(int sender, Pass pass) {
     Meter meter = new Meter(traffic);
     FramePacker packer =
         new FramePacker(link, FrameFormat.SPANS, round.getRound(), round.getPriority(), meter);
     RoundSent.Builder sent = RoundSent.newBuilder();
     List<Runnable> steps = new ArrayList<>();
     for (RoundMember member : members) {
-      List<CodedGroup> groups = member.groups();
+      List<CodedGroup> groups = member.groups(pass);
       order.sort(groups);
       for (CodedGroup group : groups) {
         if (whoseTurn(member, order.turnOf(group.group)) == sender) {

@@ -18,8 +18,10 @@ import carpool.shuffle.protocol.DiskBudget;
 import carpool.shuffle.protocol.DropStages;
 import carpool.shuffle.protocol.FetchBundles;
 import carpool.shuffle.protocol.FetchResult;
+import carpool.shuffle.protocol.FinishPass;
 import carpool.shuffle.protocol.FinishRound;
 import carpool.shuffle.protocol.ListStage;
+import carpool.shuffle.protocol.LoadPass;
 import carpool.shuffle.protocol.LocatePartition;
 import carpool.shuffle.protocol.MeasureBundles;
 import carpool.shuffle.protocol.Messages;
@@ -82,6 +84,8 @@ public final class ShuffleWorker implements CallHandler, FrameHandler, Closeable
   private final Calls calls;
   private final Frames frames;
   private final DiskBudget budget;
+  private final PassBuffers buffers;
+  private final Executor diskThreads;
   private final Executor shortlyAfter;
   private final LongSupplier clockMillis;
   private final PullQueue pulls;
@@ -90,14 +94,24 @@ public final class ShuffleWorker implements CallHandler, FrameHandler, Closeable
   private final AtomicLong latestEpoch = new AtomicLong();
   private volatile List<Integer> excluded = List.of();
 
+  /**
+   * @param bufferBytes how much of the heap large rounds may use. With 0 they work on the files.
+   */
   public ShuffleWorker(
-      int self, Path folder, Calls calls, Frames frames, DiskBudget budget, Executor diskThreads) {
+      int self,
+      Path folder,
+      Calls calls,
+      Frames frames,
+      DiskBudget budget,
+      long bufferBytes,
+      Executor diskThreads) {
     this(
         self,
         folder,
         calls,
         frames,
         budget,
+        bufferBytes,
         diskThreads,
         CompletableFuture.delayedExecutor(
             LAST_FRAMES_MILLIS,
@@ -113,6 +127,7 @@ public final class ShuffleWorker implements CallHandler, FrameHandler, Closeable
       Calls calls,
       Frames frames,
       DiskBudget budget,
+      long bufferBytes,
       Executor diskThreads,
       Executor shortlyAfter,
       LongSupplier clockMillis) {
@@ -122,6 +137,8 @@ public final class ShuffleWorker implements CallHandler, FrameHandler, Closeable
     this.calls = calls;
     this.frames = frames;
     this.budget = budget;
+    this.buffers = new PassBuffers(bufferBytes);
+    this.diskThreads = diskThreads;
     this.shortlyAfter = shortlyAfter;
     this.pulls =
         new PullQueue(
@@ -172,8 +189,10 @@ public final class ShuffleWorker implements CallHandler, FrameHandler, Closeable
     return switch (request.getBodyCase()) {
       case LIST_STAGE -> now(list(request.getListStage()));
       case OPEN_ROUND -> later(open(request.getOpenRound()));
+      case LOAD_PASS -> load(request.getLoadPass());
       case SEND_ROUND ->
           later(rounds.get(request.getSendRound().getRound()).send(request.getSendRound()));
+      case FINISH_PASS -> later(finish(request.getFinishPass()));
       case FINISH_ROUND -> later(finish(request.getFinishRound()));
       case CLOSE_ROUND -> run(() -> rounds.close(request.getCloseRound().getRound()));
       case CONFIRM_BUNDLES -> now(confirm(request.getConfirmBundles()));
@@ -243,8 +262,16 @@ public final class ShuffleWorker implements CallHandler, FrameHandler, Closeable
   private CompletableFuture<RoundOpened> open(OpenRound request) throws IOException {
     Meter meter = request.getForReplicaWriters() ? traffic.twinFrames : traffic.frames;
     StageStore store = stage(request.getStage());
-    Round round = new Round(self, request, store, frames, meter, shortlyAfter);
+    Round round = new Round(self, request, store, buffers, frames, meter, shortlyAfter);
     return rounds.add(request.getRound(), round).open();
+  }
+
+  private CompletableFuture<byte[]> load(LoadPass request) {
+    return rounds.get(request.getRound()).load(request, diskThreads).thenApply(ignored -> NOTHING);
+  }
+
+  private CompletableFuture<FetchResult> finish(FinishPass request) {
+    return rounds.get(request.getRound()).finishPass(request, pulls, excluded);
   }
 
   private CompletableFuture<RoundFinished> finish(FinishRound request) {
@@ -271,7 +298,7 @@ public final class ShuffleWorker implements CallHandler, FrameHandler, Closeable
 
   /** Reads as this node's own tasks do, so every byte is verified. */
   private byte[] read(ReadPartition request) throws IOException {
-    var local = new LocalShuffle(folder, call -> handle(call).join(), () -> 0);
+    var local = new LocalShuffle(folder, call -> handle(call).join(), () -> 0, 0);
     PartitionHandle partition =
         new PartitionHandle(
             Messages.digest(request.getStage()),

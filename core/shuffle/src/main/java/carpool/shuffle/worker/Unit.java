@@ -51,7 +51,7 @@ final class Unit {
   }
 
   /** Fills the target from its start, or as much of it as the unit has, and returns how much. */
-  int read(OpenFiles files, long position, byte[] target) throws IOException {
+  int read(FileReader files, long position, byte[] target) throws IOException {
     int count = (int) Math.max(0, Math.min(target.length, length() - position));
     // The first stretch that ends after the position, whether or not another ends exactly there.
     int stretch = Math.abs(Arrays.binarySearch(ends, 0, stretches, position) + 1);

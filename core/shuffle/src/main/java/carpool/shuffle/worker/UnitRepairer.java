@@ -11,12 +11,15 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /**
- * Ends a round for an owner. It fetches the gaps in its units, uncoded, from the other members of
+ * Ends a pass for an owner. It fetches the gaps in its units, uncoded, from the other members of
  * each group, and then cuts the units into bundles for the inbox. Whatever this leaves missing or
  * wrong is fetched later, bundle by bundle, by a {@link BundleFetcher}.
  */
@@ -48,8 +51,8 @@ final class UnitRepairer {
   /**
    * @param excluded nodes that are known not to answer
    */
-  CompletableFuture<RoundFinished> run(List<Integer> excluded) {
-    List<CodedGroup> groups = owner.refuseFrames();
+  CompletableFuture<RoundFinished> run(Pass pass, List<Integer> excluded) {
+    List<CodedGroup> groups = owner.refuseFrames(pass);
     List<Incomplete> incomplete = new ArrayList<>();
     for (CodedGroup group : groups) {
       if (hasRoomFor(group) && !group.region.isComplete()) {
@@ -118,34 +121,44 @@ final class UnitRepairer {
    */
   private BitSet admit(List<CodedGroup> groups) {
     List<Integer> partitions = owner.partitionsOf(owner.number());
-    List<Region> regions =
+    Map<Boolean, List<Region>> byIsBuffered =
         groups.stream()
             .map(group -> group.region)
             .filter(region -> region != null)
-            .sorted((one, other) -> Long.compare(one.offset(), other.offset()))
-            .toList();
+            .sorted(Comparator.comparingLong(Region::offset))
+            .collect(Collectors.partitioningBy(region -> region.buffer().isPresent()));
+    List<Region> buffered = byIsBuffered.get(true);
     BitSet inputs = new BitSet();
-    List<Bundle> bundles = new ArrayList<>();
     try (OpenFiles files = new OpenFiles()) {
-      for (Region region : regions) {
-        long limit = region.offset() + region.completeBytes();
-        for (long at = region.offset(); at < limit; ) {
-          Optional<Bundle> bundle =
-              Bundle.read(files, region.file(), at, limit, partitions)
-                  .filter(found -> found.input() < round.getInputCount());
-          bundle.ifPresent(bundles::add);
-          bundle.ifPresent(found -> inputs.set(found.input()));
-          at = bundle.map(Bundle::end).orElse(limit);
-        }
-        if (bundles.size() >= BUNDLES_AT_ONCE) {
-          store.inbox().admit(partitions, bundles);
-          bundles.clear();
-        }
+      List<Bundle> bundles = cut(byIsBuffered.get(false), files);
+      if (!buffered.isEmpty()) {
+        bundles.addAll(store.inbox().append(buffered.get(0).source(files), cut(buffered, files)));
       }
-      store.inbox().admit(partitions, bundles);
+      for (int at = 0; at < bundles.size(); at += BUNDLES_AT_ONCE) {
+        int end = Math.min(bundles.size(), at + BUNDLES_AT_ONCE);
+        store.inbox().admit(partitions, bundles.subList(at, end));
+      }
+      bundles.forEach(bundle -> inputs.set(bundle.input()));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     return inputs;
+  }
+
+  /** Hashes the bundles of each unit, up to its first gap. */
+  private List<Bundle> cut(List<Region> units, OpenFiles files) {
+    List<Integer> partitions = owner.partitionsOf(owner.number());
+    List<Bundle> bundles = new ArrayList<>();
+    for (Region unit : units) {
+      long limit = unit.offset() + unit.completeBytes();
+      for (long at = unit.offset(); at < limit; ) {
+        Optional<Bundle> bundle =
+            Bundle.read(unit.source(files), at, limit, partitions)
+                .filter(found -> found.input() < round.getInputCount());
+        bundle.ifPresent(bundles::add);
+        at = bundle.map(Bundle::end).orElse(limit);
+      }
+    }
+    return bundles;
   }
 }

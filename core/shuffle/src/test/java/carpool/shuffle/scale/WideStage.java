@@ -1,27 +1,30 @@
 package carpool.shuffle.scale;
 
-import carpool.coding.Batch;
+import carpool.coding.Cut;
+import carpool.coding.LargeTables;
 import carpool.coding.Layout;
 import carpool.coding.Member;
+import carpool.coding.Ownership;
 import carpool.coding.Pairing;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * A stage over a mirrored table, described by arithmetic so that it takes no memory. With {@code
- * -Dcarpool.scale=larkspur} it is Larkspur's largest: 27 TB from a table of 60 TB, on 600 nodes. By
- * default it has a tenth of the nodes and little data, so that the tests of scale stay quick.
+ * A stage over a mirrored table. With {@code -Dcarpool.scale=larkspur} it is Larkspur's largest: 27
+ * TB from the 180,000 chunks that the planner chooses, on 600 nodes. By default it has a tenth of
+ * the nodes and little data, so that the tests of scale stay quick.
  */
 public final class WideStage {
-  private static final boolean IS_LARKSPUR = "larkspur".equals(System.getProperty("carpool.scale"));
-  private static final long TABLE_BYTES = IS_LARKSPUR ? 60_000_000_000_000L : 600_000_000L;
-  private static final long CHUNK_BYTES = IS_LARKSPUR ? 512 << 20 : 512 << 10;
-  private static final double SHUFFLED_PART = 0.45;
+  public static final boolean IS_LARKSPUR = "larkspur".equals(System.getProperty("carpool.scale"));
+
+  private static final long STAGE_BYTES = IS_LARKSPUR ? 27_000_000_000_000L : 1_000_000_000L;
+  private static final int CHUNKS =
+      Integer.getInteger("carpool.scale.chunks", IS_LARKSPUR ? 180_000 : 1_800);
   private static final int CORES_OF_A_SMALL_NODE = 8;
+  private static final int PARTITIONS_IN_A_SHARE = 16;
 
   /** The small nodes come first. */
   public final List<Member> members = new ArrayList<>();
@@ -29,11 +32,13 @@ public final class WideStage {
   public final Layout layout;
   public final List<List<Integer>> pairs;
 
-  /** One for a small pair, two for a mid one and four for a large one. */
+  /** They are shares: one for a small pair, two for a mid one and four for a large one. */
   public final int partitions;
 
-  /** By input: its batch, with its part of the table. */
-  private final List<Batch> chunks = new ArrayList<>();
+  /** By share: one of its reduce partitions. An owner's shares are consecutive. */
+  public final List<Integer> dealtAs = new ArrayList<>();
+
+  private final List<Cut> chunks;
 
   public WideStage() {
     int[] counts = IS_LARKSPUR ? new int[] {80, 400, 120} : new int[] {8, 40, 12};
@@ -47,12 +52,18 @@ public final class WideStage {
         layout.pairs().stream()
             .map(it -> it.members().stream().map(Member::node).toList())
             .toList();
-    partitions = (counts[0] + 2 * counts[1] + 4 * counts[2]) / 2;
-    for (Batch batch : layout.batches()) {
-      int count = (int) Math.ceil(batch.share() * TABLE_BYTES / CHUNK_BYTES);
-      chunks.addAll(Collections.nCopies(count, new Batch(batch.holders(), batch.share() / count)));
+    int cores = (int) members.stream().mapToDouble(Member::capacity).sum();
+    int[] owners =
+        Ownership.dealToPairs(
+            cores, members, pairs, members.stream().map(Member::node).collect(Collectors.toSet()));
+    for (List<Integer> pair : pairs) {
+      int[] owned = IntStream.range(0, cores).filter(p -> pair.contains(owners[p])).toArray();
+      for (int first = 0; first < owned.length; first += PARTITIONS_IN_A_SHARE) {
+        dealtAs.add(owned[first]);
+      }
     }
-    Collections.shuffle(chunks, new Random(1));
+    partitions = dealtAs.size();
+    chunks = LargeTables.cut(layout, CHUNKS, CHUNKS - 1, 1, 1);
   }
 
   public int inputs() {
@@ -63,16 +74,19 @@ public final class WideStage {
     return chunks.get(input).holders();
   }
 
-  public long chunkBytes(int input) {
-    return (long) (chunks.get(input).share() * TABLE_BYTES);
+  /** The stage passes on every column, so a chunk is as large as its map output. */
+  public long chunkBytes() {
+    return STAGE_BYTES / CHUNKS;
   }
 
-  /** Each is within 5% of the mean, in steps of 1%, so that there are few different sizes. */
+  /** It is within 5% of the mean. */
+  public int pieceBytes(int input, int partition) {
+    double factor =
+        new SplittableRandom((long) input * partitions + partition).nextDouble(0.95, 1.05);
+    return (int) (factor * chunkBytes() / partitions);
+  }
+
   public long[] pieceBytes(int input) {
-    long percent = (long) (chunkBytes(input) * SHUFFLED_PART / partitions / 100);
-    SplittableRandom random = new SplittableRandom(input);
-    return IntStream.range(0, partitions)
-        .mapToLong(p -> percent * random.nextInt(95, 106))
-        .toArray();
+    return IntStream.range(0, partitions).mapToLong(p -> pieceBytes(input, p)).toArray();
   }
 }

@@ -49,7 +49,12 @@ final class Machine {
     this.spec = spec;
     this.disk = new Disk(world.events, stages);
     this.coreFreeAtMillis = new long[(int) spec.member().capacity()];
-    this.local = new LocalShuffle(stages, this::askDaemon, world.events.random::nextLong);
+    this.local =
+        new LocalShuffle(
+            stages,
+            this::askDaemon,
+            world.events.random::nextLong,
+            world.scenario.bufferBytes() / 4);
     restart();
   }
 
@@ -86,6 +91,7 @@ final class Machine {
             world.network.callsOf(life),
             world.network.framesOf(life),
             disk,
+            world.scenario.bufferBytes(),
             life,
             action -> life.schedule(ShuffleWorker.LAST_FRAMES_MILLIS, action),
             life::nowMillis);

@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
  * @param r at which the first stage runs; at most the layout's
  * @param twins whether two nodes write each part
  * @param codedTwins whether every stage's partitions are sent to twins too, who read half of them
+ * @param bufferBytes of each daemon, for passes
  */
 record Scenario(
     long seed,
@@ -29,7 +30,8 @@ record Scenario(
     boolean twins,
     boolean codedTwins,
     Job job,
-    List<Strike> strikes) {
+    List<Strike> strikes,
+    long bufferBytes) {
   static final long FOR_EVER = 1_000_000_000;
 
   record Strike(Fault fault, int node, long atMillis, long forMillis) {}
@@ -88,7 +90,7 @@ record Scenario(
             .toList();
     boolean twins = random.nextInt(3) == 0;
     return new Scenario(
-        seed, nodes, layout, holders, r, twins, twins && random.nextBoolean(), job, strikes);
+        seed, nodes, layout, holders, r, twins, twins && random.nextBoolean(), job, strikes, 0);
   }
 
   /**
@@ -122,7 +124,29 @@ record Scenario(
         IntStream.range(0, job.chunks())
             .mapToObj(chunk -> batches.get(chunk % batches.size()).holders())
             .toList();
-    return new Scenario(seed, plain.nodes, layout, holders, r, seed % 4 > 0, false, job, strikes);
+    return new Scenario(
+        seed, plain.nodes, layout, holders, r, seed % 4 > 0, false, job, strikes, 0);
+  }
+
+  /**
+   * One of the other two kinds, on nodes that have buffers. These range from too small for one unit
+   * to large enough for a whole round, so that rounds have any number of passes.
+   */
+  static Scenario inPasses(long seed) {
+    Random random = new Random(Digest.hasher().putLong(seed).putString("passes").finish().low());
+    Scenario base = random.nextBoolean() ? of(seed) : mirrored(seed);
+    long bufferBytes = (base.job.pieceBytes() + 32L) << random.nextInt(1, 9);
+    return new Scenario(
+        seed,
+        base.nodes,
+        base.layout,
+        base.holders,
+        base.r,
+        base.twins,
+        base.codedTwins,
+        base.job,
+        base.strikes,
+        bufferBytes);
   }
 
   List<List<Integer>> pairs() {

@@ -39,6 +39,11 @@ class SimulationTest {
     runEverySeed(Scenario::mirroredWithOtherVictims);
   }
 
+  @Test
+  void roundsInPassesKeepThePromises() throws Exception {
+    runEverySeed(Scenario::inPasses);
+  }
+
   private void runEverySeed(LongFunction<Scenario> scenarios) throws Exception {
     ForkJoinPool threads =
         new ForkJoinPool(Math.min(MAX_THREADS, Runtime.getRuntime().availableProcessors()));

@@ -74,11 +74,12 @@ final class ShuffleCpuBench {
             (peer, request, meter) -> worker(peer).handle(request),
             links.get(node),
             new Unlimited(),
+            0,
             Threads.pool("disk", 4));
     workers[node] = worker;
     LocalShuffle local =
         new LocalShuffle(
-            folder, request -> worker.handle(request).join(), new AtomicLong()::incrementAndGet);
+            folder, request -> worker.handle(request).join(), new AtomicLong()::incrementAndGet, 0);
     for (int input : List.of((node + 1) % NODES, (node + 2) % NODES)) {
       try (MapOutputWriter output = local.newOutput(NODES)) {
         for (int bytes = 0; bytes < UNIT_BYTES; bytes += ROWS.length) {

@@ -44,6 +44,7 @@ final class TestNode implements Closeable {
   static final ByteString STAGE_ID = Messages.bytes(STAGE);
   static final long SESSION = 5;
   static final long ROUND = 40;
+  static final long BUFFER_BYTES = 1 << 20;
 
   final Path folder;
   final ShuffleWorker exchange;
@@ -62,12 +63,16 @@ final class TestNode implements Closeable {
             calls,
             new Recorder(),
             new Budget(),
+            BUFFER_BYTES,
             Runnable::run,
             Runnable::run,
             () -> 0);
     this.local =
         new LocalShuffle(
-            folder, request -> exchange.handle(request).join(), new AtomicLong()::incrementAndGet);
+            folder,
+            request -> exchange.handle(request).join(),
+            new AtomicLong()::incrementAndGet,
+            0);
   }
 
   static byte[] randomBytes(int count, long seed) {
