@@ -1,5 +1,6 @@
 package carpool.spark
 
+import java.net.InetAddress
 import java.nio.file.Path
 
 import scala.jdk.CollectionConverters._
@@ -37,6 +38,7 @@ object DriverMain {
       .config(Settings.driverAddresses(site))
       .getOrCreate()
     MonotonicHeartbeats.install(session.sparkContext)
-    new Driver(poolDir, pool, site, session).serve(attempts)
+    val calls = pool.newCalls(InetAddress.getByName(site.address))
+    new Driver(poolDir, pool, site, session, calls).serve(attempts)
   }
 }

@@ -1,13 +1,12 @@
 package carpool.spark.columnar;
 
-import java.util.LinkedHashMap;
-import java.util.ArrayList;
-import java.util.List;
 import carpool.link.Digest;
 import carpool.planner.BlockSizes;
 import java.io.Serializable;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 
@@ -16,8 +15,8 @@ import java.util.stream.IntStream;
  * owner, whose rows a mapper encodes together because apart they would be too few to encode well.
  * The exchange sees only shares: they are what it calls partitions. Immutable.
  *
- * <p>An owner's shares have consecutive numbers, so they lie side by side in a map output. A partition's <em>slot</em> is its
- * place among the partitions of its share. See journal/shares.md.
+ * <p>An owner's shares have consecutive numbers, so they lie side by side in a map output. A
+ * partition's <em>slot</em> is its place among the partitions of its share. See journal/shares.md.
  */
 public final class Shares implements Serializable {
   public static final int MAX_PARTITIONS = BlockSizes.MAX_SHARE_PARTITIONS;

@@ -7,6 +7,7 @@ import java.util.concurrent.{Executors, TimeUnit}
 import scala.concurrent.{Await, ExecutionContext, Future}
 import scala.concurrent.duration.Duration
 
+import carpool.link.Calls
 import carpool.node.{ExitStatus, MulticastCheck, StoreClient}
 import carpool.pool._
 import carpool.spark.scheduler.HealthMonitor
@@ -19,13 +20,13 @@ final class Driver(
     val poolDir: Path,
     val pool: Pool,
     val site: SparkSite,
-    val session: SparkSession
+    val session: SparkSession,
+    val calls: Calls
 ) extends Logging {
   private val address = InetAddress.getByName(site.address)
   private val threads = ExecutionContext.fromExecutor(Executors.newCachedThreadPool())
 
   private[driver] val turns = new Turns
-  val calls = pool.newCalls(address)
   val store = new StoreClient(calls)
 
   /** The node that it runs on, unless it is a crew's. */

@@ -35,7 +35,10 @@ final class LocalNode private (spec: NodeSpec) {
     request => await(calls.call(spec.id, request, new Meter)),
     () => ThreadLocalRandom.current().nextLong(),
     // An executor that many nodes share has less heap than their memories add up to.
-    math.min(Limits.taskBufferBytes(spec.memoryBytes, spec.cores), Runtime.getRuntime.maxMemory / 64)
+    math.min(
+      Limits.taskBufferBytes(spec.memoryBytes, spec.cores),
+      Runtime.getRuntime.maxMemory / 64
+    )
   )
 
   private[task] val dividedShares =

@@ -121,7 +121,7 @@ final class MapOutputTracker implements TaskScheduler.Listener<MapReport> {
     of(input).add(node, report);
     metrics.mapsRun++;
     metrics.ranOn.add(node);
-    metrics.control.add(report.encode().length);
+    metrics.control.add(report.encodedBytes());
   }
 
   @Override

@@ -4,16 +4,20 @@ import carpool.coding.Family;
 import carpool.coding.Layout;
 import carpool.coding.Mappers;
 import carpool.coding.Member;
+import carpool.shuffle.health.Loop;
 import carpool.shuffle.health.Pod;
 import carpool.shuffle.tasks.Work;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** Chooses the nodes that map each input of a stage, given the outputs that can be reused. */
@@ -56,29 +60,43 @@ final class MapperChoice {
   }
 
   /** For the inputs that have no output yet. One without mappers is to run wherever it can. */
-  Map<Integer, List<Integer>> choose(List<Integer> inputs) {
+  CompletableFuture<Map<Integer, List<Integer>>> choose(List<Integer> inputs) {
     Map<Integer, List<Integer>> mappersByInput = new TreeMap<>();
-    List<Integer> toBalance = new ArrayList<>();
-    for (int input : inputs) {
-      if (plan.layout(input).isEmpty() || candidates(input).isEmpty()) {
-        mappersByInput.put(
-            input, work.candidates(input).stream().filter(pod::isAvailable).limit(1).toList());
-      } else if (plan.r() > 1 && isMirrored(input)) {
-        mappersByInput.put(input, candidates(input).stream().limit(plan.r()).sorted().toList());
-      } else {
-        toBalance.add(input);
-      }
-    }
-    List<List<Integer>> chosen =
-        Mappers.choose(
-            toBalance.stream().map(this::candidates).toList(),
-            toBalance.stream().mapToLong(work::bytes).toArray(),
-            plan.r(),
-            pod.members().stream().collect(Collectors.toMap(Member::node, Member::capacity)));
-    for (int i = 0; i < toBalance.size(); i++) {
-      mappersByInput.put(toBalance.get(i), chosen.get(i));
-    }
-    return mappersByInput;
+    Map<Integer, List<Integer>> toBalance = new TreeMap<>();
+    IntConsumer step =
+        index -> {
+          int input = inputs.get(index);
+          List<Integer> candidates = plan.layout(input).isEmpty() ? List.of() : candidates(input);
+          if (candidates.isEmpty()) {
+            mappersByInput.put(
+                input, work.candidates(input).stream().filter(pod::isAvailable).limit(1).toList());
+          } else if (plan.r() > 1 && isMirrored(input)) {
+            mappersByInput.put(input, candidates.stream().limit(plan.r()).sorted().toList());
+          } else {
+            toBalance.put(input, candidates);
+          }
+        };
+    return pod.loop()
+        .inSlices(inputs.size(), step)
+        .thenCompose(ignored -> balance(toBalance))
+        .thenApply(
+            chosen -> {
+              Iterator<List<Integer>> each = chosen.iterator();
+              toBalance.keySet().forEach(input -> mappersByInput.put(input, each.next()));
+              return mappersByInput;
+            });
+  }
+
+  private CompletableFuture<List<List<Integer>>> balance(Map<Integer, List<Integer>> candidates) {
+    List<List<Integer>> holders = List.copyOf(candidates.values());
+    long[] weights = candidates.keySet().stream().mapToLong(work::bytes).toArray();
+    Map<Integer, Double> capacities =
+        pod.members().stream().collect(Collectors.toMap(Member::node, Member::capacity));
+    Supplier<List<List<Integer>>> search =
+        () -> Mappers.choose(holders, weights, plan.r(), capacities);
+    return holders.size() > Loop.SLICE
+        ? pod.loop().inBackground(search)
+        : CompletableFuture.completedFuture(search.get());
   }
 
   /**

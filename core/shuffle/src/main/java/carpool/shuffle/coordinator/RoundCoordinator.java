@@ -93,7 +93,12 @@ final class RoundCoordinator {
   }
 
   private CompletableFuture<Void> open(int plans) {
-    plan = new RoundPlan(stage, inputs, node -> pod.isAvailable(node) && !failed.contains(node));
+    return RoundPlan.of(stage, inputs, node -> pod.isAvailable(node) && !failed.contains(node))
+        .thenCompose(made -> open(made, plans));
+  }
+
+  private CompletableFuture<Void> open(RoundPlan made, int plans) {
+    plan = made;
     id = pod.newId();
     loadsByNode.clear();
     listedBytes = new long[plan.participantCount()];

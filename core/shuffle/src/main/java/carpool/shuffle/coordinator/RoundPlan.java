@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 
@@ -37,6 +38,8 @@ final class RoundPlan {
   private record BatchKey(List<Integer> mappers, int lanes) {}
 
   private final Pushes.Context stage;
+  private final Predicate<Integer> canTakePart;
+  private final Map<Integer, List<BiPredicate<Integer, Digest>>> earlier;
   private final List<Participant> participants = new ArrayList<>();
   private final Map<Integer, Integer> participantsByNode = new HashMap<>();
   private final Map<Integer, Integer> loneMappersByNode = new HashMap<>();
@@ -48,36 +51,52 @@ final class RoundPlan {
    * @param inputs accepted, and ascending
    * @param canTakePart tells the nodes that may
    */
-  RoundPlan(Pushes.Context stage, List<Integer> inputs, Predicate<Integer> canTakePart) {
-    this.stage = stage;
-    addOwners(inputs, canTakePart);
-    Map<Integer, List<BiPredicate<Integer, Digest>>> earlier = earlierDeliveries();
+  static CompletableFuture<RoundPlan> of(
+      Pushes.Context stage, List<Integer> inputs, Predicate<Integer> canTakePart) {
+    RoundPlan plan = new RoundPlan(stage, inputs, canTakePart);
     Map<BatchKey, MappedBatch.Builder> batches = new LinkedHashMap<>();
-    for (int input : inputs) {
-      List<Integer> mappers = mappersOf(input, canTakePart);
-      BitSet delivered = delivered(input, earlier);
-      if (!mappers.isEmpty() && (earlier.isEmpty() || isWanted(input, mappers, delivered))) {
-        MappedBatch.Builder batch =
-            batches.computeIfAbsent(
-                new BatchKey(mappers, lanesOf(input)),
-                key -> MappedBatch.newBuilder().addAllMappers(mappers).setLanes(key.lanes));
-        batch.addInputs(input);
-        if (!earlier.isEmpty()) {
-          batch.addDelivered(Messages.bytes(delivered));
-        }
-      }
-    }
-    for (MappedBatch.Builder builder : batches.values()) {
-      MappedBatch batch = builder.build();
-      for (int mapper : batch.getMappersList()) {
-        for (int node : participants.get(mapper).getNodesList()) {
-          batchesByNode.computeIfAbsent(node, key -> new ArrayList<>()).add(batch);
-        }
+    return stage
+        .pod()
+        .loop()
+        .inSlices(inputs.size(), index -> plan.addInput(inputs.get(index), batches))
+        .thenApply(
+            ignored -> {
+              batches.values().forEach(batch -> plan.addBatch(batch.build()));
+              return plan;
+            });
+  }
+
+  private RoundPlan(Pushes.Context stage, List<Integer> inputs, Predicate<Integer> canTakePart) {
+    this.stage = stage;
+    this.canTakePart = canTakePart;
+    addOwners(inputs);
+    this.earlier = earlierDeliveries();
+  }
+
+  private void addInput(int input, Map<BatchKey, MappedBatch.Builder> batches) {
+    List<Integer> mappers = mappersOf(input);
+    BitSet delivered = delivered(input);
+    if (!mappers.isEmpty() && (earlier.isEmpty() || isWanted(input, mappers, delivered))) {
+      MappedBatch.Builder batch =
+          batches.computeIfAbsent(
+              new BatchKey(mappers, lanesOf(input)),
+              key -> MappedBatch.newBuilder().addAllMappers(mappers).setLanes(key.lanes));
+      batch.addInputs(input);
+      if (!earlier.isEmpty()) {
+        batch.addDelivered(Messages.bytes(delivered));
       }
     }
   }
 
-  private void addOwners(List<Integer> inputs, Predicate<Integer> canTakePart) {
+  private void addBatch(MappedBatch batch) {
+    for (int mapper : batch.getMappersList()) {
+      for (int node : participants.get(mapper).getNodesList()) {
+        batchesByNode.computeIfAbsent(node, key -> new ArrayList<>()).add(batch);
+      }
+    }
+  }
+
+  private void addOwners(List<Integer> inputs) {
     Map<Integer, BitSet> codedInputsByNode = new HashMap<>();
     for (int i = 0; i < inputs.size(); i++) {
       if (stage.isMirrored(inputs.get(i))) {
@@ -109,7 +128,7 @@ final class RoundPlan {
     }
   }
 
-  private List<Integer> mappersOf(int input, Predicate<Integer> canTakePart) {
+  private List<Integer> mappersOf(int input) {
     List<Integer> nodes = stage.outputs().of(input).nodes();
     List<Integer> mappers = new ArrayList<>();
     for (int node : nodes) {
@@ -170,7 +189,7 @@ final class RoundPlan {
     return tests;
   }
 
-  private BitSet delivered(int input, Map<Integer, List<BiPredicate<Integer, Digest>>> earlier) {
+  private BitSet delivered(int input) {
     Replicas replicas = stage.outputs().of(input);
     BitSet delivered = new BitSet();
     earlier.forEach(

@@ -22,7 +22,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -118,12 +118,10 @@ public final class Shuffle {
     orFail(
         pod.onLoop(journal.read())
             .thenAccept(known -> known.ifPresent(this::bind))
-            .thenAcceptBoth(
+            .thenCombine(
                 new StageRecovery(pod, plan.id(), metrics, this::reuse).run(),
-                (bound, delivered) -> {
-                  earlier = delivered;
-                  mapTheRest();
-                }));
+                (bound, delivered) -> delivered)
+            .thenCompose(this::mapTheRest));
     return ready;
   }
 
@@ -138,21 +136,36 @@ public final class Shuffle {
     }
   }
 
-  private void mapTheRest() {
-    Map<Boolean, List<Integer>> byReuse =
-        inputs.stream().collect(Collectors.partitioningBy(input -> outputs.of(input).accept()));
+  private CompletableFuture<Void> mapTheRest(EarlierDeliveries delivered) {
+    earlier = delivered;
+    List<Integer> reused = new ArrayList<>();
+    List<Integer> unmapped = new ArrayList<>();
+    return pod.loop()
+        .inSlices(
+            inputs.size(), input -> (outputs.of(input).accept() ? reused : unmapped).add(input))
+        .thenCompose(ignored -> startMaps(reused, unmapped));
+  }
+
+  private CompletableFuture<Void> startMaps(List<Integer> reused, List<Integer> unmapped) {
     MapperChoice choice = new MapperChoice(pod, plan, work, outputs);
-    Map<Integer, List<Integer>> unmapped = choice.choose(byReuse.get(false));
-    mappersByInput.putAll(unmapped);
     Map<Integer, List<Integer>> missingReplicas = new TreeMap<>();
-    for (int input : byReuse.get(true)) {
-      List<Integer> have = outputs.of(input).nodes();
-      List<Integer> more = wasMapped ? List.of() : choice.missingReplicas(input);
-      metrics.mapsReused += have.size();
-      missingReplicas.put(input, more);
-      mappersByInput.put(input, Stream.concat(have.stream(), more.stream()).sorted().toList());
-    }
-    outputs.start(unmapped, missingReplicas);
+    IntConsumer planReuse =
+        index -> {
+          int input = reused.get(index);
+          List<Integer> have = outputs.of(input).nodes();
+          List<Integer> more = wasMapped ? List.of() : choice.missingReplicas(input);
+          metrics.mapsReused += have.size();
+          missingReplicas.put(input, more);
+          mappersByInput.put(input, Stream.concat(have.stream(), more.stream()).sorted().toList());
+        };
+    return pod.loop()
+        .inSlices(reused.size(), planReuse)
+        .thenCompose(ignored -> choice.choose(unmapped))
+        .thenAccept(
+            chosen -> {
+              mappersByInput.putAll(chosen);
+              outputs.start(chosen, missingReplicas);
+            });
   }
 
   private void onAccepted(int input) {

@@ -24,12 +24,15 @@ import java.util.function.IntFunction;
  * driver has died, so such a round is first seen to its end. Its rows then need not be sent again.
  */
 final class StageRecovery {
+  private static final int LARGE_PAGE_BYTES = 32 << 10;
+
   private final Pod pod;
   private final Digest stage;
   private final ShuffleMetrics metrics;
   private final BiConsumer<Integer, MapReport> onOutput;
   private final Set<Long> unfinishedRounds = new TreeSet<>();
   private EarlierDeliveries deliveries;
+  private CompletableFuture<Void> lastTurn = CompletableFuture.completedFuture(null);
 
   /**
    * @param onOutput is given each node and map output that is found, perhaps twice
@@ -63,6 +66,7 @@ final class StageRecovery {
     ListStage.Builder list =
         ListStage.newBuilder().setStage(Messages.bytes(stage)).setFirstInput(firstInput);
     return call(node, Messages.request().setListStage(list))
+        .thenCompose(this::inItsTurn)
         .thenCompose(
             answer -> {
               StageListing page = Messages.parse(StageListing.parser(), answer);
@@ -73,6 +77,15 @@ final class StageRecovery {
                   ? list(node, page.getNextInput())
                   : CompletableFuture.completedFuture(null);
             });
+  }
+
+  /** Hundreds of large pages come at once, and the loop must do other work between them. */
+  private CompletableFuture<byte[]> inItsTurn(byte[] page) {
+    if (page.length < LARGE_PAGE_BYTES) {
+      return CompletableFuture.completedFuture(page);
+    }
+    lastTurn = lastTurn.thenCompose(ignored -> pod.loop().later());
+    return lastTurn.thenApply(ignored -> page);
   }
 
   private CompletableFuture<Void> finish(long round) {

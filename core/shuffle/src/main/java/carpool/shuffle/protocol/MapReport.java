@@ -15,12 +15,20 @@ import java.util.List;
  */
 public record MapReport(
     int input, Digest checksum, PieceSizes pieceBytes, byte[] accumulatorUpdates) {
+  /** The input, the checksum, and the tags and lengths of the fields. */
+  private static final int FIXED_BYTES = 30;
+
   public MapReport(int input, Digest checksum, long[] pieceBytes) {
     this(input, checksum, new PieceSizes(pieceBytes), new byte[0]);
   }
 
   public byte[] encode() {
     return toStatus().toByteArray();
+  }
+
+  /** About the length of {@link #encode}, which is too slow to call for each report. */
+  public long encodedBytes() {
+    return FIXED_BYTES + pieceBytes.packedBytes() + accumulatorUpdates.length;
   }
 
   public static MapReport decode(byte[] bytes) {

@@ -15,6 +15,7 @@ public final class PieceSizes {
   private final long base;
 
   private final int width;
+  private final int filled;
   private final long[] words;
 
   /** None of the sizes is negative. */
@@ -22,6 +23,7 @@ public final class PieceSizes {
     count = sizes.length;
     base = Arrays.stream(sizes).filter(size -> size > 0).min().orElse(1) - 1;
     width = Long.SIZE - Long.numberOfLeadingZeros(Arrays.stream(sizes).max().orElse(0) - base);
+    filled = (int) Arrays.stream(sizes).filter(size -> size > 0).count();
     words = Bits.words((long) count * width);
     for (int partition = 0; partition < count; partition++) {
       if (sizes[partition] > 0) {
@@ -37,6 +39,11 @@ public final class PieceSizes {
   public long get(int partition) {
     long stored = Bits.get(words, (long) Objects.checkIndex(partition, count) * width, width);
     return stored == 0 ? 0 : base + stored;
+  }
+
+  /** About how many bytes {@link PackedSizes} makes of them. */
+  long packedBytes() {
+    return (count + (long) filled * width) / Byte.SIZE;
   }
 
   public long[] toArray() {

@@ -1,5 +1,6 @@
 package carpool.shuffle.tasks;
 
+import carpool.shuffle.health.Loop;
 import carpool.shuffle.health.Pod;
 import carpool.shuffle.health.StageFailure;
 import carpool.shuffle.health.StageFailure.Blame;
@@ -15,7 +16,9 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -69,6 +72,7 @@ public final class TaskScheduler<R> {
   private final StragglerDetector stragglers;
   private final MissingInputTimeout missingInput = new MissingInputTimeout();
   private boolean advancing;
+  private boolean willAdvance;
   private boolean ticking;
   private boolean stopped;
 
@@ -103,14 +107,22 @@ public final class TaskScheduler<R> {
 
   private void begin(Map<Integer, List<Integer>> nodesByInput) {
     Map<Integer, List<Integer>> inputsByNode = new TreeMap<>();
-    for (int input = 0; input < inputs.size(); input++) {
-      changed.add(input);
-      for (int node : nodesByInput.getOrDefault(input, List.of())) {
-        inputsByNode.computeIfAbsent(node, key -> new ArrayList<>()).add(input);
-      }
-    }
-    launch(inputsByNode);
-    advance();
+    IntConsumer sort =
+        input ->
+            nodesByInput
+                .getOrDefault(input, List.of())
+                .forEach(
+                    node ->
+                        inputsByNode.computeIfAbsent(node, key -> new ArrayList<>()).add(input));
+    Runnable launch =
+        () -> {
+          launch(inputsByNode);
+          IntStream.range(0, inputs.size())
+              .filter(i -> inputs.get(i).awaited == 0)
+              .forEach(changed::add);
+          advance();
+        };
+    pod.loop().inSlices(inputs.size(), sort).thenRun(() -> orFail(launch));
   }
 
   /** Like {@link #start}, but an input is settled even if its nodes give no result. */
@@ -167,7 +179,12 @@ public final class TaskScheduler<R> {
     }
     advancing = true;
     Map<Integer, List<Integer>> inputsByNode = new TreeMap<>();
+    int settled = 0;
     while (!stopped && !changed.isEmpty() && !pod.isInDoubt()) {
+      if (settled == Loop.SLICE) {
+        advanceLater();
+        break;
+      }
       int index = changed.pollFirst();
       InputState<R> input = inputs.get(index);
       if (input.settled || input.awaited > 0) {
@@ -175,6 +192,7 @@ public final class TaskScheduler<R> {
       }
       if (input.hasResult) {
         settle(index);
+        settled++;
       } else {
         place(index)
             .ifPresentOrElse(
@@ -187,6 +205,22 @@ public final class TaskScheduler<R> {
     if (!ticking && !stopped && !(attempts.isEmpty() && unplaced.isEmpty() && changed.isEmpty())) {
       ticking = true;
       pod.loop().schedule(TICK_MILLIS, () -> orFail(this::tick));
+    }
+  }
+
+  /**
+   * A driver that takes over a stage may find all its inputs done, which is too many for a turn.
+   */
+  private void advanceLater() {
+    if (!willAdvance) {
+      willAdvance = true;
+      pod.loop()
+          .later()
+          .thenRun(
+              () -> {
+                willAdvance = false;
+                orFail(this::advance);
+              });
     }
   }
 

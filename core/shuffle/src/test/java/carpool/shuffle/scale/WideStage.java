@@ -7,7 +7,9 @@ import carpool.coding.Member;
 import carpool.coding.Ownership;
 import carpool.coding.Pairing;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -38,6 +40,7 @@ public final class WideStage {
   /** By share: one of its reduce partitions. An owner's shares are consecutive. */
   public final List<Integer> dealtAs = new ArrayList<>();
 
+  private final Map<Integer, List<Integer>> sharesByNode = new HashMap<>();
   private final List<Cut> chunks;
 
   public WideStage() {
@@ -59,11 +62,19 @@ public final class WideStage {
     for (List<Integer> pair : pairs) {
       int[] owned = IntStream.range(0, cores).filter(p -> pair.contains(owners[p])).toArray();
       for (int first = 0; first < owned.length; first += PARTITIONS_IN_A_SHARE) {
+        pair.forEach(
+            node ->
+                sharesByNode.computeIfAbsent(node, key -> new ArrayList<>()).add(dealtAs.size()));
         dealtAs.add(owned[first]);
       }
     }
     partitions = dealtAs.size();
     chunks = LargeTables.cut(layout, CHUNKS, CHUNKS - 1, 1, 1);
+  }
+
+  /** Those of the node's pair. */
+  public List<Integer> sharesOf(int node) {
+    return sharesByNode.get(node);
   }
 
   public int inputs() {

@@ -11,9 +11,11 @@ import carpool.shuffle.protocol.Confirmation;
 import carpool.shuffle.protocol.MapReport;
 import carpool.shuffle.protocol.Messages;
 import carpool.shuffle.protocol.Pong;
+import carpool.shuffle.protocol.ReceivedBundles;
 import carpool.shuffle.protocol.RoundFinished;
 import carpool.shuffle.protocol.RoundOpened;
 import carpool.shuffle.protocol.ShuffleRequest;
+import carpool.shuffle.protocol.StageListing;
 import carpool.shuffle.scale.WideStage;
 import carpool.shuffle.tasks.Task;
 import carpool.shuffle.tasks.Work;
@@ -62,6 +64,7 @@ final class WidePod {
   private final byte[] allReceived;
   private final int lateVictim;
   private boolean isLateVictimLost;
+  private boolean isResumed;
   private MeasuredNode measured;
   private SimulatedPeers peers;
   private long largestHeapBytes;
@@ -69,7 +72,10 @@ final class WidePod {
   /** Of the simulated nodes, and of the measured one. It is not the driver's. */
   private long othersNanos;
 
-  WidePod(WideStage stage) {
+  /**
+   * @param r at which the stage runs
+   */
+  WidePod(WideStage stage, int r) {
     this.stage = stage;
     this.allReceived = allReceived();
     this.victim = stage.members.size() - 1;
@@ -90,13 +96,18 @@ final class WidePod {
     Map<Integer, Layout> layouts = new HashMap<>();
     IntStream.range(0, stage.inputs()).forEach(input -> layouts.put(input, stage.layout));
     Shuffle.Plan plan =
-        new Shuffle.Plan(STAGE, stage.partitions, 4, 0, false, layouts, stage.dealtAs);
+        new Shuffle.Plan(STAGE, stage.partitions, r, 0, false, layouts, stage.dealtAs);
     this.shuffle = new Shuffle(pod, plan, new Executors(), new Journal());
   }
 
   void add(MeasuredNode node) {
     measured = node;
     peers = new SimulatedPeers(stage, node, loop);
+  }
+
+  /** The nodes will list all their map outputs, and half of their bundles, as already there. */
+  void afterAnEarlierDriver() {
+    isResumed = true;
   }
 
   void run() {
@@ -206,11 +217,27 @@ final class WidePod {
           case PING -> Pong.newBuilder().setKnewDriver(true).build().toByteArray();
           case OPEN_ROUND ->
               (peers == null ? OPENED : peers.open(node, request.getOpenRound())).toByteArray();
+          case LIST_STAGE -> isResumed ? listing(node).toByteArray() : new byte[0];
           case FINISH_ROUND -> allReceived;
           case CONFIRM_BUNDLES ->
               Confirmation.newBuilder().setConfirmed(true).build().toByteArray();
           default -> new byte[0];
         });
+  }
+
+  private StageListing listing(int node) {
+    StageListing.Builder listing = StageListing.newBuilder();
+    ReceivedBundles.Builder received =
+        ReceivedBundles.newBuilder().addAllPartitions(stage.sharesOf(node));
+    for (int input = 0; input < stage.inputs(); input++) {
+      if (stage.holders(input).contains(node)) {
+        listing.addOutputs(
+            new MapReport(input, new Digest(1, input), stage.pieceBytes(input)).toStatus());
+      } else if (input % 2 == 0) {
+        received.addInputs(input).addChecksumPrefixes(1);
+      }
+    }
+    return listing.addReceived(received).build();
   }
 
   private static final class Journal implements AcceptedChecksums {

@@ -31,7 +31,7 @@ class WideStageTest {
   private static final int READ_AHEAD_BYTES = IS_LARKSPUR ? 128 << 10 : 4 << 10;
 
   private final WideStage stage = new WideStage();
-  private final WidePod pod = new WidePod(stage);
+  private final WidePod pod = new WidePod(stage, Integer.getInteger("carpool.scale.r", 4));
 
   @Test
   void theDriverSendsNothingThatGrowsWithTheGroups() {
@@ -43,6 +43,16 @@ class WideStageTest {
     long nodes = stage.members.size();
     assertThat(pod.requestBytes.get(BodyCase.OPEN_ROUND))
         .isLessThan(4 * 20L * stage.inputs() + 10 * nodes * nodes);
+  }
+
+  @Test
+  void aLaterDriverMapsNothingAgain() {
+    pod.afterAnEarlierDriver();
+
+    pod.run();
+
+    assertThat(pod.shuffle.tally().mapsRun).isZero();
+    assertThat(pod.requestBytes).doesNotContainKey(BodyCase.FETCH_BUNDLES);
   }
 
   @Test

@@ -1,0 +1,183 @@
+package carpool.spark.driver
+
+import java.lang.management.ManagementFactory
+import java.nio.file.{Files, Path}
+import java.util.concurrent.CompletableFuture
+
+import scala.concurrent.{Await, Future}
+import scala.concurrent.duration._
+import scala.jdk.CollectionConverters._
+import scala.util.{Random, Using}
+
+import carpool.coding.{LargeTables, Layout}
+import carpool.link.{Digest, PoolSecret}
+import carpool.planner.Prices
+import carpool.pool._
+import carpool.spark.Settings
+import carpool.spark.plan.JobPlan
+import carpool.spark.scheduler.HealthMonitor
+import org.apache.spark.scheduler.carpool.PinnedCluster
+import org.apache.spark.sql.SparkSession
+import org.apache.spark.sql.types.StructType
+import org.junit.jupiter.api.Assertions.{assertEquals, assertFalse}
+import org.junit.jupiter.api.Test
+
+/**
+ * A real driver, with Spark's scheduler and a real ZooKeeper, plans and shuffles one stage in a
+ * [[SimulatedPod]]. One large node dies during the maps, and another while frames are sent. With
+ * `-Dcarpool.scale=larkspur` it is Larkspur's largest stage, and the figures that it prints are
+ * those of `tools/larkspur-stage`. A driver cannot be stopped, so it ends with the test's process.
+ */
+class WideSchedulerTest {
+  private val isLarkspur = System.getProperty("carpool.scale") == "larkspur"
+  private val counts = if (isLarkspur) Seq(80, 400, 120) else Seq(8, 40, 12)
+  private val chunks: Int = Integer.getInteger("carpool.scale.chunks", 5000)
+  private val r: Int = Integer.getInteger("carpool.scale.r", 4)
+
+  /** At Larkspur's size a task has 33 chunks, and would really take ten times as long. */
+  private val taskMillis = if (isLarkspur) 30000L else 400L
+
+  private val patience = if (isLarkspur) 5.minutes else 2.minutes
+
+  @Test def aWideStageIsShuffledAlthoughNodesDie(): Unit = {
+    val spec = specIn(Files.createTempDirectory(Path.of("target"), "wide-pool").toAbsolutePath)
+    val nodes = spec.nodes.asScala.toSeq
+    val cores = nodes.map(_.cores).sum
+    Using.resource(new SimulatedPod(nodes, chunks, cores / 16, taskMillis)) { simulated =>
+      val cluster = startDriver(spec, simulated)
+      import cluster.onLoop
+      val job =
+        new Job("j", Job.SQL, "SELECT id, lag(at) OVER (PARTITION BY id ORDER BY at) FROM t")
+      val plan = JobPlan(
+        cluster.session,
+        job,
+        cluster.pool.catalog.tables.asScala.toSeq,
+        read => new Decisions(cores, "", JobPlan.segmentsOf(read))
+      )
+      val stage = plan.stages.inputs.head
+      val (first, second) = (nodes.size - 1, nodes.size - 4)
+
+      val probe = new LoopProbe(cluster)
+      val ready = Future.delegate {
+        val runs = new StageRuns(cluster)
+        runs.claim(Seq(stage), _ => Tactics(0, 0, false, r, new Prices(12.5e9, cores), Seq("j")))
+        runs.run(stage).ready
+      }
+      await(simulated.tasksRun.get >= cores / 4)
+      kill(first, simulated, cluster)
+      await(simulated.sending.isDone)
+      kill(second, simulated, cluster)
+      val shuffled = Await.result(ready, patience).exchange
+
+      println(s"${simulated.tasksRun} tasks mapped $chunks inputs on ${nodes.size} nodes at r=$r.")
+      println(probe.report())
+      val holders = Future((0 until cores / 16).flatMap(shuffled.holders(_).asScala).toSet)
+      assertFalse(Await.result(holders, 1.minute).exists(Set(first, second).contains(_)))
+      val decided = cluster.attempt.decided(StageRun.keyOf(cluster, shuffled.id)).orElseThrow
+      assertEquals(chunks, decided.length / Digest.BYTES)
+    }
+  }
+
+  private def kill(node: Int, simulated: SimulatedPod, cluster: Cluster): Unit = {
+    val startNanos = System.nanoTime
+    simulated.kill(node)
+    await(!CompletableFuture.supplyAsync(() => cluster.pod.isAvailable(node), cluster.loop).join)
+    println(s"The driver gave up a dead node after ${(System.nanoTime - startNanos) / 1000000} ms.")
+  }
+
+  private def await(condition: => Boolean): Unit = {
+    val deadline = patience.fromNow
+    while (!condition) {
+      assertFalse(deadline.isOverdue())
+      Thread.sleep(10)
+    }
+  }
+
+  private def specIn(dir: Path): PoolSpec = {
+    val subnet = s"127.${1 + Random.nextInt(250)}"
+    val sizes = counts.zipWithIndex.flatMap { case (count, size) => Seq.fill(count)(8 << size) }
+    val nodes = sizes.zipWithIndex.map { case (cores, id) =>
+      val address = s"$subnet.${id / 250}.${id % 250 + 1}"
+      val folder = dir.resolve(s"n$id").toString
+      new NodeSpec(
+        id,
+        s"n$id",
+        s"c$cores",
+        0,
+        s"h$id",
+        address,
+        9300,
+        cores,
+        cores * (4L << 30),
+        1L << 42,
+        folder
+      )
+    }
+    val spec =
+      new PoolSpec("wide", nodes.asJava, Seq(Int.box(0)).asJava, null, "239.1.1.1", 9299, false)
+    spec.write(dir)
+    spec
+  }
+
+  private def startDriver(spec: PoolSpec, simulated: SimulatedPod): Cluster = {
+    val dir = Path.of(spec.node(0).dir).getParent
+    Keeper.start(spec, 0, PoolSecret.create(PoolSpec.secretDir(dir)))
+    val pool = Pool.open(dir)
+    spec.nodes.forEach(pool.membership.join(_))
+    pool.catalog.commit(table(Layout.mirrored(spec.pairsOf(0))))
+    val session = SparkSession
+      .builder()
+      .master(PinnedCluster.Master)
+      .config(Settings.Sql ++ Settings.Engine ++ Settings.Cluster ++ Settings.Local)
+      .config(Settings.security(pool.secret))
+      .config("spark.log.level", "ERROR")
+      .config("spark.network.timeout", "1h")
+      .getOrCreate()
+    simulated.startExecutors(session.sparkContext)
+    val driver = new Driver(dir, pool, spec.node(0), session, simulated)
+    val cluster = new Cluster(driver, 0, pool.journal.takeOver(0))
+    new HealthMonitor(cluster).start()
+    def available = CompletableFuture.supplyAsync(() => cluster.pod.availableMembers, cluster.loop)
+    await(available.join.size == spec.nodes.size)
+    cluster
+  }
+
+  private def table(layout: Layout): Table = {
+    val cuts = LargeTables.cut(layout, chunks.toLong, chunks - 1L, 1, 1).asScala
+    val files = cuts.zipWithIndex.map { case (cut, i) =>
+      new StoredFile(s"chunk-$i", new Digest(2, i.toLong), 150000000, 7500000, cut.holders)
+    }
+    val schema = StructType.fromDDL("id BIGINT, at BIGINT").json
+    new Table("t", schema, Seq(new Segment("s", layout, files.asJava)).asJava)
+  }
+}
+
+/** Asks a driver's loop a question every few milliseconds, and keeps the longest wait. */
+private final class LoopProbe(cluster: Cluster) {
+  private val threads = ManagementFactory.getThreadMXBean
+  private val loop = CompletableFuture.supplyAsync(() => Thread.currentThread, cluster.loop).join
+  private val startNanos = System.nanoTime
+  @volatile private var longestNanos = 0L
+  @volatile private var longestCpuNanos = 0L
+  @volatile private var heapBytes = 0L
+
+  private def cpuNanos = threads.getThreadCpuTime(loop.getId)
+
+  cluster.every(5) {
+    val (before, cpuBefore) = (System.nanoTime, cpuNanos)
+    CompletableFuture.runAsync(() => (), cluster.loop).join()
+    longestNanos = longestNanos.max(System.nanoTime - before)
+    longestCpuNanos = longestCpuNanos.max(cpuNanos - cpuBefore)
+    if (cpuNanos - cpuBefore > 200000000)
+      println(
+        s"SLOW at ${(before - startNanos) / 1000000} cpu ${(cpuNanos - cpuBefore) / 1000000} wall ${(System.nanoTime - before) / 1000000}"
+      )
+    val pools = ManagementFactory.getMemoryPoolMXBeans.asScala.filter(_.getName.contains("Old"))
+    heapBytes = heapBytes.max(pools.map(_.getUsage.getUsed).sum)
+  }
+
+  def report(): String =
+    s"In ${(System.nanoTime - startNanos) / 1000000000} s the loop worked for ${cpuNanos / 1000000} ms. " +
+      s"It was deaf for at most ${longestNanos / 1000000} ms, and for ${longestCpuNanos / 1000000} ms " +
+      s"by its own work. The old generation held at most ${heapBytes >> 20} MB, garbage included."
+}
