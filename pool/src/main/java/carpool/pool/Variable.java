@@ -10,7 +10,10 @@ public enum Variable {
   CARPOOL_ARCHIVE(
       "`0`: the launcher archives no classes. That saves a build 20 seconds, and slows every JVM's"
           + " start."),
-  CARPOOL_DAEMON_OPTS("JVM flags for the daemons that `up` and `node` start."),
+  CARPOOL_DAEMON_OPTS(
+      "JVM flags for the daemons that `up` and `node` start. With"
+          + " `-Dcarpool.shuffle.buffer.bytes=N` each has N bytes of heap for sending large shuffles in passes."
+          + " Default: an eighth of its node's memory, or none below 15 GiB."),
   CARPOOL_DRIVER_OPTS("JVM flags for drivers, such as `-Xmx16g` or `-Dcarpool.log=debug`."),
   CARPOOL_EXECUTOR_OPTS(
       "JVM flags for executors. With `-Dcarpool.share.bytes=N` a node divides shares of over N bytes"

@@ -25,6 +25,8 @@ class SharesTest {
   void start() {
     // Of the join's two sides, only the larger has shares that are divided before they are read.
     pool.export("CARPOOL_EXECUTOR_OPTS", "-Dcarpool.share.bytes=800000");
+    // The larger shuffles do not fit these buffers, and are sent in passes.
+    pool.export("CARPOOL_DAEMON_OPTS", "-Dcarpool.shuffle.buffer.bytes=4000000");
     pool.up("--nodes", "2,4,0", "--share-executors");
     pool.load(Parcels.table(pool.oracle(), "parcels", 1_200_000, 0), 2);
   }
@@ -48,7 +50,8 @@ class SharesTest {
     pool.oracle().assertAnswers(output, sql);
     output.assertIdenticalTo(pool.reference("joined"));
     assertThat(pool.folder().resolve("pool/crews/crew1/logs").files())
-        .anySatisfy(log -> assertThat(log).content().contains("divides share"));
+        .anySatisfy(log -> assertThat(log).content().contains("divides share"))
+        .anySatisfy(log -> assertThat(log).content().containsPattern("is sent in [2-9] passes"));
   }
 
   @Test

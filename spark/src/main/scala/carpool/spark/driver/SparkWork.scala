@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory
  * for each node would cost the square of their number: Spark offers every executor to every job, and
  * tells every executor when a job's code can be deleted.
  *
- * @param read turns what `writer` sends back into the result
+ * @param read turns what `writer` sends back into the result, on any thread
  */
 private final class SparkWork[W, R](
     cluster: Cluster,
@@ -114,7 +114,8 @@ private final class SparkWork[W, R](
 
   private lazy val isSmall = (0 until stage.count).map(stage.bytes).sum < (cluster.cores << 18)
 
-  private def partitionsOf(task: Task[R]) = task.inputs.asScala.flatMap(stage.partitionsOf(_))
+  private def partitionsOf(task: Task[R]) =
+    if (stage.readsPartitions) task.inputs.asScala.flatMap(stage.partitionsOf(_)) else Nil
 
   private def supply(tasks: Seq[Task[R]]): CompletableFuture[Void] = {
     val deliveries =
@@ -136,8 +137,11 @@ private final class SparkWork[W, R](
         new TaskRDD(sc, stage.bound.rows, writer, stage.codebooksRead, inputs),
         new TaskRDD.First[Outcome[W]],
         tasks.indices,
-        (index, outcome: Outcome[W]) =>
-          Future(report(tasks(index), outcome)).failed.foreach(Cluster.abandon),
+        (index, outcome: Outcome[W]) => {
+          // Decoding a large stage's results takes seconds in all, which the loop cannot spare.
+          val decoded = outcome.copy(results = outcome.results.map(read))
+          Future(report(tasks(index), decoded)).failed.foreach(Cluster.abandon)
+        },
         ()
       )
       sc.clearCallSite()
@@ -169,13 +173,13 @@ private final class SparkWork[W, R](
       tasks(task).failed(new StageFailure(Blame.NODE, reason))
   }
 
-  private def report(task: Task[R], outcome: Outcome[W]): Unit = outcome.failure match {
+  private def report(task: Task[R], outcome: Outcome[R]): Unit = outcome.failure match {
     case None =>
       cpuNanos += outcome.cpuNanos
       sampledBlocks = sampledBlocks.plus(outcome.blockSizes)
       inputsTimed += outcome.results.size
       task.inputs.asScala.lazyZip(outcome.printed).foreach(stage.printout.add(_, _))
-      task.finished(outcome.results.map(read).asJava)
+      task.finished(outcome.results.asJava)
     case Some(failure) =>
       if (failure.blame == Blame.INPUT)
         partitionsOf(task).foreach(_._1.exchange.distrust(task.node))

@@ -97,6 +97,8 @@ private final class StageInputs(
     case _ => false
   }
 
+  val readsPartitions: Boolean = reads.exists(_.exists(_.isInstanceOf[PartitionSource]))
+
   def partitionsOf(input: Int): Seq[(Shuffled, Int)] = reads(input).collect {
     case read: PartitionSource => shuffles(read.share.stage) -> read.partition
   }

@@ -4,7 +4,7 @@ import java.util.concurrent.{CompletableFuture, ConcurrentHashMap, Executors, Th
 import java.util.concurrent.TimeUnit.MILLISECONDS
 import java.util.concurrent.atomic.AtomicInteger
 
-import carpool.link.{Calls, Digest, Meter}
+import carpool.link.{Calls, Digest, Meter, UnreachableException}
 import carpool.pool.NodeSpec
 import carpool.shuffle.protocol._
 import carpool.shuffle.protocol.ShuffleRequest.BodyCase
@@ -16,6 +16,10 @@ import org.apache.spark.scheduler.carpool.SimulatedExecutor
 private final class SimulatedPod(nodes: Seq[NodeSpec], inputs: Int, shares: Int, taskMillis: Long)
     extends Calls
     with AutoCloseable {
+
+  /** After this long the real transport gives up a call to a silent node. */
+  private val SilenceMillis = 4500L
+
   private val daemonTimer = Executors.newSingleThreadScheduledExecutor()
   private val taskTimer = Executors.newScheduledThreadPool(2)
   private val dead = ConcurrentHashMap.newKeySet[Int]()
@@ -51,7 +55,7 @@ private final class SimulatedPod(nodes: Seq[NodeSpec], inputs: Int, shares: Int,
     executors.values.foreach(_.register())
   }
 
-  /** The calls to it are never answered. */
+  /** It falls silent. */
   def kill(node: Int): Unit = {
     dead.add(node)
     executors(node).kill()
@@ -71,8 +75,10 @@ private final class SimulatedPod(nodes: Seq[NodeSpec], inputs: Int, shares: Int,
   override def call(node: Int, bytes: Array[Byte], meter: Meter): CompletableFuture[Array[Byte]] = {
     val answer = new CompletableFuture[Array[Byte]]
     val respond: Runnable = () =>
-      if (dead.contains(node)) ()
-      else {
+      if (dead.contains(node)) {
+        val fail: Runnable = () => answer.completeExceptionally(new UnreachableException("silent"))
+        daemonTimer.schedule(fail, SilenceMillis, MILLISECONDS)
+      } else {
         val kind = Messages.decode(bytes).getBodyCase
         if (kind == BodyCase.SEND_ROUND) sending.complete(())
         answer.complete(answers.getOrElse(kind, Array.emptyByteArray))

@@ -147,6 +147,7 @@ final class RoundCoordinator {
     }
     // More passes than participants would only add empty ones.
     int passes = (int) Math.min(plan.participantCount(), Math.ceil(fill / BUFFER_FILL));
+    LOG.info("A round of stage {} is sent in {} passes", stage.plan().id(), passes);
     return all(IntStream.range(0, passes).mapToObj(pass -> runPass(pass, passes)));
   }
 

@@ -15,6 +15,7 @@ public final class Task<R> {
   private final CompletableFuture<List<R>> outcome = new CompletableFuture<>();
   private volatile long queuedAtMillis = NOT_STARTED;
   private volatile long startedAtMillis = NOT_STARTED;
+  private volatile long finishedAtMillis = Long.MAX_VALUE;
 
   Task(int node, List<Integer> inputs, Loop loop) {
     this.node = node;
@@ -47,6 +48,7 @@ public final class Task<R> {
 
   /** With a result for each input, in order. */
   public void finished(List<R> results) {
+    finishedAtMillis = loop.nowMillis();
     outcome.complete(results);
   }
 
@@ -56,6 +58,11 @@ public final class Task<R> {
 
   long queuedAtMillis() {
     return queuedAtMillis;
+  }
+
+  /** Once it has started. The time for which its result waits in the driver does not count. */
+  long runningMillis() {
+    return Math.min(finishedAtMillis, loop.nowMillis()) - startedAtMillis;
   }
 
   long startedAtMillis() {

@@ -1,5 +1,7 @@
 package carpool.shuffle.tasks;
 
+import carpool.shuffle.health.Backlog;
+import java.util.concurrent.Executor;
 import carpool.shuffle.health.Loop;
 import carpool.shuffle.health.Pod;
 import carpool.shuffle.health.StageFailure;
@@ -60,6 +62,10 @@ public final class TaskScheduler<R> {
   private final Pod pod;
   private final Work<R> work;
   private final Listener<R> listener;
+
+  /** Where tasks' outcomes are dealt with. Those of a large stage can keep the loop busy for seconds. */
+  private final Executor outcomes;
+
   private final List<InputState<R>> inputs = new ArrayList<>();
 
   /** Inputs that something has happened to. No others are looked at, for there may be 100,000. */
@@ -79,6 +85,7 @@ public final class TaskScheduler<R> {
   public TaskScheduler(Pod pod, Work<R> work, Listener<R> listener) {
     this.pod = pod;
     this.work = work;
+    this.outcomes = work.inputs() > Loop.SLICE ? new Backlog(pod.loop()) : pod.loop();
     this.stragglers = new StragglerDetector(pod.sharesAnExecutor());
     this.listener = listener;
     for (int input = 0; input < work.inputs(); input++) {
@@ -114,15 +121,20 @@ public final class TaskScheduler<R> {
                 .forEach(
                     node ->
                         inputsByNode.computeIfAbsent(node, key -> new ArrayList<>()).add(input));
-    Runnable launch =
-        () -> {
-          launch(inputsByNode);
-          IntStream.range(0, inputs.size())
-              .filter(i -> inputs.get(i).awaited == 0)
-              .forEach(changed::add);
-          advance();
-        };
-    pod.loop().inSlices(inputs.size(), sort).thenRun(() -> orFail(launch));
+    List<Task<R>> tasks = new ArrayList<>();
+    pod.loop()
+        .inSlices(inputs.size(), sort)
+        .thenRun(() -> tasks.addAll(cut(inputsByNode)))
+        .thenCompose(ignored -> pod.loop().inSlices(tasks.size(), index -> follow(tasks.get(index))))
+        .thenRun(
+            () -> {
+              run(tasks);
+              IntStream.range(0, inputs.size())
+                  .filter(input -> inputs.get(input).awaited == 0)
+                  .forEach(changed::add);
+              advance();
+            })
+        .exceptionally(this::failUnexpectedly);
   }
 
   /** Like {@link #start}, but an input is settled even if its nodes give no result. */
@@ -257,26 +269,39 @@ public final class TaskScheduler<R> {
   }
 
   private void launch(Map<Integer, List<Integer>> inputsByNode) {
-    if (stopped || inputsByNode.isEmpty()) {
-      return;
-    }
+    List<Task<R>> tasks = cut(inputsByNode);
+    tasks.forEach(this::follow);
+    run(tasks);
+  }
+
+  private List<Task<R>> cut(Map<Integer, List<Integer>> inputsByNode) {
     List<Task<R>> tasks = new ArrayList<>();
     inputsByNode.forEach(
         (node, mine) ->
             tasks.addAll(
                 TaskCutter.cut(pod, work, node, mine, input -> inputs.get(input).runsAlone)));
-    for (Task<R> task : tasks) {
-      Attempt attempt = new Attempt();
-      attempt.nodeSeenAtMillis = pod.loop().nowMillis();
-      for (int input : task.inputs()) {
-        attempt.bytes += work.bytes(input);
-        inputs.get(input).awaited++;
-        inputs.get(input).running.add(task);
-      }
-      attempts.put(task, attempt);
-      task.outcome().whenCompleteAsync((all, e) -> orFail(() -> ended(task, all, e)), pod.loop());
+    return tasks;
+  }
+
+  private void follow(Task<R> task) {
+    if (stopped) {
+      return;
     }
-    work.run(tasks);
+    Attempt attempt = new Attempt();
+    attempt.nodeSeenAtMillis = pod.loop().nowMillis();
+    for (int input : task.inputs()) {
+      attempt.bytes += work.bytes(input);
+      inputs.get(input).awaited++;
+      inputs.get(input).running.add(task);
+    }
+    attempts.put(task, attempt);
+    task.outcome().whenCompleteAsync((all, e) -> orFail(() -> ended(task, all, e)), outcomes);
+  }
+
+  private void run(List<Task<R>> tasks) {
+    if (!stopped && !tasks.isEmpty()) {
+      work.run(tasks);
+    }
   }
 
   /** A future would swallow the exception, and the stage would wait for ever. */
@@ -284,9 +309,14 @@ public final class TaskScheduler<R> {
     try {
       step.run();
     } catch (RuntimeException e) {
-      LOG.error("A stage met an unexpected error", e);
-      fail(StageFailure.of(e, Blame.FINAL));
+      failUnexpectedly(e);
     }
+  }
+
+  private Void failUnexpectedly(Throwable error) {
+    LOG.error("A stage met an unexpected error", error);
+    fail(StageFailure.of(error, Blame.FINAL));
+    return null;
   }
 
   private void ended(Task<R> task, List<R> results, Throwable failure) {
@@ -296,7 +326,7 @@ public final class TaskScheduler<R> {
     }
     if (failure == null && task.startedAtMillis() != Task.NOT_STARTED) {
       chargeLag(task, attempt, true);
-      long millis = pod.loop().nowMillis() - task.startedAtMillis();
+      long millis = task.runningMillis();
       stragglers.record(attempt.bytes, millis);
       listener.onTimed(task.node(), millis);
     }
@@ -413,7 +443,6 @@ public final class TaskScheduler<R> {
   }
 
   private void recordLags() {
-    long now = pod.loop().nowMillis();
     Map<Integer, Long> lagsByNode = new HashMap<>();
     attempts.forEach(
         (task, attempt) -> {
@@ -423,7 +452,7 @@ public final class TaskScheduler<R> {
                 .ifPresent(
                     expected ->
                         lagsByNode.merge(
-                            task.node(), now - task.startedAtMillis() - expected, Math::max));
+                            task.node(), task.runningMillis() - expected, Math::max));
           }
         });
     stragglers.recordLags(lagsByNode.values(), pod.members().size());
@@ -445,7 +474,7 @@ public final class TaskScheduler<R> {
     if (allowed.isEmpty()) {
       return;
     }
-    long lag = pod.loop().nowMillis() - task.startedAtMillis() - allowed.getAsLong();
+    long lag = task.runningMillis() - allowed.getAsLong();
     if (lag > 0 || finished) {
       pod.lagged(task.node(), lag - attempt.lagChargedMillis);
       attempt.lagChargedMillis = lag;
