@@ -2,6 +2,7 @@ package carpool.spark.driver
 
 import java.util.concurrent.{CompletableFuture, CompletionException}
 
+import scala.collection.concurrent.TrieMap
 import scala.concurrent.{Future, Promise}
 import scala.jdk.CollectionConverters._
 import scala.jdk.FutureConverters._
@@ -35,7 +36,7 @@ private final class JobRun(
   private var publication = Option.empty[OutputCommitter]
   private var writing = Option.empty[SparkWork[Written, Part]]
   private var printout = Option.empty[Printout]
-  private var counted = Map.empty[(Int, Part), Map[String, Long]]
+  private val counted = TrieMap.empty[(Int, Part), Map[String, Long]]
   private var seconds = 0.0
   private var size = Option.empty[StageSize]
   private var unused = Seq.empty[Digest]

@@ -47,7 +47,7 @@ class WideSchedulerTest {
       val cluster = startDriver(spec, simulated)
       import cluster.onLoop
       val job =
-        new Job("j", Job.SQL, "SELECT id, lag(at) OVER (PARTITION BY id ORDER BY at) FROM t")
+        new Job("j", Job.SQL, "SELECT *, lag(at) OVER (PARTITION BY id ORDER BY at) FROM t")
       val plan = JobPlan(
         cluster.session,
         job,
@@ -147,7 +147,8 @@ class WideSchedulerTest {
     val files = cuts.zipWithIndex.map { case (cut, i) =>
       new StoredFile(s"chunk-$i", new Digest(2, i.toLong), 150000000, 7500000, cut.holders)
     }
-    val schema = StructType.fromDDL("id BIGINT, at BIGINT").json
+    // With an array the stage trains no codebook, for which the executors would need real rows.
+    val schema = StructType.fromDDL("id BIGINT, at BIGINT, stops ARRAY<INT>").json
     new Table("t", schema, Seq(new Segment("s", layout, files.asJava)).asJava)
   }
 }

@@ -1,7 +1,6 @@
 package carpool.shuffle.tasks;
 
 import carpool.shuffle.health.Backlog;
-import java.util.concurrent.Executor;
 import carpool.shuffle.health.Loop;
 import carpool.shuffle.health.Pod;
 import carpool.shuffle.health.StageFailure;
@@ -18,6 +17,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.Executor;
 import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -63,7 +63,10 @@ public final class TaskScheduler<R> {
   private final Work<R> work;
   private final Listener<R> listener;
 
-  /** Where tasks' outcomes are dealt with. Those of a large stage can keep the loop busy for seconds. */
+  /**
+   * Where tasks' outcomes are dealt with. Those of a large stage can keep the loop busy for
+   * seconds.
+   */
   private final Executor outcomes;
 
   private final List<InputState<R>> inputs = new ArrayList<>();
@@ -125,7 +128,8 @@ public final class TaskScheduler<R> {
     pod.loop()
         .inSlices(inputs.size(), sort)
         .thenRun(() -> tasks.addAll(cut(inputsByNode)))
-        .thenCompose(ignored -> pod.loop().inSlices(tasks.size(), index -> follow(tasks.get(index))))
+        .thenCompose(
+            ignored -> pod.loop().inSlices(tasks.size(), index -> follow(tasks.get(index))))
         .thenRun(
             () -> {
               run(tasks);
@@ -451,8 +455,7 @@ public final class TaskScheduler<R> {
                 .expectedMillis(attempt.bytes)
                 .ifPresent(
                     expected ->
-                        lagsByNode.merge(
-                            task.node(), task.runningMillis() - expected, Math::max));
+                        lagsByNode.merge(task.node(), task.runningMillis() - expected, Math::max));
           }
         });
     stragglers.recordLags(lagsByNode.values(), pod.members().size());

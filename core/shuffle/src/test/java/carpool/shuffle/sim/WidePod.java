@@ -72,10 +72,7 @@ final class WidePod {
   /** Of the simulated nodes, and of the measured one. It is not the driver's. */
   private long othersNanos;
 
-  /**
-   * @param r at which the stage runs
-   */
-  WidePod(WideStage stage, int r) {
+  WidePod(WideStage stage) {
     this.stage = stage;
     this.allReceived = allReceived();
     this.victim = stage.members.size() - 1;
@@ -96,7 +93,7 @@ final class WidePod {
     Map<Integer, Layout> layouts = new HashMap<>();
     IntStream.range(0, stage.inputs()).forEach(input -> layouts.put(input, stage.layout));
     Shuffle.Plan plan =
-        new Shuffle.Plan(STAGE, stage.partitions, r, 0, false, layouts, stage.dealtAs);
+        new Shuffle.Plan(STAGE, stage.partitions, 4, 0, false, layouts, stage.dealtAs);
     this.shuffle = new Shuffle(pod, plan, new Executors(), new Journal());
   }
 

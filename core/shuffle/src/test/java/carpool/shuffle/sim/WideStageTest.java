@@ -31,7 +31,7 @@ class WideStageTest {
   private static final int READ_AHEAD_BYTES = IS_LARKSPUR ? 128 << 10 : 4 << 10;
 
   private final WideStage stage = new WideStage();
-  private final WidePod pod = new WidePod(stage, Integer.getInteger("carpool.scale.r", 4));
+  private final WidePod pod = new WidePod(stage);
 
   @Test
   void theDriverSendsNothingThatGrowsWithTheGroups() {
