@@ -169,10 +169,6 @@ private final class LoopProbe(cluster: Cluster) {
     CompletableFuture.runAsync(() => (), cluster.loop).join()
     longestNanos = longestNanos.max(System.nanoTime - before)
     longestCpuNanos = longestCpuNanos.max(cpuNanos - cpuBefore)
-    if (cpuNanos - cpuBefore > 200000000)
-      println(
-        s"SLOW at ${(before - startNanos) / 1000000} cpu ${(cpuNanos - cpuBefore) / 1000000} wall ${(System.nanoTime - before) / 1000000}"
-      )
     val pools = ManagementFactory.getMemoryPoolMXBeans.asScala.filter(_.getName.contains("Old"))
     heapBytes = heapBytes.max(pools.map(_.getUsage.getUsed).sum)
   }

@@ -265,6 +265,41 @@ class ShuffleWorkerTest {
     assertThat(read(report, 0)).isEqualTo(ROWS);
   }
 
+  /** The three nodes' only group is in the first of two passes, which the owner loads. */
+  private MapReport pushIntoABuffer(Consumer<List<byte[]>> toSpans) throws IOException {
+    return pushInFrames(sizes -> owner.ask(TestNode.loadPass(0, 2, 0)), toSpans);
+  }
+
+  @Test
+  void aPassIsWrittenOnlyWhenItEndsAndALaterDriverCanEndIt() throws IOException {
+    MapReport report = pushIntoABuffer(spans -> {});
+    assertThat(owner.file(Inbox.NAME)).isEmptyFile();
+
+    assertThat(finishRound().getPulls()).isZero();
+
+    assertThat(confirms(report.checksum())).isTrue();
+    assertThat(read(report, 0)).isEqualTo(ROWS);
+  }
+
+  @Test
+  void aFlippedFrameInABufferIsNotConfirmed() throws IOException {
+    MapReport report = pushIntoABuffer(spans -> spans.get(3)[50] ^= 1);
+    finishRound();
+
+    assertThat(confirms(report.checksum())).isFalse();
+  }
+
+  @Test
+  void whatAPassHadReceivedIsFetchedOnceItsBufferIsTaken() throws IOException {
+    MapReport report = pushIntoABuffer(spans -> {});
+    owner.ask(TestNode.loadPass(1, 2, 0));
+    finishRound();
+
+    assertThat(confirms(report.checksum())).isFalse();
+    owner.ask(TestNode.fetchPushed(report, 0, 1));
+    assertThat(read(report, 0)).isEqualTo(ROWS);
+  }
+
   @Test
   void aFlippedFrameIsNotConfirmedButRepaired() throws IOException {
     MapReport report = pushInFrames(sizes -> {}, spans -> spans.get(3)[50] ^= 1);

@@ -11,8 +11,10 @@ import carpool.shuffle.protocol.ConfirmBundles;
 import carpool.shuffle.protocol.DiskBudget;
 import carpool.shuffle.protocol.DropStages;
 import carpool.shuffle.protocol.FetchBundles;
+import carpool.shuffle.protocol.FinishPass;
 import carpool.shuffle.protocol.FinishRound;
 import carpool.shuffle.protocol.ListStage;
+import carpool.shuffle.protocol.LoadPass;
 import carpool.shuffle.protocol.MapReport;
 import carpool.shuffle.protocol.MappedBatch;
 import carpool.shuffle.protocol.Messages;
@@ -139,6 +141,16 @@ final class TestNode implements Closeable {
 
   static ShuffleRequest.Builder sendRound(int node) {
     return Messages.request().setSendRound(SendRound.newBuilder().setRound(ROUND).addSenders(node));
+  }
+
+  static ShuffleRequest.Builder loadPass(int pass, int passes, int slot) {
+    return Messages.request()
+        .setLoadPass(
+            LoadPass.newBuilder().setRound(ROUND).setPass(pass).setPasses(passes).setSlot(slot));
+  }
+
+  static ShuffleRequest.Builder finishPass(int pass) {
+    return Messages.request().setFinishPass(FinishPass.newBuilder().setRound(ROUND).setPass(pass));
   }
 
   static ShuffleRequest.Builder finishRound() {

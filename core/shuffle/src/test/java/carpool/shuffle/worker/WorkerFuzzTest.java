@@ -157,6 +157,8 @@ class WorkerFuzzTest {
             TestNode.list(0),
             otherRound,
             TestNode.sendRound(0),
+            TestNode.loadPass(1, 2, 1),
+            TestNode.finishPass(0),
             TestNode.finishRound(),
             Messages.request().setCloseRound(CloseRound.newBuilder().setRound(TestNode.ROUND)),
             Messages.request()
