@@ -22,6 +22,9 @@ import java.util.function.Function;
 public final class PieceStream extends InputStream {
   private static final int WINDOW_BYTES = 4 << 20;
 
+  /** A partition that fills fewer buffers than this is likely to be in the page cache. */
+  private static final int MIN_PREFETCHES = 4;
+
   private record Window(long offset, int length, Digest digest) {}
 
   private final Path folder;
@@ -46,7 +49,7 @@ public final class PieceStream extends InputStream {
     this.folder = folder;
     this.pieces = new ArrayDeque<>(pieces);
     this.onDamage = onDamage;
-    boolean isLarge = pieces.stream().mapToLong(Piece::length).sum() > bufferBytes;
+    boolean isLarge = pieces.stream().mapToLong(Piece::length).sum() > MIN_PREFETCHES * bufferBytes;
     this.prefetchBytes = isLarge ? bufferBytes : 0;
     long longest = pieces.stream().mapToLong(Piece::length).max().orElse(0);
     this.buffer = new byte[(int) Math.min(longest, WINDOW_BYTES)];
