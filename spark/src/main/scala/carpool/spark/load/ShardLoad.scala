@@ -101,22 +101,33 @@ final class ShardLoad(request: LoadRequest, shard: Shard, id: String, pool: Pool
   }
 
   private def complete(agreed: ShardedLoad): String =
-    loads.complete(agreed).toScala.map(shards => completed(shards.asScala.toSeq)).getOrElse {
-      if (loads.unfinished(request.table, id).isPresent) {
-        val missing = Units.counted(loads.missing(agreed).size, "shard")
-        s"load $id lacks $missing, and no job sees any of its rows until all are stored"
-      } else if (loads.completed(request.table, id).isPresent) s"load $id is complete"
-      else throw dropped
-    }
+    loads
+      .complete(agreed)
+      .toScala
+      .map(shards => completed(agreed, shards.asScala.toSeq))
+      .getOrElse {
+        if (loads.unfinished(request.table, id).isPresent) {
+          val missing = Units.counted(loads.missing(agreed).size, "shard")
+          s"load $id lacks $missing, and no job sees any of its rows until all are stored"
+        } else if (loads.completed(request.table, id).isPresent) s"load $id is complete"
+        else throw dropped
+      }
 
-  private def completed(shards: Seq[Segment]): String = {
+  private def completed(agreed: ShardedLoad, shards: Seq[Segment]): String = {
     val rows = shards.map(_.chunks.asScala.map(_.rows).sum)
     val chunks = Units.counted(shards.map(_.chunks.size).sum, "chunk")
     val excess = rows.max.toDouble * rows.size / rows.sum.max(1)
     val warning = Option.when(excess > ShardLoad.MaxEvenExcess)(
       f"\nits largest shard has $excess%.1f times the mean, so coding will save less on this table"
     )
-    s"load $id is complete: ${Units.counted(rows.sum, "row")} in $chunks${warning.mkString}"
+    val tooFewChunks =
+      Option(agreed.cutting).filter(_.rows * ShardLoad.MaxUnderestimate < rows.sum).map { cutting =>
+        s"\nits chunks were cut for ${Units.counted(cutting.rows, "row")}, because shard " +
+          s"${cutting.proposer} began first and is small. Jobs will use few nodes. To mend that, " +
+          "load it again and let a shard of the usual size begin"
+      }
+    val advice = tooFewChunks.orElse(warning).mkString
+    s"load $id is complete: ${Units.counted(rows.sum, "row")} in $chunks$advice"
   }
 
   private def alreadyComplete(stamps: java.util.List[java.lang.Long]): String = {
@@ -159,4 +170,7 @@ private object ShardLoad {
 
   /** A shard fills its batches whatever its size, so unequal shards make unequal units. */
   private val MaxEvenExcess = 1.25
+
+  /** The first shard to begin cuts the whole load as if all shards were of its size. */
+  private val MaxUnderestimate = 10
 }

@@ -25,14 +25,23 @@ public final class LinkGauge {
   /** In bytes a second, and never zero. */
   public static CompletableFuture<Double> measure(Pod pod) {
     LinkGauge gauge = new LinkGauge(pod);
-    List<Integer> nodes =
-        pod.members().stream().map(Member::node).filter(pod::isReachable).toList();
+    List<Integer> nodes = sources(pod);
     for (int call = 0; call < CALLS_AT_ONCE && !nodes.isEmpty(); call++) {
       gauge.keepAsking(nodes.get(call % nodes.size()));
     }
     CompletableFuture<Double> rate = new CompletableFuture<>();
     pod.loop().schedule(SETTLE_MILLIS, () -> gauge.count(rate));
     return rate;
+  }
+
+  /** Answers from the driver's own host or rack would not cross the link. */
+  private static List<Integer> sources(Pod pod) {
+    List<Integer> all = pod.members().stream().map(Member::node).filter(pod::isReachable).toList();
+    List<Integer> far =
+        all.stream()
+            .filter(node -> pod.home().map(it -> pod.areApart(it, node)).orElse(true))
+            .toList();
+    return far.isEmpty() ? all : far;
   }
 
   private void count(CompletableFuture<Double> rate) {
