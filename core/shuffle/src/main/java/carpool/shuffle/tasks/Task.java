@@ -56,6 +56,13 @@ public final class Task<R> {
     outcome.completeExceptionally(failure);
   }
 
+  /**
+   * The engine keeps a stage's tasks until all have ended, and their results can take gigabytes.
+   */
+  void forgetResults() {
+    outcome.obtrudeValue(List.of());
+  }
+
   long queuedAtMillis() {
     return queuedAtMillis;
   }

@@ -345,6 +345,7 @@ public final class TaskScheduler<R> {
         inputs.get(task.inputs().get(i)).hasResult = true;
         listener.onResult(task.inputs().get(i), task.node(), results.get(i));
       }
+      task.forgetResults();
     } else {
       count(task, StageFailure.of(failure, Blame.NODE));
     }
