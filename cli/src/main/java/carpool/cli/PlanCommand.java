@@ -2,6 +2,7 @@ package carpool.cli;
 
 import carpool.cli.plan.Advice;
 import carpool.cli.plan.AdviceText;
+import carpool.cli.setup.ChunkSize;
 import carpool.cli.setup.PoolFile;
 import carpool.cli.setup.WhatIf;
 import carpool.coding.Family;
@@ -55,6 +56,12 @@ final class PlanCommand implements Callable<Integer> {
   private LoadCommand.Code code;
 
   @Option(
+      names = "--chunk-size",
+      paramLabel = "SIZE",
+      description = "Predict a night whose tables are all loaded with this. Default: the plan's.")
+  private ChunkSize chunkSize;
+
+  @Option(
       names = "--no-multicast",
       description = "Predict a night in which every frame goes by unicast.")
   private boolean noMulticast;
@@ -71,7 +78,13 @@ final class PlanCommand implements Callable<Integer> {
         code == LoadCommand.Code.auto ? null : Family.valueOf(code.name().toUpperCase(Locale.ROOT));
     Advice advice =
         pods.applyTo(PoolFile.read(poolFile))
-            .advice(new WhatIf(family, coding.r(), noMulticast, jobs))
+            .advice(
+                new WhatIf(
+                    family,
+                    coding.r(),
+                    chunkSize == null ? null : chunkSize.bytes(),
+                    noMulticast,
+                    jobs))
             .orElseThrow(
                 () -> new UserError(poolFile + " has no [night] to plan: see docs/planning.md."));
     System.out.print(json ? advice.toJson() : new AdviceText(advice).toString());

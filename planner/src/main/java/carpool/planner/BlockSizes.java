@@ -53,7 +53,7 @@ public final class BlockSizes {
 
   /** The page cache serves all the reducers of a share of up to this size. */
   public static long maxUndividedBytes(long nodeMemoryBytes) {
-    return nodeMemoryBytes / 4;
+    return Limits.pageCacheBytes(nodeMemoryBytes);
   }
 
   /**

@@ -27,13 +27,22 @@ record ChunkModel(Long plannedBytes, double count, double lostGain) {
       return new ChunkModel(null, count, emptyBatches * emptyBatches);
     }
     long bytes = LargeTables.chunkBytes(layout, tableBytes);
-    if (layout.family() != Family.MIRRORED && layout.r() > 2) {
-      return new ChunkModel(bytes, (double) tableBytes / bytes, 0);
-    }
     long fewEnough = Math.min(LargeTables.MOST_CHUNK_BYTES, tableBytes / MAX_PLANNED_CHUNKS);
-    bytes = Math.max(bytes, fewEnough);
-    double count = (double) tableBytes / bytes;
-    return new ChunkModel(bytes, count, lostByChance(count / layout.batchCount()));
+    return ofSize(
+        layout, tableBytes, hasGroupsOfThree(layout) ? Math.max(bytes, fewEnough) : bytes);
+  }
+
+  /** Chunks of a given size fall to the batches by chance. */
+  static ChunkModel ofSize(Layout layout, long tableBytes, long chunkBytes) {
+    double count = Math.max(1, (double) tableBytes / chunkBytes);
+    return new ChunkModel(
+        chunkBytes,
+        count,
+        hasGroupsOfThree(layout) ? lostByChance(count / layout.batchCount()) : 0);
+  }
+
+  private static boolean hasGroupsOfThree(Layout layout) {
+    return layout.family() == Family.MIRRORED || layout.r() <= 2;
   }
 
   /** Left to choose, each of many loads would give every batch a chunk of its own. */

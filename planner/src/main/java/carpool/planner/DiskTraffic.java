@@ -2,6 +2,7 @@ package carpool.planner;
 
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 
 /** What some work reads from and writes to the files of all nodes together. Immutable. */
 final class DiskTraffic {
@@ -20,6 +21,11 @@ final class DiskTraffic {
           seeks + other.seeks);
     }
 
+    Amount times(double factor) {
+      return new Amount(
+          readBytes * factor, cachedBytes * factor, writtenBytes * factor, seeks * factor);
+    }
+
     Amount withCachedShare(double share) {
       double cached = cachedBytes + (readBytes - cachedBytes) * share;
       return new Amount(readBytes, cached, writtenBytes, seeks * (1 - share));
@@ -36,6 +42,11 @@ final class DiskTraffic {
     return plus(new DiskTraffic(Map.of(use, new Amount(bytes, 0, 0, seeks))));
   }
 
+  /** For what is read again as soon as it has been written. */
+  DiskTraffic plusCachedRead(DiskUse use, double bytes) {
+    return plus(new DiskTraffic(Map.of(use, new Amount(bytes, bytes, 0, 0))));
+  }
+
   /** Writes count no seeks, because the kernel collects them into long runs. */
   DiskTraffic plusWritten(DiskUse use, double bytes) {
     return plus(new DiskTraffic(Map.of(use, new Amount(0, 0, bytes, 0))));
@@ -50,9 +61,17 @@ final class DiskTraffic {
 
   /** The same, if the page cache serves this share of the reads that so far reach the disks. */
   DiskTraffic withCachedShare(double share) {
-    Map<DiskUse, Amount> cached = new EnumMap<>(DiskUse.class);
-    amounts.forEach((use, amount) -> cached.put(use, amount.withCachedShare(share)));
-    return new DiskTraffic(cached);
+    return map(amount -> amount.withCachedShare(share));
+  }
+
+  DiskTraffic times(double factor) {
+    return map(amount -> amount.times(factor));
+  }
+
+  private DiskTraffic map(UnaryOperator<Amount> change) {
+    Map<DiskUse, Amount> changed = new EnumMap<>(DiskUse.class);
+    amounts.forEach((use, amount) -> changed.put(use, change.apply(amount)));
+    return new DiskTraffic(changed);
   }
 
   /** What reaches the disks. */

@@ -12,19 +12,19 @@ public enum DiskUse {
   CANCEL,
   /** A receiver writes what it has decoded. */
   INBOX,
-  /** A receiver reads its inbox to check it. */
+  /** A receiver reads its inbox to check it, unless it checked each pass in its buffer. */
   VERIFY,
-  /** A node reads a large share, and writes a file for each of its partitions. */
+  /** A node reads a large share, and writes a file for each partition and column. */
   DIVIDE,
-  /** Every job reads the whole of each of its shuffles, also one that it shares with others. */
+  /** Every job reads each of its shuffles: of a divided share, only its own columns. */
   REDUCE,
   /** A reducer also reads the other partitions of a share that is not divided, and drops them. */
   REST_OF_SHARE,
   /** Sorts and aggregates write the rows that do not fit in memory, and read them back. */
   SPILL,
   /**
-   * Both copies of an output are written, and each is read twice: for its checksum, and to be
-   * checked or copied.
+   * Both copies of an output are written. A writer's daemon checks the file while it grows, and a
+   * file with one writer is read again to be copied.
    */
   OUTPUT
 }

@@ -27,9 +27,6 @@ final class Heaps {
 
   private static final int DRIVER_BYTES_PER_BUNDLE = 50;
 
-  /** A pod with more nodes pushes all its stages in frames. */
-  private static final int MAX_FETCHING_NODES = 48;
-
   private static final int DAEMON_BYTES_PER_UNIT = 250;
   private static final int DAEMON_BYTES_PER_MAPPED_PIECE = 32;
   private static final int DAEMON_BYTES_PER_RECEIVED_PIECE = 36;
@@ -66,7 +63,7 @@ final class Heaps {
             + stage.pieces() * stage.receivers() * DAEMON_BYTES_PER_RECEIVED_PIECE
             + stage.units() * stage.receivers() * DAEMON_BYTES_PER_UNIT;
     driverBytes += stage.inputs() * DRIVER_BYTES_PER_INPUT;
-    if (!stage.needsMulticast() && pod.members.size() <= MAX_FETCHING_NODES) {
+    if (!stage.needsMulticast() && pod.members.size() <= Limits.MAX_FETCHING_NODES) {
       driverBytes +=
           stage.pieces() * DRIVER_BYTES_PER_PIECE + stage.bundles() * DRIVER_BYTES_PER_BUNDLE;
     }
@@ -91,7 +88,7 @@ final class Heaps {
     return new Excess(
         Limit.DAEMON_HEAP,
         machine.nodeClass(),
-        Math.round(bytes / USABLE_SHARE),
+        Math.round(bytes / USABLE_SHARE) + Limits.shuffleBufferBytes(machine.memoryBytes()),
         Limits.daemonHeapBytes(machine.memoryBytes()));
   }
 

@@ -29,6 +29,9 @@ public final class Limits {
    */
   public static final int ENOUGH_PARTITIONS = 2048;
 
+  /** A pod with more nodes pushes all its stages in frames. */
+  static final int MAX_FETCHING_NODES = 48;
+
   /** A reader is told of its pieces in one message of at most 16 MiB, about 60 bytes for each. */
   static final long MOST_CHUNKS = 250_000;
 
@@ -63,6 +66,11 @@ public final class Limits {
 
   public static long daemonHeapBytes(long nodeMemoryBytes) {
     return Math.max(LEAST_DAEMON_HEAP_BYTES, nodeMemoryBytes / 4);
+  }
+
+  /** What the executor's heap and the daemon's buffer leave of a node's memory. */
+  static long pageCacheBytes(long nodeMemoryBytes) {
+    return nodeMemoryBytes / 4 - shuffleBufferBytes(nodeMemoryBytes);
   }
 
   /**

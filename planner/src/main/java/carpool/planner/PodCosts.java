@@ -2,38 +2,52 @@ package carpool.planner;
 
 import carpool.planner.Workload.Job;
 import java.util.List;
-import java.util.Set;
 
 /** What a pod's shuffles and reducers take of the network, the cores and the disks. */
 final class PodCosts {
   /** Of blocks of a few hundred rows, as journal/shares.md measured it. */
   private static final double DECODED_BYTES_PER_CPU_SECOND = 300e6;
 
-  /** A job decodes only its own columns of a shared scan. Three of twelve took this much. */
-  private static final double DECODED_SHARE_OF_A_SHARED_SCAN = 0.25;
-
   /** To decode a row and encode it again takes 520 ns there, and it has about 27 bytes. */
   private static final double DIVIDED_BYTES_PER_CPU_SECOND = 52e6;
+
+  /**
+   * With a codebook a row of 23 ordinary bytes takes 450 ns longer to encode, and 340 ns longer to
+   * decode. See journal/codebooks.md.
+   */
+  private static final double CODEBOOK_ENCODED_BYTES_PER_CPU_SECOND = 51e6;
+
+  private static final double CODEBOOK_DECODED_BYTES_PER_CPU_SECOND = 68e6;
 
   private final PodModel pod;
   private final Calibration calibration;
   private final Network network;
-  private final Set<String> sharedStages;
+  private final ExchangeDisks exchange;
 
   PodCosts(PodModel pod) {
     this.pod = pod;
     this.calibration = pod.shared.calibration();
     this.network = pod.shared.hardware().network();
-    this.sharedStages = pod.shared.workload().sharedStages();
+    this.exchange = new ExchangeDisks(pod);
   }
 
   /** From the stage's input until its owners have verified their inboxes and divided them. */
   Cost shuffle(StageModel stage) {
+    double scannedBytes = scannedBytes(stage.stage().tables());
+    DiskTraffic disk =
+        exchange
+            .delivery(stage)
+            .plusRead(
+                DiskUse.SCAN,
+                scannedBytes * stage.r(),
+                scannedBytes == 0 ? 0 : stage.inputs() * stage.r())
+            .plusWritten(DiskUse.MAP_OUTPUT, stage.bytes() * stage.r());
     return tasks(stage.stage().cpuSeconds() * stage.r())
+        .plus(forCodebook(stage, stage.r(), CODEBOOK_ENCODED_BYTES_PER_CPU_SECOND))
         .plus(frames(stage))
         .plus(divide(stage))
         .plus(Cost.ofUnicast(stage.reportBytes()))
-        .plus(Cost.ofDisk(stage.diskTraffic(scannedBytes(stage.stage().tables()))));
+        .plus(Cost.ofDisk(disk));
   }
 
   /** What the job shares with no other: reading its shuffles, its last stage, and its output. */
@@ -42,18 +56,19 @@ final class PodCosts {
     int writers = twice ? 2 : 1;
     Cost cost = tasks(job.cpuSeconds() * writers).plus(twice ? resend(job) : copy(job));
     for (Workload.Stage stage : job.stages()) {
-      Cost reading = read(pod.stage(job, stage), pod.partitions(job));
+      Cost reading = read(job, pod.stage(job, stage));
       cost = cost.plus(twice && stage.feedsOutput() ? reading.plus(reading) : reading);
     }
-    double spilledBytes = Spills.bytes(pod, job) * writers;
+    double spilledBytes = Spills.diskBytes(pod, job) * writers;
     DiskTraffic disk =
         DiskTraffic.NONE
             .plusRead(DiskUse.SCAN, scannedBytes(job.tables()) * writers, 0)
             .plusWritten(DiskUse.SPILL, spilledBytes)
             .plusRead(DiskUse.SPILL, spilledBytes, 0)
             .plusWritten(DiskUse.OUTPUT, 2 * job.outputBytes())
-            .plusRead(DiskUse.OUTPUT, 4 * job.outputBytes(), 0);
-    return cost.plus(Cost.ofCpu(Spills.cpuSeconds(spilledBytes))).plus(Cost.ofDisk(disk));
+            .plusCachedRead(DiskUse.OUTPUT, writers * job.outputBytes())
+            .plusRead(DiskUse.OUTPUT, twice ? 0 : job.outputBytes(), 0);
+    return cost.plus(Cost.ofCpu(Spills.cpuSeconds(pod, job) * writers)).plus(Cost.ofDisk(disk));
   }
 
   /** Partners take a share's partitions in turn, so each of them divides all of it. */
@@ -61,35 +76,49 @@ final class PodCosts {
     double copies = stage.dividedShare() * stage.receivers();
     DiskTraffic disk =
         DiskTraffic.NONE
-            .plusRead(DiskUse.DIVIDE, stage.bytes() * copies, stage.pieces() * copies)
+            .plusRead(DiskUse.DIVIDE, stage.bytes() * copies, exchange.seeksToRead(stage) * copies)
             .plusWritten(DiskUse.DIVIDE, stage.dividedBytes());
     return Cost.ofDisk(disk)
-        .plus(Cost.ofCpu(stage.bytes() * copies / DIVIDED_BYTES_PER_CPU_SECOND));
+        .plus(Cost.ofCpu(stage.bytes() * copies / DIVIDED_BYTES_PER_CPU_SECOND))
+        .plus(forCodebook(stage, copies, CODEBOOK_DECODED_BYTES_PER_CPU_SECOND));
+  }
+
+  /** What so many passes over the stage's rows take longer if it has a codebook. */
+  private Cost forCodebook(StageModel stage, double passes, double bytesPerCpuSecond) {
+    return pod.hasCodebook(stage.stage())
+        ? Cost.ofCpu(stage.stage().bytes() * passes / bytesPerCpuSecond)
+        : Cost.NONE;
   }
 
   /**
-   * A reducer reads its own file of a divided share. Of another share it reads all pieces, in the
-   * order of their inputs and with a seek for each. The reducers of one share run at about the same
-   * time but not in step, so the page cache serves the later ones as far as it holds a partition
-   * for each core.
+   * Of a divided share a reducer reads only its own partition, and only its job's columns. Of
+   * another share it reads everything, and so does each partner, since they take its partitions in
+   * turn. The reducers of one share run at about the same time but not in step, so the page cache
+   * serves the later ones as far as it holds the shares that are being read.
    */
-  private Cost read(StageModel stage, long partitions) {
+  private Cost read(Job job, StageModel stage) {
+    double columns = pod.shared.workload().jobsThatRead(stage.stage()) > 1 ? job.columnShare() : 1;
     double undivided = 1 - stage.dividedShare();
-    double others = undivided * (stage.shares().readers() - 1);
-    double droppedBytes = stage.bytes() * others;
-    double ownBytes = stage.bytes() * undivided + stage.dividedBytes() / stage.receivers();
-    double runningBytes = stage.bytes() * pod.cores / partitions;
+    double readers = stage.shares().readers();
+    double nodes = Math.min(stage.receivers(), readers);
+    double runningBytes = stage.bytes() * nodes * pod.cores / pod.partitions(job);
+    DiskTraffic once =
+        DiskTraffic.NONE.plusRead(
+            DiskUse.REST_OF_SHARE,
+            stage.bytes() * undivided,
+            exchange.seeksToRead(stage) * undivided);
     DiskTraffic disk =
-        DiskTraffic.NONE
-            .plusRead(DiskUse.REST_OF_SHARE, droppedBytes, stage.pieces() * others)
+        once.times(readers - nodes)
             .withCachedShare(Math.min(1, pod.pageCacheBytes / runningBytes))
-            .plusRead(DiskUse.REDUCE, ownBytes, stage.pieces() * undivided);
-    double decodedBytes = droppedBytes * decodedShare(stage.stage());
-    return Cost.ofDisk(disk).plus(Cost.ofCpu(decodedBytes / DECODED_BYTES_PER_CPU_SECOND));
-  }
-
-  private double decodedShare(Workload.Stage stage) {
-    return sharedStages.contains(stage.id()) ? DECODED_SHARE_OF_A_SHARED_SCAN : 1;
+            .plus(once.times(nodes - 1))
+            .plusRead(DiskUse.REDUCE, stage.bytes() * undivided, once.seeks())
+            .plusRead(DiskUse.REDUCE, columns * stage.dividedBytes() / stage.receivers(), 0);
+    // With a codebook a reducer skips the others' rows, but cannot skip columns.
+    double decodedInVainBytes =
+        pod.hasCodebook(stage.stage()) ? 0 : stage.bytes() * undivided * (readers - 1) * columns;
+    return Cost.ofDisk(disk)
+        .plus(Cost.ofCpu(decodedInVainBytes / DECODED_BYTES_PER_CPU_SECOND))
+        .plus(forCodebook(stage, undivided, CODEBOOK_DECODED_BYTES_PER_CPU_SECOND));
   }
 
   /** Whether a second node reduces the rows too, instead of being sent a copy of the files. */
@@ -115,7 +144,7 @@ final class PodCosts {
 
   private Cost resend(Job job) {
     return resent(job).stream()
-        .map(stage -> frames(stage).plus(divide(stage)).plus(Cost.ofDisk(stage.deliveryTraffic())))
+        .map(stage -> frames(stage).plus(divide(stage)).plus(Cost.ofDisk(exchange.delivery(stage))))
         .reduce(Cost.NONE, Cost::plus);
   }
 

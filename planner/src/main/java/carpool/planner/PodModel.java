@@ -18,9 +18,6 @@ import java.util.function.IntToDoubleFunction;
 
 /** How one pod would store the tables and run the shuffles. */
 final class PodModel {
-  /** An executor's heap grows to the rest of a node's memory. */
-  private static final double PAGE_CACHE_SHARE_OF_MEMORY = 0.25;
-
   final int id;
   final List<Member> members;
   final List<Pair> pairs;
@@ -60,8 +57,9 @@ final class PodModel {
     this.members = nodes.stream().map(hardware::member).toList();
     this.cores = nodes.stream().mapToInt(node -> machine(node).cores()).sum();
     this.pageCacheBytes =
-        PAGE_CACHE_SHARE_OF_MEMORY
-            * nodes.stream().mapToDouble(node -> machine(node).memoryBytes()).sum();
+        nodes.stream()
+            .mapToDouble(node -> Limits.pageCacheBytes(machine(node).memoryBytes()))
+            .sum();
     this.prices = new Prices(hardware.network().linkBytesPerSecond() / shared.busyPods(), cores);
     nodes.forEach(node -> hosts.put(node, machine(node).host()));
     this.pairs = Pairing.of(members, List.of(hosts::get));
@@ -72,8 +70,15 @@ final class PodModel {
     this.ownerShares = ownerShares();
     layouts.forEach(
         (table, it) ->
-            stored.put(table, new Stored(bytesOf(table), it, keyShares, hardware.loaders())));
+            stored.put(table, new Stored(bytesOf(table), it, keyShares, chunks(table, it))));
     this.uncodedLoad = keyShares.values().stream().mapToDouble(share -> share * (1 - share)).sum();
+  }
+
+  private ChunkModel chunks(String table, Layout layout) {
+    Long given = shared.setting().chunkBytes();
+    return given == null
+        ? ChunkModel.of(layout, bytesOf(table), shared.hardware().loaders())
+        : ChunkModel.ofSize(layout, bytesOf(table), given);
   }
 
   private long bytesOf(String table) {
@@ -145,6 +150,12 @@ final class PodModel {
     return cpuSeconds / shared.hardware().coreSpeed();
   }
 
+  boolean hasCodebook(Stage stage) {
+    return !stage.tables().isEmpty()
+        && BlockSizes.codebookPays(
+            stage.bytes() / ShareModel.BYTES_PER_ROW, members.size(), isMirrored);
+  }
+
   double uncodedBytes(Stage stage) {
     return stage.bytes() * uncodedLoad;
   }
@@ -168,7 +179,11 @@ final class PodModel {
     }
     double chunks = stage.tables().stream().mapToDouble(name -> stored(name).chunks).sum();
     var shares = ShareModel.of(table.bytes, table.chunks, partitions, ownerShares, isMirrored);
-    double bytes = stage.bytes() * shares.growth(stage.blockRows());
+    double bytes =
+        stage.bytes()
+            * (hasCodebook(stage)
+                ? ShareModel.growthWithCodebook(partitions)
+                : shares.growth(stage.blockRows()));
     return model(stage, table, bytes, chunks, partitions, shares);
   }
 

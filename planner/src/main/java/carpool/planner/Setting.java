@@ -8,8 +8,9 @@ import carpool.coding.Family;
  * @param copies {@code load --coding}: in each pod that stores a table
  * @param code {@code load --code}, or null for the one that {@code load} chooses by itself
  * @param coding {@code run --coding}, or {@link #AUTO}
+ * @param chunkBytes {@code load --chunk-size} for every table, or null to leave it to the plan
  */
-public record Setting(int copies, Family code, int coding) {
+public record Setting(int copies, Family code, int coding, Long chunkBytes) {
   public static final int AUTO = 0;
 
   /** A table survives the loss of a node even when its jobs run uncoded. */
@@ -17,8 +18,16 @@ public record Setting(int copies, Family code, int coding) {
 
   public static final int MOST_COPIES = 4;
 
+  public Setting(int copies, Family code, int coding) {
+    this(copies, code, coding, null);
+  }
+
   public Setting(int copies, int coding) {
     this(copies, null, coding);
+  }
+
+  public Setting withChunkBytes(Long bytes) {
+    return new Setting(copies, code, coding, bytes);
   }
 
   /**

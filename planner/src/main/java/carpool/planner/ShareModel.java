@@ -10,7 +10,7 @@ package carpool.planner;
  */
 record ShareModel(int size, double count, double readers, double blockRows) {
   /** Sizes count bytes and not rows. A row of the benchmark's largest table takes this many. */
-  private static final double BYTES_PER_ROW = 20;
+  static final double BYTES_PER_ROW = 20;
 
   /** A mapper ends its blocks after 32 MiB of rows, which is about this many of that table's. */
   private static final double MAX_ROWS_AT_ONCE = 220_000;
@@ -20,6 +20,11 @@ record ShareModel(int size, double count, double readers, double blockRows) {
    * divide the rows. In journal/shares.md a row grows by one byte from 30 shares to 300.
    */
   private static final double STEP_BYTES_PER_DOUBLING = 0.3;
+
+  /** With a codebook each partition has its own steps. These two are from journal/codebooks.md. */
+  private static final double CODEBOOK_GROWTH_PER_DOUBLING = 0.016;
+
+  private static final int CODEBOOK_MEASURED_PARTITIONS = 136;
 
   /** Sizes are taken to come from a small pod. */
   private static final int MEASURED_SHARES = 34;
@@ -58,6 +63,14 @@ record ShareModel(int size, double count, double readers, double blockRows) {
     double slotBytes = log2(readers) / Byte.SIZE;
     double stepBytes = STEP_BYTES_PER_DOUBLING * Math.max(0, log2(count / MEASURED_SHARES));
     return Math.max(1, ratio) + (slotBytes + stepBytes) / BYTES_PER_ROW;
+  }
+
+  /**
+   * The same if the rows are written with a codebook, which makes the blocks' size matter no more.
+   */
+  static double growthWithCodebook(long partitions) {
+    double doublings = Math.max(0, log2((double) partitions / CODEBOOK_MEASURED_PARTITIONS));
+    return BlockSizes.CODEBOOK_RELATIVE_BYTES + CODEBOOK_GROWTH_PER_DOUBLING * doublings;
   }
 
   private static double log2(double value) {

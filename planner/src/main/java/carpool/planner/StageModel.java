@@ -109,24 +109,4 @@ record StageModel(
   double sentBytes(boolean multicast) {
     return multicast ? frameBytes : inboxBytes();
   }
-
-  /** From the scan until the inboxes are verified. */
-  DiskTraffic diskTraffic(double scannedBytes) {
-    return deliveryTraffic()
-        .plusRead(DiskUse.SCAN, scannedBytes * r, table == null ? 0 : inputs * r)
-        .plusWritten(DiskUse.MAP_OUTPUT, bytes * r);
-  }
-
-  /**
-   * A frame that serves g owners is made of g pieces, and each receiver reads the g-1 that are not
-   * its own. Every mapper of a piece seeks it once, whether to send it or to cancel it.
-   */
-  DiskTraffic deliveryTraffic() {
-    double gain = frameBytes == 0 ? 1 : deliveredBytes / frameBytes;
-    return DiskTraffic.NONE
-        .plusRead(DiskUse.SEND, deliveredBytes, pieces())
-        .plusRead(DiskUse.CANCEL, inboxBytes() * (gain - 1), pieces() * (r - 1))
-        .plusWritten(DiskUse.INBOX, inboxBytes())
-        .plusRead(DiskUse.VERIFY, inboxBytes(), 0);
-  }
 }

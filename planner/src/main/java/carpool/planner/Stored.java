@@ -21,10 +21,9 @@ final class Stored {
   /** The share of a stage's bytes whose owners hold the chunk that they come from. */
   private final double ownShare;
 
-  Stored(long bytes, Layout layout, Map<Integer, Double> keyShares, int loaders) {
+  Stored(long bytes, Layout layout, Map<Integer, Double> keyShares, ChunkModel cut) {
     this.bytes = bytes;
     this.layout = layout;
-    ChunkModel cut = ChunkModel.of(layout, bytes, loaders);
     this.chunkBytes = cut.plannedBytes();
     this.chunks = cut.count();
     this.lostGain = cut.lostGain();

@@ -1,14 +1,11 @@
 package carpool.planner;
 
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -47,7 +44,11 @@ public record Workload(Map<String, Long> tableBytes, List<Job> jobs) {
   /**
    * A job's shuffles, and the tables, output and time of its last stage, which writes files.
    *
-   * @param spillBytes what all its reducers write if their partitions do not fit in memory
+   * @param spillBytes the encoded runs of all its reducers' sorts, if their partitions do not fit
+   *     in memory
+   * @param aggregateSpillBytes what their hash aggregates then write, none of which stays in memory
+   * @param columnShare the part of the shuffles that it shares with other jobs which is in the
+   *     columns that it reads
    */
   public record Job(
       String name,
@@ -55,8 +56,13 @@ public record Workload(Map<String, Long> tableBytes, List<Job> jobs) {
       List<String> tables,
       double outputBytes,
       double cpuSeconds,
-      double spillBytes) {
-    /** A job whose spills were not measured. */
+      double spillBytes,
+      double aggregateSpillBytes,
+      double columnShare) {
+    /** For a job of which that was not measured: the mean of the benchmark's night. */
+    public static final double USUAL_COLUMN_SHARE = 0.4;
+
+    /** A job whose spills and columns were not measured. */
     public Job(
         String name,
         List<Stage> stages,
@@ -69,7 +75,9 @@ public record Workload(Map<String, Long> tableBytes, List<Job> jobs) {
           tables,
           outputBytes,
           cpuSeconds,
-          Spills.BYTES_PER_SHUFFLED_BYTE * stages.stream().mapToDouble(Stage::bytes).sum());
+          Spills.BYTES_PER_SHUFFLED_BYTE * stages.stream().mapToDouble(Stage::bytes).sum(),
+          0,
+          USUAL_COLUMN_SHARE);
     }
 
     public Stream<String> allTables() {
@@ -80,7 +88,14 @@ public record Workload(Map<String, Long> tableBytes, List<Job> jobs) {
     Job scaled(double factor) {
       List<Stage> scaled = stages.stream().map(stage -> stage.scaled(factor)).toList();
       return new Job(
-          name, scaled, tables, outputBytes * factor, cpuSeconds * factor, spillBytes * factor);
+          name,
+          scaled,
+          tables,
+          outputBytes * factor,
+          cpuSeconds * factor,
+          spillBytes * factor,
+          aggregateSpillBytes * factor,
+          columnShare);
     }
   }
 
@@ -94,16 +109,6 @@ public record Workload(Map<String, Long> tableBytes, List<Job> jobs) {
         jobs.stream()
             .filter(job -> job.stages().stream().anyMatch(it -> it.id().equals(stage.id())))
             .count();
-  }
-
-  /** The ids of the stages that several jobs read. */
-  Set<String> sharedStages() {
-    Set<String> seen = new HashSet<>();
-    return jobs.stream()
-        .flatMap(job -> job.stages().stream())
-        .map(Stage::id)
-        .filter(id -> !seen.add(id))
-        .collect(Collectors.toSet());
   }
 
   /** The same night with only some of its jobs, and the tables that those read. */

@@ -20,7 +20,9 @@ class ForecastTest {
   private static final long BYTES = 40 * GB;
   private static final int NODES = 40;
   private static final Network MULTICAST = new Network(1e7, true);
-  private static final Stage SCAN = new Stage("scan", List.of("logs"), BYTES, 100, true);
+
+  /** It was measured in ordinary blocks, and takes about {@link #BYTES} with a codebook. */
+  private static final Stage SCAN = new Stage("scan", List.of("logs"), 1.2 * BYTES, 100, true);
 
   /** A pair holds a tenth of the table. At r=1 even those rows are sent, to the partner. */
   @ParameterizedTest
@@ -48,7 +50,7 @@ class ForecastTest {
   void aLargeOutputsSecondCopyIsFreeOnlyIfThePartnerListened() {
     Job large = job("a", BYTES);
 
-    assertShare(mirrored(4, MULTICAST, large).night().linkBytes(), 0.47);
+    assertShare(mirrored(4, MULTICAST, large).night().linkBytes(), 0.46);
     assertShare(mirrored(1, MULTICAST, large).night().linkBytes(), 1.02);
     assertThat(mirrored(2, MULTICAST, large).night().linkBytes()).isGreaterThan(BYTES * 9 / 10);
     assertShare(mirrored(4, MULTICAST, large).night().disk().get(DiskUse.REDUCE).readBytes(), 2);
@@ -83,7 +85,7 @@ class ForecastTest {
     Plan.Night night = mirrored(4, new Network(1e7, false), job("a", BYTES)).night();
 
     assertShare(night.linkBytes(), 4 * 0.46);
-    assertShare(night.linkBytesCountedOnce(), 0.47);
+    assertShare(night.linkBytesCountedOnce(), 0.46);
   }
 
   @Test
@@ -122,7 +124,7 @@ class ForecastTest {
   void aCardOfAWidePodHearsFewOfItsFrames(int nodes, double least, double most) {
     Stage wide = new Stage("scan", List.of("logs"), 10 * BYTES, 100, true);
     Job job = new Job("a", List.of(wide), List.of(), 0, 1);
-    Plan.Night night = mirrored(nodes, 4, MULTICAST, job).night();
+    Plan.Night night = mirrored(nodes, 8 * GB, 4, MULTICAST, job).night();
 
     assertThat(night.busySeconds(Resource.CARDS) * 1e8 / night.linkBytes()).isBetween(least, most);
   }
@@ -130,7 +132,7 @@ class ForecastTest {
   @Test
   void partitionsThatOutgrowMemorySpill() {
     Stage huge = new Stage("scan", List.of("logs"), 100 * BYTES, 100, true);
-    Job spilling = new Job("a", List.of(huge), List.of(), 0, 1, BYTES);
+    Job spilling = new Job("a", List.of(huge), List.of(), 0, 1, 0, BYTES, 1);
 
     assertShare(mirrored(4, MULTICAST, spilling).night().disk().get(DiskUse.SPILL).readBytes(), 1);
     assertShare(
@@ -151,6 +153,38 @@ class ForecastTest {
   }
 
   @Test
+  void aSortSpillsOnlyTheRunsThatItsMemoryCannotKeep() {
+    Stage huge = new Stage("scan", List.of("logs"), 100 * BYTES, 100, true);
+    // 800 partitions, each of whose tasks keeps 0.6 GB.
+    for (long spill : List.of(400 * GB, 480 * GB + BYTES)) {
+      Job job = new Job("a", List.of(huge), List.of(), 0, 1, spill, 0, 1);
+      long written = mirrored(4, MULTICAST, job).night().disk().get(DiskUse.SPILL).writtenBytes();
+
+      assertShare(written, spill > 480 * GB ? 1 : 0);
+    }
+  }
+
+  @Test
+  void aJobReadsOnlyItsOwnColumnsOfASharedScanThatIsDivided() {
+    Stage huge = new Stage("scan", List.of("logs"), 100 * BYTES, 100, true);
+    Job narrow = new Job("a", List.of(huge), List.of(), 0, 1, 0, 0, 0.25);
+    Job wide = new Job("b", List.of(huge), List.of(), 0, 1, 0, 0, 1);
+
+    assertShare(
+        mirrored(4, MULTICAST, narrow, wide).night().disk().get(DiskUse.REDUCE).readBytes(), 125);
+  }
+
+  @Test
+  void daemonsWithBuffersReadEachMapOutputOnceAndNoInbox() {
+    Stage huge = new Stage("scan", List.of("logs"), 10 * SCAN.bytes(), 100, true);
+    Job job = new Job("a", List.of(huge), List.of(), 0, 1);
+    Map<DiskUse, Plan.DiskWork> disk = mirrored(NODES, 32 * GB, 4, MULTICAST, job).night().disk();
+
+    assertShare(disk.get(DiskUse.SEND).readBytes() + disk.get(DiskUse.CANCEL).readBytes(), 40);
+    assertThat(disk.get(DiskUse.VERIFY).readBytes()).isLessThan(1_000);
+  }
+
+  @Test
   void smallBlocksMakeRowsLarger() {
     double[] pairs = IntStream.range(0, 300).mapToDouble(pair -> 1.0 / 300).toArray();
     ShareModel shares = ShareModel.of(60e9, 44_850, 1_200, pairs, true);
@@ -162,7 +196,6 @@ class ForecastTest {
     assertThat(23.5 * shares.growth(3_833)).isCloseTo(30.2, withinPercentage(5));
   }
 
-  /** Blocks are a little smaller than those that the sizes are taken to be of. */
   private static void assertShare(long bytes, double share) {
     assertThat((double) bytes / BYTES).isBetween(share * 0.99, share * 1.04);
   }
@@ -172,13 +205,15 @@ class ForecastTest {
   }
 
   private static Plan mirrored(int coding, Network network, Job... jobs) {
-    return mirrored(NODES, coding, network, jobs);
+    return mirrored(NODES, 8 * GB, coding, network, jobs);
   }
 
-  private static Plan mirrored(int count, int coding, Network network, Job... jobs) {
+  private static Plan mirrored(
+      int count, long memoryBytes, int coding, Network network, Job... jobs) {
     List<Machine> nodes = new ArrayList<>();
     for (int node = 0; node < count; node++) {
-      nodes.add(new Machine("a", "host" + node, 4, 8 * GB, 1000 * GB, new Speeds(1e8, 100, 1e8)));
+      nodes.add(
+          new Machine("a", "host" + node, 4, memoryBytes, 1000 * GB, new Speeds(1e8, 100, 1e8)));
     }
     return Forecast.of(
         new Hardware(nodes, network, 4 * count, 1),

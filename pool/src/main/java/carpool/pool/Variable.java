@@ -18,7 +18,7 @@ public enum Variable {
   CARPOOL_EXECUTOR_OPTS(
       "JVM flags for executors. With `-Dcarpool.share.bytes=N` a node divides shares of over N bytes"
           + " before it reduces them, or of a sixteenth of that if four jobs read them."
-          + " Default: a quarter of its memory."),
+          + " Default: a quarter of its memory, or an eighth from 15 GiB up."),
   CARPOOL_APPLICATION_OPTS("JVM flags for the process of each PySpark or jar job."),
   CARPOOL_CLIENT_OPTS("JVM flags for what a command starts, such as `load` and `reference`."),
   CARPOOL_CLASSPATH("More jars for `load` and `get`, for another Hadoop file system."),

@@ -1,15 +1,10 @@
 package carpool.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 
 import carpool.system.harness.FileTree;
-import carpool.system.harness.Meanwhile;
-import carpool.system.harness.TestNode;
 import carpool.system.harness.TestPool;
-import java.nio.file.Path;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -112,18 +107,10 @@ class SameBytesTest {
   }
 
   private FileTree runSpilling(String job, String sql) {
-    Path file = pool.job(job, sql);
-    List<TestNode> nodes = pool.nodes();
-    Set<String> spilled = new HashSet<>();
-    Meanwhile.during(
-        () -> pool.run(2, file),
-        () ->
-            nodes.stream()
-                .filter(SameBytesTest::isSpilling)
-                .map(TestNode::name)
-                .forEach(spilled::add));
+    long before = spillsOfCrampedNodes();
+    pool.run(2, pool.job(job, sql));
 
-    assertThat(spilled).as("nodes that spilled").containsAnyOf("cramped1", "cramped2");
+    assertThat(spillsOfCrampedNodes()).as("sorts that spilled").isGreaterThan(before);
     return identicalOutput(job);
   }
 
@@ -133,8 +120,12 @@ class SameBytesTest {
     return output;
   }
 
-  private static boolean isSpilling(TestNode node) {
-    return node.folder().resolve("scratch").files().stream()
-        .anyMatch(file -> file.getFileName().toString().startsWith("temp_local_"));
+  private long spillsOfCrampedNodes() {
+    return pool.nodes().stream()
+        .filter(node -> node.name().startsWith("cramped"))
+        .flatMap(node -> node.folder().resolve("logs").files().stream())
+        .flatMap(log -> contentOf(log.toFile()).lines())
+        .filter(line -> line.contains("A sort outgrew its memory"))
+        .count();
   }
 }

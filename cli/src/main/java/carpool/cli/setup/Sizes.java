@@ -95,15 +95,26 @@ public record Sizes(Map<String, String> tables, Map<String, Job> jobs) {
           @JsonProperty("cpu_seconds")
           Double cpuSeconds,
       @JsonPropertyDescription(
-              "What its reducers write to disk if their partitions do not fit in memory. Default:"
+              "What its reducers' sorts spill if their partitions do not fit in memory. Default:"
                   + " from the bytes shuffled, as in the benchmark's night.")
-          String spill) {
+          String spill,
+      @JsonPropertyDescription("The same for its hash aggregates. Default: 0.")
+          @JsonProperty("aggregate_spill")
+          String aggregateSpill,
+      @JsonPropertyDescription(
+              "The part of the shuffles that it shares with other jobs which is in its own columns."
+                  + " Default: 0.4, as in the benchmark's night.")
+          @JsonProperty("column_share")
+          Double columnShare) {
     Job {
       count = Math.max(0, requireNonNullElse(count, 1));
       stages = requireNonNullElse(stages, List.of());
     }
 
     Workload.Job named(String name) {
+      if (columnShare != null && !(columnShare >= 0 && columnShare <= 1)) {
+        throw new UserError("column_share must be from 0 to 1, not " + columnShare + ".");
+      }
       List<Workload.Stage> named = new ArrayList<>();
       stages.forEach(stage -> named.add(stage.named(name + "/" + named.size())));
       double reducedBytes = named.stream().mapToDouble(Workload.Stage::bytes).sum();
@@ -115,7 +126,9 @@ public record Sizes(Map<String, String> tables, Map<String, Job> jobs) {
           seconds(cpuSeconds, reducedBytes / REDUCED_BYTES_PER_CPU_SECOND),
           spill == null
               ? reducedBytes * Spills.BYTES_PER_SHUFFLED_BYTE
-              : NodeSize.parseBytes(spill));
+              : NodeSize.parseBytes(spill),
+          aggregateSpill == null ? 0 : NodeSize.parseBytes(aggregateSpill),
+          requireNonNullElse(columnShare, Workload.Job.USUAL_COLUMN_SHARE));
     }
   }
 

@@ -18,15 +18,20 @@ import java.util.regex.PatternSyntaxException;
  *
  * @param code what {@code load} is given, or null
  * @param coding what both {@code load} and {@code run} are given, or {@link Setting#AUTO}
+ * @param chunkBytes what {@code load} is given, or null
  * @param jobs a glob of the names of the jobs to run, or null for all
  */
-public record WhatIf(Family code, int coding, boolean noMulticast, String jobs) {
-  static final WhatIf NONE = new WhatIf(null, Setting.AUTO, false, null);
+public record WhatIf(Family code, int coding, Long chunkBytes, boolean noMulticast, String jobs) {
+  static final WhatIf NONE = new WhatIf(null, Setting.AUTO, null, false, null);
 
   List<Plan> rank(Hardware hardware, Workload night, List<int[]> divisions) {
-    return code == null && coding == Setting.AUTO
+    return code == null && coding == Setting.AUTO && chunkBytes == null
         ? Planner.rank(hardware, choose(night), divisions)
-        : Planner.rank(hardware, choose(night), divisions, List.of(Setting.forced(code, coding)));
+        : Planner.rank(
+            hardware,
+            choose(night),
+            divisions,
+            List.of(Setting.forced(code, coding).withChunkBytes(chunkBytes)));
   }
 
   private Workload choose(Workload night) {

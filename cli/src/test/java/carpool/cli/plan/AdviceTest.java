@@ -101,14 +101,14 @@ class AdviceTest {
   void aForcedRunOfSomeJobsIsPredictedWithAndWithoutMulticast() throws IOException {
     PoolRequest pool = read(POOL.formatted("1t")).inPods(1);
 
-    Plan coded = pool.advice(new WhatIf(null, 4, false, "daily[12]")).orElseThrow().best();
-    Advice unicast = pool.advice(new WhatIf(null, 4, true, "daily[12]")).orElseThrow();
+    Plan coded = pool.advice(new WhatIf(null, 4, null, false, "daily[12]")).orElseThrow().best();
+    Advice unicast = pool.advice(new WhatIf(null, 4, null, true, "daily[12]")).orElseThrow();
 
     assertThat(coded.pods().get(0).jobs()).containsExactly("daily1", "daily2");
     assertThat(coded.night().uncodedBytesByR()).containsOnlyKeys(4);
     assertThat(unicast.best().night().linkBytesCountedOnce()).isEqualTo(coded.night().linkBytes());
     assertThat(new AdviceText(unicast).toString()).contains("with each frame counted once");
-    assertThatThrownBy(() -> pool.advice(new WhatIf(null, 4, false, "weekly*")))
+    assertThatThrownBy(() -> pool.advice(new WhatIf(null, 4, null, false, "weekly*")))
         .isInstanceOf(UserError.class)
         .hasMessageContaining("no job");
   }

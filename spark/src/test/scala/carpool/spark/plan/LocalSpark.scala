@@ -75,13 +75,14 @@ object LocalSpark {
   }
 }
 
-/** Counts the spills of all tasks. Unlike a listener, it is up to date when a job returns. */
+/** Counts the spills of all tasks, to disk or to encoded runs in memory. Unlike a listener, it is up to date when a job returns. */
 final class SpillCounter extends SparkPlugin {
   override def driverPlugin(): DriverPlugin = null
 
   override def executorPlugin(): ExecutorPlugin = new ExecutorPlugin {
     override def onTaskStart(): Unit = TaskContext.get().addTaskCompletionListener[Unit] { task =>
-      SpillCounter.bytes.addAndGet(task.taskMetrics().diskBytesSpilled)
+      SpillCounter.bytes
+        .addAndGet(task.taskMetrics().diskBytesSpilled + task.taskMetrics().memoryBytesSpilled)
     }
   }
 }

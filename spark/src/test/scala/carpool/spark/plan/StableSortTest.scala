@@ -8,6 +8,7 @@ import scala.util.{Random, Using}
 
 import carpool.spark.plan.GreedyOperator.takeAllMemory
 import carpool.spark.sort.StableSorter
+import org.apache.spark.TaskContext
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.util.GenericArrayData
@@ -52,12 +53,33 @@ class StableSortTest {
   @Test def spillsWhenRefusedMemoryAndFreesAllAfterTheLastRow(): Unit = {
     val dir = localDir
     inTask { () =>
-      val example = new Example(new Random(1), Seq(StringType, LongType), 150000)
+      val example = new Example(new Random(1), Seq(StringType, LongType), 800000)
       val sorter = example.filledSorter()
       assertThat(spillFiles(dir).size).isGreaterThan(2)
       assert(drain(sorter) == example.expected)
       assertThat(spillFiles(dir).size).isZero
       assertThat(sorter.getUsed).isZero
+    }
+  }
+
+  @Test def keepsEncodedRunsInMemoryUntilAnotherOperatorNeedsIt(): Unit = {
+    val dir = localDir
+    inTask { () =>
+      val input = Seq(AttributeReference("key", LongType)(), AttributeReference("id", LongType)())
+      val order = Seq(SortOrder(BoundReference(0, LongType, nullable = true), Ascending))
+      val rows = (0L until 300000).map(id => (id * 7919 % 1000, id))
+      def sorted() =
+        new StableSorters(order, input)
+          .sort(rows.iterator.map { case (key, id) => InternalRow(key, id) })
+          .map(row => (row.getLong(0), row.getLong(1)))
+      // As the two sides of a join would be.
+      val (left, right) = (sorted(), sorted())
+      val heads = Seq(left, right).map(side => Vector.fill(50000)(side.next()))
+      assertThat(TaskContext.get().taskMetrics().memoryBytesSpilled).isPositive
+      assertThat(spillFiles(dir).size).isZero
+      takeAllMemory()
+      assertThat(spillFiles(dir).size).isGreaterThan(2)
+      for ((head, rest) <- heads.zip(Seq(left, right))) assert(head ++ rest == rows.sortBy(_._1))
     }
   }
 
