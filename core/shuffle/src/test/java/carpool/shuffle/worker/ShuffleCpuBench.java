@@ -30,6 +30,12 @@ final class ShuffleCpuBench {
   private static final int UNIT_BYTES = 125_000_000;
   private static final byte[] ROWS = TestNode.randomBytes(1_000_000, 1);
 
+  /** Whether the round is one pass in memory, as a large one is on a node of 15 GiB or more. */
+  private static final boolean IS_BUFFERED = System.getenv("BUFFERED") != null;
+
+  /** A pass gets half of it, and has three units. */
+  private static final long BUFFER_BYTES = 7L * UNIT_BYTES;
+
   private final ShuffleWorker[] workers = new ShuffleWorker[NODES];
   private final List<UdpFrames> links = new ArrayList<>();
 
@@ -74,7 +80,7 @@ final class ShuffleCpuBench {
             (peer, request, meter) -> worker(peer).handle(request),
             links.get(node),
             new Unlimited(),
-            0,
+            IS_BUFFERED ? BUFFER_BYTES : 0,
             Threads.pool("disk", 4));
     workers[node] = worker;
     LocalShuffle local =
@@ -94,6 +100,9 @@ final class ShuffleCpuBench {
     double cpuSeconds = -cpuSeconds();
     long startNanos = System.nanoTime();
     askAll(TestNode::openRound);
+    if (IS_BUFFERED) {
+      askAll(node -> TestNode.loadPass(0, 1, 0));
+    }
     askAll(TestNode::sendRound);
     double seconds = (System.nanoTime() - startNanos) / 1e9;
     long repairs =
