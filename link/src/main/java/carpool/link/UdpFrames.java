@@ -37,7 +37,7 @@ public final class UdpFrames implements Frames, Closeable {
   private final boolean hasGroup;
   private volatile ChangingGroups groups;
   private volatile boolean useMulticast;
-  private boolean suspectsMulticast;
+  private volatile boolean suspectsMulticast;
   private boolean tickScheduled;
   private boolean burstScheduled;
 
@@ -105,9 +105,10 @@ public final class UdpFrames implements Frames, Closeable {
     return maxPayloadBytes;
   }
 
+  /** A frame that goes by unicast would carry each receiver the others' records in vain. */
   @Override
   public int mostReceiversAtOnce() {
-    return useMulticast ? Header.USUAL_RECEIVERS : 1;
+    return useMulticast && !suspectsMulticast ? Header.USUAL_RECEIVERS : 1;
   }
 
   @Override
