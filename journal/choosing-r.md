@@ -63,8 +63,13 @@ A partial aggregate over small chunks combines badly. The trial maps real chunks
 it would make the sums of doubles depend on which chunks a node maps.
 
 `FixedCosts` estimates what a stage sends whatever its rows: reports of map outputs, lists of sizes and the driver's calls. `auto` takes no r at which that, with 5% for the frames' headers,
-is over half of the computed load. The estimate was fitted to one run, on 30 nodes, in which an aggregate sent 168 kB beyond its computed 550 kB. It has not been checked on a wider pod.
+is over half of the computed load. The estimate was first fitted to one run, on 30 nodes, in which an aggregate sent 168 kB beyond its computed 550 kB.
+**On 600 nodes it was seven times too low**: 5.7 MB against 39. It had the driver's calls right, but left out that a wide pod's frames carry few units each, and that nearly every two nodes exchange acks. From 34 nodes on it now counts both.
 A forced run has no trial, so it is judged afterwards by what it measured: `run` and the report warn of a coded stage of over 1 MB that broke P6 with nothing to repair.
+At first that left out the bytes that were pulled. Then a small table that was joined to a mirrored one at r=2, on 53 nodes, sent 6.3 MB for a computed 1.4 without a word, and that night had 12 MB of pulls. So pulls count too. Why they were so large is not known.
+
+**Wrong guess: that the closed form predicts a mirrored table's load.** It assumes that all batches are filled. 30M rows on 600 nodes fill at most 600 of 44,850, and so does one small append of a large table. `auto` ran that stage at r=4, expecting
+447 MB, and its computed load was 887 against 903 uncoded. `MirroredPadding` now looks at the groups of 256 of the batches that the stage really reads, and scales the closed form by what they would be padded.
 
 ## The order
 

@@ -26,23 +26,28 @@ public record StageReport(
   /** P6 is not promised for a shuffle that is smaller than this. */
   private static final long MIN_JUDGED_BYTES = 1_000_000;
 
-  /** For a coded stage that broke P6 without any fault: none of its bytes had to be sent again. */
+  /** For a coded stage that broke P6 although none of its frames had to be repaired. */
   public Optional<String> fixedCostWarning() {
     long computed = figures.computedShuffleBytes();
-    double ratio = (double) (figures.shuffleBytes() - figures.pullBytes()) / computed;
+    double ratio = (double) figures.shuffleBytes() / computed;
     boolean isJudged = computed > 0 && figures.shuffleBytes() * sharedBy > MIN_JUDGED_BYTES;
     boolean hadFault = figures.repairPulls() > 0 || figures.unicastCopies().wereUnplanned();
     if (coding == 1 || !isJudged || hadFault || ratio <= P6_RATIO) {
       return Optional.empty();
     }
+    String cause =
+        figures.shuffleBytes() - figures.pullBytes() > P6_RATIO * computed
+            ? "It has too few rows for the fixed costs of coding on a pod this wide"
+            : "Tasks that ran away from their partitions' owners had to fetch its rows";
     return Optional.of(
         String.format(
             Locale.ROOT,
             "warning: at r=%d, the stage '%s' sent %.1f times its computed load, where P6 allows"
-                + " %.1f. It has too few rows for the fixed costs of coding on a pod this wide",
+                + " %.1f if no node fails. %s",
             coding,
             description,
             ratio,
-            P6_RATIO));
+            P6_RATIO,
+            cause));
   }
 }

@@ -13,8 +13,13 @@ private[spark] final case class FixedCosts(nodes: Int, inputs: Int, shares: Int)
   def bytes(r: Int): Double = {
     val reports = r * (ReportBytes + ReportBytesPerShare * shares)
     val sizeLists = ListBytesPerOwner * math.min(shares, nodes)
-    inputs * (reports + sizeLists) + nodes * (CallBytes + CallBytesPerNode * nodes)
+    inputs * (reports + sizeLists) + nodes * (CallBytes + CallBytesPerNode * nodes) + ofSmallFrames
   }
+
+  /** On a wide pod a frame carries few units, and nearly every two nodes exchange acks. */
+  private def ofSmallFrames: Double =
+    if (nodes < WidePodNodes) 0
+    else UnitBytes * inputs * math.min(shares, nodes) + AckBytes * nodes * nodes
 
   def breakP6(r: Int, computedBytes: Double): Boolean =
     bytes(r) > (StageReport.P6_RATIO - WireFactor) * computedBytes
@@ -30,4 +35,8 @@ private[spark] object FixedCosts {
   private val ListBytesPerOwner = 3.0
   private val CallBytes = 3000.0
   private val CallBytesPerNode = 6.0
+
+  private val WidePodNodes = 34
+  private val UnitBytes = 24.0
+  private val AckBytes = 110.0
 }

@@ -46,8 +46,21 @@ class CodingRulesTest {
     assertTrue(coding.uncodedReason.get.contains("fixed costs"))
   }
 
+  /** That stage sent 83 MB more than its computed load of 887 MB, of which 44 are the usual 5%. */
+  @Test def theFixedCostsOf600NodesAreNoLessThanWereMeasured(): Unit = {
+    val bytes = FixedCosts(600, 600, 300).bytes(4)
+    assertTrue(bytes > 39e6 && bytes < 60e6, s"$bytes")
+  }
+
   @Test def aCodedStageThatBrokeP6WithoutAFaultWarns(): Unit = {
-    def warns(r: Int, sent: Long, computed: Long, repairs: Long = 0, copies: Long = 0) = {
+    def warns(
+        r: Int,
+        sent: Long,
+        computed: Long,
+        repairs: Long = 0,
+        copies: Long = 0,
+        pulled: Long = 0
+    ) = {
       val none = Figures.NONE
       val figures = new Figures(
         sent,
@@ -57,7 +70,7 @@ class CodingRulesTest {
         0,
         0,
         0,
-        0,
+        pulled,
         0,
         repairs,
         0,
@@ -70,6 +83,7 @@ class CodingRulesTest {
       new StageReport("", "", r, null, 1, figures, 0, null).fixedCostWarning.isPresent
     }
     assertTrue(warns(4, 8000000, 4000000))
+    assertTrue(warns(4, 8000000, 4000000, pulled = 3500000))
     assertFalse(warns(4, 5000000, 4000000))
     assertFalse(warns(1, 8000000, 4000000))
     assertFalse(warns(4, 8000000, 4000000, copies = 3000000))
