@@ -32,3 +32,10 @@ lambda arguments, closures over different numbers). All differ from each other, 
 At first jobs 09 and 16 did not match. The walk was right: Spark really had planned them differently
 (see [byte-identical output](byte-identical-output.md)). The design's 51 matches of 51 did not show this; presumably both of its
 applications planned the jobs in the same order, and so had the same expression ids.
+
+## Random seeds and the clock
+
+An independent check found that a stage with `rand()` reused none of its 52 finished maps after its driver was killed. Spark draws a seed each time it
+analyses a query, and puts the time into the plan as a literal, so the second driver's stage had another fingerprint. Leaving the seed out of the fingerprint would
+have mixed the rows of two seeds in one stage. Instead the seeds now follow from the night's id and the job's name, and the time is journalled with the job's other
+decisions (`SeedsAndClock`). `TABLESAMPLE` draws its seed in the parser, where we cannot tell it from a user's, so it is still mapped again.

@@ -1,10 +1,15 @@
 package carpool.spark.driver
 
+import java.nio.charset.StandardCharsets.UTF_8
+import java.time.Instant
+import java.time.temporal.ChronoUnit
+
 import scala.concurrent.Future
 import scala.jdk.CollectionConverters._
 import scala.jdk.FutureConverters._
 import scala.util.{Failure, Try}
 
+import carpool.link.Digest
 import carpool.planner.Prices
 import carpool.pool.{Decisions, JobRecord, Night, Output, Pool, Table}
 import carpool.pool.Marks.Phase
@@ -25,7 +30,8 @@ private final class JobPlanner(cluster: Cluster) extends Logging {
       .flatMap { loaded =>
         quarantine.each(Phase.PLANNING, records) { record =>
           val tables = journal.tablesOf(record.job, loaded(record.job.name).asJava).asScala.toSeq
-          JobPlan(cluster.session, record.job, tables, decide(night, record, _))
+          val seed = Digest.of(s"${night.id} ${record.job.name}".getBytes(UTF_8)).low
+          JobPlan(cluster.session, record.job, tables, decide(night, record, _), Some(seed))
         }
       }
 
@@ -81,7 +87,13 @@ private final class JobPlanner(cluster: Cluster) extends Logging {
     new Decisions(
       earlier.fold(Snapshot.partitionsFor(tables, cluster.cores))(_.partitions),
       salt.getOrElse(if (night.again) night.id else ""),
-      segments
+      segments,
+      earlier
+        .flatMap(decisions => Option(decisions.clock))
+        .filter(_.night == night.id)
+        .getOrElse(
+          new Decisions.Clock(night.id, ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now))
+        )
     )
   }
 

@@ -59,17 +59,25 @@ final class JobPlan private (
 
 object JobPlan {
 
-  /** `decide` is told which tables the job reads. Throws [[UserError]] or Spark's own errors. */
+  /**
+   * Throws [[UserError]] or Spark's own errors.
+   *
+   * @param decide is told which tables the job reads
+   * @param seed for random functions that are called without one
+   */
   def apply(
       root: SparkSession,
       job: Job,
       tables: Seq[Table],
-      decide: Seq[Snapshot] => Decisions
+      decide: Seq[Snapshot] => Decisions,
+      seed: Option[Long] = None
   ): JobPlan = {
     val session = root.newSession().asInstanceOf[classic.SparkSession]
     session.withActive {
       job.kind match {
-        case Job.SQL => ofSql(session, job, tables, decide)
+        case Job.SQL =>
+          seed.foreach(SeedsAndClock.seedFunctions(session, _))
+          ofSql(session, job, tables, decide)
         case Job.STREAM =>
           job.settings.forEach(JobSettings.set(session, _, _))
           ofStream(new StreamPlan(job), tables, decide)
@@ -103,9 +111,15 @@ object JobPlan {
     val decisions = decide(tablesRead(session, query.analyzed, script.tablesNamed))
     val count = partitions(session, decisions)
     session.conf.set(SQLConf.SHUFFLE_PARTITIONS.key, count.toLong)
+    val timed =
+      Option(decisions.clock).filter(_ => SeedsAndClock.readsTheClock(query.analyzed)).fold(query) {
+        clock =>
+          val fixed = SeedsAndClock.at(query.analyzed, clock.micros)
+          session.sessionState.executePlan(fixed, CommandExecutionMode.SKIP)
+      }
     val executed =
-      if (SkewedJoins.areHinted(job.text)) SkewedJoins.executedPlan(query, count)
-      else query.executedPlan
+      if (SkewedJoins.areHinted(job.text)) SkewedJoins.executedPlan(timed, count)
+      else timed.executedPlan
     val physical = named(prepare(executed), query.analyzed.output.map(_.name))
     new JobPlan(
       physical,

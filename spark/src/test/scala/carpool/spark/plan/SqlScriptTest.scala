@@ -70,6 +70,36 @@ class SqlScriptTest {
     assertEquals(7, partitions("SET mapred.reduce.tasks=7;", "spark.sql.shuffle.partitions" -> "5"))
   }
 
+  @Test def randomSeedsAndTheClockAreTheSameInEveryAttemptOfANight(): Unit = {
+    def plan(columns: String, seed: Long, micros: Long) = {
+      val decisions = new Decisions(2, "", java.util.Map.of(), new Decisions.Clock("night", micros))
+      val job = new Job("j", Job.SQL, s"SELECT $columns FROM range(3)")
+      JobPlan(spark.session, job, Nil, _ => decisions, Some(seed))
+    }
+    val random = Seq(
+      "rand()",
+      "random()",
+      "randn()",
+      "randstr(3)",
+      "uniform(0, 9)",
+      "uuid()",
+      "shuffle(array(id, 7))"
+    )
+    val timed =
+      Seq("now()", "current_timestamp", "current_date", "localtimestamp()", "unix_timestamp()")
+    for (call <- random ++ timed) {
+      val ids = Seq(1L, 1L, 1L << 50).map(night => plan(call, night, night).stages.id)
+      assertEquals(Seq(true, false), ids.tail.map(_ == ids.head), call)
+      assertEquals(false, plan(call, 1, 1).isRepeatable, call)
+    }
+    assertEquals(plan("rand(5)", 1, 1).stages.id, plan("rand(5)", 2, 2).stages.id)
+    val values = plan("rand() = rand(), string(now()), string(current_date)", 1, 86400000000L)
+    assertEquals(
+      "[false,1970-01-02 00:00:00,1970-01-02]",
+      spark.rows(values.physical).head.toSeq(values.physical.schema).mkString("[", ",", "]")
+    )
+  }
+
   @Test def aVariableThatReadsTheClockMakesAJobUnrepeatable(): Unit = {
     def isRepeatable(value: String) = {
       val job = new Job("j", Job.SQL, s"DECLARE day = $value; SELECT day")

@@ -49,7 +49,7 @@ final class Inbox implements Closeable {
 
   private final Path file;
   private final Path log;
-  private final FileChannel channel;
+  private volatile FileChannel channel;
 
   /** By input, newest first. There is more than one only after damage, or if replicas differ. */
   private final Map<Integer, List<Stored>> stored = new LinkedHashMap<>();
@@ -82,6 +82,19 @@ final class Inbox implements Closeable {
     }
     try (FileChannel entries = FileChannel.open(log, WRITE)) {
       entries.truncate(goodBytes);
+    }
+  }
+
+  /**
+   * Bytes that went to a deleted file could never be read back, and their sources would be blamed.
+   */
+  synchronized void recreateIfDeleted() throws IOException {
+    if (channel.isOpen() && Files.notExists(file)) {
+      FileChannel deleted = channel;
+      stored.clear();
+      Files.deleteIfExists(log);
+      channel = FileChannel.open(file, CREATE, WRITE);
+      deleted.close();
     }
   }
 

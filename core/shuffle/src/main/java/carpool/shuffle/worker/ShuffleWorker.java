@@ -293,7 +293,9 @@ public final class ShuffleWorker implements CallHandler, FrameHandler, Closeable
   private CompletableFuture<FetchResult> fetch(FetchBundles request) throws IOException {
     long epoch = latestEpoch.get();
     BooleanSupplier isSuperseded = () -> epoch > 0 && latestEpoch.get() > epoch;
-    return new BundleFetcher(request, stage(request.getStage()), pulls, isSuperseded).run();
+    StageStore store = stage(request.getStage());
+    store.inbox().recreateIfDeleted();
+    return new BundleFetcher(request, store, pulls, isSuperseded).run();
   }
 
   /** Reads as this node's own tasks do, so every byte is verified. */

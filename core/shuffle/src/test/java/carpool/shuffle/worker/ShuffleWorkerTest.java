@@ -197,6 +197,17 @@ class ShuffleWorkerTest {
   }
 
   @Test
+  void anInboxThatWasDeletedIsFilledAgainWithoutBlamingItsSources() throws IOException {
+    MapReport report = nodes.get(1).map(0, ROWS);
+    fetch(report, 0, 1);
+    Files.delete(owner.file("inbox"));
+
+    assertThatThrownBy(() -> read(report, 0)).isInstanceOf(MissingPieceException.class);
+    assertThat(fetch(report, 0, 1).getLostList()).isEmpty();
+    assertThat(read(report, 0)).isEqualTo(ROWS);
+  }
+
+  @Test
   void aSourceWithADamagedOutputIsPassedOver() throws IOException {
     MapReport report = nodes.get(1).map(0, ROWS);
     nodes.get(2).map(0, ROWS);
