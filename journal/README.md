@@ -54,6 +54,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [How we sit on Spark](running-on-spark.md)
 - [Partition folders, and Hadoop's file systems](partition-folders.md)
 - [Sharing a shuffle between jobs](sharing.md)
+- [Losing a node of a wide pod](wide-pod-faults.md)
 - [Sick nodes, and losing the driver](sick-nodes.md)
 - [Simulating the exchange](simulation.md)
 - [Skew](skew.md)

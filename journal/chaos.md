@@ -322,6 +322,7 @@ Draining the node of the Connect server ends its sessions, as losing it does. Ne
 
 **Not explained:** in 410007, as once in an earlier run, a new keeper logged ZooKeeper's "First digest mismatch" within seconds of its first start. Replaying
 transactions over a snapshot that was taken during writes would look like this. In 410007 that keeper later led, and no follower reported a mismatch. That is evidence, not proof.
+A [later mismatch](#wide-mirrored-pods) was real damage, so these may have been too.
 
 ## Sick networks, clocks, and drops during a night
 
@@ -389,3 +390,13 @@ and one on any ZooKeeper server. Now `TryWatch` notes where each try runs, and o
 when that try began. We kept one indirect case, and made it need evidence: a fault on a ZooKeeper server, after which that node had another session and its pod another driver.
 
 ## Wide mirrored pods
+
+All runs had `--nodes 5,23,9 --mirrored --share-executors --faults 300`. Every class is odd, so there is a mixed pair and a spare. Each ran once, until its minutes were up, at a load average of 110 to 190.
+
+| Build | Seed | Racks | Minutes | Faults | Commands | Outputs compared | Violations | |
+|---|---|--:|--:|--:|--:|--:|--:|---|
+| 4a56b01 | 2101 | 3 | 8 | 75 | 371 | 189 | **1** | The pool did not heal. Two faults took a rack, one with its disks |
+| 4a56b01 | 2102 | | 7 | 64 | 268 | 139 | 0 | `--rows 400000 --on worker,daemon,pair,driver,executor,keeper`. No fault on a pair came up |
+
+**A ZooKeeper server had lost confirmed writes.** A minute after it came back with an old disk, a partition moved other clients to it. For five minutes they then saw a live node as absent.
+It had caught up across [a gap in the leader's log](zookeeper.md#a-gap-in-the-leaders-log), which is mended. This has nothing to do with pairs or with the pod's width.

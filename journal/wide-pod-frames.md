@@ -63,10 +63,28 @@ Loss cannot be the sign, since at the start of a wide stage a full queue loses m
 time out sends two empty datagrams, one by multicast and one by unicast, which a full queue treats alike (`MulticastReach`). If only the second arrives, three times in a row, it sends
 each receiver its own copy until that receiver confirms a multicast again. Giving the frames up would cost the same bytes, but as fetches over a full mesh of TCP connections.
 
-STOP_RESULTS
+These are single runs of job 23 at r=4, in which a firewall drops every multicast from some point on (`tools/wide-faults WORK multicast-send@0.05`). All outputs were right, and nothing was pulled.
 
-A frame at r=4 has four receivers, so the rest of the stage takes four times its bytes. A job that does nothing but wait for the link, and loses multicast in the first third of its
-shuffle, therefore still takes more than three times as long.
+| Nodes, rows, link | Stopped after | Seconds | Without the fault | Ratio | MB, and without the fault | |
+|---|--:|--:|--:|--:|---|---|
+| 150, 100M, 200 Mbit/s | 5% | 248.4 | 78.0 | **3.2** | 5,191; 997 on the link | An idle host |
+| 15, 10M, 50 Mbit/s | 50% | 78.1 | 25.9 | 3.0 | 114; 56 shuffled | The load rose from 100 to 130, and the maps alone took some 20 s longer |
+| The same | 5% | 125.6 | 25.9 | 4.8 | 169; 56 shuffled | At a load of up to 550, so only the bytes count |
+
+On 150 nodes the link stayed full: it lost less than half a second when multicast stopped. But the frames took 5.3 times their bytes, where four receivers explain 4.
+Small spans for different pairs share a frame, and each of up to eight receivers was then sent all of it. Spans now share a frame only if they have the same receivers, for as long as multicast is suspected.
+That has not been measured.
+
+No other way of sending the rest would do better for a job with a large output. These are bytes a row for job 23, by arithmetic from 19.3 for a row's map output, 9.8 with multicast and 27 for the output:
+
+| For the rest of the stage | Shuffle | The output's second copy | Together |
+|---|--:|--:|--:|
+| **A copy of each coded frame for each of four receivers** | 39 | | **39** |
+| Uncoded, to both partners | 39 | | 39 |
+| Coded or not, to one partner | 19 | 27 | 46 |
+
+So a mirrored stage takes four times its bytes from then on, and a stage of the grid three times, as it did on 15 nodes. A job that does nothing but wait for the link, and loses multicast in the first third of a mirrored
+shuffle, therefore takes more than three times as long. Sending to one partner would halve that where the output is small. It was not built.
 
 ## Processor time
 
@@ -79,7 +97,19 @@ The aim is one core for 1 Gbit/s. These are CPU seconds of a warm JVM, at loads 
 | The whole path, with files, verification and garbage collection: decoding 1 Gbit and sending half as much | 0.66 | 1.6 |
 
 `CPU=1 tools/link-bench 0` gives the second row, and `tools/shuffle-bench` the third. At MTU 9000 the change is lost in the noise, and the aim is met for that mix. A node of a mirrored stage decodes four times what it sends.
-**At MTU 1500 it is missed.** More than half of the time is then the kernel's, for each datagram and for each small read and write. UDP segmentation offload is the next thing to try.
+At MTU 1500 more than half of the time was the kernel's. `perf` put about 23% of the shuffle's time in sending datagrams, 7% in receiving them, and 28% in small reads and writes of files.
+
+So a run of equal datagrams now leaves as one buffer, by UDP segmentation offload (`DatagramWriter`). In alternating runs at a load of about 110, that took the whole path from 1.72 to 1.50.
+The small reads and writes go where a round is sent in passes from memory, as a large one is on a node of 15 GiB or more. These are the last four rounds of one run each, on an otherwise idle host:
+
+| CPU seconds to decode 1 Gbit and send half as much | MTU 9000 | MTU 1500 |
+|---|--:|--:|
+| On files | 0.62 to 0.69 | 1.36 to 1.54 |
+| In memory (`BUFFERED=1`) | | 0.93 to 1.00 |
+
+**At MTU 1500 the aim is just met in memory, and missed on files.** The three daemons then reached 0.84 to 0.94 Gbit/s each, and 1.6 to 1.85 at MTU 9000. On a busy host the run in memory took 1.2.
+
+Receive offload was not tried. It joins datagrams that have the same addresses, whoever their receivers are, and `SocketFilter` would then keep or drop them all by the first one's header.
 
 ## Connections
 
