@@ -60,6 +60,7 @@ If the driver fails, the nodes go on sending, and the next driver sees that roun
 
 The first version sent each group as soon as its last input was accepted. Chunks are mapped in the table's order, which is unrelated to the groups, so by our reckoning nearly all became ready at the very end. Now a
 stage has one round unless its batches have 16 inputs or more. Then it has up to 16, each with the same slice of every batch.
+A round that is larger than the nodes' memory is [sent in passes](large-stages.md#passes).
 
 ## What the simulation caught
 

@@ -153,11 +153,15 @@ class WideSchedulerTest {
   }
 }
 
-/** Asks a driver's loop a question every few milliseconds, and keeps the longest wait. */
+/**
+ * Asks a driver's loop a question every few milliseconds, and keeps the longest time between two
+ * answers. That includes the garbage collector's pauses.
+ */
 private final class LoopProbe(cluster: Cluster) {
   private val threads = ManagementFactory.getThreadMXBean
   private val loop = CompletableFuture.supplyAsync(() => Thread.currentThread, cluster.loop).join
   private val startNanos = System.nanoTime
+  private var answeredNanos = startNanos
   @volatile private var longestNanos = 0L
   @volatile private var longestCpuNanos = 0L
   @volatile private var heapBytes = 0L
@@ -165,9 +169,11 @@ private final class LoopProbe(cluster: Cluster) {
   private def cpuNanos = threads.getThreadCpuTime(loop.getId)
 
   cluster.every(5) {
-    val (before, cpuBefore) = (System.nanoTime, cpuNanos)
+    val cpuBefore = cpuNanos
     CompletableFuture.runAsync(() => (), cluster.loop).join()
-    longestNanos = longestNanos.max(System.nanoTime - before)
+    val nowNanos = System.nanoTime
+    longestNanos = longestNanos.max(nowNanos - answeredNanos)
+    answeredNanos = nowNanos
     longestCpuNanos = longestCpuNanos.max(cpuNanos - cpuBefore)
     val pools = ManagementFactory.getMemoryPoolMXBeans.asScala.filter(_.getName.contains("Old"))
     heapBytes = heapBytes.max(pools.map(_.getUsage.getUsed).sum)
