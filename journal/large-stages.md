@@ -6,7 +6,7 @@ Larkspur's largest stage shuffles 27 TB on 600 nodes. This page says how it gets
 
 ## What is real, and what is simulated
 
-The stage has 180,000 inputs, which is the planner's choice of chunks, and 680 shares, at r=4 on 300 mirrored pairs. In every run one large node dies during the maps
+The stage has 180,000 inputs, which is the planner's choice of chunks, and 680 shares, at r=4 on 300 mirrored pairs. One large node dies during the maps, if there are any,
 and another while frames are sent. The heaps and collectors are those of a node with 8 cores and 32 GiB.
 
 | Part | Real | Simulated |
@@ -82,7 +82,26 @@ The seeded simulation runs its faults with buffers of all sizes too. It kept eve
 
 ## The driver
 
-@@DRIVER
+With Spark's scheduler it ran 21,700 tasks. The table has every run since the results left the loop. All shared a host of 32 cores with other work.
+
+| The host's load | Longest time without an answer | The most that the loop's own work caused | Old generation, with garbage | A dead node was given up after |
+|--:|--:|--:|--:|--:|
+| **30** | **733 ms** | **397 ms** | **1,185 MB** | **2.9 and 3.0 s** |
+| 80 to 170 | 810 ms or more | 482 ms | 1,171 MB | 3.0 and 3.0 s |
+| 130 to 200 | 1,501 ms or more | 538 ms | 1,317 MB | 2.7 and 2.5 s |
+| 160 to 200, before results were forgotten | 3,945 ms or more | 480 ms | 1,605 MB | 5.9 s for the first |
+
+So the driver stays under a second on a host that has cores for it, but not by much, and not on one that is overloaded five times. The longest pause of the first run was a full collection, which left 490 MB of its 8 GB live.
+The other runs' probe could miss a collection, hence "or more". A node is given up after five missed pings, which take 2.5 s. The loop worked for 22 s in all.
+
+The coordinator alone, in processor time:
+
+| | Inputs | In all | Longest turn | Live heap |
+|---|--:|--:|--:|--:|
+| A new stage | 180,000 | 10 s | 332 ms | 210 MB |
+| The same on the overloaded host | 180,000 | 15 s | 475 ms | 210 MB |
+| A driver that takes over when half is sent | 180,000 | 47 s | 589 ms | 223 MB |
+| Eight chunks for each batch, which the planner does not choose, on the overloaded host | 360,000 | 28 s | **1,298 ms** | 378 MB |
 
 ### What made it deaf
 
@@ -97,7 +116,7 @@ The driver has one thread for its pod, and notices no fault while that is busy.
 | Finished tasks kept their reports until the stage ended | 1,256 MB after a full collection | They are forgotten: 500 to 640 MB |
 
 **Wrong guess: that the longest turn is the measure.** In simulated time no turn took much over half a second, and the real driver was still deaf for longer, behind a queue of short turns.
-We also first measured with the optimizing compiler, which drivers do not use. Without it the coordinator takes twice the time.
+We also first measured with the optimizing compiler, which drivers do not use. Without it the coordinator takes up to twice the time.
 
 ## What is left
 
