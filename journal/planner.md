@@ -82,6 +82,8 @@ counted: they are within 3% and 5%.
 
 ## Wrong guesses
 
+These figures are from before the planner [counted disks](planner-disks.md), and before mirrored pairs.
+
 - We expected 40 pods at r=4 to win at Larkspur. At 100 Gbit/s they take 12.4 h against 4.0 for one pod at r=2: a job cannot use more
   cores than its pod has, and jobs in different pods share nothing. Small pods win only on slow links ([the projection](../docs/larkspur.md)).
 - We expected the tables' copies to fill the disks. On a mid node in that plan they take 124 GB, and shuffles 780.

@@ -62,9 +62,9 @@ that has 4,096 rows in one flush gets blocks of its own, which the others skip, 
 **Wrong guess: that CPU was the whole cost.** A reducer also reads and verifies its whole share, and the page cache serves that only while the share fits in it. The
 planner showed what that means at Larkspur's size: shares of 48 GB, each read 16 times by each job, for some 19 hours of disk.
 
-So a node does divide a share that has four partitions or more and is larger than a quarter of its memory (`DividedShares`). It is no step of the driver's. The reducers that
-want the share take runs of 8 MB from one verified stream, in turn, and append each partition's rows to a file of its own. When all runs are done, each reads its file, in the order of the runs and
-with a digest for each. The files serve every job of a shared scan, and go with the stage.
+So a node does divide a share that has four partitions or more and is larger than its page cache, or that many jobs read (`DividedShares`). It is no step of the driver's. The reducers that
+want the share take runs of 8 MB from one verified stream, in turn, and append each partition's rows to [files of its own, one for each column](planner-disks.md#shared-scans). When all runs are done, each reads its files, in the order of the runs and
+with a checksum for each. The files serve every job of a shared scan, and go with the stage.
 
 Nothing depends on it. No row is handed on before the whole share is divided, so if that fails, or the disk lacks room for three times the share, a reducer reads the share as before.
 A damaged file fails its task, and the share is divided again. It has run only on small shares, with the limit lowered. A reducer that finds itself alone divides the whole share, and may be taken for a straggler.

@@ -30,7 +30,7 @@ We took our own. In a profile of the whole night it has 14% of the samples.
 - As many of those bits as fit go into one `long`, above the row's number. These are radix sorted. Stretches that tie are refilled with
   the next bits. The row's number makes the sort stable.
 - Spark's generated ordering decides only what the words can't: longer strings, collations, wide decimals, nested types.
-- Memory is reserved from the task's manager. Runs spill to Spark's local folders, and a merge prefers the earlier run. Another
+- Memory is reserved from the task's manager. Runs are [encoded, and spill to disk only if they must](planner-disks.md#spills), and a merge prefers the earlier run. Another
   operator can take the memory even while the result is being read.
 
 ## Wrong guesses
