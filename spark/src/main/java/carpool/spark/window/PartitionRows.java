@@ -3,15 +3,15 @@ package carpool.spark.window;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.apache.spark.TaskContext;
 import org.apache.spark.sql.catalyst.expressions.UnsafeRow;
-import org.apache.spark.sql.execution.ExternalAppendOnlyUnsafeRowArray;
 import org.apache.spark.unsafe.Platform;
-import scala.collection.Iterator;
+import org.apache.spark.util.TaskCompletionListener;
 
 /**
  * The rows of one window partition at a time: {@link #clear}, {@link #add} them all, and then read
  * them through cursors. They lie end to end in one array that every partition reuses. A partition
- * that outgrows it overflows, whole, into a buffer that takes the task's memory and spills.
+ * that outgrows it overflows, whole, into an {@link OverflowFile}.
  */
 public final class PartitionRows {
   /** The task's memory does not count these. */
@@ -29,10 +29,11 @@ public final class PartitionRows {
   private int size;
 
   /** Null while the partition fits the array. */
-  private ExternalAppendOnlyUnsafeRowArray overflow;
+  private OverflowFile overflow;
 
   public PartitionRows(int fields) {
     this.fields = fields;
+    TaskContext.get().addTaskCompletionListener((TaskCompletionListener) task -> clear());
   }
 
   public int size() {
@@ -42,7 +43,7 @@ public final class PartitionRows {
   public void clear() {
     size = 0;
     if (overflow != null) {
-      overflow.clear();
+      overflow.delete();
       overflow = null;
       cursors.forEach(Cursor::rewind);
     }
@@ -66,7 +67,7 @@ public final class PartitionRows {
   private void makeRoom(int length) {
     long neededBytes = (long) starts[size] + length;
     if (neededBytes > MAX_ARRAY_BYTES || size + 1 == MAX_ARRAY_ROWS) {
-      overflow = new ExternalAppendOnlyUnsafeRowArray(0, 0, Integer.MAX_VALUE, Long.MAX_VALUE);
+      overflow = new OverflowFile(fields);
       UnsafeRow row = new UnsafeRow(fields);
       for (int index = 0; index < size; index++) {
         overflow.add(point(row, index));
@@ -105,7 +106,7 @@ public final class PartitionRows {
     private final UnsafeRow pointer = new UnsafeRow(fields);
 
     // The rest serves an overflow, which can only be read in order.
-    private Iterator<UnsafeRow> unread;
+    private OverflowFile.Reader unread;
     private int rowsRead;
     private UnsafeRow lastRead;
 
@@ -132,7 +133,7 @@ public final class PartitionRows {
 
     private UnsafeRow fromOverflow(int index) {
       if (unread == null) {
-        unread = overflow.generateIterator();
+        unread = overflow.newReader();
       }
       for (; rowsRead <= index; rowsRead++) {
         lastRead = unread.next();

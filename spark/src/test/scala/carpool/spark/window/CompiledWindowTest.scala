@@ -79,6 +79,21 @@ class CompiledWindowTest {
       val (compiled, spilled) = SpillCounter.watch(compare(spark, sql))
       assertThat(compiled && spilled).isTrue
     }
+
+  /** The first window is being read while the second fills, so it must not keep the memory. */
+  @Test
+  def twoWindowsOverOneLargePartitionDoNotRunOutOfMemory(): Unit =
+    withTable(rows = 1, LocalSpark.Cramped: _*) { spark =>
+      for (rows <- 21000 to 27000 by 1000) {
+        val plan =
+          CompiledWindows(spark.repeatablePlan(s"""SELECT max(n + total + length(wide)) FROM (
+             |  SELECT wide, row_number() OVER (PARTITION BY k ORDER BY id) n,
+             |    count(*) OVER (PARTITION BY k) total
+             |  FROM (SELECT id, id DIV $rows k, rpad(id, 400, 'x') wide FROM range(0, $rows, 1, 1)))
+             |""".stripMargin))
+        assertThat(spark.rows(plan).head.getLong(0)).isEqualTo(2L * rows + 400)
+      }
+    }
 }
 
 private object CompiledWindowTest {
