@@ -11,6 +11,11 @@ public interface Frames {
   /** The most that one frame can carry. */
   int maxPayloadBytes();
 
+  /** False if each receiver of a frame is sent a datagram of its own. */
+  default boolean usesMulticast() {
+    return true;
+  }
+
   /** Up to this many receivers cost the link no more than one does. */
   default int mostReceiversAtOnce() {
     return 1;

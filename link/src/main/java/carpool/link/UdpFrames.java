@@ -107,6 +107,11 @@ public final class UdpFrames implements Frames, Closeable {
 
   /** A frame that goes by unicast would carry each receiver the others' records in vain. */
   @Override
+  public boolean usesMulticast() {
+    return useMulticast;
+  }
+
+  @Override
   public int mostReceiversAtOnce() {
     return useMulticast && !suspectsMulticast ? Header.USUAL_RECEIVERS : 1;
   }

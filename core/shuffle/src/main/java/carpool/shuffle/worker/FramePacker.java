@@ -7,13 +7,19 @@ import carpool.link.WireWriter;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 
 /**
  * Turns records into transmissions. A datagram's headers cost about 100 bytes, and many records are
  * not much longer, so a record that does not fill a frame shares one with others. Not thread-safe.
+ *
+ * <p>Without multicast, a small record is copied into a frame for each of its receivers. On a wide
+ * pod hardly two records have the same receivers, so each would otherwise take four datagrams.
  */
 final class FramePacker {
   /** Looking further back for room would take a time that grows as the square of the records. */
@@ -32,6 +38,31 @@ final class FramePacker {
     final List<Record> records = new ArrayList<>();
     List<Integer> receivers = List.of();
     int bytes;
+
+    /** The part of {@link #bytes} that repeats a record which is also in another node's frame. */
+    int extraCopyBytes;
+  }
+
+  /** A record that is in several frames, and is encoded only for the first that is made. */
+  private static final class CopiedRecord implements Record {
+    private final Record record;
+    private byte[] bytes;
+    private int rowBytes;
+
+    CopiedRecord(Record record) {
+      this.record = record;
+    }
+
+    @Override
+    public synchronized int writeTo(WireWriter frame) throws IOException {
+      if (bytes == null) {
+        WireWriter out = new WireWriter();
+        rowBytes = record.writeTo(out);
+        bytes = out.toBytes();
+      }
+      frame.raw(bytes, 0, bytes.length);
+      return rowBytes;
+    }
   }
 
   private final Frames link;
@@ -40,11 +71,12 @@ final class FramePacker {
   private final int priority;
   private final Meter meter;
   private final List<OpenFrame> open = new ArrayList<>();
-  private final Queue<Transmission> ready = new ArrayDeque<>();
+  private final Map<Integer, OpenFrame> openByReceiver = new LinkedHashMap<>();
+  private final Queue<Packed> ready = new ArrayDeque<>();
 
   /**
    * @param kind of the records, from {@link FrameFormat}
-   * @param meter is told which bytes are headers
+   * @param meter is told all that is sent, and which bytes are headers
    */
   FramePacker(Frames link, int kind, long round, int priority, Meter meter) {
     this.link = link;
@@ -62,12 +94,16 @@ final class FramePacker {
   /** Adds records that each fill a frame. */
   void addFull(List<Integer> receivers, int count, IntFunction<Record> records) {
     if (count > 0) {
-      ready.add(new Packed(receivers, count, index -> List.of(records.apply(index))));
+      ready.add(new Packed(receivers, count, 0, index -> List.of(records.apply(index))));
     }
   }
 
   /** Adds a record of at most this many bytes to the frame that gains the fewest receivers. */
   void add(List<Integer> receivers, int bytes, Record record) {
+    if (!link.usesMulticast() && bytes <= room(receivers) / 2) {
+      addCopies(receivers, bytes, new CopiedRecord(record));
+      return;
+    }
     OpenFrame best = null;
     List<Integer> bestReceivers = receivers;
     int fewestGained = Integer.MAX_VALUE;
@@ -97,6 +133,24 @@ final class FramePacker {
     }
   }
 
+  private void addCopies(List<Integer> receivers, int bytes, Record record) {
+    for (int i = 0; i < receivers.size(); i++) {
+      Integer receiver = receivers.get(i);
+      OpenFrame frame = openByReceiver.get(receiver);
+      if (frame == null || frame.bytes + bytes > room(frame.receivers)) {
+        if (frame != null) {
+          close(frame);
+        }
+        frame = new OpenFrame();
+        frame.receivers = List.of(receiver);
+        openByReceiver.put(receiver, frame);
+      }
+      frame.records.add(record);
+      frame.bytes += bytes;
+      frame.extraCopyBytes += i == 0 ? 0 : bytes;
+    }
+  }
+
   private static List<Integer> union(List<Integer> some, List<Integer> others) {
     List<Integer> union = new ArrayList<>(some);
     for (Integer other : others) {
@@ -116,26 +170,49 @@ final class FramePacker {
   void flush() {
     open.forEach(this::close);
     open.clear();
+    openByReceiver.values().forEach(this::close);
+    openByReceiver.clear();
   }
 
   private void close(OpenFrame frame) {
-    ready.add(new Packed(frame.receivers, 1, index -> frame.records));
+    double extraCopyShare = frame.extraCopyBytes / (double) Math.max(1, frame.bytes);
+    ready.add(new Packed(frame.receivers, 1, extraCopyShare, index -> frame.records));
   }
 
   /** Null if none is ready. */
-  Transmission poll() {
+  Packed poll() {
     return ready.poll();
   }
 
-  private final class Packed implements Transmission {
+  final class Packed implements Transmission {
     private final List<Integer> receivers;
     private final int frameCount;
+    private final double extraCopyShare;
     private final IntFunction<List<Record>> recordsByFrame;
 
-    Packed(List<Integer> receivers, int frameCount, IntFunction<List<Record>> recordsByFrame) {
+    private Packed(
+        List<Integer> receivers,
+        int frameCount,
+        double extraCopyShare,
+        IntFunction<List<Record>> recordsByFrame) {
       this.receivers = receivers;
       this.frameCount = frameCount;
+      this.extraCopyShare = extraCopyShare;
       this.recordsByFrame = recordsByFrame;
+    }
+
+    /** Sends it. Copies of records count as extra, with their share of all that the frame cost. */
+    CompletableFuture<Void> send() {
+      if (extraCopyShare == 0) {
+        return link.send(this, meter);
+      }
+      Meter own = new Meter(meter);
+      return link.send(this, own)
+          .whenComplete(
+              (sent, cancelled) -> {
+                meter.countAsFrameHeader(own.frameHeaderBytes());
+                meter.countAsExtraCopy((long) (own.bytes() * extraCopyShare));
+              });
     }
 
     @Override

@@ -1,8 +1,6 @@
 package carpool.shuffle.worker;
 
-import carpool.link.Frames;
-import carpool.link.Meter;
-import carpool.link.Transmission;
+import carpool.shuffle.worker.FramePacker.Packed;
 import java.util.Iterator;
 import java.util.concurrent.CompletableFuture;
 
@@ -14,10 +12,8 @@ final class FrameSender {
   /** Enough to fill a sender's congestion window even if each has a single frame. */
   private static final int MAX_QUEUED = 256;
 
-  private final Frames link;
   private final FramePacker packer;
   private final Iterator<Runnable> steps;
-  private final Meter meter;
   private final CompletableFuture<Void> done = new CompletableFuture<>();
   private int queued;
   private boolean isFilling;
@@ -26,11 +22,9 @@ final class FrameSender {
   /**
    * @param steps each adds some records to the packer
    */
-  FrameSender(Frames link, FramePacker packer, Iterator<Runnable> steps, Meter meter) {
-    this.link = link;
+  FrameSender(FramePacker packer, Iterator<Runnable> steps) {
     this.packer = packer;
     this.steps = steps;
-    this.meter = meter;
   }
 
   /** Completes once every frame has been acknowledged or given up. */
@@ -65,19 +59,19 @@ final class FrameSender {
     }
     isFilling = true;
     while (queued < MAX_QUEUED && !isStopped) {
-      Transmission next = next();
+      Packed next = next();
       if (next == null) {
         break;
       }
       queued++;
-      link.send(next, meter).whenComplete((sent, cancelled) -> onSent());
+      next.send().whenComplete((sent, cancelled) -> onSent());
     }
     isFilling = false;
     return queued == 0;
   }
 
-  private Transmission next() {
-    Transmission next = packer.poll();
+  private Packed next() {
+    Packed next = packer.poll();
     while (next == null && steps.hasNext()) {
       steps.next().run();
       next = packer.poll();

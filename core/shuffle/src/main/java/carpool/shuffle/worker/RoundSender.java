@@ -170,7 +170,7 @@ final class RoundSender {
     List<Runnable> steps = new ArrayList<>(all);
     long first = members.get(0).number();
     Collections.rotate(steps, (int) (-first * steps.size() / round.getParticipantsCount()));
-    FrameSender sender = new FrameSender(link, packer, steps.iterator(), meter);
+    FrameSender sender = new FrameSender(packer, steps.iterator());
     senders.add(sender);
     return sender
         .start()
