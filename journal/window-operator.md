@@ -15,7 +15,8 @@ partitions are one shipment's few scans, so that overhead is all there is.
 
 We took the second.
 
-- A partition's rows lie end to end in one reused array. Past 8 MB they move to the spilling buffer that `WindowExec` uses.
+- A partition's rows lie end to end in one reused array. Past 8 MB they move to a file. At first they moved to the spilling buffer that `WindowExec` uses,
+  which [ran out of memory](fleet.md#what-broke) when two windows shared a large partition.
 - Aggregates keep their buffers in fields. A frame is folded first row to last, and only refolded when its start moves, so sums of
   doubles and overflows come out as in Spark.
 - `lag` and `lead` of a column are read only if an operator above wants them, often after a filter. All that could fail is evaluated
