@@ -48,7 +48,7 @@ The rest is read-ahead and partly written blocks. A disk that moved only what wa
 | The most that one call reads or writes | 39.6 GB | about 1.3 GB |
 | Open files | 131 | 129 |
 
-The daemon's longest collection in passes took 0.9 s. Four full ones came while its buffers grew, and none after. Each column ran once, on a busy host.
+The daemon's longest collection in passes took 0.9 s. Four full ones came while its buffers grew, and none after. The host was busy. A second run in passes had the same counts within 0.1%, 4,339 MB of heap and 70 s.
 
 ### The options
 
