@@ -51,6 +51,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [The planner](planner.md)
 - [Counting disks and network cards](planner-disks.md)
 - [Real machines: what broke when the nodes stopped sharing a host](real-machines.md)
+- [One pod of 600 nodes on 214 machines](fleet.md)
 - [How we sit on Spark](running-on-spark.md)
 - [Partition folders, and Hadoop's file systems](partition-folders.md)
 - [Sharing a shuffle between jobs](sharing.md)

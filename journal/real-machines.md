@@ -93,7 +93,7 @@ and sharing took 30.2 s, and sent 198 MB for 561 MB uncoded.
 
 - When 600 nodes start together, nearly all their sessions land on one keeper: 616 and 565, in two starts. We suspect that they queue at the slowest while the
   others refuse them quickly. Nothing moves them later.
-- Pods that span machines have not been run at this size. Nor has a link that forty machines share.
+- A link that forty machines share has not been tried. [One pod across 214 machines](fleet.md) since has.
 - The driver ran on a large node in only 14 of 40 pods, probably because a node's wait for better candidates counts from its own joining.
 - Multicast between real machines is untried, and so is a probe that finds it working anywhere but on loopback.
 - When no executor can start, `up` still calls the pool ready. Jobs fail only after minutes, a few at a time, and their message

@@ -41,4 +41,6 @@ Now one pass keeps five slices on disk, with only the job's columns.
 Floating-point values are compared exactly. Rounding before hashing only moves the boundary at which two values differ, and a tolerance on a column's sum
 hides a wrong row among a billion. The night's jobs never add such values up. A second checksum leaves them out, so the verdict can say when only they differ.
 
-## The rehearsal
+## On real machines
+
+174 loaders stored three billion rows in 45,023 chunks, in 46 to 72 s. [The page on that run](fleet.md) has the rest.

@@ -79,4 +79,4 @@ stalled for a second. That stage had 8 shares, and one of 600 nodes has 300, so 
 - Pings are the largest part of a job's other traffic: each node is pinged twice a second while a job runs. Fewer would be slower to notice a paused node.
 - An idle daemon takes 0.7% of a core, so 600 take more than four cores.
 - Spark still tells every executor when a job's binary can go, and broadcasts of rows still reach executors through Spark's own means.
-- None of these measurements had more than five real executors. What is said of 600 is reasoned.
+- None of these measurements had more than five real executors. What is said of 600 is reasoned. [A later run](fleet.md) had 600.
