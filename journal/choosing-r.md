@@ -65,6 +65,7 @@ it would make the sums of doubles depend on which chunks a node maps.
 `FixedCosts` estimates what a stage sends whatever its rows: reports of map outputs, lists of sizes and the driver's calls. `auto` takes no r at which that, with 5% for the frames' headers,
 is over half of the computed load. The estimate was first fitted to one run, on 30 nodes, in which an aggregate sent 168 kB beyond its computed 550 kB.
 **On 600 nodes it was seven times too low**: 5.7 MB against 39. It had the driver's calls right, but left out that a wide pod's frames carry few units each, and that nearly every two nodes exchange acks. From 34 nodes on it now counts both.
+It takes every unit to have rows, so it errs high for a tiny stage: 10.5 MB for job 39 on 150 nodes, which sent 3.6 beyond its computed load.
 A forced run has no trial, so it is judged afterwards by what it measured: `run` and the report warn of a coded stage of over 1 MB that broke P6 with nothing to repair.
 At first that left out the bytes that were pulled. Then a small table that was joined to a mirrored one at r=2, on 53 nodes, sent 6.3 MB for a computed 1.4 without a word, and that night had 12 MB of pulls. So pulls count too. Why they were so large is not known.
 

@@ -34,6 +34,9 @@ these rows have 340 partitions, and 940 ns to encode.
 
 **So a codebook doubles the time to encode, and at r=4 every row is encoded four times.** That is about 2 µs a row more, for 2.3 to 5 bytes a row less on the link, and a fifth to a third less of map output and inbox on the disks.
 
+On real pools, job 23's link bytes fell from 14.0 to 10.0 a row on 150 nodes. The sample and the training held the stage up for 1.3 to 5 s, and the codebook had 62 KB.
+[BENCHMARKS.md](../BENCHMARKS.md#one-wide-pod) has the runs. No job was timed with and without one.
+
 ## Choices
 
 **A section for each partition.** A reducer of an ordinary shared block decodes all of it and keeps its own rows, which is 4 to 16 times the work. At 400 ns a row that would have cost more than the rest of the job.

@@ -70,6 +70,14 @@ Job 23 at r=4, with a shared executor, on a link of 200 Mbit/s. The meter does n
 | Connections between daemons, at most | 282 |
 | The driver's heap after a collection, at most | 63 |
 
+That was before [codebooks](codebooks.md). [BENCHMARKS.md](../BENCHMARKS.md#one-wide-pod) has the later runs, and those of 600 nodes.
+
+**Six hundred nodes, at last.** Of three runs of job 23 on one pool, the first lost ZooKeeper. The host's load was several hundred, which we take to be the cause: a keeper gets no more of the processors than any other daemon. The sessions, of 6 s,
+expired, and 600 clients then kept the keepers busy with TLS handshakes that they gave up after 2 s. That lasted 70 s, so the driver ended. The next one reused every map and wrote the right output. Nothing was changed, since
+[real machines](real-machines.md) have moved over 500 connections from a lost keeper without such a storm. A daemon took 2.4 to 2.6 s of processor time for a run in which it received 3 to 6 MB, and a third of its time went to the JIT.
+
+**Appends are dear for ZooKeeper.** 28 appends on 150 nodes sent 552 MB between ZooKeeper and its clients, beside 2,130 MB of frames, and 8 replacements 249 MB more. One load of the same rows sent 23. Probably every node reads the table's record again after each change. That was not looked into.
+
 **A stage of 45,000 inputs.** 30M rows are too few to fill the batches of 600 nodes. So we changed `Chunking` for one run, to cut them into 45,000 chunks on a pod of 2,4,2,
 and ran job 23 at r=4. Each of the 179,836 maps cost 34 bytes to launch and 62 to report. The driver had at most 143 MB after a collection, and its loop never
 stalled for a second. That stage had 8 shares, and one of 600 nodes has 300, so its reports are larger.
