@@ -61,6 +61,25 @@ It also leaves much unchecked:
 
 Mappers' spills are not counted: they were under 1% of what the executor wrote.
 
+## Shuffles in Larkspur's blocks
+
+The model takes a codebook's gain from job 23's rows. To test that, we ran ten jobs on the same pool with `run --coding 1 --conf spark.sql.shuffle.partitions=2400`.
+With chunks of 1 MB a block then has about 300 rows and a partition 20 of them, as at Larkspur.
+
+| The first shuffle of job | Codebook | Planned, MB | Measured | |
+|---|---|--:|--:|--:|
+| 23 | yes | 609 | 595 | -2% |
+| 21 | yes | 67 | 70 | +5% |
+| 10, 35 and 36 | yes | 252 | 274 | +9% |
+| 34 | yes | 43 | 49 | +14% |
+| 13 | dropped | 55 | 76 | +38% |
+| 05 | dropped | 86 | 134 | +56% |
+| 26 | yes | 188 | 311 | +65% |
+| 09 | no | 134 | 250 | +87% |
+
+**So the model is optimistic for all but the log's whole rows, and has not been corrected.** Those rows are over half of the night's shuffles. With these eight sizes the planner gives 171 TB on the link instead of 156,
+and 5.4 hours instead of 5.0. Some of the difference may be this small pool's: job 09 aggregates before it shuffles, and Larkspur's chunks are 150 times as large. The remedy is to record in the sizes what each stage takes in small blocks.
+
 ## Spills
 
 | Option | Reducers' spills, MB | |
