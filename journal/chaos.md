@@ -391,12 +391,18 @@ when that try began. We kept one indirect case, and made it need evidence: a fau
 
 ## Wide mirrored pods
 
-All runs had `--nodes 5,23,9 --mirrored --share-executors --faults 300`. Every class is odd, so there is a mixed pair and a spare. Each ran once, until its minutes were up, at a load average of 110 to 190.
+All runs had `--nodes 5,23,9 --mirrored --share-executors --faults 300`. Every class is odd, so there is a mixed pair and a spare. Each ran once, until its minutes were up, at a load average of 70 to 190.
 
 | Build | Seed | Racks | Minutes | Faults | Commands | Outputs compared | Violations | |
 |---|---|--:|--:|--:|--:|--:|--:|---|
 | 4a56b01 | 2101 | 3 | 8 | 75 | 371 | 189 | **1** | The pool did not heal. Two faults took a rack, one with its disks |
 | 4a56b01 | 2102 | | 7 | 64 | 268 | 139 | 0 | `--rows 400000 --on worker,daemon,pair,driver,executor,keeper`. No fault on a pair came up |
+| **94f02c1** | 2103 | 3 | 5 | 35 | 328 | 163 | **0** | After the cure below. `--rows 400000 --on pair,rack,keeper_leader --only kill,pause,partition,wiped_disk,old_disk`: 12 faults on racks, and 8 on pairs |
 
 **A ZooKeeper server had lost confirmed writes.** A minute after it came back with an old disk, a partition moved other clients to it. For five minutes they then saw a live node as absent.
 It had caught up across [a gap in the leader's log](zookeeper.md#a-gap-in-the-leaders-log), which is mended. This has nothing to do with pairs or with the pod's width.
+
+In 2103, three `get`s failed while a pair was away. Each named a file and the two nodes that had it.
+
+**Not explained:** in 2103 a keeper logged one "First digest mismatch", 60 ms after it had been sent a snapshot, for a write that was made at about that moment. It led 20 s later, and neither follower
+reported a mismatch, so the difference seems to have passed. That is evidence, not proof. A keeper does not act on this message.
