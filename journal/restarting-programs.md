@@ -107,3 +107,9 @@ active session, so Spark took the default catalog from blank settings, and saved
 Our first way of waiting for a jar's threads listed them with `Thread.getAllStackTraces`, and the system test failed once in four runs. That
 list can miss both a thread that is ending and the one that it has just started. Checking that no thread was started meanwhile did not
 cure it. A thread dump, which the JVM takes at one instant, did. `ProgramThreadsTest` failed on both earlier ways.
+
+## Results that are lost before the program has them
+
+`chaos` wiped a worker's disk just after a task of `saveAsTextFile` had finished there. The task ran again, but its result names its own attempt, so it
+differed from the accepted one. That voided the whole try, and a program that had written could not be started again. The failure was explicit, but it was needless, since
+the program had seen none of the results. Now such a stage runs again under a new name, up to three times in all (`PodHost`). That is done only where its tasks may be repeated freely.

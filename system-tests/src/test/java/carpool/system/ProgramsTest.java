@@ -93,6 +93,16 @@ class ProgramsTest {
   }
 
   @Test
+  void anActionWhoseResultsAreLostRunsAgainThoughTheyThenDiffer() {
+    Path root = pool.folder().root();
+    Path script = PROGRAMS.resolve("lost_results.py");
+
+    Outcome run = pool.carpool("run", script, "--", root.resolve("pool"), root.resolve("deleted"));
+
+    assertThat(run.succeeds().out()).isEqualTo("[0, 1, 2, 3, 4, 5, 6, 7] after a loss\n");
+  }
+
+  @Test
   void whatAProgramCachesIsComputedOnceAndLargeValuesTravelBothWays() {
     Path checkpoints = pool.folder().root().resolve("checkpoints");
 

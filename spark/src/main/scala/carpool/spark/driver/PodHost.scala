@@ -11,6 +11,7 @@ import carpool.node.Uploader
 import carpool.pool._
 import carpool.shuffle.health.StageFailure
 import carpool.shuffle.health.StageFailure.Blame
+import carpool.shuffle.tasks.Reruns
 import carpool.spark.plan.{JobPlan, Stage}
 import carpool.spark.shipped.{Host, Request}
 import carpool.spark.task.{BlockSource, ChunkSource}
@@ -53,7 +54,21 @@ private final class PodHost(
   override def release(stage: Stage): Unit =
     await(Future.successful(runs.delete(letGo(stage, keepData = false))))
 
-  override def run(stage: Stage): Long = await(runs.run(stage).ready.map(_.bytes(0)))
+  override def run(stage: Stage): Long = await(
+    ready(stage, runs.run(stage), tries = 1).map(_.bytes(0))
+  )
+
+  /**
+   * An action's results often differ from run to run: a write's name the files of one attempt. If
+   * some are lost before the program has seen any, all can be made again, as far as that is harmless.
+   */
+  private def ready(stage: Stage, run: StageRun, tries: Int): Future[Shuffled] =
+    run.ready.recoverWith {
+      case lost: StageFailure
+          if lost.blame == Blame.IRREPRODUCIBLE && stage.reruns == Reruns.FREELY &&
+            tries < PodHost.MaxTries && claimed(stage) =>
+        ready(stage, runs.runAnew(stage), tries + 1)
+    }
 
   override def stretch(stage: Stage, from: Long): Array[Byte] =
     await(runs.run(stage).ready.flatMap { done =>
@@ -127,6 +142,7 @@ private final class PodHost(
 
 private object PodHost {
   private val MostReports = 200
+  private val MaxTries = 3
 
   /** A program that loops may run any number of stages, and its record must stay small. */
   private def fewEnough(reports: Vector[StageReport]): Vector[StageReport] =

@@ -97,6 +97,21 @@ private final class StageRuns(cluster: Cluster) {
     }
     entry.run.get
   }
+
+  /**
+   * Like [[run]], but a stage that failed starts again under a new name, so that none of its outputs
+   * are reused and it may give other rows. It never became ready, so nothing has read the old ones.
+   */
+  def runAnew(stage: Stage): StageRun = {
+    val entry = entries(stage.id)
+    if (entry.run.forall(_.ready.value.exists(_.isFailure))) {
+      val renamed = prepare(stage).map { case (name, inputs) =>
+        Digest.hasher().putDigest(name).putLong(cluster.pod.newId()).finish() -> inputs
+      }
+      entry.run = Some(new StageRun(cluster, stage, entry.tactics, policy, renamed))
+    }
+    entry.run.get
+  }
 }
 
 private object StageRuns {
