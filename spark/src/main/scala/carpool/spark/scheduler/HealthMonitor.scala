@@ -82,8 +82,9 @@ final class HealthMonitor(cluster: Cluster) {
     }
   }
 
+  /** A node that is cut off in the middle of a speed test also counts as slow. */
   private def ailment(node: Int): Option[Ailment] =
-    if (pod.isSlow(node)) Some(Ailment.SLOW)
+    if (pod.isSlowButAnswers(node)) Some(Ailment.SLOW)
     else if (pod.isExcluded(node)) Some(Ailment.UNREACHABLE)
     else executors.ailment(node)
 

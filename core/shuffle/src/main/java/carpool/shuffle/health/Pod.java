@@ -274,6 +274,10 @@ public final class Pod {
     return slowNodes.isSlow(node);
   }
 
+  public boolean isSlowButAnswers(int node) {
+    return isSlow(node) && states.get(node).reachability.isReachable();
+  }
+
   /** Excludes a node that ZooKeeper does not hear from, until it answers a ping. */
   public void assumeDown(int node) {
     states.get(node).reachability.assumeDown();
