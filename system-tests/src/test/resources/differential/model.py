@@ -37,6 +37,7 @@ class Table:
     source: object = None
     had: set = field(default_factory=set)
     last_append: list = None
+    is_always_dynamic: bool = False
 
 
 @dataclass
@@ -71,6 +72,7 @@ class Model:
         self.queries = []
         self.written = {}
         self.latest = None
+        self.held = None
 
     def put(self, name, table):
         """Notes that the table was made, replaced or, if `table` is None, dropped."""

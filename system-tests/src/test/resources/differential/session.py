@@ -21,6 +21,7 @@ class Session:
         self.others = []  # PySpark can deadlock when a Connect session is garbage.
         self.names = dict(spark=spark, sql=spark.sql, F=F, folder=folder, frames={})
         self.names.update(rows=rows, state=self.state, job=self.job, dynamically=self.dynamically)
+        self.names.update(with_setting=self.with_setting)
 
     def run(self, code):
         """Gives ("ok", value) or ("refused", message). Only plain data counts as a value."""
@@ -56,11 +57,13 @@ class Session:
         return rows(other.sql(statements[-1]))
 
     def dynamically(self, write):
-        key = "spark.sql.sources.partitionOverwriteMode"
+        self.with_setting("spark.sql.sources.partitionOverwriteMode", "dynamic", write)
+
+    def with_setting(self, key, value, action):
         before = self.spark.conf.get(key)
-        self.spark.conf.set(key, "dynamic")
+        self.spark.conf.set(key, value)
         try:
-            write()
+            return action()
         finally:
             self.spark.conf.set(key, before)
 

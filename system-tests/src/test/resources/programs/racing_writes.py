@@ -22,17 +22,18 @@ def held(name):
 spark.udf.register("held", held, "int")
 
 
-def race(name, slow, quick, table):
+def race(name, slow, quick, table, save=lambda frame: None):
     with ThreadPoolExecutor() as threads:
-        write = threads.submit(spark.sql, slow.replace("HELD", f"held('{name}')"))
+        write = threads.submit(lambda: save(spark.sql(slow.replace("HELD", f"held('{name}')"))))
         while not (gates / (name + ".reached")).exists() and not write.done():
             time.sleep(0.05)
         try:
-            spark.sql(quick)
+            for statement in quick.split(";"):
+                save(spark.sql(statement))
         finally:
             (gates / name).touch()
         error = write.exception()
-    reasons = ["would lose them", "ALREADY_EXISTS", "dropped or replaced"]
+    reasons = ["would lose them", "ALREADY_EXISTS", "dropped or replaced", "bring them back"]
     outcome = next((it for it in reasons if it in str(error)), error) if error else "done"
     rows = sorted(spark.table(table).collect()) if spark.catalog.tableExists(table) else []
     print(f"{name}: {outcome}:", *(":".join(map(str, row)) for row in rows))
@@ -47,3 +48,13 @@ race("drop", day(5, "HELD"), "DROP TABLE raced", "raced")
 for name, how in [("create", ""), ("ignore", "IF NOT EXISTS")]:
     create = f"CREATE TABLE {how} raced_{name} AS SELECT {{}} AS id".format
     race(name, create("HELD"), create(2), f"raced_{name}")
+for name, save in [
+    ("save", lambda frame: frame.write.saveAsTable("raced_save")),
+    ("write_to", lambda frame: frame.writeTo("raced_write_to").create()),
+    ("save_append", lambda frame: frame.write.saveAsTable("raced_save_append", mode="append")),
+]:
+    race(name, "SELECT HELD AS id", "SELECT 2 AS id", f"raced_{name}", save)
+insert = "INSERT {} {} SELECT HELD".format
+race("rename", insert("INTO", "raced_save"), "ALTER TABLE raced_save RENAME TO raced_away", "raced_save")
+race("namesake", insert("INTO", "raced_away"), "DROP TABLE raced_away; CREATE TABLE raced_away (id INT)", "raced_away")
+race("truncate", insert("OVERWRITE", "raced_create"), "TRUNCATE TABLE raced_create", "raced_create")

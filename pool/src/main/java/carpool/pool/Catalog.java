@@ -2,6 +2,7 @@ package carpool.pool;
 
 import carpool.pool.catalog.AppendCondition;
 import carpool.pool.catalog.Databases;
+import carpool.pool.catalog.Overwrite;
 import carpool.pool.catalog.ReplacedSegments;
 import carpool.pool.catalog.TableDefinition;
 import carpool.pool.jobs.WriteLog.Write;
@@ -112,21 +113,17 @@ public final class Catalog {
   /**
    * {@link #commit(Table, Lease)} of rows that may have been made from the table's own.
    *
-   * @param replaceable the ids of the table's segments from before those rows were computed
-   * @throws UserError if it has gained others
+   * @throws UserError if the table is no longer as the writer saw it
    */
-  public void commit(Table table, Set<String> replaceable, Lease lease) {
+  public void commit(Table table, Overwrite overwrite, Lease lease) {
+    session.barrier();
     transact(
         transaction -> {
           lease.guard(transaction);
           Document<Table> current = read(table.name());
-          if (!replaceable.containsAll(
-              current.optional().map(Table::segmentIds).orElse(Set.of()))) {
-            throw new UserError(
-                "rows were added to %s during this overwrite, which would lose them: run it again"
-                    .formatted(table.name()));
-          }
-          return replace(transaction, current, table);
+          overwrite.require(current.optional(), table);
+          String id = overwrite.makesNewTable() ? newId(current) : idOf(current);
+          return replace(transaction, current, table.withId(id));
         });
   }
 
@@ -190,7 +187,8 @@ public final class Catalog {
 
   private int append(
       Transaction transaction, Document<Table> current, Table addition, ReplacedSegments replaced) {
-    Table table = current.optional().orElse(addition.withSegments(List.of()));
+    Table table =
+        current.optional().orElse(addition.withSegments(List.of()).withId(newId(current)));
     if (!table.schemaJson().equals(addition.schemaJson())) {
       throw new UserError(
           "table "
@@ -256,8 +254,9 @@ public final class Catalog {
             throw new UserError(
                 "table %s can't be renamed, as it is gone or %s exists".formatted(from, to));
           }
-          replace(transaction, old, null);
           Table seen = asTheWriterReadsIt(old.value());
+          replace(transaction, old, null);
+          seen.requireSameAs(old.optional());
           return write(
               transaction, vacant, TableChange.whole(renamed(old.value(), to), renamed(seen, to)));
         },
@@ -267,7 +266,7 @@ public final class Catalog {
 
   private static Table renamed(Table table, String name) {
     TableDefinition definition = LegacyTables.renamed(table.definition());
-    return new Table(name, table.schemaJson(), definition, table.segments());
+    return new Table(name, table.schemaJson(), definition, table.segments(), table.id());
   }
 
   private Table asTheWriterReadsIt(Table latest) {
@@ -296,7 +295,18 @@ public final class Catalog {
   }
 
   int replace(Transaction transaction, Table table) {
-    return replace(transaction, read(table.name()), table);
+    Document<Table> current = read(table.name());
+    return replace(transaction, current, table.withId(idOf(current)));
+  }
+
+  private static String idOf(Document<Table> current) {
+    return current.optional().map(Table::id).orElseGet(() -> newId(current));
+  }
+
+  /** A document's versions never repeat, even if its table is dropped, so neither do these ids. */
+  private static String newId(Document<Table> current) {
+    String name = Paths.nameOf(current.path());
+    return current.version() < 0 ? name : name + "@" + current.version();
   }
 
   private int replace(Transaction transaction, Document<Table> current, Table nextOrNull) {

@@ -1,9 +1,7 @@
 package carpool.pool;
 
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 
 /** One reading of the catalog and of its {@link TableSnapshots}, which can serve many jobs. */
@@ -33,7 +31,7 @@ public final class CatalogView {
       return latest;
     }
     boolean hasWrites = ofNight.stream().anyMatch(snapshot -> !snapshot.writes().isEmpty());
-    Set<String> writers = hasWrites ? withNeeds(record.job(), jobs) : Set.of();
+    Writers writers = hasWrites ? Writers.of(record, jobs) : Writers.NONE;
     Map<String, Table> tables = new TreeMap<>();
     latest.forEach(table -> tables.put(table.name(), table));
     for (TableSnapshot snapshot : ofNight) {
@@ -43,21 +41,5 @@ public final class CatalogView {
       snapshot.withWritesOf(writers).ifPresent(table -> tables.put(snapshot.name(), table));
     }
     return List.copyOf(tables.values());
-  }
-
-  /** The names of the job and of all that it needs, however indirectly. */
-  static Set<String> withNeeds(Job job, JobStore jobs) {
-    Set<String> names = new HashSet<>();
-    addWithNeeds(job, jobs, names);
-    return names;
-  }
-
-  private static void addWithNeeds(Job job, JobStore jobs, Set<String> names) {
-    names.add(job.name());
-    for (String needed : job.needs().values()) {
-      if (!names.contains(needed)) {
-        jobs.read(needed).text().optional().ifPresent(other -> addWithNeeds(other, jobs, names));
-      }
-    }
   }
 }

@@ -1,6 +1,7 @@
 package carpool.pool;
 
 import carpool.pool.catalog.Databases;
+import carpool.pool.jobs.WriteLog;
 import carpool.pool.jobs.WriteLog.Write;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,7 +9,19 @@ import java.util.stream.Stream;
 
 /** Describes what a program's transaction does to the catalog, for the log of its writes. */
 final class CatalogWrites {
+  private static final String CREATE = "create table";
+  private static final String APPEND = "append to table";
+  private static final String OVERWRITE = "overwrite table";
+
   private CatalogWrites() {}
+
+  /** Whether a program has created that table or written rows to it. */
+  static boolean hasSavedTo(WriteLog log, String table) {
+    return log.entries().stream()
+        .map(WriteLog.Entry::write)
+        .filter(write -> List.of(CREATE, APPEND, OVERWRITE).contains(write.operation()))
+        .anyMatch(write -> write.target().equalsIgnoreCase(table));
+  }
 
   /** The copies of files that a program reads are only a cache, so they are left out. */
   static List<Write> of(Transaction transaction, Documents documents) {
@@ -38,7 +51,7 @@ final class CatalogWrites {
 
   private static String operation(Table before, Table after) {
     if (before == null) {
-      return "create table";
+      return CREATE;
     }
     if (after == null) {
       return "drop table";
@@ -46,6 +59,6 @@ final class CatalogWrites {
     boolean isAppend =
         after.segments().size() > before.segments().size()
             && after.segmentIds().containsAll(before.segmentIds());
-    return isAppend ? "append to table" : "overwrite table";
+    return isAppend ? APPEND : OVERWRITE;
   }
 }

@@ -1,9 +1,11 @@
 package carpool.pool;
 
+import carpool.pool.jobs.NeededRun;
 import carpool.pool.jobs.ProgramState;
 import carpool.pool.security.Redactor;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 
@@ -19,6 +21,9 @@ import java.util.function.Consumer;
  * @param startedAtMillis when a driver first began to run it, or 0
  * @param snapshotNight the night at whose submission it reads the tables. That is {@code night},
  *     unless that night joined a program that had already started.
+ * @param neededRuns empty unless a later night joined it, as a program that had already started.
+ *     Then it has the run that the program began with of each job that it needs, however
+ *     indirectly.
  * @param recomputation of a complete job's output, if that was lost
  * @param program what it has written, if it is a program, and whether it may be started again
  */
@@ -37,6 +42,7 @@ public record JobRecord(
     Posting posting,
     long startedAtMillis,
     String snapshotNight,
+    Map<String, NeededRun> neededRuns,
     Recomputation recomputation,
     ProgramState program) {
 
@@ -69,6 +75,7 @@ public record JobRecord(
     notes = List.copyOf(notes);
     posting = Objects.requireNonNullElse(posting, Posting.NONE);
     snapshotNight = Objects.requireNonNullElse(snapshotNight, night);
+    neededRuns = neededRuns == null ? Map.of() : Map.copyOf(neededRuns);
     recomputation = Objects.requireNonNullElse(recomputation, Recomputation.NONE);
     if (program == null) {
       boolean mayHaveWritten = job.isProgram() && state == State.RUNNING;
@@ -93,6 +100,7 @@ public record JobRecord(
         Posting.NONE,
         0,
         night,
+        Map.of(),
         Recomputation.NONE,
         ProgramState.NONE);
   }
@@ -132,8 +140,25 @@ public record JobRecord(
     return edited(draft -> draft.night = night);
   }
 
-  JobRecord withSnapshotNight(String night) {
-    return edited(draft -> draft.snapshotNight = night);
+  /**
+   * The job as it is before it starts from its beginning: it will read the tables of its night, and
+   * waits for a pod until that night's runs of its needs are complete.
+   */
+  public JobRecord awaitingItsNeeds() {
+    return withLatestInputs().withState(State.QUEUED).withPosting(Posting.NONE);
+  }
+
+  JobRecord withLatestInputs() {
+    return edited(draft -> draft.snapshotNight = night).withNeededRuns(Map.of());
+  }
+
+  JobRecord withNeededRuns(Map<String, NeededRun> runs) {
+    return edited(draft -> draft.neededRuns = runs);
+  }
+
+  /** Such a job keeps its tables and the runs of its needs if a later night joins it. */
+  boolean hasStartedAsProgram() {
+    return job.isProgram() && (startedAtMillis > 0 || program.tryId() != null);
   }
 
   JobRecord withRecomputation(Recomputation recomputation) {
@@ -210,6 +235,7 @@ public record JobRecord(
     Posting posting = posting();
     long startedAtMillis = startedAtMillis();
     String snapshotNight = snapshotNight();
+    Map<String, NeededRun> neededRuns = neededRuns();
     Recomputation recomputation = recomputation();
     ProgramState program = program();
 
@@ -229,6 +255,7 @@ public record JobRecord(
           posting,
           startedAtMillis,
           snapshotNight,
+          neededRuns,
           recomputation,
           program);
     }

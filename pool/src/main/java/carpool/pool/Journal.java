@@ -1,8 +1,10 @@
 package carpool.pool;
 
+import carpool.pool.jobs.NeededRun;
 import carpool.pool.jobs.RestartOptions;
 import carpool.pool.jobs.Resubmission;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +18,8 @@ import java.util.stream.Stream;
 
 /** The nights that were submitted and what became of their jobs. Thread-safe. */
 public final class Journal {
-  private static final String ORPHANED = "another night replaced a job that it needs";
+  private static final String ORPHANED =
+      "another night replaced a job that it needs, or ran it again";
 
   private final Session session;
   private final Documents documents;
@@ -49,7 +52,8 @@ public final class Journal {
    * see whether they still hold. One that is unfinished and unchanged just joins this night.
    *
    * <p>It replaces other jobs of the same names, and in the same step cancels the unfinished jobs
-   * that need those, however indirectly: none can read what was meant for another night.
+   * that need those, however indirectly: none can read what was meant for another night. It also
+   * cancels the unfinished jobs of other nights that need a job which it runs again.
    *
    * <p>A program that would repeat the writes of an earlier run fails at once: see {@link
    * Resubmission}.
@@ -95,15 +99,22 @@ public final class Journal {
 
   /**
    * A night that has another job under one of this one's names, and is still wanted: it is {@link
-   * #claim claimed}, or it was detached and is unfinished.
+   * #claim claimed}, or it was detached and is unfinished. Otherwise a night with an unfinished job
+   * that still needs the earlier run of one of this one's jobs.
    */
   public Optional<Night> inTheWayOf(Night night) {
     Stream<Night> claimed = nights(claims.nights().stream());
-    Stream<Night> unfinished =
-        nights(jobs().stream().filter(job -> !job.state().finished()).map(JobRecord::night));
+    List<JobRecord> records = jobs();
+    List<JobRecord> open = records.stream().filter(job -> !job.state().finished()).toList();
+    Stream<Night> unfinished = nights(open.stream().map(JobRecord::night));
+    Set<String> stranded = strandedBy(night, records);
+    stranded.removeAll(upsetBy(night, records));
+    Stream<String> needing =
+        open.stream().filter(it -> stranded.contains(it.job().name())).map(JobRecord::night);
     return Stream.concat(claimed, unfinished.filter(Night::detached))
         .filter(other -> !night.clashesWith(other).isEmpty())
-        .findFirst();
+        .findFirst()
+        .or(() -> nights(needing).findFirst());
   }
 
   private Stream<Night> nights(Stream<String> ids) {
@@ -133,6 +144,7 @@ public final class Journal {
               : Resubmission.starting(earlier, next, restarts));
     }
     names.forEach(upset::remove);
+    upset.addAll(strandedBy(night, before));
     for (JobStore.Entry orphan : store.read(List.copyOf(upset))) {
       if (!orphan.record().runState().finished()) {
         store.put(transaction, orphan, ended(orphan.record(), JobRecord.State.CANCELLED, ORPHANED));
@@ -158,8 +170,29 @@ public final class Journal {
   }
 
   /**
-   * Hands jobs to pods, all in one step. A job that has finished, changed or been handed out since
-   * it was read is left alone, so two leaders at once do no harm.
+   * The jobs outside the night that need one which it gives other tables, however indirectly. It
+   * does that to all its jobs but the programs that are running and just join it.
+   */
+  private static Set<String> strandedBy(Night night, List<JobRecord> records) {
+    Set<String> own = night.jobs().stream().map(Job::name).collect(Collectors.toSet());
+    Set<String> moved = new HashSet<>();
+    for (boolean grew = true; grew; ) {
+      grew = false;
+      for (JobRecord record : records) {
+        boolean keepsItsTables = record.hasStartedAsProgram() && !record.state().finished();
+        if (own.contains(record.job().name()) && !keepsItsTables
+            || record.job().needs().values().stream().anyMatch(moved::contains)) {
+          grew |= moved.add(record.job().name());
+        }
+      }
+    }
+    moved.removeAll(own);
+    return moved;
+  }
+
+  /**
+   * Hands jobs to pods, all in one step. A job that has finished, changed, joined another night or
+   * been handed out since it was read is left alone, so two leaders at once do no harm.
    */
   public void post(Map<JobRecord, Posting> postings) {
     List<JobRecord> seen = List.copyOf(postings.keySet());
@@ -173,6 +206,7 @@ public final class Journal {
             JobRecord now = entries.get(i).record();
             if (!now.runState().finished()
                 && now.job().equals(before.job())
+                && now.night().equals(before.night())
                 && now.posting().equals(before.posting())) {
               Posting posting = postings.get(before);
               JobRecord posted =
@@ -294,16 +328,39 @@ public final class Journal {
     return decided;
   }
 
-  /** The latest outputs of the jobs that it needs, as tables. Linearizable. */
+  /**
+   * The latest outputs of the jobs that it needs, as tables. A program's output does not hide the
+   * table that the program saved it to. Linearizable.
+   */
   public List<Table> outputsFor(Job job) {
     return job.needs().entrySet().stream()
         .flatMap(
             need ->
                 job(need.getValue())
+                    .filter(it -> !CatalogWrites.hasSavedTo(it.program().writes(), need.getKey()))
                     .map(JobRecord::output)
                     .flatMap(output -> output.asTable(need.getKey()))
                     .stream())
         .toList();
+  }
+
+  /**
+   * {@link #outputsFor} a program that is starting, which keeps these to its end.
+   *
+   * @throws UserError if a later run has already replaced one of them
+   */
+  public List<Table> outputsAtStart(Job program) {
+    List<Table> outputs = outputsFor(program);
+    // Read second: a night that has replaced one of those outputs has noted the earlier run by now.
+    Map<String, NeededRun> runs = job(program.name()).orElseThrow().neededRuns();
+    for (String name : program.needs().values()) {
+      NeededRun run = runs.get(name);
+      if (run != null && !run.stillGivesOutputOf(job(name).orElseThrow())) {
+        throw new UserError(
+            "%s, which it needs, was run again as it started: run the night again".formatted(name));
+      }
+    }
+    return outputs;
   }
 
   /** Keeps the link's rate, for clients that predict what a driver would choose. */
@@ -415,17 +472,28 @@ public final class Journal {
     return earlier != null && !earlier.state().finished() && !isUpset;
   }
 
-  private static JobRecord submitted(JobRecord earlier, Job job, Night night, boolean isUpset) {
+  /** A planned job is run again if this night's tables differ. A program cannot be. */
+  private JobRecord joined(JobRecord record) {
+    if (record.hasStartedAsProgram()) {
+      Set<String> needs = Writers.withNeeds(record.job().name(), store);
+      needs.remove(record.job().name());
+      Map<String, NeededRun> runs = new HashMap<>(record.neededRuns());
+      store.read(List.copyOf(needs)).stream()
+          .map(JobStore.Entry::record)
+          .forEach(needed -> runs.putIfAbsent(needed.job().name(), NeededRun.of(needed)));
+      return record.withNeededRuns(runs);
+    }
+    boolean mustWait = !record.job().needs().isEmpty() && record.state() == JobRecord.State.QUEUED;
+    return mustWait ? record.awaitingItsNeeds() : record.withLatestInputs();
+  }
+
+  private JobRecord submitted(JobRecord earlier, Job job, Night night, boolean isUpset) {
     JobRecord queued = JobRecord.queued(job, night.id());
     if (earlier == null) {
       return queued;
     }
     if (joins(earlier, isUpset)) {
-      // A planned job is run again if this night's tables differ. A program cannot be.
-      boolean keepsItsTables = job.isProgram() && earlier.startedAtMillis() > 0;
-      return earlier
-          .withNight(night.id())
-          .withSnapshotNight(keepsItsTables ? earlier.snapshotNight() : night.id());
+      return joined(earlier.withNight(night.id()));
     }
     if (earlier.state().endedShort() && earlier.job().equals(job) && job.needs().isEmpty()) {
       // Its pod has kept its map outputs. One that needs others must wait for them again.

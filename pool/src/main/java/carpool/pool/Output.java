@@ -35,12 +35,20 @@ public record Output(
 
   /** A table whose chunks are these files. It is the same table for as long as they are. */
   public Optional<Table> asTable(String name) {
-    Digest.Hasher id = Digest.hasher();
-    List<StoredFile> parts =
-        files.stream().filter(file -> !file.name().equals(ApplicationSpec.PRINTED)).toList();
-    parts.forEach(file -> id.putDigest(file.digest()));
-    var segment = new Segment(id.finish().hex(), List.of(), parts, 0, List.of(), parts.size());
+    List<StoredFile> parts = parts();
+    var segment = new Segment(idOfParts(), List.of(), parts, 0, List.of(), parts.size());
     return Optional.ofNullable(schemaJson).map(schema -> new Table(name, schema, List.of(segment)));
+  }
+
+  /** Equal for outputs that give the same table. */
+  public String idOfParts() {
+    Digest.Hasher id = Digest.hasher();
+    parts().forEach(file -> id.putDigest(file.digest()));
+    return id.finish().hex();
+  }
+
+  private List<StoredFile> parts() {
+    return files.stream().filter(file -> !file.name().equals(ApplicationSpec.PRINTED)).toList();
   }
 
   public Output withFiles(List<StoredFile> files) {

@@ -10,13 +10,21 @@ import java.util.stream.Collectors;
  * An ordered list of immutable chunks.
  *
  * @param name {@code table} or {@code database.table}, kept in lower case
+ * @param id tells it from other tables that have had its name. The catalog gives it to a new table,
+ *     and writes and renames keep it. For a table of an earlier release, it is the name.
  */
 public record Table(
-    String name, String schemaJson, TableDefinition definition, List<Segment> segments) {
+    String name, String schemaJson, TableDefinition definition, List<Segment> segments, String id) {
   public Table {
     name = Names.table(name);
+    id = id == null ? name : id;
     segments = List.copyOf(segments);
     definition = definition == null ? LegacyTables.definitionOf(schemaJson, segments) : definition;
+  }
+
+  /** A new table. */
+  public Table(String name, String schemaJson, TableDefinition definition, List<Segment> segments) {
+    this(name, schemaJson, definition, segments, null);
   }
 
   /** A new table without partition columns. To change a table, use {@link #withSegments}. */
@@ -25,7 +33,39 @@ public record Table(
   }
 
   public Table withSegments(List<Segment> newSegments) {
-    return new Table(name, schemaJson, definition, newSegments);
+    return new Table(name, schemaJson, definition, newSegments, id);
+  }
+
+  Table withId(String newId) {
+    return new Table(name, schemaJson, definition, segments, newId);
+  }
+
+  /**
+   * Returns {@code latest}, provided that it is this very table, whatever rows it has by now.
+   *
+   * @throws UserError if it is missing, is a namesake, or has other columns or another definition
+   */
+  public Table requireSameAs(Optional<Table> latest) {
+    return latest
+        .filter(it -> it.id.equals(id))
+        .filter(it -> it.schemaJson.equals(schemaJson) && it.definition.equals(definition))
+        .orElseThrow(
+            () ->
+                new UserError(
+                    "table %s was renamed, dropped or replaced meanwhile: run this again"
+                        .formatted(name)));
+  }
+
+  public boolean hasRows() {
+    return !idsOfSegmentsWithRows().isEmpty();
+  }
+
+  /** Creating or truncating a table leaves a segment that has none. */
+  public Set<String> idsOfSegmentsWithRows() {
+    return segments.stream()
+        .filter(segment -> segment.chunks().stream().anyMatch(chunk -> chunk.rows() > 0))
+        .map(Segment::id)
+        .collect(Collectors.toSet());
   }
 
   public Set<String> segmentIds() {

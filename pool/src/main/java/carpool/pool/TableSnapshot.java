@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -20,18 +21,24 @@ record TableSnapshot(String night, String name, Table atSubmission, List<Write> 
   /**
    * One change by a program.
    *
+   * @param run tells the job's runs apart: it is the {@link JobRecord#snapshotNight} of this one
    * @param content the added segments if it is partial. Otherwise the whole table as the program
    *     reads it from then on, or null if it dropped the table.
    * @param removed the ids of the segments that a partial write removes
    * @param foreign the ids of those segments of the content that the program did not write
    */
   record Write(
-      String job, boolean isPartial, Table content, Set<String> removed, Set<String> foreign) {
+      String job,
+      String run,
+      boolean isPartial,
+      Table content,
+      Set<String> removed,
+      Set<String> foreign) {
 
     Write withContent(UnaryOperator<Table> change) {
       return content == null
           ? this
-          : new Write(job, isPartial, change.apply(content), removed, foreign);
+          : new Write(job, run, isPartial, change.apply(content), removed, foreign);
     }
 
     Table applyTo(Table tableOrNull) {
@@ -49,10 +56,10 @@ record TableSnapshot(String night, String name, Table atSubmission, List<Write> 
   }
 
   /** The table at submission, with the writes of those jobs and of no others. */
-  Optional<Table> withWritesOf(Set<String> jobs) {
+  Optional<Table> withWritesOf(Writers writers) {
     Table table = atSubmission;
     for (Write write : writes) {
-      if (jobs.contains(write.job())) {
+      if (writers.made(write)) {
         table = write.applyTo(table);
       }
     }
@@ -60,10 +67,10 @@ record TableSnapshot(String night, String name, Table atSubmission, List<Write> 
   }
 
   /** The ids of the segments that the table had at submission, or that those jobs have written. */
-  Set<String> segmentsKnownTo(Set<String> jobs) {
+  Set<String> segmentsKnownTo(Writers writers) {
     Set<String> ids = new HashSet<>(atSubmission == null ? Set.of() : atSubmission.segmentIds());
     for (Write write : writes) {
-      if (jobs.contains(write.job()) && write.content() != null) {
+      if (writers.made(write) && write.content() != null) {
         ids.addAll(write.content().withoutSegments(write.foreign()).segmentIds());
       }
     }
@@ -76,23 +83,26 @@ record TableSnapshot(String night, String name, Table atSubmission, List<Write> 
    *
    * @param withNeeds the program and the jobs that it needs
    */
-  TableSnapshot withWrite(String job, Set<String> withNeeds, TableChange change) {
+  TableSnapshot withWrite(JobRecord writer, Writers withNeeds, TableChange change) {
+    String job = writer.job().name();
+    String run = writer.snapshotNight();
+    Predicate<Write> isOwn = write -> write.job().equals(job) && run.equals(write.run());
     List<Write> all = new ArrayList<>(writes);
     if (!change.isPartial()) {
-      all.removeIf(write -> write.job().equals(job));
-      all.add(new Write(job, false, change.written(), Set.of(), Set.of()));
+      all.removeIf(isOwn);
+      all.add(new Write(job, run, false, change.written(), Set.of(), Set.of()));
     } else if (hasSameColumns(withWritesOf(withNeeds).orElse(null), change.after())) {
       // No job can read what this one has both written and removed, so its chunks need not be kept.
       all.replaceAll(
           old ->
-              old.job().equals(job)
+              isOwn.test(old)
                   ? old.withContent(table -> table.withoutSegments(change.removed()))
                   : old);
-      all.add(new Write(job, true, change.written(), change.removed(), Set.of()));
+      all.add(new Write(job, run, true, change.written(), change.removed(), Set.of()));
     } else {
       // The table is newer than the night, so the program has been reading the latest one.
       Table others = change.after().withoutSegments(change.written().segmentIds());
-      all.add(new Write(job, false, change.after(), Set.of(), others.segmentIds()));
+      all.add(new Write(job, run, false, change.after(), Set.of(), others.segmentIds()));
     }
     return new TableSnapshot(night, name, atSubmission, all);
   }

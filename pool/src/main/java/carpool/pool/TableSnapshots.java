@@ -1,11 +1,13 @@
 package carpool.pool;
 
+import carpool.pool.catalog.Overwrite;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Lets the jobs of a night read the tables as they were when the night was submitted.
@@ -73,39 +75,68 @@ public final class TableSnapshots {
     // If a night is submitted from here on, the transaction is repeated and sees it.
     transaction.add(session.check(Paths.NIGHTS, session.stat(Paths.NIGHTS).getVersion()));
     String name = Paths.nameOf(before.path());
-    Set<String> withNeeds =
-        writer.map(it -> CatalogView.withNeeds(it.job(), jobs)).orElse(Set.of());
-    Set<String> binding =
-        writer.filter(it -> !ApplicationSpec.isServer(it.job())).stream()
-            .flatMap(this::nightsBehind)
-            .collect(Collectors.toSet());
+    Writers withNeeds = writer.map(it -> Writers.of(it, jobs)).orElse(Writers.NONE);
+    Map<String, Writers> binding =
+        writer
+            .filter(it -> !ApplicationSpec.isServer(it.job()))
+            .map(it -> writersSeenByNight(it, withNeeds))
+            .orElse(Map.of());
     for (String night : nightsInUse()) {
       Document<TableSnapshot> current = find(night, name);
       TableSnapshot old =
           current.optional().orElse(new TableSnapshot(night, name, before.value(), List.of()));
-      if (before.value() != null && binding.contains(night)) {
-        requireRemovesOnly(old.segmentsKnownTo(withNeeds), before.value(), change.after());
+      if (before.value() != null && binding.containsKey(night)) {
+        requireRemovesOnly(old.segmentsKnownTo(binding.get(night)), before.value(), change.after());
+        requireBringsNoneBack(old.withWritesOf(binding.get(night)), before.value(), change);
       }
-      TableSnapshot next =
-          writer.map(it -> old.withWrite(it.job().name(), withNeeds, change)).orElse(old);
+      TableSnapshot next = writer.map(it -> old.withWrite(it, withNeeds, change)).orElse(old);
       if (!next.equals(current.value())) {
         transaction.put(current, next);
       }
     }
   }
 
+  /** For each night behind a program, whose writes the jobs that read its tables have seen. */
+  private Map<String, Writers> writersSeenByNight(JobRecord record, Writers withNeeds) {
+    Map<String, Writers> seen = new HashMap<>(Map.of(record.snapshotNight(), withNeeds));
+    nightsBehind(record)
+        .forEach(
+            (job, night) -> {
+              if (!night.equals(record.snapshotNight())) {
+                seen.put(night, seen.getOrDefault(night, withNeeds).asNeededBy(job, night, jobs));
+              }
+            });
+    return seen;
+  }
+
   /**
-   * The nights whose tables a job's writes may be made from. A program has more than its own if its
-   * night was run again while a program that it needs was running, since that one kept its tables.
+   * The nights whose tables a job's writes may be made from, by the job that read them. A program
+   * has more than its own if its night was run again while a program that it needs was running,
+   * since that one kept its tables.
    */
-  private Stream<String> nightsBehind(JobRecord record) {
-    if (!record.job().isProgram()) {
-      return Stream.of(record.snapshotNight());
+  private Map<String, String> nightsBehind(JobRecord record) {
+    String name = record.job().name();
+    Map<String, String> nights = new HashMap<>(Map.of(name, record.snapshotNight()));
+    if (record.job().isProgram()) {
+      record.neededRuns().forEach((job, run) -> nights.put(job, run.snapshotNight()));
+      jobs.briefRecords(List.copyOf(Writers.withNeeds(name, jobs)))
+          .forEach(needed -> nights.putIfAbsent(needed.job().name(), needed.snapshotNight()));
     }
-    // A brief record leaves out what its job needs.
-    Job job = jobs.read(record.job().name()).text().optional().orElse(record.job());
-    List<String> names = List.copyOf(CatalogView.withNeeds(job, jobs));
-    return jobs.briefRecords(names).stream().map(JobRecord::snapshotNight);
+    return nights;
+  }
+
+  /**
+   * Nor may it replace the whole table once others have dropped rows that the night still reads.
+   */
+  private static void requireBringsNoneBack(
+      Optional<Table> seen, Table before, TableChange change) {
+    boolean replacesAll = !change.isPartial() && change.after() != null && change.after().hasRows();
+    if (replacesAll
+        && !before
+            .segmentIds()
+            .containsAll(seen.map(Table::idsOfSegmentsWithRows).orElse(Set.of()))) {
+      throw Overwrite.rowsWereDropped(before.name());
+    }
   }
 
   /**
@@ -140,7 +171,7 @@ public final class TableSnapshots {
             .map(JobTag::job)
             .toList();
     return jobs.briefRecords(unfinished).stream()
-        .flatMap(this::nightsBehind)
+        .flatMap(record -> nightsBehind(record).values().stream())
         .collect(Collectors.toSet());
   }
 

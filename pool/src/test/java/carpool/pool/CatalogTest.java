@@ -6,6 +6,7 @@ import static carpool.pool.Samples.table;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import carpool.pool.catalog.Overwrite;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -25,8 +26,41 @@ class CatalogTest extends OneKeeper {
     assertThat(pool.catalog().drop("trips")).isTrue();
     assertThat(pool.catalog().drop("trips")).isFalse();
     pool.catalog().commit(table("trips", 1));
-    assertThat(other.tables()).containsExactly(table("trips", 1));
+    assertThat(other.tables()).containsExactly(table("trips", 1).withId("trips@2"));
     assertThat(other.table("../jobs")).isEmpty();
+  }
+
+  @Test
+  void aTableKeepsItsIdThroughWritesAndRenamesAndANamesakeHasAnother() {
+    Catalog catalog = pool.catalog();
+    catalog.commit(table("t", 1));
+    Table first = catalog.table("t").orElseThrow();
+    catalog.append("t", SCHEMA, segment("more", 1));
+    catalog.commit(table("t", 2));
+    catalog.rename("t", "u");
+    catalog.append("t", SCHEMA, segment("namesake", 1));
+
+    first.requireSameAs(catalog.table("u"));
+    assertThatThrownBy(() -> first.requireSameAs(catalog.table("t"))).isInstanceOf(UserError.class);
+  }
+
+  @Test
+  void anOverwriteNeitherBringsBackRowsNorATableThatWereDropped() {
+    Catalog catalog = pool.catalog();
+    catalog.append("t", SCHEMA, segment("good", 1));
+    catalog.append("t", SCHEMA, segment("bad", 1));
+    var overwrite = new Overwrite(catalog.table("t"), false);
+    catalog.changeSegments("t", all -> all.subList(0, 1));
+
+    try (Lease lease = catalog.lease()) {
+      assertThatThrownBy(() -> catalog.commit(table("t", 1), overwrite, lease))
+          .hasMessageContaining("could bring them back");
+      catalog.commit(table("t", 0), overwrite, lease);
+      catalog.drop("t");
+      assertThatThrownBy(() -> catalog.commit(table("t", 1), overwrite, lease))
+          .hasMessageContaining("dropped or replaced");
+    }
+    assertThat(catalog.tables()).isEmpty();
   }
 
   @Test

@@ -97,6 +97,37 @@ class JournalTest extends OneKeeper {
   }
 
   @Test
+  void aJobIsNotRunAgainWhileAJobOfAnotherNightStillNeedsItsFirstRun() {
+    Journal journal = pool.journal();
+    Job child = job("child", 10).withNeeds(Map.of("t", "b"));
+    Job grandchild = job("grandchild", 10).withNeeds(Map.of("t", "child"));
+    journal.submit(night("one", b, child, grandchild));
+    assertThat(journal.submit(night("early", b), null, false, RestartOptions.NONE)).isFalse();
+    Attempt attempt = journal.takeOver(0);
+    List.of(b, child).forEach(job -> attempt.update(job.name(), job, r -> completed(r, output)));
+
+    assertThat(journal.inTheWayOf(night("late", b)).map(Night::id)).contains("one");
+    journal.submit(night("late", b), null, true, RestartOptions.NONE);
+    assertThat(journal.job("grandchild").orElseThrow().error()).contains("ran it again");
+  }
+
+  @Test
+  void aJobThatHasNotStartedWaitsForTheLaterNightsRunOfItsNeed() {
+    Journal journal = pool.journal();
+    Job child = job("child", 10).withNeeds(Map.of("t", "b"));
+    var posting = new Posting(0, 1, 0, List.of());
+    journal.submit(night("one", b, child));
+    journal.takeOver(0).update("b", b, r -> completed(r, output));
+    JobRecord seenByTheLeader = journal.job("child").orElseThrow();
+    journal.post(Map.of(seenByTheLeader, posting));
+
+    journal.submit(night("two", b, child));
+    journal.post(Map.of(seenByTheLeader, posting));
+
+    assertThat(journal.job("child")).contains(JobRecord.queued(child, "two"));
+  }
+
+  @Test
   void aNodesInventoryHasEveryUnfinishedJobButOnlyTheOutputsThatItHolds() {
     Holdings holdings = keepers.connect().holdings();
     pool.journal().submit(night("one", a, b));

@@ -36,11 +36,17 @@ class LegacyTablesTest {
     assertThat(LegacyTables.mayBe("db.t", Samples.table("db__t", 1))).isFalse();
   }
 
+  @Test
+  void oldTablesHaveDifferentIds() {
+    assertThat(legacy("t", "{}").id()).isNotEqualTo(legacy("u", "{}").id());
+  }
+
   private static Table legacy(String name, String schemaJson, PartitionFolder... folders) {
     Segment sample = Samples.segment("s", 1);
     var segment = new Segment("s", sample.layouts(), sample.chunks(), 0, List.of(folders), 0);
     ObjectNode json = Json.MAPPER.valueToTree(new Table(name, schemaJson, List.of(segment)));
     json.remove("definition");
+    json.remove("id");
     ((ObjectNode) json.at("/segments/0")).remove("inheritedFolders");
     return Json.fromBytes(Json.toBytes(json), Table.class);
   }

@@ -9,7 +9,9 @@ import static carpool.pool.Samples.segment;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import carpool.pool.catalog.Overwrite;
 import carpool.pool.catalog.ReplacedSegments;
+import carpool.pool.jobs.RestartOptions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -190,10 +192,11 @@ class TableSnapshotsTest extends OneKeeper {
   void aNotebookReplacesTheLatestTableUnlessRowsAreAddedWhileItWrites() {
     journal.submit(night("one", program("connect", ApplicationSpec.Form.CONNECT), query));
     Catalog notebook = catalog.under(beginTry(takeAllJobs(), "connect"));
+    var early = new Overwrite(catalog.table("t"), false);
     catalog.append("t", SCHEMA, segment("c", 1));
     try (Lease lease = notebook.lease()) {
-      assertWouldLoseRows(() -> notebook.commit(table("t", "n"), Set.of("a", "b"), lease));
-      notebook.commit(table("t", "n"), Set.of("a", "b", "c"), lease);
+      assertWouldLoseRows(() -> notebook.commit(table("t", "n"), early, lease));
+      notebook.commit(table("t", "n"), new Overwrite(catalog.table("t"), false), lease);
     }
 
     assertThat(describe(catalog.tables())).isEqualTo("t=n");
@@ -238,6 +241,50 @@ class TableSnapshotsTest extends OneKeeper {
 
     assertThat(seenBy("writer")).isEqualTo("t=abc");
     assertWouldLoseRows(() -> writer.commit(table("t", "w")));
+  }
+
+  @Test
+  void aRunningProgramNeitherSeesNorRemovesWhatALaterRunOfItsNeedHasAppended() {
+    Job ingest = program("ingest");
+    List<Job> jobs = List.of(ingest, program("compact").withNeeds(Map.of("i", "ingest")));
+    var restartable = new RestartOptions(Set.of("ingest"), false);
+    journal.submit(night("one", jobs), null, false, restartable);
+    catalog.under(beginTry(takeAllJobs(), "ingest")).append("t", SCHEMA, segment("c", 1));
+    complete(ingest);
+    beginTry(journal.takeOver(0), "compact");
+
+    journal.submit(night("two", jobs), null, false, restartable);
+    Attempt attempt = takeAllJobs();
+    catalog.under(beginTry(attempt, "ingest")).append("t", SCHEMA, segment("d", 1));
+    pool.snapshots().releaseUnused();
+
+    assertThat(seenBy("compact")).isEqualTo("t=abc");
+    assertWouldLoseRows(() -> catalog.under(beginTry(attempt, "compact")).commit(table("t", "w")));
+  }
+
+  @Test
+  void aProgramCannotReplaceATableThatHasLostRowsWhichItsNightReads() {
+    journal.submit(night("one", program("writer")));
+    Catalog writer = catalog.under(beginTry(takeAllJobs(), "writer"));
+    catalog.changeSegments("t", all -> all.subList(0, 1));
+
+    assertThatThrownBy(() -> writer.commit(table("t", "w")))
+        .hasMessageContaining("bring them back");
+    writer.commit(table("t"));
+    writer.commit(table("t", "w"));
+  }
+
+  @Test
+  void aProgramsOutputDoesNotHideTheTableThatItWasSavedTo() {
+    Job reader = job("reader", 10).withNeeds(Map.of("t", "t", "fresh", "t"));
+    journal.submit(night("one", program("t"), reader));
+    Attempt attempt = takeAllJobs();
+    catalog.under(beginTry(attempt, "t")).append("t", SCHEMA, segment("c", 1));
+    var output = new Output("f", Samples.files("c", 1), SCHEMA, Map.of());
+    attempt.update("t", program("t"), it -> completed(it, output));
+
+    assertThat(describe(journal.tablesOf(reader, tablesFor("reader"))))
+        .isEqualTo("fresh=" + output.idOfParts() + " t=abc");
   }
 
   @Test

@@ -188,6 +188,10 @@ class SnapshotsTest {
             "corrector",
             gate,
             """
+            try:
+                spark.sql("INSERT OVERWRITE days PARTITION (day = 0) SELECT id FROM days WHERE day = 0")
+            except Exception as refusal:
+                assert "could bring them back" in str(refusal), refusal
             attempt("INSERT OVERWRITE days PARTITION (day = 1) SELECT id FROM range(10)")
             attempt("INSERT OVERWRITE days PARTITION (day = 2) SELECT id FROM range(20)")
             attempt("INSERT OVERWRITE days PARTITION (day = 3) SELECT id FROM range(30)")

@@ -3,6 +3,7 @@ package carpool.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import carpool.system.harness.Outcome;
+import carpool.system.harness.Python;
 import carpool.system.harness.TestPool;
 import carpool.system.harness.Unchecked;
 import java.net.URI;
@@ -83,7 +84,66 @@ class TableChangesTest {
             "append: would lose them: 1:2 2:1 2:3 2:4",
             "drop: dropped or replaced:",
             "create: ALREADY_EXISTS: 2",
-            "ignore: done: 2");
+            "ignore: done: 2",
+            "save: ALREADY_EXISTS: 2",
+            "write_to: ALREADY_EXISTS: 2",
+            "save_append: done: 1 2",
+            "rename: dropped or replaced:",
+            "namesake: dropped or replaced:",
+            "truncate: bring them back:");
+  }
+
+  @Test
+  void aWriteChangesTheTableThatItNamedAsSparkWould() {
+    Path files = pool.folder().root().resolve("cases");
+
+    Outcome run = pool.carpool("run", PROGRAMS.resolve("table_writes.py"), "--", files);
+
+    assertThat(run.succeeds().out().lines())
+        .containsExactly(
+            "overwrite first, refused: 1:1 2:2 | none",
+            "overwrite first, refused: 1:1 2:2 | none",
+            "overwrite last: 1:1 | 2:2",
+            "append first: 1:1 5:5 | 1:1",
+            "two partitions: 7:1 8:5",
+            "hive: 1:1 9:2 | 1:1 9:2",
+            "dynamic option, replaceWhere refused: 1:1 9:2",
+            "static option: 9:2",
+            "odd partitions: 2:4DFC 2:None",
+            "observed: 2",
+            "cases: 1:2 | {\"id\":1,\"ID\":2}",
+            "field ids: 1:2 2:1",
+            "made again: refused",
+            "replaced: refused",
+            "swapped: refused",
+            "truncated: done",
+            "saved over: 0 1 | 0 1");
+  }
+
+  /** The program is named like its table, and one of its two writes fails. */
+  @Test
+  void aProgramsOutputHasOnlyTheRowsThatItWroteAndDoesNotHideTheirTable() {
+    pool.carpool(
+            "load", "ledger", pool.oracle().addFolders("ledger", "day", DAYS.formatted(0, 200)))
+        .succeeds();
+    String night =
+        """
+        jobs.fresh = { needs = { written = "ledger" }, sql = "SELECT count(*) FROM written" }
+        jobs.whole = { needs = "ledger", sql = "SELECT count(*) FROM ledger" }
+        [jobs.ledger]
+        file = "%s"
+        python = "%s"
+        args = [
+          "INSERT OVERWRITE ledger PARTITION (day = 1) SELECT id FROM range(7)",
+          "INSERT OVERWRITE DIRECTORY '/proc/nowhere' USING parquet SELECT 1",
+        ]
+        """
+            .formatted(PROGRAMS.resolve("statements.py"), Python.COMMAND);
+
+    pool.carpool("run", pool.folder().write("ledger.toml", night)).succeeds();
+
+    pool.oracle().assertAnswers(pool.get("fresh"), "SELECT 7");
+    pool.oracle().assertAnswers(pool.get("whole"), "SELECT 107");
   }
 
   /** The program also overwrites a partition dynamically, and logs a warning. */

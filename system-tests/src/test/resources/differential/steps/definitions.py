@@ -20,10 +20,13 @@ class Definitions(Steps):
             (" USING parquet",) * 2,
             (dynamic,) * 2,
             (" STORED AS PARQUET", dynamic),
+            (" ROW FORMAT DELIMITED", dynamic),
         ]
-        ours, stocks = self.random.choices(formats, [3, 3, 1, 1])[0]
+        ours, stocks = self.random.choices(formats, [3, 3, 1, 1, 1])[0]
         tail = partitioned_by(partitions) + self.random.choice(["", "", " COMMENT 'made'"])
         table = self.model.tables.get(name) or arranged(columns, partitions)
+        if name not in self.model.tables:
+            table.is_always_dynamic = stocks == dynamic
         return Step(
             sql(head + ours + tail), [sql(head + stocks + tail)], True, self._putting(name, table)
         )
@@ -59,6 +62,29 @@ class Definitions(Steps):
             ours = sql(f"{head}{tail} AS {query}")
             stock = self._replacing(name, partitions, query)
         return Step(ours, stock, True, self._putting(name, arranged(columns, partitions)))
+
+    def hold_frame(self):
+        """Begins three steps, in which a frame outlives its table and a namesake takes its place."""
+        name, table = self._table()
+        if not table:
+            return None
+        self.model.held = name
+        self.planned[:0] = ["make_namesake", "read_held_frame"]
+        return Step(f"frames.update(held=spark.table({name!r}))")
+
+    def make_namesake(self):
+        name, table = self.model.held, self.model.tables[self.model.held]
+        query = self.queries.rows_for(table.columns, []).text
+        leave = self.random.choice([[], [f"ALTER TABLE {name} RENAME TO {name}_old"]])
+        texts = [*leave, f"DROP TABLE {name}{'_old' * len(leave)}"]
+        texts += [f"CREATE TABLE {name}{partitioned_by(table.partitions)} AS {query}"]
+        made = arranged(table.columns, table.partitions)
+        ours = f"[{', '.join(map(sql, texts))}] and None"
+        return Step(ours, [uncaching(name), ours], True, self._putting(name, made))
+
+    def read_held_frame(self):
+        """What stock Spark does depends on its file caches, but the guide promises a refusal."""
+        return Step("rows(frames.pop('held'))", ["frames['a refusal']"])
 
     def rename(self):
         name, table = self._table()

@@ -55,6 +55,35 @@ class Writes(Steps):
             text += f" SELECT {listed} WHERE id % 4 = {self.random.randrange(4)}"
         return Step(sql(text), None, True, lambda: [self.model.touch(name) for name in names])
 
+    def move_rows(self):
+        """Several INSERTs from one table, which may be among their targets."""
+        source, table = self._table()
+        if not table:
+            return None
+        inserts, names = [], [self.random.choice([source, self._table()[0]]) for _ in range(2)]
+        for name in names:
+            listed = ", ".join(COLUMNS[column].of_id for column in self.model.tables[name].columns)
+            head = f"INSERT {self.random.choice(['INTO', 'OVERWRITE'])} {name}"
+            inserts.append(f"{head} SELECT {listed} WHERE id % 2 = {self.random.randrange(2)}")
+        ids = f"SELECT DISTINCT bigint(id) AS id FROM {source} WHERE id IS NOT NULL"
+        stock = self._through_scratch(
+            ids, lambda text: [sql(f"FROM ({text}) {insert}") for insert in inserts]
+        )
+        ours = sql(f"FROM ({ids}) {' '.join(inserts)}")
+        return Step(ours, stock, True, lambda: [self.model.touch(name) for name in names])
+
+    def save_cases(self):
+        """Saves two columns whose names differ only in case, and reads them again."""
+        frame = sql(f"SELECT id, id + {self.random.randrange(1, 9)} AS ID FROM range(5)")
+        path, table = "folder + '/cases'", self.scratch
+        code = self.random.choice(
+            [
+                f"{frame}.write.parquet({path}, 'overwrite') or rows(spark.read.parquet({path}))",
+                f"[{frame}.write.saveAsTable({table!r}), rows(spark.table({table!r})), {sql('DROP TABLE ' + table)}][1]",
+            ]
+        )
+        return Step(f"with_setting('spark.sql.caseSensitive', 'true', lambda: {code})")
+
     def _insert(self, verb, name, table):
         if not table:
             return None
@@ -73,6 +102,10 @@ class Writes(Steps):
             columns = self.random.sample(columns, len(columns))
             clause += f" ({', '.join(columns)})" if naming == "list" else " BY NAME"
         query = self.queries.rows_for(columns)
+        # Stock Spark refuses an option that contradicts the table's.
+        if verb == "OVERWRITE" and not table.is_always_dynamic and self.random.random() < 0.2:
+            mode = self.random.choice(["dynamic", "static"])
+            clause = f" WITH (partitionOverwriteMode = '{mode}'){clause}"
         head = f"INSERT {verb} {self.spell(name)}{clause} "
         return self._writing(name, query, lambda text: sql(head + text))
 

@@ -32,10 +32,13 @@ public record Turn(Journal journal, Progress progress) {
   }
 
   private static String reason(Night night, Night earlier) {
-    return "Waiting for night %s%s, which has a different %s. With --replace, this one takes its place."
+    String clashes = night.clashesWith(earlier).stream().limit(3).collect(Collectors.joining(", "));
+    return "Waiting for night %s%s, which %s. With --replace, this one takes its place."
         .formatted(
             earlier.id(),
             earlier.name().isEmpty() ? "" : " (" + earlier.name() + ")",
-            night.clashesWith(earlier).stream().limit(3).collect(Collectors.joining(", ")));
+            clashes.isEmpty()
+                ? "still needs its own run of one of these jobs"
+                : "has a different " + clashes);
   }
 }

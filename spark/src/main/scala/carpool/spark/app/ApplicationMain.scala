@@ -51,6 +51,7 @@ object ApplicationMain {
     application.settings.checkSubmitted(application.job.settings.asScala.toMap)
     sys.props ++= application.initialSettings
     MapReduceRefusal.install()
+    SaveAsTable.install()
     ProgramSecurity.enforce()
     watchWrites(application)
     ProgramThreads.setDefaultCatalog(Plugin.Fixed("spark.sql.defaultCatalog"), classOf[PoolCatalog])

@@ -2,7 +2,7 @@ package carpool.spark.app
 
 import carpool.pool.UserError
 import carpool.spark.plan.StoredTable
-import carpool.spark.tables.{NamedPartition, TableShape}
+import carpool.spark.tables.{NamedPartition, TableShape, WriteOptions}
 import org.apache.spark.sql.{classic, AnalysisException, Row, SaveMode, SparkSession}
 import org.apache.spark.sql.catalyst.analysis.{
   NoSuchTableException,
@@ -67,27 +67,43 @@ private object Commands {
     case write: InsertIntoHadoopFsRelationCommand =>
       InPool(s"write ${write.outputPath}")(writes.toFiles(_, write))
 
-    case write @ OverwritePartitionsDynamic(target @ Ours(table), query, _, _, _)
+    case write @ AppendData(Ours(_), _, options, _, _, _) =>
+      WriteOptions.requireUnderstood(options ++ WriteOptions.ofStatement(write))
+      write
+    case write @ OverwritePartitionsDynamic(target @ Ours(table), query, options, _, _)
         if write.resolved =>
-      overwriting(table, target, query, isDynamic = true)
-    case write @ OverwriteByExpression(target @ Ours(table), condition, query, _, _, _, _)
+      overwriting(table, target, query, isDynamic(write, table, options, byDefault = true))
+    case write @ OverwriteByExpression(target @ Ours(table), condition, query, options, _, _, _)
         if write.resolved =>
-      val isDynamic = table.shape.isAlwaysDynamic
-      if (NamedPartition.of(target).nonEmpty) overwriting(table, target, query, isDynamic)
-      else if (condition != TrueLiteral) {
+      val dynamic = isDynamic(write, table, options, byDefault = table.shape.isAlwaysDynamic)
+      if (NamedPartition.of(target).nonEmpty || condition == TrueLiteral && dynamic) {
+        overwriting(table, target, query, dynamic)
+      } else if (condition == TrueLiteral) write
+      else if (WriteOptions.isDynamic(options ++ WriteOptions.ofStatement(write)).contains(true)) {
+        throw new UserError(
+          "an overwrite by a condition can't be dynamic too: leave out partitionOverwriteMode"
+        )
+      } else {
         InPool(s"overwrite ${table.name}") {
           new PartitionOverwrite(_, table).where(target.output, condition, query)
         }
-      } else if (isDynamic) overwriting(table, target, query, isDynamic)
-      else write
+      }
 
+    case create @ CreateTable(Named(), _, _, spec: TableSpec, _) =>
+      create.copy(tableSpec = TableShape.withHiveNoted(spec, hasQuery = false))
+    case replace @ ReplaceTable(Named(), _, _, spec: TableSpec, _) =>
+      replace.copy(tableSpec = TableShape.withHiveNoted(spec, hasQuery = false))
     case create @ CreateTableAsSelect(Named(), _, _, spec: TableSpec, options, _, _) =>
+      val mode =
+        if (create.ignoreIfExists) SaveMode.Ignore
+        else SaveAsTable.modeOf(create).getOrElse(SaveMode.ErrorIfExists)
       create.copy(
-        tableSpec = TableShape.withOverwriteModeOf(options, spec),
-        writeOptions = options + (PoolTable.ModeOption -> modeOf(create).name)
+        tableSpec = withQuery(spec, options),
+        writeOptions = options + (PoolTable.ModeOption -> mode.name)
       )
     case replace @ ReplaceTableAsSelect(Named(), _, _, spec: TableSpec, options, _, _) =>
-      replace.copy(tableSpec = TableShape.withOverwriteModeOf(options, spec))
+      val mode = SaveAsTable.modeOf(replace).map(PoolTable.ModeOption -> _.name)
+      replace.copy(tableSpec = withQuery(spec, options), writeOptions = options ++ mode)
 
     case create @ CreateNamespace(ResolvedNamespace(_: PoolCatalog, name, _), _, _) =>
       PoolCatalog.requireCreatable(name)
@@ -131,21 +147,47 @@ private object Commands {
       query: LogicalPlan,
       isDynamic: Boolean
   ) = InPool(s"overwrite ${table.name}") { session =>
-    val (overwrite, named) = (new PartitionOverwrite(session, table), NamedPartition.of(target))
-    if (named.isEmpty || isDynamic && named.size < table.shape.partitionedBy.size) {
-      table.shape.requireDynamicAllowed()
-      overwrite.ofThoseIn(query)
-    } else overwrite.where(target.output, NamedPartition.condition(target, table.shape), query)
+    val named = NamedPartition.of(target)
+    def partitions = new PartitionOverwrite(session, table)
+    if (isDynamic && (named.isEmpty || named.size < table.shape.partitionedBy.size)) {
+      partitions.ofThoseIn(query)
+    } else if (named.isEmpty) table.write(session, query, Some(SaveMode.Overwrite))
+    else partitions.where(target.output, NamedPartition.condition(target, table.shape), query)
   }
 
   /**
-   * What the statement does if someone else creates the table while its query runs. Spark gives
-   * `saveAsTable` in append mode the same plan as in its default mode, so both append.
+   * As in Spark, a statement's own option outranks the table's and the session's, and a Hive table
+   * is dynamic whatever they say.
+   *
+   * @param writerOptions those of a DataFrame's writer
    */
-  private def modeOf(create: CreateTableAsSelect): SaveMode =
-    if (create.ignoreIfExists) SaveMode.Ignore
-    else if (create.origin.sqlText.nonEmpty) SaveMode.ErrorIfExists
-    else SaveMode.Append
+  private def isDynamic(
+      write: V2WriteCommand,
+      table: PoolTable.Stored,
+      writerOptions: Map[String, String],
+      byDefault: Boolean
+  ): Boolean = {
+    val options = writerOptions ++ WriteOptions.ofStatement(write)
+    WriteOptions.requireUnderstood(options)
+    if (byDefault && WriteOptions.isDynamic(writerOptions).contains(false)) {
+      throw new UserError(
+        s"this overwrite of ${table.name} is dynamic, and Spark would ignore the writer's option " +
+          "partitionOverwriteMode static: leave it out, or use INSERT OVERWRITE ... WITH (...)"
+      )
+    }
+    table.shape.isHive || WriteOptions.isDynamic(options).getOrElse {
+      val namesAll = Some(write.table)
+        .collect { case target: DataSourceV2Relation => NamedPartition.of(target).size }
+        .contains(table.shape.partitionedBy.size)
+      if (byDefault && !namesAll) table.shape.requireDynamicAllowed()
+      byDefault
+    }
+  }
+
+  private def withQuery(spec: TableSpec, options: Map[String, String]): TableSpec = {
+    WriteOptions.requireUnderstood(options.filterNot(_._1.equalsIgnoreCase("path")))
+    TableShape.withOverwriteModeOf(options, TableShape.withHiveNoted(spec, hasQuery = true))
+  }
 
   private def changesRowsOfOurs(plan: LogicalPlan): Boolean = plan match {
     case _: DeleteFromTable | _: UpdateTable | _: MergeIntoTable =>

@@ -57,12 +57,14 @@ private object Extensions {
   }
 
   private def bindTablesAndWrites(plan: LogicalPlan): LogicalPlan =
-    plan.resolveOperatorsUp(Commands.Replacement.orElse { case relation: DataSourceV2Relation =>
-      relation.table match {
-        case PoolTable.Stored(snapshot) => StoredTable(snapshot, relation.output)
-        case _ => relation
-      }
-    })
+    plan
+      .resolveOperators(MultiInsert.Binding)
+      .resolveOperatorsUp(Commands.Replacement.orElse { case relation: DataSourceV2Relation =>
+        relation.table match {
+          case PoolTable.Stored(snapshot, _) => StoredTable(snapshot, relation.output)
+          case _ => relation
+        }
+      })
 
   private def prepareToPlan(session: SparkSession, plan: LogicalPlan): LogicalPlan = {
     Application.current.settings.checkSession(key => session.conf.get(key, Settings.Sql(key)))
@@ -74,7 +76,7 @@ private object Extensions {
     Application.current.tables.lostBy(plan).foreach { table =>
       throw new UserError(
         s"table $table was dropped, renamed or given other columns after this DataFrame or view " +
-          "was made: make it again"
+          "was made, or another table has taken its place: make it again"
       )
     }
     Application.current.fileTables.substitute(plan)

@@ -6,12 +6,22 @@ import scala.jdk.OptionConverters._
 import scala.util.Try
 
 import carpool.pool.{LegacyTables, PartitionFolder, Table, UserError}
-import carpool.pool.catalog.AppendCondition
+import carpool.pool.catalog.{AppendCondition, Overwrite}
 import carpool.spark.plan.{FolderPaths, KnownDeterministic, Snapshot, StoredTable}
+import carpool.spark.tables.TableShape
 import org.apache.spark.sql.{Encoders, SaveMode}
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions._
-import org.apache.spark.sql.catalyst.plans.logical.{Filter, LogicalPlan, Project}
+import org.apache.spark.sql.catalyst.plans.logical
+import org.apache.spark.sql.catalyst.plans.logical.{
+  CTERelationRef,
+  Filter,
+  LeafNode,
+  LocalRelation,
+  LogicalPlan,
+  OneRowRelation,
+  Project
+}
 import org.apache.spark.sql.classic.{Dataset, SparkSession}
 
 /**
@@ -23,17 +33,22 @@ import org.apache.spark.sql.classic.{Dataset, SparkSession}
  *   passing over their files, so the new segment inherits them.
  * @param droppedIds further segments with rows to replace, which only the night's snapshot still has
  * @param condition what must still be true of the table when the rows are added to it
+ * @param whole the terms of a write that replaces the whole table
  */
 private final case class Rewrite(
     segmentIds: Set[String],
     spared: List[SparedRows],
     folders: Seq[PartitionFolder],
     droppedIds: Set[String] = Set.empty,
-    condition: AppendCondition = AppendCondition.NONE
+    condition: AppendCondition = AppendCondition.NONE,
+    whole: Option[Overwrite] = None
 )
 
 private object Rewrite {
   val Nothing: Rewrite = Rewrite(Set.empty, Nil, Nil)
+
+  def ofWhole(seen: Option[Table], makesNewTable: Boolean): Rewrite =
+    Nothing.copy(whole = Some(new Overwrite(seen.toJava, makesNewTable)))
 }
 
 /** The rows of one segment that stay, and the loaded folders that they came from. */
@@ -51,8 +66,9 @@ private final case class SparedRows(
 private final class PartitionOverwrite(session: SparkSession, table: PoolTable.Stored) {
   import table.shape
 
-  private val latest = Application.current.tables.latest(table.snapshot)
-  private val dropped = Application.current.tables.droppedSince(table.snapshot, latest)
+  private val seen = table.seen
+  private val latest = Application.current.tables.latest(seen)
+  private val dropped = Application.current.tables.droppedSince(seen, latest)
 
   /** The old rows must go both from the latest table and from the one that the night reads. */
   private val snapshot =
@@ -67,17 +83,31 @@ private final class PartitionOverwrite(session: SparkSession, table: PoolTable.S
           s"${shape.name} [PARTITIONED BY (...)] AS SELECT * FROM ${shape.name}"
       )
     }
-    val rows = frame(shape.asSaved(query)).localCheckpoint(eager = false).queryExecution.analyzed
     val columns = StoredTable(snapshot).output
-    val places = shape.partitionedBy.map(shape.columns.fieldIndex)
-    def keyOf(all: Seq[Attribute]) = CreateStruct(places.map(p => Alias(all(p), s"_$p")()))
-    val key = keyOf(columns)
-    val keys = distinct(keyOf(rows.output), rows).map(Literal.create(_, key.dataType))
-    where(columns, if (places.isEmpty) Literal.TrueLiteral else In(key, keys), rows)
+    val key = CreateStruct(shape.partitionedBy.zipWithIndex.map { case (name, index) =>
+      Alias(TableShape.asPartitionValue(columns(shape.columns.fieldIndex(name))), s"_$index")()
+    })
+    write(query) { parts =>
+      def keys = parts.distinct(shape.partitionedBy).map(Literal(_, key.dataType))
+      val condition = if (shape.partitionedBy.isEmpty) Literal.TrueLiteral else In(key, keys)
+      rewriteOf(columns, condition, query)
+    }
   }
 
   /** @param columns the table's, as the condition knows them */
   def where(columns: Seq[Attribute], condition: Expression, query: LogicalPlan): Unit = {
+    val rewrite = rewriteOf(columns, condition, query)
+    write(query)(_ => rewrite)
+  }
+
+  private def write(query: LogicalPlan)(rewrite: Parts => Rewrite): Unit =
+    Application.current.writes.toTable(session, query, shape, SaveMode.Append)(rewrite)
+
+  private def rewriteOf(
+      columns: Seq[Attribute],
+      condition: Expression,
+      query: LogicalPlan
+  ): Rewrite = {
     val isDoomed = EqualNullSafe(condition, Literal.TrueLiteral)
     def scan(places: BitSet) = StoredTable(new Snapshot(snapshot.table, places), columns)
     // Not a filter, which could leave chunks out and so change their numbers.
@@ -101,6 +131,7 @@ private final class PartitionOverwrite(session: SparkSession, table: PoolTable.S
           "need that one"
       )
     }
+    if (gone.nonEmpty && readsStoredRows(query)) throw Overwrite.rowsWereDropped(shape.name)
     val (folders, spared) = touched.map { case (segment, places) =>
       val loaded = segment.loadedFolders.asScala.toSeq
       if (!places.exists(hasSpared)) (loaded, None)
@@ -112,31 +143,39 @@ private final class PartitionOverwrite(session: SparkSession, table: PoolTable.S
     }.unzip
     val (storedIds, droppedIds) = (touched.map(_._1.id).toSet, gone.map(_._1.id).toSet)
     val unchanged = new NoRowsAdded(isDoomed, columns)
-    val rewrite = Rewrite(storedIds, spared.flatten.toList, folders.flatten, droppedIds, unchanged)
-    Application.current.writes.toTable(session, query, shape, SaveMode.Append, rewrite)
+    Rewrite(storedIds, spared.flatten.toList, folders.flatten, droppedIds, unchanged)
   }
 
   /**
-   * Refuses the commit if others have added rows to the same partitions since the table was scanned.
+   * Refuses the commit if others have added rows to the same partitions since the statement saw the table.
    * Those rows would stay beside the new ones. Rows that they added to other partitions do no harm.
    */
   private final class NoRowsAdded(isDoomed: Expression, columns: Seq[Attribute])
       extends AppendCondition {
-    private var scannedIds = latest.segmentIds.toSet
+    private var scannedIds = seen.segmentIds.toSet
 
     override def require(table: java.util.Optional[Table]): Unit = {
-      val now = Application.current.tables.requireAlike(latest, table.toScala).table
+      val now = seen.table.requireSameAs(table)
       val unseen = now.withSegments(now.segments.asScala.filterNot(it => scannedIds(it.id)).asJava)
       def rows = StoredTable(new Snapshot(unseen), columns)
       if (!unseen.chunks.isEmpty && distinct(isDoomed, rows).contains(true)) {
         throw new UserError(
-          s"rows were added to the same partitions of ${shape.name} during this overwrite, which " +
-            "would lose them: run it again"
+          s"rows that this overwrite has not seen were added to the same partitions of ${shape.name}, " +
+            "so it would lose them. Run it again. If another job of its night added them, let this " +
+            "job need that one"
         )
       }
       scannedIds ++= unseen.segmentIds.asScala
     }
   }
+
+  /** Any table, file or RDD may hold rows that came from this table. */
+  private def readsStoredRows(query: LogicalPlan): Boolean = query
+    .collectWithSubqueries {
+      case _: logical.Range | _: OneRowRelation | _: LocalRelation | _: CTERelationRef => false
+      case _: LeafNode => true
+    }
+    .contains(true)
 
   /** Whether the folder's own values settle that the test holds for all of its rows. */
   private def isWholly(test: Expression, columns: Seq[Attribute])(folder: PartitionFolder) = {

@@ -1,7 +1,8 @@
 package carpool.spark.app
 
 import java.nio.file.Files
-import java.util.Locale
+
+import scala.collection.mutable
 
 import carpool.node.StoreClient
 import carpool.pool.StoredFile
@@ -9,25 +10,41 @@ import carpool.shuffle.worker.Folders
 import carpool.spark.load.Source
 import org.apache.hadoop.fs.Path
 import org.apache.spark.paths.SparkPath
-import org.apache.spark.sql.catalyst.InternalRow
-import org.apache.spark.sql.catalyst.expressions.Attribute
+import org.apache.spark.sql.catalyst.{FileSourceOptions, InternalRow}
+import org.apache.spark.sql.catalyst.FileSourceOptions.{IGNORE_CORRUPT_FILES, IGNORE_MISSING_FILES}
+import org.apache.spark.sql.catalyst.expressions.{Attribute, UnsafeProjection, UnsafeRow}
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.catalyst.types.DataTypeUtils
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.LogicalRDD
 import org.apache.spark.sql.execution.datasources._
 import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat
-import org.apache.spark.sql.types.{DataType, StructType}
+import org.apache.spark.sql.internal.SQLConf
+import org.apache.spark.sql.types.{ArrayType, DataType, MapType, StructField, StructType}
 
-/** This process's copy of the part files of one write, from which it delivers. */
+/**
+ * This process's copy of the part files of one write, from which it delivers.
+ *
+ * @param columns the write's own
+ * @param written the same columns in the same order, as the files name them
+ */
 private final class Parts(
     session: SparkSession,
     columns: Seq[Attribute],
+    written: StructType,
     files: Seq[StoredFile],
     store: StoreClient
 ) extends AutoCloseable {
-  private val schema = DataTypeUtils.fromAttributes(columns)
+  private val schema = Parts.withoutMetadata(written).asInstanceOf[StructType]
   private val folder = Files.createTempDirectory("written")
+
+  /** The program's settings could skip a file, or take a column for another. This has none of them. */
+  private lazy val plain = {
+    val fresh = session.newSession()
+    fresh.sessionState.conf.clear()
+    fresh.sessionState.conf.setConf(SQLConf.CASE_SENSITIVE, true)
+    fresh
+  }
 
   private lazy val filled = {
     files.foreach(file => store.download(file, folder.resolve(file.name)))
@@ -37,13 +54,13 @@ private final class Parts(
   /** A partition for each part, in their order. Spark's own scan would pack them by size. */
   private lazy val rows = {
     val read = new ParquetFileFormat().buildReaderWithPartitionValues(
-      session,
+      plain,
       schema,
       new StructType,
       schema,
       filters = Nil,
       Map(FileFormat.OPTION_RETURNING_BATCH -> "false"),
-      session.sessionState.newHadoopConf()
+      plain.sessionState.newHadoopConf()
     )
     val partitions = files.zipWithIndex.map { case (file, index) =>
       val path = SparkPath.fromUri(filled.resolve(file.name).toUri)
@@ -52,23 +69,66 @@ private final class Parts(
         Array(PartitionedFile(InternalRow.empty, path, 0, file.bytes, fileSize = file.bytes))
       )
     }
-    new FileScanRDD(session, read, partitions, schema)
+    val strict = Map(IGNORE_CORRUPT_FILES -> "false", IGNORE_MISSING_FILES -> "false")
+    val counts = files.map(_.rows)
+    new FileScanRDD(session, read, partitions, schema, options = new FileSourceOptions(strict))
+      .mapPartitionsWithIndex((index, part) => Parts.counted(part, counts(index)))
   }
 
   /** For Spark's own writers, under [[Locally]]. */
   def plan: LogicalPlan = LogicalRDD(columns, rows)(session)
 
   /** For our loader. The table has the same columns, perhaps in another order. */
-  def source(table: StructType): Source = Locally {
-    def byName(fields: StructType) = StructType(fields.sortBy(_.name.toLowerCase(Locale.ROOT)))
+  def source(table: StructType): Source = {
+    def byName(fields: StructType) = StructType(fields.sortBy(_.name))
+    val own = DataTypeUtils.fromAttributes(columns)
     require(
-      DataType.equalsIgnoreCaseAndNullability(byName(schema), byName(table)),
-      s"the rows have the columns ${schema.toDDL}, but the table has ${table.toDDL}"
+      DataType.equalsIgnoreCaseAndNullability(byName(own), byName(table)),
+      s"the rows have the columns ${own.toDDL}, but the table has ${table.toDDL}"
     )
-    val source = Source.ofParquet(session, Seq(new Path(s"file:$filled")), table)
-    require(source.fileCount == files.size, s"found ${source.fileCount} of ${files.size} parts")
+    sourceOf(table.names.toSeq)
+  }
+
+  /** The distinct combinations of values in these columns, as Spark holds them internally. */
+  def distinct(names: Seq[String]): Seq[InternalRow] = {
+    val source = sourceOf(names)
+    val project = UnsafeProjection.create(source.schema)
+    val found = mutable.LinkedHashSet.empty[UnsafeRow]
+    source.slices.foreach { slice =>
+      source.reader.read(slice)(
+        _.map(project(_)).foreach(key => if (!found(key)) found += key.copy())
+      )
+    }
+    found.toSeq
+  }
+
+  private def sourceOf(names: Seq[String]): Source = Locally {
+    val wanted = StructType(names.map(name => schema(columns.indexWhere(_.name == name))))
+    val source = Source.ofParquet(plain, Seq(new Path(s"file:$filled")), wanted)
+    val (found, expected) = (source.slices.map(source.reader.count).sum, files.map(_.rows).sum)
+    require(found == expected, s"the parts have $found of their $expected rows")
     source
   }
 
   override def close(): Unit = Folders.delete(folder)
+}
+
+private object Parts {
+
+  /** A Parquet field id in a column's metadata could make a reader match columns by their ids. */
+  private def withoutMetadata(kind: DataType): DataType = kind match {
+    case StructType(fields) =>
+      StructType(fields.map(f => StructField(f.name, withoutMetadata(f.dataType), f.nullable)))
+    case array: ArrayType => array.copy(elementType = withoutMetadata(array.elementType))
+    case MapType(key, value, nulls) => MapType(withoutMetadata(key), withoutMetadata(value), nulls)
+    case other => other
+  }
+
+  private def counted(rows: Iterator[InternalRow], expected: Long): Iterator[InternalRow] = {
+    var found = 0L
+    rows.tapEach(_ => found += 1) ++ {
+      require(found == expected, s"a part has $found of its $expected rows")
+      Iterator.empty
+    }
+  }
 }

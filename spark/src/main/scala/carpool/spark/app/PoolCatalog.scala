@@ -49,13 +49,13 @@ final class PoolCatalog extends StagingTableCatalog with SupportsNamespaces {
   }
 
   override def createTable(id: Identifier, info: TableInfo): Table = {
-    Application.current.writes.withoutRows(described(id, info).arranged, SaveMode.Append)
+    stageCreate(id, info).commitStagedChanges()
     null // Spark loads it if it needs it.
   }
 
   /** If another job makes the table meanwhile, [[PoolTable.ModeOption]] says what happens. */
   override def stageCreate(id: Identifier, info: TableInfo): StagedTable =
-    new PoolTable.Staged(described(id, info), SaveMode.Append)
+    new PoolTable.Staged(described(id, info), SaveMode.ErrorIfExists)
 
   override def stageReplace(id: Identifier, info: TableInfo): StagedTable =
     new PoolTable.Staged(described(id, info), SaveMode.Overwrite)

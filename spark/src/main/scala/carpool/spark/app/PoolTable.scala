@@ -15,10 +15,12 @@ import org.apache.spark.sql.connector.write._
 import org.apache.spark.sql.sources.InsertableRelation
 
 /** A table as Spark writes to it. */
-private sealed abstract class PoolTable(val shape: TableShape, mode: SaveMode)
-    extends SupportsWrite {
+private sealed abstract class PoolTable(val shape: TableShape) extends SupportsWrite {
 
-  protected def write(session: SparkSession, rows: LogicalPlan, how: SaveMode): Unit
+  /** @param how None unless the statement names a mode */
+  def write(session: SparkSession, rows: LogicalPlan, how: Option[SaveMode]): Unit
+
+  protected def truncating(how: Option[SaveMode]): Option[SaveMode]
 
   override def name(): String = shape.name
 
@@ -43,10 +45,10 @@ private sealed abstract class PoolTable(val shape: TableShape, mode: SaveMode)
   override def capabilities(): java.util.Set[TableCapability] = Set(V1_BATCH_WRITE, TRUNCATE).asJava
 
   override def newWriteBuilder(info: LogicalWriteInfo): WriteBuilder =
-    builder(Option(info.options.get(PoolTable.ModeOption)).fold(mode)(SaveMode.valueOf))
+    builder(Option(info.options.get(PoolTable.ModeOption)).map(SaveMode.valueOf))
 
-  private def builder(how: SaveMode): WriteBuilder = new SupportsTruncate {
-    override def truncate(): WriteBuilder = builder(SaveMode.Overwrite)
+  private def builder(how: Option[SaveMode]): WriteBuilder = new SupportsTruncate {
+    override def truncate(): WriteBuilder = builder(truncating(how))
 
     override def build(): Write = new V1Write {
       override def toInsertableRelation: InsertableRelation = (rows, _) => {
@@ -59,40 +61,69 @@ private sealed abstract class PoolTable(val shape: TableShape, mode: SaveMode)
 
 private object PoolTable {
 
-  /** The write option by which [[Commands]] says what to do if someone else creates the table first. */
+  /** The write option by which [[Commands]] passes on the mode in which a table is created. */
   val ModeOption = "carpool.saveMode"
 
-  /** [[Extensions]] turns it into a scan. */
-  final case class Stored(snapshot: Snapshot)
-      extends PoolTable(TableShape.of(snapshot), SaveMode.Append)
+  /**
+   * [[Extensions]] turns it into a scan.
+   *
+   * @param followsAnInsert whether its statement writes to the table twice, and this is the later write
+   */
+  final case class Stored(snapshot: Snapshot, followsAnInsert: Boolean = false)
+      extends PoolTable(TableShape.of(snapshot))
       with TruncatableTable {
-    override protected def write(session: SparkSession, rows: LogicalPlan, how: SaveMode): Unit = {
-      val replaced = if (how == SaveMode.Overwrite) snapshot.table.segments.asScala.toSeq else Nil
-      val rewrite = Rewrite.Nothing.copy(folders = replaced.flatMap(_.loadedFolders.asScala))
-      Application.current.writes.toTable(session, rows, shape, how, rewrite)
+
+    /** The table as this write's statement has seen it. */
+    def seen: Snapshot =
+      if (followsAnInsert) Application.current.tables.current(snapshot) else snapshot
+
+    override def write(session: SparkSession, rows: LogicalPlan, how: Option[SaveMode]): Unit = {
+      val (writes, table) = (Application.current.writes, seen.table)
+      if (how.contains(SaveMode.Overwrite)) {
+        val folders = table.segments.asScala.toSeq.flatMap(_.loadedFolders.asScala)
+        val rewrite = Rewrite.ofWhole(Some(table), makesNewTable = false).copy(folders = folders)
+        writes.toTable(session, rows, shape, SaveMode.Overwrite)(_ => rewrite)
+      } else {
+        val rewrite = Rewrite.Nothing.copy(condition = now => table.requireSameAs(now))
+        writes.toTable(session, rows, shape, SaveMode.Append)(_ => rewrite)
+      }
     }
+
+    override protected def truncating(how: Option[SaveMode]): Option[SaveMode] =
+      Some(SaveMode.Overwrite)
 
     /** The table also forgets which files it has had, so that they can be appended again. */
     override def truncateTable(): Boolean = {
-      Application.current.writes.withoutRows(shape, SaveMode.Overwrite)
+      val rewrite = Rewrite.ofWhole(Some(snapshot.table), makesNewTable = false)
+      Application.current.writes.withoutRows(shape, SaveMode.Overwrite, rewrite)
       true
     }
   }
 
   /** Writing its rows makes the table, in one step, so nothing is ever left to undo. */
   final class Staged(wished: TableShape, mode: SaveMode)
-      extends PoolTable(wished, mode)
+      extends PoolTable(wished)
       with StagedTable {
+    private val seen = Application.current.tables.find(wished.name)
     @volatile private var isWritten = false
 
-    override protected def write(session: SparkSession, rows: LogicalPlan, how: SaveMode): Unit = {
-      Application.current.writes.toTable(session, rows, wished.arranged, how)
+    /** `saveAsTable` in overwrite mode gives a table other rows, and `REPLACE` makes a new one. */
+    override def write(session: SparkSession, rows: LogicalPlan, how: Option[SaveMode]): Unit = {
+      val rewrite = replacing(makesNewTable = !how.contains(SaveMode.Overwrite))
+      val writes = Application.current.writes
+      writes.toTable(session, rows, wished.arranged, how.getOrElse(mode))(_ => rewrite)
       isWritten = true
     }
 
+    override protected def truncating(how: Option[SaveMode]): Option[SaveMode] = how
+
     /** A statement without a query, such as `REPLACE TABLE t (id INT)`, has written nothing yet. */
-    override def commitStagedChanges(): Unit =
-      if (!isWritten) Application.current.writes.withoutRows(wished.arranged, mode)
+    override def commitStagedChanges(): Unit = if (!isWritten) {
+      Application.current.writes.withoutRows(wished.arranged, mode, replacing(makesNewTable = true))
+    }
+
+    private def replacing(makesNewTable: Boolean) =
+      if (mode == SaveMode.Overwrite) Rewrite.ofWhole(seen, makesNewTable) else Rewrite.Nothing
 
     override def abortStagedChanges(): Unit = ()
   }

@@ -29,9 +29,19 @@ private final class Tables(pool: Pool, job: Job, launch: Launch) {
   private val changed = ConcurrentHashMap.newKeySet[String]()
   private val replayed = ConcurrentHashMap.newKeySet[String]()
 
+  /** The program goes on reading these, even if a later night runs the jobs that it needs again. */
+  private val outputs =
+    (if (launch.isReference) pool.journal.outputsFor(job)
+     else pool.journal.outputsAtStart(job)).asScala.toSeq
+
   def all: Seq[Table] = {
-    val loaded = pool.snapshots.read.tablesFor(pool.journal.job(job.name).get)
-    pool.journal.tablesOf(job, loaded).asScala.toSeq.flatMap(visible)
+    val loaded = pool.snapshots.read.tablesFor(pool.journal.job(job.name).get).asScala.toSeq
+    // While an output is unchanged, the journal knows best which nodes have it.
+    val latest = pool.journal.outputsFor(job).asScala
+    val needed = outputs.map { first =>
+      latest.find(it => it.name == first.name && it.segmentIds == first.segmentIds).getOrElse(first)
+    }
+    (needed ++ loaded).distinctBy(_.name).sortBy(_.name).flatMap(visible)
   }
 
   def find(name: String): Option[Table] = all.find(_.name.equalsIgnoreCase(name))
@@ -39,29 +49,21 @@ private final class Tables(pool: Pool, job: Job, launch: Launch) {
   /** The same object while the table is unchanged, or Spark would not find a query in its cache. */
   def snapshotOf(table: Table): Snapshot = snapshots.get(table, () => new Snapshot(table))
 
+  /** The same table as the program reads it now. */
+  def current(seen: Snapshot): Snapshot =
+    if (launch.isReference) seen
+    else snapshotOf(seen.table.requireSameAs(find(seen.table.name).toJava))
+
   /** What an overwrite of some partitions applies to: the table with everyone's changes. */
   def latest(seen: Snapshot): Snapshot =
     if (launch.isReference) seen
-    else requireAlike(seen, catalog.table(seen.table.name).toScala)
-
-  /** Gives `now`, provided that it has the columns and the definition that the program has seen. */
-  def requireAlike(seen: Snapshot, now: Option[Table]): Snapshot = now
-    .map(new Snapshot(_))
-    .filter(it => it.schema == seen.schema && it.table.definition == seen.table.definition)
-    .getOrElse {
-      val name = seen.table.name
-      throw new UserError(s"table $name was dropped or replaced meanwhile: run this again")
-    }
+    else new Snapshot(seen.table.requireSameAs(catalog.table(seen.table.name)))
 
   /** The segments of `seen` that are gone from `latest`, but that this program still reads. */
   def droppedSince(seen: Snapshot, latest: Snapshot): Seq[Segment] = {
     val stored = latest.table.segmentIds
     if (isServer) Nil else seen.table.segments.asScala.toSeq.filterNot(it => stored.contains(it.id))
   }
-
-  /** Of the latest table, or none if there is no such table. */
-  def storedSegmentIds(name: String): Set[String] =
-    catalog.table(name).toScala.toSet[Table].flatMap(_.segmentIds.asScala)
 
   def drop(name: String): Boolean = launch.isReference || changing(name)(catalog.drop(name))
 
@@ -79,9 +81,9 @@ private final class Tables(pool: Pool, job: Job, launch: Launch) {
     changing(name + ".*")(catalog.dropDatabase(name, cascade))
   }
 
-  /** Replaces the whole table, unless it has a segment that the rewrite does not name. */
+  /** Replaces the whole table, provided that it is still as the program saw it. */
   def overwrite(table: TableShape, source: Source, rewrite: Rewrite): Unit = {
-    val wish = writing(table, rewrite.folders).copy(replaceable = Some(rewrite.segmentIds))
+    val wish = writing(table, rewrite.folders).copy(overwrite = rewrite.whole)
     changing(table.name)(load(wish)(_.run(source)))
   }
 
@@ -89,13 +91,13 @@ private final class Tables(pool: Pool, job: Job, launch: Launch) {
   def create(table: TableShape, source: Source): Unit = {
     val isNew: AppendCondition =
       now => if (now.isPresent) throw new TableAlreadyExistsException(table.name)
-    // Loading would otherwise begin by comparing the columns with those of the other table.
-    isNew.require(catalog.table(table.name))
     append(table, source, Rewrite.Nothing.copy(condition = isNew), Nil)
   }
 
   /** In the same step it removes the rewritten segments, and adds their `spared` rows again. */
   def append(table: TableShape, source: Source, rewrite: Rewrite, spared: Seq[Remainder]): Unit = {
+    // Loading would otherwise begin by comparing the columns with those of another table.
+    rewrite.condition.require(catalog.table(table.name))
     val replaced = new ReplacedSegments(rewrite.segmentIds.asJava, rewrite.droppedIds.asJava)
     val wish = writing(table, rewrite.folders).copy(
       append = true,
@@ -114,7 +116,7 @@ private final class Tables(pool: Pool, job: Job, launch: Launch) {
       Option.when(isFollowed(old))(old).flatMap(successorOf).fold(scan)(StoredTable(_, scan.output))
   }
 
-  /** A table that the plan reads, but that has since been dropped, renamed or given other columns. */
+  /** A table that the plan reads, but that has since been dropped, renamed or replaced. */
   def lostBy(plan: LogicalPlan): Option[String] = plan.collectWithSubqueries {
     case StoredTable(old, _) if isFollowed(old) && successorOf(old).isEmpty => old.table.name
   }.headOption
@@ -128,17 +130,21 @@ private final class Tables(pool: Pool, job: Job, launch: Launch) {
     (isServer || changed.contains(old.table.name)) && (snapshots.getIfPresent(old.table) eq old)
 
   private def successorOf(old: Snapshot): Option[Snapshot] =
-    find(old.table.name).map(snapshotOf).filter(_.schema.sql == old.schema.sql)
+    find(old.table.name)
+      .filter(_.id == old.table.id)
+      .map(snapshotOf)
+      .filter(_.schema.sql == old.schema.sql)
 
   private def writing(table: TableShape, inherited: Seq[PartitionFolder]) =
     request(table.name).copy(
       segmentPrefix = launch.segmentPrefix,
       definition = Some(table.definition),
+      columns = Some(table.stored),
       inheritedFolders = inherited
     )
 
   private def changing[T](name: String)(change: => T): T = {
-    if (job.needs.containsKey(name)) throw new UserError(s"table $name is another job's output")
+    if (outputs.exists(_.name == name)) throw new UserError(s"table $name is another job's output")
     changed.add(name)
     change
   }

@@ -8,6 +8,7 @@ import carpool.spark.load.Source
 import carpool.spark.load.TableLoad.Remainder
 import carpool.spark.output.ParquetPart
 import carpool.spark.programs.StagedCommitProtocol
+import carpool.spark.shipped.Request
 import carpool.spark.tables.TableShape
 import org.apache.spark.carpool.Internals
 import org.apache.spark.sql.{classic, SaveMode, SparkSession}
@@ -25,45 +26,31 @@ private final class Writes(application: Application) {
 
   private val names = mutable.Set.empty[String]
 
-  def toTable(
-      session: classic.SparkSession,
-      query: LogicalPlan,
-      table: TableShape,
-      mode: SaveMode,
-      rewrite: Rewrite = Rewrite.Nothing
-  ): Unit = publishAndSave(session, query, table, mode, inFull(table, mode, rewrite))
-
-  /**
-   * An overwrite replaces the segments that the table has before its query runs. Rows that are added
-   * later are not in the query's result, so the commit refuses to remove them.
-   */
-  private def inFull(table: TableShape, mode: SaveMode, rewrite: Rewrite): Rewrite =
-    if (mode != SaveMode.Overwrite) rewrite
-    else rewrite.copy(segmentIds = tables.storedSegmentIds(table.name))
-
-  private def publishAndSave(
-      session: classic.SparkSession,
-      query: LogicalPlan,
-      table: TableShape,
-      mode: SaveMode,
-      rewrite: Rewrite
+  /** @param rewrite says what the write replaces, once its rows are known */
+  def toTable(session: classic.SparkSession, query: LogicalPlan, table: TableShape, mode: SaveMode)(
+      rewrite: Parts => Rewrite
   ): Unit = published(session, table.asSaved(query), table.name) { parts =>
     // Each source lasts only while its parts are open.
-    def saveWith(todo: List[SparedRows], done: Seq[Remainder]): Unit = todo match {
-      case SparedRows(rows, loadedAtMillis, folders) :: rest =>
-        published(session, rows, table.name) { kept =>
-          saveWith(rest, done :+ Remainder(kept.source(table.stored), loadedAtMillis, folders))
-        }
-      case Nil => save(table, mode, rewrite, done)(parts.source(table.stored))
+    def saveWith(replaced: Rewrite, todo: List[SparedRows], done: Seq[Remainder]): Unit =
+      todo match {
+        case SparedRows(rows, loadedAtMillis, folders) :: rest =>
+          published(session, rows, Writes.SparedName, isOutput = false) { kept =>
+            val remainder = Remainder(kept.source(table.stored), loadedAtMillis, folders)
+            saveWith(replaced, rest, done :+ remainder)
+          }
+        case Nil => save(table, mode, replaced, done)(parts.source(table.stored))
+      }
+    Internals.withSpareIds(session.sparkContext) {
+      val replaced = if (launch.isReference) Rewrite.Nothing else rewrite(parts)
+      saveWith(replaced, replaced.spared, Nil)
     }
-    Internals.withSpareIds(session.sparkContext)(saveWith(rewrite.spared, Nil))
   }
 
   /** It adds nothing to the job's output. */
-  def withoutRows(table: TableShape, mode: SaveMode): Unit = {
-    val rewrite = inFull(table, mode, Rewrite.Nothing)
-    save(table, mode, rewrite, Nil)(Source.empty(SparkSession.active, table.stored))
-  }
+  def withoutRows(table: TableShape, mode: SaveMode, rewrite: Rewrite): Unit =
+    save(table, mode, rewrite, Nil)(
+      Source.empty(SparkSession.active, ParquetPart.withDistinctNames(table.stored))
+    )
 
   def toFiles(session: classic.SparkSession, write: InsertIntoHadoopFsRelationCommand): Unit =
     Internals.withSpareIds(session.sparkContext) {
@@ -105,16 +92,30 @@ private final class Writes(application: Application) {
   private def isForTheOutputAlone(write: InsertIntoHadoopFsRelationCommand): Boolean =
     write.options.get(Writes.DeliverOption).contains("false") && !ApplicationSpec.isServer(job)
 
-  private def published(session: classic.SparkSession, query: LogicalPlan, name: String)(
-      deliver: Parts => Unit
-  ): Unit = holdingFiles {
+  /** The parts stay in the job's output only if they are meant for it, and have been delivered. */
+  private def published(
+      session: classic.SparkSession,
+      query: LogicalPlan,
+      target: String,
+      isOutput: Boolean = true
+  )(deliver: Parts => Unit): Unit = holdingFiles {
     ParquetPart.check(query.schema)
-    val planned = session.sessionState.executePlan(query)
-    // An execution of its own, at whose end Spark hands out what was observed.
-    val files = SQLExecution.withNewExecutionId(planned, Some("save")) {
-      application.actions.publish(PoolExec.of(planned.executedPlan).lastStage, freshName(name))
-    }
-    Using.resource(new Parts(session, query.output, files, application.store))(deliver)
+    val (planned, name) = (session.sessionState.executePlan(query), freshName(target))
+    var stays = false
+    try {
+      // An execution of its own, at whose end Spark hands out what was observed.
+      val (stage, files) = SQLExecution.withNewExecutionId(planned, Some("save")) {
+        val last = PoolExec.of(planned.executedPlan).lastStage
+        last -> application.actions.publish(last, name)
+      }
+      val written = ParquetPart.withDistinctNames(stage.schema)
+      Using.resource(new Parts(session, query.output, written, files, application.store))(deliver)
+      stays = isOutput
+    } finally
+      if (!stays) {
+        application.host(Request.Withdraw(name))
+        synchronized(names -= name)
+      }
   }
 
   private def freshName(wish: String): String = synchronized {
@@ -125,4 +126,5 @@ private final class Writes(application: Application) {
 
 private object Writes {
   private val DeliverOption = "carpool.deliver"
+  private val SparedName = "_spared"
 }

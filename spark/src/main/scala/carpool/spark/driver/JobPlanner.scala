@@ -116,10 +116,11 @@ private final class JobPlanner(cluster: Cluster) extends Logging {
    */
   def inputsAreUnchanged(record: JobRecord, decisions: Decisions, loadedToo: Boolean): Boolean = {
     val job = record.job
+    val outputs = journal.outputsFor(job).asScala.map(_.name).toSet
     job.needs.values.asScala.forall(journal.job(_).get.state == JobRecord.State.COMPLETE) &&
     // A program may itself have changed the other tables that it read.
     tablesAreUnchanged(record, decisions) { table =>
-      job.needs.containsKey(table) || loadedToo && !job.isProgram
+      outputs(table) || loadedToo && !job.isProgram
     }
   }
 

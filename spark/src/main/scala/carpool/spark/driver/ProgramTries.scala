@@ -33,23 +33,27 @@ private final class ProgramTries(cluster: Cluster) {
 
   /**
    * Blocks. Deposes the job's earlier tries, and decides in the same transaction whether it may
-   * start. So no write can slip in between.
+   * start. So no write can slip in between. If a later night has joined the job, and runs the jobs
+   * that it needs again, it goes back to wait for those.
    *
    * @return the state that it found
    */
   def begin(job: Job, tryId: String): ProgramState = {
     var found = ProgramState.NONE
+    var mustWait = false
     val isOurs = cluster.attempt.update(
       job.name,
       job,
       now => {
         found = now.program
-        if (now.state.finished) throw new ProgramTries.Superseded
+        if (now.state.finished || !now.posting.hasPod) throw new ProgramTries.Superseded
         if (!found.mayStart) throw new UserError(ProgramTries.NotRestarted)
-        now.withProgram(found.beginTry(tryId, here))
+        mustWait = !now.neededRuns.isEmpty
+        if (mustWait) now.awaitingItsNeeds.withProgram(found.beginTry(null, found.runningAt))
+        else now.withProgram(found.beginTry(tryId, here))
       }
     )
-    if (!isOurs) throw new ProgramTries.Superseded
+    if (!isOurs || mustWait) throw new ProgramTries.Superseded
     found
   }
 

@@ -78,7 +78,9 @@ private final class Submission(
     if (record.state == State.RUNNING) log(Seq(Events.restarted(cluster.podId)))
     write { now =>
       val since = if (now.startedAtMillis > 0) now.startedAtMillis else clock.nowMillis(night)
-      now.withState(State.RUNNING).withDecisions(started.decisions).withStartedAtMillis(since)
+      // A later night may just have taken it back, to wait for the jobs that it needs.
+      if (!now.posting.hasPod) now
+      else now.withState(State.RUNNING).withDecisions(started.decisions).withStartedAtMillis(since)
     }
     logInfo(s"job=$name started in pod ${cluster.podId}, for night ${night.id}")
     started.start()
@@ -163,11 +165,13 @@ private final class Submission(
   ): Future[Unit] = write { now =>
     val isTakenOver = now.night != night.id
     val mayBeStale = isTakenOver || !now.job.needs.isEmpty
-    if (!mayBeStale || planner.inputsAreUnchanged(now, decisions, loadedToo = isTakenOver)) {
+    // It may have been planned while a program that it needs was running again and still writing.
+    val loadedToo = isTakenOver || !now.recomputation.isUnderWay
+    if (!mayBeStale || planner.inputsAreUnchanged(now, decisions, loadedToo)) {
       withResult(ended(charged(now), decisions, State.COMPLETE))
     } else if (!now.program.mayStart) failedWith(charged(now), decisions, InputChanged)
     else if (now.job.needs.isEmpty) charged(now).withState(State.QUEUED)
-    else charged(now).withState(State.QUEUED).withPosting(Posting.NONE)
+    else charged(now).awaitingItsNeeds
   }
 
   /** An output that is made again must have the same bytes, which a fresh start would not give. */

@@ -4,7 +4,8 @@ import java.nio.file.Path
 
 import carpool.coding.Family
 import carpool.pool.{PartitionFolder, UserError}
-import carpool.pool.catalog.{AppendCondition, ReplacedSegments, Shard, TableDefinition}
+import carpool.pool.catalog.{AppendCondition, Overwrite, ReplacedSegments, Shard, TableDefinition}
+import org.apache.spark.sql.types.StructType
 
 /**
  * What `carpool load` was asked to do.
@@ -19,10 +20,10 @@ import carpool.pool.catalog.{AppendCondition, ReplacedSegments, Shard, TableDefi
  * @param segmentPrefix lets the caller know the new segment again by its id
  * @param replaced the segments that an append removes in the same step
  * @param condition what an append requires of the table as it commits
- * @param replaceable the ids of the only segments that a load without `append` may remove, or `None`
- *   for any
+ * @param overwrite what a load without `append` requires of the table, or `None` to replace any
  * @param definition for a table that this creates or replaces, or `None` to partition it by the
  *   source's `key=value` folders
+ * @param columns the table's, if the source has the same ones by position but under other names
  * @param inheritedFolders see [[carpool.pool.Segment]]
  * @param shard with the id of its load, if other processes load the other shards
  */
@@ -39,11 +40,12 @@ final case class LoadRequest(
     segmentPrefix: String = "",
     replaced: ReplacedSegments = ReplacedSegments.NONE,
     condition: AppendCondition = AppendCondition.NONE,
-    replaceable: Option[Set[String]] = None,
+    overwrite: Option[Overwrite] = None,
     pods: Option[Seq[Int]] = None,
     chunkBytes: Option[Int] = None,
     followLinks: Boolean = false,
     definition: Option[TableDefinition] = None,
+    columns: Option[StructType] = None,
     inheritedFolders: Seq[PartitionFolder] = Nil,
     shard: Option[(Shard, String)] = None,
     code: CodeRequest = CodeRequest()

@@ -58,8 +58,10 @@ final class TableLoad(
     all
   }
 
-  private[load] def schemaOf(source: Source): String =
-    extended.fold(source.schema.json)(TableLoad.schemaForAppend(_, source.schema))
+  private[load] def schemaOf(source: Source): String = {
+    val columns = request.columns.getOrElse(source.schema)
+    extended.fold(columns.json)(TableLoad.schemaForAppend(_, columns))
+  }
 
   private[load] def definitionOf(source: Source): TableDefinition = request.definition.getOrElse(
     new TableDefinition(source.folderColumns.names.toSeq.asJava, java.util.Map.of())
@@ -132,10 +134,10 @@ final class TableLoad(
       val lease = uploader.lease
       val segments = drafts.map(segmentOf(_, uploader, lease))
       val table = new Table(request.table, schemaJson, definition, segments.asJava)
-      request.replaceable match {
+      request.overwrite match {
         case _ if request.append =>
           appending(catalog.append(table, request.replaced, request.condition, lease))
-        case Some(ids) => catalog.commit(table, ids.asJava, lease)
+        case Some(overwrite) => catalog.commit(table, overwrite, lease)
         case None => catalog.commit(table, lease)
       }
       val done =

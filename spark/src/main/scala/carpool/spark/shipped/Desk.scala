@@ -48,6 +48,7 @@ final class Desk(session: SparkSession, host: Host, job: Job, launch: Launch, sa
       val published = done(stage)(host.publish)
       if (!ApplicationSpec.isServer(job)) synchronized(written(name) = stage -> published.value)
       published
+    case Withdraw(name) => synchronized[Unit](written -= name)
     case Forget(number) => Option(stages.remove(number)).foreach(host.release)
     case Note(text) => synchronized(if (said.size < Desk.MostNotes) said += text)
     case Print(bytes) => transcript.printed(bytes)

@@ -29,6 +29,9 @@ object Request {
   /** Makes a stage's rows a part of the job's output, under a name that it has not used before. */
   final case class Publish(number: Long, name: String) extends Request[Done[Seq[StoredFile]]]
 
+  /** Takes what was published under that name out of the job's output. Its files can still be read. */
+  final case class Withdraw(name: String) extends Request[Unit]
+
   /** No later stage will read this one. */
   final case class Forget(number: Long) extends Request[Unit]
 

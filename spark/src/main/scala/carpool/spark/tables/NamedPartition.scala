@@ -3,6 +3,7 @@ package carpool.spark.tables
 import scala.jdk.CollectionConverters._
 
 import carpool.pool.UserError
+import org.apache.spark.sql.catalyst.catalog.ExternalCatalogUtils.DEFAULT_PARTITION_NAME
 import org.apache.spark.sql.catalyst.expressions.{And, Cast, EqualNullSafe, Expression, Literal}
 import org.apache.spark.sql.catalyst.util.CharVarcharUtils
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation
@@ -26,7 +27,7 @@ object NamedPartition {
   ): DataSourceV2Relation = {
     val values = clause.collect { case (column, Some(value)) =>
       if (value == "") throw new UserError(s"a partition's $column can't be the empty string")
-      s"$Prefix$column" -> Option(value).getOrElse(NullValue)
+      s"$Prefix$column" -> Option(value).filter(_ != DEFAULT_PARTITION_NAME).getOrElse(NullValue)
     }
     if (values.isEmpty || of(target).nonEmpty) target
     else {
@@ -51,7 +52,7 @@ object NamedPartition {
       val value =
         Cast(Literal.create(text.orNull, StringType), column.dataType, zone, ansiEnabled = true)
       EqualNullSafe(
-        column,
+        TableShape.asPartitionValue(column),
         CharVarcharUtils.stringLengthCheck(value, table.columns(column.name).dataType)
       )
     }

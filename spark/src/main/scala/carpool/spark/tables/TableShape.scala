@@ -1,5 +1,6 @@
 package carpool.spark.tables
 
+import java.nio.charset.StandardCharsets.UTF_8
 import java.util.Locale
 
 import scala.jdk.CollectionConverters._
@@ -7,12 +8,14 @@ import scala.jdk.CollectionConverters._
 import carpool.pool.{LegacyTables, UserError}
 import carpool.pool.catalog.TableDefinition
 import carpool.spark.plan.Snapshot
-import org.apache.spark.sql.catalyst.expressions.{Alias, EqualTo, If, Literal, OctetLength}
+import org.apache.spark.sql.catalyst.catalog.ExternalCatalogUtils.DEFAULT_PARTITION_NAME
+import org.apache.spark.sql.catalyst.expressions.{Alias, Cast, Expression, If, In, Literal}
 import org.apache.spark.sql.catalyst.plans.logical.{LogicalPlan, Project, TableSpec}
 import org.apache.spark.sql.catalyst.util.CharVarcharUtils
 import org.apache.spark.sql.connector.catalog.{TableCatalog, TableInfo}
 import org.apache.spark.sql.connector.expressions.Transform
-import org.apache.spark.sql.types.{MetadataBuilder, StringType, StructField, StructType}
+import org.apache.spark.sql.internal.SQLConf
+import org.apache.spark.sql.types.{BinaryType, MetadataBuilder, StringType, StructField, StructType}
 
 /**
  * What a program knows of a table besides its rows.
@@ -39,11 +42,18 @@ final case class TableShape(name: String, columns: StructType, definition: Table
    * Whether `INSERT OVERWRITE` replaces only the partitions that it has rows for, whatever the
    * session's `partitionOverwriteMode`. In Spark that holds for Hive's tables, and by a table's option.
    */
-  def isAlwaysDynamic: Boolean = {
+  def isAlwaysDynamic: Boolean = isHive ||
+    TableShape
+      .inLowerCase(definition.properties)
+      .get(TableShape.OverwriteModeOption)
+      .contains("dynamic")
+
+  /** An earlier release did not note the provider of a table that was created in Hive's way. */
+  def isHive: Boolean = {
     val properties = TableShape.inLowerCase(definition.properties)
-    properties.keys.exists(TableShape.HiveKeys) ||
-    properties.get(TableCatalog.PROP_PROVIDER).contains("hive") ||
-    properties.get(TableShape.OverwriteModeOption).contains("dynamic")
+    properties
+      .get(TableCatalog.PROP_PROVIDER)
+      .fold(properties.keys.exists(TableShape.HiveKeys))(_ == TableShape.Hive)
   }
 
   /** Spark would empty the whole of a table that is declared static, which the session did not ask for. */
@@ -58,15 +68,12 @@ final case class TableShape(name: String, columns: StructType, definition: Table
     }
   }
 
-  /** The query's rows as the table keeps them. As in Spark, a partition's empty string is a null. */
+  /** The query's rows as the table keeps them. Its columns have the table's names. */
   def asSaved(query: LogicalPlan): LogicalPlan = {
     val saved = query.output.map { column =>
-      val isPartition = partitionedBy.exists(_.equalsIgnoreCase(column.name))
-      if (!isPartition || !column.dataType.isInstanceOf[StringType]) column
-      else {
-        val isEmpty = EqualTo(OctetLength(column), Literal(0))
-        Alias(If(isEmpty, Literal(null, column.dataType), column), column.name)()
-      }
+      val value =
+        if (partitionedBy.contains(column.name)) TableShape.asPartitionValue(column) else column
+      if (value eq column) column else Alias(value, column.name)()
     }
     if (saved == query.output) query else Project(saved, query)
   }
@@ -77,8 +84,10 @@ object TableShape {
   private val OverwriteModeOption = TableCatalog.OPTION_PREFIX + OverwriteMode
 
   /** The properties that `STORED AS` and `ROW FORMAT` leave. */
-  private val HiveKeys =
-    Set("hive.stored-as", "hive.serde", "hive.input-format", "option.field.delim")
+  private val HiveKeys = Set("hive.stored-as", "hive.serde", "hive.input-format") ++
+    Seq("field", "escape", "colelction", "mapkey", "line").map(kind => s"option.$kind.delim")
+
+  private val Hive = "hive"
 
   /** These only say how Spark would have laid out the files, so a table of the pool can stand in. */
   private val FileFormats = Set("parquet", "orc", "csv", "json", "text", "avro", "hive")
@@ -93,6 +102,23 @@ object TableShape {
   private def withoutLegacyFlag(column: StructField): StructField = {
     val metadata = new MetadataBuilder().withMetadata(column.metadata)
     column.copy(metadata = metadata.remove(LegacyTables.PARTITION_FLAG).build())
+  }
+
+  /** As in Spark, a partition's empty string is a null, and so is Hive's name for a null. */
+  def asPartitionValue(value: Expression): Expression =
+    if (!value.dataType.isInstanceOf[StringType]) value
+    else {
+      val nulls = Seq("", DEFAULT_PARTITION_NAME).map(text => Literal(text.getBytes(UTF_8)))
+      If(In(Cast(value, BinaryType), nulls), Literal(null, value.dataType), value)
+    }
+
+  /** Names Hive as the provider of a table that Spark would have left to Hive. */
+  def withHiveNoted(table: TableSpec, hasQuery: Boolean): TableSpec = {
+    val settings = SQLConf.get
+    val isHiveByDefault = settings.getConf(SQLConf.LEGACY_CREATE_HIVE_TABLE_BY_DEFAULT) &&
+      !(hasQuery && settings.convertCTAS)
+    val isHive = table.provider.isEmpty && (table.serde.nonEmpty || isHiveByDefault)
+    if (isHive) table.copy(provider = Some(Hive)) else table
   }
 
   /** As in Spark, a table keeps the `partitionOverwriteMode` of the write that made it. */
@@ -126,7 +152,7 @@ object TableShape {
     .filter(_.name == "identity")
     .map(_.references.head.fieldNames.toSeq)
     .collect { case Seq(name) => name }
-    .flatMap(name => columns.names.find(_.equalsIgnoreCase(name)))
+    .flatMap(name => columns.names.find(SQLConf.get.resolver(_, name)))
     .getOrElse {
       throw new UserError(
         s"a table can't be partitioned by ${partitioning.describe}: make that a column of its own"

@@ -1,0 +1,114 @@
+"""FOLDER: writes to tables in unusual ways, and prints a line for what each case leaves."""
+
+import sys
+
+from pyspark.sql import Observation, SparkSession, functions as F
+
+spark = SparkSession.builder.getOrCreate()
+sql = spark.sql
+SESSION_MODE = "spark.sql.sources.partitionOverwriteMode"
+
+
+def rows(frame):
+    return " ".join(sorted(":".join(map(str, row)) for row in frame.collect())) or "none"
+
+
+def outcome(action, reason):
+    try:
+        action()
+        return "done"
+    except Exception as error:
+        return "refused" if reason in str(error) else str(error)[:500]
+
+
+def show(case, *tables):
+    print(f"{case}:", " | ".join(rows(spark.table(table)) for table in tables))
+
+
+def days(name, clause="USING parquet"):
+    sql(f"CREATE OR REPLACE TABLE {name} (id INT) {clause} PARTITIONED BY (day INT)")
+    sql(f"INSERT INTO {name} VALUES (1, 1), (2, 2)")
+
+
+def several_inserts():
+    days("open")
+    sql("CREATE TABLE archive (id INT, day INT)")
+    keep, move = "INSERT OVERWRITE open SELECT * WHERE id = 1", "INSERT INTO archive SELECT * WHERE id = 2"
+    for source in ["FROM open", "WITH c AS (SELECT * FROM open) FROM c"]:
+        refusal = outcome(lambda: sql(f"{source} {keep} {move}"), "put the overwrite last")
+        show(f"overwrite first, {refusal}", "open", "archive")
+    sql(f"FROM open {move} {keep}")
+    show("overwrite last", "open", "archive")
+    sql("FROM open INSERT INTO open SELECT 5, 5 INSERT OVERWRITE archive SELECT *")
+    show("append first", "open", "archive")
+    sql("FROM archive INSERT OVERWRITE open PARTITION (day = 1) SELECT 7 INSERT OVERWRITE open PARTITION (day = 5) SELECT 8")
+    show("two partitions", "open")
+
+
+def overwrite_modes():
+    days("delimited", "ROW FORMAT DELIMITED NULL DEFINED AS ''")
+    spark.conf.set("spark.sql.legacy.createHiveTableByDefault", "true")
+    sql("CREATE TABLE by_default PARTITIONED BY (day) AS SELECT * FROM delimited")
+    spark.conf.unset("spark.sql.legacy.createHiveTableByDefault")
+    sql("FROM range(1) INSERT OVERWRITE delimited SELECT 9, 2 INSERT OVERWRITE by_default SELECT 9, 2")
+    show("hive", "delimited", "by_default")
+
+    days("opted")
+    overwrite = "INSERT OVERWRITE opted WITH ({}) VALUES (9, 2)".format
+    refusal = outcome(lambda: sql(overwrite("replaceWhere = 'day = 2'")), "no write option")
+    sql(overwrite("PARTITIONOVERWRITEMODE = 'Dynamic'"))
+    show(f"dynamic option, replaceWhere {refusal}", "opted")
+    spark.conf.set(SESSION_MODE, "dynamic")
+    sql(overwrite("partitionOverwriteMode = 'static'"))
+    show("static option", "opted")
+
+
+def dynamic_overwrites():
+    sql("CREATE TABLE odd (id INT) PARTITIONED BY (depot STRING, day DATE)")
+    values = "VALUES ({0}, string(X'4DFC'), DATE'1582-10-10'), ({0}, {1}, NULL)".format
+    sql("INSERT INTO odd " + values(1, "NULL"))
+    seen = Observation()
+    fresh = sql(values(2, "'__HIVE_DEFAULT_PARTITION__'")).observe(seen, F.count("*").alias("rows"))
+    fresh.write.insertInto("odd", overwrite=True)
+    print("odd partitions:", rows(sql("SELECT id, hex(depot) FROM odd")))
+    print("observed:", seen.get["rows"])
+
+
+def column_names():
+    spark.conf.set("spark.sql.caseSensitive", "true")
+    frame = sql("SELECT 1 AS id, 2 AS ID")
+    frame.write.partitionBy("id").saveAsTable("cases")
+    frame.write.json(sys.argv[1])
+    print("cases:", rows(sql("SELECT id, ID FROM cases")), "|", rows(spark.read.text(sys.argv[1])))
+    spark.conf.unset("spark.sql.caseSensitive")
+
+    def with_ids(*ids):
+        return spark.range(1).select(*(F.lit(n).alias(name, metadata={"parquet.field.id": n}) for name, n in zip("ab", ids)))
+
+    spark.conf.set("spark.sql.parquet.fieldId.read.enabled", "true")
+    with_ids(1, 2).write.saveAsTable("field_ids")
+    with_ids(2, 1).write.insertInto("field_ids")
+    show("field ids", "field_ids")
+
+
+def namesakes():
+    changes = {
+        "made again": ["DROP TABLE held", "CREATE TABLE held (id BIGINT)"],
+        "replaced": ["REPLACE TABLE held (id BIGINT)"],
+        "swapped": ["CREATE TABLE next (id BIGINT)", "ALTER TABLE held RENAME TO last", "ALTER TABLE next RENAME TO held"],
+        "truncated": ["TRUNCATE TABLE held"],
+    }
+    sql("CREATE TABLE held (id BIGINT)")
+    sql("CREATE TEMPORARY VIEW by_name AS SELECT * FROM held")
+    for case, statements in changes.items():
+        frame = spark.table("held").distinct().cache()
+        for statement in statements:
+            sql(statement)
+        print(f"{case}:", outcome(frame.count, "make it again"))
+    frame = spark.table("held")
+    spark.range(2).write.saveAsTable("held", mode="overwrite")
+    print("saved over:", rows(frame), "|", rows(spark.table("by_name")))
+
+
+for cases in [several_inserts, overwrite_modes, dynamic_overwrites, column_names, namesakes]:
+    cases()
