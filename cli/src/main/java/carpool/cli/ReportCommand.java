@@ -9,6 +9,7 @@ import carpool.dashboard.Page;
 import carpool.pool.Journal;
 import carpool.pool.Night;
 import carpool.pool.Pool;
+import carpool.pool.UserError;
 import java.nio.charset.StandardCharsets;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -45,6 +46,9 @@ final class ReportCommand extends PoolCommand {
       Journal journal = pool.journal();
       Night night = new Lookup(journal).night(wanted);
       var report = new NightReport(journal.history().jobsOf(night));
+      if (report.jobs().size() < night.jobs().size() && !journal.history().keeps(night)) {
+        throw new UserError("night " + night.id() + " has just dropped out of the history.");
+      }
       if (sizes) {
         System.out.print(new NightSizes(pool.catalog().tables(), report.jobs()).toToml());
       } else if (html) {

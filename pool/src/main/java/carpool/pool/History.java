@@ -65,6 +65,15 @@ public final class History {
         .toList();
   }
 
+  /**
+   * Whether the night is still kept. If not, an earlier call of {@link #jobsOf} may have missed
+   * some of its jobs. Linearizable.
+   */
+  public boolean keeps(Night night) {
+    session.barrier();
+    return documents.read(Paths.of(Paths.NIGHTS, night.id()), Night.class).optional().isPresent();
+  }
+
   /** For each of the named jobs that has one, its latest run that passes the test. */
   public Map<String, PastRun> lastRuns(Collection<String> names, Predicate<PastRun> isWanted) {
     Set<String> sought = new HashSet<>(names);

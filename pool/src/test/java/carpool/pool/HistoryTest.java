@@ -59,6 +59,8 @@ class HistoryTest extends OneKeeper {
         .hasSize(History.NIGHTS_KEPT + 1)
         .endsWith("n2", "needed");
     assertThat(journal.night("n1")).isEmpty();
+    assertThat(journal.history().keeps(night("n1", job))).isFalse();
+    assertThat(journal.history().keeps(night("n2", job))).isTrue();
   }
 
   @Test

@@ -22,9 +22,10 @@ public final class Deadlines {
         ZonedDateTime today = now.with(LocalTime.parse(text));
         return (today.isAfter(now) ? today : today.plusDays(1)).toInstant();
       }
-      return text.matches(".*T[\\d:.]+")
-          ? LocalDateTime.parse(text).atZone(now.getZone()).toInstant()
-          : ZonedDateTime.parse(text).toInstant();
+      String iso = text.replace(' ', 'T');
+      return iso.matches(".*T[\\d:.]+")
+          ? LocalDateTime.parse(iso).atZone(now.getZone()).toInstant()
+          : ZonedDateTime.parse(iso).toInstant();
     } catch (DateTimeParseException e) {
       throw new UserError(
           "'" + text + "' is no deadline. Write it like 06:00, 3h30m or 2027-01-05T06:00.");

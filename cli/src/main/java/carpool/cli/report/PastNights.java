@@ -45,7 +45,14 @@ public record PastNights(List<Entry> nights) {
       if (count(State.FAILED) > 0) {
         return "failed";
       }
-      return count(State.CANCELLED) > 0 ? "cancelled" : secondsLate() > 0 ? "late" : "complete";
+      if (count(State.CANCELLED) > 0) {
+        return "cancelled";
+      }
+      return !hasEveryJob() ? "unknown" : secondsLate() > 0 ? "late" : "complete";
+    }
+
+    private boolean hasEveryJob() {
+      return jobs.size() == night.jobs().size();
     }
 
     private Figures total() {
@@ -57,6 +64,7 @@ public record PastNights(List<Entry> nights) {
     return new PastNights(
         history.nights(most).stream()
             .map(night -> new Entry(night, history.jobsOf(night)))
+            .filter(entry -> entry.hasEveryJob() || history.keeps(entry.night()))
             .toList());
   }
 

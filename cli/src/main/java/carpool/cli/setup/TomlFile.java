@@ -13,7 +13,10 @@ import java.nio.file.Path;
 /** Reads a user's TOML into records, and words whatever is wrong with it. */
 public final class TomlFile {
   private static final TomlMapper MAPPER =
-      TomlMapper.builder().enable(DeserializationFeature.ACCEPT_SINGLE_VALUE_AS_ARRAY).build();
+      TomlMapper.builder()
+          .enable(DeserializationFeature.ACCEPT_SINGLE_VALUE_AS_ARRAY)
+          .addHandler(new TomlLiterals())
+          .build();
 
   /** Makes what the caller wants of a file's contents. */
   public interface Meaning<C, R> {
@@ -28,7 +31,9 @@ public final class TomlFile {
    */
   public static <C, R> R read(Path file, String what, Class<C> type, Meaning<C, R> meaning) {
     try {
-      return meaning.of(convert(MAPPER.readTree(Files.readString(file)), type));
+      String text = Files.readString(file);
+      MAPPER.readTree(text); // A mistake is reported in the text as the user wrote it.
+      return meaning.of(convert(MAPPER.readTree(TomlLiterals.quoted(text)), type));
     } catch (JsonProcessingException e) {
       throw new UserError(
           "%s is not %s: line %d: %s"

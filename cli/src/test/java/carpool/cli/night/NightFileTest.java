@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NightFileTest {
   private static final ZonedDateTime NOW = ZonedDateTime.parse("2027-01-04T22:00+01:00");
@@ -31,6 +32,36 @@ class NightFileTest {
 
     assertThat(night.name()).isEqualTo("for 2027-01-03");
     assertThat(night.jobs().get(0).job().text()).isEqualTo("SELECT '2027-01-03', '$7', '${depot}'");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"1234567890123456789", "1.10", "100.0", "1e3", "0x1F", "2027-01-05 06:00:00"})
+  void aNumberOrDateIsPastedAsItWasWritten(String value) throws IOException {
+    Files.writeString(dir.resolve("b.py"), "");
+    String night =
+        """
+        deadline = 2027-01-05 06:00:00
+        [parameters] # x = 1.0, '
+        x = %s
+        [jobs.1]
+        sql = '''SELECT '${x}', 1.0 = 1.0, "[" AS `'`'''
+        priority = 0x2
+        [jobs.b]
+        file = "b.py"
+        args = [ # ]
+          %1$s, "\\"]", true]
+        conf = { "spark.own" = %1$s }
+        """;
+    NightOrder order = read(night.formatted(value), Map.of());
+
+    assertThat(order.jobs().get(0).job().text())
+        .isEqualTo("SELECT '%s', 1.0 = 1.0, \"[\" AS `'`", value);
+    assertThat(order.priorities()).containsEntry("1", 2);
+    assertThat(order.deadlineMillis()).isEqualTo(NOW.plusHours(8).toInstant().toEpochMilli());
+    assertThat(ApplicationSpec.of(order.jobs().get(1).job()).arguments())
+        .containsExactly(value, "\"]", "true");
+    assertThat(order.jobs().get(1).job().settings()).containsEntry("spark.own", value);
   }
 
   @Test
