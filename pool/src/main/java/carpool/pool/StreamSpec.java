@@ -8,9 +8,9 @@ import java.util.Map;
  * A Hadoop-streaming job. Its commands are run by {@code /bin/sh}, among the job's files.
  *
  * @param inputs tables, whose rows are the mapper's lines
- * @param combiner null for none
- * @param reducer null or NONE for none: the mapper's lines are then sorted and written, or, if
- *     {@code reducers} is 0, written as they come
+ * @param combiner null or blank for none
+ * @param reducer null, blank or NONE for none: the mapper's lines are then sorted and written, or,
+ *     if {@code reducers} is 0, written as they come
  * @param reducers how many, or null for the pool to choose; 0 if there is nothing but a mapper.
  *     With 0, as in Hadoop, a reducer and a combiner are not run
  * @param environment added to that of each command
@@ -28,7 +28,8 @@ public record StreamSpec(
     if (inputs == null || inputs.isEmpty() || mapper == null || mapper.isBlank()) {
       throw new UserError("a streaming job needs an input and a mapper.");
     }
-    reducer = "NONE".equals(reducer) ? null : reducer;
+    combiner = combiner == null || combiner.isBlank() ? null : combiner;
+    reducer = reducer == null || reducer.isBlank() || reducer.equals("NONE") ? null : reducer;
     if (reducers == null && reducer == null && combiner == null) {
       reducers = 0;
     }

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -95,6 +96,43 @@ class StreamTest {
     stream("odd", mapper, "--input", "odd", "--reducer", "cat").succeeds();
 
     assertThat(lines(pool.get("odd"))).containsExactlyInAnyOrder(text.split("\n"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"at\ndoor", "at\tdoor", "\\N"})
+  void aValueThatTheMapperWouldMisreadFailsTheJob(String note) {
+    String night =
+        """
+        jobs.notes = { sql = "SELECT 1 AS id, string(unhex('%s')) AS note, 500 AS grams" }
+        jobs.weigh = { input = "notes", mapper = "cut -f3", needs = "notes" }
+        """
+            .formatted(HexFormat.of().formatHex(note.getBytes(ISO_8859_1)));
+
+    pool.carpool("run", pool.folder().write("notes.toml", night))
+        .failsSaying("column `note`", "which a mapper would take for");
+  }
+
+  @Test
+  void shippedScriptsPrevailOverTheSystemsCommandsAndABlankCommandIsNone() throws IOException {
+    Path mapper = pool.folder().write("shipped/test", "#!/bin/sh\nwc -l\n");
+    Path reducer =
+        pool.folder().write("shipped/sum", "#!/bin/sh\nawk '{ n += $1 } END { print n }'\n");
+    Object[] options = {
+      "--files",
+      mapper + "," + reducer,
+      "--env",
+      "PATH=/usr/bin:/bin",
+      "--combiner",
+      "",
+      "--reducer",
+      "cat | sum",
+      "--reducers",
+      1
+    };
+
+    stream("total", "test", options).succeeds();
+
+    assertThat(lines(pool.get("total"))).containsExactly("" + shell("cat").size());
   }
 
   @Test

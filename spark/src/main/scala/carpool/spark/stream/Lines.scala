@@ -17,6 +17,34 @@ object Lines {
   def columns(): Seq[AttributeReference] =
     Seq("key", "value").map(AttributeReference(_, StringType)())
 
+  /** As Hive writes it. */
+  val Null = "\\N"
+
+  private val NullText = UTF8String.fromString(Null)
+
+  /**
+   * Gives the value back if a mapper would read it as that one field, and throws if not. Generated
+   * code calls this.
+   *
+   * @param isAlone whether it is the row's only value, so that a tab in it moves no other
+   * @param isText whether it is a line of a text table, which has no nulls to mistake it for
+   */
+  def field(value: UTF8String, where: UTF8String, isAlone: Boolean, isText: Boolean): UTF8String = {
+    def refuse(what: String, mistakenFor: String) = throw new UserError(
+      s"a value in $where $what, which a mapper would take for $mistakenFor. Give the job an SQL " +
+        "job's output in which that is replaced or encoded, as by replace(), to_json() or hex()"
+    )
+    var at = 0
+    while (at < value.numBytes) {
+      val byte = value.getByte(at)
+      if (byte == '\n') refuse("has a line break", "the end of the row")
+      if (byte == '\t' && !isAlone) refuse("has a tab", "the end of the field")
+      at += 1
+    }
+    if (!isText && value.binaryEquals(NullText)) refuse(s"is $Null", "a null")
+    value
+  }
+
   def toRow(line: Array[Byte]): InternalRow = {
     var tab = 0
     while (tab < line.length && line(tab) != '\t') tab += 1

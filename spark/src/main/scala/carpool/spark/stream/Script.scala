@@ -1,6 +1,6 @@
 package carpool.spark.stream
 
-import java.nio.file.Files
+import java.nio.file.{Files, Path}
 
 import scala.jdk.CollectionConverters._
 import scala.util.Using
@@ -31,7 +31,8 @@ final case class Script(
     files.unpackInto(folder)
     val counters = new Counters
     val all = Script.standardEnvironment(folder.toString, task.partitionId()) ++ environment
-    Using.resource(new ProcessTree(command, folder, all)) { tree =>
+    val path = "PATH" -> s"$folder:${all("PATH")}"
+    Using.resource(new ProcessTree(Script.within(folder, command), folder, all + path)) { tree =>
       new ScriptRun(this, tree, task).complete(rows, spool, counters)
     }
     val in = Files.newInputStream(spool)
@@ -46,10 +47,17 @@ final case class Script(
 }
 
 private object Script {
+  private val FirstWord = """(?s)\s*([\w.-]+)([\s;&|<>].*|)""".r
+
+  /** A shell prefers its own commands, such as `test`, to any on the PATH, but not to a path. */
+  private def within(folder: Path, command: String): String = command match {
+    case FirstWord(name, rest) if Files.isRegularFile(folder.resolve(name)) => s"./$name$rest"
+    case _ => command
+  }
 
   /** Of the node's own variables only PATH is passed on. Replicas must all see the same world. */
   private def standardEnvironment(folder: String, partition: Int) = Map(
-    "PATH" -> s"${sys.env.getOrElse("PATH", "/usr/bin:/bin")}:$folder",
+    "PATH" -> sys.env.getOrElse("PATH", "/usr/bin:/bin"),
     "HOME" -> folder,
     "TMPDIR" -> folder,
     "TZ" -> "UTC",

@@ -5,6 +5,7 @@ import scala.jdk.CollectionConverters._
 import carpool.pool.{Job, StreamSpec}
 import carpool.spark.plan.{ChunkScan, Snapshot}
 import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.expressions.objects.StaticInvoke
 import org.apache.spark.sql.catalyst.plans.physical.HashPartitioning
 import org.apache.spark.sql.catalyst.types.DataTypeUtils
 import org.apache.spark.sql.execution._
@@ -41,12 +42,13 @@ final class StreamPlan(job: Job) {
 
   private def map(table: Snapshot): SparkPlan = {
     val columns = DataTypeUtils.toAttributes(table.schema)
+    val isText = table.schema.map(c => c.name -> c.dataType) == Seq("value" -> StringType)
     val fields = columns.map { column =>
+      val text = Cast(column, StringType, Some(SQLConf.get.sessionLocalTimeZone))
+      val where = Literal(s"column `${column.name}` of table ${table.table.name}")
+      val arguments = Seq(text, where, Literal(columns.size == 1), Literal(isText))
       Coalesce(
-        Seq(
-          Cast(column, StringType, Some(SQLConf.get.sessionLocalTimeZone)),
-          Literal(StreamPlan.Null)
-        )
+        Seq(StaticInvoke(Lines.getClass, StringType, "field", arguments), Literal(Lines.Null))
       )
     }
     val line = Alias(ConcatWs(Literal("\t") +: fields), "key")()
@@ -66,10 +68,4 @@ final class StreamPlan(job: Job) {
 
   private def sorted(lines: SparkPlan): SparkPlan =
     SortExec(lines.output.map(SortOrder(_, Ascending)), global = false, lines)
-}
-
-private object StreamPlan {
-
-  /** As Hive writes it. */
-  private val Null = "\\N"
 }
