@@ -13,6 +13,9 @@ object Settings {
 
   val TimeZoneKey = "spark.sql.session.timeZone"
 
+  /** In a program, the number of partitions that the pool chose for it, or 0 if `--conf` did. */
+  val DefaultPartitionsKey = "spark.carpool.defaultPartitions"
+
   /** These shape plans, and so results. None may depend on the pool. */
   val Sql: Map[String, String] = Map(
     TimeZoneKey -> "UTC",

@@ -9,6 +9,7 @@ import scala.util.Using
 
 import carpool.node.{Download, PackedText}
 import carpool.pool.{Pool, StoredFile}
+import org.apache.spark.sql.types.{ArrayType, DataType, MapType, StructType, TimestampType}
 
 /** `POOLDIR JOB ROWS`: prints the start of an output, and fetches only the files that it takes. */
 object ShowMain {
@@ -17,9 +18,12 @@ object ShowMain {
   def main(args: Array[String]): Unit = CommandMain.run {
     Using.Manager { use =>
       val pool = use(Pool.connect(Path.of(args(0))))
-      val files = pool.journal.job(args(1)).orElseThrow().completeOutput.files.asScala.toSeq
+      val record = pool.journal.job(args(1)).orElseThrow()
+      val files = record.completeOutput.files.asScala.toSeq
       val rows = args(2).toInt
       val process = use(new OneProcess(pool))
+      Option(record.job.settings.get(Settings.TimeZoneKey))
+        .foreach(process.session.conf.set(Settings.TimeZoneKey, _))
       val download = new Download(pool.spec, pool.membership.live, process.store, _ => ())
       def fetch(file: StoredFile) = {
         download.into(process.scratch, Seq(file).asJava, _ => ())
@@ -53,5 +57,15 @@ object ShowMain {
     // From the one row too many, Spark knows to say that there are more.
     val first = frames.flatMap(_.take(rows + 1)).take(rows + 1).toVector
     process.session.createDataFrame(first.asJava, frames.head.schema).show(rows, WidestCellChars)
+    // A file holds instants, and the job may have changed its zone as it ran.
+    if (hasTimestamps(frames.head.schema))
+      println(s"Timestamps are shown in ${process.session.conf.get(Settings.TimeZoneKey)}.")
+  }
+
+  private def hasTimestamps(kind: DataType): Boolean = kind match {
+    case struct: StructType => struct.exists(field => hasTimestamps(field.dataType))
+    case ArrayType(element, _) => hasTimestamps(element)
+    case MapType(key, value, _) => hasTimestamps(key) || hasTimestamps(value)
+    case _ => kind == TimestampType
   }
 }

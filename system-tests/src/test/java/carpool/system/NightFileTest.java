@@ -126,11 +126,15 @@ class NightFileTest {
     run("""
         jobs.ranked.sql = "SELECT id FROM parcels WHERE id < 50 ORDER BY id"
         jobs.tagged = { needs = "ranked", input = "ranked", mapper = "sed s/^/p/" }
+        jobs.due.sql = "SELECT array(TIMESTAMP '2026-03-01 00:30:00') AS due"
+        jobs.due.conf = { "spark.sql.session.timeZone" = "Europe/Oslo" }
         """)
         .succeeds();
     assertThat(pool.carpool("show", "--rows", 2, "ranked").succeeds().out())
         .containsIgnoringWhitespaces("+---+ |id| +---+ |0| |1| +---+ only showing top 2");
     assertThat(pool.carpool("show", "--rows", 2, "tagged").succeeds().out()).isEqualTo("p0\np1\n");
+    assertThat(pool.carpool("show", "due").succeeds().out())
+        .contains("2026-03-01 00:30:00", "shown in Europe/Oslo");
   }
 
   @Test

@@ -5,11 +5,16 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.HashSet;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat;
 import org.apache.spark.sql.internal.SQLConf;
+import org.apache.spark.sql.types.ArrayType;
+import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.IndeterminateStringType$;
+import org.apache.spark.sql.types.MapType;
 import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
 import scala.collection.Iterator;
@@ -29,18 +34,61 @@ public final class ParquetPart {
 
   private ParquetPart() {}
 
-  /** A query may return a name twice, and a file may not: the second {@code x} is {@code x_2}. */
+  /**
+   * A query may return a name twice, and a file may not: the second {@code x} is {@code x_2}, or
+   * has the first higher number that is no other column's name.
+   */
   public static StructType withDistinctNames(StructType schema) {
     Set<String> taken = new HashSet<>();
+    Stream.of(schema.fieldNames()).forEach(name -> taken.add(name.toLowerCase(Locale.ROOT)));
+    Set<String> seen = new HashSet<>();
     StructType distinct = new StructType();
     for (StructField field : schema.fields()) {
       String name = field.name();
-      for (int number = 2; !taken.add(name.toLowerCase(Locale.ROOT)); number++) {
-        name = field.name() + "_" + number;
+      if (!seen.add(name.toLowerCase(Locale.ROOT))) {
+        for (int number = 2; !taken.add(name.toLowerCase(Locale.ROOT)); number++) {
+          name = field.name() + "_" + number;
+        }
       }
       distinct = distinct.add(name, field.dataType(), field.nullable(), field.metadata());
     }
     return distinct;
+  }
+
+  /** Applies {@link #withDistinctNames} to the columns, and to the fields of every struct. */
+  public static StructType withDistinctNestedNames(StructType schema) {
+    StructType renamed = new StructType();
+    for (StructField field : withDistinctNames(schema).fields()) {
+      DataType type = withDistinctFields(field.dataType());
+      renamed = renamed.add(field.name(), type, field.nullable(), field.metadata());
+    }
+    return renamed;
+  }
+
+  private static DataType withDistinctFields(DataType type) {
+    if (type instanceof StructType struct) {
+      return withDistinctNestedNames(struct);
+    } else if (type instanceof ArrayType array) {
+      return new ArrayType(withDistinctFields(array.elementType()), array.containsNull());
+    } else if (type instanceof MapType map) {
+      return new MapType(
+          withDistinctFields(map.keyType()),
+          withDistinctFields(map.valueType()),
+          map.valueContainsNull());
+    }
+    return type;
+  }
+
+  private static Optional<String> repeatedName(StructType struct) {
+    boolean caseSensitive = SQLConf.get().caseSensitiveAnalysis();
+    Set<String> names = new HashSet<>();
+    return Stream.of(struct.fieldNames())
+        .filter(name -> !names.add(caseSensitive ? name : name.toLowerCase(Locale.ROOT)))
+        .findFirst();
+  }
+
+  private static boolean repeatsAField(DataType type) {
+    return type instanceof StructType struct && repeatedName(struct).isPresent();
   }
 
   /**
@@ -52,13 +100,18 @@ public final class ParquetPart {
     if (schema.isEmpty()) {
       throw new UserError("the result has no columns: select at least one");
     }
-    boolean caseSensitive = SQLConf.get().caseSensitiveAnalysis();
+    Optional<String> repeated = repeatedName(schema);
+    if (repeated.isPresent()) {
+      throw new UserError(
+          "the result has two columns named `" + repeated.get() + "`: rename one with AS");
+    }
     ParquetFileFormat format = new ParquetFileFormat();
-    Set<String> names = new HashSet<>();
     for (StructField field : schema.fields()) {
       String name = field.name();
-      if (!names.add(caseSensitive ? name : name.toLowerCase(Locale.ROOT))) {
-        throw new UserError("the result has two columns named `" + name + "`: rename one with AS");
+      if (field.dataType().existsRecursively(ParquetPart::repeatsAField)) {
+        throw new UserError(
+            "column `%s` of type %s has two fields of one name: rename one with AS"
+                .formatted(name, field.dataType().sql()));
       }
       if (!format.supportDataType(field.dataType()) || Shredder.hasEmptyStruct(field.dataType())) {
         throw new UserError(

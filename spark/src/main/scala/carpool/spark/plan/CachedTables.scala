@@ -5,6 +5,7 @@ import org.apache.spark.sql.catalyst.analysis.MultiInstanceRelation
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.normalizer.NormalizeCTEIds
 import org.apache.spark.sql.catalyst.plans.logical._
+import org.apache.spark.sql.catalyst.trees.TreeNodeTag
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.{ProjectExec, SparkPlan, SparkStrategy}
 
@@ -24,9 +25,9 @@ private final class CachedTables(session: SparkSession) {
   /** @param analysed with its tables as [[StoredTable]]s, as in all the methods here */
   def add(name: String, analysed: LogicalPlan): Unit = {
     val optimised = session.sessionState.executePlan(substitute(analysed)).optimizedPlan
-    // Nothing says that a Java method gives the same twice, so its results go through a shuffle.
-    val callsJava = uses(optimised)(_.isInstanceOf[CallMethodViaReflection])
-    val plan = if (callsJava) RepartitionByExpression(Nil, optimised, None) else optimised
+    // Where the same plan can give other rows, they go through a shuffle, which runs once.
+    val mayVary = HiddenRandomness.isIn(optimised)
+    val plan = if (mayVary) RepartitionByExpression(Nil, optimised, None) else optimised
     entries ::= new Entry(name, NormalizeCTEIds(analysed), plan, settingsThatTasksRead)
   }
 
@@ -96,10 +97,17 @@ private object CachedTables {
       case CachedRows(entry, output) =>
         val columns = entry.plan.output.lazyZip(output).map((a, b) => Alias(a, b.name)(b.exprId))
         // A new copy takes its number of partitions from the session, which has it only by now.
-        Seq(ProjectExec(columns, planLater(entry.plan.clone())))
+        val rows = ProjectExec(columns, planLater(entry.plan.clone()))
+        rows.setTagValue(Root, ())
+        Seq(rows)
       case _ => Nil
     }
   }
+
+  /** Whether this operator is where a cached query ends and one of its readers begins. */
+  def isRoot(operator: SparkPlan): Boolean = operator.getTagValue(Root).nonEmpty
+
+  private val Root = TreeNodeTag[Unit]("cached query")
 
   /** The plan and, at any depth, those of the cached queries that it reads. */
   def withCachedPlans(plan: LogicalPlan): Seq[LogicalPlan] =

@@ -107,7 +107,7 @@ object JobPlan {
     val script = new SqlScript(session, tables)
     job.settings.forEach(script.set(_, _))
     val query = analyse(session, script, job)
-    ParquetPart.check(ParquetPart.withDistinctNames(query.analyzed.schema))
+    ParquetPart.check(ParquetPart.withDistinctNestedNames(query.analyzed.schema))
     val decisions = decide(tablesRead(session, query.analyzed, script.tablesNamed))
     val count = partitions(session, decisions)
     session.conf.set(SQLConf.SHUFFLE_PARTITIONS.key, count.toLong)
@@ -125,7 +125,7 @@ object JobPlan {
       physical,
       decisions,
       script.sources.forall(isRepeatable),
-      PartFormat.Parquet(ParquetPart.withDistinctNames(physical.schema))
+      PartFormat.Parquet(ParquetPart.withDistinctNestedNames(physical.schema))
     )
   }
 
@@ -196,7 +196,8 @@ object JobPlan {
     }
 
   private def isRepeatable(plan: LogicalPlan): Boolean =
-    plan.deterministic && !plan.containsAnyPattern(CURRENT_LIKE, EXPRESSION_WITH_RANDOM_SEED)
+    plan.deterministic && !plan.containsAnyPattern(CURRENT_LIKE, EXPRESSION_WITH_RANDOM_SEED) &&
+      !HiddenRandomness.isIn(plan)
 
   /** Code is generated for each stage once it is bound, so Spark's own arrangements are undone. */
   private[plan] def prepare(executed: SparkPlan): SparkPlan = Repeatable(executed.transformUp {

@@ -72,6 +72,11 @@ private object JobSettings {
   def chosenPartitions(session: SparkSession): Option[Int] =
     session.conf.getOption(Mark + SparkSettings.PARTITIONS).map(_.trim.toInt)
 
+  /** Whether the job or program asked for this many partitions, rather than leave it to the pool. */
+  def hasChosen(session: SparkSession, partitions: Int): Boolean =
+    chosenPartitions(session).nonEmpty ||
+      session.conf.getOption(Settings.DefaultPartitionsKey).exists(_ != s"$partitions")
+
   private def setSql(session: SparkSession, key: String, value: String): Unit = {
     def refuse(reason: String) = throw SparkSettings.refusal(key, reason)
     def refuseAsIdle(reason: String) = refuse(s"$reason. Remove the setting")

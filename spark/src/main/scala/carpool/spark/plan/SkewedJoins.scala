@@ -3,6 +3,7 @@ package carpool.spark.plan
 import carpool.spark.task.{HotKeysExec, KeySampleExec, NumberedExec}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans._
+import org.apache.spark.sql.catalyst.plans.logical.CTERelationDef
 import org.apache.spark.sql.catalyst.plans.physical.{HashPartitioning, SinglePartition}
 import org.apache.spark.sql.execution
 import org.apache.spark.sql.execution.{ScalarSubquery => _, _}
@@ -16,14 +17,18 @@ import org.apache.spark.sql.types._
  * several lanes in turn, the other side's are repeated in each, and the lane becomes one more key.
  * Which keys are hot is the result of a stage like any other, so it depends on the tables' rows
  * alone and P1 holds. See journal/skew.md.
+ *
+ * @param isShared tells the operators whose rows must be the same for several readers. Their joins
+ *   are left whole, since a reader in a subquery is planned separately and would not have the split.
  */
-private final class SkewedJoins(partitions: Int) {
+private final class SkewedJoins(partitions: Int, isShared: SparkPlan => Boolean) {
   import SkewedJoins._
 
   private val lanes = math.min(partitions, MostLanes)
 
   /** The plan must not have its exchanges yet: a split join is no longer partitioned by its keys. */
   def split(plan: SparkPlan): SparkPlan = plan match {
+    case _ if isShared(plan) => plan
     case join: SortMergeJoinExec =>
       splitJoin(join)((l, r) => join.copy(l.keys, r.keys, left = l.rows, right = r.rows))
     case join: ShuffledHashJoinExec =>
@@ -88,7 +93,15 @@ private object SkewedJoins {
   def executedPlan(query: QueryExecution, partitions: Int): SparkPlan = {
     // That rule fails on a projection that has no logical plan, as ours have not.
     query.sparkSession.conf.set(SQLConf.REMOVE_REDUNDANT_PROJECTS_ENABLED.key, false)
-    val split = new SkewedJoins(partitions).split(query.sparkPlan)
+    val hasRandomCte = query.analyzed.collectWithSubqueries {
+      case definition: CTERelationDef if !definition.deterministic => definition
+    }.nonEmpty
+    val isShared: SparkPlan => Boolean = {
+      // Spark gives each reader of such a CTE a copy of it, beneath a repartition.
+      case _: ShuffleExchangeExec | _: CoalesceExec => hasRandomCte
+      case operator => CachedTables.isRoot(operator)
+    }
+    val split = new SkewedJoins(partitions, isShared).split(query.sparkPlan)
     QueryExecution.prepareExecutedPlan(query.sparkSession, split)
   }
 

@@ -58,9 +58,10 @@ class Stage(
   def partitions: Int = partitioning.fold(0)(_.numPartitions)
 
   /** Spark calls a row's file name random only so that the optimiser leaves it in its place. */
-  def isDeterministic: Boolean = plan.collect { case step => step.expressions }.flatten.forall {
-    _.transform { case _: InputFileName | _: KnownDeterministic => Literal("") }.deterministic
-  }
+  def isDeterministic: Boolean = !HiddenRandomness.isIn(plan) &&
+    plan.collect { case step => step.expressions }.flatten.forall {
+      _.transform { case _: InputFileName | _: KnownDeterministic => Literal("") }.deterministic
+    }
 
   /** Whether an input may be run once more and left unfinished, and would give the same rows. */
   def mayBeSampled: Boolean = isDeterministic && !plan.exists(_.isInstanceOf[PipeExec])

@@ -41,8 +41,9 @@ private final class StageCutter(salt: String, shortcut: ShuffleExchangeExec => O
     Subqueries.inKeys(exchange.outputPartitioning)(cutSubquery) match {
       case range: RangePartitioning =>
         val isCountOurs = exchange.shuffleOrigin == ENSURE_REQUIREMENTS &&
-          JobSettings.chosenPartitions(exchange.session).isEmpty
-        val ranges = if (isCountOurs) narrowed(range, plan) else range
+          !JobSettings.hasChosen(exchange.session, range.numPartitions)
+        // Spark plans no exchange above a single range, since it knows that one task has all rows.
+        val ranges = if (isCountOurs && range.numPartitions > 1) narrowed(range, plan) else range
         new Stage(plan, Some(ranges), Some(gather(RangeSample.plan(ranges, plan, gather))), salt)
       case other => new Stage(plan, Some(other), None, salt)
     }

@@ -59,10 +59,7 @@ private final class RecordedInputs(
 
   private def segmentOf(load: Load): Segment = {
     val files = load.source.files.asScala.toSeq.filterNot(_.folder.isEmpty)
-    val rows = files.groupMapReduce(_.folder)(_.rows)(_ + _)
-    val folders = files.map(_.folder).distinct.map { path =>
-      new PartitionFolder(path, rows(path), java.util.List.of())
-    }
+    val folders = RecordedInputs.runsOf(files.map(file => file.folder -> file.rows))
     val chunks = load.chunks.asScala.map(_.toStoredFile).asJava
     new Segment(
       load.id,
@@ -77,6 +74,19 @@ private final class RecordedInputs(
 }
 
 private object RecordedInputs {
+
+  /**
+   * The runs of rows that come from one folder, given each file's folder and rows. Only neighbours
+   * are merged, because a load in shards comes to the same folder once in each shard.
+   */
+  def runsOf(files: Seq[(String, Long)]): Seq[PartitionFolder] = files
+    .foldLeft(List.empty[(String, Long)]) {
+      case ((last, before) :: earlier, (path, rows)) if path == last =>
+        (path, before + rows) :: earlier
+      case (earlier, file) => file :: earlier
+    }
+    .reverse
+    .map { case (path, rows) => new PartitionFolder(path, rows, java.util.List.of()) }
 
   /** A segment without any layout would be taken for a job's output. */
   private val OneMachine = Layout.complete(java.util.List.of(new Member(0, 1)), 1)

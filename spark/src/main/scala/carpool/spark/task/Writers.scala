@@ -57,11 +57,17 @@ final class RoutedEncoder(
     sink: BlockSink,
     codebook: Option[Codebook] = None
 ) extends AutoCloseable {
-  private val route = router.open()
+
+  /**
+   * A job's settings come into force when its rows are asked for, which is before they get here. A
+   * route that was opened earlier would compute its keys under Spark's defaults.
+   */
+  private lazy val route = router.open()
   private val encoder = new PartitionedEncoder(schema, shares, sink)
   codebook.foreach(encoder.use)
 
   def encode(input: Int, rows: Iterator[InternalRow]): Unit = {
+    val route = this.route
     route.begin(input)
     while (rows.hasNext) {
       val row = rows.next()

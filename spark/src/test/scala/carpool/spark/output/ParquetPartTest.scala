@@ -138,6 +138,8 @@ class ParquetPartTest {
       StructType.fromDDL("id int, ID int") -> "two columns named `ID`",
       new StructType().add("gap", ArrayType(CalendarIntervalType)) -> "`gap`",
       new StructType().add("none", new StructType()) -> "`none`",
+      StructType.fromDDL("pair struct<id int, id int>") -> "`pair`",
+      StructType.fromDDL("deep map<int, array<struct<id int, ID int>>>") -> "`deep`",
       new StructType() -> "no columns"
     )
     val written = new ByteArrayOutputStream
@@ -158,6 +160,19 @@ class ParquetPartTest {
       Seq("id", "id_2", "ID_3", "other"),
       ParquetPart.withDistinctNames(schema).fieldNames.toSeq
     )
+  }
+
+  @Test def aColumnKeepsItsOwnNameThoughAnEarlierOneIsRepeated(): Unit = assertEquals(
+    Seq("a", "a_3", "A_2", "a_4"),
+    ParquetPart.withDistinctNames(StructType.fromDDL("a int, a int, A_2 int, a int")).names.toSeq
+  )
+
+  @Test def repeatedFieldsGetANumberAtAnyDepth(): Unit = {
+    def schema(second: String) = {
+      val pair = s"struct<id int, $second int>"
+      StructType.fromDDL(s"p $pair, q array<struct<r $pair>>, m map<$pair, $pair>")
+    }
+    assertEquals(schema("ID_2"), ParquetPart.withDistinctNestedNames(schema("ID")))
   }
 
   @Test def anotherJvmWithAnotherHeapWritesTheSameBytes(@TempDir dir: Path): Unit = {

@@ -42,6 +42,12 @@ class RangeSampleTest {
       assertEquals(Seq(ranges, ranges), plans.map(_.stages.inputs.head.partitions))
     }
 
+  @Test def aSingleRangeIsNeverSplit(): Unit = {
+    val sort =
+      plan("SELECT n FROM t ORDER BY n", table(chunks = 4, bytes = 4000000), partitions = 1)
+    assertEquals(1, sort.stages.inputs.head.partitions)
+  }
+
   @Test def onlyAWidePodCutsMoreRangesThanAShuffleHasPartitionsAtMost(): Unit =
     for ((cores, ranges) <- Seq(34 -> 1360, 1360 -> 5440)) {
       val large = table(chunks = 10, bytes = 70L << 30, cores, estimatedBytes = 70L << 30)

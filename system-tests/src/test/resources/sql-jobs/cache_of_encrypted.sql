@@ -1,0 +1,2 @@
+CACHE TABLE c AS SELECT id, aes_encrypt(s, '0000111122223333') AS x FROM u;
+SELECT count(*) AS c FROM c WHERE x IN (SELECT x FROM c WHERE id % 2 = 0)
