@@ -4,13 +4,16 @@ A pickled function names its file, and a stage is known by its pickles. Each att
 script in another folder, and would never find the map outputs of the one before.
 """
 
+import functools
 import os
 import sys
+import time
 import types
 
 import carpool_classes
 from pyspark import SparkContext
 from pyspark.sql import SparkSession
+from pyspark.sql.conf import RuntimeConfig
 
 
 class Location(str):
@@ -23,6 +26,24 @@ class Location(str):
 def text_file(context, name, minPartitions=None, use_unicode=True, stock=SparkContext.textFile):
     splits = context._jvm.org.apache.spark.carpool.TextSplits
     return stock(context, name, minPartitions or splits.enough(context._jsc, name), use_unicode)
+
+
+def follow_session_zone(owner, name, ours=[os.environ["TZ"]]):
+    """After each call of a method that can set the session's time zone, this process takes it too."""
+    stock = getattr(owner, name)
+
+    @functools.wraps(stock)
+    def method(*arguments, **options):
+        result = stock(*arguments, **options)
+        context = SparkContext._active_spark_context
+        # A script that has set TZ itself keeps that.
+        if context is not None and context._jsc is not None and os.environ.get("TZ") == ours[0]:
+            zones = context._jvm.org.apache.spark.carpool.PythonZone
+            os.environ["TZ"] = ours[0] = zones.known(zones.current(context._jsc.sc()))
+            time.tzset()
+        return result
+
+    setattr(owner, name, method)
 
 
 def run(path):
@@ -42,6 +63,11 @@ def run(path):
 SparkSession.Builder.enableHiveSupport = lambda builder: builder
 
 SparkContext.textFile = text_file
+follow_session_zone(SparkContext, "_do_init")
+follow_session_zone(SparkSession.Builder, "getOrCreate")
+follow_session_zone(SparkSession, "sql")
+follow_session_zone(RuntimeConfig, "set")
+follow_session_zone(RuntimeConfig, "unset")
 carpool_classes.install_in_script()
 with open(sys.argv[2], encoding="utf-8", newline="") as arguments:
     sys.argv[:] = [sys.argv[1], *arguments.read().split("\0")[:-1]]

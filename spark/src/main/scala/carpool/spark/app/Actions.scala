@@ -1,6 +1,7 @@
 package carpool.spark.app
 
 import java.io.{ByteArrayInputStream, InputStream, SequenceInputStream}
+import java.nio.file.Path
 import java.util.concurrent.atomic.AtomicLong
 
 import scala.jdk.CollectionConverters._
@@ -13,7 +14,7 @@ import carpool.spark.programs.{LocalProperties, SideEffects}
 import carpool.spark.shipped.{Done, Records, Request}
 import carpool.spark.task.{BlockSource, Sampler, Router, RowsBroadcast}
 import org.apache.spark.TaskContext
-import org.apache.spark.carpool.Internals
+import org.apache.spark.carpool.{AddedFiles, Internals}
 import org.apache.spark.rdd.RDD
 
 /** Has the host run what the program asks for. Thread-safe. */
@@ -90,7 +91,8 @@ private final class Actions(application: Application) extends Internals.Elsewher
   }
 
   private def shipped(stage: Stage): Shipped = {
-    val key = (stage.id, LocalProperties.of(stage.plan.session.sparkContext).own)
+    val sc = stage.plan.session.sparkContext
+    val key = (stage.id, LocalProperties.of(sc).own, AddedFiles.of(sc))
     Option(recent.get(key)).getOrElse {
       val fresh = shipper.ship(s"$stage", bind(stage), stage.schema, stage.isDeterministic)
       recent.put(key, fresh)
@@ -113,8 +115,8 @@ private final class Actions(application: Application) extends Internals.Elsewher
 
 private object Actions {
 
-  /** A stage's id, and the local properties that its tasks are given. */
-  private type Key = (Digest, Seq[(String, String)])
+  /** A stage's id, and the local properties and added files that its tasks are given. */
+  private type Key = (Digest, Seq[(String, String)], Seq[(String, Path)])
 
   private val MostRecentStages = 32
 

@@ -36,7 +36,7 @@ private final class Application {
   val shipper = new Shipper(host, job, fileTables.storedText)
   val actions = new Actions(this)
   val writes = new Writes(this)
-  val settings = new ProgramSettings(Plugin.Fixed, tell)
+  val settings = new ProgramSettings(Plugin.fixedFor(job), tell)
 
   /** What each of its Spark contexts starts from, the operator's system properties included. */
   lazy val initialSettings: Map[String, String] =

@@ -54,7 +54,8 @@ object ApplicationMain {
     SaveAsTable.install()
     ProgramSecurity.enforce()
     watchWrites(application)
-    ProgramThreads.setDefaultCatalog(Plugin.Fixed("spark.sql.defaultCatalog"), classOf[PoolCatalog])
+    CachedFrames.install()
+    ProgramThreads.setDefaultCatalog(sys.props("spark.sql.defaultCatalog"), classOf[PoolCatalog])
     val arguments = spec.arguments.asScala.toSeq
     val status = spec.form match {
       case Form.PYTHON => new PythonProgram(workspace).run(spec.main, arguments)

@@ -1,6 +1,7 @@
 package carpool.spark.app
 
-import carpool.spark.plan.{ChunkScan, Identified, StoredTable}
+import carpool.spark.plan.{Identified, StoredTable}
+import carpool.spark.programs.Interception
 import carpool.spark.task.BlockScanExec
 import com.google.common.cache.CacheBuilder
 import org.apache.spark.rdd.RDD
@@ -8,15 +9,21 @@ import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.planning.PhysicalOperation
-import org.apache.spark.sql.catalyst.plans.logical.{LogicalPlan, Project}
+import org.apache.spark.sql.catalyst.plans.logical.{
+  Filter,
+  LogicalPlan,
+  Project,
+  SubqueryAlias,
+  View
+}
 import org.apache.spark.sql.catalyst.plans.physical.{
   HashPartitioning,
   Partitioning,
   UnknownPartitioning
 }
-import org.apache.spark.sql.catalyst.trees.TreePattern.CURRENT_LIKE
 import org.apache.spark.sql.execution._
 import org.apache.spark.sql.execution.columnar.InMemoryRelation
+import org.apache.spark.sql.types.NumericType
 import org.apache.spark.sql.vectorized.ColumnarBatch
 
 /**
@@ -35,7 +42,7 @@ private object CachedFrames extends SparkStrategy {
   }
 
   /**
-   * A frame that only picks and computes from a table's rows is read from the table each time. That is
+   * A frame that only picks some of a table's rows and columns is read from the table each time. That is
    * about as fast, and only a table's copies let the next shuffle be coded.
    */
   def bypassPlain(session: SparkSession)(plan: LogicalPlan): LogicalPlan = plan.transformUp {
@@ -50,24 +57,48 @@ private object CachedFrames extends SparkStrategy {
       Project(columns, apart)
   }
 
-  private def isPlain(cached: InMemoryRelation): Boolean =
-    !cached.cacheBuilder.logicalPlan.containsPattern(CURRENT_LIKE) &&
-      !PoolExec.of(cached.cacheBuilder.cachedPlan).query.exists {
-        case _: ChunkScan => false
-        case step @ (_: ProjectExec | _: FilterExec) => step.expressions.exists(isWorthKeeping)
-        case _ => true
-      }
+  /** Only what no setting, clock, file or random number can change is on this list. */
+  private def isPlain(cached: InMemoryRelation): Boolean = !cached.cacheBuilder.logicalPlan.exists {
+    case _: StoredTable | _: SubqueryAlias | _: View => false
+    case step @ (_: Project | _: Filter) => step.expressions.exists(_.exists(!isPlain(_)))
+    case _ => true
+  }
 
-  private def isWorthKeeping(expression: Expression): Boolean =
-    !expression.deterministic || expression.exists {
-      case _: UserDefinedExpression | _: PlanExpression[_] => true
-      case _ => false
+  private def isPlain(expression: Expression): Boolean = expression match {
+    case _: AttributeReference | _: Alias | _: Literal => true
+    case _: BinaryComparison | _: In | _: IsNull | _: IsNotNull | _: And | _: Or | _: Not => true
+    case cast: Cast => Seq(cast.child, cast).forall(_.dataType.isInstanceOf[NumericType])
+    case _ => false
+  }
+
+  /**
+   * When a frame is uncached, Spark plans again each cached frame that reads it, unless that one's
+   * buffers are loaded. They never are here, so this tells it about the stage in their place.
+   */
+  def install(): Unit = {
+    val relation = classOf[InMemoryRelation]
+    val builder = relation.getMethod("cacheBuilder").getReturnType
+    Interception.around(builder, Seq(builder.getMethod("isCachedColumnBuffersLoaded"))) { call =>
+      Boolean.box(Option(frames.getIfPresent(call.receiver)).exists(_.hasStage))
     }
+    // Spark would take the size of a loaded frame from its buffers, and find it empty.
+    Interception.around(relation, Seq(relation.getMethod("computeStats"))) {
+      _.receiver.asInstanceOf[InMemoryRelation].statsOfPlanToCache
+    }
+  }
 }
 
 /** Computed by the first action that reads it. */
 private final class CachedFrame(val plan: PoolExec) {
-  lazy val stage: Shipped = Application.current.actions.keep(plan.lastStage)
+  @volatile private var isShipped = false
+
+  lazy val stage: Shipped = {
+    val shipped = Application.current.actions.keep(plan.lastStage)
+    isShipped = true
+    shipped
+  }
+
+  def hasStage: Boolean = isShipped
 }
 
 /** Some columns of a cached frame. */

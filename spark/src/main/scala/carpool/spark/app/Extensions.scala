@@ -1,10 +1,11 @@
 package carpool.spark.app
 
-import carpool.pool.UserError
+import carpool.pool.{ApplicationSpec, UserError}
 import carpool.spark.Settings
 import carpool.spark.plan.{DistinctsInQueryOrder, PruneFolders, StoredTable}
 import carpool.spark.programs.{ProgramSettings, RecordedCommandExec}
 import carpool.spark.tables.ShowTablesAndViewsExec
+import org.apache.spark.carpool.AddedFiles
 import org.apache.spark.sql.{SparkSession, SparkSessionExtensions}
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.catalyst.rules.Rule
@@ -19,9 +20,12 @@ final class Extensions extends (SparkSessionExtensions => Unit) {
     extensions.injectHintResolutionRule(_ =>
       rule(_.resolveOperators(PoolCatalog.Aliases.redirection))
     )
-    extensions.injectHintResolutionRule(session =>
+    extensions.injectHintResolutionRule { session =>
+      // Python that runs as a query is analysed looks only among its own session's artifacts.
+      if (ApplicationSpec.isServer(Application.current.job))
+        Plugin.linkShippedFiles(AddedFiles.folderOf(session))
       rule(_.resolveOperators(Commands.droppingViews(session)))
-    )
+    }
     extensions.injectResolutionRule(_ => rule(_.resolveOperators(Commands.NotingPartitions)))
     extensions.injectPostHocResolutionRule(_ => rule(bindTablesAndWrites))
     extensions.injectPlanNormalizationRule(session => rule(upToDate(session)))

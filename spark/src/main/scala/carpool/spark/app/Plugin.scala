@@ -4,7 +4,8 @@ import java.nio.file.{Files, Path}
 
 import scala.jdk.CollectionConverters._
 
-import carpool.pool.ApplicationSpec
+import carpool.pool.{ApplicationSpec, Job}
+import carpool.pool.jobs.SparkSettings
 import carpool.shuffle.worker.Folders
 import carpool.spark.Settings
 import carpool.spark.hadoop.RecordLimit
@@ -12,6 +13,7 @@ import carpool.spark.programs.StagedCommitProtocol
 import carpool.spark.security.ProgramSecurity
 import org.apache.spark.api.plugin.{DriverPlugin, ExecutorPlugin, PluginContext, SparkPlugin}
 import org.apache.spark.carpool.Internals
+import org.apache.spark.sql.internal.SQLConf
 import org.apache.spark.{SparkContext, SparkFiles}
 
 /** Takes over each Spark context that the program makes, however it makes it. */
@@ -25,16 +27,11 @@ final class Plugin extends SparkPlugin {
     override def init(sc: SparkContext, plugins: PluginContext): java.util.Map[String, String] = {
       context = sc
       Plugin.check(Internals.settingsOf(sc).getAll.toMap, Application.current)
-      val settings = Internals.settingsOf(sc).setAll(Plugin.Fixed)
+      val settings = Internals.settingsOf(sc).setAll(Plugin.fixedFor(Application.current.job))
       val theirs = settings.getOption(Plugin.ExtensionsKey)
       settings.set(Plugin.ExtensionsKey, (theirs ++ Seq(classOf[Extensions].getName)).mkString(","))
       RecordLimit.install(sc.hadoopConfiguration)
-      val root = Path.of(SparkFiles.getRootDirectory())
-      Folders.list(Application.current.workspace.folder).forEach { file =>
-        // Spark has already copied those that spark.files names.
-        val link = root.resolve(file.getFileName)
-        if (!Files.exists(link)) Files.createSymbolicLink(link, file)
-      }
+      Plugin.linkShippedFiles(Path.of(SparkFiles.getRootDirectory()))
       java.util.Map.of()
     }
 
@@ -47,7 +44,20 @@ final class Plugin extends SparkPlugin {
 private object Plugin {
   private val ExtensionsKey = "spark.sql.extensions"
 
-  val Fixed: Map[String, String] = Settings.Engine ++ ProgramSecurity.Fixed ++ Map(
+  /** Makes the job's files appear in one of Spark's folders of added files. */
+  def linkShippedFiles(folder: Path): Unit = synchronized {
+    Folders.list(Application.current.workspace.folder).forEach { file =>
+      // Spark has already copied those that spark.files names.
+      val link = Files.createDirectories(folder).resolve(file.getFileName)
+      if (!Files.exists(link)) Files.createSymbolicLink(link, file)
+    }
+  }
+
+  /** The settings that a program cannot change. Each session of a notebook has its own artifacts. */
+  def fixedFor(job: Job): Map[String, String] =
+    Fixed + (SQLConf.ARTIFACTS_SESSION_ISOLATION_ENABLED.key -> s"${ApplicationSpec.isServer(job)}")
+
+  private val Fixed: Map[String, String] = Settings.Engine ++ ProgramSecurity.Fixed ++ Map(
     // For what runs in this process: see Locally.
     "spark.master" -> "local[4]",
     "spark.plugins" -> classOf[Plugin].getName,
@@ -67,13 +77,15 @@ private object Plugin {
 
   /** The system properties from which every `SparkConf` starts. */
   def settings(application: Application): Map[String, String] = {
+    val isCountGiven = application.job.settings.containsKey(SparkSettings.PARTITIONS)
     val defaults = Map(
+      Settings.DefaultPartitionsKey -> s"${if (isCountGiven) 0 else application.launch.partitions}",
       "spark.app.name" -> application.job.name,
       "spark.default.parallelism" -> s"${application.launch.partitions}",
       "spark.sql.shuffle.partitions" -> s"${application.launch.partitions}",
       "spark.sql.runSQLOnFiles" -> "true",
       "spark.sql.warehouse.dir" -> Files.createTempDirectory("warehouse").toUri.toString
     )
-    Settings.Sql ++ defaults ++ application.job.settings.asScala ++ Fixed
+    Settings.Sql ++ defaults ++ application.job.settings.asScala ++ fixedFor(application.job)
   }
 }

@@ -7,9 +7,11 @@ import scala.io.Source
 import scala.jdk.CollectionConverters._
 import scala.util.Using
 
+import carpool.spark.Settings
 import carpool.spark.security.PythonGateway
 import carpool.spark.shipped.{Interpreter, NodeFault, Workspace}
 import org.apache.spark.SPARK_VERSION_SHORT
+import org.apache.spark.carpool.PythonZone
 
 /** Runs a PySpark script against this JVM, as `spark-submit` would. */
 private final class PythonProgram(workspace: Workspace) {
@@ -48,6 +50,8 @@ private final class PythonProgram(workspace: Workspace) {
         "PYTHONPATH" -> workspace.pythonPath,
         "PYSPARK_PYTHON" -> workspace.python,
         "PYTHONUNBUFFERED" -> "1",
+        "TZ" -> PythonZone.known(PythonZone.variable(sys.props(Settings.TimeZoneKey))),
+        "LC_ALL" -> "C.UTF-8",
         // The order of a set must not change a stage's code, or it would never be reused.
         "PYTHONHASHSEED" -> "0"
       ).asJava

@@ -1,7 +1,7 @@
 package carpool.spark.app
 
 import java.lang.ref.Cleaner
-import java.nio.file.{Files, LinkOption, Path}
+import java.nio.file.Files
 import java.util.UUID
 import java.util.concurrent.atomic.AtomicLong
 
@@ -11,13 +11,12 @@ import scala.jdk.CollectionConverters._
 import carpool.link.Digest
 import carpool.pool.{ApplicationSpec, Job, Json}
 import carpool.shuffle.tasks.Reruns
-import carpool.shuffle.worker.Folders
 import carpool.spark.plan.Stage
 import carpool.spark.programs.LocalProperties
 import carpool.spark.shipped._
 import carpool.spark.task.Router
-import org.apache.spark.{ShuffleDependency, SparkFiles}
-import org.apache.spark.carpool.{Internals, Packer}
+import org.apache.spark.ShuffleDependency
+import org.apache.spark.carpool.{AddedFiles, Internals, Packer, PythonZone}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.InternalRow
@@ -73,7 +72,10 @@ private final class Shipper(host: HostLine, job: Job, textOf: RDD[_] => Option[S
     val wanted = lineage.reads.flatten
     val tables = wanted.collect { case chunk: Wanted.Chunk => chunk.table }.distinct
     val earlier = wanted.collect { case partition: Wanted.Partition => partition.stage }.distinct
-    val pack = new Packer(rdd => cache(rdd).orElse(textOf(rdd).map(_.reader)))
+    val pack = new Packer(
+      rdd => cache(rdd).orElse(textOf(rdd).map(_.reader)),
+      PythonZone.current(bound.rows.context)
+    )
     val inputs = bound.rows.partitions.toIndexedSeq.lazyZip(lineage.reads).map { (split, reads) =>
       val named = reads.map {
         case c: Wanted.Chunk =>
@@ -86,7 +88,9 @@ private final class Shipper(host: HostLine, job: Job, textOf: RDD[_] => Option[S
     val properties = LocalProperties.of(bound.rows.context)
     val code = pack(Code(bound.rows, settings.toSeq.flatMap(Shipper.settingsOf) ++ properties.own))
     val router = pack(bound.router)
-    val added = addedFiles()
+    val added = AddedFiles.of(bound.rows.context).map { case (name, file) =>
+      name -> Files.readAllBytes(file)
+    }
 
     val id = Digest.hasher().putDigest(pack.digest).putString(salt).putString(schema.json)
     earlier.foreach(stage => id.putDigest(stage.id))
@@ -175,15 +179,6 @@ private final class Shipper(host: HostLine, job: Job, textOf: RDD[_] => Option[S
     if (!ApplicationSpec.isServer(job)) stowed += digest
     digest
   }
-
-  /** Those of `addFile` and `addPyFile`. The job's own files are links here. */
-  private def addedFiles(): Seq[(String, Array[Byte])] = Folders
-    .list(Path.of(SparkFiles.getRootDirectory()))
-    .asScala
-    .toSeq
-    .sorted
-    .filter(Files.isRegularFile(_, LinkOption.NOFOLLOW_LINKS))
-    .map(file => file.getFileName.toString -> Files.readAllBytes(file))
 }
 
 private object Shipper {

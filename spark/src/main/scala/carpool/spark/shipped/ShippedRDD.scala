@@ -11,7 +11,7 @@ import carpool.spark.programs.SettingsTurns
 import carpool.spark.task.{BlockSource, RowsWithMemo, TaskNotes}
 import org.apache.spark.{Partition, SparkContext, TaskContext, TaskKilledException}
 import org.apache.spark.broadcast.Broadcast
-import org.apache.spark.carpool.{EnterFile, Internals, PackedValue, Unpacker}
+import org.apache.spark.carpool.{AddedFiles, EnterFile, Internals, PackedValue, Unpacker}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.util.CollectionAccumulator
@@ -45,6 +45,7 @@ private final class ShippedRDD(
     val (thread, before) = (Thread.currentThread, Thread.currentThread.getContextClassLoader)
     task.addTaskCompletionListener[Unit](_ => thread.setContextClassLoader(before))
     thread.setContextClassLoader(cargo.workspace.value.classLoader)
+    AddedFiles.lookIn(cargo.workspace.value.folder, task)
     val redactor = cargo.workspace.value.redactor
     RedactedConsole.hide(redactor)
     def blamingTheJob[T](step: => T): T = ShippedRDD.blamingTheJob(redactor)(step)

@@ -31,7 +31,9 @@ final class Workspace(
     Workspace.deleteAfter(this, made)
     files.unpackInto(made)
     (added ++ Workspace.Modules).foreach { case (name, bytes) =>
-      Files.write(made.resolve(name), bytes)
+      val file = made.resolve(name)
+      Files.createDirectories(file.getParent)
+      Files.write(file, bytes).toFile.setExecutable(true)
     }
     made
   }

@@ -28,9 +28,13 @@ public final class Python {
   }
 
   public static Outcome run(Object... arguments) {
+    return runWith(Map.of(), arguments);
+  }
+
+  public static Outcome runWith(Map<String, String> variables, Object... arguments) {
     List<String> command =
         Stream.concat(Stream.of("env", COMMAND), Stream.of(arguments).map(Object::toString))
             .toList();
-    return Outcome.of(command, Map.of());
+    return Outcome.of(command, variables);
   }
 }

@@ -25,8 +25,9 @@ import org.apache.spark.util.{AccumulatorMetadata, Utils}
  * broadcasts and cached blocks mean nothing. [[Unpacker]] is its other half. For one thread.
  *
  * @param standIn may give another RDD to pack in place of one
+ * @param pythonZone the `TZ` of its Python functions, unless the program has given them one
  */
-final class Packer(standIn: RDD[_] => Option[RDD[_]] = _ => None) {
+final class Packer(standIn: RDD[_] => Option[RDD[_]] = _ => None, pythonZone: String = "UTC") {
   private val values = mutable.LinkedHashMap.empty[Long, Seq[Array[Byte]]]
   private val hasher = Digest.hasher()
   private val places = mutable.LinkedHashMap.empty[Long, Long]
@@ -43,7 +44,7 @@ final class Packer(standIn: RDD[_] => Option[RDD[_]] = _ => None) {
   /** Of all that was packed, but for what differs between two runs and changes no row. */
   def digest: Digest = {
     broadcasts.flatten.foreach(stretch => hasher.putDigest(Digest.of(stretch)))
-    hasher.finish()
+    hasher.putString(pythonZone).finish()
   }
 
   def apply(value: AnyRef): Array[Byte] = {
@@ -76,6 +77,10 @@ final class Packer(standIn: RDD[_] => Option[RDD[_]] = _ => None) {
         accumulator.copy(id = places(accumulator.id))
       case StableOperators.Replacement(stable) => stable
       case PackedSlice(packed) => packed
+      case function: SimplePythonFunction =>
+        val environment = new java.util.HashMap(function.envVars)
+        environment.putIfAbsent("TZ", pythonZone)
+        function.copy(envVars = environment)
     }
   }
 

@@ -61,6 +61,8 @@ final class Unpacker(
         environment.put("PYTHONPATH", workspace.pythonPath)
         // A script's functions bring one, but a notebook's don't, and each node would draw its own.
         environment.putIfAbsent("PYTHONHASHSEED", "0")
+        environment.putIfAbsent("LC_ALL", "C.UTF-8")
+        PythonZone.known(environment.get("TZ"))
         function.copy(envVars = environment, pythonExec = workspace.python)
       case metric: SQLMetric => metric
       case accumulator: AccumulatorV2[_, _] =>

@@ -1,0 +1,45 @@
+package org.apache.spark.carpool
+
+import java.nio.file.{Files, Path}
+import java.time.{ZoneId, ZoneOffset}
+
+import carpool.pool.UserError
+import carpool.spark.Settings
+import org.apache.spark.SparkContext
+import org.apache.spark.sql.SparkSession
+import org.apache.spark.sql.catalyst.util.DateTimeUtils
+
+/**
+ * PySpark converts timestamps in its process's own time zone. So every Python process is put in the
+ * session's zone, whatever its machine's is.
+ */
+object PythonZone {
+
+  /** The value of `TZ` for a zone as Spark names it. POSIX counts an offset westwards. */
+  def variable(sessionZone: String): String =
+    DateTimeUtils.getZoneId(sessionZone).normalized match {
+      case ZoneOffset.UTC => "UTC"
+      case offset: ZoneOffset =>
+        s"<${offset.getId.replace(":", "")}>${ZoneOffset.ofTotalSeconds(-offset.getTotalSeconds)}"
+      case region => region.getId
+    }
+
+  /** For the calling thread's session, or for the context if there is none. */
+  def current(sc: SparkContext): String = variable(
+    SparkSession.getActiveSession
+      .orElse(SparkSession.getDefaultSession)
+      .fold(sc.conf.get(Settings.TimeZoneKey, "UTC"))(_.conf.get(Settings.TimeZoneKey))
+  )
+
+  /** Gives back a value of `TZ` that this machine knows. The C library takes any other for UTC. */
+  def known(variable: String): String = {
+    val file = Path.of(sys.env.getOrElse("TZDIR", "/usr/share/zoneinfo"), variable)
+    if (variable != "UTC" && Regions.contains(variable) && Files.notExists(file))
+      throw new UserError(
+        s"Python needs $file for the job's time zone, and a node lacks it: install tzdata on every node"
+      )
+    variable
+  }
+
+  private val Regions = ZoneId.getAvailableZoneIds
+}

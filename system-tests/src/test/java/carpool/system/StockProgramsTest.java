@@ -1,0 +1,104 @@
+package carpool.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import carpool.system.harness.FileTree;
+import carpool.system.harness.Host;
+import carpool.system.harness.Jars;
+import carpool.system.harness.Outcome;
+import carpool.system.harness.Python;
+import carpool.system.harness.TestPool;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Programs give what stock Spark gives, on machines that are not in UTC. To compare another script,
+ * add it to the folder programs/stock. Its argument is an empty folder.
+ */
+class StockProgramsTest {
+  private static final Path PROGRAMS =
+      Host.ROOT.resolve("system-tests/src/test/resources/programs");
+
+  private final TestPool pool = new TestPool("stock-programs");
+
+  @BeforeAll
+  void start() {
+    pool.export("TZ", "EST5");
+    pool.up("--nodes", "0,3,0");
+  }
+
+  @AfterAll
+  void stop() {
+    pool.close();
+  }
+
+  static List<Path> scripts() {
+    return new FileTree(PROGRAMS.resolve("stock")).files();
+  }
+
+  @ParameterizedTest
+  @MethodSource("scripts")
+  void aScriptPrintsWhatItPrintsUnderStockSpark(Path script) throws IOException {
+    Path theirs = emptyFolder();
+    var stock = CompletableFuture.supplyAsync(() -> runOnStockSpark(script, theirs));
+
+    Outcome ours = pool.carpool("run", script, "--", emptyFolder());
+
+    String expected = stock.join().succeeds().out();
+    assertThat(ours.succeeds().out()).isNotEmpty().isEqualTo(expected);
+  }
+
+  @Test
+  void aJarsTaskFindsAnAddedFile() {
+    Path jar = Jars.build(PROGRAMS.resolve("AddedFile.java"), pool.folder());
+
+    Outcome run = pool.carpool("run", jar, "--", pool.folder().write("rate.txt", "7"));
+
+    assertThat(run.succeeds().out()).isEqualTo("7\n");
+  }
+
+  @Test
+  void eachNotebookHasItsOwnModules() throws IOException {
+    Outcome notebooks =
+        Python.run(
+            PROGRAMS.resolve("two_notebooks.py"),
+            Host.ROOT.resolve("carpool"),
+            pool.folder().root().resolve("pool"),
+            emptyFolder());
+
+    assertThat(notebooks.succeeds().out()).isEqualTo("0\n1\n[2, 2, 2]\n");
+  }
+
+  private Path emptyFolder() throws IOException {
+    return Files.createTempDirectory(pool.folder().root(), "files");
+  }
+
+  private static Outcome runOnStockSpark(Path script, Path folder) {
+    String options =
+        "--master local[2] --conf spark.ui.enabled=false --conf spark.sql.adaptive.enabled=false"
+            + " --conf spark.sql.warehouse.dir="
+            + folder.resolve("warehouse")
+            + " pyspark-shell";
+    return Python.runWith(
+        Map.of(
+            "TZ",
+            "UTC",
+            "SPARK_LOCAL_IP",
+            "127.0.0.1",
+            "PYSPARK_PYTHON",
+            Python.COMMAND,
+            "PYSPARK_SUBMIT_ARGS",
+            options),
+        script,
+        folder);
+  }
+}

@@ -1,0 +1,47 @@
+"""CARPOOL POOLDIR FOLDER: two sessions add modules of one name, and a third adds none."""
+
+import os
+import pathlib
+import socket
+import subprocess
+import sys
+
+from pyspark.sql import SparkSession, functions as F
+
+folder = pathlib.Path(sys.argv[3])
+
+
+def written(name, text):
+    (folder / name).parent.mkdir(parents=True, exist_ok=True)
+    (folder / name).write_text(text)
+    return str(folder / name)
+
+
+def rate(_):
+    import rules
+
+    return rules.RATE
+
+
+with socket.create_server(("127.0.0.1", 0)) as free:
+    port = str(free.getsockname()[1])
+command = [sys.argv[1], "connect", "--dir", sys.argv[2], "--port", port, "--python", sys.executable]
+with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as connect:
+    try:
+        address = connect.stdout.readline().strip()
+        sessions = [SparkSession.builder.remote(address).create() for _ in range(3)]
+        for number in (0, 1):
+            sessions[number].addArtifacts(written(f"{number}/rules.py", f"RATE = {number}"), pyfile=True)
+        for session in sessions[:2]:
+            # The two queries have the same shuffle, but for the module.
+            rates = session.range(1).select(F.udf(rate, "int")("id").alias("rate")).repartition(2)
+            print(rates.collect()[0].rate)
+        depots = written("depots.csv", "name\noslo\nbergen\n")
+        print([session.read.csv(depots, header=True).count() for session in sessions])
+        for session in sessions:
+            session.stop()
+    finally:
+        connect.terminate()
+
+sys.stdout.flush()
+os._exit(0)
