@@ -33,14 +33,15 @@ commit is one ZooKeeper write with a check on the lease (`DurabilityTest`).
 
 A gone holder is struck from a list only when another has taken its place and the copies verified in
 that same repair would survive one more failure. Otherwise the list just grows. A node that is out
-of the membership but answers calls is not gone: it may be catching up.
+of the membership but answers calls is not gone, as long as it has its copies or is fetching them.
 
 Killing the leader of five nodes, which held 31 chunks of a table at r=2: another node led after
 5.6 s, and all 31 had a new holder after 16.3 s. Ten of those seconds are deliberate.
 
-Not handled: a holder that is up, has lost a copy and has no room to fetch it stays on the list.
-Its `missingCopies` shows it. That leader returned, was told by the
+That leader returned, was told by the
 catalog that it held nothing, and deleted its 31 copies. Now it would take them back: see [changing-pool.md](changing-pool.md).
+
+A holder that is up, has lost a copy and cannot store it again [finds its own replacement](bug-copies-on-a-failed-disk-are-never-replaced.md).
 
 ## Transfers
 

@@ -104,6 +104,12 @@ final class BlobStore {
     return blob != null && !blob.damaged();
   }
 
+  /** As {@link #has}, but it also notices a file that has just vanished or been cut short. */
+  boolean hasFile(Digest digest) {
+    Blob blob = blob(digest);
+    return blob != null && !blob.damaged() && looksIntact(blob);
+  }
+
   /** Unverified bytes, and fewer than asked for where the file ends. */
   byte[] read(Digest digest, long offset, int length) {
     if (has(digest)) {

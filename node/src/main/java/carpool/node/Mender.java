@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -24,8 +25,9 @@ final class Mender {
 
   /**
    * @param worthWaiting a blob is still missing, and one of its holders did not answer
+   * @param unstorable the missing blobs that this node's own disk refused, being full or broken
    */
-  record Outcome(int mended, int missing, boolean worthWaiting) {}
+  record Outcome(int mended, int missing, boolean worthWaiting, Set<Digest> unstorable) {}
 
   private final NodeSpec self;
   private final Supplier<PoolSpec> pool;
@@ -64,7 +66,7 @@ final class Mender {
             .toList();
     List<StoredFile> wanted = missing();
     if (wanted.isEmpty()) {
-      return new Outcome(0, 0, false);
+      return new Outcome(0, 0, false, Set.of());
     }
     // The pod's holders come first. Others are asked only for what those lack: the pod may have
     // hundreds of nodes, and other pods hundreds of holders.
@@ -72,7 +74,9 @@ final class Mender {
     wanted.forEach(file -> nearby.addAll(file.holders()));
     nearby.retainAll(Set.copyOf(pod()));
     Set<Integer> answering = new HashSet<>(new Peers(client).answering(nearby));
-    threads.invokeAll(wanted.stream().map(file -> fetching(file, answering, false)).toList());
+    Set<Digest> unstorable = ConcurrentHashMap.newKeySet();
+    threads.invokeAll(
+        wanted.stream().map(file -> fetching(file, answering, false, unstorable)).toList());
     Set<Integer> elsewhere = new HashSet<>();
     missing().forEach(file -> elsewhere.addAll(file.holders()));
     if (!elsewhere.isEmpty()) {
@@ -80,14 +84,17 @@ final class Mender {
     }
     elsewhere.removeAll(nearby);
     answering.addAll(new Peers(client).answering(elsewhere));
-    threads.invokeAll(missing().stream().map(file -> fetching(file, answering, true)).toList());
+    threads.invokeAll(
+        missing().stream().map(file -> fetching(file, answering, true, unstorable)).toList());
     List<StoredFile> left = missing();
     int mended = Math.max(0, wanted.size() - left.size());
     LOG.info("fetched {} missing blobs, and {} are still missing", mended, left.size());
+    unstorable.removeIf(store::has);
     return new Outcome(
         mended,
         left.size(),
-        left.stream().anyMatch(file -> !answering.containsAll(file.holders())));
+        left.stream().anyMatch(file -> !answering.containsAll(file.holders())),
+        unstorable);
   }
 
   private List<Integer> pod() {
@@ -101,7 +108,8 @@ final class Mender {
   /**
    * Holders come first, in turns. As a last resort, a neighbour may have a copy that it borrowed.
    */
-  private Callable<Void> fetching(StoredFile file, Set<Integer> answering, boolean lastResort) {
+  private Callable<Void> fetching(
+      StoredFile file, Set<Integer> answering, boolean lastResort, Set<Digest> unstorable) {
     List<Integer> holders = new ArrayList<>(file.holders());
     Collections.shuffle(holders);
     List<Integer> sources =
@@ -112,6 +120,9 @@ final class Mender {
       try {
         copier.copy(file.withHolders(sources));
       } catch (RefusedException | IOException e) {
+        if (!(e instanceof RefusedException refused && refused.code() == StoreClient.GONE)) {
+          unstorable.add(file.digest());
+        }
         if (lastResort) {
           LOG.warn("cannot mend blob {}: {}", file.digest(), e.getMessage());
         }

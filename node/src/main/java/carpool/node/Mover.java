@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +30,7 @@ import java.util.stream.Stream;
 /**
  * Moves copies from node to node. The new copy is verified and synced, then listed in the old one's
  * place; the old one is left to its node's {@link Collector}. So a crash at any point costs at most
- * a copy that nobody listed. Not thread-safe.
+ * a copy that nobody listed. No move leaves a file less safe than it was. Not thread-safe.
  */
 public final class Mover implements AutoCloseable {
   private static final int COPIES_AT_ONCE = 6;
@@ -60,6 +61,10 @@ public final class Mover implements AutoCloseable {
 
     List<Integer> holdersAfter() {
       return applyTo(file);
+    }
+
+    boolean exposesFile(Placement placement) {
+      return placement.isLessSafe(file.holders(), holdersAfter());
     }
 
     private List<Integer> applyTo(StoredFile now) {
@@ -115,8 +120,8 @@ public final class Mover implements AutoCloseable {
   }
 
   /**
-   * Returns whether all were made. One is not if its node refuses, or if its file's holders are no
-   * longer those that it was planned for.
+   * Returns whether all were made. One is not if its node refuses, if it would make its file less
+   * safe, or if the file's holders are no longer those that it was planned for.
    */
   boolean carryOut(List<Move> moves) throws InterruptedException {
     List<Move> distinct = moves.stream().distinct().toList();
@@ -133,16 +138,40 @@ public final class Mover implements AutoCloseable {
     try (Lease lease = pool.catalog().lease()) {
       PoolSpec spec = pool.lineup().fresh();
       Set<Integer> live = pool.membership().live();
+      Placement placement = new Placement(spec);
       Queue<Move> made = new ConcurrentLinkedQueue<>();
       List<Callable<Object>> work = new ArrayList<>();
       for (Move move : moves) {
-        if (move.to.map(spec::takesWork).orElse(true)) {
+        if (move.to.map(spec::takesWork).orElse(true) && !move.exposesFile(placement)) {
           work.add(() -> secure(move, live) && made.add(move));
         }
       }
       threads.invokeAll(work);
-      return lease.isHeld() ? record(made) : 0;
+      List<Move> confirmed = confirmed(made, placement, live);
+      return lease.isHeld() ? record(confirmed) : 0;
     }
+  }
+
+  /**
+   * The moves that are also safe by the copies that exist now. A holder that stays may be down or
+   * have lost its disk, and so may the node that has just taken the copy.
+   */
+  private List<Move> confirmed(Collection<Move> moves, Placement placement, Set<Integer> live) {
+    List<StoredFile> files =
+        moves.stream()
+            .flatMap(move -> Stream.of(move.file, move.file.withHolders(move.to.stream().toList())))
+            .toList();
+    Set<Integer> asked = new HashSet<>(live);
+    moves.forEach(move -> move.to.ifPresent(asked::add));
+    ConfirmedCopies copies = new ConfirmedCopies(client, files, asked::contains);
+    return moves.stream()
+        .filter(
+            move -> {
+              List<Integer> after = copies.of(move.file.withHolders(move.holdersAfter()));
+              return move.to.map(after::contains).orElse(true)
+                  && !placement.isLessSafe(copies.of(move.file), after);
+            })
+        .toList();
   }
 
   private int record(Collection<Move> moves) {

@@ -4,7 +4,6 @@ import carpool.link.Digest;
 import carpool.link.RefusedException;
 import carpool.link.UnreachableException;
 import carpool.pool.StoredFile;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -29,10 +28,17 @@ final class Peers {
   }
 
   /** Asks them all at once. A node serves its blobs before it is a member. */
-  Set<Integer> answering(Collection<Integer> nodes) {
-    Map<Integer, CompletableFuture<Boolean>> answers = new HashMap<>();
-    nodes.forEach(node -> answers.put(node, client.stats(node).thenApply(stats -> true)));
-    return nodes.stream().filter(node -> yes(node, answers.get(node))).collect(Collectors.toSet());
+  Set<Integer> answering(Set<Integer> nodes) {
+    return stats(nodes).keySet();
+  }
+
+  /** Of those that answer. */
+  Map<Integer, StoreStats> stats(Set<Integer> nodes) {
+    Map<Integer, CompletableFuture<StoreStats>> answers = new HashMap<>();
+    nodes.forEach(node -> answers.put(node, client.stats(node)));
+    return nodes.stream()
+        .filter(node -> yes(node, answers.get(node).thenApply(stats -> true)))
+        .collect(Collectors.toMap(node -> node, node -> answers.get(node).join()));
   }
 
   boolean holdsIntact(int node, Digest digest) {

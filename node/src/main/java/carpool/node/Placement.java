@@ -14,18 +14,20 @@ final class Placement {
   private final PoolSpec pool;
   private final FailureDomains domains;
   private final long domainCount;
+  private final long hostCount;
 
   /** How many pods a blob's copies must be in. */
   private final long leastPods;
 
   Placement(PoolSpec pool) {
-    this(pool, count(pool, pool.failureDomains()::domainOf), 1);
+    this(pool, pool.failureDomainCount(), 1);
   }
 
   private Placement(PoolSpec pool, long domainCount, long leastPods) {
     this.pool = pool;
     this.domains = pool.failureDomains();
     this.domainCount = domainCount;
+    this.hostCount = count(pool, NodeSpec::host);
     this.leastPods = leastPods;
   }
 
@@ -39,6 +41,14 @@ final class Placement {
     return holders.size() >= Math.min(2, pool.nodes().size())
         && spanDomains(holders)
         && spanPods(holders);
+  }
+
+  /**
+   * Whether a blob would lose a protection by changing its holders so. Copies that share a rack
+   * while they wait for another must at least stay on two hosts.
+   */
+  boolean isLessSafe(Collection<Integer> before, Collection<Integer> after) {
+    return isSafe(before) && !isSafe(after) || spanHosts(before) && !spanHosts(after);
   }
 
   /**
@@ -85,6 +95,10 @@ final class Placement {
 
   private boolean spanDomains(Collection<Integer> holders) {
     return holders.stream().map(this::domain).distinct().count() >= Math.min(2, domainCount);
+  }
+
+  private boolean spanHosts(Collection<Integer> holders) {
+    return holders.stream().map(this::host).distinct().count() >= Math.min(2, hostCount);
   }
 
   private boolean spanPods(Collection<Integer> holders) {

@@ -24,8 +24,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Decides when the blobs in a pod's {@link Charge} need new holders, and records what a {@link
- * Repair} achieved. The pod's leader does this. Two at once waste a copy and no more, because a
- * list of holders changes only if the part of it that was repaired is still the same.
+ * Repair} achieved. The pod's leader does this, and any node for the copies that its own disk can
+ * no longer hold. Two at once waste a copy and no more, because a list of holders changes only if
+ * the part of it that was repaired is still the same.
  */
 final class Replicator implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Replicator.class);
@@ -76,6 +77,9 @@ final class Replicator implements AutoCloseable {
   /** The pool as it was when a pass last found nothing to repair and nothing being written. */
   private PoolSpec specAtLastRest;
 
+  /** How many copies each absent node that answered at the last pass still had to fetch. */
+  private Map<Integer, Integer> missingAtLastPass = Map.of();
+
   private long lastPassNanos = System.nanoTime();
 
   Replicator(Pool pool, int pod, StoreClient client, Patience patience, ExecutorService threads) {
@@ -103,14 +107,15 @@ final class Replicator implements AutoCloseable {
     mayBeBehind |= !isWhole;
     // While a node is away, jobs that wrote to it before it went may still commit. When it is back,
     // its pod fetches the rows that were loaded meanwhile.
-    // A node of any pod that returns, or a new rack, may let copies be put further apart.
+    // A node of any pod that returns, or a new host or rack, may let copies be put further apart.
     boolean isCalm =
         hasPassed
             && absent.isEmpty()
             && absentAtLastPass.isEmpty()
             && !hasRetirees()
             && !(mayBeBehind && isWhole)
-            && !pool.spec().hasOtherFailureDomainsThan(specAtLastRest);
+            && !pool.spec().hasOtherFailureDomainsThan(specAtLastRest)
+            && pool.spec().failureDomainCount() <= specAtLastRest.failureDomainCount();
     Duration period = isCalm ? patience.spareCopy() : patience.lastCopy();
     if (!absentAtLastPass.containsAll(absent)
         || System.nanoTime() - lastPassNanos > period.toNanos()) {
@@ -123,6 +128,36 @@ final class Replicator implements AutoCloseable {
         lastPassNanos = System.nanoTime();
       }
     }
+  }
+
+  /**
+   * Finds other holders for blobs that a node of this pod has lost and cannot store again. The
+   * leader would not, since to it the node looks well. The node takes its chunks back when it can.
+   * May be called from any thread.
+   *
+   * @param inventory has at least the files that list the node
+   */
+  void replaceHolder(int node, Set<Digest> lost, Inventory inventory) throws InterruptedException {
+    PoolSpec spec = pool.spec();
+    Set<Integer> live = new HashSet<>(pool.membership().live());
+    // With only this pod's nodes counted as live, all that the node holds falls to this pod.
+    Set<Integer> ours = new HashSet<>(Set.of(node));
+    live.stream().filter(it -> spec.has(it) && spec.node(it).pod() == pod).forEach(ours::add);
+    live.removeIf(it -> it == node || !spec.has(it));
+    Set<Copies> seen = new HashSet<>();
+    List<Repair.Need> needs =
+        new Charge(spec, pod, ours)
+            .needs(
+                inventory,
+                need ->
+                    lost.contains(need.file().digest())
+                        && need.file().holders().contains(node)
+                        && seen.add(new Copies(need.file())));
+    Set<Integer> gone = holdersOf(needs);
+    gone.removeAll(live);
+    LOG.warn("this node's disk cannot store {} of its copies, so others are to", lost.size());
+    Repair repair = new Repair(new Placement(spec), new Peers(client)::copy, live, gone, gone);
+    repairAndRecord(repair, needs);
   }
 
   @Override
@@ -159,21 +194,52 @@ final class Replicator implements AutoCloseable {
       specAtLastRest = spec;
     }
 
-    // One that answers is not gone: it is catching up, or has lost only ZooKeeper.
-    Set<Integer> gone = new HashSet<>();
-    needs.forEach(need -> gone.addAll(need.file().holders()));
+    Set<Integer> gone = holdersOf(needs);
     gone.retainAll(absent);
-    gone.removeAll(peers.answering(gone));
-    Repair repair = repair(spec, peers, gone);
+    gone.removeAll(stillHolding(peers.stats(gone), needs));
+    if (repairAndRecord(repair(spec, peers, gone), needs)) {
+      MirroredHolders.recordStandIns(pool, pod);
+    }
+  }
+
+  private static Set<Integer> holdersOf(List<Repair.Need> needs) {
+    Set<Integer> holders = new HashSet<>();
+    needs.forEach(need -> holders.addAll(need.file().holders()));
+    return holders;
+  }
+
+  /**
+   * The absent nodes that are not gone, because they have lost only ZooKeeper or are catching up.
+   * To answer is not enough: a node must have its copies, or have fetched some since the last pass.
+   */
+  private Set<Integer> stillHolding(Map<Integer, StoreStats> answering, List<Repair.Need> needs) {
+    ConfirmedCopies copies =
+        new ConfirmedCopies(
+            client, needs.stream().map(Repair.Need::file).toList(), answering::containsKey);
+    Map<Integer, Integer> before = missingAtLastPass;
+    Map<Integer, Integer> now = new HashMap<>();
+    answering.forEach((node, stats) -> now.put(node, stats.missingCopies()));
+    missingAtLastPass = now;
+    return now.keySet().stream()
+        .filter(
+            node ->
+                copies.hasAll(node)
+                    || now.get(node) > 0
+                        && now.get(node) < before.getOrDefault(node, Integer.MAX_VALUE))
+        .collect(Collectors.toSet());
+  }
+
+  /** Returns whether any of the needs was due. */
+  private boolean repairAndRecord(Repair repair, List<Repair.Need> needs)
+      throws InterruptedException {
+    Set<Integer> gone = repair.gone();
     List<Repair.Need> due = needs.stream().filter(repair::isDue).toList();
     for (int from = 0; from < due.size(); from += REPAIRS_A_RECORD) {
       List<Repair.Need> some = due.subList(from, Math.min(due.size(), from + REPAIRS_A_RECORD));
       int changed = record(carryOut(repair, some), gone);
       LOG.info("gave new holders to {} of {} files; nodes {} are gone", changed, some.size(), gone);
     }
-    if (!due.isEmpty()) {
-      MirroredHolders.recordStandIns(pool, pod);
-    }
+    return !due.isEmpty();
   }
 
   private Repair repair(PoolSpec spec, Peers peers, Set<Integer> gone) {

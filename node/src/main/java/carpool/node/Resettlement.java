@@ -27,6 +27,7 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * What moves when a node comes, goes or returns. Each method plans from the catalog as it is, and
@@ -259,6 +260,9 @@ public final class Resettlement {
     // A chunk of a mirrored layout may need several moves, and each builds on the one before.
     List<List<Move>> rounds = new ArrayList<>();
     boolean possible = true;
+    PoolSpec spec = pool.spec();
+    Placement placement = new Placement(spec);
+    Set<Integer> willing = willing(spec);
     for (Plan plan : plans) {
       for (int i = 0; i < plan.before.chunks().size(); i++) {
         List<Integer> before = plan.before.chunks().get(i).holders();
@@ -269,6 +273,10 @@ public final class Resettlement {
           continue;
         }
         List<Move> moves = Move.between(plan.segment.chunks().get(i), before, after);
+        if (moves.stream().anyMatch(move -> move.exposesFile(placement))) {
+          moves = keptApart(moves, placement, willing);
+          possible &= !moves.isEmpty();
+        }
         for (int round = 0; round < moves.size(); round++) {
           if (round == rounds.size()) {
             rounds.add(new ArrayList<>());
@@ -296,6 +304,31 @@ public final class Resettlement {
             segment -> segment.layouts().contains(bySegment.get(segment.id()).after.layout()));
   }
 
+  /**
+   * Stands in for moves that would put all of a chunk's copies in one failure domain. The chunk
+   * gets its new copies before it gives up any, and a further one outside its layout if it needs
+   * that.
+   *
+   * @return empty if no node can take that further copy
+   */
+  private static List<Move> keptApart(List<Move> moves, Placement placement, Set<Integer> willing) {
+    StoredFile chunk = moves.get(0).file();
+    List<Integer> wanted = new ArrayList<>(moves.get(moves.size() - 1).holdersAfter());
+    if (placement.isLessSafe(chunk.holders(), wanted)) {
+      placement.rank(chunk.digest(), wanted, willing, List.of()).stream()
+          .findFirst()
+          .ifPresent(wanted::add);
+    }
+    if (placement.isLessSafe(chunk.holders(), wanted)) {
+      return List.of();
+    }
+    List<Integer> all =
+        Stream.concat(chunk.holders().stream(), wanted.stream()).distinct().sorted().toList();
+    List<Move> safe = new ArrayList<>(Move.between(chunk, chunk.holders(), all));
+    safe.addAll(Move.between(chunk.withHolders(all), all, wanted));
+    return safe;
+  }
+
   private static List<Layout> relaid(Segment segment, Plan planOrNull) {
     return planOrNull == null
         ? segment.layouts()
@@ -309,13 +342,19 @@ public final class Resettlement {
       int leaver, Optional<Integer> heir, Set<Integer> willing, Placement placement)
       throws InterruptedException {
     List<Move> moves = new ArrayList<>();
+    boolean possible = true;
     for (Holding held : heldBy(leaver)) {
       StoredFile file = held.file();
       List<Integer> others = file.holders().stream().filter(node -> node != leaver).toList();
       Placement its = held.isShipped() ? placement.acrossPods() : placement;
       List<Integer> ranked = its.rank(file.digest(), others, willing, heir.stream().toList());
-      moves.add(new Move(file, leaver, ranked.stream().findFirst()));
+      Move move = new Move(file, leaver, ranked.stream().findFirst());
+      if (move.exposesFile(its)) {
+        possible = false;
+      } else {
+        moves.add(move);
+      }
     }
-    return mover.carryOut(moves);
+    return mover.carryOut(moves) && possible;
   }
 }

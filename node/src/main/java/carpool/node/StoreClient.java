@@ -13,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -79,6 +80,12 @@ public final class StoreClient {
   /** Whether the node has an intact copy. If it finds a corrupt one, it sets about replacing it. */
   public CompletableFuture<Boolean> verify(int node, Digest digest) {
     return ask(node, StoreOp.VERIFY.request().digest(digest), new Meter(), WireReader::bool);
+  }
+
+  /** Those of the blobs that the node lacks or knows to be damaged. It does not read them. */
+  CompletableFuture<List<Digest>> lacking(int node, List<Digest> digests) {
+    WireWriter request = StoreOp.LACKING.request().list(digests, WireWriter::digest);
+    return ask(node, request, new Meter(), in -> in.ints().stream().map(digests::get).toList());
   }
 
   public CompletableFuture<StoreStats> stats(int node) {

@@ -27,7 +27,9 @@ enum StoreOp {
   /** nothing → the fields of {@link StoreStats}. */
   STATS,
   /** scratch name → nothing. */
-  HASH_SO_FAR;
+  HASH_SO_FAR,
+  /** digests → the positions of those that the node lacks or knows to be damaged. It reads none. */
+  LACKING;
 
   /** The first byte of the store's requests and frames. */
   static final int SERVICE = 1;

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -114,6 +115,7 @@ final class StoreService implements CallHandler, FrameHandler {
       case FILL -> fill(in, request);
       case STATS -> this::stats;
       case HASH_SO_FAR -> hashSoFar(in.string());
+      case LACKING -> lacking(in.list(WireReader::digest));
     };
   }
 
@@ -126,6 +128,14 @@ final class StoreService implements CallHandler, FrameHandler {
 
   private Work verify(Digest digest) {
     return () -> new WireWriter().bool(store.verify(digest)).toBytes();
+  }
+
+  private Work lacking(List<Digest> digests) {
+    return () -> {
+      IntStream positions =
+          IntStream.range(0, digests.size()).filter(i -> !store.hasFile(digests.get(i)));
+      return new WireWriter().ints(positions.boxed().toList()).toBytes();
+    };
   }
 
   private Work keep(String scratchName, Digest digest, long bytes) {

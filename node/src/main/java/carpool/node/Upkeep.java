@@ -90,7 +90,7 @@ final class Upkeep {
             new Replicator(pool, self.pod(), client, patience, resources.threads("repair", 4)));
     resources.add(
         new Chore("replicate", TICK_MILLIS, () -> replicator.repairIfDue(leads.getAsBoolean())));
-    resources.add(new Chore("review", TICK_MILLIS, () -> reviewIfDue(pool)));
+    resources.add(new Chore("review", TICK_MILLIS, () -> reviewIfDue(pool, replicator)));
     resources.add(new Chore("scrub", scrubRestMillis(pool.spec()), scrubber::scrub));
     resources.add(new Chore("glance", GLANCE_MILLIS, scrubber::glance));
   }
@@ -119,7 +119,7 @@ final class Upkeep {
     }
   }
 
-  private void reviewIfDue(Pool pool) throws IOException, InterruptedException {
+  private void reviewIfDue(Pool pool, Replicator replicator) throws InterruptedException {
     long damages = store.damagesFound();
     if (damages == damagesSeen && System.nanoTime() - restUntilNanos < 0) {
       return;
@@ -132,7 +132,7 @@ final class Upkeep {
     damagesSeen = damages;
     long waitNanos = retryNanos;
     try {
-      waitNanos = review(pool);
+      waitNanos = review(pool, replicator);
     } finally {
       dueNanos = System.nanoTime() + waitNanos;
       long restNanos = TimeUnit.SECONDS.toNanos(pool.spec().nodes().size()) / POOL_REVIEWS_A_SECOND;
@@ -142,7 +142,7 @@ final class Upkeep {
   }
 
   /** Returns how long the next review can wait. */
-  private long review(Pool pool) throws IOException, InterruptedException {
+  private long review(Pool pool, Replicator replicator) throws InterruptedException {
     // First, while the copies that it had before its absence are still here.
     try (Mover mover = new Mover(pool, client, tally -> {})) {
       new Resettlement(pool, mover).takeBack(self.id(), self.id());
@@ -150,13 +150,13 @@ final class Upkeep {
         LOG.info("took its chunks back from those that stood in: {}", mover.tally());
       }
     }
-    Inventory inventory =
-        collector.collect(
-            () -> pool.holdings().inventoryOf(self.id()),
-            pool.holdings()::inventory,
-            new Peers(client)::holdsIntact);
+    Inventory inventory = collect(pool);
     areJobsRunning = !inventory.unfinishedJobs().isEmpty();
-    if (mender.mend(inventory.filesHeldBy(self.id())).missing() > 0) {
+    Mender.Outcome outcome = mender.mend(inventory.filesHeldBy(self.id()));
+    if (!outcome.unstorable().isEmpty()) {
+      replicator.replaceHolder(self.id(), outcome.unstorable(), inventory);
+    }
+    if (outcome.missing() > 0) {
       if (returningHolders == null) {
         returningHolders = pool.membership().watchLive(this::promptIfCopiesAreMissing);
       }
@@ -166,5 +166,18 @@ final class Upkeep {
       return patience.garbage().toNanos();
     }
     return patience.review().toNanos() * (areJobsRunning ? NIGHT_SLOWDOWN : 1);
+  }
+
+  /** A disk that cannot delete must not keep the review from seeing to the copies that it lost. */
+  private Inventory collect(Pool pool) {
+    try {
+      return collector.collect(
+          () -> pool.holdings().inventoryOf(self.id()),
+          pool.holdings()::inventory,
+          new Peers(client)::holdsIntact);
+    } catch (IOException e) {
+      LOG.warn("cannot delete the blobs that nothing refers to: {}", e.toString());
+      return pool.holdings().inventoryOf(self.id());
+    }
   }
 }

@@ -4,6 +4,7 @@ import carpool.link.Digest;
 import carpool.link.Meter;
 import carpool.link.RefusedException;
 import carpool.link.TcpCalls;
+import carpool.link.Threads;
 import carpool.link.UdpFrames;
 import carpool.link.UnreachableException;
 import carpool.pool.Lease;
@@ -19,6 +20,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -29,8 +31,11 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 
 /**
@@ -46,6 +51,13 @@ public final class Uploader implements Closeable {
 
   /** Without multicast, the client sends so many copies and the holders pass the blob on. */
   private static final int MOST_UNICASTS = 4;
+
+  /** How long a commit waits for silent holders, where it cannot do without them. */
+  private static final long SILENT_HOLDER_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  private static final long RETRY_MILLIS = 500;
+  private static final int MAX_CONFIRMATIONS = 10;
+  private static final int RECLAIMS_AT_ONCE = 6;
 
   /**
    * @param bytes not empty
@@ -135,7 +147,7 @@ public final class Uploader implements Closeable {
    * claim the blob as they would a part, and keep it for as long as the job is unfinished.
    */
   public StoredFile uploadForJob(String name, byte[] bytes) {
-    return reclaim(upload(name, bytes, 0, List.of()));
+    return reclaim(upload(name, bytes, 0, List.of()), placement());
   }
 
   /**
@@ -158,7 +170,10 @@ public final class Uploader implements Closeable {
     live.removeIf(this::suspected);
     Repair repair = new Repair(placement(), new Peers(stores())::copy, live, Set.of(), Set.of());
     Repair.Need need = Repair.Need.ofShipped(file);
-    return repair.isDue(need) ? file.withHolders(repair.newHolders(need)) : file;
+    StoredFile result = repair.isDue(need) ? file.withHolders(repair.newHolders(need)) : file;
+    uploaded.remove(file);
+    uploaded.put(result, result);
+    return result;
   }
 
   /**
@@ -185,24 +200,37 @@ public final class Uploader implements Closeable {
   }
 
   /**
-   * The lease to commit with, once every upload has returned. If the first was lost, in a long
-   * pause or a partition, this takes another and checks that the blobs outlived the interval. That
-   * can give them further holders: see {@link #latest}.
+   * The lease to commit with, once every upload has returned. Nothing repairs a blob before its
+   * commit, so this first has the holders confirm their copies, and makes up those that were lost.
+   * If the first lease was lost, in a long pause or a partition, this takes another and checks that
+   * the blobs outlived the interval. Either can give them other holders: see {@link #latest}.
    *
-   * @throws UserError if they did not
+   * @throws UserError if a blob is lost, or cannot be kept in two failure domains
    */
   public synchronized Lease lease() {
+    // Making up copies takes time, in which more may be lost. So this ends with a confirmation.
+    for (int pass = 0; pass < MAX_CONFIRMATIONS; pass++) {
+      renewLeaseIfLost();
+      if (confirmCopies()) {
+        return lease;
+      }
+    }
+    throw new UnavailableException(
+        "nodes keep losing the copies that they were given: see `carpool status`, and run this again",
+        null);
+  }
+
+  private void renewLeaseIfLost() {
     if (!lease.isHeld()) {
       Lease fresh = pool.catalog().lease();
       try {
-        uploaded.replaceAll((returned, file) -> reclaim(file));
+        reclaimAll(uploaded.keySet());
       } catch (RuntimeException e) {
         fresh.close();
         throw e;
       }
       lease = fresh;
     }
-    return lease;
   }
 
   /** A file that this returned, with the holders that it has after {@link #lease}. */
@@ -298,8 +326,64 @@ public final class Uploader implements Closeable {
                             e -> blob.noteFailure(node, e), () -> blob.noteStored(node))));
   }
 
-  /** Has the holders claim the blob anew. Those that cannot stay listed, and mend it later. */
-  private StoredFile reclaim(StoredFile file) {
+  /** Returns true if every blob has enough copies, and false once it has made up those lacking. */
+  private boolean confirmCopies() {
+    long waitingSinceNanos = System.nanoTime();
+    while (true) {
+      Placement placement = placement();
+      ConfirmedCopies copies = new ConfirmedCopies(stores(), uploaded.values(), pool.spec()::has);
+      List<StoredFile> exposed = new ArrayList<>();
+      boolean hasSilentHolder = false;
+      for (Map.Entry<StoredFile, StoredFile> entry : uploaded.entrySet()) {
+        StoredFile file = entry.getValue();
+        List<Integer> confirmed = copies.of(file);
+        if (confirmed.size() < file.holders().size() && !placement.isSafe(confirmed)) {
+          exposed.add(entry.getKey());
+          hasSilentHolder |= file.holders().stream().anyMatch(copies::isSilent);
+          file.holders().stream().filter(copies::isSilent).forEach(this::suspect);
+          confirmed.forEach(silentSinceNanos::remove);
+        }
+      }
+      if (exposed.isEmpty()) {
+        return true;
+      }
+      try {
+        reclaimAll(exposed);
+        return false;
+      } catch (UserError e) {
+        if (!hasSilentHolder || System.nanoTime() - waitingSinceNanos > SILENT_HOLDER_NANOS) {
+          throw e;
+        }
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(RETRY_MILLIS));
+      }
+    }
+  }
+
+  private void reclaimAll(Collection<StoredFile> returned) {
+    Placement placement = placement();
+    ExecutorService threads = Threads.pool("reclaim", RECLAIMS_AT_ONCE);
+    try {
+      List<CompletableFuture<Void>> reclaims = new ArrayList<>();
+      for (StoredFile file : returned) {
+        reclaims.add(
+            CompletableFuture.runAsync(
+                () -> uploaded.put(file, reclaim(uploaded.get(file), placement)), threads));
+      }
+      reclaims.forEach(CompletableFuture::join);
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    } finally {
+      threads.shutdownNow();
+    }
+  }
+
+  /**
+   * Has the holders claim the blob anew, and adds others until it is safe. Those that cannot stay
+   * listed, and mend it later, unless they have left the pool.
+   */
+  private StoredFile reclaim(StoredFile listed, Placement placement) {
+    StoredFile file =
+        listed.withHolders(listed.holders().stream().filter(pool.spec()::has).toList());
     List<Integer> confirmed = new ArrayList<>();
     Map<Integer, RuntimeException> failures = new HashMap<>();
     List<Integer> asked = file.holders().stream().filter(node -> !suspected(node)).toList();
@@ -311,18 +395,25 @@ public final class Uploader implements Closeable {
           (node, copy) ->
               failureOf(node, copy)
                   .ifPresentOrElse(e -> failures.put(node, e), () -> confirmed.add(node)));
-      if (placement().isSafe(confirmed)) {
+      if (placement.isSafe(confirmed)) {
         return file.withHolders(
             Stream.concat(file.holders().stream(), confirmed.stream())
                 .distinct()
                 .sorted()
                 .toList());
       }
-      asked = substitute(file.digest(), confirmed, failures.keySet()).stream().toList();
+      asked =
+          confirmed.isEmpty()
+              ? file.holders().stream().filter(node -> !failures.containsKey(node)).toList()
+              : substitute(file.digest(), confirmed, failures.keySet()).stream().toList();
     } while (!asked.isEmpty());
+    if (!confirmed.isEmpty()) {
+      throw noRoom(file.name(), failures);
+    }
     throw new UserError(
-        "the load was out of touch with the pool for too long, and its chunks were given up:"
-            + " run it again",
+        ("no node has %s any more. Its holders were lost before it was committed, or this command"
+                + " was out of touch with the pool for too long. Nothing was changed: run it again")
+            .formatted(file.name()),
         failures.values().stream().findAny().orElse(null));
   }
 
@@ -339,10 +430,14 @@ public final class Uploader implements Closeable {
 
   private void noteAnswer(int node, RuntimeException failureOrNull) {
     if (failureOrNull instanceof UnreachableException) {
-      silentSinceNanos.put(node, System.nanoTime());
+      suspect(node);
     } else {
       silentSinceNanos.remove(node);
     }
+  }
+
+  private void suspect(int node) {
+    silentSinceNanos.put(node, System.nanoTime());
   }
 
   private boolean suspected(int node) {
@@ -371,7 +466,12 @@ public final class Uploader implements Closeable {
     }
     return new UnavailableException(
         "too few nodes could store %s (%s): see `carpool status`, and restart them with `carpool up`"
-            .formatted(name, failures.values().iterator().next().getMessage()),
+            .formatted(
+                name,
+                failures.values().stream()
+                    .map(Throwable::getMessage)
+                    .findFirst()
+                    .orElse("the others take no data")),
         null);
   }
 }

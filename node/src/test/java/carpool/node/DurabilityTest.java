@@ -17,9 +17,11 @@ import carpool.pool.Segment;
 import carpool.pool.StoredFile;
 import carpool.pool.Table;
 import carpool.pool.UserError;
+import carpool.shuffle.worker.Folders;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -113,6 +115,76 @@ class DurabilityTest {
       assertThatThrownBy(uploader::lease).isInstanceOf(UserError.class);
       assertThat(pool.catalog().tables()).isEmpty();
     }
+  }
+
+  @Test
+  void aLoadCannotCommitAChunkWhoseHoldersHaveEachLostTheirDisk() throws Exception {
+    try (Uploader uploader = new Uploader(pool)) {
+      uploader.upload("c", TestStore.randomBytes(1000, 0), 1, List.of(1, 2));
+      for (int holder : List.of(1, 2)) {
+        nodes.destroy(holder);
+        nodes.start(holder);
+      }
+
+      assertThatThrownBy(uploader::lease)
+          .isInstanceOf(UserError.class)
+          .hasMessageContaining("no node has c");
+    }
+  }
+
+  @Test
+  void aLoadMakesUpTheCopiesThatWereLostBeforeItsCommit() throws Exception {
+    try (Uploader uploader = new Uploader(pool)) {
+      StoredFile wiped = uploader.upload("a", TestStore.randomBytes(1000, 0), 1, List.of(0, 1));
+      StoredFile deleted = uploader.upload("b", TestStore.randomBytes(1000, 1), 1, List.of(0, 2));
+      StoredFile left = uploader.upload("c", TestStore.randomBytes(1000, 2), 1, List.of(2, 3));
+      nodes.destroy(1);
+      nodes.start(1);
+      Files.delete(file(2, deleted));
+      nodes.destroy(3);
+      pool.lineup().drain(3, Optional.empty());
+      pool.lineup().retire(3);
+
+      uploader.lease();
+
+      for (StoredFile chunk : List.of(wiped, deleted, left)) {
+        assertThat(uploader.latest(chunk).holders()).hasSize(2);
+        assertIntact(uploader.latest(chunk));
+      }
+    }
+  }
+
+  @Test
+  void aNodeWhoseDiskHasFailedIsReplacedAsAHolderAndTakesItsChunksBackLater() throws Exception {
+    StoredFile chunk = load("t", 1, 3);
+    commitOutput("job", 2, 3);
+    Path blobs = nodes.spec.node(3).blobs();
+    // While a file has the folder's name, nothing can be read from it or written to it.
+    Path scratch = nodes.spec.node(3).scratch();
+    Folders.delete(scratch);
+    Files.createFile(scratch);
+    Folders.empty(blobs);
+
+    Eventually.holds(() -> assertThat(chunkOf("t").holders()).hasSize(2).doesNotContain(3));
+    Eventually.holds(() -> assertThat(partOf("job").holders()).hasSize(2).doesNotContain(3));
+    assertIntact(chunkOf("t"));
+    assertIntact(partOf("job"));
+
+    Files.delete(scratch);
+    Files.createDirectory(scratch);
+    Eventually.holds(() -> assertThat(chunkOf("t")).isEqualTo(chunk));
+    assertIntact(chunk);
+  }
+
+  @Test
+  void aNodeThatAnswersButNeverJoinsIsReplacedIfItLacksItsCopies() throws Exception {
+    load("t", 1, 3);
+    nodes.destroy(3);
+    nodes.serve(3);
+    nodes.elect(1);
+
+    Eventually.holds(() -> assertThat(chunkOf("t").holders()).hasSize(2).doesNotContain(3));
+    assertIntact(chunkOf("t"));
   }
 
   @Test

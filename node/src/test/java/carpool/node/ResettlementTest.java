@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import carpool.coding.Layout;
 import carpool.coding.Member;
 import carpool.link.Digest;
+import carpool.node.Mover.Move;
+import carpool.pool.Job;
+import carpool.pool.Night;
 import carpool.pool.NodeSpec;
 import carpool.pool.Pool;
 import carpool.pool.Segment;
@@ -146,6 +149,37 @@ class ResettlementTest {
   }
 
   @Test
+  void aDrainStopsRatherThanPutAllCopiesInOneFailureDomain() throws Exception {
+    pool.lineup().assignRacks(spec -> Map.of(0, "a", 1, "b", 2, "c", 3, "d", 4, "a"), Set.of());
+    StoredFile shipped = ship(0, 3);
+    pool.lineup().drain(3, Optional.empty());
+    nodes.stop(1, 2);
+
+    assertThat(new Resettlement(pool, mover(tally -> {})).vacate(nodes.spec.node(3))).isFalse();
+    assertThat(mover(tally -> {}).carryOut(List.of(new Move(shipped, 3, Optional.of(4)))))
+        .isFalse();
+    assertThat(ExposedFiles.of(pool).owners()).isEmpty();
+
+    nodes.start(1, 2);
+    Resettlement again = new Resettlement(pool, mover(tally -> {}));
+    assertThat(again.vacate(nodes.spec.node(3))).isTrue();
+    assertThat(again.heldBy(3)).isEmpty();
+    assertThat(ExposedFiles.of(pool).owners()).isEmpty();
+    assertAllCopiesAreIntact();
+  }
+
+  @Test
+  void aMoveDoesNotCountOnAHolderThatIsDown() throws Exception {
+    pool.lineup().assignRacks(spec -> Map.of(0, "a", 1, "b", 2, "c", 3, "d", 4, "a"), Set.of());
+    List<Move> move = List.of(new Move(ship(0, 1, 3), 3, Optional.of(4)));
+    nodes.stop(1);
+    assertThat(mover(tally -> {}).carryOut(move)).isFalse();
+
+    nodes.start(1);
+    assertThat(mover(tally -> {}).carryOut(move)).isTrue();
+  }
+
+  @Test
   void aNewNodeIsSentItsShareOnceAndTheGiversFreeTheirDisks() throws Exception {
     Mover mover = mover(tally -> {});
     for (int run = 0; run < 2; run++) {
@@ -177,6 +211,16 @@ class ResettlementTest {
 
     Eventually.holds(() -> assertThat(segment()).isEqualTo(apart));
     assertAllCopiesAreIntact();
+  }
+
+  /** A file that came with a job. */
+  private StoredFile ship(Integer... holders) {
+    try (Uploader uploader = new Uploader(pool)) {
+      StoredFile file = uploader.upload("f", TestStore.randomBytes(900, 99), 0, List.of(holders));
+      Job job = new Job("job", "sql", "select 1").withFiles(List.of(file));
+      pool.journal().submit(new Night("night", List.of(job), 0, true, false, 0));
+      return file;
+    }
   }
 
   private void destroyOnce(int node, boolean now) {

@@ -86,6 +86,7 @@ class StoreFuzzTest {
             StoreOp.FILL.request().int64(wrong.upload()).varint(1).raw(upload, 8, 16),
             StoreOp.FILL.request().int64(right.upload()).varint(0).raw(upload, 0, 24),
             new WireWriter().u8(StoreOp.SERVICE).int64(wrong.upload()).varint(0).raw(upload, 0, 8),
+            StoreOp.LACKING.request().list(List.of(stored, other), WireWriter::digest),
             StoreOp.STATS.request())
         .stream()
         .map(WireWriter::toBytes)

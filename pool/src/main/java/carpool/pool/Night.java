@@ -52,6 +52,20 @@ public record Night(
     this(id, jobs, coding, share, again, submittedAtMillis, "", 0, Map.of(), false);
   }
 
+  public Night withJobs(List<Job> others) {
+    return new Night(
+        id,
+        others,
+        coding,
+        share,
+        again,
+        submittedAtMillis,
+        name,
+        deadlineMillis,
+        priorities,
+        detached);
+  }
+
   /** The names that stand for one job here and for another there. */
   public List<String> clashesWith(Night other) {
     Map<String, Job> theirs = other.jobs.stream().collect(Collectors.toMap(Job::name, job -> job));

@@ -218,6 +218,11 @@ public record PoolSpec(
     return FailureDomains.of(working());
   }
 
+  /** How many failure domains have a node that takes work. */
+  public int failureDomainCount() {
+    return (int) working().stream().map(failureDomains()::domainOf).distinct().count();
+  }
+
   /** Whether any node that both descriptions have is now in another failure domain. */
   public boolean hasOtherFailureDomainsThan(PoolSpec earlier) {
     FailureDomains before = earlier.failureDomains();

@@ -1,5 +1,6 @@
 package carpool.cli.job;
 
+import carpool.pool.Lease;
 import carpool.cli.night.JobOrder;
 import carpool.cli.night.NightOrder;
 import carpool.link.Digest;
@@ -27,7 +28,7 @@ public final class Shipping implements Closeable {
   private static final long MOST_FILE_BYTES = 512L << 20;
 
   private final Pool pool;
-  private final Map<Digest, List<Integer>> holders = new HashMap<>();
+  private final Map<Digest, StoredFile> uploaded = new HashMap<>();
   private Uploader uploader;
 
   public Shipping(Pool pool) {
@@ -82,8 +83,21 @@ public final class Shipping implements Closeable {
 
   /** Returns false, unless {@code replace}, if another night is in its way. */
   public boolean submit(Night night, boolean replace, RestartOptions restarts) {
-    return pool.journal()
-        .submit(night, uploader == null ? null : uploader.lease(), replace, restarts);
+    Lease lease = uploader == null ? null : uploader.lease();
+    List<Job> jobs = night.jobs().stream().map(this::withLatestHolders).toList();
+    return pool.journal().submit(night.withJobs(jobs), lease, replace, restarts);
+  }
+
+  /** Taking the lease replaces the holders that were lost since the upload. */
+  private Job withLatestHolders(Job job) {
+    return job.withFiles(
+        job.files().stream()
+            .map(
+                file ->
+                    uploaded.containsKey(file.digest())
+                        ? file.withHolders(uploader.latest(uploaded.get(file.digest())).holders())
+                        : file)
+            .toList());
   }
 
   @Override
@@ -99,13 +113,14 @@ public final class Shipping implements Closeable {
     }
     byte[] bytes = Files.readAllBytes(file);
     Digest digest = Digest.of(bytes);
-    if (bytes.length > 0 && !holders.containsKey(digest)) {
+    if (bytes.length > 0 && !uploaded.containsKey(digest)) {
       if (uploader == null) {
         uploader = new Uploader(pool);
       }
-      holders.put(digest, uploader.uploadShipped(name, bytes).holders());
+      uploaded.put(digest, uploader.uploadShipped(name, bytes));
     }
-    return new StoredFile(name, digest, bytes.length, 0, holders.getOrDefault(digest, List.of()));
+    List<Integer> holders = bytes.length > 0 ? uploaded.get(digest).holders() : List.of();
+    return new StoredFile(name, digest, bytes.length, 0, holders);
   }
 
   private static Map<String, Path> byName(List<Path> paths) throws IOException {
