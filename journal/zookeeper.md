@@ -26,7 +26,7 @@ next loss of a leader stopped the pool. A test reproduced it; `Position` now mak
 
 **The price.** While one keeper is down, another that restarts waits for it, and the pool has no quorum. Nothing can tell that
 from the dangerous case. If the first is lost for good the operator says so (`carpool up --force-quorum`), and it must come back,
-if ever, with an empty folder. The argument covers one bad disk at a time. A pool of one keeper has no protection.
+if ever, with an empty folder. The argument covers one bad disk at a time. A pool of one keeper has no protection, so [a pool of two nodes has two](bug-pool-begun-with-two-nodes-dies-with-one.md).
 
 Data that cannot be read is set aside and copied from the others. If all three are damaged the pool stays down rather than
 start empty, since an empty catalog would disown every blob. A server whose log write fails is restarted from its disk, in

@@ -1,6 +1,7 @@
 package carpool.cli;
 
 import carpool.cli.host.LocalPool;
+import carpool.cli.report.KeeperLoss;
 import carpool.cli.report.RackLoss;
 import carpool.cli.setup.PoolFile;
 import carpool.pool.PoolSpec;
@@ -37,6 +38,7 @@ final class InitCommand extends PoolCommand {
     }
     PoolSpec spec = create(local, pods.applyTo(PoolFile.read(poolFile)));
     RackLoss.warning(spec).ifPresent(System.err::println);
+    KeeperLoss.of(spec).map(KeeperLoss::toText).ifPresent(System.err::println);
     System.out.printf(
         "Copy %s to the same path on each machine, and there run `carpool node NAME`.%n",
         local.dir());

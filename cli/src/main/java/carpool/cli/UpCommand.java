@@ -1,9 +1,11 @@
 package carpool.cli;
 
+import carpool.cli.change.RackChange;
 import carpool.cli.host.LinkRate;
 import carpool.cli.host.LocalPool;
 import carpool.cli.host.ShapedLink;
 import carpool.cli.host.Startup;
+import carpool.cli.report.KeeperLoss;
 import carpool.cli.report.PoolStatus;
 import carpool.cli.report.RackLoss;
 import carpool.cli.setup.Crews;
@@ -13,6 +15,7 @@ import carpool.cli.setup.StandardNodes;
 import carpool.cli.text.Progress;
 import carpool.pool.Crew;
 import carpool.pool.Keeper;
+import carpool.pool.Pool;
 import carpool.pool.PoolSpec;
 import carpool.pool.UserError;
 import carpool.pool.security.SecretRotation;
@@ -112,7 +115,9 @@ final class UpCommand extends PoolCommand {
         if (!local.hasMulticast()) {
           progress.print(PoolStatus.NO_MULTICAST);
         }
-        RackLoss.warning(spec).ifPresent(progress::print);
+        PoolSpec latest = isNew ? spec : withKeepersSpread(local, progress);
+        RackLoss.warning(latest).ifPresent(progress::print);
+        KeeperLoss.of(latest).map(KeeperLoss::toText).ifPresent(progress::print);
         progress.print(
             "The pool in %s is ready: %d nodes, %d of them started now."
                 .formatted(local.dir(), spec.nodes().size(), started));
@@ -127,6 +132,24 @@ final class UpCommand extends PoolCommand {
         }
         throw failure;
       }
+    }
+  }
+
+  /**
+   * An earlier release, or a change while other hosts were down, may have left the pool with too
+   * few keepers, or with most of them on one host. They can change only while all of them are up.
+   */
+  private static PoolSpec withKeepersSpread(LocalPool local, Progress progress)
+      throws InterruptedException {
+    PoolSpec known = PoolSpec.read(local.dir());
+    if (KeeperLoss.of(known).isEmpty()) {
+      return known;
+    }
+    try (Pool pool = Pool.connect(local.dir())) {
+      if (pool.membership().live().containsAll(pool.lineup().fresh().keepers())) {
+        new RackChange(pool, progress).spreadZooKeeper();
+      }
+      return pool.spec();
     }
   }
 

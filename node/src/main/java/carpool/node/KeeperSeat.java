@@ -30,6 +30,11 @@ final class KeeperSeat implements AutoCloseable {
     }
   }
 
+  /** Whether this node is a keeper, and is in no quorum. */
+  synchronized boolean isWaiting() {
+    return keeper != null && !keeper.isServing();
+  }
+
   @Override
   public synchronized void close() {
     closed = true;

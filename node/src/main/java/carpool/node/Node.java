@@ -46,6 +46,7 @@ final class Node implements AutoCloseable {
   private final NodeSpec self;
   private final Resources resources = new Resources();
   private final CompletableFuture<Void> retirement = new CompletableFuture<>();
+  private final Services services = new Services();
   private TcpCalls calls;
   private UdpFrames frames;
   private Upkeep upkeep;
@@ -88,7 +89,10 @@ final class Node implements AutoCloseable {
    */
   Pool join() throws InterruptedException {
     Pool pool = resources.add(Pool.open(poolDir));
-    resources.add(pool.lineup().follow(this::follow));
+    resources.add(pool.lineup().follow(latest -> follow(pool)));
+    KeeperGossip gossip = new KeeperGossip(self.id(), pool, calls);
+    services.addForCalls(KeeperGossip.SERVICE, gossip);
+    resources.add(new Chore("keepers", KeeperGossip.PERIOD_MILLIS, () -> gossip(gossip, pool)));
     upkeep.catchUp(pool);
     caughtUp = true;
     candidacy = new PodCandidacy(pool.membership(), spec, self, preference(pool));
@@ -128,7 +132,17 @@ final class Node implements AutoCloseable {
     return retirement;
   }
 
-  private void follow(PoolSpec latest) {
+  private void gossip(KeeperGossip gossip, Pool pool) {
+    if (seat.isWaiting()) {
+      gossip.compareWithOtherKeepers();
+    }
+    if (pool.spec().changes().ofKeepers() > spec.changes().ofKeepers()) {
+      follow(pool);
+    }
+  }
+
+  private synchronized void follow(Pool pool) {
+    PoolSpec latest = pool.spec();
     boolean hasChanged = !latest.equals(spec);
     spec = latest;
     if (hasChanged) {
@@ -158,7 +172,6 @@ final class Node implements AutoCloseable {
     PoolSecret secret = PoolSecret.load(PoolSpec.secretDir(poolDir));
     InetAddress address = self.socketAddress().getAddress();
     IntFunction<InetSocketAddress> nodes = node -> spec.addressOf(node);
-    Services services = new Services();
     calls = resources.add(TcpCalls.forDaemon(secret, address, nodes));
     frames =
         resources.add(

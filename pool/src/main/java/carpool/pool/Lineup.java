@@ -34,6 +34,16 @@ public final class Lineup {
     return known.learn(read().value());
   }
 
+  /**
+   * Takes in a description that another node of this pool has read, if it is newer. This needs no
+   * ZooKeeper, and tells no listener.
+   */
+  public void learn(PoolSpec news) {
+    if (news.id().equals(known.get().id())) {
+      known.learn(news);
+    }
+  }
+
   /** The listener runs once ZooKeeper has answered, and then after changes. Never blocks. */
   public Subscription follow(Consumer<PoolSpec> listener) {
     return watches.on(Paths.LINEUP).subscribe(() -> listener.accept(known.learn(read().value())));
@@ -112,14 +122,27 @@ public final class Lineup {
   }
 
   /**
-   * Puts one keeper in another's place. The two that stay must have been seen to serve under {@code
+   * Gives a pool that has too few keepers one more. As for {@link #moveKeeper}, the others must
+   * have been seen to serve under {@code seen}.
+   */
+  public PoolSpec addKeeper(PoolSpec seen, int node) {
+    return change(
+        (pool, draft) -> {
+          requireUnchanged(pool, seen, node);
+          draft.keepers.add(node);
+        });
+  }
+
+  /**
+   * Puts one keeper in another's place. Those that stay must have been seen to serve under {@code
    * seen}: two changes that overlapped could leave two quorums with no member in common.
    */
   public PoolSpec moveKeeper(PoolSpec seen, int from, int to) {
     return change(
         (pool, draft) -> {
-          if (!pool.keepers().equals(seen.keepers()) || !pool.takesWork(to)) {
-            throw new UserError("another command is changing the pool's keepers: try again.");
+          requireUnchanged(pool, seen, to);
+          if (pool.keepers().size() == 1) {
+            throw new IllegalStateException("a lone keeper's successor would have nobody to copy");
           }
           draft.keepers.set(draft.keepers.indexOf(from), to);
         });
@@ -145,17 +168,17 @@ public final class Lineup {
         });
   }
 
+  private static void requireUnchanged(PoolSpec pool, PoolSpec seen, int newKeeper) {
+    if (!pool.keepers().equals(seen.keepers()) || !pool.takesWork(newKeeper)) {
+      throw new UserError("another command is changing the pool's keepers: try again.");
+    }
+  }
+
   private static void requireSpare(PoolSpec pool, NodeSpec node) {
     String remedy = ". First `carpool add` a node, or use `carpool replace`.";
     if (pool.nodesOf(node.pod()).stream().filter(other -> pool.takesWork(other.id())).count() < 3) {
       throw new UserError(
           "without " + node.name() + " its pod could not keep two copies of anything" + remedy);
-    }
-    if (pool.keepers().equals(List.of(node.id()))) {
-      throw new UserError(
-          node.name()
-              + " is the pool's only keeper, which cannot move. Copy its folder to a machine with"
-              + " the same address instead.");
     }
     if (pool.keepers().contains(node.id()) && pool.spareKeepers(node.id()).isEmpty()) {
       throw new UserError("no other node could keep ZooKeeper for " + node.name() + remedy);

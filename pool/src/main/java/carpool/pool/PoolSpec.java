@@ -127,17 +127,25 @@ public record PoolSpec(
 
   /**
    * The nodes that should embed ZooKeeper: three, in as many racks, hosts and pods as possible and
-   * of middling size, or one if there are fewer than three nodes. A small node has no memory to
+   * of middling size, or all if there are fewer than three nodes. A small node has no memory to
    * spare, and the loss of a large one costs enough without an election.
    */
   public static List<Integer> chooseKeepers(List<NodeSpec> nodes) {
     List<NodeSpec> chosen = new ArrayList<>();
     List<NodeSpec> left = new ArrayList<>(nodes);
-    while (chosen.size() < (nodes.size() < KEEPERS ? 1 : KEEPERS)) {
+    while (chosen.size() < Math.min(KEEPERS, nodes.size())) {
       left.sort(fitnessAsKeeper(nodes, chosen));
       chosen.add(left.remove(0));
     }
     return chosen.stream().map(NodeSpec::id).sorted().toList();
+  }
+
+  /**
+   * How many keepers the pool should have. It may have fewer if it has grown, or if an earlier
+   * release made it with two nodes.
+   */
+  public int wantedKeepers() {
+    return keepers.isEmpty() ? 0 : Math.min(KEEPERS, working().size());
   }
 
   /** The nodes that could take the place of a keeper, best first. */

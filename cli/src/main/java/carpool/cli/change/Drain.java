@@ -64,7 +64,8 @@ final class Drain {
     String reason =
         mover.refusals().values().stream()
             .findAny()
-            .orElse("no node that is up has an intact copy, or none can take it and keep its copies apart");
+            .orElse(
+                "no node that is up has an intact copy, or none can take it and keep its copies apart");
     throw unfinished(
         "data of %s cannot move (%s). Start the nodes that are down, `carpool add` one or `carpool drop` something"
             .formatted(owners.isEmpty() ? "its tables" : String.join(", ", owners), reason));

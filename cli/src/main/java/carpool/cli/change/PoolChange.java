@@ -3,6 +3,7 @@ package carpool.cli.change;
 import carpool.cli.host.Deadline;
 import carpool.cli.host.LocalPool;
 import carpool.cli.host.Startup;
+import carpool.cli.report.KeeperLoss;
 import carpool.cli.report.RackLoss;
 import carpool.cli.setup.NewNode;
 import carpool.cli.setup.RackRules;
@@ -14,6 +15,7 @@ import carpool.node.Resettlement;
 import carpool.node.StoreClient;
 import carpool.pool.NodeSpec;
 import carpool.pool.Pool;
+import carpool.pool.PoolSpec;
 import carpool.pool.UserError;
 import java.io.IOException;
 import java.time.Duration;
@@ -61,8 +63,10 @@ public final class PoolChange implements AutoCloseable {
                             "some chunks could not be read, or its partner cannot take them")));
       }
     }
-    new RackChange(pool, progress).spreadZooKeeper();
-    RackLoss.warning(pool.spec()).ifPresent(progress::print);
+    spreadZooKeeper();
+    if (share) {
+      awaitCopiesOn(node.id());
+    }
     return moved("%s is in pod %d.".formatted(node.name(), node.pod()));
   }
 
@@ -74,6 +78,7 @@ public final class PoolChange implements AutoCloseable {
     NodeSpec node = pool.spec().node(name);
     pool.lineup().keep(node.id());
     boolean isInPlace = new Resettlement(pool, mover).joinMirroredTables(node);
+    spreadZooKeeper();
     String rest = " Some mirrored chunks could not move back to it; run this again to finish.";
     return moved(name + " takes work again." + (isInPlace ? "" : rest));
   }
@@ -114,11 +119,35 @@ public final class PoolChange implements AutoCloseable {
     if (node.isOnLoopback()) {
       local.stop(List.of(node));
     }
-    new RackChange(pool, progress).spreadZooKeeper();
-    RackLoss.warning(pool.spec()).ifPresent(progress::print);
+    spreadZooKeeper();
+    if (heir.isPresent()) {
+      awaitCopiesOn(heir.get());
+    }
     return moved(
         "%s has left the pool, and its folder %s may be deleted."
             .formatted(node.name(), node.dir()));
+  }
+
+  private void spreadZooKeeper() throws InterruptedException {
+    new RackChange(pool, progress).spreadZooKeeper();
+    RackLoss.warning(pool.spec()).ifPresent(progress::print);
+    KeeperLoss.of(pool.spec()).map(KeeperLoss::toText).ifPresent(progress::print);
+  }
+
+  /**
+   * If the node has given the pool its second host or rack, every older file needs a copy there.
+   */
+  private void awaitCopiesOn(int node) throws InterruptedException {
+    PoolSpec spec = pool.lineup().fresh();
+    String domain = spec.failureDomain(node);
+    boolean isAlone =
+        spec.nodes().stream()
+            .map(NodeSpec::id)
+            .filter(other -> other != node && spec.takesWork(other))
+            .noneMatch(other -> spec.failureDomain(other).equals(domain));
+    if (isAlone && spec.failureDomainCount() == 2) {
+      new RackChange(pool, progress).awaitCopies();
+    }
   }
 
   private NodeSpec enrol(NewNode wanted, Optional<NodeSpec> model)

@@ -11,6 +11,7 @@ import carpool.node.Mover;
 import carpool.node.Resettlement;
 import carpool.node.StoreClient;
 import carpool.pool.ApplicationSpec;
+import carpool.pool.FailureDomains;
 import carpool.pool.JobRecord;
 import carpool.pool.Pool;
 import carpool.pool.PoolSpec;
@@ -68,9 +69,9 @@ public record RackChange(Pool pool, Progress progress) {
             progress,
             reason ->
                 new UserError(
-                    "ZooKeeper's servers still share a rack, because %s, and run `carpool racks`."
+                    "ZooKeeper's servers are not yet spread over the pool, because %s, and run this again."
                         .formatted(reason)))
-        .spreadOverRacks();
+        .spread();
   }
 
   /** Mirrored tables follow the nodes' new partners. */
@@ -95,6 +96,7 @@ public record RackChange(Pool pool, Progress progress) {
 
   /** The pods' leaders make the copies. A load that began earlier may still add to their work. */
   public void awaitCopies() throws InterruptedException {
+    String domain = pool.spec().failureDomains() == FailureDomains.RACKS ? "rack" : "host";
     Set<String> earlierLoads = new HashSet<>(pool.catalog().leases());
     var deadline = Deadline.after(MAX_TIME_WITHOUT_PROGRESS);
     int fewest = Integer.MAX_VALUE;
@@ -109,13 +111,13 @@ public record RackChange(Pool pool, Progress progress) {
         deadline = Deadline.after(MAX_TIME_WITHOUT_PROGRESS);
       } else if (deadline.hasPassed()) {
         throw new UserError(
-            "%d files of %s still have all their copies in one rack. Start the nodes that are down, or make room in the other racks, and run `carpool racks` again."
-                .formatted(exposed.count(), String.join(", ", exposed.owners())));
+            "%d files of %s could still be lost with one %s. Start the nodes that are down, or make room in the rest of the pool, and run this again."
+                .formatted(exposed.count(), String.join(", ", exposed.owners()), domain));
       }
       progress.update(
           exposed.count() == 0
               ? "waiting for loads that began earlier"
-              : exposed.count() + " files still need a copy in another rack");
+              : exposed.count() + " files still need a second " + domain);
       Thread.sleep(POLL_MILLIS);
     }
   }

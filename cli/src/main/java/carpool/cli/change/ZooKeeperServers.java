@@ -2,7 +2,6 @@ package carpool.cli.change;
 
 import carpool.cli.host.Deadline;
 import carpool.cli.text.Progress;
-import carpool.pool.FailureDomains;
 import carpool.pool.NodeSpec;
 import carpool.pool.Pool;
 import carpool.pool.PoolSpec;
@@ -10,14 +9,21 @@ import carpool.pool.ServerCheck;
 import carpool.pool.UserError;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 
-/** Moves the embedded ZooKeeper servers from node to node, one at a time. */
+/** Adds embedded ZooKeeper servers, and moves them from node to node, one at a time. */
 final class ZooKeeperServers {
   private static final long POLL_MILLIS = 1_000;
   private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
+
+  private static final String NO_SUCCESSOR =
+      "no node that is up can keep ZooKeeper in its place. Start one";
+
+  /** In the place of a leaver's id, where no server leaves. */
+  private static final int NOBODY = -1;
 
   private final Pool pool;
   private final Progress progress;
@@ -38,64 +44,88 @@ final class ZooKeeperServers {
    */
   void moveFrom(NodeSpec node, Optional<Integer> replacement) throws InterruptedException {
     PoolSpec spec = pool.lineup().fresh();
+    // A lone server's successor would have nobody to copy from.
+    if (spec.keepers().equals(List.of(node.id())) && !addServer(spec)) {
+      throw unfinished.apply(NO_SUCCESSOR);
+    }
+    spec = pool.lineup().fresh();
     if (spec.keepers().contains(node.id())) {
-      awaitServers(spec, node);
+      awaitServers(spec, node.id());
       NodeSpec successor =
-          successor(spec, node, replacement)
-              .orElseThrow(
-                  () ->
-                      unfinished.apply(
-                          "no node that is up can keep ZooKeeper in its place. Start one"));
+          successor(spec, node.id(), replacement).orElseThrow(() -> unfinished.apply(NO_SUCCESSOR));
       move(spec, node, successor);
     }
   }
 
-  /** Moves servers out of any rack that has several, while nodes of emptier racks are up. */
-  void spreadOverRacks() throws InterruptedException {
-    for (int keeper : pool.lineup().fresh().keepers()) {
-      PoolSpec spec = pool.lineup().fresh();
-      NodeSpec node = spec.node(keeper);
-      Optional<NodeSpec> better =
-          successor(spec, node, Optional.empty())
-              .filter(spare -> serversBeside(spec, spare, node) < serversBeside(spec, node, node));
-      if (spec.failureDomains() == FailureDomains.RACKS
-          && spec.keepers().contains(keeper)
-          && better.isPresent()) {
-        awaitServers(spec, node);
-        move(spec, node, better.get());
-      }
+  /**
+   * Adds the servers that the pool lacks, and moves servers out of any rack or host that has
+   * several, as far as the nodes that are up allow.
+   */
+  void spread() throws InterruptedException {
+    PoolSpec spec = pool.lineup().fresh();
+    while (spec.keepers().size() < spec.wantedKeepers() && addServer(spec)) {
+      spec = pool.lineup().fresh();
+    }
+    for (int keeper : spec.keepers()) {
+      moveIfCrowded(keeper);
     }
   }
 
-  private Optional<NodeSpec> successor(
-      PoolSpec spec, NodeSpec leaver, Optional<Integer> replacement) {
+  /** Returns false if no node that is up can run another server. */
+  private boolean addServer(PoolSpec spec) throws InterruptedException {
+    awaitServers(spec, NOBODY);
+    Optional<NodeSpec> node = successor(spec, NOBODY, Optional.empty());
+    if (node.isPresent()) {
+      awaitServers(pool.lineup().addKeeper(spec, node.get().id()), NOBODY);
+      progress.print(node.get().name() + " keeps ZooKeeper too.");
+    }
+    return node.isPresent();
+  }
+
+  private void moveIfCrowded(int keeper) throws InterruptedException {
+    PoolSpec spec = pool.lineup().fresh();
+    NodeSpec node = spec.node(keeper);
+    Optional<NodeSpec> better =
+        successor(spec, keeper, Optional.empty())
+            .filter(spare -> leastCrowded(spec, keeper).compare(spare, node) < 0);
+    if (spec.keepers().contains(keeper) && better.isPresent()) {
+      awaitServers(spec, keeper);
+      move(spec, node, better.get());
+    }
+  }
+
+  private Optional<NodeSpec> successor(PoolSpec spec, int leaver, Optional<Integer> replacement) {
     Set<Integer> live = pool.membership().live();
-    return spec.spareKeepers(leaver.id()).stream()
+    return spec.spareKeepers(leaver).stream()
         .filter(spare -> live.contains(spare.id()))
         .min(
-            Comparator.comparingLong((NodeSpec spare) -> serversBeside(spec, spare, leaver))
+            leastCrowded(spec, leaver)
                 .thenComparing(spare -> !replacement.equals(Optional.of(spare.id()))));
   }
 
-  /** How many servers, not counting the leaver's, are in the node's failure domain. */
-  private static long serversBeside(PoolSpec spec, NodeSpec node, NodeSpec leaver) {
-    String domain = spec.failureDomain(node.id());
-    return spec.keepers().stream()
-        .filter(keeper -> keeper != leaver.id() && spec.failureDomain(keeper).equals(domain))
-        .count();
+  /** By the servers in a node's failure domain, and then on its host, not counting the leaver's. */
+  private static Comparator<NodeSpec> leastCrowded(PoolSpec spec, int leaver) {
+    List<NodeSpec> staying =
+        spec.keepers().stream().filter(id -> id != leaver).map(spec::node).toList();
+    Function<Function<NodeSpec, String>, Comparator<NodeSpec>> byServersIn =
+        place ->
+            Comparator.comparingLong(
+                node -> staying.stream().map(place).filter(place.apply(node)::equals).count());
+    return byServersIn
+        .apply(spec.failureDomains()::domainOf)
+        .thenComparing(byServersIn.apply(NodeSpec::host));
   }
 
   private void move(PoolSpec spec, NodeSpec from, NodeSpec to) throws InterruptedException {
-    awaitServers(pool.lineup().moveKeeper(spec, from.id(), to.id()), from);
+    awaitServers(pool.lineup().moveKeeper(spec, from.id(), to.id()), from.id());
     progress.print(to.name() + " keeps ZooKeeper in the place of " + from.name() + ".");
   }
 
   /** Waits until all servers but the leaver's serve. */
-  private void awaitServers(PoolSpec spec, NodeSpec leaver) throws InterruptedException {
+  private void awaitServers(PoolSpec spec, int leaver) throws InterruptedException {
     var deadline = Deadline.after(START_TIMEOUT);
     for (int keeper : spec.keepers()) {
-      while (keeper != leaver.id()
-          && !ServerCheck.ofKeeper(spec.node(keeper), pool.secret()).serves()) {
+      while (keeper != leaver && !ServerCheck.ofKeeper(spec.node(keeper), pool.secret()).serves()) {
         String name = spec.node(keeper).name();
         if (deadline.hasPassed()) {
           throw unfinished.apply("the keeper " + name + " does not serve. Start it");

@@ -1,5 +1,6 @@
 package carpool.cli.doctor;
 
+import carpool.cli.report.KeeperLoss;
 import carpool.pool.PoolSpec;
 import carpool.pool.ServerCheck;
 import java.util.List;
@@ -17,6 +18,7 @@ record ZooKeeperFindings(PoolSpec spec, Consumer<Finding> findings) {
         findings.accept(outage(servers.get(i), i));
       }
     }
+    KeeperLoss.of(spec).ifPresent(loss -> warn(loss.found(), loss.consequence()));
     if (serving.isEmpty()) {
       return;
     }

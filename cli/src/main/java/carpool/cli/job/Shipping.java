@@ -1,11 +1,11 @@
 package carpool.cli.job;
 
-import carpool.pool.Lease;
 import carpool.cli.night.JobOrder;
 import carpool.cli.night.NightOrder;
 import carpool.link.Digest;
 import carpool.node.Uploader;
 import carpool.pool.Job;
+import carpool.pool.Lease;
 import carpool.pool.Night;
 import carpool.pool.Pool;
 import carpool.pool.StoredFile;

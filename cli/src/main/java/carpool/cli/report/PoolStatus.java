@@ -31,6 +31,7 @@ import java.util.Optional;
  * @param linkBytes by the kernel's meter, for a pool with a shaped link
  * @param dashboard its address, or null if the pool is down
  * @param rackWarning null unless the pool names racks and could not work without one of them
+ * @param keeperWarning null unless ZooKeeper depends on one of the pool's several nodes or hosts
  */
 @JsonNaming(SnakeCaseStrategy.class)
 public record PoolStatus(
@@ -41,6 +42,7 @@ public record PoolStatus(
     @JsonInclude(JsonInclude.Include.NON_NULL) Long linkBytes,
     URI dashboard,
     @JsonInclude(JsonInclude.Include.NON_NULL) String rackWarning,
+    @JsonInclude(JsonInclude.Include.NON_NULL) String keeperWarning,
     List<Node> nodes,
     List<SharedProcesses> crews) {
 
@@ -127,6 +129,7 @@ public record PoolStatus(
         local.link().bytes().orElse(null),
         local.isDown() ? null : local.dashboards().stream().findFirst().orElse(null),
         RackLoss.warning(spec).orElse(null),
+        KeeperLoss.of(spec).map(KeeperLoss::toText).orElse(null),
         nodes,
         local.crews().stream()
             .map(
@@ -220,6 +223,7 @@ public record PoolStatus(
         + verdict()
         + "\n"
         + (rackWarning == null ? "" : rackWarning + "\n")
+        + (keeperWarning == null ? "" : keeperWarning + "\n")
         + (multicast ? "" : NO_MULTICAST + "\n")
         + meter
         + (dashboard == null ? "" : whereToLook(dashboard) + "\n");

@@ -45,10 +45,7 @@ public record RackLoss(boolean survivable, String found, String consequence) {
       return new RackLoss(
           false,
           found,
-          "The pool stops without that rack. "
-              + (spec.keepers().size() == 1
-                  ? "A pool that began with two nodes has one server, which cannot move."
-                  : "Run `carpool racks` to spread the servers."));
+          "The pool stops without that rack. Run `carpool racks` to spread the servers.");
     }
     return new RackLoss(
         true,

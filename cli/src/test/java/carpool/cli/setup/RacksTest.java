@@ -1,5 +1,6 @@
 package carpool.cli.setup;
 
+import carpool.cli.report.KeeperLoss;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -91,6 +92,28 @@ class RacksTest {
   }
 
   @Test
+  void aPoolOfTwoNodesKeepsZooKeeperOnBoth() throws IOException {
+    PoolSpec pool = pool("h1", "h2");
+
+    assertThat(pool.keepers()).containsExactly(0, 1);
+    assertThat(KeeperLoss.of(pool)).isEmpty();
+    assertThat(KeeperLoss.of(withKeepers(pool, 0)).orElseThrow().toText())
+        .contains("1 of the 2 keepers", "carpool up");
+  }
+
+  @Test
+  void theOperatorIsToldWhileOneOfSeveralHostsHasMostKeepers() throws IOException {
+    PoolSpec pool = pool("h1", "h1", "h2", "h3");
+
+    assertThat(KeeperLoss.of(pool)).isEmpty();
+    assertThat(KeeperLoss.of(withKeepers(pool, 0, 1, 2)).orElseThrow().toText())
+        .contains("is on host h1", "carpool up");
+    assertThat(KeeperLoss.of(pool("h1", "h1", "h2")).orElseThrow().toText())
+        .contains("three hosts");
+    assertThat(KeeperLoss.of(pool("h1", "h1", "h1"))).isEmpty();
+  }
+
+  @Test
   void aReplacementMayNotJoinItsPartnersRack() throws IOException {
     PoolSpec pool = pool("h1 a", "h2 b");
     var wanted =
@@ -118,6 +141,10 @@ class RacksTest {
   private NodeSpec join(PoolSpec pool, String host, String rack) {
     return new NewNode("new", null, null, null, null, "192.0.2.99", null, host, rack, null, null)
         .toSpec(pool, Optional.empty(), dir);
+  }
+
+  private static PoolSpec withKeepers(PoolSpec pool, Integer... keepers) {
+    return new PoolSpec(pool.id(), pool.nodes(), List.of(keepers), null, "239.1.1.1", 9299, true);
   }
 
   private static List<String> domains(PoolSpec pool) {
