@@ -125,7 +125,6 @@ We also first measured with the optimizing compiler, which drivers do not use. W
 - A node that fails one step stays out of all the round's later passes.
 - Two passes at a time serve all of a pod's stages, so a large round delays the large rounds of less urgent jobs.
 - The driver was measured with one stage. Twelve such stages at once would share its thread, and lengthen its collections.
-- A reader is told of its pieces in one message, which limits a stage to about 250,000 inputs. The planner knows that.
 
 ## Earlier: the first exchange
 

@@ -4,7 +4,6 @@ import static java.util.Comparator.comparingLong;
 
 import carpool.coding.Member;
 import carpool.planner.Excess.Limit;
-import carpool.planner.Workload.Job;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -73,12 +72,6 @@ final class Heaps {
   List<Excess> demands() {
     List<Excess> demands = new ArrayList<>(List.of(driverHeap()));
     pod.members.forEach(member -> demands.add(daemonHeap(member.node())));
-    for (Job job : night.jobs) {
-      for (StageModel stage : night.stagesOf(List.of(job))) {
-        long chunks = Math.round(stage.inputs());
-        demands.add(new Excess(Limit.CHUNKS, job.name(), chunks, Limits.MOST_CHUNKS));
-      }
-    }
     return demands;
   }
 

@@ -32,9 +32,6 @@ public final class Limits {
   /** A pod with more nodes pushes all its stages in frames. */
   static final int MAX_FETCHING_NODES = 48;
 
-  /** A reader is told of its pieces in one message of at most 16 MiB, about 60 bytes for each. */
-  static final long MOST_CHUNKS = 250_000;
-
   private static final long LEAST_DRIVER_HEAP_BYTES = 1L << 30;
 
   private static final long LEAST_DAEMON_HEAP_BYTES = 256L << 20;

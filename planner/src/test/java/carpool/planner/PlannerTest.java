@@ -75,7 +75,7 @@ class PlannerTest {
     Plan plan = best(larkspur(100 * TB, 10 * GBIT), night(4, 600 * TB, TB));
 
     assertThat(plan.fitsMachines()).isTrue();
-    assertThat(plan.excesses()).extracting(Excess::limit).contains(Limit.DRIVER_HEAP, Limit.CHUNKS);
+    assertThat(plan.excesses()).extracting(Excess::limit).contains(Limit.DRIVER_HEAP);
   }
 
   @Test

@@ -106,9 +106,6 @@ public record Advice(List<Plan> ranked, double windowSeconds) {
       case DAEMON_HEAP ->
           "the lists of chunks and of their pieces would take %s of a daemon's heap; on a %s node it has %s"
               .formatted(bytes, subject, room);
-      case CHUNKS ->
-          "a stage of job %s would read %s chunks, and one can read %s"
-              .formatted(subject, count, most);
     };
   }
 

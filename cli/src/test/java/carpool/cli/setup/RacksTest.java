@@ -1,9 +1,9 @@
 package carpool.cli.setup;
 
-import carpool.cli.report.KeeperLoss;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import carpool.cli.report.KeeperLoss;
 import carpool.cli.report.RackLoss;
 import carpool.pool.Json;
 import carpool.pool.NodeSpec;

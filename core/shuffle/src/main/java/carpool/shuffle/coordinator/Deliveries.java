@@ -64,7 +64,7 @@ final class Deliveries {
             .sorted()
             .toList();
     if (!lacking.isEmpty()) {
-      CompletableFuture<Void> fetched = fetch(node, lacking, inputs, pushed, 1);
+      CompletableFuture<Void> fetched = fetchInPages(node, lacking, inputs, pushed);
       lacking.forEach(partition -> delivered.put(new Delivery(node, partition), fetched));
     }
     return CompletableFuture.allOf(
@@ -101,7 +101,19 @@ final class Deliveries {
 
   /** Completes when the node has verified these inputs' bundles, mapped again if need be. */
   CompletableFuture<Void> fetch(int node, List<Integer> partitions, List<Integer> inputs) {
-    return fetch(node, partitions, inputs, new BitSet(), 1);
+    return fetchInPages(node, partitions, inputs, new BitSet());
+  }
+
+  /** Each request is made when the one before is done, so that only one is in memory. */
+  private CompletableFuture<Void> fetchInPages(
+      int node, List<Integer> partitions, List<Integer> inputs, BitSet pushed) {
+    CompletableFuture<Void> fetched = CompletableFuture.completedFuture(null);
+    for (int from = 0; from < inputs.size(); from += Messages.PAGE_INPUTS) {
+      List<Integer> page =
+          inputs.subList(from, Math.min(inputs.size(), from + Messages.PAGE_INPUTS));
+      fetched = fetched.thenCompose(ignored -> fetch(node, partitions, page, pushed, 1));
+    }
+    return fetched;
   }
 
   private CompletableFuture<Void> fetch(

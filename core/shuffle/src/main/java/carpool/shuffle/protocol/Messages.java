@@ -27,6 +27,12 @@ public final class Messages {
   /** The most bytes that one {@link ReadBundles} or {@link ReadUnits} may ask for. */
   public static final int MAX_FETCH_BYTES = 256 << 10;
 
+  /**
+   * The most inputs that one {@link FetchBundles} or {@link PieceLocations} names. Each takes under
+   * 100 bytes, and a stage may have millions.
+   */
+  public static final int PAGE_INPUTS = 20_000;
+
   public static final int READ_WINDOW_BYTES = 4 << 20;
 
   /** So many passes are under way in a pod at once: one uses the disks, and the other the link. */

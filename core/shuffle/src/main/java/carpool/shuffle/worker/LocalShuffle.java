@@ -14,6 +14,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
@@ -71,12 +72,7 @@ public final class LocalShuffle {
             .setStage(stage)
             .setSession(handle.session())
             .setPartition(handle.partition());
-    byte[] answer = call(Messages.request().setLocatePartition(locate));
-    List<Piece> pieces =
-        Messages.parse(PieceLocations.parser(), answer).getPiecesList().stream()
-            .map(Piece::of)
-            .sorted(Comparator.comparingInt(Piece::input))
-            .toList();
+    List<Piece> pieces = locate(locate);
     ChecksumSum sum = new ChecksumSum();
     for (Piece piece : pieces) {
       Digest output = ChecksumSum.outputKey(piece.input(), piece.checksum());
@@ -93,6 +89,20 @@ public final class LocalShuffle {
           call(Messages.request().setScrubStage(ScrubStage.newBuilder().setStage(stage)));
           return new MissingPieceException(handle, "has a damaged piece of input " + piece.input());
         });
+  }
+
+  private List<Piece> locate(LocatePartition.Builder request) {
+    List<Piece> pieces = new ArrayList<>();
+    while (true) {
+      byte[] answer = call(Messages.request().setLocatePartition(request));
+      PieceLocations page = Messages.parse(PieceLocations.parser(), answer);
+      page.getPiecesList().forEach(location -> pieces.add(Piece.of(location)));
+      if (page.getNextInput() <= request.getFirstInput()) {
+        pieces.sort(Comparator.comparingInt(Piece::input));
+        return pieces;
+      }
+      request.setFirstInput(page.getNextInput());
+    }
   }
 
   private byte[] call(ShuffleRequest.Builder request) {

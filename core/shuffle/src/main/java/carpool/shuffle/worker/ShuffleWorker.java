@@ -320,11 +320,16 @@ public final class ShuffleWorker implements CallHandler, FrameHandler, Closeable
 
   private PieceLocations locate(LocatePartition request) {
     int partition = Messages.unsigned(request.getPartition());
+    int first = Messages.unsigned(request.getFirstInput());
+    List<Piece> pieces =
+        known(request.getStage())
+            .map(it -> it.locate(request.getSession(), partition, first, Messages.PAGE_INPUTS + 1))
+            .orElse(List.of());
     PieceLocations.Builder locations = PieceLocations.newBuilder();
-    known(request.getStage())
-        .map(store -> store.locate(request.getSession(), partition))
-        .orElse(List.of())
-        .forEach(piece -> locations.addPieces(piece.toLocation()));
+    pieces.stream().limit(Messages.PAGE_INPUTS).forEach(it -> locations.addPieces(it.toLocation()));
+    if (pieces.size() > Messages.PAGE_INPUTS) {
+      locations.setNextInput(pieces.get(Messages.PAGE_INPUTS).input());
+    }
     return locations.build();
   }
 

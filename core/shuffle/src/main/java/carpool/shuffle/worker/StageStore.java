@@ -155,12 +155,22 @@ final class StageStore implements Closeable {
         .or(() -> inbox.piece(input, checksum, partition));
   }
 
-  /** Those of the partition's pieces that are here. The reader checks that they are all. */
-  synchronized List<Piece> locate(long session, int partition) {
-    return acceptedBySession.getOrDefault(session, new TreeMap<>()).entrySet().stream()
-        .flatMap(accepted -> piece(accepted.getKey(), accepted.getValue(), partition).stream())
-        .filter(piece -> piece.length() > 0)
-        .toList();
+  /**
+   * Those of the partition's pieces that are here, in input order from {@code firstInput} on, up to
+   * a limit. The reader checks that they are all.
+   */
+  synchronized List<Piece> locate(long session, int partition, int firstInput, int limit) {
+    List<Piece> pieces = new ArrayList<>();
+    SortedMap<Integer, Digest> accepted = acceptedBySession.getOrDefault(session, new TreeMap<>());
+    for (Map.Entry<Integer, Digest> output : accepted.tailMap(firstInput).entrySet()) {
+      if (pieces.size() == limit) {
+        break;
+      }
+      piece(output.getKey(), output.getValue(), partition)
+          .filter(piece -> piece.length() > 0)
+          .ifPresent(pieces::add);
+    }
+    return pieces;
   }
 
   synchronized List<MapOutput> allOutputs() {

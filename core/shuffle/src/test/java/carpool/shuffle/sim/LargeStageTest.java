@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import carpool.coding.Batch;
 import carpool.coding.Layout;
 import carpool.coding.Member;
+import carpool.link.Calls;
 import carpool.link.Digest;
 import carpool.shuffle.coordinator.AcceptedChecksums;
 import carpool.shuffle.coordinator.Shuffle;
@@ -13,9 +14,11 @@ import carpool.shuffle.health.Pod;
 import carpool.shuffle.health.StageFailure;
 import carpool.shuffle.protocol.ChecksumSum;
 import carpool.shuffle.protocol.MapReport;
+import carpool.shuffle.protocol.Messages;
 import carpool.shuffle.protocol.PartitionHandle;
 import carpool.shuffle.tasks.Task;
 import carpool.shuffle.tasks.Work;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +47,8 @@ class LargeStageTest {
   /** The tasks of this many nodes take far longer than the others'. */
   private int lateNodes;
 
+  private int largestRequestBytes;
+  private final BitSet fetchedInputs = new BitSet();
   private final Events events = new Events(0);
   private final Program loop = new Program(events, 0);
   private final List<Member> members =
@@ -55,7 +60,7 @@ class LargeStageTest {
           members.stream().map(member -> new Pod.Node(member, "n" + member.node(), "h")).toList(),
           1,
           loop,
-          (node, request, meter) -> CompletableFuture.completedFuture(AGREED),
+          (node, request, meter) -> agreeTo(request),
           events.random);
   private final AcceptedChecksums roots =
       new AcceptedChecksums() {
@@ -81,6 +86,19 @@ class LargeStageTest {
 
     assertThat(shuffle.bytes(0)).isEqualTo(1_000L * INPUTS);
     assertThat(shuffle.tally().mapsRun).isBetween((long) INPUTS, 2L * INPUTS - 1);
+  }
+
+  @Test
+  void aNewOwnerIsToldOfEveryInputInRequestsThatDoNotGrowWithTheStage() {
+    Shuffle shuffle =
+        shuffle(INPUTS, 1, input -> new MapReport(input, new Digest(0, input), new long[] {1}));
+    await(shuffle.start()).join();
+    fetchedInputs.clear();
+
+    await(shuffle.deliver((shuffle.owner(0) + 1) % NODES, List.of(0))).join();
+
+    assertThat(fetchedInputs.cardinality()).isEqualTo(INPUTS);
+    assertThat(largestRequestBytes).isLessThan(Calls.MAX_MESSAGE_BYTES / 8);
   }
 
   /** With larger properties and a log of the collector, this measures what the planner assumes. */
@@ -142,6 +160,15 @@ class LargeStageTest {
     loop.schedule(1_001, () -> atOnce.complete(pod.isReachable(1)));
 
     assertThat(await(atOnce).join()).isTrue();
+  }
+
+  private CompletableFuture<byte[]> agreeTo(byte[] request) {
+    largestRequestBytes = Math.max(largestRequestBytes, request.length);
+    Messages.decode(request)
+        .getFetchBundles()
+        .getWantedList()
+        .forEach(wanted -> fetchedInputs.set(wanted.getInput()));
+    return CompletableFuture.completedFuture(AGREED);
   }
 
   private <T> CompletableFuture<T> await(CompletableFuture<T> future) {

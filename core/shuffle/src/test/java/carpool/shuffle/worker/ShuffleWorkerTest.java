@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import carpool.link.Calls;
 import carpool.link.Digest;
 import carpool.link.RefusedException;
+import carpool.shuffle.protocol.ChecksumSum;
 import carpool.shuffle.protocol.Confirmation;
 import carpool.shuffle.protocol.FetchResult;
 import carpool.shuffle.protocol.MapReport;
@@ -24,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -127,6 +129,31 @@ class ShuffleWorkerTest {
                 .flatMap(page -> page.getReceivedList().stream())
                 .flatMap(bundles -> bundles.getInputsList().stream()))
         .containsExactly(1, 3, 5, 7, 9, 11, 13, 15, 17, 19);
+  }
+
+  @Test
+  void aPartitionOfManyInputsIsLocatedInAnswersThatDoNotGrowWithTheStage() throws IOException {
+    byte[] rows = randomBytes(30_000, 4);
+    ChecksumSum sum = new ChecksumSum();
+    for (int input = 0; input < rows.length; input++) {
+      MapReport report = owner.map(input, new byte[] {rows[input]});
+      fetch(report, 0);
+      sum.addPiece(ChecksumSum.outputKey(input, report.checksum()), 0, 1);
+    }
+    List<byte[]> answers = new ArrayList<>();
+    Function<byte[], byte[]> daemon =
+        request -> {
+          answers.add(owner.exchange.handle(request).join());
+          return answers.get(answers.size() - 1);
+        };
+    PartitionHandle handle = new PartitionHandle(TestNode.STAGE, TestNode.SESSION, 0, sum.value());
+
+    try (InputStream in = new LocalShuffle(owner.folder, daemon, () -> 0, 0).open(handle)) {
+      assertThat(Arrays.mismatch(in.readAllBytes(), rows)).isNegative();
+    }
+    assertThat(answers)
+        .map(answer -> answer.length)
+        .allMatch(bytes -> bytes < Calls.MAX_MESSAGE_BYTES / 8);
   }
 
   @Test
