@@ -20,6 +20,9 @@ object ExecutorMain {
     sys.props ++= Settings.security(PoolSecret.load(PoolSpec.secretDir(poolDir)))
     sys.props ++= Settings.executorAddresses(site) ++ PrivateSockets.ForPython
     LocalNode.serve(specOf)
-    Tasks.serve(args(2), node, site.address, site.cores)
+    Tasks.serve(args(2), node, site.address, site.cores) {
+      // Spark has read it by now, and no task should find it among the system properties.
+      sys.props -= Settings.SecretKey
+    }
   }
 }

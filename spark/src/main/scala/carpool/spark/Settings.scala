@@ -4,6 +4,7 @@ import java.util.{HexFormat, TimeZone}
 
 import carpool.link.PoolSecret
 import carpool.pool.SparkSite
+import carpool.spark.scratch.CheckedCodec
 
 /** Spark's settings, in every process that runs jobs. */
 object Settings {
@@ -47,8 +48,8 @@ object Settings {
     s"$FormatVersion ${org.apache.spark.SPARK_VERSION} ${Sql.toSeq.sorted.mkString}"
 
   val Engine: Map[String, String] = Map(
-    // For each stage's code, and for the rows that an application collects: both ends must agree.
-    "spark.io.compression.codec" -> "zstd",
+    // For spills, each stage's code, and the rows that an application collects: both ends must agree.
+    "spark.io.compression.codec" -> classOf[CheckedCodec].getName,
     // A driver starts it when someone first asks for it: see PrivateUi.
     "spark.ui.enabled" -> "false",
     "spark.ui.showConsoleProgress" -> "false",
@@ -70,6 +71,8 @@ object Settings {
     "spark.cleaner.referenceTracking.blocking" -> "false",
     // Spark adds up the results of a job's tasks, as if it kept them. Ours are read and dropped.
     "spark.driver.maxResultSize" -> "0",
+    // A larger result waits in the executor's block store, which may put it on disk unchecked.
+    "spark.task.maxDirectResultSize" -> "127m",
     "spark.scheduler.dropTaskInfoAccumulablesOnTaskCompletion.enabled" -> "true",
     "spark.ui.killEnabled" -> "false",
     // It stops the process for a full collection.
@@ -103,11 +106,11 @@ object Settings {
     "spark.network.crypto.saslFallback" -> "false"
   )
 
+  val SecretKey = "spark.authenticate.secret"
+
   /** Needed before an executor can ask the driver for anything. */
   def security(secret: PoolSecret): Map[String, String] =
-    Authentication + ("spark.authenticate.secret" -> HexFormat
-      .of()
-      .formatHex(secret.derive("spark")))
+    Authentication + (SecretKey -> HexFormat.of().formatHex(secret.derive("spark")))
 
   val Loopback = "127.0.0.1"
 

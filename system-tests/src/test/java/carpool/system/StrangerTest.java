@@ -21,8 +21,10 @@ import carpool.system.harness.TestPool;
 import carpool.system.harness.Unchecked;
 import carpool.system.stranger.IdleConnections;
 import carpool.system.stranger.ListeningSocket;
+import carpool.system.stranger.Squatter;
 import carpool.system.stranger.Survey;
 import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
 import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -78,6 +80,16 @@ class StrangerTest {
   @AfterAll
   void stop() {
     pool.close();
+  }
+
+  /** It comes first, because from the next test on every loader waits for the survey. */
+  @Test
+  @Order(0)
+  void aLoadedFileCannotMakeTheLoaderReadAProperty() {
+    Path file = pool.folder().root().resolve("defaults.parquet");
+    Python.run(SCRIPTS.resolve("defaults.py"), file).succeeds();
+
+    pool.carpool("load", "defaults", file).failsSaying("system-property");
   }
 
   @Test
@@ -186,6 +198,21 @@ class StrangerTest {
 
   @Test
   @Order(5)
+  void noTaskFindsSparksSecretAmongTheSystemProperties() {
+    String sql =
+        """
+        SELECT DISTINCT reflect('java.lang.System', 'getProperty', key, 'none') AS found
+        FROM (SELECT 'spark.authenticate.secret' || repeat(' ', INT(id < 0)) AS key FROM parcels)""";
+
+    pool.carpool("run", "--conf=spark.carpool.sql.allowCode=true", pool.job("property", sql))
+        .succeeds();
+
+    pool.oracle()
+        .assertAnswers(pool.get("property"), "SELECT found = 'none' FROM output", "SELECT true");
+  }
+
+  @Test
+  @Order(6)
   void noLinkLeadsToAnotherProcessOnADashboardsPort() throws Exception {
     URI first = dashboards().get(0);
     pool.nodes().stream()
@@ -198,6 +225,48 @@ class StrangerTest {
       assertThat(pool.carpool("dashboard").succeeds().out())
           .contains("token=")
           .doesNotContain(first.getAuthority());
+    }
+  }
+
+  /**
+   * The other nodes dial a dead driver only until its successor is known. So that the test does not
+   * depend on that, it starts one more executor itself, just as a daemon would.
+   */
+  @Test
+  @Order(7)
+  void aStrangerOnTheDeadDriversPortsIsNotHeard() throws Exception {
+    pool.carpool("up").succeeds();
+    assertThatThePoolWorks();
+    TestNode node = pool.nodes().stream().filter(TestNode::runsDriver).findAny().orElseThrow();
+    List<ListeningSocket> sockets =
+        survey.listening().stream()
+            .filter(socket -> socket.family().equals("tcp") && isOn(node, socket))
+            .toList();
+    ListeningSocket executor =
+        sockets.stream()
+            .filter(socket -> socket.process().equals("ExecutorMain"))
+            .findAny()
+            .orElseThrow();
+    List<String> command = new ArrayList<>(executor.commandLine());
+    Path classes = pool.folder().root().resolve("classes.log");
+    command.add(1, "-Xlog:class+load:file=" + classes);
+    node.kill();
+
+    try (var squatter = new Squatter(sockets.stream().map(ListeningSocket::address).toList())) {
+      var builder =
+          new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(Redirect.DISCARD);
+      Process dialler = builder.start();
+      try {
+        Meanwhile.await("the executor to give up", () -> !dialler.isAlive());
+      } finally {
+        dialler.destroyForcibly();
+      }
+
+      assertThat(Files.readAllLines(classes))
+          .anyMatch(line -> line.contains("network.crypto.AuthEngine"))
+          .noneMatch(line -> line.contains(Squatter.CANARY));
+      Meanwhile.await("a call to end", () -> squatter.calls() > 0);
+      assertThat(squatter.answers()).isEmpty();
     }
   }
 

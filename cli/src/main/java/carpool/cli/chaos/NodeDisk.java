@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import carpool.cli.host.Folders;
 import carpool.link.Digest;
+import carpool.node.Jvm;
 import carpool.pool.NodeSpec;
 import carpool.pool.StoredFile;
 import java.io.File;
@@ -89,17 +90,27 @@ final class NodeDisk {
     Shell.run("rm -f \"$1/ballast\"; $2,size=$3 \"$1\"", node.dir(), REMOUNT, node.diskBytes());
   }
 
-  /** Damages some blobs and some shuffle data, keeping lengths and times. Returns how many. */
+  /**
+   * Damages some blobs, some shuffle data and some of the tasks' temporary files, keeping lengths
+   * and times. Returns how many.
+   */
   int flipBits(Random random) {
     int flipped = 0;
-    for (Path folder : List.of(node.blobs(), node.stages())) {
-      List<File> files = new ArrayList<>(files(folder));
+    for (List<File> kind : List.of(files(node.blobs()), files(node.stages()), filesOfTasks())) {
+      List<File> files = new ArrayList<>(kind);
       Collections.shuffle(files, random);
       for (File file : files.subList(0, Math.min(FLIPS_A_FOLDER, files.size()))) {
         flipped += flipBit(file, random) ? 1 : 0;
       }
     }
     return flipped;
+  }
+
+  /** Not the native libraries that the executor has unpacked and is running. */
+  private List<File> filesOfTasks() {
+    return files(Jvm.executorTemp(node)).stream()
+        .filter(file -> !file.getName().contains(".so"))
+        .toList();
   }
 
   boolean holdsIntact(StoredFile file) {

@@ -2,8 +2,8 @@ package carpool.spark.sort;
 
 import carpool.spark.columnar.BlockDecoder;
 import carpool.spark.columnar.BlockSink;
-import carpool.spark.columnar.CheckedRecords;
 import carpool.spark.columnar.PartitionedEncoder;
+import carpool.spark.scratch.CheckedRecords;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;

@@ -20,7 +20,8 @@ import org.apache.spark.storage.BlockId;
 
 /**
  * The rows of a large window partition, in one of Spark's local folders. They are all added first,
- * and then read in order by any number of readers. Failures are {@link UncheckedIOException}s.
+ * and then read in order by any number of readers. Failures are {@link UncheckedIOException}s. The
+ * rows pass through Spark's codec, which verifies them: see {@code CheckedCodec}.
  *
  * <p>It takes none of the task's memory. Spark's own buffer does, and cannot give it back while it
  * is being read, so a second window over the same partition could find none left.

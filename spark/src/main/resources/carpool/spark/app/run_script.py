@@ -10,6 +10,7 @@ import sys
 import time
 import types
 
+import carpool_checks
 import carpool_classes
 from pyspark import SparkContext
 from pyspark.sql import SparkSession
@@ -68,6 +69,7 @@ follow_session_zone(SparkSession.Builder, "getOrCreate")
 follow_session_zone(SparkSession, "sql")
 follow_session_zone(RuntimeConfig, "set")
 follow_session_zone(RuntimeConfig, "unset")
+carpool_checks.install()
 carpool_classes.install_in_script()
 with open(sys.argv[2], encoding="utf-8", newline="") as arguments:
     sys.argv[:] = [sys.argv[1], *arguments.read().split("\0")[:-1]]

@@ -7,6 +7,7 @@ applications, so the daemon ends by itself once it has no workers. Spark starts 
 import os
 import signal
 
+import carpool_checks
 import carpool_classes
 import carpool_spills
 from pyspark import SparkFiles, daemon
@@ -29,6 +30,7 @@ def run_task(*streams, stock=daemon.worker_main):
 
 
 os.chdir(FOLDER)
+carpool_checks.install()
 carpool_classes.install_in_worker()
 daemon.worker_main = run_task
 SparkFiles.getRootDirectory = classmethod(lambda _: FOLDER)

@@ -11,6 +11,7 @@ import os
 import tempfile
 import zlib
 
+import carpool_checks
 from pyspark import shuffle
 from pyspark.core.rdd import portable_hash
 from pyspark.serializers import CPickleSerializer
@@ -90,7 +91,11 @@ class Runs:
 
     def _read(self, run):
         for place in run:
-            yield from self.serializer.loads(zlib.decompress(os.pread(self.file.fileno(), *place)))
+            try:
+                block = zlib.decompress(os.pread(self.file.fileno(), *place))
+            except zlib.error as failure:
+                raise carpool_checks.damaged("a sorted run has changed") from failure
+            yield from self.serializer.loads(block)
 
 
 class Sorter:

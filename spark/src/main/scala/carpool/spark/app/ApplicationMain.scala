@@ -62,6 +62,7 @@ object ApplicationMain {
       case Form.JAR => runClass(workspace.classLoader, spec.main, arguments)
       case Form.CONNECT => ConnectServer.serve(application); 0
     }
+    workspace.verify()
     if (status == 0) application.fileTables.dropUnused()
     status
   }

@@ -8,7 +8,7 @@ import carpool.node.StoreClient
 import carpool.pool.StoredFile
 import carpool.shuffle.worker.Folders
 import carpool.spark.load.Source
-import org.apache.hadoop.fs.Path
+import carpool.spark.scratch.{VerifiedCopy, VerifiedFileSystem}
 import org.apache.spark.paths.SparkPath
 import org.apache.spark.sql.catalyst.{FileSourceOptions, InternalRow}
 import org.apache.spark.sql.catalyst.FileSourceOptions.{IGNORE_CORRUPT_FILES, IGNORE_MISSING_FILES}
@@ -46,8 +46,13 @@ private final class Parts(
     fresh
   }
 
+  private val copies = mutable.Buffer.empty[VerifiedCopy]
+
   private lazy val filled = {
-    files.foreach(file => store.download(file, folder.resolve(file.name)))
+    for (file <- files) {
+      store.download(file, folder.resolve(file.name))
+      copies += VerifiedCopy.adopt(folder.resolve(file.name), file.digest)
+    }
     folder
   }
 
@@ -63,7 +68,7 @@ private final class Parts(
       plain.sessionState.newHadoopConf()
     )
     val partitions = files.zipWithIndex.map { case (file, index) =>
-      val path = SparkPath.fromUri(filled.resolve(file.name).toUri)
+      val path = SparkPath.fromPath(VerifiedFileSystem.pathOf(filled.resolve(file.name)))
       FilePartition(
         index,
         Array(PartitionedFile(InternalRow.empty, path, 0, file.bytes, fileSize = file.bytes))
@@ -104,13 +109,16 @@ private final class Parts(
 
   private def sourceOf(names: Seq[String]): Source = Locally {
     val wanted = StructType(names.map(name => schema(columns.indexWhere(_.name == name))))
-    val source = Source.ofParquet(plain, Seq(new Path(s"file:$filled")), wanted)
+    val source = Source.ofParquet(plain, Seq(VerifiedFileSystem.pathOf(filled)), wanted)
     val (found, expected) = (source.slices.map(source.reader.count).sum, files.map(_.rows).sum)
     require(found == expected, s"the parts have $found of their $expected rows")
     source
   }
 
-  override def close(): Unit = Folders.delete(folder)
+  override def close(): Unit = {
+    copies.foreach(_.close())
+    Folders.delete(folder)
+  }
 }
 
 private object Parts {

@@ -6,6 +6,7 @@ import scala.util.Using
 import scala.util.chaining._
 
 import carpool.pool.Pool
+import carpool.spark.plan.SandboxedFunctions
 import carpool.spark.CommandMain
 import carpool.spark.hadoop.{FileSystems, RecordLimit}
 import carpool.spark.Settings
@@ -35,6 +36,7 @@ object LoadMain {
     // SLF4J complains on stderr if a second thread logs while the first still sets it up.
     LoggerFactory.getILoggerFactory
     CommandMain.run {
+      SandboxedFunctions.restrictProcess()
       val request = LoadRequest.parse(args.toList).copy(recordsSource = true)
       // A record that was read may still be too large to encode.
       try println(load(request))

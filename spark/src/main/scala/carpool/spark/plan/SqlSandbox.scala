@@ -1,8 +1,6 @@
 package carpool.spark.plan
 
-import org.apache.spark.sql.catalyst.FunctionIdentifier
 import org.apache.spark.sql.catalyst.analysis.UnresolvedExecuteImmediate
-import org.apache.spark.sql.catalyst.expressions.{SchemaOfXml, XmlToStructs}
 import org.apache.spark.sql.catalyst.plans.logical.{
   Call,
   CompoundBody,
@@ -20,17 +18,12 @@ import carpool.pool.security.CodeInSql
 /**
  * Keeps an SQL job to what its reader expects of SQL: it reads the pool's tables and gives rows.
  *
- * It does not look at the job's text. Functions are taken out of the session's registry, and
+ * It does not look at the job's text. Functions are replaced in the session's registry, and
  * operators are refused by its planner, so it makes no difference whether they are reached through
  * a view, a function, a variable or `IDENTIFIER`. Statements such as `ADD JAR` and `CREATE
  * FUNCTION ... AS 'class'` are not on [[SqlScript]]'s list. See journal/safe-by-default.md.
  */
 private object SqlSandbox {
-  private val Refused =
-    Seq("reflect", "java_method", "try_reflect").map(_ -> "calls any Java method") ++
-      Seq("from_protobuf", "to_protobuf").map(_ -> "reads a file by its path")
-  private val XmlFunctions = Seq("from_xml", "schema_of_xml")
-  private val XmlSchemaOption = "rowValidationXSDPath"
 
   /** Spark makes an object of the class that such a setting names. */
   private val NamesAClass =
@@ -38,16 +31,7 @@ private object SqlSandbox {
 
   /** Call it on the job's own session, before any statement runs. */
   def install(session: SparkSession, job: Job): Unit = if (!CodeInSql.isAllowed(job)) {
-    val functions = session.sessionState.functionRegistry
-    for ((name, effect) <- Refused) {
-      val id = FunctionIdentifier(name)
-      val info = functions.lookupFunction(id).get
-      functions.registerFunction(id, info, _ => throw refusal(s"$name $effect"))
-    }
-    for (id <- XmlFunctions.map(FunctionIdentifier(_))) {
-      val stock = functions.lookupFunctionBuilder(id).get
-      functions.registerFunction(id, functions.lookupFunction(id).get, stock.andThen(withoutXsd))
-    }
+    SandboxedFunctions.restrict(session)
     session.experimental.extraStrategies +:= Operators
   }
 
@@ -78,17 +62,6 @@ private object SqlSandbox {
       refuse("Spark would fill in the ${...} in its value from the driver's own settings")
   }
 
-  private def withoutXsd[E](function: E): E = {
-    val options = function match {
-      case parse: XmlToStructs => parse.options
-      case infer: SchemaOfXml => infer.options
-      case _ => Map.empty[String, String]
-    }
-    if (options.keys.exists(_.equalsIgnoreCase(XmlSchemaOption)))
-      throw refusal(s"the option $XmlSchemaOption reads a file by its path")
-    function
-  }
-
   private object Operators extends SparkStrategy {
     override def apply(plan: LogicalPlan): Seq[SparkPlan] = {
       // Other strategies take several operators at once, so the whole tree is looked at.
@@ -102,7 +75,7 @@ private object SqlSandbox {
     }
   }
 
-  private def refusal(what: String) = new UserError(
+  def refusal(what: String) = new UserError(
     s"$what, which an SQL job may not do unless you allow it. If you trust this job as you would a " +
       s"program, run it with --conf ${CodeInSql.SETTING}=true, or explain it with --run-code"
   )

@@ -2,16 +2,23 @@ package carpool.spark.shipped
 
 import scala.jdk.CollectionConverters._
 
-import carpool.pool.security.Redactor
 import carpool.shuffle.health.StageFailure
 import carpool.shuffle.health.StageFailure.Blame
 import carpool.shuffle.worker.MissingPieceException
 import carpool.spark.Failures
 import carpool.spark.programs.SettingsTurns
+import carpool.spark.scratch.DamagedFileException
 import carpool.spark.task.{BlockSource, RowsWithMemo, TaskNotes}
 import org.apache.spark.{Partition, SparkContext, TaskContext, TaskKilledException}
 import org.apache.spark.broadcast.Broadcast
-import org.apache.spark.carpool.{AddedFiles, EnterFile, Internals, PackedValue, Unpacker}
+import org.apache.spark.carpool.{
+  AddedFiles,
+  CheckedRowQueues,
+  EnterFile,
+  Internals,
+  PackedValue,
+  Unpacker
+}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.util.CollectionAccumulator
@@ -21,8 +28,12 @@ final case class Code(rows: RDD[InternalRow], settings: Seq[(String, String)])
 
 /** What a stage's packed objects need beside them. Each part reaches an executor once. */
 final case class Cargo(workspace: Broadcast[Workspace], values: Seq[Broadcast[PackedValue]]) {
+
+  /** A task keeps to one copy of the program's files, even if another task finds it damaged. */
+  @transient lazy val current: Workspace = workspace.value.current
+
   def unpacker(sources: Map[String, BlockSource]): Unpacker =
-    new Unpacker(workspace.value, values, sources)
+    new Unpacker(current, values, sources)
 }
 
 final case class ShippedInput(index: Int, split: Array[Byte], sources: Map[String, BlockSource])
@@ -41,16 +52,17 @@ private final class ShippedRDD(
 
   override def compute(split: Partition, task: TaskContext): Iterator[InternalRow] = {
     val input = split.asInstanceOf[ShippedInput]
+    cargo.current.verify()
+    CheckedRowQueues.install()
     val unpack = cargo.unpacker(input.sources)
     val (thread, before) = (Thread.currentThread, Thread.currentThread.getContextClassLoader)
     task.addTaskCompletionListener[Unit](_ => thread.setContextClassLoader(before))
-    thread.setContextClassLoader(cargo.workspace.value.classLoader)
-    AddedFiles.lookIn(cargo.workspace.value.folder, task)
-    val redactor = cargo.workspace.value.redactor
-    RedactedConsole.hide(redactor)
-    def blamingTheJob[T](step: => T): T = ShippedRDD.blamingTheJob(redactor)(step)
+    thread.setContextClassLoader(cargo.current.classLoader)
+    AddedFiles.lookIn(cargo.current.folder, task)
+    RedactedConsole.hide(cargo.current.redactor)
+    def blamingTheJob[T](step: => T): T = ShippedRDD.blamingTheJob(cargo.current)(step)
     task.addTaskCompletionListener[Unit](_ => SettingsTurns.leave(thread))
-    SettingsTurns.enter(cargo.workspace.value.classLoader, thread)
+    SettingsTurns.enter(cargo.current.classLoader, thread)
     EnterFile.reset()
     val startNanos = ShippedRDD.idleNanos
     val rows = blamingTheJob {
@@ -62,6 +74,7 @@ private final class ShippedRDD(
       override lazy val memo: Option[Array[Byte]] = unpack.updates
 
       private lazy val report: Unit = {
+        cargo.current.verify()
         memo.foreach(updates => reported.add(input.index -> updates))
         // A Python worker's time can't be asked for, but this thread waited that long.
         if (unpack.usesPython) TaskNotes.spentOutside(ShippedRDD.idleNanos - startNanos)
@@ -77,12 +90,13 @@ private object ShippedRDD {
   private def idleNanos: Long = System.nanoTime() - TaskNotes.cpuNanos
 
   /** Or a program's own I/O errors would be held against the nodes, and slow every other job. */
-  private def blamingTheJob[T](redactor: Redactor)(step: => T): T =
+  private def blamingTheJob[T](workspace: Workspace)(step: => T): T =
     try step
     catch {
       case e @ (_: Exception | _: LinkageError | _: AssertionError | _: NotImplementedError)
           if !Failures.causes(e).exists(isOurs) =>
-        throw new StageFailure(Blame.JOB, redactor.redact(explain(e)))
+        workspace.verify() // A damaged file may be why it failed.
+        throw new StageFailure(Blame.JOB, workspace.redactor.redact(explain(e)))
     }
 
   /** The root cause of a worker's crash is only the end of a stream. */
@@ -92,6 +106,7 @@ private object ShippedRDD {
 
   private def isOurs(failure: Throwable): Boolean = failure match {
     case _: StageFailure | _: MissingPieceException | _: TaskKilledException => true
+    case _: DamagedFileException => true
     case _ => failure.isInstanceOf[OutOfMemoryError] || s"$failure".contains("No space left")
   }
 }

@@ -10,6 +10,7 @@ import scala.util.Using
 import carpool.pool.security.Redactor
 import carpool.shuffle.worker.Folders
 import carpool.spark.programs.ProgramClassLoader
+import carpool.spark.scratch.{DamagedFileException, UnpackedFiles}
 import carpool.spark.stream.ShippedFiles
 
 /**
@@ -26,17 +27,38 @@ final class Workspace(
     val python: String,
     val redactor: Redactor
 ) extends Serializable {
+  @transient private var unpacked: UnpackedFiles = _
+  @transient private var damage: DamagedFileException = _
+  @transient private lazy val replacement = new Workspace(files, added, python, redactor)
+
   @transient lazy val folder: Path = {
     val made = Files.createTempDirectory("application")
     Workspace.deleteAfter(this, made)
-    files.unpackInto(made)
+    unpacked = files.unpackInto(made)
     (added ++ Workspace.Modules).foreach { case (name, bytes) =>
       val file = made.resolve(name)
       Files.createDirectories(file.getParent)
       Files.write(file, bytes).toFile.setExecutable(true)
+      unpacked.add(file.normalize, bytes, () => bytes)
     }
     made
   }
+
+  /**
+   * Throws if one of its files is damaged, or ever was: classes and Python workers may have read that
+   * file, and they outlive a task. A worker reports damage that it finds by making `.damaged`.
+   */
+  def verify(): Unit = {
+    try {
+      if (Files.exists(folder.resolve(".damaged")))
+        throw new DamagedFileException("Python found that a broadcast or a spill had changed")
+      unpacked.verify()
+    } catch { case found: DamagedFileException => synchronized { damage = found } }
+    Option(synchronized(damage)).foreach(throw _)
+  }
+
+  /** This one, or after damage another that unpacks the same files afresh. */
+  def current: Workspace = if (synchronized(damage) == null) this else replacement.current
 
   @transient lazy val classLoader: ProgramClassLoader =
     new ProgramClassLoader(searchPath(".jar").map(_.toUri.toURL), getClass.getClassLoader)
@@ -51,10 +73,11 @@ final class Workspace(
 object Workspace {
 
   /** Spark starts the first in place of PySpark's own daemon: see `Settings.Applications`. */
-  private val Modules = Seq("carpool_daemon.py", "carpool_spills.py", "carpool_classes.py").map {
-    name =>
-      name -> Using.resource(getClass.getResourceAsStream(name))(_.readAllBytes())
-  }
+  private val Modules =
+    Seq("carpool_daemon.py", "carpool_checks.py", "carpool_spills.py", "carpool_classes.py").map {
+      name =>
+        name -> Using.resource(getClass.getResourceAsStream(name))(_.readAllBytes())
+    }
 
   private val cleaner = Cleaner.create()
 

@@ -7,6 +7,7 @@ import scala.util.Using
 
 import carpool.pool.security.Redactor
 import carpool.shuffle.worker.Folders
+import carpool.spark.scratch.CheckedInput
 import org.apache.spark.TaskContext
 import org.apache.spark.sql.catalyst.InternalRow
 
@@ -28,14 +29,16 @@ final case class Script(
     val scratch = Files.createTempDirectory("script")
     task.addTaskCompletionListener[Unit](_ => Folders.delete(scratch))
     val (folder, spool) = (Files.createDirectory(scratch.resolve("work")), scratch.resolve("lines"))
-    files.unpackInto(folder)
+    val unpacked = files.unpackInto(folder)
     val counters = new Counters
     val all = Script.standardEnvironment(folder.toString, task.partitionId()) ++ environment
     val path = "PATH" -> s"$folder:${all("PATH")}"
-    Using.resource(new ProcessTree(Script.within(folder, command), folder, all + path)) { tree =>
-      new ScriptRun(this, tree, task).complete(rows, spool, counters)
-    }
-    val in = Files.newInputStream(spool)
+    try
+      Using.resource(new ProcessTree(Script.within(folder, command), folder, all + path)) { tree =>
+        new ScriptRun(this, tree, task).complete(rows, spool, counters)
+      }
+    finally unpacked.verify() // If the script failed, a damaged file may be why.
+    val in = new CheckedInput(Files.newInputStream(spool))
     task.addTaskCompletionListener[Unit](_ => in.close())
     Lines.read(in).map(Lines.toRow) ++ counters.toRows
   }

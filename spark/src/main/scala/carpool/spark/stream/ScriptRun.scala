@@ -8,6 +8,7 @@ import java.util.concurrent.atomic.{AtomicInteger, AtomicReference}
 import scala.util.Using
 
 import carpool.pool.UserError
+import carpool.spark.scratch.CheckedOutput
 import carpool.spark.task.TaskNotes
 import org.apache.spark.TaskContext
 import org.apache.spark.scheduler.carpool.Tasks
@@ -32,7 +33,9 @@ private final class ScriptRun(script: Script, tree: ProcessTree, task: TaskConte
     val stderr = new Stderr(counters)
     val startNanos = System.nanoTime()
     val drains = Seq(
-      inBackground(Using.resource(heard(process.getInputStream))(Files.copy(_, spool))),
+      inBackground(Using.resource(heard(process.getInputStream)) { stdout =>
+        Using.resource(new CheckedOutput(Files.newOutputStream(spool)))(stdout.transferTo)
+      }),
       inBackground(Using.resource(heard(process.getErrorStream))(stderr.read))
     )
     val pipesAreClosed = new CountDownLatch(1)

@@ -4,8 +4,10 @@ import java.nio.file.{Files, Path}
 
 import scala.util.Using
 
+import carpool.link.Digest
 import carpool.pool.{StoredFile, UserError}
 import carpool.spark.plan.Identified
+import carpool.spark.scratch.{DamagedFileException, UnpackedFiles}
 import carpool.spark.task.{BlockSource, ChunkSource}
 
 /** The files that came with a job, and where this process can read them. */
@@ -18,14 +20,27 @@ final class ShippedFiles private (files: Seq[(StoredFile, Option[BlockSource])])
   def from(source: StoredFile => BlockSource): ShippedFiles =
     ShippedFiles(files.map(_._1), source)
 
-  /** Gives the folder a verified copy of each. All are executable, as they are under Hadoop. */
-  def unpackInto(folder: Path): Unit = files.foreach { case (file, source) =>
-    val target = folder.resolve(file.name).normalize
-    if (!target.startsWith(folder)) throw new UserError(s"can't ship a file as '${file.name}'")
-    val bytes = source.fold(Array.emptyByteArray)(s => Using.resource(s.open())(_.readAllBytes()))
-    Files.createDirectories(target.getParent)
-    ProcessTree.whileNoneStarts(Files.write(target, bytes))
-    target.toFile.setExecutable(true)
+  /**
+   * Gives the folder a verified copy of each. All are executable, as they are under Hadoop. Verify
+   * them again once they have been used.
+   */
+  def unpackInto(folder: Path): UnpackedFiles = {
+    val unpacked = new UnpackedFiles
+    files.foreach { case (file, source) =>
+      val target = folder.resolve(file.name).normalize
+      if (!target.startsWith(folder)) throw new UserError(s"can't ship a file as '${file.name}'")
+      def read() = source.fold(Array.emptyByteArray) { source =>
+        val bytes = Using.resource(source.open())(_.readAllBytes())
+        if (Digest.of(bytes) == file.digest) bytes
+        else throw new DamagedFileException(s"a copy of ${file.name} has changed")
+      }
+      val bytes = read()
+      Files.createDirectories(target.getParent)
+      ProcessTree.whileNoneStarts(Files.write(target, bytes))
+      target.toFile.setExecutable(true)
+      unpacked.add(target, bytes, () => read())
+    }
+    unpacked
   }
 
   override def toString: String = files.map(_._1.name).mkString("[", ", ", "]")

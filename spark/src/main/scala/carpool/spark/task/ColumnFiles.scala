@@ -6,7 +6,8 @@ import java.nio.file.StandardOpenOption.{APPEND, CREATE}
 
 import scala.collection.mutable
 
-import carpool.spark.columnar.{CheckedRecords, ColumnSplit}
+import carpool.spark.columnar.ColumnSplit
+import carpool.spark.scratch.CheckedRecords
 
 /**
  * One partition's blocks on disk, in a file for each column, so that a job which shares a scan with

@@ -1,10 +1,11 @@
 package carpool.spark.task
 
-import java.nio.file.{Files, Path, StandardCopyOption}
+import java.nio.file.Files
 import java.util.zip.GZIPInputStream
 
 import scala.util.Using
 
+import carpool.spark.scratch.VerifiedCopy
 import carpool.spark.stream.Lines
 import org.apache.spark.{InterruptibleIterator, Partition, SparkContext, TaskContext}
 import org.apache.spark.paths.SparkPath
@@ -58,11 +59,11 @@ object PartScanExec {
   private def fromCopy(
       read: PartitionedFile => Iterator[InternalRow]
   )(part: BlockSource, task: TaskContext): Iterator[InternalRow] = {
-    val copy: Path = Files.createTempFile("part", ".parquet")
-    task.addTaskCompletionListener[Unit](_ => Files.deleteIfExists(copy))
-    val bytes =
-      Using.resource(part.open())(Files.copy(_, copy, StandardCopyOption.REPLACE_EXISTING))
-    val path = SparkPath.fromUri(copy.toUri)
+    val file = Files.createTempFile("part", ".parquet")
+    task.addTaskCompletionListener[Unit](_ => Files.deleteIfExists(file))
+    val copy = Using.resource(part.open())(VerifiedCopy.write(file, _))
+    task.addTaskCompletionListener[Unit](_ => copy.close())
+    val (path, bytes) = (SparkPath.fromPath(copy.path), copy.bytes)
     val rows = read(PartitionedFile(InternalRow.empty, path, 0, bytes, fileSize = bytes))
     Some(rows).collect { case open: AutoCloseable =>
       task.addTaskCompletionListener[Unit](_ => open.close())

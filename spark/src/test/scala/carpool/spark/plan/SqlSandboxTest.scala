@@ -3,8 +3,10 @@ package carpool.spark.plan
 import java.nio.file.{Files, Path}
 
 import scala.annotation.nowarn
+import scala.io.Source
 import scala.jdk.CollectionConverters._
 
+import org.apache.spark.sql.catalyst.analysis.{FunctionRegistry, TableFunctionRegistry}
 import org.assertj.core.api.Assertions.assertThat
 import org.junit.jupiter.api.{AfterAll, Test, TestInstance}
 import org.junit.jupiter.api.Assertions.{assertEquals, assertThrows}
@@ -41,6 +43,80 @@ class SqlSandboxTest {
       "SELECT from_protobuf(x'00', 'M', '/etc/passwd')"
     )
     assertEquals(Nil, texts.filterNot(refusal(_).contains(AllowCode)))
+  }
+
+  @Test def noXPathFunctionOpensAFileOrReadsAProperty(@TempDir dir: Path): Unit = {
+    val dtd = Files.writeString(dir.resolve("local.dtd"), "<!ENTITY text 'hunter2'>").toUri
+    val external = Seq(s"""SYSTEM "$dtd"""", s"""PUBLIC "p" "$dtd" [ ]""")
+      .map(id => s"""'<!-- first --><!DOCTYPE a $id><a>&text;</a>', '/a'""")
+    val calls = Seq("system-property(", "system-property \n (", ":system-property(")
+      .map(call => s"""'<a/>', '/a[$call"user.dir")]'""")
+    val texts = for {
+      function <- SandboxedFunctions.Names if function.startsWith("xpath")
+      arguments <- external ++ calls
+      // A constant is evaluated by the planner, and a column by generated code.
+      start <- Seq("", "repeat(' ', CAST(id AS INT)) || ")
+    } yield s"SELECT CAST($function($start$arguments) AS STRING) FROM range(1)"
+
+    assertThat(texts.size).isEqualTo(9 * 5 * 2)
+    assertEquals(Nil, texts.filterNot(failureOf(_).contains(AllowCode)))
+    assertEquals("hunter2", answer(s"SELECT xpath_string(${external.head})", AllowCode -> "true"))
+    val entity =
+      s"""'<!DOCTYPE a [<!ENTITY % p SYSTEM "$dtd"> %p; <!ENTITY e SYSTEM "$dtd">]><a>&e;</a>'"""
+    assertEquals("", answer(s"SELECT xpath_string($entity, '/a')"))
+  }
+
+  @Test def harmlessXPathCallsKeepTheirAnswersAndColumnNames(): Unit = Seq(
+    "'<a><b>x</b></a>', 'a/b'",
+    "'<system-property>x</system-property>', '/system-property[1]'",
+    "'<a><![CDATA[<!DOCTYPE a SYSTEM \"b\">]]></a>', 'a'",
+    "'<!DOCTYPE a [<!ENTITY e \"x\">]><a>&e;</a>', 'a'",
+    "'<a/>', 'document-location(/a)'",
+    "concat('<a>', id, '</a>'), 'a'",
+    "NULL, 'a'",
+    "'<a/>', NULL"
+  ).foreach { arguments =>
+    val text = s"SELECT xpath_string($arguments) FROM range(1)"
+    val (stock, ours) = (spark.session.sql(text), planOf(text, Nil))
+    assertEquals(stock.columns.toSeq, ours.output.map(_.name))
+    assertEquals(
+      stock.head().getString(0),
+      Option(ours.executeCollect().head.getUTF8String(0)).map(_.toString).orNull
+    )
+    assertThat(s"${stock.head()}").doesNotContain(sys.props("user.dir"))
+  }
+
+  @Test def noSchemaOrOptionLeadsToCode(): Unit = {
+    val default =
+      """{"EXISTS_DEFAULT": "xpath_string(\'<a/>\', \'system-property(\\"user.dir\\")\')"}"""
+    val field = s"""{"name": "a", "type": "string", "nullable": true, "metadata": $default}"""
+    val schema = s"""{"type": "struct", "fields": [$field]}"""
+    val nested = s"""{"type": "array", "containsNull": true, "elementType": $schema}"""
+    val throughADefault = s"SELECT from_json('{}', '$schema').a"
+    val texts = Seq(
+      throughADefault,
+      s"SELECT from_json('[{}]', '$nested')",
+      s"SELECT from_csv('', '$schema')",
+      "SELECT from_json('{}', 'a INT', map('Compression', 'a.B'))",
+      "SELECT to_csv(struct(1), map('codec', 'a.B'))",
+      "SELECT schema_of_xml('<a/>', map('compression', 'a.B'))",
+      "SELECT from_avro(x'00', '', map('avroSchemaUrl', '/etc/passwd'))",
+      "SET spark.sql.pyspark.worker.logging.enabled=true; FROM python_worker_logs()"
+    )
+    assertEquals(Nil, texts.filterNot(refusal(_).contains(AllowCode)))
+    assertEquals(sys.props("user.dir"), answer(throughADefault, AllowCode -> "true"))
+    assertEquals("{}", answer("SELECT to_json(struct(), map('compression', 'gzip'))"))
+  }
+
+  /** Whoever adds a name to that file has read what the function does with each argument. */
+  @Test def everyBuiltInFunctionHasBeenReviewed(): Unit = {
+    val reviewed =
+      Source.fromResource("harmless-functions.txt").getLines().filterNot(_.startsWith("#"))
+    val all =
+      FunctionRegistry.builtin.listFunction() ++ TableFunctionRegistry.builtin.listFunction()
+    assertThat(all.map(_.funcName).distinct.asJava).containsExactlyInAnyOrderElementsOf(
+      (reviewed.flatMap(_.split(' ')).toSeq ++ SandboxedFunctions.Names).asJava
+    )
   }
 
   @Test def noStatementLoadsCodeOrTouchesAFile(@TempDir dir: Path): Unit = {
@@ -91,6 +167,9 @@ class SqlSandboxTest {
 
   private def answer(text: String, settings: (String, String)*) =
     planOf(text, settings).executeCollect().map(_.getString(0)).mkString
+
+  private def failureOf(text: String) =
+    Failures.explain(assertThrows(classOf[Exception], () => { answer(text); () }, text))
 
   private def refusal(text: String) =
     Failures.explain(assertThrows(classOf[Exception], () => { planOf(text, Nil); () }, text))

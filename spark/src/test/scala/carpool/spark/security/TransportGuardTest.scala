@@ -1,7 +1,8 @@
 package carpool.spark.security
 
-import java.net.{Socket, SocketException}
+import java.net.{InetAddress, ServerSocket, Socket, SocketException}
 import java.nio.ByteBuffer
+import java.util.concurrent.CompletableFuture
 import java.util.concurrent.atomic.AtomicInteger
 
 import scala.jdk.CollectionConverters._
@@ -12,6 +13,8 @@ import org.apache.spark.carpool.TransportGuard
 import org.apache.spark.network.TransportContext
 import org.apache.spark.network.client._
 import org.apache.spark.network.crypto.{AuthClientBootstrap, AuthServerBootstrap}
+import org.apache.spark.network.protocol.Message
+import org.apache.spark.network.protocol.Message.Type.{RpcRequest, RpcResponse}
 import org.apache.spark.network.sasl.SecretKeyHolder
 import org.apache.spark.network.server._
 import org.apache.spark.network.util.{MapConfigProvider, TransportConf}
@@ -91,14 +94,68 @@ class TransportGuardTest {
     catch { case _: SocketException => () }
   }.get
 
+  @Test
+  def aStrangerWhoIsDialledIsNotHeard(): Unit = {
+    val answer = frame(RpcResponse, Array[Byte](0xfb.toByte) ++ new Array[Byte](12))
+    val huge = ByteBuffer.allocate(8).putLong(300L << 20).array
+    val request = frame(RpcRequest, new Array[Byte](4))
+    for (steps <- Seq(Seq(request), Seq(answer ++ request), Seq(answer, request), Seq(huge)))
+      whenDialled { caller =>
+        steps.foreach(caller.getOutputStream.write)
+        awaitHangUp(caller)
+      }
+    assertThat(heard.get).isZero
+  }
+
+  /** Every port of a pool answers the same challenges, so a stranger can get a true answer. */
+  @Test
+  def aStrangerWhoRelaysAMembersAnswerIsNotHeardEither(): Unit =
+    Using.resource(serve(new AuthServerBootstrap(conf, keys))) { member =>
+      for (_ <- 1 to 20) whenDialled { caller =>
+        Using.resource(new Socket("127.0.0.1", member.getPort)) { relay =>
+          relay.getOutputStream.write(readFrame(caller))
+          caller.getOutputStream.write(readFrame(relay))
+        }
+        val request = frame(RpcRequest, new Array[Byte](4))
+        Try((1 to 5000).foreach(_ => caller.getOutputStream.write(request)))
+        awaitHangUp(caller)
+      }
+      assertThat(heard.get).isZero
+    }
+
+  private def whenDialled(stranger: Socket => Unit): Unit =
+    Using.resource(new ServerSocket(0, 1, InetAddress.getLoopbackAddress)) { port =>
+      val called = CompletableFuture.supplyAsync(() => Try(call(port.getLocalPort, 1)))
+      Using.resource(port.accept())(stranger)
+      assertThat(called.join().isFailure).isTrue
+    }
+
+  private def awaitHangUp(caller: Socket): Unit = {
+    caller.setSoTimeout(15000)
+    try caller.getInputStream.readAllBytes()
+    catch { case _: SocketException => () }
+  }
+
+  private def frame(kind: Message.Type, body: Array[Byte]): Array[Byte] = {
+    val bytes = ByteBuffer.allocate(21 + body.length)
+    bytes.putLong(bytes.capacity.toLong).put(kind.id).putLong(1).putInt(body.length).put(body).array
+  }
+
+  private def readFrame(from: Socket): Array[Byte] = {
+    val length = from.getInputStream.readNBytes(8)
+    length ++ from.getInputStream.readNBytes(ByteBuffer.wrap(length).getLong.toInt - 8)
+  }
+
   private def serve(bootstraps: TransportServerBootstrap*) =
     context.createServer("127.0.0.1", 0, bootstraps.asJava)
 
   /** Gives the number of bytes that the server says it got. */
-  private def call(server: TransportServer, bytes: Int): Int = {
+  private def call(server: TransportServer, bytes: Int): Int = call(server.getPort, bytes)
+
+  private def call(port: Int, bytes: Int): Int = {
     val bootstrap: TransportClientBootstrap = new AuthClientBootstrap(conf, "application", keys)
     Using.resource(context.createClientFactory(java.util.List.of(bootstrap))) {
-      _.createClient("127.0.0.1", server.getPort)
+      _.createClient("127.0.0.1", port)
         .sendRpcSync(ByteBuffer.allocate(bytes), 60000)
         .getInt
     }

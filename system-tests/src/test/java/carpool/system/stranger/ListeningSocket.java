@@ -54,6 +54,10 @@ public record ListeningSocket(String family, String local, long pid, String proc
     return local.matches("(\\*|0\\.0\\.0\\.0|\\[::\\])(%\\w+)?:\\d+");
   }
 
+  public List<String> commandLine() {
+    return words(pid, "cmdline");
+  }
+
   /** Whether a child of its process was given this variable. */
   boolean isKnownToChildAs(String variable) {
     return ProcessHandle.of(pid).stream()

@@ -100,12 +100,12 @@ record SparkProbe(InetSocketAddress port, Secret ours, Secret theirs) {
     return frame(RPC_REQUEST, 1L, field(challenge));
   }
 
-  private static byte[] frame(int type, Object... parts) {
+  static byte[] frame(int type, Object... parts) {
     byte[] rest = bytes(parts);
     return bytes(9L + rest.length, (byte) type, rest);
   }
 
-  private static byte[] field(byte[] value) {
+  static byte[] field(byte[] value) {
     return bytes(value.length, value);
   }
 }

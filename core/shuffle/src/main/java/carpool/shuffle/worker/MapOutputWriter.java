@@ -29,6 +29,7 @@ public final class MapOutputWriter implements Closeable {
   private static final class Block {
     byte[] bytes;
     long spillOffset;
+    long spillChecksum;
     int length;
   }
 
@@ -80,6 +81,7 @@ public final class MapOutputWriter implements Closeable {
         new BufferedOutputStream(Files.newOutputStream(spill, CREATE, APPEND), BUFFER_BYTES)) {
       for (Block block : held) {
         out.write(block.bytes);
+        block.spillChecksum = Digest.of(block.bytes).low();
         block.bytes = null;
         block.spillOffset = spilledBytes;
         spilledBytes += block.length;
@@ -106,6 +108,10 @@ public final class MapOutputWriter implements Closeable {
           if (bytes == null) {
             bytes = new byte[block.length];
             spilled.read(spill, block.spillOffset, bytes, 0, bytes.length);
+            // Or the piece's digest would vouch for the damage, and no later check could find it.
+            if (Digest.of(bytes).low() != block.spillChecksum) {
+              throw new IOException("a temporary file was damaged on the disk: " + spill);
+            }
           }
           hasher.put(bytes, 0, bytes.length);
           out.write(bytes);

@@ -105,6 +105,24 @@ class ShuffleWorkerTest {
   }
 
   @Test
+  void aMapOutputIsNotMadeFromADamagedSpill() throws IOException {
+    byte[] block = randomBytes(17 << 20, 4);
+    for (boolean isCut : List.of(false, true)) {
+      try (var output = new MapOutputWriter(owner.folder, 1, 1, 0)) {
+        output.append(0, block, 0, block.length);
+        Path spill = owner.folder.resolve("1.spill");
+        if (isCut) {
+          Files.write(spill, ROWS);
+        } else {
+          flip(spill, 1000);
+        }
+
+        assertThatThrownBy(() -> output.finish(0)).isInstanceOf(IOException.class);
+      }
+    }
+  }
+
+  @Test
   void aSurveyOfALargeStageTellsOfEveryInputOnceOverSeveralPages() throws IOException {
     byte[][] pieces = new byte[StageLister.PAGE_PIECES / 4][0];
     pieces[7] = ROWS;

@@ -1,13 +1,22 @@
 package org.apache.spark.carpool
 
-import java.io.{ByteArrayInputStream, ByteArrayOutputStream, ObjectOutputStream}
+import java.io.{
+  ByteArrayInputStream,
+  ByteArrayOutputStream,
+  ObjectOutputStream,
+  SequenceInputStream
+}
+import java.nio.ByteBuffer
 import java.nio.file.{Files, Path}
+import java.util.zip.{CRC32, CheckedInputStream}
 
 import scala.collection.mutable
+import scala.jdk.CollectionConverters._
 import scala.reflect.ClassTag
 import scala.util.matching.Regex
 
 import carpool.link.Digest
+import carpool.spark.scratch.DamagedFileException
 import org.apache.commons.lang3.reflect.FieldUtils
 import org.apache.spark.QueryContext
 import org.apache.spark.api.python._
@@ -94,7 +103,10 @@ final class Packer(standIn: RDD[_] => Option[RDD[_]] = _ => None, pythonZone: St
   /** Spark would file a Python broadcast under its id, which other applications use too. */
   private def pack(value: Any): Seq[Array[Byte]] = value match {
     case python: PythonBroadcast =>
-      PackedValue.cut(PackedValue.Pickle, Files.newInputStream(Path.of(python.path)))
+      val file = Path.of(python.path)
+      val stretches = PackedValue.cut(PackedValue.Pickle, Files.newInputStream(file))
+      Packer.requireIntact(stretches)
+      stretches
     case other =>
       PackedValue.cut(PackedValue.Serialised, new ByteArrayInputStream(Utils.serialize(other)))
   }
@@ -115,6 +127,25 @@ final class Packer(standIn: RDD[_] => Option[RDD[_]] = _ => None, pythonZone: St
 }
 
 private object Packer {
+  private val TrailerBytes = java.lang.Long.BYTES + Integer.BYTES
+
+  /**
+   * A pickle ends with its length and CRC-32: see carpool_checks.py. Workers verify it too, but they
+   * would blame their own nodes for damage that was done here.
+   */
+  private def requireIntact(pickle: Seq[Array[Byte]]): Unit = {
+    val in = new SequenceInputStream(
+      pickle.iterator.map(new ByteArrayInputStream(_)).asJavaEnumeration
+    )
+    in.skipNBytes(1) // The kind of value.
+    val length = pickle.map(_.length.toLong).sum - 1 - TrailerBytes
+    val checksum = new CRC32
+    new CheckedInputStream(in, checksum).skipNBytes(length)
+    val trailer = ByteBuffer.allocate(TrailerBytes).putLong(length).putInt(checksum.getValue.toInt)
+    if (!in.readAllBytes().sameElements(trailer.array))
+      throw new DamagedFileException("the value of a broadcast has changed")
+  }
+
   private val SplitMethod = """(_(?:doAggregate|subExpr|switchCaseCode)_\w+)\(([^()]*)\)""".r
 
   /**

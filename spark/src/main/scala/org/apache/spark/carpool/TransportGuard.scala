@@ -9,7 +9,12 @@ import scala.util.control.NonFatal
 import carpool.link.security.PendingConnections
 import io.netty.buffer.{ByteBuf, Unpooled}
 import io.netty.channel.socket.nio.NioSocketChannel
-import io.netty.channel.{ChannelHandlerContext, ChannelInboundHandlerAdapter}
+import io.netty.channel.{
+  ChannelDuplexHandler,
+  ChannelHandler,
+  ChannelHandlerContext,
+  ChannelPromise
+}
 import io.netty.handler.logging.LoggingHandler
 import io.netty.util.ReferenceCountUtil
 import org.apache.commons.lang3.reflect.FieldUtils
@@ -20,13 +25,13 @@ import org.apache.spark.network.util.{MapConfigProvider, NettyLogger, TransportC
 import org.apache.spark.SPARK_VERSION
 
 /**
- * Makes every Spark transport server in this JVM accept nothing but the authentication handshake
- * from a connection that has not authenticated. Spark itself checks only some kinds of message, and
- * buffers a frame of any size before it does.
+ * Makes every connection of Spark's in this JVM accept nothing but the authentication handshake until
+ * its peer has authenticated. Spark's servers check only some kinds of message, and buffer a frame of
+ * any size before they do. Its clients check nothing, though a stranger may listen on a dead node's port.
  *
  * Spark's plug-ins start after its first port is open, so they are too late. But Spark puts one
  * shared logging handler at the head of every connection's pipeline, and the guard takes that place.
- * It is therefore in force for all servers, from their first connection.
+ * It is therefore in force for all servers and clients, from their first connection.
  */
 object TransportGuard {
   private val pending = new PendingConnections(PendingConnections.MAX_CHANNELS)
@@ -65,13 +70,14 @@ object TransportGuard {
   private def rpcHandlerOf(handler: TransportChannelHandler): AnyRef =
     FieldUtils.readField(handler.getRequestHandler, "rpcHandler", true)
 
-  /** Leaves a [[HandshakeOnly]] in each accepted connection, and nothing in those that Spark dials. */
+  /** Leaves a [[ChallengeOnly]] in each accepted connection, and an [[AnswerOnly]] in the others. */
   private final class Hook(sparks: Option[LoggingHandler]) extends LoggingHandler {
     override def handlerAdded(context: ChannelHandlerContext): Unit = {
       val pipeline = context.pipeline
-      if (context.channel.parent != null) {
-        pipeline.addAfter(context.name, null, new HandshakeOnly(pending.add(context.channel)))
-      }
+      val guard =
+        if (context.channel.parent == null) new AnswerOnly
+        else new ChallengeOnly(pending.add(context.channel))
+      pipeline.addAfter(context.name, null, guard)
       sparks.foreach(pipeline.addAfter(context.name, null, _))
       pipeline.remove(this)
     }
@@ -83,13 +89,13 @@ object TransportGuard {
   private val LengthBytes = 8
 
   /**
-   * Whether a whole frame is an RPC request whose body is a challenge: a tag, and three fields that
+   * Whether a whole frame is of that kind, and its body a step of the handshake: a tag, and three fields that
    * fill the rest. So Spark never parses a length that the frame does not bear out.
    */
-  private def isChallenge(frame: ByteBuf): Boolean = {
+  private def isHandshake(frame: ByteBuf, kind: Message.Type): Boolean = {
     def skipField() = frame.skipBytes(frame.readInt())
     Try {
-      val isRpc = frame.skipBytes(LengthBytes).readByte() == Message.Type.RpcRequest.id
+      val isRpc = frame.skipBytes(LengthBytes).readByte() == kind.id
       val (requestIdBytes, bodyLengthBytes, tagBytes) = (8, 4, 1)
       frame.skipBytes(requestIdBytes + bodyLengthBytes + tagBytes)
       (1 to 3).foreach(_ => skipField())
@@ -98,12 +104,40 @@ object TransportGuard {
   }
 
   /**
-   * Passes on one small RPC request, and only to a server that will take it as the handshake.
-   * Anything else closes the connection unanswered.
+   * Collects one small frame of the handshake. Anything else closes the connection unanswered.
+   *
+   * @param kind of the message that this end awaits
    */
-  private final class HandshakeOnly(ticket: PendingConnections.Ticket)
-      extends ChannelInboundHandlerAdapter {
+  private abstract class HandshakeOnly(kind: Message.Type) extends ChannelDuplexHandler {
     private val frame = Unpooled.buffer(0, MaxHandshakeBytes)
+
+    /** Passes the frame on to Spark. Returns false if the connection must be closed. */
+    protected def deliver(context: ChannelHandlerContext, frame: ByteBuf): Boolean
+
+    override def channelRead(context: ChannelHandlerContext, message: Any): Unit =
+      try
+        if (!context.channel.isOpen || !accept(context, message.asInstanceOf[ByteBuf]))
+          context.close()
+      finally ReferenceCountUtil.release(message)
+
+    private def accept(context: ChannelHandlerContext, bytes: ByteBuf): Boolean =
+      bytes.readableBytes <= frame.maxWritableBytes && {
+        frame.writeBytes(bytes)
+        frame.readableBytes < LengthBytes || {
+          val length = frame.getLong(0)
+          if (frame.readableBytes < length) length <= MaxHandshakeBytes
+          else {
+            // A member waits for the other's next step. Bytes that follow would bypass the cipher.
+            frame.readableBytes == length && isHandshake(frame.duplicate(), kind) &&
+            deliver(context, frame.retainedDuplicate())
+          }
+        }
+      }
+  }
+
+  /** Passes on one RPC request, and only to a server that will take it as the handshake. */
+  private final class ChallengeOnly(ticket: PendingConnections.Ticket)
+      extends HandshakeOnly(Message.Type.RpcRequest) {
     private var isEncrypted = false
 
     override def channelRead(context: ChannelHandlerContext, message: Any): Unit =
@@ -113,37 +147,43 @@ object TransportGuard {
         ticket.release()
         context.pipeline.remove(this)
         context.fireChannelRead(message)
-      } else {
-        try
-          if (!context.channel.isOpen || !accept(context, message.asInstanceOf[ByteBuf]))
-            context.close()
-        finally ReferenceCountUtil.release(message)
-      }
+      } else super.channelRead(context, message)
 
-    /** Returns false if the connection must be closed. */
-    private def accept(context: ChannelHandlerContext, bytes: ByteBuf): Boolean =
-      bytes.readableBytes <= frame.maxWritableBytes && {
-        frame.writeBytes(bytes)
-        frame.readableBytes < LengthBytes || {
-          val length = frame.getLong(0)
-          if (frame.readableBytes < length) length <= MaxHandshakeBytes
-          else {
-            // A client waits for the answer. Bytes that follow at once would bypass the cipher.
-            frame.readableBytes == length && isChallenge(frame.duplicate()) && authenticate(context)
-          }
-        }
-      }
-
-    private def authenticate(context: ChannelHandlerContext): Boolean =
+    override protected def deliver(context: ChannelHandlerContext, frame: ByteBuf): Boolean =
       rpcHandlerOf(context.pipeline.get(classOf[TransportChannelHandler])) match {
         case server: AbstractAuthRpcHandler =>
           val first = context.pipeline.first
-          context.fireChannelRead(frame.retainedDuplicate())
+          context.fireChannelRead(frame)
           isEncrypted = server.isAuthenticated && (context.pipeline.first ne first)
           if (isEncrypted) context.pipeline.addFirst(new FirstCiphertext)
           isEncrypted
         case _ => false
       }
+  }
+
+  /**
+   * Passes on the answer to a client's challenge, and then nothing until the client next writes.
+   *
+   * Another thread checks that answer and adds the cipher, which a read may pass by while it is being
+   * added. The client's next write comes after all that, and a member sends nothing before it.
+   */
+  private final class AnswerOnly extends HandshakeOnly(Message.Type.RpcResponse) {
+    private var firstWhenAnswered = Option.empty[ChannelHandler]
+
+    override protected def deliver(context: ChannelHandlerContext, frame: ByteBuf): Boolean =
+      firstWhenAnswered.isEmpty && {
+        firstWhenAnswered = Some(context.pipeline.first)
+        context.fireChannelRead(frame)
+        true
+      }
+
+    override def write(context: ChannelHandlerContext, message: Any, done: ChannelPromise): Unit = {
+      context.write(message, done)
+      if (firstWhenAnswered.exists(_ ne context.pipeline.first)) {
+        context.pipeline.addFirst(new FirstCiphertext)
+        context.pipeline.remove(this)
+      }
+    }
   }
 
   /**

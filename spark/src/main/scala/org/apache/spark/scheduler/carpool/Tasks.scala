@@ -6,17 +6,42 @@ import org.apache.spark.executor.CoarseGrainedExecutorBackend
 /** What an executor needs of Spark's internals. */
 object Tasks {
 
-  /** Registers with the driver and runs tasks until it goes away. A crew's has no node. */
-  def serve(driverUrl: String, node: Option[Int], address: String, cores: Int): Unit =
-    CoarseGrainedExecutorBackend.main(
-      Array(
-        "--driver-url" -> driverUrl,
-        "--executor-id" -> PinnedCluster.executorId(node),
-        "--hostname" -> address,
-        "--cores" -> cores.toString,
-        "--app-id" -> PinnedCluster.Master
-      ).flatMap { case (option, value) => Seq(option, value) }
+  /**
+   * Registers with the driver and runs tasks until it goes away. A crew's has no node.
+   *
+   * @param beforeTasks runs once Spark has read its settings
+   */
+  def serve(driverUrl: String, node: Option[Int], address: String, cores: Int)(
+      beforeTasks: => Unit
+  ): Unit = {
+    val id = PinnedCluster.executorId(node)
+    val options = Array(
+      "--driver-url" -> driverUrl,
+      "--executor-id" -> id,
+      "--hostname" -> address,
+      "--cores" -> cores.toString,
+      "--app-id" -> PinnedCluster.Master
+    ).flatMap { case (option, value) => Seq(option, value) }
+    CoarseGrainedExecutorBackend.run(
+      CoarseGrainedExecutorBackend.parseArguments(options, getClass.getName),
+      (rpc, parsed, env, profile) => {
+        beforeTasks
+        val bound = parsed.bindAddress
+        new CoarseGrainedExecutorBackend(
+          rpc,
+          driverUrl,
+          id,
+          bound,
+          address,
+          cores,
+          env,
+          None,
+          profile
+        )
+      }
     )
+    sys.exit(0)
+  }
 
   /** Throws if the task was killed, or its `check` fails. From any thread. */
   def throwIfStopped(task: TaskContext): Unit = task.killTaskIfInterrupted()

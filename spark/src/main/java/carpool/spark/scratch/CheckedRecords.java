@@ -1,4 +1,4 @@
-package carpool.spark.columnar;
+package carpool.spark.scratch;
 
 import carpool.link.Digest;
 import java.io.IOException;
@@ -37,11 +37,11 @@ public final class CheckedRecords {
     ByteBuffer header = ByteBuffer.wrap(readFully(in, HEADER_BYTES));
     int length = header.getInt();
     if (length < 0 || length > maxBytes) {
-      throw new IOException("no record of " + length + " bytes was written");
+      throw new DamagedFileException("no record of " + length + " bytes was written");
     }
     byte[] bytes = readFully(in, length);
     if (header.getLong() != checksum(place, bytes, 0, length)) {
-      throw new IOException("a record's bytes have changed");
+      throw new DamagedFileException("a record's bytes have changed");
     }
     return bytes;
   }
@@ -49,7 +49,7 @@ public final class CheckedRecords {
   private static byte[] readFully(InputStream in, int length) throws IOException {
     byte[] bytes = new byte[length];
     if (in.readNBytes(bytes, 0, length) < length) {
-      throw new IOException("the file ends early");
+      throw new DamagedFileException("it ends early");
     }
     return bytes;
   }

@@ -1,0 +1,31 @@
+package carpool.spark.window
+
+import scala.util.{Random, Using}
+
+import carpool.spark.Settings
+import carpool.spark.plan.LocalSpark
+import carpool.spark.scratch.Damage
+import org.apache.spark.carpool.InlineTask
+import org.apache.spark.sql.catalyst.expressions.UnsafeRow
+import org.junit.jupiter.api.Test
+
+class OverflowFileTest {
+  private val Rows = 20000
+
+  @Test
+  def aReaderThatStopsBeforeTheEndStillGetsNoDamagedRow(): Unit =
+    Using.resource(new LocalSpark(Settings.Engine.toSeq: _*)) { _ =>
+      for (damage <- Damage.All) InlineTask.run {
+        val (file, row, random) = (new OverflowFile(7), new UnsafeRow(7), new Random(1))
+        for (_ <- 1 to Rows) {
+          row.pointTo(random.nextBytes(64), 64)
+          file.add(row)
+        }
+        val reader = file.newReader()
+        Damage.spills.foreach(damage.strike)
+
+        Damage.assertNoticed(damage)((1 to Rows * 3 / 4).foreach(_ => reader.next()))
+        file.delete()
+      }
+    }
+}
