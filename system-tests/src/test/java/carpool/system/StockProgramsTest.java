@@ -67,6 +67,33 @@ class StockProgramsTest {
   }
 
   @Test
+  void aJarsOwnClassPrevailsOverALibrarys() throws IOException {
+    String source =
+        "public class Tariff { public static void main(String[] a) { System.out.println(%d); } }";
+    FileTree own = pool.folder().resolve("own");
+    FileTree library = pool.folder().resolve("library");
+    Path program = Jars.build(own.write("Tariff.java", source.formatted(7)), own);
+    Path older = Jars.build(library.write("Tariff.java", source.formatted(5)), library);
+
+    Outcome run =
+        pool.carpool("run", "--jars", Files.move(older, older.resolveSibling("Geo.jar")), program);
+
+    assertThat(run.succeeds().out()).isEqualTo("7\n");
+  }
+
+  @Test
+  void aStreamingQueryIsRefused() {
+    String script =
+        """
+        from pyspark.sql import SparkSession
+        SparkSession.builder.getOrCreate().readStream.format("rate").load().groupBy().count()
+        """;
+
+    pool.carpool("run", pool.folder().write("stream.py", script))
+        .failsSaying("does not run structured streaming");
+  }
+
+  @Test
   void eachNotebookHasItsOwnModules() throws IOException {
     Outcome notebooks =
         Python.run(

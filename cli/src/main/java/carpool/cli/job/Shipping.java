@@ -18,9 +18,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** Stores the files that a night's jobs bring along, and then submits the night. */
@@ -40,7 +40,7 @@ public final class Shipping implements Closeable {
    * goes with all that is in it, under names such as {@code lib/util.py}. They are safe until this
    * is closed, and for good once {@link #submit} has returned.
    *
-   * @return by name
+   * @return in the order given, which becomes that of a class path
    */
   public List<StoredFile> ship(List<Path> paths) throws IOException {
     List<StoredFile> shipped = new ArrayList<>();
@@ -124,14 +124,14 @@ public final class Shipping implements Closeable {
   }
 
   private static Map<String, Path> byName(List<Path> paths) throws IOException {
-    Map<String, Path> files = new TreeMap<>();
+    Map<String, Path> files = new LinkedHashMap<>();
     for (Path path : paths) {
       if (!Files.exists(path)) {
         throw new UserError("cannot ship " + path + ": it does not exist.");
       }
       Path root = path.toAbsolutePath().normalize();
       try (Stream<Path> all = Files.walk(root, FileVisitOption.FOLLOW_LINKS)) {
-        for (Path file : all.filter(Shipping::isWorthShipping).toList()) {
+        for (Path file : all.filter(Shipping::isWorthShipping).sorted().toList()) {
           if (!file.toRealPath().startsWith(root.toRealPath())) {
             throw new UserError(
                 "cannot ship %s: a link leads from it to %s. If that is meant to go along, name it by itself, or copy it into the folder."

@@ -28,6 +28,7 @@ final class Extensions extends (SparkSessionExtensions => Unit) {
     }
     extensions.injectResolutionRule(_ => rule(_.resolveOperators(Commands.NotingPartitions)))
     extensions.injectPostHocResolutionRule(_ => rule(bindTablesAndWrites))
+    extensions.injectCheckRule(_ => refuseStreams)
     extensions.injectPlanNormalizationRule(session => rule(upToDate(session)))
     extensions.injectOptimizerRule(session => rule(CachedFrames.bypassPlain(session)))
     extensions.injectPreCBORule(session => rule(prepareToPlan(session, _)))
@@ -49,6 +50,13 @@ private object Extensions {
   private def rule(rewrite: LogicalPlan => LogicalPlan) = new Rule[LogicalPlan] {
     override def apply(plan: LogicalPlan) = if (Locally.isOn) plan else rewrite(plan)
   }
+
+  /** A stream's state would be on whichever node last ran its task. */
+  private def refuseStreams(plan: LogicalPlan): Unit = if (plan.isStreaming)
+    throw new UserError(
+      "Carpool does not run structured streaming. Read the source as a batch, with spark.read, or " +
+        "add each night's files to a table with `carpool load --append`"
+    )
 
   private def isOurs(catalogOrCommand: AnyRef): Boolean =
     catalogOrCommand.isInstanceOf[PoolCatalog] || catalogOrCommand.isInstanceOf[InPool]

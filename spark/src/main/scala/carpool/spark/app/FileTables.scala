@@ -13,6 +13,7 @@ import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical.{Filter, LogicalPlan, Project}
 import org.apache.spark.sql.catalyst.types.DataTypeUtils
+import org.apache.spark.sql.catalyst.util.CaseInsensitiveMap
 import org.apache.spark.sql.execution.datasources._
 import org.apache.spark.sql.execution.datasources.csv.CSVFileFormat
 import org.apache.spark.sql.execution.datasources.json.JsonFileFormat
@@ -138,7 +139,18 @@ private object FileTables {
   def owns(table: String): Boolean = table.startsWith(Prefix)
 
   private def isLoadable(files: HadoopFsRelation): Boolean =
-    Formats(files.fileFormat.getClass) && Indexes(files.location.getClass)
+    Formats(files.fileFormat.getClass) && Indexes(files.location.getClass) &&
+      !asksForCorruptRecords(files)
+
+  /** Loading would take that column for a field of the file. */
+  private def asksForCorruptRecords(files: HadoopFsRelation): Boolean = {
+    val conf = files.sparkSession.sessionState.conf
+    val name = CaseInsensitiveMap(files.options)
+      .getOrElse("columnNameOfCorruptRecord", conf.columnNameOfCorruptRecord)
+    val isParsed = files.fileFormat.isInstanceOf[CSVFileFormat] ||
+      files.fileFormat.isInstanceOf[JsonFileFormat]
+    isParsed && files.dataSchema.names.exists(_.equalsIgnoreCase(name))
+  }
 
   private def tellingPaths(table: Snapshot, columns: Seq[Attribute]): LogicalPlan = {
     val path = DataTypeUtils.toAttribute(Source.PathColumn)

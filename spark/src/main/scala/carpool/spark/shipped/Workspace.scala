@@ -4,7 +4,6 @@ import java.io.File
 import java.lang.ref.Cleaner
 import java.nio.file.{Files, Path}
 
-import scala.jdk.CollectionConverters._
 import scala.util.Using
 
 import carpool.pool.security.Redactor
@@ -66,8 +65,11 @@ final class Workspace(
   def pythonPath: String =
     (searchPath(".zip", ".egg", ".whl") ++ sys.env.get("PYTHONPATH")).mkString(File.pathSeparator)
 
+  /** The program's own file is the first that was shipped, and so prevails over its libraries. */
   private def searchPath(archives: String*): Seq[Path] =
-    folder +: Folders.list(folder).asScala.toSeq.sorted.filter(f => archives.exists(s"$f".endsWith))
+    folder +: (files.names ++ added.keys.toSeq.sorted).distinct
+      .filter(name => !name.contains('/') && archives.exists(name.endsWith))
+      .map(folder.resolve)
 }
 
 object Workspace {

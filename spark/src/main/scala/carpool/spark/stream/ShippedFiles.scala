@@ -17,6 +17,8 @@ final class ShippedFiles private (files: Seq[(StoredFile, Option[BlockSource])])
   override def identity: String =
     files.map { case (file, _) => s"${file.name} ${file.digest}" }.mkString("\n")
 
+  def names: Seq[String] = files.map(_._1.name)
+
   def from(source: StoredFile => BlockSource): ShippedFiles =
     ShippedFiles(files.map(_._1), source)
 
@@ -43,7 +45,7 @@ final class ShippedFiles private (files: Seq[(StoredFile, Option[BlockSource])])
     unpacked
   }
 
-  override def toString: String = files.map(_._1.name).mkString("[", ", ", "]")
+  override def toString: String = names.mkString("[", ", ", "]")
 }
 
 object ShippedFiles {

@@ -9,6 +9,7 @@ import scala.reflect.ClassTag
 import carpool.spark.shipped.Update
 import org.apache.commons.lang3.reflect.FieldUtils
 import org.apache.spark.internal.config.MAX_RESULT_SIZE
+import org.apache.spark.partial.{ApproximateEvaluator, PartialResult}
 import org.apache.spark.rdd.{EmptyRDD, ParallelCollectionRDD, RDD}
 import org.apache.spark.scheduler.{DAGScheduler, JobWaiter}
 import org.apache.spark.storage.{RDDBlockId, StorageLevel}
@@ -49,6 +50,22 @@ object Internals {
         results.zipWithIndex.foreach { case (result, index) => waiter.taskSucceeded(index, result) }
         waiter
     }
+
+    /** It waits for the exact result, however long that takes. */
+    override def runApproximateJob[T, U, R](
+        rdd: RDD[T],
+        function: (TaskContext, Iterator[T]) => U,
+        evaluator: ApproximateEvaluator[U, R],
+        site: CallSite,
+        timeout: Long,
+        properties: Properties
+    ): PartialResult[R] =
+      elsewhere.run(rdd, function, rdd.partitions.indices, site.shortForm) match {
+        case None => super.runApproximateJob(rdd, function, evaluator, site, timeout, properties)
+        case Some(results) =>
+          results.zipWithIndex.foreach { case (result, index) => evaluator.merge(index, result) }
+          new PartialResult(evaluator.currentResult(), true)
+      }
   }
 
   /** The context's own settings, not a copy. */
