@@ -2,6 +2,7 @@ package carpool.cli;
 
 import carpool.cli.host.Folders;
 import carpool.node.Jvm;
+import carpool.node.ParentCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
@@ -50,7 +51,7 @@ final class Child {
     Path temp = Files.createTempDirectory("carpool-command");
     Path file = Files.writeString(temp.resolve("arguments"), ArgumentFiles.quote(arguments));
     List<String> command = new ArrayList<>(wrapper);
-    command.addAll(carpool(List.of("@" + file)));
+    command.addAll(ParentCommand.tiedToThisProcess(carpool(List.of("@" + file))));
     return run(command, temp);
   }
 
@@ -89,7 +90,8 @@ final class Child {
   private static int runSpark(Jvm jvm, String mainClass, long heapBytes, List<String> arguments)
       throws IOException, InterruptedException {
     Path temp = Files.createTempDirectory("carpool-spark");
-    int status = run(jvm.spark(mainClass, heapBytes, arguments, temp), temp);
+    List<String> java = jvm.spark(mainClass, heapBytes, arguments, temp);
+    int status = run(ParentCommand.tiedToThisProcess(java), temp);
     if (!Set.of(ExitCode.OK, ExitCode.SOFTWARE, Exit.UNAVAILABLE).contains(status)) {
       // Ended by a signal, or by Spark itself: either way it has said nothing.
       System.err.printf(
@@ -105,6 +107,9 @@ final class Child {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     for (String flag : ManagementFactory.getRuntimeMXBean().getInputArguments()) {
+      if (ParentCommand.isMark(flag)) {
+        continue;
+      }
       // This process ends last, and would overwrite the child's archive. ./carpool looks for both.
       command.add(flag.startsWith("-XX:ArchiveClassesAtExit=") ? flag + ".child" : flag);
     }

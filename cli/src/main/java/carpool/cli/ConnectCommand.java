@@ -7,7 +7,6 @@ import carpool.cli.night.JobOrder;
 import carpool.cli.night.NightOrder;
 import carpool.cli.text.Progress;
 import carpool.link.GrpcEntrance;
-import carpool.link.Threads;
 import carpool.link.Tunnel;
 import carpool.pool.ApplicationSpec;
 import carpool.pool.Job;
@@ -23,8 +22,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -45,7 +42,6 @@ import picocli.CommandLine.Option;
 final class ConnectCommand extends PoolCommand {
   private static final String LOOPBACK = "127.0.0.1";
   private static final String BRIDGED = "--bridged";
-  private static final long PARENT_POLL_NANOS = 200_000_000;
 
   @Mixin private Submitting submitting;
   @Mixin private ProgramOptions options;
@@ -93,7 +89,6 @@ final class ConnectCommand extends PoolCommand {
     if (isBridged) {
       Files.deleteIfExists(socket(local));
       listen = UnixDomainSocketAddress.of(socket(local));
-      Threads.start("parent", ConnectCommand::endWithParent);
     }
     try (Pool pool = connect(local);
         var session = new ConnectSession(pool, listen)) {
@@ -139,16 +134,6 @@ final class ConnectCommand extends PoolCommand {
    */
   private String address(String token) {
     return "sc://%s:%d/;%s=%s".formatted(LOOPBACK, port, GrpcEntrance.TOKEN_HEADER, token);
-  }
-
-  /** The token must not outlive the user's command, even one that was killed. */
-  private static void endWithParent() {
-    Optional<ProcessHandle> parent = ProcessHandle.current().parent();
-    // An orphan gets a new parent at once, whereas the old one looks alive until it is reaped.
-    while (ProcessHandle.current().parent().equals(parent)) {
-      LockSupport.parkNanos(PARENT_POLL_NANOS);
-    }
-    System.exit(ExitCode.SOFTWARE);
   }
 
   private SocketAddress onLoopback() {

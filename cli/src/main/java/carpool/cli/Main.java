@@ -4,6 +4,7 @@ import carpool.cli.host.LinkRate;
 import carpool.cli.host.LocalPool;
 import carpool.cli.setup.ChunkSize;
 import carpool.cli.setup.StandardNodes;
+import carpool.node.ParentCommand;
 import carpool.node.checkup.Machine;
 import carpool.pool.UnavailableException;
 import carpool.pool.UserError;
@@ -103,6 +104,7 @@ public final class Main {
   public static void main(String[] args) {
     // ZooKeeper's client logs every failed attempt to connect; we say what matters ourselves.
     System.getProperties().putIfAbsent("org.slf4j.simpleLogger.defaultLogLevel", "off");
+    ParentCommand.whenGone(() -> System.exit(ExitCode.SOFTWARE));
     List<String> words;
     try {
       words = ArgumentFiles.expand(List.of(args));

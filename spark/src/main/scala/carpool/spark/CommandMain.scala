@@ -2,6 +2,7 @@ package carpool.spark
 
 import scala.jdk.CollectionConverters._
 
+import carpool.node.ParentCommand
 import carpool.pool.{UnavailableException, UserError}
 import org.apache.spark.carpool.TransportGuard
 
@@ -12,6 +13,7 @@ private[spark] object CommandMain {
   private val UnavailableStatus = 3
 
   def run(body: => Unit): Unit = {
+    ParentCommand.whenGone(() => ParentCommand.haltIfGone())
     sys.props ++= Seq("carpool.log" -> "off", "carpool.log.spark" -> "off")
     Settings.neutraliseJvm()
     TransportGuard.install()

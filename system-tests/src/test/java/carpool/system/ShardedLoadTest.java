@@ -104,6 +104,29 @@ class ShardedLoadTest {
         .contains("complete: 10 rows", "2.0 times the mean");
   }
 
+  @Test
+  void theLoaderOfAKilledCommandStoresNothing() {
+    // The loader's JVM makes the file, and waits until it is gone. `cat` ends when the loader has.
+    String killedOnceItsLoaderRuns =
+        """
+        export CARPOOL_CLIENT_OPTS="-XX:+UnlockDiagnosticVMOptions -XX:+PauseAtStartup -XX:PauseAtStartupFile=$0"
+        {
+          "$@" &
+          until [ -e "$0" ]; do kill -0 $! || exit; sleep 0.1; done
+          kill -KILL $!; wait; rm "$0"; echo killed
+        } | cat
+        """;
+    String pause = pool.folder().root().resolve("pause").toString();
+    Path rows = pool.folder().write("orphan.csv", "id\n1\n");
+
+    Outcome killed =
+        pool.carpoolUnder(
+            List.of("bash", "-c", killedOnceItsLoaderRuns, pause), "load", "orphan", rows);
+
+    assertThat(killed.out()).contains("killed");
+    assertThat(pool.tables()).doesNotContain("orphan");
+  }
+
   private Path makeShard(int index) {
     return pool.oracle()
         .makeTable("shard" + index, ROWS.formatted(index * SHARD_ROWS, (index + 1) * SHARD_ROWS));

@@ -8,7 +8,7 @@ import scala.util.Using
 import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.{Path => HadoopPath}
 
-import carpool.node.{Download, PackedText, StoreClient}
+import carpool.node.{Download, PackedText, ParentCommand, StoreClient}
 import carpool.pool.{Output, Pool}
 import carpool.shuffle.worker.Folders
 import carpool.spark.CommandMain
@@ -43,6 +43,7 @@ object GetMain {
           Files.delete(part)
         }
       )
+      ParentCommand.haltIfGone()
       folder.publish()
     }.get
 }

@@ -87,7 +87,7 @@ final class Cutter(source: Source, survey: Survey, fullChunkBytes: Int = Cutter.
 
   private def foreachRow(firstRow: Long, endRow: Long)(visit: InternalRow => Unit): Unit =
     survey.slices.slice(sliceOf(firstRow), sliceOf(endRow - 1) + 1).foreach { slice =>
-      source.reader.read(slice.file) { rows =>
+      source.whileUnchanged(slice.file)(source.reader.read(slice.file) { rows =>
         val stop = endRow.min(slice.endRow)
         var position = slice.firstRow
         while (position < stop && rows.hasNext) {
@@ -97,7 +97,7 @@ final class Cutter(source: Source, survey: Survey, fullChunkBytes: Int = Cutter.
         }
         if (position < stop || (position == slice.endRow && rows.hasNext))
           throw new Cutter.RowCountChanged(slice.file)
-      }
+      })
     }
 
   private def sliceOf(row: Long): Int = sliceStarts.search(row) match {

@@ -2,7 +2,6 @@ package carpool.spark.load
 
 import java.util.concurrent.CompletableFuture
 
-import scala.util.Using
 import scala.util.chaining._
 
 import carpool.pool.Pool
@@ -44,7 +43,7 @@ object LoadMain {
     }
   }
 
-  private def load(request: LoadRequest): String = Using.Manager { use =>
+  private def load(request: LoadRequest): String = Committing { use =>
     val runtime = Runtime.getRuntime
     val large = request.fullChunkBytes.getOrElse(0).toLong
     val heapBytes = runtime.maxMemory - LargeChunksOnTheirWay * large
@@ -66,7 +65,7 @@ object LoadMain {
     request.shard.fold(load.runOn(finder)) { case (shard, id) =>
       new ShardLoad(request, shard, id, pool, load).runOn(finder)
     }
-  }.get
+  }
 
   private[load] def localSpark(threads: Int): SparkSession = SparkSession
     .builder()

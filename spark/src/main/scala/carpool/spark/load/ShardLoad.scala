@@ -10,7 +10,7 @@ import org.apache.spark.sql.types.{DataType, StructType}
 
 import carpool.coding.{Layout, Shards}
 import carpool.link.Digest
-import carpool.node.Uploader
+import carpool.node.{ParentCommand, Uploader}
 import carpool.pool.{Pool, Segment, UserError}
 import carpool.pool.catalog.{LoadRecord, Shard, ShardFiles, ShardMerger, ShardedLoad}
 import carpool.pool.catalog.ShardedLoad.Cutting
@@ -50,6 +50,7 @@ final class ShardLoad(request: LoadRequest, shard: Shard, id: String, pool: Pool
           val record = new LoadRecord(draft.load.estimatedBytes, draft.load.source, files)
           val lease = uploader.lease
           val segment = load.segmentOf(draft.copy(load = record), uploader, lease)
+          ParentCommand.haltIfGone()
           if (!loads.store(agreed, shard.index, segment, lease)) alreadyComplete(stamps)
           else {
             val stored = load.summary(draft, segment, uploader.wireBytes)
@@ -100,7 +101,8 @@ final class ShardLoad(request: LoadRequest, shard: Shard, id: String, pool: Pool
     load.draft(source, survey, layouts, cutting.later.asScala.toSeq, cuts, uploader)
   }
 
-  private def complete(agreed: ShardedLoad): String =
+  private def complete(agreed: ShardedLoad): String = {
+    ParentCommand.haltIfGone()
     loads
       .complete(agreed)
       .toScala
@@ -112,6 +114,7 @@ final class ShardLoad(request: LoadRequest, shard: Shard, id: String, pool: Pool
         } else if (loads.completed(request.table, id).isPresent) s"load $id is complete"
         else throw dropped
       }
+  }
 
   private def completed(agreed: ShardedLoad, shards: Seq[Segment]): String = {
     val rows = shards.map(_.chunks.asScala.map(_.rows).sum)

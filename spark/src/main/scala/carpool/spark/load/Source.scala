@@ -57,6 +57,15 @@ final class Source private[load] (
     all.sortBy(_.toPath.toString).sortBy(_.partitionValues)(byValue)
   }
 
+  private[load] lazy val versions = new FileVersions(
+    relation.sparkSession.sessionState.newHadoopConfWithOptions(relation.options),
+    relation.location.isInstanceOf[InMemoryFileIndex]
+  )
+
+  /** Refuses a file that changes. A recorded plan's source lists none, as its chunks have digests. */
+  def whileUnchanged[T](file: PartitionedFile)(read: => T): T =
+    if (files.isEmpty) read else versions.reading(file)(read)
+
   def paths: Seq[Path] = files.map(_.toPath)
 
   def fileCount: Int = files.size

@@ -32,7 +32,8 @@ object Survey {
 
   def of(source: Source, workers: Workers): Survey = {
     val files = source.slices
-    val bounds = workers.map(files)(source.reader.count).scanLeft(0L)(_ + _)
+    val counts = workers.map(files)(file => source.whileUnchanged(file)(source.reader.count(file)))
+    val bounds = counts.scanLeft(0L)(_ + _)
     val slices = files.indices.map(i => CountedSlice(files(i), bounds(i), bounds(i + 1)))
     val filled = slices.filter(_.rows > 0)
     Survey(filled, estimateBytes(source, filled, workers), source.partitionFolders(filled))

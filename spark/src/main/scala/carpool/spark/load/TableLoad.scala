@@ -12,7 +12,7 @@ import org.apache.spark.sql.catalyst.util.CharVarcharUtils
 import org.apache.spark.sql.types.{DataType, Metadata, StructField, StructType}
 
 import carpool.coding.{Chunking, Cut, Family, LargeTables, Layout, MirroredChunking, Stripes}
-import carpool.node.{StoreClient, Uploader}
+import carpool.node.{ParentCommand, StoreClient, Uploader}
 import carpool.node.Uploader.Upload
 import carpool.pool.{PartitionFolder, Catalog, Lease, Pool, Segment, StoredFile, Table}
 import carpool.pool.{UnavailableException, UserError}
@@ -129,10 +129,17 @@ final class TableLoad(
   private def store(schemaJson: String, definition: TableDefinition)(
       uploadWith: Uploader => Seq[Draft]
   ): String =
-    Using.resource(new Uploader(pool)) { uploader =>
+    Committing { use =>
+      val uploader = use(new Uploader(pool))
       val drafts = uploadWith(uploader)
       val lease = uploader.lease
       val segments = drafts.map(segmentOf(_, uploader, lease))
+      val done =
+        if (existing.isEmpty) "loaded" else if (request.append) "appended to" else "replaced"
+      // Wording this asks the pool, and after the commit nothing may fail.
+      val line =
+        s"$done ${request.table}: ${summary(drafts.last, segments.last, uploader.wireBytes)}"
+      ParentCommand.haltIfGone()
       val table = new Table(request.table, schemaJson, definition, segments.asJava)
       request.overwrite match {
         case _ if request.append =>
@@ -140,9 +147,7 @@ final class TableLoad(
         case Some(overwrite) => catalog.commit(table, overwrite, lease)
         case None => catalog.commit(table, lease)
       }
-      val done =
-        if (existing.isEmpty) "loaded" else if (request.append) "appended to" else "replaced"
-      s"$done ${request.table}: ${summary(drafts.last, segments.last, uploader.wireBytes)}"
+      line
     }
 
   private[load] def segmentOf(draft: Draft, uploader: Uploader, lease: Lease): Segment =

@@ -275,6 +275,26 @@ class CuttingTest {
     assertThat(error.getMessage).contains("changed")
   }
 
+  @Test def aFileThatIsReplacedByOneWithAsManyRowsIsRefused(@TempDir dir: Path): Unit = {
+    val file = write(dir, "a", "1", "2", "3")
+    val source = find(Origin(file.toString, Some("text")))
+    val survey = Survey.of(source, workers)
+    val next = write(dir, "next", "4", "5", "6")
+    Files.setLastModifiedTime(next, Files.getLastModifiedTime(file))
+    Files.move(next, file, java.nio.file.StandardCopyOption.ATOMIC_MOVE)
+    val cuts = Seq(new Cut(3, List[Integer](0, 1).asJava))
+    val cutter = new Cutter(source, survey)
+    assertThat(assertThrows(classOf[UserError], () => cutter.cut(cuts, workers)(identity)))
+      .hasMessageContaining("changed while it was read")
+  }
+
+  @Test def aFileThatHasGrownSinceItWasListedIsRefused(@TempDir dir: Path): Unit = {
+    val source = find(Origin(write(dir, "a", "1").toString, Some("text")))
+    write(dir, "a", "2", "3", "4")
+    assertThat(assertThrows(classOf[UserError], () => load(source)))
+      .hasMessageContaining("changed while it was read")
+  }
+
   private case class Loaded(schema: StructType, cuts: Seq[Cut], chunks: Seq[Chunk]) {
     def rows: Seq[Row] = decode(schema, chunks)
   }

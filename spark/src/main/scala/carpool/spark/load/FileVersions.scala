@@ -1,0 +1,65 @@
+package carpool.spark.load
+
+import java.io.FileNotFoundException
+import java.nio.file.{Files, NoSuchFileException}
+import java.util.concurrent.ConcurrentHashMap
+
+import scala.jdk.CollectionConverters._
+
+import org.apache.hadoop.conf.Configuration
+import org.apache.hadoop.fs.{EtagSource, LocalFileSystem, Path}
+import org.apache.hadoop.hdfs.protocol.HdfsFileStatus
+import org.apache.spark.sql.execution.datasources.PartitionedFile
+
+import carpool.link.Digest
+import carpool.pool.UserError
+import carpool.spark.hadoop.FileSystems
+
+/**
+ * Holds each file of a source to one version. A load opens a file by its name many times, and would
+ * otherwise mix the rows of two versions if the file were replaced meanwhile. Thread-safe.
+ *
+ * @param hasListedTimes false if the files' times come from a log, and not from their file system
+ */
+private final class FileVersions(conf: Configuration, hasListedTimes: Boolean) {
+  private val first = new ConcurrentHashMap[Path, Long]
+
+  /**
+   * A hash of all that the file system says of the file's content without reading it.
+   *
+   * @throws UserError unless the file is as it was listed, and as the first call found it
+   */
+  def of(file: PartitionedFile): Long = FileSystems.explaining("open", file.toPath.toString) {
+    val path = file.toPath
+    val files = path.getFileSystem(conf)
+    try {
+      val status = files.getFileStatus(path)
+      val more = (files, status) match {
+        // The time of the last change to the inode is one that no tool can set back.
+        case (local: LocalFileSystem, _) =>
+          val facts = Files.readAttributes(local.pathToFile(path).toPath, "unix:ino,ctime")
+          facts.asScala.toSeq.sortBy(_._1).map(_._2).mkString(" ")
+        case (_, hdfs: HdfsFileStatus) => hdfs.getFileId.toString
+        case (_, stored: EtagSource) => String.valueOf(stored.getEtag)
+        case _ => ""
+      }
+      val hasher = Digest.hasher.putLong(status.getLen).putLong(status.getModificationTime)
+      val version = hasher.putString(more).finish.low
+      val isAsListed = status.getLen == file.fileSize &&
+        (!hasListedTimes || status.getModificationTime == file.modificationTime)
+      if (!isAsListed || first.computeIfAbsent(path, _ => version) != version) throw changed(path)
+      version
+    } catch { case _: FileNotFoundException | _: NoSuchFileException => throw changed(path) }
+  }
+
+  /** Returns what `read` gives, provided that the file had the same version before and after it. */
+  def reading[T](file: PartitionedFile)(read: => T): T = {
+    of(file)
+    // A change is also the better explanation of a failure to read.
+    try read
+    finally of(file)
+  }
+
+  private def changed(file: Path) =
+    new UserError(s"${ReadErrors.shown(file.toString)} changed while it was read; load it again")
+}
