@@ -21,5 +21,8 @@ Where the file system has no links at all, `get` refuses a folder that exists.
 
 A shell that is in the folder while another process exchanges it stays in the old one, and must `cd` again.
 
+**Which files are the earlier output's** is recorded in `.carpool-files`, which is replaced in the same step as the parts (`OutputList`). It has only names, so
+`diff -r` still finds two equal outputs equal.
+
 `KilledGetTest` has `strace` kill the process at each rename and each unlink in turn, for both ways, and reads the order of the syncs from the trace.
 It cannot show a real power loss.

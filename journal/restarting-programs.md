@@ -78,8 +78,8 @@ allows every commit, and for files the program's process commits the one run of 
 
 A check of the journal before a commit is not enough, since a process can be paused between the check and the act. So the file system does
 the fencing (`StagingFolder`). A try changes the target only by renames out of its own folder, or into it in place of a delete. Its successor
-removes that folder first. The renames use a subfolder that is made once, before the check, because a task that is still writing would
-make the staging folder itself again. `StagingFolderTest` pauses a try before each of its steps in turn.
+takes that folder from it first ([saving-to-paths.md](saving-to-paths.md)). The folder is made once, before the check, and is not the staging folder, because a task that is still writing would
+make that again. `StagingFolderTest` pauses a try before each of its steps in turn.
 
 A program's own `delete` or `rename` cannot be turned into such a rename without changing what it means. It is checked against the journal,
 and then against the clock in case the process slept while it waited. That leaves the instant between the last check and the call.

@@ -5,6 +5,7 @@ import carpool.cli.job.Lookup;
 import carpool.cli.job.OutputFolder;
 import carpool.cli.text.Progress;
 import carpool.node.Download;
+import carpool.node.OutputList;
 import carpool.node.StoreClient;
 import carpool.pool.JobRecord;
 import carpool.pool.Output;
@@ -41,7 +42,7 @@ final class GetCommand extends PoolCommand {
       index = "1",
       paramLabel = "DIR",
       description =
-          "Where to put the part files, here or in a Hadoop file system. They replace any that are there.")
+          "Where to put the part files, here or in a Hadoop file system. They replace the output that was last fetched there.")
   private String target;
 
   @Option(
@@ -88,7 +89,8 @@ final class GetCommand extends PoolCommand {
                 shard == null ? output.files() : shard.of(output.files()),
                 file -> {});
         if (Location.isUri(target)) {
-          Files.createFile(folder.draft().resolve("_SUCCESS")); // As in any Hadoop file system.
+          Files.createFile(
+              folder.draft().resolve(OutputList.SUCCESS)); // As in any Hadoop file system.
         }
         folder.publish();
       }

@@ -38,7 +38,8 @@ final class ReferenceCommand extends PoolCommand {
   @Parameters(
       index = "1",
       paramLabel = "DIR",
-      description = "Where to put the part files. They replace any that are there.")
+      description =
+          "Where to put the part files. They replace the output that was last fetched there.")
   private Path target;
 
   @Option(

@@ -1,9 +1,9 @@
 package carpool.node;
 
 import carpool.link.RefusedException;
-import carpool.link.UnreachableException;
 import carpool.pool.PoolSpec;
 import carpool.pool.StoredFile;
+import carpool.pool.UnavailableException;
 import carpool.pool.UserError;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -35,7 +35,8 @@ public record Download(
   /**
    * Nothing is written to the folder after this has returned or thrown.
    *
-   * @throws UserError that names a file of which no copy could be had
+   * @throws UserError that names a file of which no copy could be had. It is an {@link
+   *     UnavailableException} if a holder was merely out of reach.
    */
   public void into(Path folder, List<StoredFile> files, Arrival arrival)
       throws IOException, InterruptedException {
@@ -66,15 +67,21 @@ public record Download(
     Files.createDirectories(target.getParent());
     try {
       Comparator<Integer> liveFirst = Comparator.comparing(node -> !live.contains(node));
-      store.download(file.withHolders(file.holders().stream().sorted(liveFirst).toList()), target);
+      // One that has left the pool will not come back.
+      List<Integer> holders =
+          file.holders().stream()
+              .filter(id -> spec.nodes().contains(spec.node(id)))
+              .sorted(liveFirst)
+              .toList();
+      store.download(file.withHolders(holders), target);
       arrival.accept(target);
       return target;
-    } catch (RefusedException | UnreachableException e) {
+    } catch (RefusedException e) {
       List<String> holders = file.holders().stream().map(id -> spec.node(id).name()).toList();
-      throw new UserError(
+      throw StoreClient.asUserError(
+          e,
           "no intact copy of %s can be had from %s. If they are down or cut off from here, mend that (`carpool up` restarts them). Otherwise it is lost: make it anew with `carpool run --again`."
-              .formatted(file.name(), String.join(" or ", holders)),
-          e);
+              .formatted(file.name(), String.join(" or ", holders)));
     }
   }
 }

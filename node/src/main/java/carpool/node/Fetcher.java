@@ -32,10 +32,12 @@ final class Fetcher {
    * target} holds the verified, unsynced blob. Each holder starts from the beginning, so that wrong
    * bytes have one culprit.
    *
-   * @throws RefusedException {@link StoreClient#GONE}, leaving anything in the target
+   * @throws RefusedException {@link StoreClient#GONE}, leaving anything in the target. It
+   *     suppresses the failure of each holder that may still have a copy.
    */
   void fetch(StoredFile file, Path target, Meter meter) throws IOException {
     List<String> failures = new ArrayList<>();
+    List<RuntimeException> unanswered = new ArrayList<>();
     RollCall holders = new RollCall(file.holders(), holder -> window(holder, file, 0, 0, meter));
     while (holders.hasNext()) {
       RollCall.Answer answer = holders.next();
@@ -50,15 +52,22 @@ final class Fetcher {
         new StoreClient(calls).verify(holder, file.digest());
       } catch (RefusedException | UnreachableException e) {
         failures.add("node " + holder + ": " + e.getMessage());
+        if (!(e instanceof RefusedException refused)
+            || refused.code() == RefusedException.UNEXPECTED) {
+          unanswered.add(e);
+        }
       }
     }
-    throw new RefusedException(
-        StoreClient.GONE,
-        "no intact copy of "
-            + file.name()
-            + " can be reached ("
-            + String.join("; ", failures)
-            + ")");
+    var gone =
+        new RefusedException(
+            StoreClient.GONE,
+            "no intact copy of "
+                + file.name()
+                + " can be reached ("
+                + String.join("; ", failures)
+                + ")");
+    unanswered.forEach(gone::addSuppressed);
+    throw gone;
   }
 
   private Digest read(int holder, StoredFile file, OutputStream out, Meter meter)

@@ -7,6 +7,8 @@ import carpool.link.RefusedException;
 import carpool.link.WireReader;
 import carpool.link.WireWriter;
 import carpool.pool.StoredFile;
+import carpool.pool.UnavailableException;
+import carpool.pool.UserError;
 import carpool.shuffle.protocol.DiskBudget;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -88,6 +90,12 @@ public final class StoreClient {
     return ask(node, request, new Meter(), in -> in.ints().stream().map(digests::get).toList());
   }
 
+  /** See {@link SharedFolders}. */
+  public CompletableFuture<Boolean> seesFolder(int node, Path stagingFolder) {
+    WireWriter request = StoreOp.SEES_FOLDER.request().string(stagingFolder.toString());
+    return ask(node, request, new Meter(), WireReader::bool);
+  }
+
   public CompletableFuture<StoreStats> stats(int node) {
     return ask(
         node,
@@ -121,6 +129,25 @@ public final class StoreClient {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /**
+   * A {@link #download} for a command that a user is waiting for.
+   *
+   * @throws UserError as {@link #asUserError} gives it
+   */
+  public void downloadForCommand(StoredFile file, Path target) {
+    try {
+      download(file, target);
+    } catch (RefusedException gone) {
+      throw asUserError(gone, gone.getMessage() + ". See `carpool status`.");
+    }
+  }
+
+  /** A download is worth trying again unless every holder has denied having an intact copy. */
+  static UserError asUserError(RefusedException gone, String message) {
+    boolean mayStillExist = gone.getSuppressed().length > 0;
+    return mayStillExist ? new UnavailableException(message, gone) : new UserError(message, gone);
   }
 
   private <T> CompletableFuture<T> ask(

@@ -29,7 +29,9 @@ enum StoreOp {
   /** scratch name → nothing. */
   HASH_SO_FAR,
   /** digests → the positions of those that the node lacks or knows to be damaged. It reads none. */
-  LACKING;
+  LACKING,
+  /** the path of a program's staging folder → whether the node sees it. */
+  SEES_FOLDER;
 
   /** The first byte of the store's requests and frames. */
   static final int SERVICE = 1;

@@ -70,6 +70,11 @@ final class StoreService implements CallHandler, FrameHandler {
     try {
       WireReader in = new WireReader(request);
       StoreOp op = StoreOp.read(in);
+      if (op == StoreOp.SEES_FOLDER) {
+        String folder = in.string();
+        in.end();
+        return SharedFolders.look(folder).thenApply(sees -> new WireWriter().bool(sees).toBytes());
+      }
       Work work = parse(op, in, request);
       in.end();
       Executor executor = op == StoreOp.COPY ? copyThreads : Runnable::run;
@@ -116,6 +121,7 @@ final class StoreService implements CallHandler, FrameHandler {
       case STATS -> this::stats;
       case HASH_SO_FAR -> hashSoFar(in.string());
       case LACKING -> lacking(in.list(WireReader::digest));
+      case SEES_FOLDER -> throw new IllegalArgumentException("it has a thread of its own");
     };
   }
 

@@ -17,6 +17,8 @@ import carpool.link.Transmission;
 import carpool.link.WireReader;
 import carpool.node.BlobStore.Claimant;
 import carpool.pool.StoredFile;
+import carpool.pool.UnavailableException;
+import carpool.pool.UserError;
 import carpool.shuffle.protocol.DiskBudget;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -196,6 +198,22 @@ class StoreTest {
     assertThat(folder).isEmptyDirectory();
     assertRefused(StoreClient.GONE, () -> await(client.copy(2, heldBy(0, 1))));
     assertThat(nodes.get(2).disk.usedBytes()).isZero();
+  }
+
+  @Test
+  void aCommandIsWorthRetryingOnlyIfAHolderWasOutOfReach() throws IOException {
+    ThrowingCallable fetch = () -> client.downloadForCommand(heldBy(0, 1), dir.resolve("got"));
+    assertThatThrownBy(fetch).isExactlyInstanceOf(UserError.class);
+    servers.get(1).close();
+    assertThatThrownBy(fetch).isInstanceOf(UnavailableException.class);
+  }
+
+  @Test
+  void aNodeSaysWhetherItSeesAStagingFolderButLooksForNothingElse() throws IOException {
+    Path staging = Files.createDirectory(dir.resolve(".carpool-staging-1"));
+    assertThat(await(client.seesFolder(0, staging))).isTrue();
+    assertThat(await(client.seesFolder(0, dir.resolve(".carpool-staging-2")))).isFalse();
+    assertRefused(StoreClient.BAD_REQUEST, () -> await(client.seesFolder(0, dir)));
   }
 
   @Test

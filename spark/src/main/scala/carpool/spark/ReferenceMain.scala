@@ -33,7 +33,7 @@ object ReferenceMain {
         import process.{scratch, session}
         val tables =
           pool.journal.tablesAsDecided(record, pool.snapshots.read.tablesFor(record)).asScala.toSeq
-        val reference = new Reference(process.store.download, scratch)
+        val reference = new Reference(process.store.downloadForCommand, scratch)
         val folder = Files.createDirectories(Path.of(args(2)))
         if (record.job.kind == Job.APPLICATION) {
           val application = new ApplicationReference(record, reference, scratch)

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import carpool.system.harness.Host;
 import carpool.system.harness.Meanwhile;
+import carpool.system.harness.Outcome;
 import carpool.system.harness.Parcels;
 import carpool.system.harness.TestNode;
 import carpool.system.harness.TestPool;
@@ -52,8 +53,9 @@ class LostPairTest {
     client.join().succeeds();
     pool.oracle().assertAnswers(pool.get("struck"), SLOW_REDUCE);
     Path partial = pool.folder().root().resolve("partial");
-    pool.carpool("get", "earlier", partial)
-        .failsSaying("no intact copy", pair.get(0).name(), pair.get(1).name(), "--again");
+    Outcome get = pool.carpool("get", "earlier", partial);
+    get.failsSaying("no intact copy", pair.get(0).name(), pair.get(1).name(), "--again");
+    assertThat(get.status()).as("its holders may come back").isEqualTo(Outcome.UNAVAILABLE);
     assertThat(partial).doesNotExist();
 
     pool.carpool("run", "--again", "--coding", 4, earlier).succeeds();

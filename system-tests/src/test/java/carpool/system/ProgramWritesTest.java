@@ -242,6 +242,18 @@ class ProgramWritesTest {
     assertThat(linesIn(renewed)).hasSize(5);
   }
 
+  @Test
+  void aSaveThatWouldVanishOrMixWithAnotherIsRefused() throws IOException {
+    FileTree out = pool.folder().resolve("contested");
+    // As on an analyst's machine, the nodes lack the client's working folder.
+    List<String> elsewhere = List.of("env", "JAVA_TOOL_OPTIONS=-Duser.dir=/no/such/laptop");
+
+    pool.carpoolUnder(elsewhere, "run", PROGRAMS.resolve("unsafe_saves.py"), "--", out.root())
+        .failsSaying("report.csv, were not saved");
+
+    assertThat(linesIn(out)).containsExactly("another writer");
+  }
+
   /** The arguments of `run` for a script whose own first argument is its gate. */
   private Object[] command(String script, Object... arguments) {
     Path gate = PROGRAMS.resolve("gate.py");

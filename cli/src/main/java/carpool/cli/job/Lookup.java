@@ -4,9 +4,14 @@ import carpool.pool.JobRecord;
 import carpool.pool.Journal;
 import carpool.pool.Night;
 import carpool.pool.UserError;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** Finds the job or the night that the user means, or throws a {@link UserError}. */
 public record Lookup(Journal journal) {
+  /** As many as `carpool history` shows. */
+  private static final int MIN_ID_CHARS = 8;
+
   public JobRecord job(String name) {
     return journal
         .job(name)
@@ -17,7 +22,8 @@ public record Lookup(Journal journal) {
   }
 
   /**
-   * @param wanted the start of its id, or its name, or null. The latest such night is taken.
+   * @param wanted its name, or at least the first eight characters of its id, or null. The latest
+   *     such night is taken.
    */
   public Night night(String wanted) {
     if (wanted == null) {
@@ -26,9 +32,15 @@ public record Lookup(Journal journal) {
           .orElseThrow(
               () -> new UserError("nothing has run on this pool yet. Start with `carpool run`."));
     }
-    return journal.history().nights(Integer.MAX_VALUE).stream()
-        .filter(night -> !wanted.isEmpty())
-        .filter(night -> night.name().equals(wanted) || night.id().startsWith(wanted))
+    return among(journal.history().nights(Integer.MAX_VALUE), wanted);
+  }
+
+  /** A name such as 7 also begins one id in 16, so names come first and short ids do not count. */
+  static Night among(List<Night> latestFirst, String wanted) {
+    return Stream.concat(
+            latestFirst.stream().filter(night -> !wanted.isEmpty() && night.name().equals(wanted)),
+            latestFirst.stream()
+                .filter(night -> wanted.length() >= MIN_ID_CHARS && night.id().startsWith(wanted)))
         .findFirst()
         .orElseThrow(
             () -> new UserError("there is no night '" + wanted + "'. See `carpool history`."));

@@ -5,6 +5,7 @@ import carpool.cli.output.FolderExchange;
 import carpool.cli.output.LinkSwitch;
 import carpool.cli.output.Replacement;
 import carpool.cli.output.StagingFolder;
+import carpool.node.OutputList;
 import carpool.node.PackedText;
 import carpool.pool.DurableFiles;
 import carpool.pool.UserError;
@@ -14,12 +15,13 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.List;
 import java.util.stream.Stream;
 
 /**
  * A folder that gets all of a job's part files or none, even if this process is killed. They are
- * written to a hidden draft, and {@link #publish} syncs them and puts them in place of any earlier
- * parts in one step. The user's other files there stay. See journal/local-get.md.
+ * written to a hidden draft, and {@link #publish} syncs them and puts them in place of the earlier
+ * output's files in one step. The user's other files there stay. See journal/local-get.md.
  */
 public final class OutputFolder implements Closeable {
   private final Path target;
@@ -50,6 +52,11 @@ public final class OutputFolder implements Closeable {
   public void publish() throws IOException {
     for (Path part : Folders.list(draft())) {
       unpackIfText(part);
+    }
+    try (Stream<Path> tree = Files.walk(draft())) {
+      List<String> files =
+          tree.filter(Files::isRegularFile).map(file -> "" + draft().relativize(file)).toList();
+      Files.write(draft().resolve(OutputList.FILE), OutputList.contentFor(files));
     }
     try (Stream<Path> tree = Files.walk(draft())) {
       for (Path path : tree.toList()) {

@@ -135,7 +135,7 @@ public final class PlanRecorder {
     }
     Path copy = Files.createTempFile("carpool-shipped", "");
     try {
-      store.download(file, copy);
+      store.downloadForCommand(file, copy);
       return Files.readAllBytes(copy);
     } finally {
       Files.deleteIfExists(copy);

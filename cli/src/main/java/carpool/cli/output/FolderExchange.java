@@ -3,6 +3,7 @@ package carpool.cli.output;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import carpool.cli.host.Folders;
+import carpool.node.OutputList;
 import carpool.pool.DurableFiles;
 import com.sun.jna.Function;
 import com.sun.jna.Platform;
@@ -10,6 +11,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -47,7 +50,10 @@ public final class FolderExchange {
     Path other = staging.path().resolve("exchanged");
     boolean keepsFolders =
         replacement.kept().stream()
-            .anyMatch(entry -> Files.isDirectory(target.resolve(entry), NOFOLLOW_LINKS));
+            .anyMatch(
+                entry ->
+                    Files.isDirectory(target.resolve(entry), NOFOLLOW_LINKS)
+                        || !Files.exists(replacement.draft().resolve(entry).getParent()));
     if (keepsFolders || !isPossible(target)) {
       return false;
     }
@@ -102,18 +108,29 @@ public final class FolderExchange {
     }
   }
 
-  /** Moves over what another program put into the old folder while the new one was being built. */
+  /**
+   * Moves over what another program put into the old folder while the new one was being built. That
+   * folder's list is read anew, since another {@code get} may have replaced the output meanwhile.
+   */
   private static void keepLateFiles(Replacement replacement, Path old) throws IOException {
+    OutputList earlier = Replacement.listIn(old);
     Set<Path> known = new HashSet<>(replacement.removed());
     known.addAll(replacement.kept());
-    known.addAll(replacement.folders());
-    for (Path folder : replacement.folders()) {
-      if (Files.isDirectory(old.resolve(folder))) {
-        for (Path entry : Folders.list(old.resolve(folder))) {
-          Path name = old.relativize(entry);
-          if (!known.contains(name) && !Replacement.isOutput(name)) {
-            Files.move(entry, replacement.target().resolve(name), StandardCopyOption.ATOMIC_MOVE);
-          }
+    known.addAll(replacement.added());
+    Deque<Path> folders = new ArrayDeque<>(List.of(old));
+    while (!folders.isEmpty()) {
+      for (Path entry : Folders.list(folders.remove())) {
+        Path name = old.relativize(entry);
+        Path place = replacement.target().resolve(name);
+        String subject = OutputList.subjectOf(name.toString());
+        if (Files.isDirectory(entry, NOFOLLOW_LINKS)
+            && (earlier.hasFolder(name.toString()) || replacement.folders().contains(name))) {
+          folders.add(entry);
+        } else if (!known.contains(name)
+            && !earlier.hasFile(subject)
+            && !replacement.added().contains(Path.of(subject))) {
+          Files.createDirectories(place.getParent());
+          Files.move(entry, place, StandardCopyOption.ATOMIC_MOVE);
         }
       }
     }

@@ -80,9 +80,10 @@ public final class LinkSwitch {
    * Gives the old files a second name, by which they can be reached once links take their place.
    */
   private static void prepare(Replacement replacement, Path work) throws IOException {
-    Path old = work.resolve(OLD);
-    for (Path folder : replacement.folders()) {
-      Files.createDirectory(old.resolve(folder));
+    Path old = Files.createDirectory(work.resolve(OLD));
+    Set<Path> folders = new TreeSet<>(Set.of(old));
+    for (Path file : replacement.removed()) {
+      folders.add(Files.createDirectories(old.resolve(file).getParent()));
     }
     try {
       for (Path file : replacement.removed()) {
@@ -95,13 +96,16 @@ public final class LinkSwitch {
               .formatted(replacement.target(), e.getMessage()),
           e);
     }
-    for (Path folder : replacement.folders()) {
-      DurableFiles.sync(old.resolve(folder));
+    for (Path folder : folders) {
+      DurableFiles.sync(folder);
     }
     DurableFiles.sync(work);
   }
 
-  /** Puts the files that the links lead to in their place, and deletes those that lead nowhere. */
+  /**
+   * Puts the files that the links lead to in their place. The other links go, and so do the folders
+   * that only they were in.
+   */
   private void finish() throws IOException {
     Set<Path> names = names();
     for (Path name : names) {
@@ -115,6 +119,11 @@ public final class LinkSwitch {
         } else if (file.getParent().toRealPath().startsWith(work)) {
           Files.move(file, link, ATOMIC_MOVE);
         }
+      }
+    }
+    for (Path folder : foldersOf(names)) {
+      if (!folder.equals(target) && isRealFolder(folder) && Folders.list(folder).isEmpty()) {
+        Files.delete(folder);
       }
     }
     syncFoldersOf(names);
@@ -145,8 +154,12 @@ public final class LinkSwitch {
     Files.move(Files.createSymbolicLink(work.resolve("link"), leadingTo), place, ATOMIC_MOVE);
   }
 
+  private List<Path> foldersOf(Set<Path> names) {
+    return names.stream().map(name -> target.resolve(name).getParent()).distinct().toList();
+  }
+
   private void syncFoldersOf(Set<Path> names) throws IOException {
-    for (Path folder : names.stream().map(n -> target.resolve(n).getParent()).distinct().toList()) {
+    for (Path folder : foldersOf(names)) {
       if (isRealFolder(folder)) {
         DurableFiles.sync(folder);
       }

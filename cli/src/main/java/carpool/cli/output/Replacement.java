@@ -3,7 +3,7 @@ package carpool.cli.output;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import carpool.cli.host.Folders;
-import carpool.pool.ApplicationSpec;
+import carpool.node.OutputList;
 import carpool.pool.UserError;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,15 +15,17 @@ import java.util.List;
  * What changes when a draft replaces the output in a folder that exists. The lists hold paths
  * relative to the draft and the target.
  *
+ * @param earlier says which of the target's files are an earlier output's
  * @param folders the draft's, each before those in it. The first is the empty path. A program that
  *     wrote several times has one for each write.
  * @param added the draft's files
- * @param removed the earlier output's files in those folders
- * @param kept the user's own entries in those folders
+ * @param removed the earlier output's files, also those in folders that the draft lacks
+ * @param kept the user's own entries in any of those folders
  */
 public record Replacement(
     Path draft,
     Path target,
+    OutputList earlier,
     List<Path> folders,
     List<Path> added,
     List<Path> removed,
@@ -32,19 +34,25 @@ public record Replacement(
   /**
    * Only looks.
    *
-   * @throws UserError if something of the user's is in the way
+   * @throws UserError if something of the user's is in the way, or would pass for a part
    */
   public static Replacement of(Path draft, Path target) throws IOException {
     var replacement =
         new Replacement(
             draft,
             target,
+            listIn(target),
             new ArrayList<>(),
             new ArrayList<>(),
             new ArrayList<>(),
             new ArrayList<>());
     replacement.compare(Path.of(""));
     return replacement;
+  }
+
+  static OutputList listIn(Path folder) throws IOException {
+    Path list = folder.resolve(OutputList.FILE);
+    return Files.exists(list) ? OutputList.parse(Files.readAllBytes(list)) : OutputList.MISSING;
   }
 
   private void compare(Path folder) throws IOException {
@@ -56,12 +64,10 @@ public record Replacement(
               .formatted(existing, Files.readSymbolicLink(existing)));
     }
     if (Files.exists(existing)) {
-      if (!Files.isDirectory(existing)) {
+      if (!Files.isDirectory(existing) || isAnotherOutput(folder)) {
         throw inTheWay(existing);
       }
-      for (Path entry : Folders.list(existing)) {
-        sortExisting(target.relativize(entry));
-      }
+      sortEntriesOf(folder);
     }
     for (Path entry : Folders.list(draft.resolve(folder))) {
       if (Files.isDirectory(entry)) {
@@ -72,21 +78,68 @@ public record Replacement(
     }
   }
 
-  private void sortExisting(Path entry) {
-    boolean isFolder = Files.isDirectory(target.resolve(entry), NOFOLLOW_LINKS);
-    if (Files.isRegularFile(draft.resolve(entry))) {
-      if (isFolder) {
-        throw inTheWay(target.resolve(entry));
+  private void sortEntriesOf(Path folder) throws IOException {
+    for (Path existing : Folders.list(target.resolve(folder))) {
+      Path entry = target.relativize(existing);
+      if (Files.isDirectory(draft.resolve(entry))) {
+        continue; // It is compared in its turn.
       }
-      removed.add(entry);
-    } else if (!Files.isDirectory(draft.resolve(entry))) {
-      (isOutput(entry) && !isFolder ? removed : kept).add(entry);
+      if (Files.isDirectory(existing, NOFOLLOW_LINKS)) {
+        sortFolder(entry);
+      } else {
+        sortFile(entry);
+      }
     }
   }
 
-  static boolean isOutput(Path file) {
-    String name = file.getFileName().toString();
-    return name.startsWith("part-") || name.equals(ApplicationSpec.PRINTED);
+  private void sortFile(Path file) {
+    String subject = OutputList.subjectOf(file.toString());
+    boolean isReplaced = Files.isRegularFile(draft.resolve(subject));
+    boolean isChecksum = !subject.equals(file.toString());
+    if (earlier.hasFile(subject)
+        || isReplaced && (isChecksum || subject.equals(OutputList.SUCCESS))) {
+      removed.add(file);
+    } else if (isReplaced) {
+      throw inTheWay(target.resolve(file));
+    } else if (OutputList.looksLikeAPart(file.toString())) {
+      throw wouldBeMixedIn(file);
+    } else {
+      kept.add(file);
+    }
+  }
+
+  /** One that the draft lacks. */
+  private void sortFolder(Path folder) throws IOException {
+    if (Files.exists(draft.resolve(folder))) {
+      throw inTheWay(target.resolve(folder));
+    }
+    if (isAnotherOutput(folder)) {
+      kept.add(folder);
+    } else if (earlier.hasFolder(folder.toString())) {
+      sortEntriesOf(folder);
+    } else {
+      // Without a list, a program's earlier write cannot be told from a copy that the user made.
+      if (earlier.isMissing() && Files.isReadable(target.resolve(folder))) {
+        for (Path file : Folders.list(target.resolve(folder))) {
+          if (earlier.hasFile(target.relativize(file).toString())) {
+            throw wouldBeMixedIn(target.relativize(file));
+          }
+        }
+      }
+      kept.add(folder);
+    }
+  }
+
+  /** Whether that subfolder was itself the target of a {@code get}. */
+  private boolean isAnotherOutput(Path folder) {
+    return !folder.toString().isEmpty()
+        && Files.exists(target.resolve(folder).resolve(OutputList.FILE));
+  }
+
+  private UserError wouldBeMixedIn(Path file) {
+    return new UserError(
+        "%s would pass for a part of the new output, and nothing shows that Carpool may delete it. Move it away or delete it, or name another folder."
+            .formatted(target.resolve(file)));
   }
 
   private static UserError inTheWay(Path entry) {

@@ -22,9 +22,17 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class KilledGetTest {
   private static final Map<String, String> OLD =
-      Map.of("part-0", "old 0", "part-1", "old 1", "w/part-0", "old w");
+      Map.of(
+          "part-00000",
+          "old 0",
+          "part-00001",
+          "old 1",
+          "w/part-00000",
+          "old w",
+          "gone/part-00000",
+          "old g");
   private static final Map<String, String> NEW =
-      Map.of("part-0", "new 0", "part-2", "new 2", "w/part-0", "new w");
+      Map.of("part-00000", "new 0", "part-00002", "new 2", "w/part-00000", "new w");
 
   /** As regular expressions, since processors differ in which of their variants they have. */
   private static final List<String> CALLS =
@@ -40,7 +48,7 @@ class KilledGetTest {
   }
 
   public static void main(String[] args) throws IOException {
-    publish(Path.of(args[0]));
+    publish(Path.of(args[0]), NEW);
   }
 
   /** A file of the user's lets the folder be exchanged. A subfolder takes the switch of links. */
@@ -52,17 +60,18 @@ class KilledGetTest {
       boolean wasKilled = true;
       for (int nth = 1; wasKilled; nth++) {
         Path out = dir.resolve(call + "-" + nth).resolve("out");
-        write(out, OLD);
+        publish(out, OLD);
         write(out, Map.of(usersFile, "mine"));
         String kill = "--inject=%s:signal=KILL:when=%d".formatted(CALLS.get(call), nth);
         wasKilled = traced(out, "--trace=" + CALLS.get(call), kill) != 0;
         assertThat(parts(out)).as(kill).isIn(OLD, NEW);
         seen.add(parts(out));
 
-        publish(out);
+        publish(out, NEW);
         assertThat(parts(out)).isEqualTo(NEW);
         assertThat(out.resolve(usersFile)).hasContent("mine");
         assertThat(visible(out)).noneMatch(Files::isSymbolicLink);
+        assertThat(out.resolve("gone")).doesNotExist();
         assertThat(out.resolve(".carpool-switch")).doesNotExist();
         assertThat(nth).as("it never ran to its end").isLessThan(50);
       }
@@ -76,7 +85,7 @@ class KilledGetTest {
     String calls = Files.readString(dir.resolve("trace"));
     int rename = calls.indexOf(dir.resolve("out") + "\"");
     assertThat(calls.substring(0, rename))
-        .contains("/part-0>", "/part-2>", "/w/part-0>", "/w>", "/new>");
+        .contains("/part-00000>", "/part-00002>", "/w/part-00000>", "/w>", "/new>");
     assertThat(calls.substring(rename)).contains("<" + dir + ">");
   }
 
@@ -90,9 +99,9 @@ class KilledGetTest {
     return new ProcessBuilder(command).redirectErrorStream(true).start().waitFor();
   }
 
-  private static void publish(Path out) throws IOException {
+  private static void publish(Path out, Map<String, String> files) throws IOException {
     try (var folder = new OutputFolder(out)) {
-      write(folder.draft(), NEW);
+      write(folder.draft(), files);
       folder.publish();
     }
   }

@@ -4,12 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import carpool.cli.host.Folders;
+import carpool.pool.UserError;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OutputFolderTest {
   @TempDir Path dir;
@@ -17,7 +22,7 @@ class OutputFolderTest {
   @Test
   void anAbandonedDraftLeavesNothing() throws IOException {
     try (var folder = new OutputFolder(dir.resolve("deep/out"))) {
-      Files.writeString(folder.draft().resolve("part-0"), "half");
+      Files.writeString(folder.draft().resolve("part-00000"), "half");
     }
 
     assertThat(dir).isEmptyDirectory();
@@ -25,10 +30,10 @@ class OutputFolderTest {
 
   @Test
   void anAbandonedDraftLeavesEarlierPartsAlone() throws IOException {
-    Path earlier = Files.writeString(dir.resolve("part-0"), "whole");
+    Path earlier = Files.writeString(dir.resolve("part-00000"), "whole");
 
     try (var folder = new OutputFolder(dir)) {
-      Files.writeString(folder.draft().resolve("part-0"), "half");
+      Files.writeString(folder.draft().resolve("part-00000"), "half");
     }
 
     assertThat(Folders.list(dir)).containsExactly(earlier);
@@ -38,24 +43,24 @@ class OutputFolderTest {
   @Test
   void publishingMakesMissingParents() throws IOException {
     try (var folder = new OutputFolder(dir.resolve("deep/out"))) {
-      Files.writeString(folder.draft().resolve("part-0"), "whole");
+      Files.writeString(folder.draft().resolve("part-00000"), "whole");
       folder.publish();
     }
 
-    assertThat(dir.resolve("deep/out/part-0")).hasContent("whole");
+    assertThat(dir.resolve("deep/out/part-00000")).hasContent("whole");
     assertThat(Folders.list(dir)).hasSize(1);
   }
 
   @Test
   void aLinkedSubfolderIsRefusedAndNothingChanges() throws IOException {
     Path elsewhere = Files.createDirectory(dir.resolve("elsewhere"));
-    Path precious = Files.writeString(elsewhere.resolve("part-9"), "precious");
+    Path precious = Files.writeString(elsewhere.resolve("part-00009"), "precious");
     Path out = Files.createDirectory(dir.resolve("out"));
-    Path earlier = Files.writeString(out.resolve("part-0"), "whole");
+    Path earlier = Files.writeString(out.resolve("part-00000"), "whole");
     Files.createSymbolicLink(out.resolve("second"), elsewhere);
     try (var folder = new OutputFolder(out)) {
       Files.writeString(
-          Files.createDirectory(folder.draft().resolve("second")).resolve("part-0"), "");
+          Files.createDirectory(folder.draft().resolve("second")).resolve("part-00000"), "");
       assertThatThrownBy(folder::publish).hasMessageContaining("second is a link");
     }
     assertThat(Folders.list(elsewhere)).containsExactly(precious);
@@ -67,16 +72,98 @@ class OutputFolderTest {
     Path out = Files.createDirectory(dir.resolve("out"));
     Files.setPosixFilePermissions(out, PosixFilePermissions.fromString("rwxr-x---"));
     Path precious = Files.writeString(dir.resolve("precious"), "precious");
-    Files.createSymbolicLink(out.resolve("part-0"), precious);
+    Files.createSymbolicLink(out.resolve("part-00000"), precious);
     Path named = Files.createSymbolicLink(dir.resolve("latest"), out);
     try (var folder = new OutputFolder(named)) {
-      Files.writeString(folder.draft().resolve("part-0"), "new");
+      Files.writeString(folder.draft().resolve("part-00000"), "new");
       folder.publish();
     }
-    assertThat(out.resolve("part-0")).hasContent("new");
+    assertThat(out.resolve("part-00000")).hasContent("new");
     assertThat(precious).hasContent("precious");
     assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(out)))
         .isEqualTo("rwxr-x---");
     assertThat(Folders.list(dir)).containsExactly(named, out, precious);
+  }
+
+  /** A file of the user's lets the folder be exchanged. A subfolder takes the switch of links. */
+  @ParameterizedTest
+  @ValueSource(strings = {"part-numbers.xlsx", "part-time/drivers.csv", "rejects/why.txt"})
+  void anEarlierOutputGoesWithItsFoldersAndChecksumsAndNothingElseDoes(String usersFile)
+      throws IOException {
+    Path out = dir.resolve("out");
+    write(out, usersFile);
+    get(out, "invoices/part-00000.parquet", "rejects/part-00000.parquet", "_stdout");
+    write(out, "invoices/.part-00000.parquet.crc", "rejects/.part-00000.parquet.crc");
+
+    get(out, "invoices/part-00000.parquet");
+    assertThat(filesIn(out)).containsExactlyInAnyOrder("invoices/part-00000.parquet", usersFile);
+    assertThat(Files.exists(out.resolve("rejects"))).isEqualTo(usersFile.startsWith("rejects"));
+
+    get(out, "part-00000.parquet");
+    assertThat(filesIn(out)).containsExactlyInAnyOrder("part-00000.parquet", usersFile);
+    assertThat(out.resolve("invoices")).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"notes", "keep/notes"})
+  void withoutAListOnlyExactNamesAndTheirChecksumsAreReplaced(String usersFile) throws IOException {
+    Path out = dir.resolve("out");
+    write(out, "part-00000", "part-00001", "_SUCCESS", usersFile);
+    write(out, ".part-00000.crc", ".part-00001.crc", "._SUCCESS.crc", ".notes.crc");
+
+    get(out, "part-00000", "_SUCCESS");
+
+    assertThat(filesIn(out))
+        .containsExactlyInAnyOrder("part-00000", "_SUCCESS", ".notes.crc", usersFile);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"part-00000-1f.snappy.parquet", "part-r-00000", "rejects/part-00000.parquet"})
+  void whatLooksLikeAnOutputButMayBeTheUsersIsRefused(String file) throws IOException {
+    Path out = dir.resolve("out");
+    write(out, file);
+
+    assertThatThrownBy(() -> get(out, "part-00000.parquet")).hasMessageContaining(file);
+
+    assertThat(filesIn(out)).containsExactly(file);
+  }
+
+  @Test
+  void aPartThatTheListLacksIsRefusedAndAnotherOutputInASubfolderStays() throws IOException {
+    Path out = dir.resolve("out");
+    get(out.resolve("other"), "part-00000.parquet");
+    get(out, "part-00000.parquet");
+    write(out, "part-00001.parquet");
+
+    assertThatThrownBy(() -> get(out, "part-00001.parquet")).hasMessageContaining("in the way");
+    assertThatThrownBy(() -> get(out, "part-00000.parquet")).hasMessageContaining("part-00001");
+    assertThatThrownBy(() -> get(out, "other/part-00000.parquet")).isInstanceOf(UserError.class);
+
+    assertThat(filesIn(out))
+        .containsExactly("other/part-00000.parquet", "part-00000.parquet", "part-00001.parquet");
+  }
+
+  private static void get(Path out, String... files) throws IOException {
+    try (var folder = new OutputFolder(out)) {
+      write(folder.draft(), files);
+      folder.publish();
+    }
+  }
+
+  private static void write(Path folder, String... files) throws IOException {
+    for (String file : files) {
+      Files.createDirectories(folder.resolve(file).getParent());
+      Files.writeString(folder.resolve(file), file);
+    }
+  }
+
+  private static List<String> filesIn(Path folder) throws IOException {
+    try (Stream<Path> tree = Files.walk(folder)) {
+      return tree.filter(path -> !Files.isDirectory(path) && !path.endsWith(".carpool-files"))
+          .map(path -> folder.relativize(path).toString())
+          .sorted()
+          .toList();
+    }
   }
 }

@@ -6,10 +6,10 @@ import java.nio.file.StandardOpenOption.DELETE_ON_CLOSE
 import scala.jdk.CollectionConverters._
 import scala.util.Using
 
-import carpool.node.StoreClient
+import carpool.node.{SharedFolders, StoreClient}
 import carpool.pool.security.Redactor
 import carpool.pool.{ApplicationSpec, Job, Json, Pool, StoredFile}
-import carpool.spark.programs.ProgramSettings
+import carpool.spark.programs.{LocalSaves, ProgramSettings}
 import carpool.spark.shipped.{Launch, Request, Workspace}
 import carpool.spark.stream.ShippedFiles
 import carpool.spark.task.BlockSource
@@ -38,6 +38,10 @@ private final class Application {
   val writes = new Writes(this)
   val settings = new ProgramSettings(Plugin.fixedFor(job), tell)
 
+  LocalSaves.current = Some(
+    new LocalSaves(Path.of(sys.props("java.io.tmpdir")), Path.of("").toAbsolutePath, isShared, tell)
+  )
+
   /** What each of its Spark contexts starts from, the operator's system properties included. */
   lazy val initialSettings: Map[String, String] =
     sys.props.toMap.filter { case (key, _) => key.startsWith("spark.") } ++ Plugin.settings(this)
@@ -51,6 +55,15 @@ private final class Application {
     System.err.println(note)
     host(Request.Note(note))
   }
+
+  /** A server outlives changes to the pool, so the nodes are looked up anew. */
+  private def isShared(folder: Path): Boolean =
+    SharedFolders.isShared(
+      folder,
+      pool.spec.nodes,
+      pool.membership.live,
+      store.seesFolder(_, folder)
+    )
 
   private def download(file: StoredFile): BlockSource = () => {
     val copy = Files.createTempFile("shipped", "")

@@ -1,16 +1,20 @@
 package carpool.spark.app
 
+import java.net.URI
 import java.nio.file.{Files, Path}
 
 import scala.jdk.CollectionConverters._
+import scala.util.Try
 
 import carpool.pool.{ApplicationSpec, Job}
 import carpool.pool.jobs.SparkSettings
 import carpool.shuffle.worker.Folders
 import carpool.spark.Settings
 import carpool.spark.hadoop.RecordLimit
-import carpool.spark.programs.StagedCommitProtocol
+import carpool.spark.programs.{StagedCommitProtocol, WriteRecorder}
 import carpool.spark.security.ProgramSecurity
+import org.apache.hadoop.conf.Configuration
+import org.apache.hadoop.fs.{FileSystem, Path => HadoopPath}
 import org.apache.spark.api.plugin.{DriverPlugin, ExecutorPlugin, PluginContext, SparkPlugin}
 import org.apache.spark.carpool.Internals
 import org.apache.spark.sql.internal.SQLConf
@@ -31,6 +35,7 @@ final class Plugin extends SparkPlugin {
       val theirs = settings.getOption(Plugin.ExtensionsKey)
       settings.set(Plugin.ExtensionsKey, (theirs ++ Seq(classOf[Extensions].getName)).mkString(","))
       RecordLimit.install(sc.hadoopConfiguration)
+      WriteRecorder.current.foreach(Plugin.settleEarlierTries(_, sc.hadoopConfiguration))
       Plugin.linkShippedFiles(Path.of(SparkFiles.getRootDirectory()))
       java.util.Map.of()
     }
@@ -66,6 +71,15 @@ private object Plugin {
     "spark.sql.defaultCatalog" -> "carpool",
     StagedCommitProtocol.Key -> classOf[StagedCommitProtocol].getName
   )
+
+  /**
+   * The program may read a folder before it writes again, and must not find half of a commit there.
+   * A failure is left to its first write, which tries again.
+   */
+  private def settleEarlierTries(recorder: WriteRecorder, hadoop: Configuration): Unit =
+    for (uri <- Seq(URI.create("file:///"), FileSystem.getDefaultUri(hadoop)).distinct) {
+      Try(recorder.revokeEarlierTries(FileSystem.get(uri, hadoop), new HadoopPath(uri)))
+    }
 
   private def check(settings: Map[String, String], application: Application): Unit =
     application.settings.checkContext(

@@ -7,13 +7,13 @@ import carpool.pool.ApplicationSpec
 import carpool.spark.load.Source
 import carpool.spark.load.TableLoad.Remainder
 import carpool.spark.output.ParquetPart
-import carpool.spark.programs.StagedCommitProtocol
+import carpool.spark.programs.{StagedCommitProtocol, StagingFolder, WriteRecorder}
 import carpool.spark.shipped.Request
 import carpool.spark.tables.TableShape
 import org.apache.spark.carpool.Internals
 import org.apache.spark.sql.{classic, SaveMode, SparkSession}
 import org.apache.spark.sql.catalyst.analysis.TableAlreadyExistsException
-import org.apache.spark.sql.catalyst.plans.logical.{LocalRelation, LogicalPlan}
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.execution.SQLExecution
 import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationCommand
 
@@ -79,13 +79,17 @@ private final class Writes(application: Application) {
     StagedCommitProtocol.putInForce(session.sessionState.conf)
     val path = write.outputPath
     val files = path.getFileSystem(session.sessionState.newHadoopConfWithOptions(write.options))
-    def run(query: LogicalPlan) =
-      Locally(session.sessionState.executePlan(write.copy(query = query)).assertCommandExecuted())
+    val target = files.makeQualified(path)
+    WriteRecorder.current.foreach(StagingFolder.settleEarlierWrites(_, files, target))
 
-    // Spark's own command then fails or does nothing.
-    if (Set(SaveMode.ErrorIfExists, SaveMode.Ignore)(write.mode) && files.exists(path)) {
-      run(LocalRelation(write.query.output))
-    } else published(session, write.query, path.getName)(parts => run(parts.plan))
+    if (!Set(SaveMode.ErrorIfExists, SaveMode.Ignore)(write.mode) || !files.exists(path)) {
+      val staged =
+        StagedCommitProtocol.withIntent(write, hasOutput = !ApplicationSpec.isServer(job))
+      published(session, write.query, path.getName) { parts =>
+        val command = staged.copy(query = parts.plan)
+        Locally(session.sessionState.executePlan(command).assertCommandExecuted())
+      }
+    } else if (write.mode == SaveMode.ErrorIfExists) throw StagedCommitProtocol.pathExists(target)
   }
 
   /** A server has no output. */

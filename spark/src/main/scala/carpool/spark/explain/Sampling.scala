@@ -20,7 +20,7 @@ private final class Sampling(
     shareOf: Snapshot => Double,
     sharesOf: Stage => Shares
 ) extends Reference(
-      process.store.download,
+      process.store.downloadForCommand,
       Files.createTempDirectory(process.scratch, "sample")
     ) {
   private val runs = mutable.Map.empty[String, Seq[(Seq[BlockSource], Sample)]]

@@ -1,15 +1,18 @@
 package carpool.spark.hadoop
 
-import java.io.{InputStream, IOException, OutputStream}
+import java.io.{ByteArrayInputStream, InputStream, IOException, OutputStream}
 import java.security.{DigestInputStream, MessageDigest}
 import java.util.UUID
 import java.util.concurrent.TimeUnit
 
+import scala.jdk.CollectionConverters._
 import scala.util.Using
 
 import org.apache.hadoop.conf.Configuration
-import org.apache.hadoop.fs.{FileStatus, Path}
+import org.apache.hadoop.fs.Path
 
+import carpool.node.OutputList
+import carpool.node.OutputList.SUCCESS
 import carpool.pool.UserError
 
 /**
@@ -45,7 +48,11 @@ private final class RemoteFolder(folder: Path, names: Seq[String], conf: Configu
   }
 
   def publish(): Unit = {
-    files.create(new Path(draft, Success)).close()
+    write(
+      OutputList.FILE,
+      new ByteArrayInputStream(OutputList.contentFor((names :+ SUCCESS).asJava))
+    )
+    files.create(new Path(draft, SUCCESS)).close()
     requireOnlyOutput()
     val earlier = Option.when(files.exists(target))(hiddenSibling())
     earlier.foreach(rename(target, _))
@@ -82,14 +89,21 @@ private final class RemoteFolder(folder: Path, names: Seq[String], conf: Configu
   private def requireOnlyOutput(): Unit = if (files.exists(target)) {
     if (files.getFileStatus(target).isFile)
       throw new UserError(s"$target is a file. Name a folder for the output.")
-    val expected = names.map(_.takeWhile(_ != '/')).toSet + Success
-    def isOutput(entry: FileStatus) = {
-      val name = entry.getPath.getName
-      expected(name) || entry.isFile && name.startsWith("part-")
-    }
-    files.listStatus(target).find(!isOutput(_)).foreach { other =>
+    val list = new Path(target, OutputList.FILE)
+    val earlier =
+      if (files.exists(list)) OutputList.parse(Using.resource(files.open(list))(_.readAllBytes))
+      else OutputList.MISSING
+    def isOurFolder(path: String) = earlier.hasFolder(path) || names.exists(_.startsWith(s"$path/"))
+    def othersIn(folder: Path, prefix: String): Iterator[String] =
+      files.listStatus(folder).iterator.flatMap { entry =>
+        val path = prefix + entry.getPath.getName
+        val subject = OutputList.subjectOf(path)
+        if (entry.isDirectory && isOurFolder(path)) othersIn(entry.getPath, s"$path/")
+        else Option.unless(entry.isFile && (earlier.hasFile(subject) || subject == SUCCESS))(path)
+      }
+    othersIn(target, "").nextOption().foreach { other =>
       throw new UserError(
-        s"$target holds ${other.getPath.getName}, which is no part of an earlier output and would " +
+        s"$target holds $other, which is no part of an earlier output and would " +
           "be lost. Name a folder that is new, or that only this job writes."
       )
     }
@@ -100,10 +114,6 @@ private final class RemoteFolder(folder: Path, names: Seq[String], conf: Configu
 }
 
 private object RemoteFolder {
-
-  /** Hadoop's mark of a complete output, which schedulers wait for. */
-  private val Success = "_SUCCESS"
-
   private val AbandonedAfterMillis = TimeUnit.DAYS.toMillis(1)
 
   private def ensure(holds: Boolean, otherwise: => String): Unit =

@@ -36,9 +36,8 @@ object HadoopWrites {
   private val isObserved = ThreadLocal.withInitial[Boolean](() => true)
   private val intercepted = mutable.Set[Class[_]](classOf[FileSystem])
 
-  /** A file counts as written once its stream has been closed. */
-  private val openFiles =
-    Collections.synchronizedMap(new WeakHashMap[AnyRef, WriteRecorder#PendingWrite])
+  /** A file counts as written once its stream has been closed. This says how to confirm each. */
+  private val openFiles = Collections.synchronizedMap(new WeakHashMap[AnyRef, () => Unit])
 
   /** This process's own, which is deleted when it ends. */
   private val scratch =
@@ -109,8 +108,16 @@ object HadoopWrites {
     val target = paths.mkString(" to ")
     val pending = recorder.begin(new Write(Operations(call.method.getName), target))
     val result = call.proceed()
-    if (result.isInstanceOf[FSDataOutputStream]) openFiles.put(result, pending)
-    else pending.confirm()
+    def confirm(): Unit = {
+      LocalSync.fileOf(fileSystem, paths.last).foreach(LocalSync.tree)
+      for (path <- paths if !path.isRoot) {
+        LocalSync.fileOf(fileSystem, path.getParent).foreach(LocalSync.upwards)
+      }
+      pending.confirm()
+    }
+    if (result.isInstanceOf[FSDataOutputStream]) openFiles.put(result, () => confirm())
+    else if (result == java.lang.Boolean.FALSE) pending.confirm() // It has changed nothing.
+    else confirm()
     result
   }
 
@@ -118,7 +125,7 @@ object HadoopWrites {
     val pending = Option(openFiles.remove(call.receiver))
     if (pending.nonEmpty) beforeBytes()
     call.proceed()
-    pending.foreach(_.confirm())
+    pending.foreach(confirm => confirm())
     null
   }
 

@@ -3,12 +3,18 @@ package carpool.spark.programs
 import scala.util.Try
 
 import carpool.pool.UserError
-import org.apache.hadoop.fs.{FileSystem, Path}
+import carpool.spark.programs.StagingFolder.IfExists
+import org.apache.hadoop.fs.{FileAlreadyExistsException, FileSystem, Path}
 import org.apache.hadoop.mapreduce.{JobContext, TaskAttemptContext}
 import org.apache.hadoop.mapreduce.lib.output.{FileOutputCommitter, FileOutputFormat}
 import org.apache.spark.internal.io.{FileCommitProtocol, FileNameSpec}
 import org.apache.spark.internal.io.FileCommitProtocol.TaskCommitMessage
-import org.apache.spark.sql.execution.datasources.SQLHadoopMapReduceCommitProtocol
+import org.apache.spark.sql.{AnalysisException, SaveMode}
+import org.apache.spark.sql.catalyst.catalog.ExternalCatalogUtils
+import org.apache.spark.sql.execution.datasources.{
+  InsertIntoHadoopFsRelationCommand,
+  SQLHadoopMapReduceCommitProtocol
+}
 import org.apache.spark.sql.internal.SQLConf
 
 /**
@@ -18,9 +24,15 @@ import org.apache.spark.sql.internal.SQLConf
 final class StagedCommitProtocol(jobId: String, path: String, replacesPartitions: Boolean)
     extends FileCommitProtocol
     with Serializable {
+  import StagedCommitProtocol._
+
   @transient private var replaced = Vector.empty[Path]
   @transient private var staging: StagingFolder = _
+  @transient private var target: Path = _
   private var stock: FileCommitProtocol = _
+
+  /** Each task has a copy of this object. */
+  private var filesOfTask = 0
 
   override def deleteWithJob(fs: FileSystem, doomed: Path, recursive: Boolean): Boolean = {
     replaced :+= fs.makeQualified(doomed)
@@ -30,26 +42,35 @@ final class StagedCommitProtocol(jobId: String, path: String, replacesPartitions
   override def setupJob(job: JobContext): Unit = {
     val settings = job.getConfiguration
     val fs = new Path(path).getFileSystem(settings)
-    val target = fs.makeQualified(new Path(path))
-    staging = new StagingFolder(WriteRecorder.current.get, fs, target, replaced, replacesPartitions)
+    target = fs.makeQualified(new Path(path))
+    val mode = Option(settings.get(ModeKey)).fold(SaveMode.Append)(SaveMode.valueOf)
+    // Spark names only what exists now, but another write may make the folder before the commit.
+    if (mode == SaveMode.Overwrite && !replacesPartitions) {
+      replaced +:= CommitFiles.below(target, settings.getRaw(PartitionKey))
+    }
+    val ifExists = mode match {
+      case SaveMode.ErrorIfExists => IfExists.Fail
+      case SaveMode.Ignore => IfExists.Skip
+      case _ => IfExists.Proceed
+    }
+    val recorder = WriteRecorder.current.get
+    staging = new StagingFolder(recorder, fs, target, replaced, replacesPartitions, ifExists)
+    val isWhole = mode == SaveMode.ErrorIfExists || replaced.contains(target)
+    LocalSaves.check(fs, staging, target, isWhole && settings.getBoolean(HasOutputKey, false))
     settings.set(FileOutputFormat.OUTDIR, staging.output.toString)
     // Spark leaves no marker after it has overwritten some partitions.
     if (replacesPartitions) {
       settings.setBoolean(FileOutputCommitter.SUCCESSFUL_JOB_OUTPUT_DIR_MARKER, false)
     }
     stock = new SQLHadoopMapReduceCommitProtocol(jobId, staging.output.toString)
-    try stock.setupJob(job)
-    catch {
-      // Spark does not call abortJob for this.
-      case failure: Exception =>
-        staging.abort()
-        throw failure
-    }
+    staging.orAbort(stock.setupJob(job)) // Spark does not call abortJob for this.
   }
 
   override def commitJob(job: JobContext, tasks: Seq[TaskCommitMessage]): Unit = {
-    stock.commitJob(job, tasks)
-    staging.commit()
+    val counted = tasks.map(_.obj.asInstanceOf[Counted])
+    stock.commitJob(job, counted.map(_.message))
+    try staging.commit(counted.map(_.files).sum)
+    catch { case _: FileAlreadyExistsException if isNew(job) => throw pathExists(target) }
   }
 
   override def abortJob(job: JobContext): Unit = {
@@ -57,15 +78,24 @@ final class StagedCommitProtocol(jobId: String, path: String, replacesPartitions
     staging.abort()
   }
 
-  override def setupTask(task: TaskAttemptContext): Unit = stock.setupTask(task)
-  override def commitTask(task: TaskAttemptContext): TaskCommitMessage = stock.commitTask(task)
+  override def setupTask(task: TaskAttemptContext): Unit = {
+    filesOfTask = 0
+    stock.setupTask(task)
+  }
+
+  override def commitTask(task: TaskAttemptContext): TaskCommitMessage =
+    new TaskCommitMessage(Counted(stock.commitTask(task), filesOfTask))
+
   override def abortTask(task: TaskAttemptContext): Unit = stock.abortTask(task)
 
   override def newTaskTempFile(
       task: TaskAttemptContext,
       folder: Option[String],
       name: FileNameSpec
-  ): String = stock.newTaskTempFile(task, folder, name)
+  ): String = {
+    filesOfTask += 1
+    stock.newTaskTempFile(task, folder, name)
+  }
 
   override def newTaskTempFileAbsPath(
       task: TaskAttemptContext,
@@ -79,6 +109,39 @@ final class StagedCommitProtocol(jobId: String, path: String, replacesPartitions
 
 object StagedCommitProtocol {
   val Key = "spark.sql.sources.commitProtocolClass"
+
+  private val ModeKey = "carpool.save.mode"
+  private val PartitionKey = "carpool.save.partition"
+  private val HasOutputKey = "carpool.save.hasOutput"
+
+  private final case class Counted(message: TaskCommitMessage, files: Int)
+
+  /**
+   * Spark tells a protocol nothing of the write's mode. It does pass on the write's options.
+   *
+   * @param hasOutput whether the rows are also kept in the job's output
+   */
+  def withIntent(
+      write: InsertIntoHadoopFsRelationCommand,
+      hasOutput: Boolean
+  ): InsertIntoHadoopFsRelationCommand = {
+    val partition = write.partitionColumns.map(_.name).flatMap { name =>
+      write.staticPartitions.get(name).map(ExternalCatalogUtils.getPartitionPathString(name, _))
+    }
+    val intent = Map(
+      ModeKey -> write.mode.name,
+      PartitionKey -> partition.mkString("/"),
+      HasOutputKey -> s"$hasOutput"
+    )
+    write.copy(options = write.options ++ intent)
+  }
+
+  /** Spark's own error for a save in the default mode. */
+  def pathExists(target: Path): AnalysisException =
+    new AnalysisException("PATH_ALREADY_EXISTS", Map("outputPath" -> s"$target"))
+
+  private def isNew(job: JobContext) =
+    job.getConfiguration.get(ModeKey) == SaveMode.ErrorIfExists.name
 
   /**
    * Puts this protocol in force. It stands in for Spark's default, which it wraps. Throws if the

@@ -1,48 +1,58 @@
 package carpool.spark.programs
 
 import java.io.IOException
-import java.nio.file.{Files, StandardCopyOption}
-import java.util.UUID
 
+import scala.annotation.tailrec
+import scala.concurrent.duration.FiniteDuration
 import scala.util.Try
 
 import carpool.pool.jobs.WriteLog.Write
-import org.apache.hadoop.fs._
+import carpool.spark.programs.CommitFiles.below
+import org.apache.hadoop.fs.{FileAlreadyExistsException, FileSystem, Path}
 
 /**
  * One write of files to a folder. The files are prepared in a hidden folder that no other write
- * uses, and are then moved into place. Making this object records the write as begun.
+ * uses, and are then synced and moved into place. Making this object records the write as begun.
  *
- * A try that is deposed cannot commit, wherever it was paused. It first gathers its files in the
- * subfolder `sealed`, and then checks the journal. From then on it changes the target only by
- * renames out of that subfolder or into it, and nothing makes the subfolder again. A later try
- * removes the whole staging folder before it changes anything. So either the check fails, or every
- * rename after that removal does.
+ * The commit holds a [[CommitLock]] and follows a [[CommitPlan]], so the write happens wholly or not
+ * at all. A try that is deposed cannot commit, wherever it was paused. It checks the journal once it
+ * has the lock, and a later try takes the lock from it before it changes anything.
  *
- * @param replaced the target, or folders in it, whose contents the write replaces
+ * @param replaced the target, or folders in it, whose contents the write replaces if they exist
  * @param replacesPartitions whether it also replaces each partition that it has files for
+ * @param ifExists what to do if the target exists when the write commits
  */
 final class StagingFolder(
     recorder: WriteRecorder,
     fileSystem: FileSystem,
     target: Path,
     replaced: Seq[Path] = Nil,
-    replacesPartitions: Boolean = false
+    replacesPartitions: Boolean = false,
+    ifExists: StagingFolder.IfExists = StagingFolder.IfExists.Proceed,
+    patience: FiniteDuration = CommitLock.Patience
 ) {
   import StagingFolder._
 
-  private val fs = withoutChecksums(fileSystem)
-  recorder.revokeEarlierTries(fileSystem, target)
+  private val files = new CommitFiles(fileSystem)
+  settleEarlierWrites(recorder, fileSystem, target, patience)
 
   /** Beside a target that is to be made or replaced whole, so that one rename makes it appear. */
-  private val root = {
-    val isWhole = !target.isRoot && (replaced.contains(target) || !fs.exists(target))
-    val name = recorder.stagingPrefix + UUID.randomUUID.toString.take(8)
-    new Path(if (isWhole) target.getParent else target, name)
-  }
+  private val isBeside = !target.isRoot && (replaced.contains(target) || !files.exists(target))
 
-  private val sealedFolder = new Path(root, "sealed")
-  private var evicted = 0
+  /** The staging folder itself, which exists until the write ends. */
+  val root: Path =
+    below(
+      if (isBeside) target.getParent else target,
+      recorder.stagingPrefix + CommitLock.randomId()
+    )
+
+  /** Where the writer puts what belongs in the target. It does not exist yet. */
+  val output: Path = below(root, "output")
+
+  /** Tasks make the staging folder again if someone removes it, but nothing makes this again. */
+  private val marker = below(root, "begun")
+
+  private val lock = lockAt(if (isBeside) CommitLock.beside(target) else CommitLock.inside(target))
   private var mayHaveChangedTarget = false
 
   private val pending = {
@@ -53,80 +63,168 @@ final class StagingFolder(
     recorder.begin(new Write(operation, target.toString), Some(root))
   }
 
-  /** Where the writer puts what belongs in the target. It does not exist yet. */
-  val output: Path = new Path(root, "output")
+  orAbort(HadoopWrites.unobserved(files.write(marker, Array.emptyByteArray)))
 
-  def commit(): Unit = {
-    val ready = new Path(sealedFolder, "output")
+  /**
+   * When this returns, the files are on disk.
+   *
+   * @param expectedFiles how many data files the tasks have made, if that is known
+   * @throws FileAlreadyExistsException if the target has appeared, and `ifExists` is `Fail`
+   */
+  def commit(expectedFiles: Int = 0): Unit = {
     HadoopWrites.unobserved {
-      fs.mkdirs(sealedFolder)
-      move(fs, output, ready)
-      recorder.requireCurrent()
-      mayHaveChangedTarget = true
-      replaced.filter(fs.exists).foreach(evict)
-      merge(ready, target)
-      fs.delete(root, true)
+      requireIntact(output, expectedFiles = 0)
+      files.syncTree(output)
+      val hold = acquire()
+      hold.showingLife(commitUnder(hold, expectedFiles))
+      Try(files.delete(root))
     }
-    pending.confirm()
+    if (mayHaveChangedTarget) pending.confirm() else pending.withdraw()
   }
 
-  /** Removes nothing but this write's own folder. It never throws. */
+  /** Removes nothing but this write's own folder, which never has old files. It never throws. */
   def abort(): Unit = Try {
-    HadoopWrites.unobserved(fs.delete(root, true))
+    HadoopWrites.unobserved(files.delete(root))
     if (!mayHaveChangedTarget) pending.withdraw()
   }
 
-  private def merge(from: Path, to: Path): Unit = {
-    // Another write may make the same folder at the same moment.
-    val isMoved = !fs.exists(to) && (try { move(fs, from, to); true }
-    catch { case _: IOException if fs.exists(to) => false })
-    if (!isMoved) {
-      // The marker of a complete output comes last.
-      fs.listStatus(from).sortBy(_.getPath.getName == "_SUCCESS").foreach { entry =>
-        val destination = new Path(to, entry.getPath.getName)
-        val isReplacing = entry.isFile || replacesPartitions && holdsFiles(entry.getPath)
-        if (isReplacing && fs.exists(destination)) evict(destination)
-        if (entry.isFile) move(fs, entry.getPath, destination)
-        else merge(entry.getPath, destination)
+  def orAbort[T](body: => T): T =
+    try body
+    catch {
+      case failure: Exception =>
+        abort()
+        throw failure
+    }
+
+  /** Gives way to the commits above it, which in turn wait for those below them. */
+  @tailrec private def acquire(): CommitLock#Hold = {
+    def heldAbove = heldLocks(CommitLock.above(target, lock.path).map(lockAt))
+    recorder.requireFresh()
+    (heldAbove :+ lock).foreach(_.awaitFree())
+    lock.tryAcquire() match {
+      case Some(hold) if heldAbove.isEmpty => hold
+      case other =>
+        other.foreach(_.release())
+        CommitLock.pause()
+        acquire()
+    }
+  }
+
+  private def commitUnder(hold: CommitLock#Hold, expectedFiles: Int): Unit = {
+    val plan =
+      try {
+        recorder.requireCurrent()
+        Option.unless(isPreempted)(putInPlace(hold.folder, expectedFiles))
+      } catch {
+        case failure: Exception =>
+          val wasInterrupted = Thread.interrupted() // A sync would fail.
+          val wasTaken = Try(!files.exists(hold.folder)).getOrElse(false)
+          if (Try(hold.settle()).getOrElse(false)) mayHaveChangedTarget = false
+          if (wasInterrupted) Thread.currentThread.interrupt()
+          throw if (wasTaken && failure.isInstanceOf[IOException]) overtaken(failure) else failure
+      }
+    plan.foreach(_.finish())
+    Try(hold.release()) // Otherwise the next write does it.
+  }
+
+  private def isPreempted: Boolean = ifExists match {
+    case IfExists.Fail if files.exists(target) =>
+      throw new FileAlreadyExistsException(s"$target already exists: another write has made it")
+    case IfExists.Skip => files.exists(target)
+    case _ => false
+  }
+
+  private def putInPlace(folder: Path, expectedFiles: Int): CommitPlan = {
+    val ready = below(folder, CommitPlan.NewFiles)
+    files.move(output, ready)
+    requireIntact(ready, expectedFiles)
+    val plan =
+      new CommitPlanner(files, folder, target, replacesPartitions, awaitCommitsIn).plan(replaced)
+    plan.store(below(root, CommitPlan.PlanFile))
+    mayHaveChangedTarget = true
+    plan.carryOut()
+    plan
+  }
+
+  private def requireIntact(prepared: Path, expectedFiles: Int): Unit = {
+    def dataFiles = files.filesIn(prepared).filterNot(_.matches("(.*/)?[._][^/]*"))
+    if (!files.exists(marker) || dataFiles.take(expectedFiles).size < expectedFiles) {
+      throw new IOException(
+        s"nothing was saved to $target, because files that had been prepared in $root were " +
+          "removed meanwhile, perhaps by an overwrite. Run the write again."
+      )
+    }
+  }
+
+  private def overtaken(cause: Exception) =
+    new IOException(s"nothing was saved to $target: another write has overtaken this one", cause)
+
+  private def awaitCommitsIn(folder: Path): Unit =
+    heldLocks(locksIn(files, folder).filter(_ != lock.path).map(lockAt)).foreach(_.awaitFree())
+
+  private def lockAt(path: Path) = new CommitLock(files, path, root.getName, patience)
+}
+
+object StagingFolder {
+  sealed trait IfExists
+
+  object IfExists {
+    case object Proceed extends IfExists
+    case object Fail extends IfExists
+    case object Skip extends IfExists
+  }
+
+  /** Call it before asking whether a target exists: an interrupted commit may have moved it away. */
+  def settleEarlierWrites(
+      recorder: WriteRecorder,
+      fileSystem: FileSystem,
+      target: Path,
+      patience: FiniteDuration = CommitLock.Patience
+  ): Unit = {
+    recorder.revokeEarlierTries(fileSystem, target)
+    val files = new CommitFiles(fileSystem)
+    val locks = CommitLock.above(target, CommitLock.inside(target)) :+ CommitLock.inside(target)
+    HadoopWrites.unobserved {
+      // One by one, since settling a commit may bring back a folder with another lock in it.
+      for (path <- locks) {
+        heldLocks(Seq(new CommitLock(files, path, recorder.stagingPrefix, patience)))
+          .foreach(_.awaitFree())
       }
     }
   }
 
-  private def holdsFiles(folder: Path) = fs.listStatus(folder).exists(_.isFile)
+  /** Removes an earlier try's staging folder, and stops and settles any commit of that write. */
+  private[programs] def revoke(fileSystem: FileSystem, folder: Path): Unit =
+    HadoopWrites.unobserved {
+      val (files, revoked) = (new CommitFiles(fileSystem), folder.suffix("-revoked"))
+      def discard(): Unit =
+        if (hasReplacedFiles(files, revoked)) CommitLock.keep(files, revoked, folder.getParent)
+        else files.delete(revoked)
+      discard()
+      try files.move(folder, revoked)
+      catch { case _: IOException if !files.exists(folder) => () }
+      discard()
+      for (path <- locksIn(files, folder.getParent)) {
+        val lock = new CommitLock(files, path, folder.getName, CommitLock.Patience)
+        heldLocks(Seq(lock)).flatMap(_.holders).filter(_.startsWith(folder.getName)).foreach {
+          lock.takeOver
+        }
+      }
+    }
 
-  /** Stands for a delete, which a try that has lost its staging folder could still carry out. */
-  private def evict(path: Path): Unit = {
-    evicted += 1
-    try move(fs, path, new Path(sealedFolder, s"replaced-$evicted"))
-    catch { case _: IOException if !fs.exists(path) => () } // A concurrent append took its marker.
-  }
-}
+  /** Earlier releases moved old files into the staging folder, and did not record from where. */
+  private def hasReplacedFiles(files: CommitFiles, folder: Path) =
+    files.list(below(folder, "sealed")).exists(_.name.startsWith("replaced-"))
 
-private object StagingFolder {
+  private def locksIn(files: CommitFiles, folder: Path): Seq[Path] =
+    files.list(folder).map(_.name).filter(_.startsWith(CommitLock.Name)).map(below(folder, _))
 
-  /** Removes an earlier try's staging folder. The rename takes it from that try in one step. */
-  def revoke(fileSystem: FileSystem, folder: Path): Unit = HadoopWrites.unobserved {
-    val (fs, revoked) = (withoutChecksums(fileSystem), folder.suffix("-revoked"))
-    fs.delete(revoked, true)
-    try move(fs, folder, revoked)
-    catch { case _: IOException if !fs.exists(folder) => () }
-    fs.delete(revoked, true)
-  }
-
-  /** Lists and moves checksum files like any others. */
-  private def withoutChecksums(fs: FileSystem): FileSystem = fs match {
-    case checksummed: ChecksumFileSystem => checksummed.getRawFileSystem
-    case other => other
-  }
-
-  /**
-   * Throws if `from` or the parent of `to` is missing. A plain Hadoop rename would not do: locally
-   * it falls back to a copy that makes the parent, and on HDFS it moves into a folder that exists.
-   */
-  private def move(fs: FileSystem, from: Path, to: Path): Unit = fs match {
-    case local: RawLocalFileSystem =>
-      val (source, destination) = (local.pathToFile(from).toPath, local.pathToFile(to).toPath)
-      Files.move(source, destination, StandardCopyOption.ATOMIC_MOVE)
-    case _ => FileUtil.rename(fs, from, to, Options.Rename.NONE)
+  /** A lock that we may not even look at belongs to no write of ours. */
+  private def heldLocks(locks: Seq[CommitLock]): Seq[CommitLock] = locks.filter { lock =>
+    try lock.holders.nonEmpty && !lock.isAnotherUsers
+    catch {
+      case _: java.nio.file.AccessDeniedException => false
+      case _: org.apache.hadoop.security.AccessControlException => false
+    }
   }
 }

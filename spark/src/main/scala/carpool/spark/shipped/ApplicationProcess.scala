@@ -13,7 +13,7 @@ import carpool.node.{ExitStatus, Jvm}
 import carpool.pool.{ApplicationSpec, Job, UserError}
 import carpool.shuffle.worker.Folders
 import carpool.spark.Failures
-import carpool.spark.programs.{Interception, ProcessTreeGuard}
+import carpool.spark.programs.{Interception, ProcessTreeGuard, SubstituteFolder}
 import org.apache.spark.network.util.JavaUtils
 
 /**
@@ -30,13 +30,16 @@ final class ApplicationProcess(job: Job, desk: Desk) {
   if (isDiskFull) throw new NodeFault(s"${spec.main} cannot start: its node's disk is full")
 
   private val scratch = Files.createTempDirectory("application")
+  private val substitute = new SubstituteFolder(scratch)
   private val threads = Executors.newCachedThreadPool()
 
   private val guard = new ProcessTreeGuard
 
   private val process =
     try {
-      val folder = Some(Path.of(spec.folder)).filter(Files.isDirectory(_)).getOrElse(scratch)
+      val folder = Some(Path.of(spec.folder))
+        .filter(Files.isDirectory(_))
+        .getOrElse(substitute.create(spec.folder))
       val java = Jvm.installed.application(heapBytes, scratch).asScala
       val withAgent = java.toSeq.patch(1, Seq(Interception.jvmOption(scratch)), 0)
       val command = guard.guarded(MoveChannelAside ++ withAgent)
@@ -67,6 +70,7 @@ final class ApplicationProcess(job: Job, desk: Desk) {
       Try(errors.get(LogMillis, TimeUnit.MILLISECONDS))
       desk.transcript.flushLog()
       if (process.exitValue != 0) throw failure(diskWasFull || isDiskFull)
+      if (!desk.isForReference) substitute.requireNothingLeft(spec.folder)
     } finally {
       kill()
       threads.shutdown()

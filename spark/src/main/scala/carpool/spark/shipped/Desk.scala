@@ -54,6 +54,8 @@ final class Desk(session: SparkSession, host: Host, job: Job, launch: Launch, sa
     case Print(bytes) => transcript.printed(bytes)
   }
 
+  def isForReference: Boolean = launch.isReference
+
   def notes: Seq[String] = synchronized(said.toSeq)
 
   /** The segments of each table, as it was last read, but for those that it saved itself. */

@@ -11,6 +11,7 @@ import carpool.pool.jobs.{DeposedException, ProgramState}
 import carpool.pool.security.Redactor
 import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.{Path, RawLocalFileSystem}
+import org.apache.hadoop.fs.permission.FsPermission
 import org.junit.jupiter.api.Assertions.{assertEquals, assertTrue}
 import org.junit.jupiter.api.Test
 import org.junit.jupiter.api.io.TempDir
@@ -110,6 +111,9 @@ class StagingFolderTest {
         finally step()
       }
       val fs = new RawLocalFileSystem {
+        // Hadoop would start a process for this, at each of thousands of steps.
+        override def setPermission(path: Path, permission: FsPermission): Unit = ()
+
         override def pathToFile(path: Path): File = {
           step()
           super.pathToFile(path)

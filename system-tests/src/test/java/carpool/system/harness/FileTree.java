@@ -19,8 +19,13 @@ public record FileTree(Path root) {
     return new FileTree(root.resolve(name));
   }
 
+  /** Without the hidden list that `get` leaves beside an output's files. */
   public List<Path> files() {
-    return walk(root.toFile()).filter(File::isFile).map(File::toPath).sorted().toList();
+    return walk(root.toFile())
+        .filter(file -> file.isFile() && !file.getName().equals(".carpool-files"))
+        .map(File::toPath)
+        .sorted()
+        .toList();
   }
 
   public long bytes() {

@@ -1,7 +1,8 @@
 package org.apache.spark.carpool
 
 import carpool.pool.jobs.WriteLog.Write
-import carpool.spark.programs.{Interception, StagingFolder, WriteRecorder}
+import carpool.spark.programs.{Interception, LocalSaves, StagingFolder, WriteRecorder}
+import carpool.spark.programs.StagingFolder.IfExists
 import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.Path
 import org.apache.hadoop.mapred.{FileOutputFormat => OldFileOutputFormat, JobConf}
@@ -50,17 +51,17 @@ object RddSaves {
       case Some(folder) =>
         val fs = new Path(folder).getFileSystem(job.getConfiguration)
         val target = fs.makeQualified(new Path(folder))
+        StagingFolder.settleEarlierWrites(recorder, fs, target)
+        // The files of two saves have the same names, so two that overlap cannot both be kept.
+        val ifExists = if (fs.exists(target)) IfExists.Proceed else IfExists.Fail
         // As in Spark, most formats refuse a target that exists.
         settings.initOutputFormat(job)
         settings.assertConf(job, spark)
-        val staging = new StagingFolder(recorder, fs, target)
-        try {
+        val staging = new StagingFolder(recorder, fs, target, ifExists = ifExists)
+        LocalSaves.check(fs, staging, target, isInOutput = false)
+        staging.orAbort {
           write(redirected(job.getConfiguration, isOldApi, staging.output))
           staging.commit()
-        } catch {
-          case failure: Exception =>
-            staging.abort()
-            throw failure
         }
     }
   }

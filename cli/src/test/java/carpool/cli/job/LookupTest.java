@@ -1,0 +1,29 @@
+package carpool.cli.job;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import carpool.pool.Night;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class LookupTest {
+  private final Night later = night("7f3a9c01-55", "8");
+  private final Night earlier = night("20c4e7d2-66", "7");
+
+  @Test
+  void aNameIsNotTakenForTheStartOfAnotherNightsId() {
+    assertThat(Lookup.among(List.of(later, earlier), "7")).isEqualTo(earlier);
+    assertThatThrownBy(() -> Lookup.among(List.of(later), "7")).hasMessageContaining("no night");
+  }
+
+  @Test
+  void anIdIsFoundAsHistoryShowsIt() {
+    assertThat(Lookup.among(List.of(later, earlier), "20c4e7d2")).isEqualTo(earlier);
+  }
+
+  private static Night night(String id, String name) {
+    return new Night(id, List.of(), 0, true, false, 0, name, 0, Map.of(), false);
+  }
+}

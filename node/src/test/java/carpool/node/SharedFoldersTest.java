@@ -1,0 +1,46 @@
+package carpool.node;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import carpool.link.UnreachableException;
+import carpool.pool.NodeSpec;
+import carpool.pool.UserError;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class SharedFoldersTest {
+  private static final List<String> HOSTS = List.of("a", "a", "b", "c");
+  private static final CompletableFuture<Boolean> LOST =
+      failedFuture(new UnreachableException("lost"));
+
+  @Test
+  void aFolderIsSharedOnlyIfNoMachineMissesIt() throws InterruptedException {
+    assertThat(isShared(HOSTS, node -> completedFuture(true))).isTrue();
+    assertThat(isShared(HOSTS, node -> completedFuture(node < 3))).isFalse();
+    assertThat(isShared(HOSTS, node -> node < 3 ? completedFuture(true) : LOST)).isTrue();
+  }
+
+  @Test
+  void oneMachinesWordIsEnoughOnlyIfThePoolHasNoOther() throws InterruptedException {
+    assertThat(isShared(List.of("a", "a"), node -> LOST)).isTrue();
+    assertThatThrownBy(() -> isShared(HOSTS, node -> node < 2 ? completedFuture(true) : LOST))
+        .isInstanceOf(UserError.class);
+  }
+
+  private static boolean isShared(List<String> hosts, IntFunction<CompletableFuture<Boolean>> ask)
+      throws InterruptedException {
+    List<NodeSpec> nodes =
+        IntStream.range(0, hosts.size())
+            .mapToObj(id -> new NodeSpec(id, "n", "mid", 0, hosts.get(id), "", 1, 1, 1, 1, "/"))
+            .toList();
+    return SharedFolders.isShared(Path.of("/data/staging"), nodes, Set.of(0, 1, 2, 3), ask);
+  }
+}

@@ -1,0 +1,125 @@
+package carpool.spark.programs
+
+import java.io.{FileNotFoundException, IOException}
+import java.nio.file.{Files, NoSuchFileException, NotDirectoryException, Path => LocalPath}
+import java.nio.file.StandardCopyOption.ATOMIC_MOVE
+
+import scala.jdk.CollectionConverters._
+import scala.util.Using
+
+import org.apache.hadoop.fs._
+import org.apache.hadoop.security.UserGroupInformation
+
+/**
+ * The calls by which a commit uses a Hadoop file system. Checksum files are listed and moved like
+ * any others. A local folder is reached directly, because Hadoop's calls are not atomic there.
+ */
+private final class CommitFiles(fileSystem: FileSystem) {
+  import CommitFiles._
+
+  val fs: FileSystem = fileSystem match {
+    case checksummed: ChecksumFileSystem => checksummed.getRawFileSystem
+    case other => other
+  }
+
+  def exists(path: Path): Boolean = local(path).fold(fs.exists(path)) { file =>
+    try { Files.getLastModifiedTime(file, java.nio.file.LinkOption.NOFOLLOW_LINKS); true }
+    catch { case e: IOException if isMissing(e, file) => false }
+  }
+
+  /** By name. Empty if the path is missing or is a file. */
+  def list(folder: Path): Seq[Entry] = (local(folder) match {
+    case Some(directory) =>
+      try
+        Using
+          .resource(Files.list(directory))(_.iterator.asScala.toVector)
+          .map(file => Entry(s"${file.getFileName}", !Files.isDirectory(file)))
+      catch { case e: IOException if isMissing(e, directory) => Nil }
+    case None =>
+      try
+        fs.listStatus(folder)
+          .toSeq
+          .filter(_.getPath.depth > folder.depth)
+          .map(status => Entry(status.getPath.getName, status.isFile))
+      catch { case _: FileNotFoundException => Nil }
+  }).sortBy(_.name)
+
+  /** The files below a folder, relative to it, without those in Carpool's hidden folders. */
+  def filesIn(folder: Path): Iterator[String] =
+    list(folder).iterator.filterNot(_.name.startsWith(HiddenPrefix)).flatMap { entry =>
+      if (entry.isFile) Iterator(entry.name)
+      else filesIn(below(folder, entry.name)).map(name => s"${entry.name}/$name")
+    }
+
+  def isFolder(path: Path): Boolean =
+    try local(path).fold(fs.getFileStatus(path).isDirectory)(Files.isDirectory(_))
+    catch { case _: FileNotFoundException => false }
+
+  /** A common folder is one with the sticky bit, in which nobody can remove another's files. */
+  def isAnotherUsersInACommonFolder(path: Path): Boolean =
+    try
+      local(path) match {
+        case Some(file) =>
+          (Files.getAttribute(file.getParent, "unix:mode").asInstanceOf[Int] & StickyBit) != 0 &&
+          Files.getOwner(file) != Files.getOwner(LocalPath.of("/proc/self"))
+        case None =>
+          fs.getFileStatus(path.getParent).getPermission.getStickyBit &&
+          fs.getFileStatus(path).getOwner != UserGroupInformation.getCurrentUser.getShortUserName
+      }
+    catch { case _: FileNotFoundException | _: NoSuchFileException => false }
+
+  def makeFolder(folder: Path): Unit =
+    if (!fs.mkdirs(folder)) throw new IOException(s"could not make $folder")
+
+  /** Makes any folders above it too. */
+  def write(file: Path, content: Array[Byte]): Unit =
+    Using.resource(fs.create(file, true)) { out =>
+      out.write(content)
+      if (content.nonEmpty && out.hasCapability(StreamCapabilities.HSYNC)) out.hsync()
+    }
+
+  def read(file: Path): Array[Byte] = Using.resource(fs.open(file))(_.readAllBytes)
+
+  /**
+   * Throws if `from` or the parent of `to` is missing. A plain Hadoop rename would not do: locally
+   * it falls back to a copy that makes the parent, and on HDFS it moves into a folder that exists.
+   */
+  def move(from: Path, to: Path): Unit = (local(from), local(to)) match {
+    case (Some(source), Some(destination)) => Files.move(source, destination, ATOMIC_MOVE)
+    case _ => FileUtil.rename(fs, from, to, Options.Rename.NONE)
+  }
+
+  def delete(path: Path): Unit =
+    if (!fs.delete(path, true) && exists(path)) throw new IOException(s"could not delete $path")
+
+  def deleteIfEmpty(folder: Path): Unit =
+    try local(folder).fold(fs.delete(folder, false))(Files.deleteIfExists)
+    catch { case _: IOException => () }
+
+  def syncTree(path: Path): Unit = LocalSync.fileOf(fs, path).foreach(LocalSync.tree)
+  def syncFolder(folder: Path): Unit = LocalSync.fileOf(fs, folder).foreach(LocalSync.folder)
+  def syncUpwards(folder: Path): Unit = LocalSync.fileOf(fs, folder).foreach(LocalSync.upwards)
+
+  private def local(path: Path): Option[LocalPath] =
+    Some(fs).collect { case raw: RawLocalFileSystem => raw.pathToFile(path).toPath }
+}
+
+private object CommitFiles {
+
+  /** Begins the name of every folder that a write needs for itself. */
+  val HiddenPrefix = ".carpool-"
+
+  private val StickyBit = 1 << 9
+
+  final case class Entry(name: String, isFile: Boolean)
+
+  /** Unlike Hadoop's constructor, it does not take a colon for the end of a URI's scheme. */
+  def below(folder: Path, relative: String): Path =
+    if (relative.isEmpty) folder else new Path(folder, new Path(null, null, relative))
+
+  /** Any other failure must not pass for a missing file: recovery decides by what is missing. */
+  private def isMissing(failure: IOException, path: LocalPath): Boolean = failure match {
+    case _: NoSuchFileException | _: NotDirectoryException => true
+    case _ => path.getParent != null && Files.isRegularFile(path.getParent)
+  }
+}

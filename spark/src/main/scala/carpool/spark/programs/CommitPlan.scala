@@ -1,0 +1,135 @@
+package carpool.spark.programs
+
+import java.io.IOException
+import java.util.UUID
+
+import scala.util.Try
+
+import carpool.pool.Json
+import carpool.spark.programs.CommitFiles.below
+import carpool.spark.programs.CommitPlan._
+import org.apache.hadoop.fs.Path
+
+/**
+ * The renames of one commit. They are stored before the first is made, so that anyone can settle a
+ * commit that was interrupted. One end of each rename is in the commit's own folder, and that end
+ * tells whether it was made.
+ *
+ * The write has happened once the last of `moves` is made. Until then it is undone.
+ *
+ * @param folder the commit's own, in a [[CommitLock]]
+ * @param markerMoves put `_SUCCESS` in place afterwards
+ */
+private final class CommitPlan(
+    files: CommitFiles,
+    folder: Path,
+    moves: Seq[Move],
+    markerMoves: Seq[Move]
+) {
+  private val base = folder.getParent.getParent
+
+  /** @param draft where to write it first. Writing it in place could make the folder again. */
+  def store(draft: Path): Unit = {
+    def rows(some: Seq[Move]) = some.map(m => (Seq(m.held, m.visible) ++ m.contents).toArray)
+    files.write(
+      draft,
+      Json.MAPPER.writeValueAsBytes(Array(moves, markerMoves).map(rows(_).toArray))
+    )
+    files.syncTree(draft)
+    files.move(draft, below(folder, PlanFile))
+    files.syncUpwards(folder)
+  }
+
+  /** If this returns, the write has happened. */
+  def carryOut(): Unit = moves.foreach(make)
+
+  def hasHappened: Boolean = moves.lastOption.forall(isMade)
+
+  /** For a write that has happened. A marker that cannot be replaced does not change that. */
+  def finish(): Unit = {
+    sync()
+    Try(markerMoves.dropWhile(isMade).foreach(make))
+    markerMoves.map(visible(_).getParent).distinct.foreach(files.syncFolder)
+  }
+
+  /**
+   * Returns false if some old files could not go back, because another tool has written to their
+   * place since. Nothing that such a tool wrote is removed.
+   */
+  def undo(): Boolean = {
+    for (move <- moves.reverse if isMade(move)) {
+      if (!move.isAddition) {
+        if (isVacant(visible(move)) && files.exists(visible(move).getParent)) putInPlace(move)
+      } else if (files.exists(visible(move))) takeBack(move)
+    }
+    sync()
+    !moves.exists(move => !move.isAddition && isMade(move))
+  }
+
+  private def takeBack(move: Move): Unit = {
+    val (ours, others) = files.filesIn(visible(move)).toSeq.partition(move.contents.toSet)
+    if (others.isEmpty) files.move(visible(move), held(move))
+    // Another tool has added to the folder. If that replaced an old one, it stays as it is.
+    else if (moves.count(_.visible == move.visible) == 1) {
+      ours.map(below(visible(move), _)).foreach(discard)
+      ours.map(below(visible(move), _).getParent).distinct.foreach(files.syncFolder)
+    }
+  }
+
+  private def discard(path: Path): Unit =
+    files.move(path, below(folder, s"discarded-${UUID.randomUUID}"))
+
+  private def held(move: Move) = below(folder, move.held)
+  private def visible(move: Move) = below(base, move.visible)
+  private def isMade(move: Move) = files.exists(held(move)) != move.isAddition
+
+  private def make(move: Move): Unit =
+    if (move.isAddition) putInPlace(move) else files.move(visible(move), held(move))
+
+  /** Another write's tasks make their staging folder again, and with it the folders above it. */
+  private def isVacant(path: Path) =
+    !files.exists(path) || files.isFolder(path) && files.filesIn(path).isEmpty
+
+  private def putInPlace(move: Move, tries: Int = 5): Unit =
+    try files.move(held(move), visible(move))
+    catch {
+      case _: IOException if tries > 1 && files.exists(visible(move)) && isVacant(visible(move)) =>
+        discard(visible(move))
+        putInPlace(move, tries - 1)
+    }
+
+  private def sync(): Unit = moves
+    .flatMap(move => Seq(visible(move).getParent, held(move).getParent))
+    .distinct
+    .foreach(files.syncFolder)
+}
+
+private object CommitPlan {
+
+  /** Where the new files are in a commit's folder. */
+  val NewFiles = "new"
+
+  val PlanFile = "plan.json"
+
+  /**
+   * A rename that adds new files to the target, or one that takes old files out of it. The second
+   * stands for a delete, which could be neither undone nor fenced.
+   *
+   * @param held relative to the commit's folder
+   * @param visible relative to the folder that holds the lock
+   * @param contents the files in a folder that is added
+   */
+  final case class Move(held: String, visible: String, contents: Seq[String] = Nil) {
+    def isAddition: Boolean = held.startsWith(NewFiles)
+  }
+
+  /** None if the commit has made no rename, or has been settled. */
+  def read(files: CommitFiles, folder: Path): Option[CommitPlan] =
+    Option.when(files.exists(below(folder, PlanFile))) {
+      val stored = files.read(below(folder, PlanFile))
+      val lists = Json.MAPPER
+        .readValue(stored, classOf[Array[Array[Array[String]]]])
+        .map(_.toSeq.map(row => Move(row(0), row(1), row.toSeq.drop(2))))
+      new CommitPlan(files, folder, lists(0), lists(1))
+    }
+}

@@ -1,0 +1,55 @@
+package carpool.spark.programs
+
+import java.nio.file.{Files, Path}
+import java.nio.file.LinkOption.NOFOLLOW_LINKS
+
+import scala.jdk.CollectionConverters._
+import scala.util.Using
+
+import carpool.pool.UserError
+import carpool.shuffle.worker.Folders
+
+/**
+ * The working folder of a program whose node lacks the folder that it was submitted from. It is
+ * deleted when the program ends, so a program that leaves files there has not saved them.
+ *
+ * @param temp the program's folder for temporary files
+ */
+final class SubstituteFolder(temp: Path) {
+  private val root = temp.toRealPath().resolve("working-folder")
+  private val excused = temp.resolve("saves-in-the-output")
+
+  /** It is as deep as the original, so that a path that begins with `..` stays within the root. */
+  def create(original: String): Path = Files.createDirectories(at(original))
+
+  def contains(path: Path): Boolean = path.startsWith(root)
+
+  /** Notes that the job's output has the rows of that folder. Any process may call it. */
+  def excuse(folder: Path): Unit =
+    Files.writeString(Files.createTempFile(Files.createDirectories(excused), "", ""), s"$folder")
+
+  /** For when the program has ended. */
+  def requireNothingLeft(original: String): Unit = if (Files.exists(root)) {
+    val saves = Seq(excused)
+      .filter(Files.exists(_))
+      .flatMap(Folders.list(_).asScala)
+      .map(note => Path.of(Files.readString(note)))
+    def matters(file: Path) = Files.isRegularFile(file, NOFOLLOW_LINKS) &&
+      !saves.exists(file.startsWith(_)) && !file.getParent.endsWith("__pycache__")
+    val left = Using.resource(Files.walk(root))(_.iterator.asScala.filter(matters).take(3).toList)
+    if (left.nonEmpty) {
+      throw new UserError(
+        s"the program's files, such as ${left.map(at(original).relativize).mkString(", ")}, were " +
+          s"not saved: ${SubstituteFolder.Explanation}. Write them to a file system that all nodes " +
+          "share, or have the program delete them if they are temporary."
+      )
+    }
+  }
+
+  private def at(original: String) = root.resolve(original.stripPrefix("/")).normalize
+}
+
+object SubstituteFolder {
+  val Explanation: String = "the program's node lacks the folder that it was submitted from, so " +
+    "its working folder is deleted when it ends"
+}

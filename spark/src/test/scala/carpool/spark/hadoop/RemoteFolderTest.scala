@@ -1,0 +1,54 @@
+package carpool.spark.hadoop
+
+import java.io.ByteArrayInputStream
+import java.nio.file.{Files, Path}
+
+import scala.util.Using
+
+import carpool.pool.UserError
+import org.apache.hadoop.conf.Configuration
+import org.apache.hadoop.fs.{Path => HadoopPath}
+import org.junit.jupiter.api.Assertions.{assertFalse, assertThrows, assertTrue}
+import org.junit.jupiter.api.Test
+import org.junit.jupiter.api.io.TempDir
+
+class RemoteFolderTest {
+  private val Parts = Seq("invoices/part-00000.parquet", "rejects/part-00000.parquet")
+
+  @Test def aFolderWithAnyFileOfTheUsersIsRefused(@TempDir dir: Path): Unit =
+    for {
+      (name, index) <- Seq("part-numbers.xlsx", "part-00000-1f.parquet", "rejects/why").zipWithIndex
+      hasOutput <- Seq(false, true)
+    } {
+      val out = dir.resolve(s"$index-$hasOutput")
+      if (hasOutput) get(out, Parts)
+      Files.createDirectories(out.resolve(name).getParent)
+      val own = Files.writeString(out.resolve(name), "mine")
+      assertThrows(classOf[UserError], () => get(out, Parts))
+      assertTrue(Files.exists(own))
+    }
+
+  @Test def theFoldersOfAnEarlierOutputGoWithIt(@TempDir dir: Path): Unit = {
+    get(dir.resolve("out"), Parts)
+    get(dir.resolve("out"), Seq("part-00000.parquet"))
+    assertFalse(Files.exists(dir.resolve("out/rejects")))
+  }
+
+  @Test def anOutputWithoutAListIsKnownByItsNames(@TempDir dir: Path): Unit = {
+    val out = Files.createDirectory(dir.resolve("out"))
+    Seq("part-00007.parquet", "_stdout", "_SUCCESS").foreach(name =>
+      Files.createFile(out.resolve(name))
+    )
+    get(out, Seq("part-00000.parquet"))
+    assertFalse(Files.exists(out.resolve("part-00007.parquet")))
+  }
+
+  private def get(out: Path, names: Seq[String]): Unit = {
+    val conf = new Configuration
+    conf.setBoolean("fs.file.impl.disable.cache", true)
+    Using.resource(new RemoteFolder(new HadoopPath(s"file:$out"), names, conf)) { folder =>
+      names.foreach(folder.write(_, new ByteArrayInputStream(Array[Byte](1))))
+      folder.publish()
+    }
+  }
+}

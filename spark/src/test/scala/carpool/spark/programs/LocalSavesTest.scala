@@ -1,0 +1,88 @@
+package carpool.spark.programs
+
+import java.nio.file.Path
+import java.time.Duration
+
+import scala.collection.mutable
+import scala.jdk.CollectionConverters._
+import scala.util.Using
+
+import carpool.pool.UserError
+import carpool.pool.jobs.ProgramState
+import carpool.pool.security.Redactor
+import jdk.jfr.Recording
+import jdk.jfr.consumer.RecordingFile
+import org.apache.hadoop.conf.Configuration
+import org.apache.hadoop.fs.{Path => HadoopPath}
+import org.junit.jupiter.api.Assertions.{assertEquals, assertThrows, assertTrue}
+import org.junit.jupiter.api.Test
+import org.junit.jupiter.api.io.TempDir
+
+/** A save to a local path is confirmed only when it is on a disk that the next run will see. */
+class LocalSavesTest {
+  private val notes = mutable.Buffer.empty[String]
+
+  @Test def onlyASaveThatTheOutputHasMayGoToASubstituteFolder(@TempDir temp: Path): Unit = {
+    val substitute = new SubstituteFolder(temp)
+    val folder = substitute.create("/home/ann/jobs")
+    val saves = new LocalSaves(temp, folder, _ => true, notes += _)
+
+    for (name <- Seq("history", "../history")) {
+      val target = folder.resolve(name).normalize
+      assertRefused(s"cannot save to $name")(saves.check(target, target, isInOutput = false))
+    }
+    saves.check(folder, folder.resolve("bands"), isInOutput = true)
+    assertTrue(notes.head.contains("bands lasts only in the job's output"))
+
+    SavedFolder.put(folder, Map("bands/part-0" -> "rows"))
+    substitute.requireNothingLeft("/home/ann/jobs")
+    SavedFolder.put(folder, Map("report.csv" -> "rows"))
+    assertRefused("report.csv")(substitute.requireNothingLeft("/home/ann/jobs"))
+  }
+
+  @Test def aDiskThatOtherMachinesLackIsRefused(@TempDir temp: Path): Unit = {
+    val saves = new LocalSaves(temp, Path.of("/home/ann"), _.startsWith("/shared"), notes += _)
+    def save(path: String, isInOutput: Boolean) =
+      saves.check(Path.of(path), Path.of(path), isInOutput)
+
+    save("/shared/history", isInOutput = false)
+    save(s"$temp/intermediate", isInOutput = false)
+    assertTrue(notes.isEmpty)
+    assertRefused("one machine's disk")(save("/data/history", isInOutput = true))
+    assertRefused("one machine's disk")(save("/home/ann/history", isInOutput = false))
+    save("/home/ann/bands", isInOutput = true)
+    assertEquals(1, notes.size)
+  }
+
+  @Test def filesAndFoldersAreSyncedBeforeAWriteIsConfirmed(@TempDir dir: Path): Unit = {
+    SavedFolder.put(dir, Map("out/day=1/part-old" -> "old"))
+    var state = ProgramState.NONE
+    def journal(change: ProgramState => ProgramState) = {
+      state = change(state)
+      state
+    }
+    val recorder = new WriteRecorder("try", new Redactor(java.util.List.of()), journal, () => ())
+    val target = new HadoopPath(s"file:$dir/out")
+    val staging = new StagingFolder(recorder, target.getFileSystem(new Configuration), target)
+    val output = Path.of(staging.output.toUri.getPath)
+    SavedFolder.put(output, Map("day=1/part-0" -> "new", "day=2/part-0" -> "new"))
+
+    Using.resource(new Recording) { recording =>
+      recording.enable("jdk.FileForce").withThreshold(Duration.ZERO)
+      recording.start()
+      staging.commit()
+      recording.dump(dir.resolve("syncs.jfr"))
+    }
+
+    val synced = RecordingFile.readAllEvents(dir.resolve("syncs.jfr")).asScala
+    val expected = Seq("day=1/part-0", "day=2/part-0", "day=2").map(output.resolve) ++
+      Seq(dir.resolve("out/day=1"), dir.resolve("out"), dir)
+    assertEquals(Nil, expected.diff(synced.map(event => Path.of(event.getString("path")))))
+    assertTrue(state.writes.describe.startsWith("  confirmed"))
+  }
+
+  private def assertRefused(words: String)(body: => Unit): Unit = {
+    val message = assertThrows(classOf[UserError], () => body).getMessage
+    assertTrue(message.contains(words), message)
+  }
+}
