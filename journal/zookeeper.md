@@ -29,7 +29,7 @@ from the dangerous case. If the first is lost for good the operator says so (`ca
 if ever, with an empty folder. The argument covers one bad disk at a time. A pool of one keeper has no protection, so [a pool of two nodes has two](bug-pool-begun-with-two-nodes-dies-with-one.md).
 
 Data that cannot be read is set aside and copied from the others. If all three are damaged the pool stays down rather than
-start empty, since an empty catalog would disown every blob. A server whose log write fails is restarted from its disk, in
+start empty, since an empty catalog would disown every blob. The last data that was set aside stays in `zookeeper/set-aside`. A server whose log write fails is restarted from its disk, in
 the same daemon. With one keeper's file system filled under load, the longest write took 1.6 s, the daemon lived, and
 the keeper answered 1.2 s after space was freed.
 

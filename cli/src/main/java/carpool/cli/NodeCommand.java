@@ -37,6 +37,7 @@ final class NodeCommand extends PoolCommand {
               + name
               + " on the one that has.");
     }
+    local.requireOriginal();
     Process daemon;
     try (var lock = local.lock()) {
       if (local.group(node).id().isPresent()) {

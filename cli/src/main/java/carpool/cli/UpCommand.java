@@ -73,6 +73,13 @@ final class UpCommand extends PoolCommand {
   private boolean forceQuorum;
 
   @Option(
+      names = "--accept-catalog",
+      description =
+          "Start although ZooKeeper's catalog is empty or older than the nodes' files. They delete"
+              + " the files that it does not list. Give it on each machine.")
+  private boolean acceptCatalog;
+
+  @Option(
       names = "--share-executors",
       description =
           "Let the nodes of a new pool share executors, even if this host has room for one each.")
@@ -82,6 +89,7 @@ final class UpCommand extends PoolCommand {
   public Integer call() throws IOException, InterruptedException {
     LocalPool local = main.pool();
     SecretRotation.requireNoneUnfinished(local.dir());
+    local.requireOriginal();
     checkRequest(local);
     boolean opened = openLink(local);
     try {
@@ -110,7 +118,7 @@ final class UpCommand extends PoolCommand {
             .filter(id -> local.isHere(spec.node(id)))
             .forEach(id -> Keeper.allowColdStart(spec, id));
       }
-      try {
+      try (var permission = acceptCatalog ? local.acceptCatalog() : null) {
         int started = new Startup(local, progress).run();
         if (!local.hasMulticast()) {
           progress.print(PoolStatus.NO_MULTICAST);

@@ -60,6 +60,7 @@ final class BlobStore {
   private final Map<Digest, Blob> blobs = new HashMap<>();
   private final ScratchDigests scratchDigests = new ScratchDigests();
   private long damagesFound;
+  private long claims;
 
   /** Sweeps {@code scratch}, and reserves the space of what is in {@code folder}. */
   BlobStore(Path folder, Path scratch, DiskBudget budget) throws IOException {
@@ -91,6 +92,11 @@ final class BlobStore {
 
   synchronized List<Blob> list() {
     return List.copyOf(blobs.values());
+  }
+
+  /** Rises whenever a blob is stored or claimed. */
+  synchronized long claims() {
+    return claims;
   }
 
   /** Rises whenever a blob turns out to be corrupt or missing. */
@@ -297,6 +303,7 @@ final class BlobStore {
 
   /** Returns the entry that this replaces, or null. */
   private Blob claim(Digest digest, long bytes, Claimant claimant, boolean damaged) {
+    claims++;
     Blob old = blobs.get(digest);
     Claimant all = old == null || old.claimant() == claimant ? claimant : Claimant.ANY;
     return blobs.put(digest, new Blob(digest, bytes, counter.incrementAndGet(), all, damaged));

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -30,27 +31,52 @@ import org.slf4j.LoggerFactory;
  * the claim shows either that writer or all that it committed. A blob is <em>marked</em> with the
  * writers of such an inventory, and deleted when a later one shows none of them and still no
  * reference. A new claim voids the mark. No clocks are compared, and a restart only forgets marks.
+ *
+ * <p>One ZooKeeper server answers each of those reads, and its copy of the catalog may be wrong. So
+ * a blob is deleted only if a majority of the servers, each asked alone, say the same of it.
  */
 final class Collector {
   private static final Logger LOG = LoggerFactory.getLogger(Collector.class);
 
-  /** An operator who pointed the pool at the wrong ZooKeeper gets this long to notice. */
+  /** An operator who accepted an empty catalog by mistake gets this long to notice. */
   static final Duration EMPTY_POOL_GRACE = Duration.ofMinutes(30);
 
   /** A chunk that is stored in many pods has too many holders to ask them all. */
   private static final int ENOUGH_OTHER_COPIES = 8;
 
-  private record Mark(long version, Set<String> leases, Set<String> jobs, long sinceNanos) {}
+  private record Mark(long version, Set<String> leases, Set<String> jobs, long sinceNanos) {
+    boolean hasWriterIn(Inventory inventory) {
+      return !Collections.disjoint(leases, inventory.leases())
+          || !Collections.disjoint(jobs, inventory.unfinishedJobs());
+    }
+
+    Mark with(Set<String> moreLeases, Set<String> moreJobs) {
+      return new Mark(version, union(leases, moreLeases), union(jobs, moreJobs), sinceNanos);
+    }
+
+    private static Set<String> union(Set<String> names, Set<String> more) {
+      return names.containsAll(more)
+          ? names
+          : Stream.concat(names.stream(), more.stream()).collect(Collectors.toSet());
+    }
+  }
 
   private final int self;
   private final BlobStore store;
+  private final Predicate<Digest> isSpared;
   private final Duration grace;
   private final LongSupplier clockNanos;
   private Map<Digest, Mark> marks = new HashMap<>();
   private final Set<Digest> onceReferenced = new HashSet<>();
   private boolean inGrace;
 
-  Collector(int self, BlobStore store, Duration grace, LongSupplier clockNanos) {
+  Collector(
+      int self,
+      BlobStore store,
+      Predicate<Digest> isSpared,
+      Duration grace,
+      LongSupplier clockNanos) {
+    this.isSpared = isSpared;
     this.self = self;
     this.store = store;
     this.grace = grace;
@@ -62,11 +88,13 @@ final class Collector {
    *
    * @param freshInventory may leave out files that do not name this node
    * @param wholeInventory is read only when something is about to be deleted
+   * @param inventoriesOfQuorum are read last, and only if something is still to be deleted
    * @param holdsIntact asks another node; false if it does not answer
    */
   Inventory collect(
       Supplier<Inventory> freshInventory,
       Supplier<Inventory> wholeInventory,
+      Supplier<List<Inventory>> inventoriesOfQuorum,
       BiPredicate<Integer, Digest> holdsIntact)
       throws IOException {
     List<Blob> blobs = store.list(); // First: the argument above depends on this order.
@@ -79,7 +107,7 @@ final class Collector {
       if (references.containsKey(blob.digest())) {
         onceReferenced.add(blob.digest());
       }
-      if (!holders(blob, references).contains(self)) {
+      if (!holders(blob, references).contains(self) && !isSpared.test(blob.digest())) {
         Mark mark = mark(blob, inventory);
         standing.put(blob.digest(), mark);
         if (isRipe(blob, mark, inventory)) {
@@ -89,27 +117,61 @@ final class Collector {
     }
     marks = standing;
     if (!ripe.isEmpty()) {
-      sweep(ripe, referencesTo(ripe, wholeInventory.get()), holdsIntact);
+      Map<Digest, List<StoredFile>> all = referencesTo(ripe, wholeInventory.get());
+      ripe.removeIf(blob -> !isSurplus(blob, holders(blob, all), holdsIntact));
+      if (!ripe.isEmpty()) {
+        for (Inventory second : inventoriesOfQuorum.get()) {
+          spareDisputed(ripe, inventory, all, second);
+        }
+        delete(ripe);
+      }
     }
     return inventory;
   }
 
   /** A copy that was borrowed, or whose holder was replaced, may yet turn out to be the last. */
-  private void sweep(
+  private boolean isSurplus(
+      Blob blob, Set<Integer> holders, BiPredicate<Integer, Digest> holdsIntact) {
+    int needed = Math.min(holders.size(), ENOUGH_OTHER_COPIES);
+    Stream<Integer> intact = holders.stream().filter(n -> holdsIntact.test(n, blob.digest()));
+    return !holders.contains(self) && intact.limit(needed).count() == needed;
+  }
+
+  /**
+   * Takes out of {@code ripe} the blobs that a second server lists differently, and those that a
+   * writer may commit which only that server knows of. Such a writer joins their marks.
+   */
+  private void spareDisputed(
       List<Blob> ripe,
+      Inventory first,
       Map<Digest, List<StoredFile>> references,
-      BiPredicate<Integer, Digest> holdsIntact)
-      throws IOException {
-    for (Blob blob : ripe) {
-      Set<Integer> holders = holders(blob, references);
-      int needed = Math.min(holders.size(), ENOUGH_OTHER_COPIES);
-      Stream<Integer> intact = holders.stream().filter(n -> holdsIntact.test(n, blob.digest()));
-      if (!holders.contains(self) && intact.limit(needed).count() == needed && store.delete(blob)) {
+      Inventory second) {
+    Map<Digest, List<StoredFile>> theirs = referencesTo(ripe, second);
+    Set<String> leases = without(second.leases(), first.leases());
+    Set<String> jobs = without(second.unfinishedJobs(), first.unfinishedJobs());
+    inGrace |=
+        ripe.removeIf(
+            blob -> {
+              Mark mark =
+                  marks.get(blob.digest()).with(leases, isFailedLoad(blob) ? Set.of() : jobs);
+              marks.put(blob.digest(), mark);
+              return mark.hasWriterIn(second)
+                  || !holders(blob, theirs).equals(holders(blob, references));
+            });
+  }
+
+  private void delete(List<Blob> garbage) throws IOException {
+    for (Blob blob : garbage) {
+      if (store.delete(blob)) {
         LOG.debug("collected blob {}", blob.digest());
         onceReferenced.remove(blob.digest());
         marks.remove(blob.digest());
       }
     }
+  }
+
+  private static Set<String> without(Set<String> names, Set<String> others) {
+    return names.stream().filter(name -> !others.contains(name)).collect(Collectors.toSet());
   }
 
   private static Map<Digest, List<StoredFile>> referencesTo(List<Blob> blobs, Inventory inventory) {
@@ -144,8 +206,7 @@ final class Collector {
   }
 
   private boolean isRipe(Blob blob, Mark mark, Inventory inventory) {
-    if (!Collections.disjoint(mark.leases(), inventory.leases())
-        || !Collections.disjoint(mark.jobs(), inventory.unfinishedJobs())) {
+    if (mark.hasWriterIn(inventory)) {
       return false;
     }
     if (isFailedLoad(blob)) {

@@ -3,6 +3,7 @@ package carpool.node;
 import carpool.dashboard.Dashboard;
 import carpool.dashboard.Sites;
 import carpool.link.Threads;
+import carpool.pool.NodeFolder;
 import carpool.pool.NodeSpec;
 import carpool.pool.Pool;
 import carpool.pool.PoolSpec;
@@ -31,7 +32,7 @@ public final class Daemon {
     Resources resources = new Resources();
     Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDown(resources)));
     try {
-      start(args, resources);
+      start(args, resources, console);
     } catch (UserError | IOException e) {
       console.println("carpool: " + (e instanceof UserError ? e.getMessage() : e));
       System.exit(1);
@@ -42,7 +43,7 @@ public final class Daemon {
     new CountDownLatch(1).await();
   }
 
-  private static void start(String[] args, Resources resources)
+  private static void start(String[] args, Resources resources, PrintStream console)
       throws IOException, InterruptedException {
     if (args.length != 2 || !args[1].matches("[0-9]{1,9}")) {
       throw new UserError("usage: Daemon POOLDIR NODEID");
@@ -56,11 +57,13 @@ public final class Daemon {
     NodeSpec self = spec.node(id);
     Jvm jvm = Jvm.installed();
     SecretRotation.requireNoneUnfinished(poolDir);
+    new NodeFolder(self).requireOwn(spec);
     PrivateFolders.ensure(Path.of(self.dir()));
     logToFile(self);
 
     Node node = resources.add(Node.serve(poolDir, id, Patience.DEFAULT));
     node.retirement().thenRun(() -> Threads.start("retirement", Daemon::retire));
+    node.refusal().thenAccept(why -> Threads.start("refusal", () -> refuse(why, console)));
     resources.add(DiskWatchdog.of(Path.of(self.dir())));
     resources.add(new Chore("shrink", HeapShrinker.LOOK_MILLIS, new HeapShrinker()::shrinkIfIdle));
     Pool pool = node.join();
@@ -84,6 +87,12 @@ public final class Daemon {
     } catch (IOException e) {
       LoggerFactory.getLogger(Daemon.class).warn("carrying on without the dashboard", e);
     }
+  }
+
+  private static void refuse(UserError why, PrintStream console) {
+    LoggerFactory.getLogger(Daemon.class).error("this node stops: {}", why.getMessage());
+    console.println("carpool: " + why.getMessage());
+    System.exit(1);
   }
 
   /** With 0, so that no service manager starts it again. */

@@ -4,15 +4,18 @@ import carpool.link.PoolSecret;
 import carpool.pool.Keeper;
 import carpool.pool.PoolSpec;
 import carpool.pool.UserError;
+import java.util.function.Consumer;
 
 /** Runs a {@link Keeper} for as long as the pool names this node as one. Thread-safe. */
 final class KeeperSeat implements AutoCloseable {
   private final int node;
   private final PoolSecret secret;
+  private final Consumer<UserError> onRefusal;
   private Keeper keeper;
   private boolean closed;
 
-  KeeperSeat(int node, PoolSecret secret) {
+  KeeperSeat(int node, PoolSecret secret, Consumer<UserError> onRefusal) {
+    this.onRefusal = onRefusal;
     this.node = node;
     this.secret = secret;
   }
@@ -25,6 +28,7 @@ final class KeeperSeat implements AutoCloseable {
       stop();
     } else if (keeper == null) {
       keeper = Keeper.start(latest, node, secret);
+      keeper.refusal().thenAccept(onRefusal);
     } else {
       keeper.follow(latest);
     }

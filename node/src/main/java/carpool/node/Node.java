@@ -10,10 +10,12 @@ import carpool.planner.Limits;
 import carpool.pool.Crew;
 import carpool.pool.DurableFiles;
 import carpool.pool.Membership;
+import carpool.pool.NodeFolder;
 import carpool.pool.NodeSpec;
 import carpool.pool.Pool;
 import carpool.pool.PoolSpec;
 import carpool.pool.UserError;
+import carpool.pool.WrongCatalogException;
 import carpool.shuffle.protocol.Messages;
 import carpool.shuffle.worker.ShuffleWorker;
 import com.sun.security.auth.module.UnixSystem;
@@ -47,6 +49,7 @@ final class Node implements AutoCloseable {
   private final Resources resources = new Resources();
   private final CompletableFuture<Void> retirement = new CompletableFuture<>();
   private final Services services = new Services();
+  private final CompletableFuture<UserError> refusal = new CompletableFuture<>();
   private TcpCalls calls;
   private UdpFrames frames;
   private Upkeep upkeep;
@@ -63,7 +66,7 @@ final class Node implements AutoCloseable {
   /**
    * Returns a node that serves its blobs, whether or not ZooKeeper is there.
    *
-   * @throws UserError if the node is already running, or a port is in use
+   * @throws UserError if the node is already running, its folder is another's, or a port is in use
    */
   static Node serve(Path poolDir, int id, Patience patience) throws IOException {
     Node node = new Node(poolDir, id);
@@ -86,6 +89,8 @@ final class Node implements AutoCloseable {
   /**
    * Waits for ZooKeeper however long it takes, fetches what the disk lacks, and returns once the
    * other nodes can see that this one is live.
+   *
+   * @throws WrongCatalogException if the catalog is empty, old or another pool's
    */
   Pool join() throws InterruptedException {
     Pool pool = resources.add(Pool.open(poolDir));
@@ -132,6 +137,11 @@ final class Node implements AutoCloseable {
     return retirement;
   }
 
+  /** Completes, with advice, when the node finds that its folder and the catalog do not fit. */
+  CompletableFuture<UserError> refusal() {
+    return refusal;
+  }
+
   private void gossip(KeeperGossip gossip, Pool pool) {
     if (seat.isWaiting()) {
       gossip.compareWithOtherKeepers();
@@ -169,6 +179,7 @@ final class Node implements AutoCloseable {
   }
 
   private void listen(Patience patience) throws IOException {
+    NodeFolder.Label label = CatalogGuard.claimFolder(poolDir, spec, self);
     PoolSecret secret = PoolSecret.load(PoolSpec.secretDir(poolDir));
     InetAddress address = self.socketAddress().getAddress();
     IntFunction<InetSocketAddress> nodes = node -> spec.addressOf(node);
@@ -197,7 +208,8 @@ final class Node implements AutoCloseable {
     StoreClient client = new StoreClient(calls);
     Mender mender =
         new Mender(() -> spec, self, store, copier, client, resources.threads("mend", 4));
-    upkeep = new Upkeep(self, store, mender, client, patience);
+    CatalogGuard guard = new CatalogGuard(poolDir, self, label, store);
+    upkeep = new Upkeep(self, store, guard, mender, client, patience, refusal::complete);
     resources.add(new Chore("upload-expiry", 5_000, uploads::expire));
     services.add(
         StoreOp.SERVICE,
@@ -240,7 +252,7 @@ final class Node implements AutoCloseable {
 
     resources.add(CallServer.tcp(secret, self.socketAddress(), services));
     resources.add(CallServer.unix(self.localSocket(), services));
-    seat = resources.add(new KeeperSeat(self.id(), secret));
+    seat = resources.add(new KeeperSeat(self.id(), secret, refusal::complete));
     seat.follow(spec);
   }
 

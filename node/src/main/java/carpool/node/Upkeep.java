@@ -6,11 +6,14 @@ import carpool.pool.Pool;
 import carpool.pool.PoolSpec;
 import carpool.pool.Subscription;
 import carpool.pool.UnavailableException;
+import carpool.pool.UserError;
+import carpool.pool.WrongCatalogException;
 import java.io.IOException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +26,7 @@ final class Upkeep {
   private static final Logger LOG = LoggerFactory.getLogger(Upkeep.class);
 
   private static final long TICK_MILLIS = 500;
+  private static final long STAMP_TICK_MILLIS = 200;
   private static final long GLANCE_MILLIS = 5_000;
   private static final long FIRST_RETRY_NANOS = 1_000_000_000;
 
@@ -32,10 +36,15 @@ final class Upkeep {
   /** However many nodes there are, together they review about so often at most. */
   private static final int POOL_REVIEWS_A_SECOND = 20;
 
+  /** The same for the stamps that they raise while they store blobs. */
+  private static final int POOL_STAMPS_A_SECOND = 4;
+
   private static final int NODES_SCRUBBING_AT_FULL_PACE = 16;
 
   private final NodeSpec self;
   private final BlobStore store;
+  private final CatalogGuard guard;
+  private final Consumer<UserError> onRefusal;
   private final Mender mender;
   private final StoreClient client;
   private final Patience patience;
@@ -45,6 +54,7 @@ final class Upkeep {
   private long restUntilNanos = System.nanoTime();
   private long retryNanos = FIRST_RETRY_NANOS;
   private long damagesSeen;
+  private long stampAfterNanos = System.nanoTime();
 
   /** As of the last review. */
   private volatile boolean areJobsRunning;
@@ -52,13 +62,23 @@ final class Upkeep {
   /** Only a node that has lacked a copy hears of every other that comes or goes. */
   private Subscription returningHolders;
 
-  Upkeep(NodeSpec self, BlobStore store, Mender mender, StoreClient client, Patience patience) {
+  Upkeep(
+      NodeSpec self,
+      BlobStore store,
+      CatalogGuard guard,
+      Mender mender,
+      StoreClient client,
+      Patience patience,
+      Consumer<UserError> onRefusal) {
+    this.guard = guard;
+    this.onRefusal = onRefusal;
     this.self = self;
     this.store = store;
     this.mender = mender;
     this.client = client;
     this.patience = patience;
-    this.collector = new Collector(self.id(), store, patience.garbage(), System::nanoTime);
+    this.collector =
+        new Collector(self.id(), store, guard::isUnknown, patience.garbage(), System::nanoTime);
   }
 
   /**
@@ -66,7 +86,13 @@ final class Upkeep {
    * and are given a little time. What is still missing then is left to the background.
    */
   void catchUp(Pool pool) throws InterruptedException {
-    Inventory inventory = awaitZooKeeper(() -> pool.holdings().inventoryOf(self.id()));
+    Inventory inventory =
+        awaitZooKeeper(
+            () -> {
+              guard.join(pool);
+              return pool.holdings().inventoryOf(self.id());
+            });
+    guard.holds(inventory.filesHeldBy(self.id()));
     long progressNanos = System.nanoTime();
     while (true) {
       Mender.Outcome outcome = mender.mend(inventory.filesHeldBy(self.id()));
@@ -90,9 +116,28 @@ final class Upkeep {
             new Replicator(pool, self.pod(), client, patience, resources.threads("repair", 4)));
     resources.add(
         new Chore("replicate", TICK_MILLIS, () -> replicator.repairIfDue(leads.getAsBoolean())));
-    resources.add(new Chore("review", TICK_MILLIS, () -> reviewIfDue(pool, replicator)));
+    resources.add(new Chore("review", TICK_MILLIS, orRefuse(() -> reviewIfDue(pool, replicator))));
+    resources.add(new Chore("stamp", STAMP_TICK_MILLIS, orRefuse(() -> stampIfDue(pool))));
     resources.add(new Chore("scrub", scrubRestMillis(pool.spec()), scrubber::scrub));
     resources.add(new Chore("glance", GLANCE_MILLIS, scrubber::glance));
+  }
+
+  private Chore.Step orRefuse(Chore.Step step) {
+    return () -> {
+      try {
+        step.run();
+      } catch (WrongCatalogException e) {
+        onRefusal.accept(e);
+      }
+    };
+  }
+
+  private void stampIfDue(Pool pool) throws IOException {
+    if (System.nanoTime() - stampAfterNanos >= 0 && guard.stampIfChanged(pool)) {
+      stampAfterNanos =
+          System.nanoTime()
+              + TimeUnit.SECONDS.toNanos(pool.spec().nodes().size()) / POOL_STAMPS_A_SECOND;
+    }
   }
 
   /** Nodes of one host mostly share its disk. */
@@ -143,6 +188,7 @@ final class Upkeep {
 
   /** Returns how long the next review can wait. */
   private long review(Pool pool, Replicator replicator) throws InterruptedException {
+    guard.verify(pool);
     // First, while the copies that it had before its absence are still here.
     try (Mover mover = new Mover(pool, client, tally -> {})) {
       new Resettlement(pool, mover).takeBack(self.id(), self.id());
@@ -151,6 +197,7 @@ final class Upkeep {
       }
     }
     Inventory inventory = collect(pool);
+    guard.holds(inventory.filesHeldBy(self.id()));
     areJobsRunning = !inventory.unfinishedJobs().isEmpty();
     Mender.Outcome outcome = mender.mend(inventory.filesHeldBy(self.id()));
     if (!outcome.unstorable().isEmpty()) {
@@ -174,6 +221,7 @@ final class Upkeep {
       return collector.collect(
           () -> pool.holdings().inventoryOf(self.id()),
           pool.holdings()::inventory,
+          () -> guard.inventoriesOfQuorum(pool),
           new Peers(client)::holdsIntact);
     } catch (IOException e) {
       LOG.warn("cannot delete the blobs that nothing refers to: {}", e.toString());

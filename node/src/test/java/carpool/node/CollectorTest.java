@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -31,11 +32,12 @@ class CollectorTest {
   private final Set<String> jobs = new HashSet<>();
   private final List<StoredFile> committed = new ArrayList<>();
   private final Set<Integer> intactPeers = new HashSet<>();
+  private Supplier<Inventory> secondKeeper = this::inventory;
 
   @BeforeEach
   void restart() throws IOException {
     node = new TestStore(dir, 1 << 20);
-    collector = new Collector(0, node.store, GRACE, node.clockNanos::get);
+    collector = new Collector(0, node.store, blob -> false, GRACE, node.clockNanos::get);
   }
 
   @Test
@@ -100,6 +102,7 @@ class CollectorTest {
           return stale;
         },
         this::inventory,
+        this::quorum,
         (peer, digest) -> true);
     assertThat(node.file(DIGEST)).exists();
   }
@@ -140,6 +143,32 @@ class CollectorTest {
     assertThat(survives(Collector.EMPTY_POOL_GRACE)).isFalse();
   }
 
+  @Test
+  void aBlobThatASecondKeeperListsIsKept() throws IOException {
+    node.put(BYTES, Claimant.ANY);
+    commit(0, 1);
+    Inventory right = inventory();
+    secondKeeper = () -> right;
+    committed.clear();
+    assertThat(survives(Duration.ofDays(1))).isTrue();
+
+    secondKeeper = this::inventory;
+    assertThat(survives(Duration.ZERO)).isFalse();
+  }
+
+  @Test
+  void aLoadThatOnlyASecondKeeperKnowsOfIsWaitedFor() throws IOException {
+    leases.add("load");
+    node.put(BYTES, Claimant.LOAD);
+    Inventory right = inventory();
+    secondKeeper = () -> right;
+    leases.clear();
+    assertThat(survives(Duration.ofDays(1))).isTrue();
+
+    secondKeeper = this::inventory;
+    assertThat(survives(Duration.ZERO)).isFalse();
+  }
+
   private boolean survives(Duration time) throws IOException {
     collect();
     node.clockNanos.addAndGet(time.toNanos());
@@ -149,7 +178,14 @@ class CollectorTest {
 
   private void collect() throws IOException {
     collector.collect(
-        this::inventory, this::inventory, (peer, digest) -> intactPeers.contains(peer));
+        this::inventory,
+        this::inventory,
+        this::quorum,
+        (peer, digest) -> intactPeers.contains(peer));
+  }
+
+  private List<Inventory> quorum() {
+    return List.of(inventory(), secondKeeper.get());
   }
 
   private void commit(Integer... holders) {

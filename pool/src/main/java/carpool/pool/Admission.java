@@ -64,12 +64,10 @@ final class Admission {
         return Optional.empty();
       }
       unheard().forEach(lost -> answers.put(lost, Position.EMPTY));
-      return Optional.of(furthest(Position.EMPTY));
+      return Optional.of(furthest(leastFloor()));
     }
     answers.putAll(ask.apply(unheard()));
-    return unheard().isEmpty()
-        ? Optional.of(furthest(lostData ? ANY_HISTORY : Position.EMPTY))
-        : Optional.empty();
+    return unheard().isEmpty() ? Optional.of(furthest(leastFloor())) : Optional.empty();
   }
 
   /** Whether we, with our log at {@code own}, may be in a quorum that {@code leader} leads. */
@@ -83,6 +81,10 @@ final class Admission {
     }
     Position leaders = leader == self ? own : ask.apply(List.of(leader)).get(leader);
     return leaders != null && leaders.reaches(floor.get());
+  }
+
+  private Position leastFloor() {
+    return lostData ? ANY_HISTORY : Position.EMPTY;
   }
 
   private Position furthest(Position atLeast) {

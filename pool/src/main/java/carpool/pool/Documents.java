@@ -100,6 +100,12 @@ final class Documents {
     }
   }
 
+  /** Spares this client the fetching of every document that has the version which the other has. */
+  void copyCacheOf(Documents other) {
+    cache().putAll(other.cache());
+    pageCache.addAll(other.pageCache);
+  }
+
   /** Frees the memory of a document that has been erased. */
   void forget(String path) {
     cache().remove(path);

@@ -35,6 +35,17 @@ public final class DurableFiles {
     }
   }
 
+  /** Syncs every folder above this one that we may read, whoever made it. */
+  public static void syncParents(Path folder) throws IOException {
+    for (Path above = folder.toRealPath().getParent(); above != null; above = above.getParent()) {
+      try {
+        sync(above);
+      } catch (IOException notOurs) {
+        // Such a folder, or one on a read-only file system, was not made for this one just now.
+      }
+    }
+  }
+
   /** With its parents. It may exist already. */
   public static void createFolder(Path folder) throws IOException {
     if (!Files.isDirectory(folder)) {

@@ -32,6 +32,8 @@ import org.apache.zookeeper.server.auth.DigestAuthenticationProvider;
 record Ensemble(Supplier<String> servers, String root, ZKClientConfig config, String login) {
   static final int SESSION_TIMEOUT_MILLIS = 6_000;
 
+  static final String EMBEDDED_ROOT = "/carpool";
+
   /** Only long lists of children come near this. */
   private static final int MAX_REPLY_BYTES = 16 << 20;
 
@@ -51,7 +53,7 @@ record Ensemble(Supplier<String> servers, String root, ZKClientConfig config, St
     ZKClientConfig config = baseConfig();
     config.setProperty(ZKClientConfig.ENABLE_CLIENT_SASL_KEY, "false");
     Tls.configureClient(config, secret);
-    return new Ensemble(servers, "/carpool", config, null);
+    return new Ensemble(servers, EMBEDDED_ROOT, config, null);
   }
 
   /** TLS and SASL are the operator's to set, by ZooKeeper's own system properties. */

@@ -6,7 +6,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.ServerSocket;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -29,10 +34,13 @@ public final class Keeper implements Closeable {
   private final StatusPort status;
   private final CountDownLatch closed = new CountDownLatch(1);
   private final Thread supervisor = new Thread(this::supervise, "keeper");
+  private final CompletableFuture<UserError> refusal = new CompletableFuture<>();
+  private final Map<Integer, Long> foreignOrigins = new ConcurrentHashMap<>();
   private PoolSpec spec;
   private volatile PoolSpec latest;
   private Admission admission;
   private boolean hasServed;
+  private Position reached = Position.EMPTY;
   private volatile Peer peer;
 
   private Keeper(PoolSpec spec, NodeSpec node, PoolSecret secret) throws IOException {
@@ -88,6 +96,11 @@ public final class Keeper implements Closeable {
     latest = news;
   }
 
+  /** Completes, with advice, when the member gives up because only the operator can help it. */
+  public CompletableFuture<UserError> refusal() {
+    return refusal;
+  }
+
   /** Whether this member has caught up and is in a quorum. */
   public boolean isServing() {
     Peer current = peer;
@@ -127,6 +140,10 @@ public final class Keeper implements Closeable {
       do {
         try {
           runOnePeer();
+        } catch (UserError e) {
+          LOG.error("keeper {} gives up: {}", node.id(), e.getMessage());
+          refusal.complete(e);
+          return;
         } catch (IOException | RuntimeException e) {
           LOG.error("keeper {} failed, and will start again", node.id(), e);
         }
@@ -144,32 +161,60 @@ public final class Keeper implements Closeable {
       admission = hasServed ? admission.settled() : newAdmission();
     }
     Peer current = load();
-    peer = current;
     try {
+      distrustIfChanged(current.position());
+      peer = current;
       if (awaitFloor()) {
-        current.serve();
+        current.serve(admission);
         tend(current);
       }
     } finally {
       peer = null;
       current.retire();
+      reached = current.durablePosition();
     }
+  }
+
+  /**
+   * The disk may have been wiped, rolled back or exchanged since the server's last life. What the
+   * others said before then does not cover the writes that this member has acknowledged since.
+   */
+  private void distrustIfChanged(Position loaded) {
+    if (!loaded.reaches(reached) || loaded.isForeignTo(reached)) {
+      if (spec.keepers().size() == 1) {
+        throw loneKeeperFailed("has lost writes while the node ran", null);
+      }
+      LOG.warn("keeper {} finds that its disk has lost writes, and will ask the others", node.id());
+      hasServed = false;
+      admission = newAdmission();
+    }
+  }
+
+  private UserError loneKeeperFailed(String problem, Exception causeOrNull) {
+    return new UserError(
+        ("the catalog in %s %s, and the pool has no other keeper. Mount or restore that folder. If"
+                + " it is lost for good, move it away and run `carpool up --accept-catalog`.")
+            .formatted(node.zooKeeper(), problem),
+        causeOrNull);
   }
 
   private Peer load() throws IOException {
     boolean hadData = folder.hasData();
     try {
-      return Peer.load(spec, node, folder, admission);
+      return Peer.load(spec, node, folder);
     } catch (IOException | RuntimeException e) {
-      // A lone keeper has nobody to copy from, and an empty catalog would disown every blob.
-      if (!hadData || spec.keepers().size() == 1) {
+      if (!hadData) {
         throw e;
+      }
+      // A lone keeper has nobody to copy from, and an empty catalog would disown every blob.
+      if (spec.keepers().size() == 1) {
+        throw loneKeeperFailed("cannot be read (" + e + ")", e);
       }
       LOG.warn("keeper {} cannot read its data, and will copy the others'", node.id(), e);
       folder.setAside();
       hasServed = false;
       admission = newAdmission();
-      return Peer.load(spec, node, folder, admission);
+      return Peer.load(spec, node, folder);
     }
   }
 
@@ -177,11 +222,15 @@ public final class Keeper implements Closeable {
   private boolean awaitFloor() throws InterruptedException {
     long remindAt = System.nanoTime() + REMIND_EVERY.toNanos();
     while (admission.floor().isEmpty()) {
+      requireNotOutvoted();
       if (System.nanoTime() - remindAt > 0) {
         LOG.warn(
-            "keeper {} cannot know that its disk is current until it hears from keepers {}",
+            "keeper {} cannot know that its disk is current until it hears from keepers {}{}",
             node.id(),
-            admission.unheard());
+            admission.unheard(),
+            foreignOrigins.isEmpty()
+                ? ""
+                : ", of which " + foreignOrigins.keySet() + " hold another catalog");
         remindAt += REMIND_EVERY.toNanos();
       }
       if (!pause(POLL) || isOutdated()) {
@@ -191,11 +240,39 @@ public final class Keeper implements Closeable {
     return true;
   }
 
+  /** The two others agree on a catalog, and this member has another. */
+  private void requireNotOutvoted() {
+    if (foreignOrigins.size() > 1 && Set.copyOf(foreignOrigins.values()).size() == 1) {
+      throw new UserError(
+          ("%s holds another pool's catalog than the other keepers have. It was left as it is."
+                  + " Give node %s its own folder or an empty one.")
+              .formatted(node.zooKeeper(), node.name()));
+    }
+  }
+
+  /** A keeper that has another catalog counts as one that does not answer. */
+  private Map<Integer, Position> askOthers(List<Integer> keepers) {
+    Map<Integer, Position> answers = status.ask(keepers);
+    Position own = Optional.ofNullable(peer).map(Peer::position).orElse(Position.EMPTY);
+    foreignOrigins.keySet().removeAll(keepers);
+    answers.forEach(
+        (keeper, theirs) -> {
+          if (own.isForeignTo(theirs)) {
+            foreignOrigins.put(keeper, theirs.origin());
+          }
+        });
+    answers.keySet().removeAll(foreignOrigins.keySet());
+    return answers;
+  }
+
   private void tend(Peer current) throws IOException, InterruptedException {
     long purgeAt = System.nanoTime();
     while (pause(POLL) && !isOutdated()) {
       if (!current.isHealthy()) {
         throw new IOException("ZooKeeper's server stopped; is its disk full?");
+      }
+      if (!folder.hasData()) {
+        throw new IOException(node.zooKeeper() + " is gone, so no write would be durable");
       }
       if (current.isServing()) {
         hasServed = true;
@@ -218,8 +295,9 @@ public final class Keeper implements Closeable {
   }
 
   private Admission newAdmission() {
+    foreignOrigins.clear();
     return new Admission(
-        node.id(), spec.keepers(), folder.isDamaged(), status::ask, folder::isColdStartAllowed);
+        node.id(), spec.keepers(), folder.isDamaged(), this::askOthers, folder::isColdStartAllowed);
   }
 
   private static void requireFree(NodeSpec node, KeeperPort port) {

@@ -1,10 +1,15 @@
 package carpool.pool;
 
+import carpool.pool.zookeeper.LogFraming;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Comparator;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.zookeeper.server.PurgeTxnLog;
 
@@ -12,7 +17,14 @@ import org.apache.zookeeper.server.PurgeTxnLog;
 final class KeeperFolder {
   private static final int SNAPSHOTS_KEPT = 3;
 
+  /** Empty files that name a zxid which the logs and snapshots are known to have reached. */
+  private static final String MILESTONE = "reached.";
+
+  private static final String SNAPSHOT = "snapshot.";
+  private static final String LOG = "log.";
+
   private final Path root;
+  private final Path files;
   private final Path data;
   private final Path damaged;
   private final Path coldStart;
@@ -20,6 +32,7 @@ final class KeeperFolder {
   KeeperFolder(NodeSpec node) {
     root = node.zooKeeper();
     data = root.resolve("data");
+    files = data.resolve("version-2");
     damaged = root.resolve("damaged");
     coldStart = root.resolve("allow-cold-start");
   }
@@ -35,7 +48,6 @@ final class KeeperFolder {
    * files.
    */
   void sync() throws IOException {
-    Path files = data.resolve("version-2");
     try (Stream<Path> listing = Files.list(files)) {
       for (Path file : listing.toList()) {
         try {
@@ -48,6 +60,33 @@ final class KeeperFolder {
     for (Path folder : new Path[] {files, data, root, root.getParent()}) {
       DurableFiles.sync(folder);
     }
+  }
+
+  /** Repairs what can be repaired in the logs. */
+  void repairLogs() throws IOException {
+    for (long zxid : zxids(LOG)) {
+      LogFraming.repair(file(LOG, zxid));
+    }
+  }
+
+  /** Notes that the files hold everything up to that zxid. */
+  void addMilestone(long zxid) throws IOException {
+    sync(); // First, or a power loss could leave the milestone without the records.
+    Files.write(file(MILESTONE, zxid), new byte[0]);
+  }
+
+  /** The zxids that a replay must come to, unless its snapshot is already past them. */
+  NavigableSet<Long> milestones() throws IOException {
+    NavigableSet<Long> all = zxids(MILESTONE);
+    all.addAll(zxids(SNAPSHOT));
+    return all;
+  }
+
+  void removeMilestonesAfter(long zxid) throws IOException {
+    for (long later : zxids(MILESTONE).tailSet(zxid, false)) {
+      Files.delete(file(MILESTONE, later));
+    }
+    DurableFiles.sync(files);
   }
 
   boolean hasData() {
@@ -77,16 +116,41 @@ final class KeeperFolder {
     return Files.exists(coldStart);
   }
 
-  /** The member is in a serving quorum, so neither the override nor the old data is needed. */
+  /**
+   * The member is in a serving quorum, so the override lapses. The data that was last set aside
+   * stays, under another name: after several faults it may have the last copy of a write.
+   */
   void caughtUp() throws IOException {
     Files.deleteIfExists(coldStart);
     if (isDamaged()) {
-      delete(damaged);
+      Path kept = root.resolve("set-aside");
+      if (Files.exists(kept)) {
+        delete(kept);
+      }
+      Files.move(damaged, kept);
     }
   }
 
   void purge() throws IOException {
     PurgeTxnLog.purge(data.toFile(), data.toFile(), SNAPSHOTS_KEPT);
+    long oldestSnapshot = zxids(SNAPSHOT).stream().findFirst().orElse(0L);
+    for (long earlier : zxids(MILESTONE).headSet(oldestSnapshot, false)) {
+      Files.delete(file(MILESTONE, earlier));
+    }
+  }
+
+  private Path file(String prefix, long zxid) {
+    return files.resolve(prefix + Long.toHexString(zxid));
+  }
+
+  private NavigableSet<Long> zxids(String prefix) throws IOException {
+    try (Stream<Path> listing = Files.list(files)) {
+      return listing
+          .map(file -> file.getFileName().toString())
+          .filter(name -> name.matches(Pattern.quote(prefix) + "[0-9a-f]{1,16}"))
+          .map(name -> Long.parseUnsignedLong(name.substring(prefix.length()), 16))
+          .collect(Collectors.toCollection(TreeSet::new));
+    }
   }
 
   private static void delete(Path folder) throws IOException {

@@ -31,6 +31,10 @@ final class KnownSpec implements Supplier<PoolSpec> {
     return spec;
   }
 
+  Path poolDir() {
+    return poolDir;
+  }
+
   /** Takes the nodes and keepers of a newer description, and returns the newest. */
   synchronized PoolSpec learn(PoolSpec newsOrNull) {
     if (newsOrNull != null && newsOrNull.changes().count() > spec.changes().count()) {

@@ -26,6 +26,10 @@ final class PageCache {
         (digest, old) -> old == null || old.get() == null ? new WeakReference<>(page) : old);
   }
 
+  void addAll(PageCache other) {
+    pages.putAll(other.pages);
+  }
+
   /**
    * Fetches those that are lacking one at a time, since a server queues its replies in memory and
    * hundreds of daemons may ask at once.

@@ -93,6 +93,12 @@ final class Paths {
   /** The {@link carpool.pool.catalog.Databases}. */
   static final String DATABASES = LAST + "/databases";
 
+  /** The catalog's id and its pool's: see {@link CatalogIdentity}. */
+  static final String IDENTITY = LAST + "/identity";
+
+  /** By node: see {@link CatalogIdentity}. */
+  static final String STAMPS = "/stamps";
+
   /** By node: see {@link StandIns}. */
   static final String STAND_INS = "/stand-ins";
 
@@ -124,7 +130,8 @@ final class Paths {
           SNAPSHOTS,
           HEALTH,
           SHARDED_LOADS,
-          SHARDS);
+          SHARDS,
+          STAMPS);
 
   private Paths() {}
 

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.zookeeper.common.X509Exception;
+import org.apache.zookeeper.server.DataNode;
 import org.apache.zookeeper.server.NettyServerCnxnFactory;
 import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.ZKDatabase;
@@ -68,16 +69,14 @@ final class Peer extends QuorumPeer {
   private final NodeSpec node;
   private final KeeperFolder folder;
   private final KeeperLog log;
-  private final Admission admission;
+  private volatile Admission admission;
   private final int fatalErrorsAtBirth = FATAL_ERRORS.get();
 
-  private Peer(
-      PoolSpec spec, NodeSpec node, KeeperFolder folder, KeeperLog log, Admission admission)
+  private Peer(PoolSpec spec, NodeSpec node, KeeperFolder folder, KeeperLog log)
       throws IOException {
     this.node = node;
     this.folder = folder;
     this.log = log;
-    this.admission = admission;
     Map<Long, QuorumServer> members = new HashMap<>();
     for (int id : spec.keepers()) {
       NodeSpec member = spec.node(id);
@@ -116,11 +115,10 @@ final class Peer extends QuorumPeer {
   }
 
   /** Reads the member's disk and opens no port. Damaged data may cause any exception. */
-  static Peer load(PoolSpec spec, NodeSpec node, KeeperFolder folder, Admission admission)
-      throws IOException {
+  static Peer load(PoolSpec spec, NodeSpec node, KeeperFolder folder) throws IOException {
     KeeperLog log = new KeeperLog(folder);
     try {
-      Peer peer = new Peer(spec, node, folder, log, admission);
+      Peer peer = new Peer(spec, node, folder, log);
       peer.getLastLoggedZxid();
       return peer;
     } catch (IOException | RuntimeException e) {
@@ -130,7 +128,8 @@ final class Peer extends QuorumPeer {
   }
 
   /** Opens the ports and looks for a leader. */
-  void serve() throws IOException {
+  void serve(Admission rules) throws IOException {
+    admission = rules;
     ServerCnxnFactory clients = ServerCnxnFactory.createFactory();
     clients.configure(KeeperPort.CLIENT.address(node), 0, -1, true);
     GuardedPorts.guardClientPort(clients);
@@ -139,10 +138,18 @@ final class Peer extends QuorumPeer {
   }
 
   Position position() {
+    return positionAt(Math.max(log.appendedZxid(), getZkDb().getDataTreeLastProcessedZxid()));
+  }
+
+  /** How far the next life of the server must find its disk. */
+  Position durablePosition() {
+    return positionAt(log.durableZxid());
+  }
+
+  private Position positionAt(long zxid) {
+    DataNode root = getZkDb().getDataTree().getNode(Ensemble.EMBEDDED_ROOT);
     try {
-      return new Position(
-          getCurrentEpoch(),
-          Math.max(log.appendedZxid(), getZkDb().getDataTreeLastProcessedZxid()));
+      return new Position(getCurrentEpoch(), zxid, root == null ? 0 : root.stat.getCtime());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -171,8 +178,10 @@ final class Peer extends QuorumPeer {
     folder.sync();
   }
 
+  /** The log is now complete up to the new epoch, and a milestone says where that is. */
   @Override
   public void setCurrentEpoch(long epoch) throws IOException {
+    folder.addMilestone(log.durableZxid());
     super.setCurrentEpoch(epoch);
     folder.sync();
   }

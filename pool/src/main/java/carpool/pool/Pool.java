@@ -2,6 +2,7 @@ package carpool.pool;
 
 import carpool.link.PoolSecret;
 import carpool.link.TcpCalls;
+import carpool.link.Threads;
 import carpool.pool.security.SecretRotation;
 import java.io.Closeable;
 import java.io.IOException;
@@ -10,6 +11,11 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Function;
 
 /**
  * A process's way into the pool. Thread-safe. Every operation rides out the loss of a ZooKeeper
@@ -20,12 +26,16 @@ public final class Pool implements Closeable {
   private static final Duration PATIENCE = Duration.ofSeconds(60);
   private static final Duration FIRST_PROBE_AFTER = Duration.ofSeconds(2);
   private static final int PROBE_TIMEOUT_MILLIS = 4_000;
+  private static final Duration ONE_SERVER_PATIENCE = Duration.ofSeconds(15);
+  private static final Duration CONNECTION_POLL = Duration.ofMillis(20);
 
   private final KnownSpec spec;
   private final PoolSecret secret;
   private final Session session;
   private final Writer writer;
   private final Watches watches;
+  private final Documents documents;
+  private final CatalogIdentity identity;
   private final Catalog catalog;
   private final TableSnapshots snapshots;
   private final ShardedLoads shardedLoads;
@@ -39,9 +49,11 @@ public final class Pool implements Closeable {
     this.spec = spec;
     this.secret = secret;
     this.session = session;
+    session.require(CatalogIdentity.check(session, spec.get().id(), spec.poolDir()));
+    identity = new CatalogIdentity(session, spec.get().id());
     writer = new Writer(session);
     watches = new Watches(session);
-    Documents documents = new Documents(session, writer);
+    documents = new Documents(session, writer);
     JobStore store = new JobStore(documents);
     Folder<Table> tables = new Folder<>(session, documents, Paths.TABLES, Table.class);
     snapshots = new TableSnapshots(session, documents, store, tables);
@@ -132,6 +144,44 @@ public final class Pool implements Closeable {
 
   public Holdings holdings() {
     return holdings;
+  }
+
+  public CatalogIdentity identity() {
+    return identity;
+  }
+
+  /**
+   * Asks a majority of ZooKeeper's servers, each through a pool that reads from that server alone.
+   * A server answers reads from its own memory, so only this shows what a quorum holds. It costs a
+   * connection to each server, and fetches only the documents that differ from ours.
+   *
+   * @throws UnavailableException if too few of them serve
+   */
+  public <T> List<T> askQuorum(Function<Pool, T> question) {
+    List<Pool> servers =
+        session.ensemble().eachServerAlone().stream()
+            .map(server -> new Pool(spec, secret, new Session(server, ONE_SERVER_PATIENCE)))
+            .toList();
+    try {
+      Deque<Pool> unasked = new ArrayDeque<>(servers);
+      List<T> answers = new ArrayList<>();
+      long deadline = System.nanoTime() + ONE_SERVER_PATIENCE.toNanos();
+      while (2 * answers.size() <= servers.size()) {
+        Pool server = unasked.remove();
+        if (server.session.awaitConnection(CONNECTION_POLL)) {
+          server.documents.copyCacheOf(documents);
+          answers.add(question.apply(server));
+        } else if (System.nanoTime() - deadline > 0 || Thread.currentThread().isInterrupted()) {
+          throw new UnavailableException("most of ZooKeeper's servers do not answer", null);
+        } else {
+          unasked.add(server);
+        }
+      }
+      return answers;
+    } finally {
+      // Closing waits for a server that is silent.
+      servers.forEach(server -> Threads.start("pool-close", server::close));
+    }
   }
 
   /** Ends all subscriptions. A node that joined leaves, and a leader is replaced, at once. */

@@ -7,8 +7,11 @@ import org.apache.zookeeper.server.util.ZxidUtils;
 /**
  * How far a keeper's log goes, in the order that ZooKeeper elects by: of any members that include
  * one with a committed write, the furthest has that write.
+ *
+ * @param origin names the history that the log belongs to, or is 0 while its tree is empty. It is
+ *     the moment when the pool's root was created, which the logs of every release have.
  */
-record Position(long epoch, long zxid) implements Comparable<Position> {
+record Position(long epoch, long zxid, long origin) implements Comparable<Position> {
   static final Position EMPTY = new Position(0, 0);
 
   /**
@@ -19,18 +22,27 @@ record Position(long epoch, long zxid) implements Comparable<Position> {
     zxid = Math.max(zxid, ZxidUtils.makeZxid(epoch, 0));
   }
 
+  Position(long epoch, long zxid) {
+    this(epoch, zxid, 0);
+  }
+
   /**
    * @throws carpool.link.MalformedException if the bytes are no position
    */
   static Position parse(byte[] bytes) {
     WireReader reader = new WireReader(bytes);
-    Position position = new Position(reader.int64(), reader.int64());
+    Position position = new Position(reader.int64(), reader.int64(), reader.int64());
     reader.end();
     return position;
   }
 
   byte[] toBytes() {
-    return new WireWriter().int64(epoch).int64(zxid).toBytes();
+    return new WireWriter().int64(epoch).int64(zxid).int64(origin).toBytes();
+  }
+
+  /** Whether the two logs hold different catalogs, so that neither is ahead of the other. */
+  boolean isForeignTo(Position other) {
+    return origin != 0 && other.origin != 0 && origin != other.origin;
   }
 
   boolean reaches(Position other) {

@@ -58,6 +58,7 @@ final class Session implements Closeable {
   private final List<ACL> acl;
   private final CuratorFramework curator;
   private final List<Runnable> onConnectionChange = new CopyOnWriteArrayList<>();
+  private volatile Request<?> precondition = zooKeeper -> null;
   private volatile long preparedSessionId;
   private volatile boolean closed;
 
@@ -70,6 +71,15 @@ final class Session implements Closeable {
         .getConnectionStateListenable()
         .addListener((client, state) -> onConnectionChange.forEach(Runnable::run));
     curator.start();
+  }
+
+  Ensemble ensemble() {
+    return ensemble;
+  }
+
+  /** The check runs first in each session, and fails every request by throwing. */
+  void require(Request<?> check) {
+    precondition = check;
   }
 
   Duration patience() {
@@ -272,6 +282,7 @@ final class Session implements Closeable {
   private ZooKeeper prepared() throws KeeperException, InterruptedException {
     ZooKeeper zooKeeper = handle();
     if (zooKeeper.getSessionId() != preparedSessionId) {
+      precondition.send(zooKeeper);
       createMissingFolders(zooKeeper);
       preparedSessionId = zooKeeper.getSessionId();
     }

@@ -49,6 +49,16 @@ class AdmissionTest {
     assertThat(ofZero.floor()).isEmpty();
   }
 
+  @Test
+  void theOverrideDoesNotLetMembersThatAllLostTheirDataStartEmpty() {
+    Admission damaged = new Admission(0, List.of(0, 1, 2), true, this::ask, () -> true);
+    reachable.put(1, Position.EMPTY);
+    assertThat(damaged.accepts(0, Position.EMPTY)).isFalse();
+    assertThat(damaged.accepts(1, Position.EMPTY)).isFalse();
+    reachable.put(1, BEHIND);
+    assertThat(damaged.accepts(1, Position.EMPTY)).isTrue();
+  }
+
   private Map<Integer, Position> ask(List<Integer> members) {
     Map<Integer, Position> answers = new HashMap<>(reachable);
     answers.keySet().retainAll(members);

@@ -9,13 +9,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.apache.zookeeper.server.quorum.LearnerHandler;
@@ -37,6 +41,14 @@ class KeeperTest {
     WIPED,
     ROLLED_BACK,
     CORRUPT
+  }
+
+  /** What ZooKeeper itself takes for the end of a log file. */
+  enum LogDamage {
+    LENGTH,
+    END_MARKER,
+    CUT_SHORT,
+    MISSING
   }
 
   @BeforeEach
@@ -112,6 +124,88 @@ class KeeperTest {
 
     assertThat(keepers.leader()).isEqualTo(2);
     assertThat(keepers.connectTo(0).catalog().table("confirmed")).contains(confirmed);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aMemberDoesNotServeWithoutTheEndOfAnEarlierEpoch(LogDamage damage) throws IOException {
+    keepers.connect().catalog().commit(confirmed);
+    keepers.closeClients();
+    // Among equals the lowest id does not lead, so it takes no snapshot and replays both epochs.
+    int victim = 0;
+    await(
+        "all have the same log",
+        () -> Stream.of(0, 1, 2).map(id -> keepers.keeper(id).peer().position()).distinct().count() == 1);
+    keepers.stopAll();
+    keepers.startAll();
+    keepers.connectTo(victim).catalog().commit(table("later", 1));
+    keepers.closeClients();
+    keepers.stop(victim);
+    damageRecordOf("/tables/confirmed", victim, damage);
+
+    keepers.startAll();
+
+    assertThat(keepers.connectTo(victim).catalog().tables())
+        .map(Table::name)
+        .containsExactlyInAnyOrder("confirmed", "later");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"WIPED", "ROLLED_BACK"})
+  void aMemberWhoseDiskForgetsAWriteWhileItRunsFormsNoQuorumWithOneThatNeverHadIt(Damage damage)
+      throws IOException {
+    keepers.stop(1);
+    keepers.backUp(1);
+    keepers.startAll();
+    keepers.stop(2);
+    keepers.connectTo(0).catalog().commit(confirmed);
+    keepers.closeClients();
+    keepers.stop(0);
+    Peer before = keepers.keeper(1).peer();
+    Path disk = keepers.spec.node(1).zooKeeper();
+    Files.move(disk, keepers.dir.resolve("unmounted"));
+    if (damage == Damage.ROLLED_BACK) {
+      Files.move(keepers.dir.resolve("backup1"), disk);
+    }
+    before.shutdown();
+    // Like a keeper that was only paused, this one asks for nobody's leave.
+    Keeper.allowColdStart(keepers.spec, 2);
+    keepers.start(2);
+    await("the server runs again", () -> Optional.ofNullable(keepers.keeper(1).peer()).orElse(before) != before);
+    sleep(LONG_ENOUGH_TO_ELECT);
+    assertThat(keepers.anyServes()).isFalse();
+
+    keepers.startAll();
+    assertThat(keepers.connectTo(1).catalog().table("confirmed")).contains(confirmed);
+  }
+
+  @Test
+  void anotherPoolsLogIsRefusedHoweverFarItGoes(@TempDir Path trialDir) throws Exception {
+    keepers.connect().catalog().commit(confirmed);
+    for (int id : keepers.spec.keepers()) {
+      assertThat(keepers.connectTo(id).catalog().table("confirmed")).isPresent();
+    }
+    keepers.close();
+    Path foreign;
+    try (LocalKeepers trial = new LocalKeepers(trialDir, 1)) {
+      for (int epoch = 1; epoch <= 4; epoch++) {
+        trial.startAll().connect().catalog().commit(table("trial", epoch));
+        trial.closeClients();
+        trial.stopAll();
+      }
+      foreign = trial.spec.node(0).zooKeeper();
+    }
+    keepers.wipe(2);
+    Files.move(foreign, keepers.spec.node(2).zooKeeper());
+
+    keepers.spec.keepers().forEach(keepers::start);
+    assertThat(keepers.keeper(2).refusal().get(60, TimeUnit.SECONDS))
+        .hasMessageContaining("another pool's catalog");
+
+    keepers.stop(2);
+    keepers.wipe(2);
+    keepers.startAll();
+    assertThat(keepers.connectTo(2).catalog().tables()).containsExactly(confirmed);
   }
 
   @Test
@@ -234,6 +328,36 @@ class KeeperTest {
       case WIPED -> keepers.wipe(1);
       case ROLLED_BACK -> keepers.restore(1);
       case CORRUPT -> corrupt(1);
+    }
+  }
+
+  /** Loses that record, and all that follow it in its epoch, unless the damage is noticed. */
+  private void damageRecordOf(String path, int id, LogDamage damage) throws IOException {
+    List<Path> logs;
+    try (Stream<Path> files = Files.walk(keepers.spec.node(id).zooKeeper())) {
+      logs =
+          files.filter(file -> file.getFileName().toString().startsWith("log.")).sorted().toList();
+    }
+    for (Path log : logs) {
+      byte[] bytes = Files.readAllBytes(log);
+      int wanted = new String(bytes, StandardCharsets.ISO_8859_1).indexOf(path);
+      int start = 16;
+      int end = start;
+      while (end <= wanted) {
+        start = end;
+        end = start + 12 + ByteBuffer.wrap(bytes).getInt(start + 8) + 1;
+      }
+      if (wanted >= 0) {
+        switch (damage) {
+          case LENGTH -> bytes[start + 11] ^= 1;
+          case END_MARKER -> bytes[end - 1] ^= 1;
+          case CUT_SHORT, MISSING -> bytes = Arrays.copyOf(bytes, start);
+        }
+        Files.write(log, bytes);
+        if (damage == LogDamage.MISSING) {
+          Files.delete(log);
+        }
+      }
     }
   }
 

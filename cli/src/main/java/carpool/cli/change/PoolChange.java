@@ -13,6 +13,7 @@ import carpool.link.TcpCalls;
 import carpool.node.Mover;
 import carpool.node.Resettlement;
 import carpool.node.StoreClient;
+import carpool.pool.NodeFolder;
 import carpool.pool.NodeSpec;
 import carpool.pool.Pool;
 import carpool.pool.PoolSpec;
@@ -152,11 +153,14 @@ public final class PoolChange implements AutoCloseable {
 
   private NodeSpec enrol(NewNode wanted, Optional<NodeSpec> model)
       throws IOException, InterruptedException {
+    if (pool.spec().nodes().get(0).isOnLoopback()) {
+      local.requireOriginal();
+    }
     NodeSpec node =
         pool.lineup()
             .add(
                 wanted.name(),
-                spec -> wanted.toSpec(spec, model, local.dir()),
+                spec -> withUnusedFolder(spec, wanted.toSpec(spec, model, local.dir())),
                 model.map(NodeSpec::id))
             .node(wanted.name());
     wanted.requireSame(node);
@@ -166,6 +170,14 @@ public final class PoolChange implements AutoCloseable {
       }
     } else {
       awaitRemote(node);
+    }
+    return node;
+  }
+
+  /** A node on another machine checks its folder when it starts. */
+  private NodeSpec withUnusedFolder(PoolSpec spec, NodeSpec node) {
+    if (local.isHere(node)) {
+      new NodeFolder(node).requireUnused(spec);
     }
     return node;
   }

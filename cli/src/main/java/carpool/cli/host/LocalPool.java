@@ -4,9 +4,13 @@ import carpool.dashboard.Sites;
 import carpool.link.PoolSecret;
 import carpool.node.Jvm;
 import carpool.node.MulticastCheck;
+import carpool.pool.CatalogIdentity;
 import carpool.pool.Crew;
+import carpool.pool.DurableFiles;
+import carpool.pool.NodeFolder;
 import carpool.pool.NodeSpec;
 import carpool.pool.PoolSpec;
+import carpool.pool.UserError;
 import carpool.pool.security.PrivateFolders;
 import java.io.Closeable;
 import java.io.IOException;
@@ -18,12 +22,14 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The part of a pool that is on this host: its folder, its processes and its link. */
 public final class LocalPool {
   private final Path dir;
+  private final List<Path> created = new ArrayList<>();
 
   /** The folder need not exist. Every spelling of its path gives the same {@link #dir}. */
   public LocalPool(Path dir) throws IOException {
@@ -98,8 +104,14 @@ public final class LocalPool {
   /**
    * Writes the secret and pool.json, and returns what was written: a pool on loopback addresses is
    * told whether multicast works there.
+   *
+   * @throws UserError if the folder of one of this host's nodes is in use
    */
   public PoolSpec create(PoolSpec wanted) throws IOException {
+    nodesHere(wanted).forEach(node -> new NodeFolder(node).requireUnused(wanted));
+    Stream.of(PoolSpec.file(dir), Crew.file(dir), PoolSpec.secretDir(dir))
+        .filter(Files::notExists)
+        .forEach(created::add);
     boolean onLoopback = wanted.node(0).isOnLoopback();
     PoolSpec spec =
         onLoopback && !Network.loopbackMulticasts(wanted.multicastGroup())
@@ -109,18 +121,85 @@ public final class LocalPool {
     if (!Files.exists(PoolSpec.secretDir(dir))) {
       PoolSecret.create(PoolSpec.secretDir(dir));
     }
+    DurableFiles.syncParents(dir);
+    CatalogIdentity.forget(dir);
+    new PoolHome(dir).record();
     spec.write(dir);
     return spec;
   }
 
-  /** Undoes {@link #create} for a pool that never started. Its logs stay. */
+  /**
+   * Undoes this object's {@link #create} for a pool that never started, and deletes only what that
+   * and the pool's daemons made. Its logs stay, and so does a pool that has stored anything.
+   */
   public void discard() throws IOException {
-    for (NodeSpec node : spec().nodes()) {
-      Folders.delete(node.zooKeeper());
+    PoolSpec spec = spec();
+    List<NodeFolder> ours =
+        nodesHere(spec).stream()
+            .map(NodeFolder::new)
+            .filter(it -> it.label().filter(label -> label.pool().equals(spec.id())).isPresent())
+            .toList();
+    if (!created.contains(PoolSpec.file(dir)) || ours.stream().anyMatch(NodeFolder::hasBlobs)) {
+      return;
     }
-    Files.delete(PoolSpec.file(dir));
-    Files.deleteIfExists(Crew.file(dir));
-    Folders.delete(PoolSpec.secretDir(dir));
+    for (NodeFolder folder : ours) {
+      for (Path data : folder.dataFolders()) {
+        Folders.delete(data);
+      }
+      Files.delete(folder.labelFile());
+    }
+    for (Path path : created) {
+      Folders.delete(path);
+    }
+    new PoolHome(dir).forget();
+  }
+
+  /**
+   * Call this before starting nodes.
+   *
+   * @throws UserError if this folder is a copy of the pool's, or was moved
+   */
+  public void requireOriginal() throws IOException {
+    requireOwnProcesses();
+    if (exists()) {
+      new PoolHome(dir).requireHere(spec(), nodesHere(spec()));
+    }
+  }
+
+  /** Until the result is closed, this host's nodes join whatever catalog ZooKeeper has. */
+  public Closeable acceptCatalog() throws IOException {
+    List<Path> permissions = new ArrayList<>();
+    for (NodeSpec node : nodesHere(spec())) {
+      NodeFolder folder = new NodeFolder(node);
+      folder.requireOwn(spec());
+      if (Files.isDirectory(Path.of(node.dir()))) {
+        permissions.add(folder.acceptCatalogFile());
+      }
+    }
+    for (Path permission : permissions) {
+      Files.write(permission, new byte[0]);
+    }
+    CatalogIdentity.forget(dir);
+    return () -> {
+      for (Path permission : permissions) {
+        Files.deleteIfExists(permission);
+      }
+    };
+  }
+
+  private List<NodeSpec> nodesHere(PoolSpec spec) {
+    return spec.nodes().stream().filter(this::isHere).toList();
+  }
+
+  private void requireOwnProcesses() throws IOException {
+    for (ProcessGroup group : ProcessGroup.recorded(dir)) {
+      Optional<Path> original = group.originalPoolDir();
+      if (original.isPresent()) {
+        throw new UserError(
+            "%s is a copy of the folder of a running pool. Start and stop that pool with --dir %s."
+                .formatted(dir, original.get()));
+      }
+    }
   }
 
   /** Waits until no other command is starting nodes, and keeps others waiting until closed. */
@@ -166,6 +245,7 @@ public final class LocalPool {
 
   /** Ends every process of the pool on this host, and its link. It needs no pool.json. */
   public void stop() throws IOException, InterruptedException {
+    requireOwnProcesses();
     ProcessGroup.kill(ProcessGroup.recorded(dir));
   }
 }

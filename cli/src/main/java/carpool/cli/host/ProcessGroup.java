@@ -69,6 +69,20 @@ public final class ProcessGroup {
     return leader().map(ProcessStat::pid);
   }
 
+  /** The pool's folder that started the group, if ours only has a copy of its record. */
+  Optional<Path> originalPoolDir() {
+    return leader().flatMap(ProcessStat::workingDirectory).filter(this::hasSameRecord);
+  }
+
+  private boolean hasSameRecord(Path otherPoolDir) {
+    Path record = runDir(otherPoolDir).resolve(pidFile.getFileName());
+    try {
+      return !Files.isSameFile(otherPoolDir, poolDir) && Files.mismatch(record, pidFile) < 0;
+    } catch (IOException noRecord) {
+      return false;
+    }
+  }
+
   public boolean isPaused() {
     return leader().filter(ProcessStat::isPaused).isPresent();
   }
@@ -104,7 +118,7 @@ public final class ProcessGroup {
 
   private List<ProcessStat> membersAmong(List<ProcessStat> all) {
     Optional<Started> started = started();
-    if (started.isEmpty()) {
+    if (started.isEmpty() || originalPoolDir().isPresent()) {
       return List.of();
     }
     long id = started.get().pid();

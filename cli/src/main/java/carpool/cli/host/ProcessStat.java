@@ -39,6 +39,14 @@ public record ProcessStat(long pid, char state, long group, int threads, long st
     return read(pid, "cmdline").orElse("").contains('\0' + argument + '\0');
   }
 
+  Optional<Path> workingDirectory() {
+    try {
+      return Optional.of(Files.readSymbolicLink(Path.of("/proc", Long.toString(pid), "cwd")));
+    } catch (IOException goneOrNotOurs) {
+      return Optional.empty();
+    }
+  }
+
   private static ProcessStat parse(long pid, String stat) {
     // The name, in parentheses, may itself hold spaces and parentheses.
     String[] fields = stat.substring(stat.lastIndexOf(')') + 2).split(" ");

@@ -5,11 +5,14 @@ import carpool.node.StoreClient;
 import carpool.node.StoreStats;
 import carpool.pool.Crew;
 import carpool.pool.DriverAddress;
+import carpool.pool.DurableFiles;
+import carpool.pool.NodeFolder;
 import carpool.pool.NodeSpec;
 import carpool.pool.Pool;
 import carpool.pool.PoolSpec;
 import carpool.pool.UnavailableException;
 import carpool.pool.UserError;
+import carpool.pool.WrongCatalogException;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.charset.StandardCharsets;
@@ -68,6 +71,7 @@ public final class Startup {
   private final Deadline otherMachines = Deadline.after(PATIENCE_WITH_OTHER_MACHINES);
   private boolean crewsAreStarted;
   private volatile String awaited = QUORUM;
+  private volatile WrongCatalogException wrongCatalog;
   private volatile List<NodeSpec> absent = List.of();
 
   public Startup(LocalPool local, Progress progress) {
@@ -103,6 +107,9 @@ public final class Startup {
       watcher.start();
       var deadline = Deadline.after(PATIENCE);
       while (awaited != null) {
+        if (wrongCatalog != null) {
+          throw wrongCatalog;
+        }
         checkDaemons();
         startMore();
         if (deadline.hasPassed()) {
@@ -143,7 +150,8 @@ public final class Startup {
     starting.values().removeIf(Deadline::hasPassed);
     while (!waiting.isEmpty() && starting.size() < STARTS_AT_ONCE) {
       NodeSpec node = waiting.remove();
-      Files.createDirectories(node.logs());
+      new NodeFolder(node).requireOwn(spec);
+      DurableFiles.createFolder(node.logs());
       started.put(node, local.start(node, Redirect.to(output(node).toFile())));
       starting.put(node.id(), Deadline.after(LONGEST_START));
     }
@@ -190,6 +198,8 @@ public final class Startup {
           awaited = QUORUM;
         }
       }
+    } catch (WrongCatalogException e) {
+      wrongCatalog = e;
     } catch (InterruptedException abandoned) {
       Thread.currentThread().interrupt();
     }

@@ -1,0 +1,146 @@
+package carpool.cli.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import carpool.pool.NodeFolder;
+import carpool.pool.NodeSpec;
+import carpool.pool.PoolSpec;
+import carpool.pool.UserError;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A pool's folder never acts on the data or the processes of another. */
+class LocalPoolTest {
+  @TempDir Path dir;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aNewPoolIsNotMadeOnTheDisksOfAnother(boolean isLabelled) throws IOException {
+    PoolSpec real = pool("real").create(spec(dir.resolve("disks")));
+    Path log = pretendToRun(real, 0, "real");
+    if (!isLabelled) {
+      Files.delete(new NodeFolder(real.node(0)).labelFile());
+    }
+
+    assertThatThrownBy(() -> pool("mistaken").create(spec(dir.resolve("disks"))))
+        .isInstanceOf(UserError.class)
+        .hasMessageContainingAll(real.node(0).dir(), "another pool");
+    assertThat(log).exists();
+    assertThat(dir.resolve("mistaken")).doesNotExist();
+  }
+
+  @Test
+  void aFailedStartRemovesOnlyWhatItMade() throws IOException {
+    Path secret = Files.createDirectories(PoolSpec.secretDir(dir.resolve("late")));
+    LocalPool late = pool("late");
+    Path ours = pretendToRun(late.create(spec(dir.resolve("disks"))), 0, "late");
+    Path theirs = pretendToRun(spec(dir.resolve("disks")), 1, "quicker");
+
+    late.discard();
+
+    assertThat(late.exists()).isFalse();
+    assertThat(ours).doesNotExist();
+    assertThat(List.of(theirs, secret)).allMatch(Files::exists);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aCopiedOrMovedFolderStartsNoNodes(boolean isFromEarlierRelease) throws IOException {
+    PoolSpec spec = pool("pool").create(spec(dir.resolve("pool/nodes")));
+    pretendToRun(spec, 0, "pool");
+    if (isFromEarlierRelease) {
+      Files.delete(dir.resolve("pool/home"));
+      Files.delete(new NodeFolder(spec.node(0)).labelFile());
+    }
+    copy("pool", "copy");
+    assertThatThrownBy(pool("copy")::requireOriginal).hasMessageContaining("is a copy");
+
+    Files.move(dir.resolve("pool"), dir.resolve("moved"));
+    assertThatThrownBy(pool("moved")::requireOriginal).hasMessageContaining("was moved");
+
+    Files.createSymbolicLink(dir.resolve("pool"), dir.resolve("moved"));
+    pool("moved").requireOriginal();
+    pool("pool").requireOriginal();
+    assertThatThrownBy(pool("copy")::requireOriginal).hasMessageContaining("is a copy");
+  }
+
+  @Test
+  void aFolderWhoseNodesHaveDisksOfTheirOwnMayMoveButNotBeCopied() throws IOException {
+    pretendToRun(pool("pool").create(spec(dir.resolve("disks"))), 0, "pool");
+    copy("pool", "copy");
+    assertThatThrownBy(pool("copy")::requireOriginal).hasMessageContaining("is a copy");
+
+    Folders.delete(dir.resolve("pool"));
+    pool("copy").requireOriginal();
+  }
+
+  @Test
+  void aCopyDoesNotStopTheOriginalsProcesses() throws Exception {
+    NodeSpec node = pool("pool").create(spec(dir.resolve("pool/nodes"))).node(0);
+    Process daemon = pool("pool").group(node).start(new ProcessBuilder("sleep", "600"));
+    try {
+      copy("pool", "copy");
+      assertThatThrownBy(pool("copy")::stop).hasMessageContaining("copy");
+      pool("copy").stop(List.of(node));
+      assertThat(daemon.isAlive()).isTrue();
+
+      Files.move(dir.resolve("pool"), dir.resolve("moved"));
+      pool("moved").stop();
+      assertThat(daemon.waitFor()).isNotZero();
+    } finally {
+      daemon.destroyForcibly();
+    }
+  }
+
+  private LocalPool pool(String name) throws IOException {
+    return new LocalPool(dir.resolve(name));
+  }
+
+  private static PoolSpec spec(Path disks) {
+    List<NodeSpec> nodes =
+        IntStream.range(0, 2)
+            .mapToObj(
+                id ->
+                    new NodeSpec(
+                        id,
+                        "n" + id,
+                        "small",
+                        0,
+                        "host",
+                        "127.0.0." + (id + 1),
+                        7400,
+                        1,
+                        1L << 30,
+                        1L << 30,
+                        disks.resolve("n" + id).toString()))
+            .toList();
+    return new PoolSpec(
+        UUID.randomUUID().toString(), nodes, List.of(0), null, "239.255.7.1", 20_001, true);
+  }
+
+  /** Leaves what a keeper's daemon would, and returns its log. */
+  private Path pretendToRun(PoolSpec spec, int id, String poolName) throws IOException {
+    Path data = Files.createDirectories(spec.node(id).zooKeeper().resolve("data"));
+    new NodeFolder(spec.node(id))
+        .write(new NodeFolder.Label(spec.id(), dir.resolve(poolName).toString(), id, null, 0));
+    return Files.createFile(data.resolve("log.1"));
+  }
+
+  private void copy(String from, String to) throws IOException {
+    try (Stream<Path> paths = Files.walk(dir.resolve(from))) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, dir.resolve(to).resolve(dir.resolve(from).relativize(path)));
+      }
+    }
+  }
+}
