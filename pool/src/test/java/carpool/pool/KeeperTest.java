@@ -135,7 +135,9 @@ class KeeperTest {
     int victim = 0;
     await(
         "all have the same log",
-        () -> Stream.of(0, 1, 2).map(id -> keepers.keeper(id).peer().position()).distinct().count() == 1);
+        () ->
+            Stream.of(0, 1, 2).map(id -> keepers.keeper(id).peer().position()).distinct().count()
+                == 1);
     keepers.stopAll();
     keepers.startAll();
     keepers.connectTo(victim).catalog().commit(table("later", 1));
@@ -171,7 +173,9 @@ class KeeperTest {
     // Like a keeper that was only paused, this one asks for nobody's leave.
     Keeper.allowColdStart(keepers.spec, 2);
     keepers.start(2);
-    await("the server runs again", () -> Optional.ofNullable(keepers.keeper(1).peer()).orElse(before) != before);
+    await(
+        "the server runs again",
+        () -> Optional.ofNullable(keepers.keeper(1).peer()).orElse(before) != before);
     sleep(LONG_ENOUGH_TO_ELECT);
     assertThat(keepers.anyServes()).isFalse();
 
