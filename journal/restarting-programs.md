@@ -30,6 +30,9 @@ write repeats another depends on what the program means, which we cannot see.
 | Starts again, and all its writes are held back until it ends | A program could not read what it wrote, and a database cannot be held back |
 | **Fails and lists what it wrote, unless its user says that it is restartable** | A person must look, and the night may be late. P4 allows that. |
 
+That rule first held only from a program's first recorded write. It now holds from its first line, since we cannot see every write
+([bug-restart-repeats-writes-that-carpool-cannot-see.md](bug-restart-repeats-writes-that-carpool-cannot-see.md)).
+
 ## The record
 
 `ProgramState` is part of the job's record, so one transaction can check that a try is current and note its write. A new try is begun by a

@@ -31,7 +31,7 @@ import picocli.CommandLine.Parameters;
       "0:Every job is complete.",
       "1:A job failed or was cancelled, or the request is wrong.",
       "2:The command line is wrong.",
-      "3:The pool is down or silent. It is safe to try again, but a program that has completed meanwhile runs anew.",
+      "3:The pool is down or silent. It is safe to try again: a program that has completed meanwhile is not run twice.",
       "4:Every job is complete, but after the deadline."
     })
 final class RunCommand extends PoolCommand {
@@ -49,16 +49,16 @@ final class RunCommand extends PoolCommand {
   @Option(
       names = "--restartable",
       description =
-          "The programs are safe to start again from their first line after they have written. The"
-              + " pool then does so if their node fails, and this command does so if an earlier run"
-              + " failed.")
+          "The programs are safe to start again from their first line, whatever they have written."
+              + " The pool then does so if their node fails, and this command does so after any"
+              + " earlier run.")
   private boolean restartable;
 
   @Option(
       names = "--forget-writes",
       description =
-          "Start programs although an earlier run wrote and did not complete, because you have"
-              + " dealt with its writes. This run is not restartable unless you say so too.")
+          "Start programs although that would repeat an earlier run's writes, because you have"
+              + " dealt with those. This run is not restartable unless you say so too.")
   private boolean forgetWrites;
 
   @Parameters(

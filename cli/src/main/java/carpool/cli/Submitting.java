@@ -66,7 +66,12 @@ final class Submitting {
       if (night.jobs().size() == 1) {
         Printed.show(pool, night.jobs().get(0));
       }
-      return night.deadlineMillis() == 0 ? ExitCode.OK : byDeadline(pool, night);
+      int status = night.deadlineMillis() == 0 ? ExitCode.OK : byDeadline(pool, night);
+      // A scheduler retries any other status, and that must not run the programs again.
+      if (status == ExitCode.OK) {
+        pool.journal().noteSuccess(night);
+      }
+      return status;
     }
   }
 

@@ -55,7 +55,7 @@ public final class Journal {
    * that need those, however indirectly: none can read what was meant for another night. It also
    * cancels the unfinished jobs of other nights that need a job which it runs again.
    *
-   * <p>A program that would repeat the writes of an earlier run fails at once: see {@link
+   * <p>A program that would repeat an earlier run stays complete, or fails at once: see {@link
    * Resubmission}.
    */
   public void submit(Night night) {
@@ -89,6 +89,31 @@ public final class Journal {
           transaction.put(document, night);
           transaction.put(last, night.id());
           return true;
+        });
+  }
+
+  /**
+   * Records that a client is about to report the night's success. Until then, a submission of the
+   * same night is a retry, which does not run its complete programs again.
+   */
+  public void noteSuccess(Night night) {
+    List<Job> programs = night.jobs().stream().filter(Job::isProgram).toList();
+    if (programs.isEmpty()) {
+      return;
+    }
+    documents.transact(
+        null,
+        transaction -> {
+          for (JobStore.Entry entry : store.read(programs.stream().map(Job::name).toList())) {
+            JobRecord record = entry.record();
+            if (record.state() == JobRecord.State.COMPLETE && programs.contains(record.job())) {
+              store.put(
+                  transaction,
+                  entry,
+                  record.withProgram(record.program().afterItsNightSucceeded()));
+            }
+          }
+          return null;
         });
   }
 
@@ -131,6 +156,8 @@ public final class Journal {
         night,
         entries.stream().map(JobStore.Entry::record).filter(Objects::nonNull).toList(),
         before.stream().map(JobRecord::night).collect(Collectors.toSet()));
+    Map<String, JobRecord> latest =
+        before.stream().collect(Collectors.toMap(record -> record.job().name(), record -> record));
     for (int i = 0; i < names.size(); i++) {
       JobStore.Entry entry = entries.get(i);
       boolean isUpset = upset.contains(names.get(i));
@@ -141,7 +168,12 @@ public final class Journal {
           entry,
           joins(earlier, isUpset)
               ? Resubmission.joining(next, restarts)
-              : Resubmission.starting(earlier, next, restarts));
+              : Resubmission.starting(
+                  earlier,
+                  next,
+                  night,
+                  restarts,
+                  new SinceCompletion(documents, earlier, latest, upset)));
     }
     names.forEach(upset::remove);
     upset.addAll(strandedBy(night, before));

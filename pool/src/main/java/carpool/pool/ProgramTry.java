@@ -79,8 +79,8 @@ public final class ProgramTry {
     }
     ProgramState next = change.apply(record.program());
     if (ApplicationSpec.isServer(record.job())) {
-      // A Spark Connect server that starts again repeats none of its sessions' writes.
-      next = next.withWrites(log -> WriteLog.EMPTY);
+      // A Spark Connect server that starts again repeats none of its sessions' statements.
+      next = next.withWrites(log -> WriteLog.EMPTY).withBegun(false);
     }
     transaction.add(session.check(entry.head().path(), entry.head().version()));
     store.put(transaction, entry, record.withProgram(next));

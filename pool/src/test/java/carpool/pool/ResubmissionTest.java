@@ -14,19 +14,23 @@ import carpool.pool.jobs.RestartOptions;
 import carpool.pool.jobs.WriteLog;
 import carpool.pool.jobs.WriteLog.Write;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
-/** The journal's rule for programs that have written. */
+/** The journal's rule for programs that have run before. */
 class ResubmissionTest extends OneKeeper {
   private static final RestartOptions RESTARTABLE = new RestartOptions(Set.of("p"), false);
   private static final RestartOptions FORGET = new RestartOptions(Set.of(), true);
   private static final Write DELETE = new Write("delete", "file:/out");
 
+  private static final long DAY_MILLIS = 24 * 3_600_000L;
+
   private final Job monday = program("monday", Map.of());
+  private final Job other = Samples.job("other", 10);
   private Attempt driver;
 
   @Test
@@ -55,6 +59,7 @@ class ResubmissionTest extends OneKeeper {
     Job tuesday = program("tuesday", Map.of());
     begin(start(tuesday));
     driver.update("p", tuesday, now -> completed(now, new Output("f", files("out", 1))));
+    pool.journal().noteSuccess(pool.journal().lastNight().orElseThrow());
 
     assertThat(stateAfter(RestartOptions.NONE, tuesday)).isEqualTo(State.QUEUED);
     pool.journal().cancel(List.of("p"));
@@ -115,6 +120,89 @@ class ResubmissionTest extends OneKeeper {
   }
 
   @Test
+  void aProgramWhoseCodeHasBegunIsNotStartedAgainThoughNoWriteWasSeen() {
+    Mandate first = start(monday);
+    assertThat(record().program().mayStart()).isTrue();
+    ObjectNode old = Json.MAPPER.valueToTree(record().program());
+    old.remove(List.of("begun", "interrupted", "functionSalt", "origin"));
+    assertThat(Json.fromBytes(Json.toBytes(old), ProgramState.class).mayStart()).isFalse();
+
+    pool.journal().under(first).update(state -> state.withBegun(true));
+    assertThat(record().program().mayStart()).isFalse();
+
+    fail(true);
+    assertThat(stateAfter(RestartOptions.NONE, monday)).isEqualTo(State.QUEUED);
+    assertThat(record().program().mayStart()).isTrue();
+  }
+
+  @Test
+  void onlyAnIdenticalRerunAfterAFaultNamesItsFunctionsStagesAsBefore() {
+    begin(start(monday));
+    String salt = record().program().functionSalt();
+    fail(true);
+    assertThat(stateAfter(RestartOptions.NONE, monday)).isEqualTo(State.FAILED);
+    start(FORGET, monday);
+    assertThat(record().program().functionSalt()).isEqualTo(salt);
+
+    Set<String> salts = new HashSet<>(Set.of(salt));
+    fail(false);
+    start(monday);
+    assertThat(salts.add(record().program().functionSalt())).as("after its own failure").isTrue();
+    complete();
+    start(FORGET, monday);
+    assertThat(salts.add(record().program().functionSalt())).as("after completing").isTrue();
+    fail(true);
+    start(program("tuesday", Map.of()));
+    assertThat(salts.add(record().program().functionSalt())).as("with another date").isTrue();
+  }
+
+  @Test
+  void aRetryOfANightKeepsItsCompleteProgramUntilAClientHasSeenItSucceed() {
+    start(RestartOptions.NONE, monday, other);
+    complete();
+    pool.journal().cancel(List.of("other"));
+
+    submit(RestartOptions.NONE, monday, Samples.job("other", 11));
+    assertThat(record().state()).isEqualTo(State.COMPLETE);
+    assertThat(record().night()).isEqualTo(pool.journal().lastNight().orElseThrow().id());
+    // Now the whole night is complete, but its client may have been lost.
+    assertThat(stateAfter(RestartOptions.NONE, monday)).isEqualTo(State.COMPLETE);
+    assertThat(stateAfter(RestartOptions.NONE, monday)).isEqualTo(State.COMPLETE);
+
+    pool.journal().noteSuccess(pool.journal().lastNight().orElseThrow());
+    assertThat(stateAfter(RestartOptions.NONE, monday)).isEqualTo(State.QUEUED);
+  }
+
+  @Test
+  void aCompleteProgramThatCannotBeKeptIsRefusedUntilItsUserSaysOtherwise() {
+    Job tuesday = program("tuesday", Map.of());
+    List<Runnable> doubtfulReruns =
+        List.of(
+            () -> submit(new RestartOptions(Set.of(), false, "other parameters"), monday),
+            () -> submit(RestartOptions.NONE, program("monday", Map.of("spark.x", "edited"))),
+            () -> pool.journal().submit(new Night("late", List.of(monday), 0, true, false, DAY_MILLIS)),
+            () -> {
+              pool.catalog().commit(table("arrived", 1));
+              submit(RestartOptions.NONE, monday);
+            },
+            () -> {
+              assertThat(stateAfter(RestartOptions.NONE, tuesday)).isEqualTo(State.QUEUED);
+              pool.journal().cancel(List.of("p"));
+              submit(RestartOptions.NONE, monday);
+            });
+    for (Runnable rerun : doubtfulReruns) {
+      begin(start(FORGET, monday, other));
+      complete();
+      pool.journal().cancel(List.of("other"));
+
+      rerun.run();
+
+      assertThat(record().error()).contains("completed in a night that did not succeed");
+      assertThat(stateAfter(RestartOptions.NONE, monday)).isEqualTo(State.FAILED);
+    }
+  }
+
+  @Test
   void theLogStaysSmallAndNeverForgetsThatThereWereWrites() {
     WriteLog log = WriteLog.EMPTY;
     for (int i = 0; i < 1000; i++) {
@@ -142,8 +230,27 @@ class ResubmissionTest extends OneKeeper {
     return record().state();
   }
 
+  /** It has read the table `arrived`, while that had no rows. */
+  private void complete() {
+    var decisions = new Decisions(1, "", Map.of("arrived", List.of()));
+    var output = new Output("f", files("out", 1));
+    driver.update("p", record().job(), now -> completed(now, output).withDecisions(decisions));
+  }
+
+  private void fail(boolean isFault) {
+    driver.update(
+        "p",
+        record().job(),
+        now -> now.withState(State.FAILED).withProgram(now.program().withInterrupted(isFault)));
+  }
+
   private Mandate start(Job job) {
-    submit(RestartOptions.NONE, job);
+    return start(RestartOptions.NONE, job);
+  }
+
+  private Mandate start(RestartOptions options, Job... jobs) {
+    Job job = jobs[0];
+    submit(options, jobs);
     pool.journal().post(Map.of(record(), new Posting(0, 1, 0, List.of())));
     driver = pool.journal().takeOver(0);
     String id = UUID.randomUUID().toString();

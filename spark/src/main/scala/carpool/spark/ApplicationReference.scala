@@ -36,7 +36,7 @@ private final class ApplicationReference(record: JobRecord, reference: Reference
         Some(pins),
         None
       )
-    val desk = new Desk(session, this, job, launch, decisions.salt)
+    val desk = new Desk(session, this, job, launch, decisions.salt, functionSalt = "")
     new ApplicationProcess(job, desk).await()
     desk.output.files.forEach { file =>
       val target = folder.resolve(file.name)

@@ -179,13 +179,55 @@ class ProgramsTest {
   }
 
   @Test
-  void aProgramThatIsKilledOrFindsItsDiskFullMovesToAnotherNode() throws Exception {
+  void aRestartableProgramThatIsKilledOrFindsItsDiskFullMovesToAnotherNode() throws Exception {
     Path tries = Files.createDirectories(pool.folder().root().resolve("tries"));
 
-    pool.carpool("run", PROGRAMS.resolve("unlucky.py"), "--", tries).succeeds();
+    pool.carpool("run", "--restartable", PROGRAMS.resolve("unlucky.py"), "--", tries).succeeds();
 
     assertThat(Files.readString(tries.resolve("1")))
         .isNotIn(Files.readString(tries.resolve("0")), Files.readString(tries.resolve("2")));
+  }
+
+  @Test
+  void aProgramThatIsNotRestartableFailsInsteadOfMovingWhenItsDiskIsFull() {
+    FileTree tries = pool.folder().resolve("full-tries");
+    tries.write("0", "");
+
+    pool.carpool("run", PROGRAMS.resolve("unlucky.py"), "--", tries.root())
+        .failsSaying("was not started again", "ran out of disk space");
+
+    assertThat(tries.files()).hasSize(2);
+  }
+
+  @Test
+  void aRerunReusesAFunctionsMapsOnlyAfterAFaultAndNeverAnActionsTasks() {
+    FileTree folder = pool.folder().resolve("rates");
+    Object[] run = {"run", PROGRAMS.resolve("rates.py"), "--", folder.root()};
+    folder.write("rate", "500");
+    folder.write("fate", "killed");
+    pool.carpool(run).failsSaying("was not started again", "was killed");
+    assertThat(folder.root().resolve("tries")).hasContent("started");
+
+    folder.write("fate", "fails");
+    pool.carpool(run).failsSaying("the rate is wrong");
+    assertThat(folder.resolve("sink").files()).hasSize(8);
+    Report priced = stage(pool.report().job("rates"), "parcels to hash(rate)");
+    assertThat(priced.figure("maps_run")).isZero();
+    assertThat(priced.figure("maps_reused")).isPositive();
+
+    folder.write("rate", "7");
+    folder.write("fate", "completes");
+    assertThat(pool.carpool(run).succeeds().out()).isEqualTo("[7]\n");
+    assertThat(stage(pool.report().job("rates"), "hash(parcels.seal)").figure("maps_run"))
+        .as("a stage without functions")
+        .isZero();
+  }
+
+  @Test
+  void aNewContextOrQueryDoesNotGetWhatAFunctionGaveAnEarlierOne() {
+    Path inbox = pool.folder().root().resolve("inbox");
+
+    pool.carpool("run", PROGRAMS.resolve("afresh.py"), "--", inbox).succeeds();
   }
 
   @Test

@@ -149,12 +149,16 @@ public final class Checker {
   /** It appends exactly once, since it may fail only after that, and the pool's list says so. */
   private Verdict programsAreNotRepeated() {
     return judge(
-        "P4 a program that wrote is not repeated",
+        "P4 a program that began is not repeated",
         Stream.<Event>concat(all(Ran.class).filter(run -> !run.restartable()), all(Rerun.class)),
-        event ->
-            event instanceof Ran run
-                ? run.appends() == 1 && run.listedAppends() == 1
-                : ((Rerun) event).refused());
+        event -> event instanceof Ran run ? ranOnce(run) : ((Rerun) event).refused());
+  }
+
+  /** Only a run that failed may have stopped short of its append. */
+  private static boolean ranOnce(Ran run) {
+    return run.tries() <= 1
+        && run.appends() == run.listedAppends()
+        && (run.appends() == 1 || run.appends() == 0 && run.state() == JobRecord.State.FAILED);
   }
 
   /** That no confirmed append is lost is among the checks of tables. */

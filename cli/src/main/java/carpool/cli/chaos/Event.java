@@ -43,9 +43,9 @@ public sealed interface Event {
     INPUT_AWAY,
     /** Both nodes of a pair were away, and the command named a file that only they hold. */
     PAIR_AWAY,
-    /** A program that was not restartable lost its driver or its process, and listed its writes. */
-    HAD_WRITTEN,
-    /** It was a plain rerun of such a program, and was refused with the same list. */
+    /** A program that was not restartable lost its driver or its process, and listed any writes. */
+    HAD_BEGUN,
+    /** It was a plain rerun of such a program after a write, and was refused with the same list. */
     REFUSED,
     /** A fault overlapped a change of nodes, which must then succeed when it is repeated. */
     CHANGE_STRUCK

@@ -20,8 +20,8 @@ import java.util.stream.Collectors;
 /**
  * A Spark program that audits {@link Ledger} rows, appends its findings to a table, and prints what
  * it counted. It is run with and without {@code --restartable}. With it, a run must complete, and
- * lose no append. Without it, a run must append at most once, and may fail only by saying what it
- * wrote. The sources are among this package's resources.
+ * lose no append. Without it, a run must begin and append at most once, and may fail only by saying
+ * what it wrote. The sources are among this package's resources.
  */
 final class Program implements Resumable {
   private static final int BUCKETS = 500;
@@ -43,7 +43,7 @@ final class Program implements Resumable {
   /** The table's rows before the current run. Null if a run's client was lost, with its outcome. */
   private Long rowsBefore = 0L;
 
-  /** Whether the last run failed after a write. */
+  /** Whether the last run failed. */
   private boolean hasFailed;
 
   /** Whether the last run completed, so that its files must still be there. */
@@ -126,7 +126,7 @@ final class Program implements Resumable {
     options.addAll(modeOptions(client, restartable));
     if (restartable ? call(client, options) : callUnrestartable(client, options)) {
       collect(client, restartable);
-    } else if (client.terminal().lastExcuse() == Excuse.HAD_WRITTEN) {
+    } else if (client.terminal().lastExcuse() == Excuse.HAD_BEGUN) {
       judgeFailure(client);
     } else {
       rowsBefore = null;
@@ -202,9 +202,12 @@ final class Program implements Resumable {
     judge(client, restartable);
   }
 
-  /** A plain rerun must be refused, and start nothing. */
+  /** If it had appended, a plain rerun must be refused, and start nothing. */
   private void judgeFailure(Client client) throws IOException, InterruptedException {
     judge(client, false);
+    if (listedAppends(client.record(job)) == 0) {
+      return;
+    }
     List<String> rerun = command(client, List.of());
     boolean ran = client.terminal().call(rerun, Excuse.REFUSED, this::isRefusal).isPresent();
     if (ran || client.terminal().lastExcuse() != Excuse.OWN_FAULT) {
@@ -229,15 +232,18 @@ final class Program implements Resumable {
     }
     Long rowsAfter = client.rowsOf(results).orElse(null);
     if (rowsBefore != null && rowsAfter != null) {
-      int listed =
-          record.program().writes().entries().stream()
-              .filter(entry -> entry.write().target().equals(results))
-              .mapToInt(WriteLog.Entry::confirmed)
-              .sum();
+      int listed = listedAppends(record);
       long appends = (rowsAfter - rowsBefore) / BUCKETS;
       client.note(new Event.Ran(job, restartable, record.state(), started, appends, listed));
     }
     rowsBefore = rowsAfter;
+  }
+
+  private int listedAppends(JobRecord record) {
+    return record.program().writes().entries().stream()
+        .filter(entry -> entry.write().target().equals(results))
+        .mapToInt(WriteLog.Entry::confirmed)
+        .sum();
   }
 
   private void noteSavedFiles(Client client) throws IOException {
@@ -257,11 +263,11 @@ final class Program implements Resumable {
       Predicate<String> isExplicit =
           said ->
               said.contains("was not started again")
-                  && listsAppend(said)
+                  && listsAppend(said) == (listedAppends(client.record(job)) > 0)
                   && tries.lossIsExplained();
       return client
           .terminal()
-          .call(command(client, options), Excuse.HAD_WRITTEN, isExplicit)
+          .call(command(client, options), Excuse.HAD_BEGUN, isExplicit)
           .isPresent();
     }
   }

@@ -39,7 +39,7 @@ record JobEntry(
     @JsonPropertyDescription("A script's interpreter. Default: as for `run --python`.")
         String python,
     @JsonPropertyDescription(
-            "Whether a program may be started again after it has written, as for `run"
+            "Whether a program may be started again once it has begun, as for `run"
                 + " --restartable`. Default: false.")
         boolean restartable,
     @JsonPropertyDescription(

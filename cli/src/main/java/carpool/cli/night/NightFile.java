@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNullElse;
 import carpool.cli.job.JobFiles;
 import carpool.cli.job.Programs;
 import carpool.cli.setup.TomlFile;
+import carpool.link.Digest;
+import carpool.pool.Json;
 import carpool.pool.UserError;
 import carpool.pool.jobs.RestartOptions;
 import carpool.pool.jobs.SparkSettings;
@@ -116,12 +118,15 @@ public final class NightFile {
     orders.forEach(order -> parameters.requireSafeAsVariables(order.job()));
     String fileName = file.getFileName().toString();
     String deadline = parameters.fill(contents.deadline());
+    String name =
+        requireNonNullElse(parameters.fill(contents.name()), fileName.replace(SUFFIX, ""));
+    byte[] identity = Json.toBytes(List.of(name, parameters.chosen()));
     return new NightOrder(
-        requireNonNullElse(parameters.fill(contents.name()), fileName.replace(SUFFIX, "")),
+        name,
         orders,
         deadline == null ? 0 : Deadlines.parse(deadline, now).toEpochMilli(),
         dependencies.priorities(priorities),
-        new RestartOptions(restartable, false));
+        new RestartOptions(restartable, false, Digest.of(identity).hex()));
   }
 
   /** A job's own settings prevail over the night's. */

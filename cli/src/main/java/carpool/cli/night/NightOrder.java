@@ -30,6 +30,10 @@ public record NightOrder(
             ? jobs.stream().map(order -> order.job().name()).collect(Collectors.toSet())
             : restarts.restartable();
     return new NightOrder(
-        name, jobs, deadlineMillis, priorities, new RestartOptions(restartable, forgetWrites));
+        name,
+        jobs,
+        deadlineMillis,
+        priorities,
+        new RestartOptions(restartable, forgetWrites, restarts.parameters()));
   }
 }

@@ -50,6 +50,7 @@ final class Parameters {
 
   private final Map<String, String> values = new TreeMap<>();
   private final Map<String, Value> untrusted = new TreeMap<>();
+  private final Map<String, String> chosen = new TreeMap<>();
 
   /**
    * @param declared by the file; they may refer to {@code today} and {@code yesterday}
@@ -71,6 +72,8 @@ final class Parameters {
     Map<String, String> filled = new TreeMap<>();
     declared.forEach((name, value) -> filled.put(name, fill(value)));
     values.putAll(filled);
+    chosen.putAll(filled);
+    chosen.putAll(given);
     verbatim.forEach(this::valueOf);
     given.forEach(
         (name, value) -> {
@@ -83,6 +86,11 @@ final class Parameters {
             untrusted.put(name, new Value(name, value, own));
           }
         });
+  }
+
+  /** The values that the file or the command line sets, without the calendar's own. */
+  Map<String, String> chosen() {
+    return Map.copyOf(chosen);
   }
 
   /** For text that nothing interprets, such as a name or a program's argument. Null for null. */

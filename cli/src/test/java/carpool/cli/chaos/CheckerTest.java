@@ -46,7 +46,8 @@ class CheckerTest {
           new Resumed("job", 0, 12),
           new Cancelled("job", JobRecord.State.CANCELLED),
           new Answered("job", "8 rows", "8 rows"),
-          new Ran("job", false, JobRecord.State.FAILED, 2, 1, 1),
+          new Ran("job", false, JobRecord.State.FAILED, 1, 1, 1),
+          new Ran("job", false, JobRecord.State.FAILED, 1, 0, 0),
           new Ran("job", true, JobRecord.State.COMPLETE, 3, 2, 2),
           new Rerun("job", true),
           new Saved("job", 5, 5, List.of("a"), true),
@@ -72,6 +73,8 @@ class CheckerTest {
     var complete = JobRecord.State.COMPLETE;
     assertThat(brokenBy(new Ran("job", false, complete, 2, 2, 2))).contains("not repeated");
     assertThat(brokenBy(new Ran("job", false, complete, 1, 1, 0))).contains("not repeated");
+    assertThat(brokenBy(new Ran("job", false, complete, 2, 1, 1))).contains("not repeated");
+    assertThat(brokenBy(new Ran("job", false, complete, 1, 0, 0))).contains("not repeated");
     assertThat(brokenBy(new Rerun("job", false))).contains("not repeated");
     assertThat(brokenBy(new Ran("job", true, complete, 2, 2, 1))).contains("restartable");
     assertThat(brokenBy(new Ran("job", true, JobRecord.State.FAILED, 1, 1, 1)))

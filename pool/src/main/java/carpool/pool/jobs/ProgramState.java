@@ -1,6 +1,7 @@
 package carpool.pool.jobs;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
@@ -8,15 +9,20 @@ import java.util.function.UnaryOperator;
  * The part of a job's record that decides whether a program may be started again. A <i>try</i> is
  * one start of the program's process. See journal/restarting-programs.md.
  *
- * @param restartable whether its user has said that it may be started again after a write
+ * @param restartable whether its user has said that it may be started again
  * @param tryId the only try that may write, or null if none may
  * @param runningAt where the last try ran, or null if its processes are known to have ended
  * @param writes those of all its tries since it last completed, with these arguments
- * @param otherRuns runs under the same name, with other arguments, that wrote and never completed
+ * @param otherRuns earlier runs under the same name that a new submission must not repeat unasked
  * @param stagingFolders the folders in which tries have prepared files, and which they have not
  *     removed. A later try removes them before it writes, so that they can never be committed.
  * @param retainedStages the stages whose map outputs are kept for a rerun, after a failure
- * @param refused whether the last submission was refused, because of {@code writes}
+ * @param refused whether the last submission was refused, because it would repeat an earlier run
+ * @param begun whether a try of this submission has reached the program's own code
+ * @param interrupted whether it failed through a fault, and not by its own doing
+ * @param functionSalt part of the name of each stage that holds the program's functions. These may
+ *     read anything, so only an identical rerun of an interrupted program inherits it.
+ * @param origin null once a client has reported that the run's whole night succeeded
  */
 public record ProgramState(
     boolean restartable,
@@ -26,9 +32,25 @@ public record ProgramState(
     List<OtherRun> otherRuns,
     List<String> stagingFolders,
     List<String> retainedStages,
-    boolean refused) {
+    boolean refused,
+    Boolean begun,
+    boolean interrupted,
+    String functionSalt,
+    Origin origin) {
   public static final ProgramState NONE =
-      new ProgramState(false, null, null, WriteLog.EMPTY, List.of(), List.of(), List.of(), false);
+      new ProgramState(
+          false,
+          null,
+          null,
+          WriteLog.EMPTY,
+          List.of(),
+          List.of(),
+          List.of(),
+          false,
+          false,
+          false,
+          "",
+          null);
 
   /** For a program that an older release began. That release did not record writes. */
   public static final ProgramState UNKNOWN =
@@ -43,21 +65,42 @@ public record ProgramState(
 
   /**
    * @param arguments a digest of them
+   * @param completed whether it completed, in a night that did not succeed. Otherwise it wrote and
+   *     never completed.
    */
-  public record OtherRun(String arguments, WriteLog writes) {}
+  public record OtherRun(String arguments, WriteLog writes, boolean completed) {}
+
+  /**
+   * The submission that started a run, by which a retry of its night is recognised.
+   *
+   * @param parameters see {@link RestartOptions#parameters}
+   * @param awaited whether a client waited for the night
+   */
+  public record Origin(String parameters, long submittedAtMillis, boolean awaited) {}
 
   public ProgramState {
+    // Older releases recorded neither. Any try of theirs may have reached the program's code.
+    begun = Objects.requireNonNullElse(begun, tryId != null);
+    functionSalt = Objects.requireNonNullElse(functionSalt, "");
     otherRuns = List.copyOf(otherRuns);
     stagingFolders = List.copyOf(stagingFolders);
     retainedStages = List.copyOf(retainedStages);
   }
 
+  /** Whether the pool may start it unasked. Code that has begun may have made unseen writes. */
   public boolean mayStart() {
-    return restartable || writes.isEmpty();
+    return restartable || !begun && writes.isEmpty();
   }
 
   /** The error of a job that ends without completing: the reason, and what it had written. */
   public String explain(String reason) {
+    if (writes.isEmpty() && interrupted && !restartable && begun) {
+      return """
+          %s
+          It had made no write that Carpool can see. If it is safe to repeat what its own code did, \
+          run it again. With --restartable the pool does that by itself."""
+          .formatted(reason);
+    }
     if (writes.isEmpty()) {
       return reason;
     }
@@ -83,6 +126,20 @@ public record ProgramState(
   /** For when the current try's processes have ended. */
   public ProgramState endTry() {
     return beginTry(null, null);
+  }
+
+  /** Must be in the journal before any of the program's own code runs. */
+  public ProgramState withBegun(boolean value) {
+    return edited(draft -> draft.begun = value);
+  }
+
+  public ProgramState withInterrupted(boolean value) {
+    return edited(draft -> draft.interrupted = value);
+  }
+
+  /** A later submission of the same program is then a new run, and not a retry. */
+  public ProgramState afterItsNightSucceeded() {
+    return edited(draft -> draft.origin = null);
   }
 
   public ProgramState withWrites(UnaryOperator<WriteLog> change) {
@@ -116,7 +173,11 @@ public record ProgramState(
         otherRuns,
         draft.stagingFolders,
         draft.retainedStages,
-        refused);
+        refused,
+        draft.begun,
+        draft.interrupted,
+        functionSalt,
+        draft.origin);
   }
 
   private final class Draft {
@@ -126,5 +187,8 @@ public record ProgramState(
     WriteLog writes = writes();
     List<String> stagingFolders = stagingFolders();
     List<String> retainedStages = retainedStages();
+    boolean begun = begun();
+    boolean interrupted = interrupted();
+    Origin origin = origin();
   }
 }

@@ -2,24 +2,60 @@ package carpool.pool.jobs;
 
 import carpool.link.Digest;
 import carpool.pool.ApplicationSpec;
+import carpool.pool.Figures;
 import carpool.pool.Job;
 import carpool.pool.JobRecord;
 import carpool.pool.Json;
+import carpool.pool.Night;
 import carpool.pool.UserError;
+import carpool.pool.jobs.ProgramState.Origin;
 import carpool.pool.jobs.ProgramState.OtherRun;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
- * Applies the rule for programs that have written to a job that is being submitted. A program with
- * the same name and the same arguments is the same run, even if its code or its settings have been
- * changed. With other arguments, such as the next night's date, it is another run.
+ * Keeps a submission from repeating what a program has already done. A program with the same name
+ * and the same arguments is the same run, even if its code or its settings have been changed. With
+ * other arguments, such as the next night's date, it is another run.
  */
 public final class Resubmission {
   private static final int MAX_OTHER_RUNS = 30;
 
+  /** Any later, the same command may as well be the next night of a daily schedule. */
+  private static final Duration RETRY_WINDOW = Duration.ofHours(20);
+
   private static final String REFUSED =
       "it was not started, because an earlier run with these arguments wrote and did not complete.";
+
+  private static final String REFUSED_AS_COMPLETE =
+      "it was not started, because a run with these arguments completed in a night that did not"
+          + " succeed, and this may be a retry of that night. To run it once more, give"
+          + " --forget-writes.";
+
+  private static final String KEPT =
+      "it was not run again, because it had completed in an earlier attempt at this night (see"
+          + " --again)";
+
+  /** What has become of a complete program's night and inputs. Each answer may take a reading. */
+  public interface Since {
+    /** Whether any job of its night is not complete. */
+    boolean nightIsIncomplete();
+
+    /** Whether the submission replaces a job that it needs, however indirectly. */
+    boolean needsAreReplaced();
+
+    /** Whether it, or a job that it needs, read a table to which others have added rows. */
+    boolean tablesHaveNewRows();
+  }
+
+  /** What to do about a complete run with the same arguments, whose night has not succeeded. */
+  private enum Verdict {
+    KEEP,
+    RUN_ANEW,
+    REFUSE
+  }
 
   private Resubmission() {}
 
@@ -34,25 +70,47 @@ public final class Resubmission {
 
   /**
    * Returns {@code queued} with what is remembered of earlier runs, or as a failed job if it may
-   * not start. Only that job is refused, and not the rest of its night.
+   * not start. Only that job is refused, and not the rest of its night. If the night is a retry and
+   * the program is complete, returns its earlier record.
    *
    * @param earlier the record that it replaces, or null
    * @throws UserError if it may not start and would have to stop a running program, which is then
    *     better left to finish
    */
-  public static JobRecord starting(JobRecord earlier, JobRecord queued, RestartOptions options) {
+  public static JobRecord starting(
+      JobRecord earlier, JobRecord queued, Night night, RestartOptions options, Since since) {
     Job job = queued.job();
     String arguments = argumentsOf(job);
+    boolean restartable = options.restartable().contains(job.name());
+    boolean mayRepeatComplete = restartable || options.forgetWrites() || night.again();
     ProgramState before = earlier == null ? ProgramState.NONE : earlier.program();
-    List<OtherRun> runs = incompleteRuns(earlier);
+    List<OtherRun> runs = new ArrayList<>(before.otherRuns());
+    for (OtherRun last : toRemember(earlier, since).stream().toList()) {
+      if (!last.completed() || !last.arguments().equals(arguments) || mayRepeatComplete) {
+        runs.add(last);
+        continue;
+      }
+      switch (judge(earlier, job, night, options, since)) {
+        case KEEP -> {
+          return kept(earlier, night);
+        }
+        case REFUSE -> runs.add(last);
+        case RUN_ANEW -> {}
+      }
+    }
+    List<OtherRun> same = runs.stream().filter(run -> run.arguments().equals(arguments)).toList();
     WriteLog writes =
-        runs.stream()
-            .filter(run -> run.arguments().equals(arguments) && !options.forgetWrites())
+        same.stream()
+            .filter(run -> !run.completed() && !options.forgetWrites())
             .map(OtherRun::writes)
             .findFirst()
             .orElse(WriteLog.EMPTY);
-    runs.removeIf(run -> run.arguments().equals(arguments));
-    boolean restartable = options.restartable().contains(job.name());
+    boolean repeatsComplete = !mayRepeatComplete && same.stream().anyMatch(OtherRun::completed);
+    boolean refused = repeatsComplete || !restartable && !writes.isEmpty();
+    if (!repeatsComplete) {
+      runs.removeAll(same);
+    }
+    boolean resumes = before.interrupted() && earlier.job().equals(job);
     var state =
         new ProgramState(
             restartable,
@@ -61,9 +119,15 @@ public final class Resubmission {
             writes,
             ProgramState.last(MAX_OTHER_RUNS, runs),
             before.stagingFolders(),
-            writes.isEmpty() ? List.of() : before.retainedStages(),
-            !restartable && !writes.isEmpty());
-    if (!state.refused()) {
+            writes.isEmpty() && !resumes ? List.of() : before.retainedStages(),
+            refused,
+            false,
+            resumes && refused,
+            resumes || !job.isProgram() ? before.functionSalt() : night.id(),
+            job.isProgram()
+                ? new Origin(options.parameters(), night.submittedAtMillis(), !night.detached())
+                : null);
+    if (!refused) {
       return queued.withProgram(state);
     }
     if (!earlier.state().finished()) {
@@ -75,21 +139,57 @@ public final class Resubmission {
     return queued
         .withProgram(state)
         .withState(JobRecord.State.FAILED)
-        .withError(state.explain(REFUSED))
+        .withError(state.explain(repeatsComplete ? REFUSED_AS_COMPLETE : REFUSED))
         .withPosting(earlier.posting())
         .withStartedAtMillis(earlier.startedAtMillis());
   }
 
-  private static List<OtherRun> incompleteRuns(JobRecord earlier) {
+  /**
+   * The last run, if it wrote and did not complete, or if it completed and its night may yet be
+   * retried. A client that waited and never reported success is retried even if all went well.
+   */
+  private static Optional<OtherRun> toRemember(JobRecord earlier, Since since) {
     if (earlier == null) {
-      return new ArrayList<>();
+      return Optional.empty();
     }
-    List<OtherRun> runs = new ArrayList<>(earlier.program().otherRuns());
-    WriteLog writes = earlier.program().writes();
-    if (earlier.state() != JobRecord.State.COMPLETE && !writes.isEmpty()) {
-      runs.add(new OtherRun(argumentsOf(earlier.job()), writes));
+    ProgramState state = earlier.program();
+    boolean completed = earlier.state() == JobRecord.State.COMPLETE;
+    boolean matters =
+        completed
+            ? state.origin() != null && (state.origin().awaited() || since.nightIsIncomplete())
+            : !state.writes().isEmpty();
+    return matters
+        ? Optional.of(new OtherRun(argumentsOf(earlier.job()), state.writes(), completed))
+        : Optional.empty();
+  }
+
+  /**
+   * Keeping a program that should have run loses its writes, and running one that should have been
+   * kept doubles them. So whatever is not clearly a retry or clearly a new run is refused.
+   */
+  private static Verdict judge(
+      JobRecord earlier, Job job, Night night, RestartOptions options, Since since) {
+    Origin origin = earlier.program().origin();
+    if (!earlier.job().equals(job)) {
+      boolean isNewWork = earlier.program().writes().isEmpty() || !since.nightIsIncomplete();
+      return isNewWork ? Verdict.RUN_ANEW : Verdict.REFUSE;
     }
-    return runs;
+    if (origin.parameters().equals(options.parameters())
+        && night.submittedAtMillis() - origin.submittedAtMillis() < RETRY_WINDOW.toMillis()) {
+      return since.needsAreReplaced() || since.tablesHaveNewRows() ? Verdict.REFUSE : Verdict.KEEP;
+    }
+    boolean isNewNight = since.needsAreReplaced() || !since.nightIsIncomplete();
+    return isNewNight ? Verdict.RUN_ANEW : Verdict.REFUSE;
+  }
+
+  /** Its costs stay with the night that ran it. */
+  private static JobRecord kept(JobRecord complete, Night night) {
+    return complete
+        .withNight(night.id())
+        .withFigures(Figures.NONE)
+        .withStages(List.of())
+        .withSeconds(0)
+        .withNotes(List.of(KEPT));
   }
 
   /** A digest, since arguments may be long or hold a password. A jar's class counts as one. */

@@ -1,4 +1,4 @@
-"""SCRIPT ARGUMENT_FILE: runs the script as Python would, but keeps its folder out of pickles.
+"""SCRIPT ARGUMENT_FILE [LEASE]: runs the script as Python would, but keeps its folder out of pickles.
 
 A pickled function names its file, and a stage is known by its pickles. Each attempt unpacks the
 script in another folder, and would never find the map outputs of the one before.
@@ -6,6 +6,7 @@ script in another folder, and would never find the map outputs of the one before
 
 import functools
 import os
+import struct
 import sys
 import time
 import types
@@ -47,6 +48,40 @@ def follow_session_zone(owner, name, ours=[os.environ["TZ"]]):
     setattr(owner, name, method)
 
 
+LEASE_SECONDS = 10
+WRITING = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC
+EFFECTS = frozenset(
+    """os.remove os.rmdir os.rename os.mkdir os.link os.symlink os.truncate os.chmod os.chown os.utime
+    os.system os.exec os.posix_spawn subprocess.Popen socket.connect socket.sendto sqlite3.connect
+    http.client.send smtplib.send ftplib.sendcmd""".split()
+)
+
+
+def guard_effects(lease):
+    """Holds each change back until the JVM has lately heard that this is still the current try.
+
+    A try that wakes from a pause may have a successor by then. Its JVM finds that out and kills
+    this process, which must not touch the successor's files meanwhile.
+    """
+
+    def first_bytes(path, open=os.open, read=os.read, close=os.close):
+        descriptor = open(path, os.O_RDONLY)
+        try:
+            return read(descriptor, 64)
+        finally:
+            close(descriptor)
+
+    def hook(event, arguments, sleep=time.sleep):
+        if event in EFFECTS or event == "open" and arguments[2] & WRITING:
+            while True:
+                (renewed,) = struct.unpack(">d", first_bytes(lease))
+                if float(first_bytes("/proc/uptime").split()[0]) - renewed < LEASE_SECONDS:
+                    return
+                sleep(0.1)
+
+    sys.addaudithook(hook)
+
+
 def run(path):
     sys.path[0] = os.path.dirname(path)
     main = sys.modules["__main__"] = types.ModuleType("__main__")
@@ -71,6 +106,8 @@ follow_session_zone(RuntimeConfig, "set")
 follow_session_zone(RuntimeConfig, "unset")
 carpool_checks.install()
 carpool_classes.install_in_script()
+for lease_file in sys.argv[3:]:
+    guard_effects(lease_file)
 with open(sys.argv[2], encoding="utf-8", newline="") as arguments:
     sys.argv[:] = [sys.argv[1], *arguments.read().split("\0")[:-1]]
 run(sys.argv[0])

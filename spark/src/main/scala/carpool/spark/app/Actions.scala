@@ -9,7 +9,7 @@ import scala.util.Using
 
 import carpool.link.Digest
 import carpool.pool.StoredFile
-import carpool.spark.plan.{Binder, Stage}
+import carpool.spark.plan.{Binder, Stage, UserFunctions}
 import carpool.spark.programs.{LocalProperties, SideEffects}
 import carpool.spark.shipped.{Done, Records, Request}
 import carpool.spark.task.{BlockSource, Sampler, Router, RowsBroadcast}
@@ -55,14 +55,20 @@ private final class Actions(application: Application) extends Internals.Elsewher
 
   /** Writes a query's rows as Parquet files of the job's output. */
   def publish(last: Stage, name: String): Seq[StoredFile] =
-    Using.resource(shipper.ship(s"$last", bind(last), last.schema, last.isDeterministic)) { stage =>
+    Using.resource(ship(last)) { stage =>
       counted(host(Request.Publish(stage.number, name)))
     }
 
   /** A stage that holds a query's rows, once something reads it. */
   def keep(last: Stage): Shipped = {
     val title = s"$last".replaceFirst("files$", "cache")
-    shipper.keep(title, bind(last).rows, last.schema, last.isDeterministic)
+    shipper.keep(
+      title,
+      bind(last).rows,
+      last.schema,
+      last.isDeterministic,
+      UserFunctions.areIn(last)
+    )
   }
 
   /** Ships the stages that this one reads, and runs those whose rows its code must contain. */
@@ -94,11 +100,19 @@ private final class Actions(application: Application) extends Internals.Elsewher
     val sc = stage.plan.session.sparkContext
     val key = (stage.id, LocalProperties.of(sc).own, AddedFiles.of(sc))
     Option(recent.get(key)).getOrElse {
-      val fresh = shipper.ship(s"$stage", bind(stage), stage.schema, stage.isDeterministic)
+      val fresh = ship(stage)
       recent.put(key, fresh)
       fresh
     }
   }
+
+  private def ship(stage: Stage): Shipped = shipper.ship(
+    s"$stage",
+    bind(stage),
+    stage.schema,
+    stage.isDeterministic,
+    holdsFunctions = UserFunctions.areIn(stage)
+  )
 
   /** The host holds only a stretch of them at a time. */
   private def blocksOf(stage: Shipped, bytes: Long): InputStream = new SequenceInputStream(

@@ -53,12 +53,12 @@ object ApplicationMain {
     MapReduceRefusal.install()
     SaveAsTable.install()
     ProgramSecurity.enforce()
-    watchWrites(application)
+    val lease = watchWrites(application)
     CachedFrames.install()
     ProgramThreads.setDefaultCatalog(sys.props("spark.sql.defaultCatalog"), classOf[PoolCatalog])
     val arguments = spec.arguments.asScala.toSeq
     val status = spec.form match {
-      case Form.PYTHON => new PythonProgram(workspace).run(spec.main, arguments)
+      case Form.PYTHON => new PythonProgram(workspace).run(spec.main, arguments, lease)
       case Form.JAR => runClass(workspace.classLoader, spec.main, arguments)
       case Form.CONNECT => ConnectServer.serve(application); 0
     }
@@ -67,32 +67,36 @@ object ApplicationMain {
     status
   }
 
-  private def watchWrites(application: Application): Unit = {
+  private def watchWrites(application: Application): Option[TryLease] = {
     import application.{host, pool}
-    WriteRecorder.current = application.launch.mandate.map { mandate =>
+    val lease = application.launch.mandate.map { mandate =>
       val journal = pool.journal.under(mandate)
       val lease = new TryLease(journal, mandate.job)
       lease.watch { reason =>
         System.err.println(reason)
         host.halt(ExitStatus.TRY_ELSEWHERE)
       }
-      new WriteRecorder(
+      val recorder = new WriteRecorder(
         mandate.tryId,
         Redactor.of(application.job),
         change => journal.update(change(_)),
         () => lease.requireFresh()
       )
+      WriteRecorder.current = Some(recorder)
+      lease
     }
     HadoopWrites.install()
+    lease
   }
 
   private def runClass(loader: ClassLoader, name: String, arguments: Seq[String]): Int = {
     val main =
-      try Class.forName(name, true, loader).getMethod("main", classOf[Array[String]])
+      try Class.forName(name, false, loader).getMethod("main", classOf[Array[String]])
       catch {
         case _: ClassNotFoundException | _: NoSuchMethodException =>
           throw new UserError(s"the job's jars have no class $name with a main method: see --class")
       }
+    WriteRecorder.current.foreach(_.beginProgram())
     ProgramThreads.runToTheirEnd(main.invoke(null, arguments.toArray))
     0
   }

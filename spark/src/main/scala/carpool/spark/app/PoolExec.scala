@@ -1,6 +1,8 @@
 package carpool.spark.app
 
-import carpool.spark.plan.{JobPlan, Recursion, Stage}
+import java.util.UUID
+
+import carpool.spark.plan.{JobPlan, Recursion, Stage, UserFunctions}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.Attribute
@@ -30,7 +32,9 @@ private final case class PoolExec(@transient query: SparkPlan) extends SparkPlan
   override protected def stringArgs: Iterator[Any] = Iterator.empty
 
   @transient lazy val lastStage: Stage = {
-    val salt = Shipper.settingsOf(session).mkString
+    // Queries share the stages whose ids are equal, but a function may give each of them other rows.
+    val own = Option.when(UserFunctions.areIn(query))(UUID.randomUUID)
+    val salt = (Shipper.settingsOf(session) ++ own).mkString
     def planOf(level: LogicalPlan) =
       PoolExec.inside(session.sessionState.executePlan(level).executedPlan)
     val recursion = new Recursion(salt, planOf, Application.current.actions.fetch)

@@ -8,6 +8,7 @@ import scala.jdk.CollectionConverters._
 import scala.util.Using
 
 import carpool.spark.Settings
+import carpool.spark.programs.{TryLease, WriteRecorder}
 import carpool.spark.security.PythonGateway
 import carpool.spark.shipped.{Interpreter, NodeFault, Workspace}
 import org.apache.spark.SPARK_VERSION_SHORT
@@ -17,15 +18,21 @@ import org.apache.spark.carpool.PythonZone
 private final class PythonProgram(workspace: Workspace) {
 
   /** Gives its exit status. */
-  def run(script: String, arguments: Seq[String]): Int = {
+  def run(script: String, arguments: Seq[String], lease: Option[TryLease]): Int = {
     requirePySpark()
     // Other users can read a command line, but not this file.
     val argumentFile = Files.createTempFile("arguments", "")
     Files.writeString(argumentFile, arguments.map(_ + 0.toChar).mkString)
     val command = python(
-      Seq("-c", PythonProgram.Launcher, s"${workspace.folder.resolve(script)}", s"$argumentFile")
+      Seq(
+        "-c",
+        PythonProgram.Launcher,
+        s"${workspace.folder.resolve(script)}",
+        s"$argumentFile"
+      ) ++ lease.map(_.file.toString)
     )
     command.environment.putAll(PythonGateway.open().asJava)
+    WriteRecorder.current.foreach(_.beginProgram())
     val process = command.redirectError(Redirect.INHERIT).start()
     val printing = new Thread(() => process.getInputStream.transferTo(System.out))
     printing.start()

@@ -15,7 +15,7 @@ import carpool.spark.plan.Stage
 import carpool.spark.programs.LocalProperties
 import carpool.spark.shipped._
 import carpool.spark.task.Router
-import org.apache.spark.ShuffleDependency
+import org.apache.spark.{ShuffleDependency, SparkContext}
 import org.apache.spark.carpool.{AddedFiles, Internals, Packer, PythonZone}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.SparkSession
@@ -51,6 +51,8 @@ private final class Shipper(host: HostLine, job: Job, textOf: RDD[_] => Option[S
   private val stowed = mutable.Set.empty[Digest]
   private val caches = new java.util.WeakHashMap[RDD[_], CachedRDD[_]]
 
+  private val contexts = mutable.Map.empty[String, Int]
+
   /** Those whose own stage is being shipped, and must compute them. */
   private val filling = mutable.Set.empty[Int]
 
@@ -58,6 +60,7 @@ private final class Shipper(host: HostLine, job: Job, textOf: RDD[_] => Option[S
    * Its id is a digest of all that its tasks will see, so a later attempt finds its map outputs.
    *
    * @param salt keeps it apart from stages that are otherwise the same
+   * @param holdsFunctions see [[carpool.spark.plan.UserFunctions]]. Any RDD of the program's does.
    */
   def ship(
       title: String,
@@ -65,7 +68,8 @@ private final class Shipper(host: HostLine, job: Job, textOf: RDD[_] => Option[S
       schema: StructType,
       isDeterministic: Boolean = true,
       salt: String = "",
-      reruns: Reruns = Reruns.FREELY
+      reruns: Reruns = Reruns.FREELY,
+      holdsFunctions: Boolean = true
   ): Shipped = {
     dropUnpersisted()
     val lineage = new Lineage(bound.rows, shuffle, cache, textOf)
@@ -93,6 +97,8 @@ private final class Shipper(host: HostLine, job: Job, textOf: RDD[_] => Option[S
     }
 
     val id = Digest.hasher().putDigest(pack.digest).putString(salt).putString(schema.json)
+    // Only their RDDs' ids tell two shuffles of the same code apart, and each context counts anew.
+    id.putLong(numberOf(bound.rows.context).toLong)
     earlier.foreach(stage => id.putDigest(stage.id))
     job.files.forEach(file => id.putString(file.name).putDigest(file.digest))
     added.foreach { case (name, bytes) => id.putString(name).putDigest(Digest.of(bytes)) }
@@ -111,6 +117,7 @@ private final class Shipper(host: HostLine, job: Job, textOf: RDD[_] => Option[S
       bound.router.partitions,
       isDeterministic,
       isAction = bound.rows.isInstanceOf[ResultRDD[_, _]],
+      holdsFunctions,
       reruns,
       code,
       router,
@@ -132,12 +139,17 @@ private final class Shipper(host: HostLine, job: Job, textOf: RDD[_] => Option[S
       title: String,
       rows: RDD[InternalRow],
       schema: StructType,
-      isDeterministic: Boolean = true
+      isDeterministic: Boolean = true,
+      holdsFunctions: Boolean = true
   ): Shipped = {
     val all = Stage.withAnInput(rows)
     val router = Router.ByExpression(all.getNumPartitions, SparkPartitionID())
-    ship(title, Stage.Bound(all, router), schema, isDeterministic)
+    ship(title, Stage.Bound(all, router), schema, isDeterministic, holdsFunctions = holdsFunctions)
   }
+
+  /** Its place among the program's contexts, which is the same in every try. */
+  private def numberOf(context: SparkContext): Int =
+    contexts.synchronized(contexts.getOrElseUpdate(context.applicationId, contexts.size))
 
   /** As in Spark, a shuffle runs once however many actions read it. */
   private def shuffle(dependency: ShuffleDependency[_, _, _]): Shipped = shuffles.synchronized {

@@ -44,7 +44,12 @@ private final class ApplicationRun(
     pins = None,
     Some(mandate)
   )
-  private lazy val desk = new Desk(cluster.session, host, job, launch, s"${decided.salt} $name")
+  private lazy val desk =
+    new Desk(cluster.session, host, job, launch, s"${decided.salt} $name", functionSalt)
+
+  /** A server that starts again resumes nothing: its queries are new ones. */
+  private def functionSalt =
+    if (ApplicationSpec.isServer(record.job)) tryId else record.program.functionSalt
 
   /** What it is waiting for, until it has a process. */
   @volatile private var obstacle =

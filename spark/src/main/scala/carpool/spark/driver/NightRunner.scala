@@ -145,7 +145,7 @@ final class NightRunner(cluster: Cluster) {
             .partition(_.record.job.isProgram)
           programs.foreach { job =>
             inCare(job.name) = job
-            if (job.record.program.mayStart) beginApplication(night, job)
+            if (ProgramTries.mayStart(job.record)) beginApplication(night, job)
             else until(job, job.failUnrestarted())
           }
           if (planned.nonEmpty) begin(night, all, planned)

@@ -10,7 +10,7 @@ import carpool.pool.jobs.ProgramState
 import carpool.spark.programs.TryLease
 
 /**
- * A driver's side of the rule that a program which has written is not started again, unless its
+ * A driver's side of the rule that a program which has begun is not started again, unless its
  * user allows it. See journal/restarting-programs.md.
  */
 private final class ProgramTries(cluster: Cluster) {
@@ -47,7 +47,7 @@ private final class ProgramTries(cluster: Cluster) {
       now => {
         found = now.program
         if (now.state.finished || !now.posting.hasPod) throw new ProgramTries.Superseded
-        if (!found.mayStart) throw new UserError(ProgramTries.NotRestarted)
+        if (!ProgramTries.mayStart(now)) throw new UserError(ProgramTries.NotRestarted)
         mustWait = !now.neededRuns.isEmpty
         if (mustWait) now.awaitingItsNeeds.withProgram(found.beginTry(null, found.runningAt))
         else now.withProgram(found.beginTry(tryId, here))
@@ -75,9 +75,13 @@ private object ProgramTries {
   /** The job was cancelled or submitted anew, so what became of this try no longer matters. */
   final class Superseded extends Exception
 
+  /** A notebooks' server repeats no statement when it starts again. */
+  def mayStart(record: JobRecord): Boolean =
+    record.program.mayStart || ApplicationSpec.isServer(record.job)
+
   /** Whether only its user can start it again. */
   def awaitsItsUser(record: JobRecord): Boolean =
-    record.state.endedShort && !record.program.writes.isEmpty
+    record.state.endedShort && (record.program.interrupted || !record.program.writes.isEmpty)
 
   /** The stages whose map outputs a rerun of these programs could reuse. */
   def retainedStages(records: Seq[JobRecord]): Seq[Digest] = records
@@ -86,15 +90,22 @@ private object ProgramTries {
     .flatMap(r => r.program.retainedStages.asScala ++ r.stages.asScala.map(_.id))
     .map(Digest.parse)
 
-  /** `record` as it is once it has failed. The error lists what it had written. */
-  def failed(record: JobRecord, reason: String, stages: Seq[String]): JobRecord = {
-    val program = record.program
+  /**
+   * `record` as it is once it has failed. The error lists what it had written.
+   *
+   * @param isFault whether the pool or a node is to blame, so that the job's own work was sound
+   */
+  def failed(
+      record: JobRecord,
+      reason: String,
+      stages: Seq[String],
+      isFault: Boolean
+  ): JobRecord = {
+    val program = record.program.withInterrupted(isFault && record.job.isProgram)
     val retained = (program.retainedStages.asScala ++ stages).distinct
-    record
-      .withState(State.FAILED)
-      .withError(program.explain(reason))
-      .withProgram(
-        if (program.writes.isEmpty) program else program.withRetainedStages(retained.asJava)
-      )
+    val failed =
+      record.withState(State.FAILED).withError(program.explain(reason)).withProgram(program)
+    if (awaitsItsUser(failed)) failed.withProgram(program.withRetainedStages(retained.asJava))
+    else failed
   }
 }

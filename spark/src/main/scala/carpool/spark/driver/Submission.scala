@@ -49,7 +49,12 @@ private final class Submission(
   /** For a program that an earlier driver ran, and that may not be started again. */
   def failUnrestarted(): Future[Unit] = write { now =>
     val stages = new ProgramTries(cluster).finishedStages
-    ProgramTries.failed(ended(now, now.decisions, State.FAILED), ProgramTries.NotRestarted, stages)
+    ProgramTries.failed(
+      ended(now, now.decisions, State.FAILED),
+      ProgramTries.NotRestarted,
+      stages,
+      isFault = true
+    )
   }
 
   /** The earlier output is committed again, as it is in the journal by now. */
@@ -106,10 +111,17 @@ private final class Submission(
       val spent = charged(now)
       spent.withFigures(spent.figures.wasted).withState(State.QUEUED)
     }
-    // A program that has written fails instead, unless it is restartable.
+    val isFault = outcome.failed.toOption.flatMap(blameOf).exists(Set(Blame.POD, Blame.HOME))
+    // A program that has begun fails instead, unless it is restartable.
     def requeue(reason: String)(change: JobRecord => JobRecord)(now: JobRecord) =
-      if (now.program.mayStart) change(now)
-      else failedWith(charged(now), decisions, s"it was not started again after this: $reason")
+      if (ProgramTries.mayStart(now)) change(now)
+      else
+        failedWith(
+          charged(now),
+          decisions,
+          s"it was not started again after this: $reason",
+          isFault
+        )
     def recalled(failure: Throwable) = {
       logWarning(s"job=$name must be posted again", failure)
       log(Seq(s"it cannot go on here: ${explain(failure)}"))
@@ -117,7 +129,7 @@ private final class Submission(
     }
     def failed(failure: Throwable) = {
       logWarning(s"job=$name failed", failure)
-      write(now => failedWith(charged(now), decisions, explain(failure)))
+      write(now => failedWith(charged(now), decisions, explain(failure), isFault))
     }
     outcome match {
       case _ if cancelled => Future.unit
@@ -138,7 +150,7 @@ private final class Submission(
             queuedAgain(_).withDecisions(afresh).withNotes(notes.asJava)
           )
         )
-      case Failure(failure) if blameOf(failure).exists(Set(Blame.POD, Blame.HOME)) =>
+      case Failure(failure) if isFault =>
         new Supplies(cluster, planner).restore(name, run.toSeq.flatMap(_.plannedChunks)).flatMap {
           case Supplies.Hopeless(reason) => failed(new StageFailure(Blame.FINAL, reason))
           case Supplies.Coming if moves < MostRedos => recalled(failure)
@@ -169,7 +181,8 @@ private final class Submission(
     val loadedToo = isTakenOver || !now.recomputation.isUnderWay
     if (!mayBeStale || planner.inputsAreUnchanged(now, decisions, loadedToo)) {
       withResult(ended(charged(now), decisions, State.COMPLETE))
-    } else if (!now.program.mayStart) failedWith(charged(now), decisions, InputChanged)
+    } else if (!ProgramTries.mayStart(now))
+      failedWith(charged(now), decisions, InputChanged, isFault = false)
     else if (now.job.needs.isEmpty) charged(now).withState(State.QUEUED)
     else charged(now).awaitingItsNeeds
   }
@@ -177,16 +190,17 @@ private final class Submission(
   /** An output that is made again must have the same bytes, which a fresh start would not give. */
   private def mayStartAfresh = record.notes.size < MostRedos && !record.recomputation.isUnderWay
 
-  private def failedWith(now: JobRecord, decisions: Decisions, reason: String) =
+  private def failedWith(now: JobRecord, decisions: Decisions, reason: String, isFault: Boolean) =
     ProgramTries.failed(
       ended(now, decisions, State.FAILED),
       reason,
-      now.stages.asScala.toSeq.map(_.id)
+      now.stages.asScala.toSeq.map(_.id),
+      isFault
     )
 
   private def moves = record.posting.formerPods.size
 
-  /** Blocks. It is not, if it had written and has failed instead. */
+  /** Blocks. It is not, if it had begun and has failed instead. */
   private def isWaitingToMove = !cluster.pool.journal.job(name).get.state.finished
 
   /** Blocks. */

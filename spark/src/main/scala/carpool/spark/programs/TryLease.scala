@@ -1,5 +1,9 @@
 package carpool.spark.programs
 
+import java.io.RandomAccessFile
+import java.nio.ByteBuffer
+import java.nio.file.{Files, Path}
+
 import scala.concurrent.duration._
 import scala.util.control.NonFatal
 
@@ -19,6 +23,13 @@ final class TryLease(journal: ProgramTry, job: String) {
   /** When the latest question that the journal answered with yes was asked. */
   @volatile private var renewedAtNanos = System.nanoTime()
 
+  /**
+   * Holds the machine's uptime at the latest renewal, for the program's Python: see run_script.py.
+   * It is written in place, so that a full disk does not stop the renewals.
+   */
+  val file: Path = Files.write(Files.createTempFile("lease", ""), new Array[Byte](8))
+  private val published = new RandomAccessFile(file.toFile, "rw")
+
   /** @param stop ends this process, and is told why */
   def watch(stop: String => Unit): Unit = {
     Threads.start("try-lease-renewal", () => keepRenewing(stop))
@@ -34,8 +45,13 @@ final class TryLease(journal: ProgramTry, job: String) {
 
   private def renew(): Unit = {
     val askedAtNanos = System.nanoTime()
+    val uptimeSeconds = Files.readString(Path.of("/proc/uptime")).split(' ').head.toDouble
     if (!journal.isCurrent) throw new DeposedException(job)
     renewedAtNanos = askedAtNanos
+    published.synchronized {
+      published.seek(0)
+      published.write(ByteBuffer.allocate(8).putDouble(uptimeSeconds).array)
+    }
   }
 
   private def keepRenewing(stop: String => Unit): Unit = while (true) {

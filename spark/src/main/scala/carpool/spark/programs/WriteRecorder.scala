@@ -38,6 +38,12 @@ final class WriteRecorder(
   /** It asks the journal, because a user may make a running program restartable. */
   def isRestartable: Boolean = synchronized(journal(identity)).restartable
 
+  /** Call it before any of the program's own code runs, for that may write unseen. */
+  def beginProgram(): Unit = {
+    update(_.withBegun(true))
+    requireFresh()
+  }
+
   /** Records `write` as begun, runs `body`, and confirms the write if that returns. */
   def record[T](write: Write)(body: => T): T = {
     val pending = begin(write)

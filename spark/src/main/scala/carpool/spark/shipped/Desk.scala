@@ -17,8 +17,20 @@ import com.google.common.cache.CacheBuilder
 import org.apache.spark.carpool.PackedValue
 import org.apache.spark.sql.SparkSession
 
-/** Answers one application's requests, and remembers what the job's record needs. Thread-safe. */
-final class Desk(session: SparkSession, host: Host, job: Job, launch: Launch, salt: String) {
+/**
+ * Answers one application's requests, and remembers what the job's record needs. Thread-safe.
+ *
+ * @param salt part of the name of every stage
+ * @param functionSalt part of the name of those that hold the program's functions
+ */
+final class Desk(
+    session: SparkSession,
+    host: Host,
+    job: Job,
+    launch: Launch,
+    salt: String,
+    functionSalt: String
+) {
   private val sc = session.sparkContext
   private val stages = new ConcurrentHashMap[Long, ShippedStage]
   private val stowed = TrieMap.empty[Digest, BlockSource]
@@ -104,8 +116,16 @@ final class Desk(session: SparkSession, host: Host, job: Job, launch: Launch, sa
     }
     val earlier = spec.earlier.map(number => number -> stages.get(number)).toMap
     val rest = spec.copy(tables = Nil, broadcasts = Nil, addedFiles = Map.empty)
-    session.withActive(new ShippedStage(sc, rest, tables, earlier, Cargo(workspace, values), salt))
+    session.withActive(
+      new ShippedStage(sc, rest, tables, earlier, Cargo(workspace, values), saltOf(spec))
+    )
   }
+
+  /** An action's tasks may write, and each try of the program needs all of those writes. */
+  private def saltOf(spec: StageSpec): String =
+    if (spec.isAction) s"$salt ${launch.run}"
+    else if (spec.holdsFunctions) s"$salt $functionSalt"
+    else salt
 
   private def once[T <: AnyRef](kind: String, parts: Array[Byte]*)(make: => T): T = {
     val key = Digest.hasher().putString(kind)

@@ -79,6 +79,7 @@ final case class Launch(
  * @param id equal only for stages that give the same bytes
  * @param partitions of its output, or 0 if it writes files
  * @param isAction whether its rows are an action's result
+ * @param holdsFunctions false only if its rows follow from its inputs by Spark's own code alone
  * @param code a packed [[Code]]
  * @param router a packed `Router`
  * @param tables those that it scans, as JSON
@@ -96,6 +97,7 @@ final case class StageSpec(
     partitions: Int,
     isDeterministic: Boolean,
     isAction: Boolean,
+    holdsFunctions: Boolean,
     reruns: Reruns,
     code: Array[Byte],
     router: Array[Byte],

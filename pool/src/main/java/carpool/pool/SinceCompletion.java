@@ -1,0 +1,72 @@
+package carpool.pool;
+
+import carpool.pool.jobs.Resubmission;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * What a submission finds in the journal and the catalog about a complete program.
+ *
+ * @param latest the latest record of each job, by name
+ * @param upset the jobs that the submission replaces, and those that need them
+ */
+record SinceCompletion(
+    Documents documents, JobRecord program, Map<String, JobRecord> latest, Set<String> upset)
+    implements Resubmission.Since {
+
+  @Override
+  public boolean nightIsIncomplete() {
+    return jobsOfItsNight().anyMatch(record -> record.state() != JobRecord.State.COMPLETE);
+  }
+
+  @Override
+  public boolean needsAreReplaced() {
+    return program.job().needs().values().stream().anyMatch(upset::contains);
+  }
+
+  @Override
+  public boolean tablesHaveNewRows() {
+    // A program's segments begin with the id of its try, which is its output's fingerprint.
+    List<String> nightsOwn =
+        jobsOfItsNight()
+            .filter(record -> record.job().isProgram() && record.output() != null)
+            .map(record -> record.output().fingerprint() + "-")
+            .toList();
+    return withNeeds(program)
+        .flatMap(this::segmentsAddedSince)
+        .anyMatch(id -> nightsOwn.stream().noneMatch(id::startsWith));
+  }
+
+  private Stream<String> segmentsAddedSince(JobRecord reader) {
+    if (reader.decisions() == null) {
+      return Stream.empty();
+    }
+    return reader.decisions().tableSegments().entrySet().stream()
+        .filter(read -> !reader.job().needs().containsKey(read.getKey()))
+        .filter(read -> !read.getKey().startsWith(Names.CACHED_FILES_PREFIX))
+        .flatMap(
+            read ->
+                documents
+                    .read(Paths.of(Paths.TABLES, read.getKey()), Table.class)
+                    .optional()
+                    .stream()
+                    .flatMap(table -> table.segmentIds().stream())
+                    .filter(id -> !read.getValue().contains(id)));
+  }
+
+  private Stream<JobRecord> withNeeds(JobRecord record) {
+    Stream<JobRecord> needed =
+        record.job().needs().values().stream().map(latest::get).filter(Objects::nonNull);
+    return Stream.concat(Stream.of(record), needed.flatMap(this::withNeeds));
+  }
+
+  private Stream<JobRecord> jobsOfItsNight() {
+    return documents.read(Paths.of(Paths.NIGHTS, program.night()), Night.class).optional().stream()
+        .flatMap(night -> night.jobs().stream())
+        .map(job -> latest.get(job.name()))
+        .filter(Objects::nonNull);
+  }
+}
