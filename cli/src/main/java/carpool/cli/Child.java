@@ -75,6 +75,14 @@ final class Child {
     return runSpark(Jvm.installed(), mainClass, SPARK_HEAP_BYTES, arguments);
   }
 
+  /** The same, where it can change nothing but its output. */
+  static int runSpark(String mainClass, List<String> arguments, Confinement confinement)
+      throws IOException, InterruptedException {
+    Path temp = Files.createTempDirectory("carpool-spark");
+    List<String> command = Jvm.installed().spark(mainClass, SPARK_HEAP_BYTES, arguments, temp);
+    return run(confinement.around(command, temp), temp);
+  }
+
   /** The same, with the user's settings and jars for Hadoop's file systems. */
   static int runWithHadoop(String mainClass, List<String> arguments)
       throws IOException, InterruptedException {

@@ -3,10 +3,13 @@ package carpool.cli;
 import carpool.cli.host.LocalPool;
 import carpool.cli.job.OutputFolder;
 import carpool.node.PackedText;
+import carpool.pool.Pool;
 import carpool.pool.UserError;
 import carpool.pool.jobs.RecordedPlan;
 import carpool.pool.jobs.RecordedPlan.RecordedJob;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +24,8 @@ import picocli.CommandLine.Parameters;
     description = {
       "Run a submitted job again in one process, uncoded.",
       "Its files must equal those of `get`, byte for byte.",
-      "With --plan it needs no pool: it reads the tables' source files."
+      "With --plan it needs no pool: it reads the tables' source files.",
+      "A program gets private copies of the files that it changes, and can reach only the pool."
     },
     footerHeading = "%nExamples:%n",
     footer = {
@@ -29,6 +33,10 @@ import picocli.CommandLine.Parameters;
       "  carpool reference --plan hub_dwell.plan.json --moved /data=/archive 01_hub_dwell expected"
     })
 final class ReferenceCommand extends PoolCommand {
+  private static final String MAIN = "carpool.spark.ReferenceMain";
+  private static final String UNCONFINED =
+      "If it is safe to repeat all that its own code writes and deletes, give --run-code.";
+
   @Parameters(
       index = "0",
       paramLabel = "JOB",
@@ -53,6 +61,13 @@ final class ReferenceCommand extends PoolCommand {
       paramLabel = "OLD=NEW",
       description = "With --plan: where a source file, or a folder above some, is now.")
   private List<String> moves = List.of();
+
+  @Option(
+      names = "--run-code",
+      description =
+          "Run a program unconfined, with this machine's real files and network. It then repeats"
+              + " every write and deletion that Carpool cannot see, but not the saves that follow.")
+  private boolean runCode;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -89,15 +104,38 @@ final class ReferenceCommand extends PoolCommand {
 
   @Override
   int run(LocalPool local) throws IOException, InterruptedException {
-    requireRunning(local);
+    List<InetSocketAddress> servers;
+    boolean isConfined;
+    try (Pool pool = connect(local)) {
+      servers = pool.servers();
+      isConfined =
+          !runCode && pool.journal().job(job).filter(it -> it.job().isProgram()).isPresent();
+    }
     try (var folder = new OutputFolder(target)) {
+      Path draft = Files.createDirectories(folder.draft());
+      String programs = isConfined || runCode ? "programs-too" : "no-programs";
+      List<String> arguments = List.of(local.dir().toString(), job, draft.toString(), programs);
       int status =
-          Child.runSpark(
-              "carpool.spark.ReferenceMain",
-              List.of(local.dir().toString(), job, folder.draft().toString()));
+          isConfined ? runConfined(arguments, servers, draft) : Child.runSpark(MAIN, arguments);
       if (status == ExitCode.OK) {
         folder.publish();
       }
+      return status;
+    }
+  }
+
+  private int runConfined(List<String> arguments, List<InetSocketAddress> servers, Path draft)
+      throws IOException, InterruptedException {
+    try (var confinement = new Confinement(servers, draft)) {
+      int status = Child.runSpark(MAIN, arguments, confinement);
+      if (!confinement.wasEntered()) {
+        throw new UserError(
+            "%s is a program, and this machine cannot confine it: that takes user namespaces, overlayfs, unshare and iproute2. %s"
+                .formatted(job, UNCONFINED));
+      }
+      System.err.println(
+          "The program had private copies of the files that it changed, and could reach only the pool."
+              + (status == ExitCode.OK ? "" : " That may be why it failed. " + UNCONFINED));
       return status;
     }
   }

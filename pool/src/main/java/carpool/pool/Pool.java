@@ -8,6 +8,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -16,6 +17,8 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
+import org.apache.zookeeper.client.ConnectStringParser;
 
 /**
  * A process's way into the pool. Thread-safe. Every operation rides out the loss of a ZooKeeper
@@ -120,6 +123,15 @@ public final class Pool implements Closeable {
   /** Calls to the pool's nodes, from the given address or any. The caller closes them. */
   public TcpCalls newCalls(InetAddress bindOrNull) {
     return new TcpCalls(secret, bindOrNull, node -> spec().addressOf(node));
+  }
+
+  /** All that a client connects to: the nodes, and ZooKeeper's servers. */
+  public List<InetSocketAddress> servers() {
+    Stream<InetSocketAddress> zooKeeper =
+        new ConnectStringParser(Ensemble.of(spec, secret).connectString())
+            .getServerAddresses().stream()
+                .map(server -> new InetSocketAddress(server.getHostString(), server.getPort()));
+    return Stream.concat(spec().nodes().stream().map(NodeSpec::socketAddress), zooKeeper).toList();
   }
 
   public Catalog catalog() {

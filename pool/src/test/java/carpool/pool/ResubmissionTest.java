@@ -180,7 +180,9 @@ class ResubmissionTest extends OneKeeper {
         List.of(
             () -> submit(new RestartOptions(Set.of(), false, "other parameters"), monday),
             () -> submit(RestartOptions.NONE, program("monday", Map.of("spark.x", "edited"))),
-            () -> pool.journal().submit(new Night("late", List.of(monday), 0, true, false, DAY_MILLIS)),
+            () ->
+                pool.journal()
+                    .submit(new Night("late", List.of(monday), 0, true, false, DAY_MILLIS)),
             () -> {
               pool.catalog().commit(table("arrived", 1));
               submit(RestartOptions.NONE, monday);

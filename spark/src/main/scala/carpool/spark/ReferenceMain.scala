@@ -19,12 +19,18 @@ import org.apache.spark.{Partition, TaskContext}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 
-/** `POOLDIR JOB DIR`: writes what the job gives in one process, one task at a time. */
+/**
+ * `POOLDIR JOB DIR programs-too|no-programs`: writes what the job gives in one process, one task at
+ * a time. A program may run only if this process is confined, or its user has said so.
+ */
 object ReferenceMain {
   def main(args: Array[String]): Unit = CommandMain.run {
     Using.resource(Pool.connect(Path.of(args(0)))) { pool =>
       val record = pool.journal.job(args(1)).toScala.getOrElse {
         throw new UserError(s"no job is named '${args(1)}': submit it with `carpool run` first")
+      }
+      if (record.job.isProgram && args(3) != "programs-too") {
+        throw new UserError(s"job '${args(1)}' has just been replaced by a program: try again")
       }
       val decisions = Option(record.decisions).getOrElse {
         throw new UserError(s"job '${args(1)}' has not been planned yet: see `carpool report`")

@@ -12,6 +12,8 @@ import carpool.system.harness.Parcels;
 import carpool.system.harness.TestNode;
 import carpool.system.harness.TestPool;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -252,6 +254,33 @@ class ProgramWritesTest {
         .failsSaying("report.csv, were not saved");
 
     assertThat(linesIn(out)).containsExactly("another writer");
+  }
+
+  @Test
+  void theReferenceChangesNoFileAndReachesNoDatabase() throws IOException {
+    String script =
+        """
+        import shutil, socket, subprocess, sys
+        from pyspark.sql import SparkSession
+        out, port = sys.argv[1:]
+        sc = SparkSession.builder.getOrCreate().sparkContext
+        shutil.rmtree(out + "/lines", ignore_errors=True)
+        sc.range(5, numSlices=1).saveAsTextFile(out + "/lines")
+        subprocess.run(["sh", "-c", 'echo main >> "$0"', out + "/part-0"], check=True)
+        sc.range(1, numSlices=1).foreach(lambda _: print("task", file=open(out + "/part-0", "a")))
+        print(socket.socket().connect_ex(("127.0.0.1", int(port))) == 0)
+        """;
+    FileTree out = pool.folder().resolve("confined");
+    try (var database = new ServerSocket(0, 5, InetAddress.getLoopbackAddress())) {
+      Path file = pool.folder().write("confined.py", script);
+      Outcome run = pool.carpool("run", file, "--", out.root(), database.getLocalPort());
+      assertThat(run.succeeds().out()).isEqualTo("True\n");
+
+      assertThat(pool.reference("confined").root().resolve("_stdout")).hasContent("False");
+    }
+
+    assertThat(linesIn(out.resolve("lines"))).hasSize(5);
+    assertThat(out.root().resolve("part-0")).hasContent("main\ntask");
   }
 
   /** The arguments of `run` for a script whose own first argument is its gate. */

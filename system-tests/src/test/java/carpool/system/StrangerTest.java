@@ -106,7 +106,9 @@ class StrangerTest {
     surveyWhileHeld(this::useNotebook);
     surveyWhileHeld(() -> pool.carpool("show", "sql").succeeds());
     surveyWhileHeld(() -> pool.carpool("explain", sql).succeeds());
-    surveyWhileHeld(() -> pool.reference("program"));
+    // A confined reference has a network of its own, where no stranger could reach it.
+    Path expected = pool.folder().root().resolve("expected");
+    surveyWhileHeld(() -> pool.carpool("reference", "--run-code", "program", expected).succeeds());
     assertThat(status(dashboards().get(0), "/spark/0/jobs/")).isEqualTo(200);
     survey.tryNewSockets();
 

@@ -246,7 +246,11 @@ final class Client {
   private Optional<Digest> fetch(String command, String job, Input input)
       throws IOException, InterruptedException {
     Folders.delete(output);
-    if (terminal.call(List.of(command, job, output.toString()), input).isEmpty()) {
+    List<String> line = new ArrayList<>(List.of(command, job, output.toString()));
+    if (command.equals("reference")) {
+      line.add("--run-code"); // The programs are our own, and not every machine can confine one.
+    }
+    if (terminal.call(line, input).isEmpty()) {
       return Optional.empty();
     }
     Digest.Hasher files = Digest.hasher();
