@@ -59,5 +59,6 @@ class LinesWriter(DataSourceWriter):
 spark.dataSource.register(Lines)
 rows = spark.range(40, numPartitions=10)
 rows.foreachPartition(lambda partition: insert("foreach", partition))
+rows.rdd.mapPartitions(lambda partition: [insert("mapped", partition)]).count()
 rows.write.format("Lines").option("sink", "retried").mode("append").save()
 spark.range(1, numPartitions=1).write.format("Lines").option("sink", "lost").mode("append").save()

@@ -149,6 +149,7 @@ class ProgramWritesTest {
     pool.carpool("run", "--restartable", script, "--", restartable.root()).succeeds();
 
     assertThat(linesIn(strict.resolve("foreach"))).hasSize(40).doesNotHaveDuplicates();
+    assertThat(linesIn(strict.resolve("mapped"))).hasSize(40).doesNotHaveDuplicates();
     assertThat(linesIn(strict.resolve("retried"))).hasSize(40).doesNotHaveDuplicates();
     assertThat(linesIn(strict.resolve("lost"))).containsExactly("0");
     assertThat(linesIn(restartable.resolve("lost"))).containsExactly("0", "0");

@@ -118,6 +118,7 @@ private final class Shipper(host: HostLine, job: Job, textOf: RDD[_] => Option[S
       isDeterministic,
       isAction = bound.rows.isInstanceOf[ResultRDD[_, _]],
       holdsFunctions,
+      pack.holdsUserCode,
       reruns,
       code,
       router,

@@ -11,7 +11,6 @@ import carpool.node.Uploader
 import carpool.pool._
 import carpool.shuffle.health.StageFailure
 import carpool.shuffle.health.StageFailure.Blame
-import carpool.shuffle.tasks.Reruns
 import carpool.spark.plan.{JobPlan, Stage}
 import carpool.spark.shipped.{Host, Request}
 import carpool.spark.task.{BlockSource, ChunkSource}
@@ -65,7 +64,7 @@ private final class PodHost(
   private def ready(stage: Stage, run: StageRun, tries: Int): Future[Shuffled] =
     run.ready.recoverWith {
       case lost: StageFailure
-          if lost.blame == Blame.IRREPRODUCIBLE && stage.reruns == Reruns.FREELY &&
+          if lost.blame == Blame.IRREPRODUCIBLE && stage.mayRunAnew &&
             tries < PodHost.MaxTries && claimed(stage) =>
         ready(stage, runs.runAnew(stage), tries + 1)
     }

@@ -71,6 +71,9 @@ class Stage(
 
   def reruns: Reruns = Reruns.FREELY
 
+  /** Whether all its tasks may run again, if a result was lost and then came out differently. */
+  def mayRunAnew: Boolean = true
+
   val scans: Seq[ChunkScan] = plan.collect { case scan: ChunkScan => scan }
 
   /** Those of its chunks that are parts of other jobs' outputs. */

@@ -1,5 +1,8 @@
 package carpool.spark.plan
 
+import scala.collection.mutable
+import scala.util.chaining._
+
 import carpool.planner.Limits.ENOUGH_PARTITIONS
 import carpool.pool.UserError
 import org.apache.spark.carpool.EnterFile
@@ -16,14 +19,18 @@ import org.apache.spark.sql.execution.exchange._
 private final class StageCutter(salt: String, shortcut: ShuffleExchangeExec => Option[SparkPlan]) {
   import StageCutter._
 
+  private val withFunctions = mutable.Map.empty[SparkPlan, Stage]
+
   def lastStage(plan: SparkPlan): Stage = new Stage(cut(plan), None, None, salt)
 
   private def cut(plan: SparkPlan): SparkPlan = {
     val own = plan.transformDown {
       case exchange: ShuffleExchangeExec =>
-        shortcut(exchange).getOrElse(StageScan(shuffle(exchange)))
-      case BroadcastExchangeExec(mode, child) =>
-        StageBroadcast(gather(cut(child)), mode, child.output)
+        shortcut(exchange).getOrElse {
+          StageScan(once(exchange)(shuffle(exchange))).copy(output = exchange.output)
+        }
+      case exchange @ BroadcastExchangeExec(mode, child) =>
+        StageBroadcast(once(exchange)(gather(cut(child))), mode, child.output)
     }
     own.foreach(requireKnownFiles)
     own.transformAllExpressions(cutSubquery)
@@ -33,6 +40,18 @@ private final class StageCutter(salt: String, shortcut: ShuffleExchangeExec => O
     val rows = StageScan(gather(cut(JobPlan.prepare(subquery.plan.child))))
     subquery.withNewPlan(SubqueryExec("value", rows))
   }
+
+  /**
+   * Spark counts on reusing equal exchanges, so that all readers of a CTE see the same rows. Equal
+   * stages mostly have equal ids, but a user's function may have no fingerprint.
+   */
+  private def once(exchange: Exchange)(stage: => Stage): Stage =
+    if (!UserFunctions.areIn(exchange)) stage
+    else
+      withFunctions.getOrElse(
+        exchange.canonicalized,
+        stage.tap(withFunctions(exchange.canonicalized) = _)
+      )
 
   private def gather(plan: SparkPlan): Stage = new Stage(plan, Some(SinglePartition), None, salt)
 

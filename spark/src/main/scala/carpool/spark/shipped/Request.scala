@@ -80,6 +80,8 @@ final case class Launch(
  * @param partitions of its output, or 0 if it writes files
  * @param isAction whether its rows are an action's result
  * @param holdsFunctions false only if its rows follow from its inputs by Spark's own code alone
+ * @param runsUserCode whether its tasks are known to call the program's own code
+ * @param reruns as far as the write or the action that it belongs to restricts them
  * @param code a packed [[Code]]
  * @param router a packed `Router`
  * @param tables those that it scans, as JSON
@@ -98,6 +100,7 @@ final case class StageSpec(
     isDeterministic: Boolean,
     isAction: Boolean,
     holdsFunctions: Boolean,
+    runsUserCode: Boolean,
     reruns: Reruns,
     code: Array[Byte],
     router: Array[Byte],

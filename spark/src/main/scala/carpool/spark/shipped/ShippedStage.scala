@@ -45,7 +45,12 @@ final class ShippedStage(
   /** An action runs again on purpose. Unless it reads a table, it is a reducer that writes no file. */
   override def countsAsMaps: Boolean = !spec.isAction || scans.nonEmpty
 
-  override def reruns: Reruns = spec.reruns
+  /** Whatever the action is called, the program's code in its last tasks may be sending rows. */
+  override def reruns: Reruns =
+    if (spec.reruns == Reruns.FREELY && spec.isAction && spec.runsUserCode) Reruns.IF_LOST
+    else spec.reruns
+
+  override def mayRunAnew: Boolean = spec.reruns == Reruns.FREELY
 
   override def toString: String = spec.title
 

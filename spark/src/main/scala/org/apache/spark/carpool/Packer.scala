@@ -6,6 +6,7 @@ import java.io.{
   ObjectOutputStream,
   SequenceInputStream
 }
+import java.lang.invoke.SerializedLambda
 import java.nio.ByteBuffer
 import java.nio.file.{Files, Path}
 import java.util.zip.{CRC32, CheckedInputStream}
@@ -40,6 +41,11 @@ final class Packer(standIn: RDD[_] => Option[RDD[_]] = _ => None, pythonZone: St
   private val values = mutable.LinkedHashMap.empty[Long, Seq[Array[Byte]]]
   private val hasher = Digest.hasher()
   private val places = mutable.LinkedHashMap.empty[Long, Long]
+
+  private var hasMetUserCode = false
+
+  /** Whether it has packed a Python function, or an object or a lambda from a user's classes. */
+  def holdsUserCode: Boolean = hasMetUserCode
 
   /** The values of the broadcasts that it met, each in stretches. */
   def broadcasts: Seq[Seq[Array[Byte]]] = values.values.toSeq
@@ -116,6 +122,7 @@ final class Packer(standIn: RDD[_] => Option[RDD[_]] = _ => None, pythonZone: St
     val out = new ObjectOutputStream(bytes) {
       enableReplaceObject(true)
       override def replaceObject(part: AnyRef): AnyRef = {
+        hasMetUserCode ||= Packer.isUserCode(part)
         val other = Some(part).collect { case rdd: RDD[_] => rdd }.flatMap(standIn)
         other.getOrElse(replace.applyOrElse(part, identity[AnyRef]))
       }
@@ -144,6 +151,18 @@ private object Packer {
     val trailer = ByteBuffer.allocate(TrailerBytes).putLong(length).putInt(checksum.getValue.toInt)
     if (!in.readAllBytes().sameElements(trailer.array))
       throw new DamagedFileException("the value of a broadcast has changed")
+  }
+
+  private val OwnClassLoaders = Iterator
+    .iterate(getClass.getClassLoader)(_.getParent)
+    .takeWhile(_ != null)
+    .toSet
+
+  private def isUserCode(part: AnyRef): Boolean = part match {
+    case _: PythonFunction => true
+    case lambda: SerializedLambda =>
+      !Seq("org/apache/spark/", "scala/", "carpool/").exists(lambda.getCapturingClass.startsWith)
+    case _ => Option(part.getClass.getClassLoader).exists(!OwnClassLoaders(_))
   }
 
   private val SplitMethod = """(_(?:doAggregate|subExpr|switchCaseCode)_\w+)\(([^()]*)\)""".r
