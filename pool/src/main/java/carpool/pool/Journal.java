@@ -158,22 +158,22 @@ public final class Journal {
         before.stream().map(JobRecord::night).collect(Collectors.toSet()));
     Map<String, JobRecord> latest =
         before.stream().collect(Collectors.toMap(record -> record.job().name(), record -> record));
+    // A night lists each job after those that it needs.
+    Set<String> startedAgain = new HashSet<>();
     for (int i = 0; i < names.size(); i++) {
       JobStore.Entry entry = entries.get(i);
       boolean isUpset = upset.contains(names.get(i));
       JobRecord earlier = entry.record();
       JobRecord next = submitted(earlier, night.jobs().get(i), night, isUpset);
-      store.put(
-          transaction,
-          entry,
+      var since = new SinceCompletion(documents, earlier, latest, upset, startedAgain);
+      next =
           joins(earlier, isUpset)
               ? Resubmission.joining(next, restarts)
-              : Resubmission.starting(
-                  earlier,
-                  next,
-                  night,
-                  restarts,
-                  new SinceCompletion(documents, earlier, latest, upset)));
+              : Resubmission.starting(earlier, next, night, restarts, since);
+      if (next.job().isProgram() && next.state() != JobRecord.State.COMPLETE) {
+        startedAgain.add(names.get(i));
+      }
+      store.put(transaction, entry, next);
     }
     names.forEach(upset::remove);
     upset.addAll(strandedBy(night, before));

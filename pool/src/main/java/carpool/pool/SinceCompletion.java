@@ -12,9 +12,14 @@ import java.util.stream.Stream;
  *
  * @param latest the latest record of each job, by name
  * @param upset the jobs that the submission replaces, and those that need them
+ * @param startedAgain the programs before it in the submission that do not stay complete
  */
 record SinceCompletion(
-    Documents documents, JobRecord program, Map<String, JobRecord> latest, Set<String> upset)
+    Documents documents,
+    JobRecord program,
+    Map<String, JobRecord> latest,
+    Set<String> upset,
+    Set<String> startedAgain)
     implements Resubmission.Since {
 
   @Override
@@ -25,6 +30,19 @@ record SinceCompletion(
   @Override
   public boolean needsAreReplaced() {
     return program.job().needs().values().stream().anyMatch(upset::contains);
+  }
+
+  @Override
+  public boolean neededProgramRunsAgain() {
+    return withNeeds(program).anyMatch(record -> startedAgain.contains(record.job().name()));
+  }
+
+  @Override
+  public Stream<String> completeProgramsThatNeedIt() {
+    return jobsOfItsNight()
+        .filter(record -> record.job().isProgram() && record.state() == JobRecord.State.COMPLETE)
+        .filter(record -> withNeeds(record).skip(1).anyMatch(it -> it.job().equals(program.job())))
+        .map(record -> record.job().name());
   }
 
   @Override

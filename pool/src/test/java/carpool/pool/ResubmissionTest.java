@@ -174,6 +174,24 @@ class ResubmissionTest extends OneKeeper {
   }
 
   @Test
+  void aProgramIsKeptOnlyTogetherWithTheProgramsThatItNeeds() {
+    Job after = ApplicationSpec.of(monday).toJob("q", Map.of()).withNeeds(Map.of("p", "p"));
+    start(RESTARTABLE, monday, after, other);
+    complete();
+    JobRecord waiting = pool.journal().job("q").orElseThrow();
+    pool.journal().post(Map.of(waiting, new Posting(0, 2, 0, List.of())));
+    driver.update("q", after, now -> completed(now, new Output("g", files("more", 1))));
+
+    submit(RESTARTABLE, monday, after, other);
+    assertThat(record().state()).isEqualTo(State.COMPLETE);
+    assertThat(pool.journal().job("q").orElseThrow().state()).isEqualTo(State.COMPLETE);
+
+    submit(RESTARTABLE, program("monday", Map.of("spark.x", "edited")), after, other);
+    assertThat(record().state()).isEqualTo(State.QUEUED);
+    assertThat(pool.journal().job("q").orElseThrow().program().refused()).isTrue();
+  }
+
+  @Test
   void aCompleteProgramThatCannotBeKeptIsRefusedUntilItsUserSaysOtherwise() {
     Job tuesday = program("tuesday", Map.of());
     List<Runnable> doubtfulReruns =

@@ -12,8 +12,6 @@ import carpool.system.harness.Parcels;
 import carpool.system.harness.TestNode;
 import carpool.system.harness.TestPool;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -261,24 +259,25 @@ class ProgramWritesTest {
   void theReferenceChangesNoFileAndReachesNoDatabase() throws IOException {
     String script =
         """
-        import shutil, socket, subprocess, sys
+        import json, shutil, socket, subprocess, sys
         from pyspark.sql import SparkSession
-        out, port = sys.argv[1:]
+        out, spec = sys.argv[1:]
         sc = SparkSession.builder.getOrCreate().sparkContext
         shutil.rmtree(out + "/lines", ignore_errors=True)
         sc.range(5, numSlices=1).saveAsTextFile(out + "/lines")
         subprocess.run(["sh", "-c", 'echo main >> "$0"', out + "/part-0"], check=True)
         sc.range(1, numSlices=1).foreach(lambda _: print("task", file=open(out + "/part-0", "a")))
-        print(socket.socket().connect_ex(("127.0.0.1", int(port))) == 0)
+        # The dashboard stands for a database: it is on the pool's network, and no client needs it.
+        dashboards = [(node["address"], node["port"] + 10) for node in json.load(open(spec))["nodes"]]
+        print(any(socket.socket().connect_ex(address) == 0 for address in dashboards))
         """;
     FileTree out = pool.folder().resolve("confined");
-    try (var database = new ServerSocket(0, 5, InetAddress.getLoopbackAddress())) {
-      Path file = pool.folder().write("confined.py", script);
-      Outcome run = pool.carpool("run", file, "--", out.root(), database.getLocalPort());
-      assertThat(run.succeeds().out()).isEqualTo("True\n");
+    Path file = pool.folder().write("confined.py", script);
+    Path spec = pool.folder().root().resolve("pool/pool.json");
+    assertThat(pool.carpool("run", file, "--", out.root(), spec).succeeds().out())
+        .isEqualTo("True\n");
 
-      assertThat(pool.reference("confined").root().resolve("_stdout")).hasContent("False");
-    }
+    assertThat(pool.reference("confined").root().resolve("_stdout")).hasContent("False");
 
     assertThat(linesIn(out.resolve("lines"))).hasSize(5);
     assertThat(out.root().resolve("part-0")).hasContent("main\ntask");

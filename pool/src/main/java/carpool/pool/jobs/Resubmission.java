@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Keeps a submission from repeating what a program has already done. A program with the same name
@@ -45,6 +46,12 @@ public final class Resubmission {
 
     /** Whether the submission replaces a job that it needs, however indirectly. */
     boolean needsAreReplaced();
+
+    /** Whether a program that it needs runs again, and so may undo what this one wrote. */
+    boolean neededProgramRunsAgain();
+
+    /** The names of those in its night, however indirectly they need it. */
+    Stream<String> completeProgramsThatNeedIt();
 
     /** Whether it, or a job that it needs, read a table to which others have added rows. */
     boolean tablesHaveNewRows();
@@ -82,11 +89,17 @@ public final class Resubmission {
     Job job = queued.job();
     String arguments = argumentsOf(job);
     boolean restartable = options.restartable().contains(job.name());
-    boolean mayRepeatComplete = restartable || options.forgetWrites() || night.again();
+    boolean mayRepeatComplete = restartable || isForced(night, options);
     ProgramState before = earlier == null ? ProgramState.NONE : earlier.program();
     List<OtherRun> runs = new ArrayList<>(before.otherRuns());
     for (OtherRun last : toRemember(earlier, since).stream().toList()) {
-      if (!last.completed() || !last.arguments().equals(arguments) || mayRepeatComplete) {
+      boolean isRepeated = last.completed() && last.arguments().equals(arguments);
+      // A restartable program that ran again could undo the writes of one that needs it and is
+      // kept.
+      if (!isRepeated
+          || isForced(night, options)
+          || restartable
+              && since.completeProgramsThatNeedIt().allMatch(options.restartable()::contains)) {
         runs.add(last);
         continue;
       }
@@ -176,10 +189,16 @@ public final class Resubmission {
     }
     if (origin.parameters().equals(options.parameters())
         && night.submittedAtMillis() - origin.submittedAtMillis() < RETRY_WINDOW.toMillis()) {
-      return since.needsAreReplaced() || since.tablesHaveNewRows() ? Verdict.REFUSE : Verdict.KEEP;
+      boolean isStale =
+          since.needsAreReplaced() || since.neededProgramRunsAgain() || since.tablesHaveNewRows();
+      return isStale ? Verdict.REFUSE : Verdict.KEEP;
     }
     boolean isNewNight = since.needsAreReplaced() || !since.nightIsIncomplete();
     return isNewNight ? Verdict.RUN_ANEW : Verdict.REFUSE;
+  }
+
+  private static boolean isForced(Night night, RestartOptions options) {
+    return night.again() || options.forgetWrites();
   }
 
   /** Its costs stay with the night that ran it. */
