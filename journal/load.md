@@ -13,6 +13,9 @@ takes only the schema and the reader functions from Spark, and runs them on its 
 
 A single gzip file or Parquet row group is read by one thread. Other ways to read were not measured.
 
+Before these passes, `SourceFinder` has the format's `SourceFormat` examine every new file, and refuses the load if Spark's reader would
+change or drop a value. The reading itself is Spark's alone, so a program's `spark.read` and a recorded plan share it without those checks.
+
 ## Where Spark's readers lose rows and say nothing
 
 Found by loading awkward files and comparing with what they hold:

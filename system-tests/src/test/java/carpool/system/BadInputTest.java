@@ -109,6 +109,17 @@ class BadInputTest {
   }
 
   @Test
+  void aPathWithoutFilesDoesNotReplaceATable() {
+    Path hidden = pool.folder().write("hidden/_parcels.log", "one\n");
+
+    pool.carpool("load", "--format", "text", "parcels", hidden.getParent())
+        .failsSaying("has no file to load");
+
+    assertThat(pool.carpool("tables", "parcels", "--json").json().findValuesAsText("name"))
+        .contains("parcel");
+  }
+
+  @Test
   void tooFewNodesForTheCoding() {
     pool.carpool("load", "--coding", 4, "wide", parcels).failsSaying("nodes", "--coding");
     pool.carpool("run", "--coding", 4, pool.job("wide", "SELECT 1"))

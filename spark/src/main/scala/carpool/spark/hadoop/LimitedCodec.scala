@@ -1,12 +1,17 @@
 package carpool.spark.hadoop
 
-import java.io.{InputStream, OutputStream}
+import java.io.{BufferedInputStream, InputStream, OutputStream}
 
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer
+import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream
 import org.apache.hadoop.conf.{Configurable, Configuration}
+import org.apache.hadoop.fs.Seekable
 import org.apache.hadoop.io.compress._
 
-/** One of Hadoop's codecs, whose reading is held to the [[RecordLimit]]. It writes as Hadoop's does. */
+/**
+ * One of Hadoop's codecs, whose reading is held to the [[RecordLimit]], and fails unless it unpacks
+ * all of a file. It writes as Hadoop's does.
+ */
 abstract class LimitedCodec(stock: CompressionCodec with Configurable, ending: String)
     extends CompressionCodec
     with Configurable {
@@ -14,11 +19,17 @@ abstract class LimitedCodec(stock: CompressionCodec with Configurable, ending: S
   protected final def limited(in: InputStream): SplitCompressionInputStream =
     new RecordLimit.Limited(in, getConf)
 
+  /** A stream in place of Hadoop's, where that one skips what it cannot read. */
+  protected def strict: Option[InputStream => InputStream] = None
+
+  protected final def isStrict: Boolean = !getConf.getBoolean(LimitedCodec.SkipsDamageKey, false)
+
   override def createInputStream(in: InputStream): CompressionInputStream =
-    limited(stock.createInputStream(in))
+    limited(strict.filter(_ => isStrict).fold[InputStream](stock.createInputStream(in))(_(in)))
 
   override def createInputStream(in: InputStream, state: Decompressor): CompressionInputStream =
-    limited(stock.createInputStream(in, state))
+    if (strict.nonEmpty && isStrict) createInputStream(in)
+    else limited(stock.createInputStream(in, state))
 
   override def createOutputStream(out: OutputStream): CompressionOutputStream =
     stock.createOutputStream(out)
@@ -37,18 +48,36 @@ abstract class LimitedCodec(stock: CompressionCodec with Configurable, ending: S
 
 /** Hadoop makes a codec from its class's name, and gives each class one ending. */
 object LimitedCodec {
+
+  /** With this setting, files are read by Hadoop's own streams, which skip what is damaged. */
+  val SkipsDamageKey = "carpool.codecs.skip-damage"
+
   final class Gz extends LimitedCodec(new GzipCodec, ".gz")
   final class Gzip extends LimitedCodec(new GzipCodec, ".gzip")
   final class Deflate extends LimitedCodec(new DefaultCodec, ".deflate")
-  final class Lz4 extends LimitedCodec(new Lz4Codec, ".lz4")
-  final class Snappy extends LimitedCodec(new SnappyCodec, ".snappy")
   final class Zst extends Zstandard(".zst")
   final class Zstd extends Zstandard(".zstd")
+
+  final class Lz4 extends LimitedCodec(new Lz4Codec, ".lz4") {
+    override protected def strict: Option[InputStream => InputStream] = Some(BlockStream.lz4)
+  }
+
+  final class Snappy extends LimitedCodec(new SnappyCodec, ".snappy") {
+    override protected def strict: Option[InputStream => InputStream] = Some(BlockStream.snappy)
+  }
 
   final class Bz2 private (stock: BZip2Codec)
       extends LimitedCodec(stock, ".bz2")
       with SplittableCompressionCodec {
     def this() = this(new BZip2Codec)
+
+    override protected def strict: Option[InputStream => InputStream] = Some { file =>
+      val in = new BufferedInputStream(file)
+      in.mark(1)
+      val isEmpty = in.read() < 0
+      in.reset()
+      if (isEmpty) in else new BZip2CompressorInputStream(in, true)
+    }
 
     override def createInputStream(
         in: InputStream,
@@ -56,7 +85,14 @@ object LimitedCodec {
         start: Long,
         end: Long,
         mode: SplittableCompressionCodec.READ_MODE
-    ): SplitCompressionInputStream = limited(stock.createInputStream(in, state, start, end, mode))
+    ): SplitCompressionInputStream = {
+      // No split can tell that a block is missing, so the first one checks the whole file.
+      if (start == 0 && isStrict) {
+        in.asInstanceOf[Seekable].seek(0)
+        new Bzip2Blocks(in).requireWhole()
+      }
+      limited(stock.createInputStream(in, state, start, end, mode))
+    }
   }
 
   /** Hadoop's needs a native library that Spark does not ship, so this reads with Spark's zstd. */

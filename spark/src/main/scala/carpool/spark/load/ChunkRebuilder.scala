@@ -20,7 +20,7 @@ import org.apache.spark.sql.types.{DataType, StructType}
 import carpool.link.Digest
 import carpool.pool.UserError
 import carpool.pool.jobs.RecordedPlan.{Blob, Load}
-import carpool.spark.hadoop.FileSystems
+import carpool.spark.hadoop.{FileSystems, LimitedCodec}
 import carpool.spark.plan.FolderPaths
 
 /**
@@ -107,7 +107,8 @@ final class ChunkRebuilder(
       case other => throw new UserError(s"table $table has the unknown format '$other'")
     }
     val noFiles = new InMemoryFileIndex(session, Nil, Map.empty, Some(schema))
-    val options = CaseInsensitiveMap(recorded.options.asScala.toMap)
+    val unrecorded = Map(LimitedCodec.SkipsDamageKey -> "true")
+    val options = CaseInsensitiveMap(unrecorded ++ recorded.options.asScala)
     val inFiles = columnsOf(recorded.fileSchemaJson)
     val relation = HadoopFsRelation(noFiles, folderColumns, inFiles, None, format, options)(session)
     new Source(relation, Nil, schema, Option(recorded.mode))

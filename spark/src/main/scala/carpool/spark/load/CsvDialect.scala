@@ -1,118 +1,196 @@
 package carpool.spark.load
 
-import java.io.{BufferedReader, InputStreamReader}
-import java.util.Locale
+import java.nio.charset.StandardCharsets.UTF_8
 
 import scala.jdk.CollectionConverters._
-import scala.util.Using
 
 import com.univocity.parsers.csv.CsvParser
-import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.catalyst.csv.CSVOptions
-import org.apache.spark.sql.execution.datasources.CodecStreams
-import org.apache.spark.sql.types.StructType
+
+import carpool.pool.UserError
 
 /**
- * Finds the options that Spark's CSV reader needs and the user has not given.
+ * Finds the separator, escape and line ending that Spark's CSV reader needs and the user has not
+ * given. One reader reads all of the files, so they are refused if no choice suits each of them.
  *
- * @param all the files, of which the first line speaks for all
- * @param chosen the user's options, with keys in lower case
+ * @param chosen the options so far, with keys in lower case
  */
-private final class CsvDialect(
-    all: Iterator[Path],
-    chosen: Map[String, String],
-    conf: Configuration
-) {
+private final class CsvDialect(files: NewFiles, chosen: Map[String, String]) {
   import CsvDialect._
 
-  // A gzipped file has bytes even if it has no lines.
-  private val (firstName, firstLine) =
-    all.flatMap(file => firstLineOf(file).map(file.getName -> _)).nextOption().getOrElse("" -> "")
+  private val charset = TextFile.charsetOf(chosen).getOrElse(UTF_8)
+  private val isStrict = SourceFormat.isStrict(chosen)
 
-  private val separator = Option.unless(chosen.contains("delimiter")) {
-    val isTabbed = firstName.matches("(?i).*[.]tsv([.][a-z0-9]+)?")
-    val unquoted = firstLine.replaceAll("\"[^\"]*\"", "")
-    "sep" -> (if (isTabbed) "\t" else Separators.find(unquoted.contains).getOrElse(","))
+  files.map { file =>
+    textOf(file).requireUnpacked()
+    textOf(file).requireCharset()
   }
 
-  private val firstFields = blaming(firstName) {
-    val fields = new CsvParser(dialect(Doubled).asParserSettings).parseLine(firstLine)
-    Option(fields).toSeq.flatten.map(Option(_).getOrElse("").toLowerCase(Locale.ROOT))
+  private val separator = Option.unless(chosen.contains("delimiter") || chosen.contains("sep")) {
+    // A gzipped file has bytes even if it has no lines.
+    val starts = files.paths.iterator.map(file => file -> firstLinesOf(file))
+    "sep" -> starts.find(_._2.nonEmpty).fold(",") { case (file, lines) => separatorOf(file, lines) }
   }
 
-  /**
-   * Without columns to compare with, the first line is the header. With them, it is if at least
-   * half of its fields are their names: taking it for one regardless would silently lose a row.
-   */
-  def options(columns: Option[StructType]): Map[String, String] = {
-    val hasHeader =
-      columns.forall(c => 2 * firstFields.map(_.trim).count(names(c).contains) >= firstFields.size)
-    Map("header" -> hasHeader.toString, "escape" -> Doubled) ++ separator
+  private val (escape, scans) = chooseEscape()
+
+  private val isMultiLine = {
+    // Spark drops a line of white space, unless it reads with multiLine.
+    val isNeeded = TextFile.isWide(charset) && !chosen.contains("linesep") ||
+      scans.exists(scan => scan.spanningLine.nonEmpty || scan.hasBlankRecord)
+    if (chosen.contains("multiline")) dialect(escape).multiLine else isNeeded
   }
+  requireSoundQuotes()
 
-  /** Whether the first record is these columns' names, in any order. */
-  def namesExactly(columns: StructType): Boolean = firstFields.sorted == names(columns).sorted
+  /** The options that were given, and those that were found. */
+  val options: Map[String, String] =
+    Map(
+      "escape" -> escape,
+      "multiline" -> isMultiLine.toString
+    ) ++ separator ++ lineEnding ++ chosen
 
-  /** Reads all of the files, since one quote anywhere can decide. Refuses one that is left open. */
-  def quoting(files: Seq[Path]): Map[String, String] =
-    if (chosen.get("multiline").exists(_.equalsIgnoreCase("false"))) Map.empty
-    else {
-      val tried = LazyList(Doubled, Backslash).map(escape => escape -> scan(files, escape))
-      val (escape, found) = tried.find(_._2.forall(_.isRegular)).getOrElse {
-        tried.minBy { case (_, each) =>
-          (each.count(_.unclosedLine.nonEmpty), each.map(_.strays).sum)
-        }
+  /** The first record of each file that has one. */
+  def firstRecords: Seq[(Path, Seq[String])] = files.paths
+    .zip(files.map { file =>
+      val settings = new CSVOptions(options + ("multiline" -> "true"), false, "UTC")
+      val parser = new CsvParser(settings.asParserSettings)
+      def isRecord(fields: Array[String]) =
+        isMultiLine || fields.length > 1 || fields.exists(f => f != null && f.trim.nonEmpty)
+      textOf(file).read { text =>
+        parser.beginParsing(text)
+        try Iterator.continually(parser.parseNext()).takeWhile(_ != null).find(isRecord)
+        finally parser.stopParsing()
       }
-      for ((file, quotes) <- files.zip(found); line <- quotes.unclosedLine)
-        throw ReadErrors.unclosedQuote(file.toString, line)
-      Map("escape" -> escape, "multiline" -> found.exists(_.spansLines).toString)
-    }
+    })
+    .collect { case (file, Some(fields)) => file -> fields.toSeq.map(Option(_).getOrElse("")) }
 
-  private def firstLineOf(file: Path): Option[String] = {
+  /** For files of one column, in which an empty line may be a row with a null. Spark drops it. */
+  def requireNoEmptyLines(): Unit = if (isStrict) refuse(_.emptyLine) {
+    "it is empty, and in a file of one column that may be a row; write \"\" for a NULL, or give " +
+      "--option mode=DROPMALFORMED to leave such lines out"
+  }
+
+  /** Reads all of the files, since one quote anywhere can decide. */
+  private def chooseEscape(): (String, Seq[CsvQuoting]) = {
+    def scan(escape: String) = {
+      val settings = dialect(escape)
+      escape -> files.map(textOf(_).read(CsvQuoting.of(_, settings)))
+    }
+    val doubled = chosen.get("quote").filter(_.nonEmpty).getOrElse("\"")
+    val first = scan(chosen.getOrElse("escape", doubled))
+    lazy val second = scan(Backslash)
+    def mayBeSparks(scan: CsvQuoting) = scan.hasEscapes && !scan.hasLoneBackslash
+    if (chosen.contains("escape") || !first._2.exists(_.hasEscapes)) first
+    else if (first._2.forall(_.isRegular) && !first._2.exists(mayBeSparks)) first
+    else {
+      // A file speaks for an escape if it is sounder with that one than with the other.
+      def rank(scan: CsvQuoting) = if (scan.isRegular) 2 else if (scan.isReadable) 1 else 0
+      val each = files.paths.lazyZip(first._2).lazyZip(second._2).toSeq
+      val forFirst = each.collectFirst {
+        case (file, one, other) if rank(one) > rank(other) => file
+        case (file, one, other) if rank(one) == rank(other) && one.hasLoneBackslash => file
+      }
+      val forSecond = each.collectFirst {
+        case (file, one, other) if rank(other) > rank(one) => file
+      }
+      (forFirst, forSecond) match {
+        case (Some(one), Some(other)) => throw twoEscapes(one, other)
+        case (None, Some(_)) => second
+        case (None, None) if first._2.forall(_.isReadable) =>
+          throw unknownEscape(files.paths(first._2.indexWhere(_.hasEscapes)))
+        case _ => first
+      }
+    }
+  }
+
+  private def requireSoundQuotes(): Unit = {
+    val otherwise = "correct the line, or give --option quote= if quotes mean nothing in this file"
+    if (isStrict || !chosen.contains("multiline") || isMultiLine)
+      refuse(_.unclosedLine)(s"malformed record, whose quote is not closed; $otherwise")
+    if (isStrict && !chosen.contains("unescapedquotehandling"))
+      refuse(_.brokenLine)(s"malformed record, with a quote that is not escaped; $otherwise")
+    if (isStrict && !isMultiLine)
+      refuse(_.spanningLine)("a quoted value has a line break; leave out --option multiLine=false")
+    if (!isMultiLine && TextFile.isWide(charset) && !chosen.contains("linesep"))
+      throw new UserError(s"a file in ${charset.name} cannot be read with --option multiLine=false")
+  }
+
+  /** With `multiLine`, Spark ends records at line feeds, and at whatever ends a file's first line. */
+  private def lineEnding: Option[(String, String)] = {
+    def isMisread(scan: CsvQuoting) = !scan.recordEnds.subsetOf(scan.firstBreak.toSet + "\n")
+    val misread = scans.indexWhere(isMisread)
+    Option.when(isMultiLine && misread >= 0 && !chosen.contains("linesep")) {
+      val endings = scans.flatMap(_.recordEnds).toSet
+      if (endings.size > 1)
+        throw new UserError(
+          s"${shown(files.paths(misread))} ends its lines in more than one way, which cannot be " +
+            "read in a load whose values have line breaks; convert its line endings, or if its " +
+            "own values have no line breaks, add it by itself with --append"
+        )
+      "linesep" -> endings.head
+    }
+  }
+
+  private def refuse(lineOf: CsvQuoting => Option[Long])(problem: String): Unit =
+    for ((file, scan) <- files.paths.zip(scans); line <- lineOf(scan))
+      throw new UserError(s"${shown(file)}, line $line: $problem")
+
+  /** The first few records, without their quoted values. */
+  private def firstLinesOf(file: Path): Seq[String] = {
     val comment = chosen.get("comment").filter(_.nonEmpty)
     def isRecord(line: String) = line.trim.nonEmpty && !comment.exists(line.startsWith)
-    val first = reading(file)(_.lines.iterator.asScala.find(isRecord))
-    if (first.exists(line => line.startsWith(UnreadUtf16Mark) && line.contains(0.toChar)))
-      throw ReadErrors.utf16(file.toString)
-    first
-  }
-
-  private def scan(files: Seq[Path], escape: String): Seq[CsvQuoting] = {
-    val settings = dialect(escape)
-    files.asJava.parallelStream.map(reading(_)(CsvQuoting.of(_, settings))).toList.asScala.toSeq
+    val start = new StringBuilder
+    ReadErrors.blaming(file.toString)(textOf(file).read { text =>
+      val lines = text.lines.iterator.asScala.filter(isRecord).take(SampledLines)
+      while (start.length < SampledChars && lines.hasNext) start ++= lines.next() += '\n'
+    })
+    QuotedValue.replaceAllIn(start, "").linesIterator.toSeq
   }
 
   private def dialect(escape: String) =
     new CSVOptions(Map("escape" -> escape) ++ separator ++ chosen, false, "UTC")
 
-  private def reading[T](file: Path)(read: BufferedReader => T): T = blaming(file.toString) {
-    Using.resource(CodecStreams.createInputStream(conf, file)) { in =>
-      val encoding = chosen.get("encoding").orElse(chosen.get("charset")).getOrElse("UTF-8")
-      val text = new BufferedReader(new InputStreamReader(in, encoding))
-      text.mark(1)
-      if (text.read() != ByteOrderMark) text.reset()
-      read(text)
-    }
-  }
+  private def textOf(file: Path) = new TextFile(file, charset, files.conf)
 }
 
 private object CsvDialect {
-  private val ByteOrderMark = 0xfeff
-
-  /** Its two bytes, read as UTF-8. */
-  private val UnreadUtf16Mark = 0xfffd.toChar.toString * 2
 
   /** The first of these that the first line has. */
   private val Separators = Seq(",", "\t", ";", "|")
 
-  /** A quote inside quotes, as RFC 4180 and nearly all programs write it, and as Spark does. */
-  private val Doubled = "\""
+  private val SampledLines = 20
+  private val SampledChars = 1 << 16
+  private val QuotedValue = "(?<![^,;|\\s])(?:\"[^\"]*\")++".r
+
+  /** Spark's escape. RFC 4180 and nearly all other programs write a quote inside quotes twice. */
   private val Backslash = "\\"
 
-  private def names(columns: StructType) = columns.names.toSeq.map(_.toLowerCase(Locale.ROOT))
+  private def shown(file: Path) = ReadErrors.shown(file.toString)
 
-  private def blaming[T](file: String)(step: => T): T =
-    try step
-    catch { case ReadErrors.BadFile(e) => throw ReadErrors.unreadable(file, e) }
+  /** With the heading `id;price, net`, the row `1;7,25` would fit a comma too. */
+  private def separatorOf(file: Path, lines: Seq[String]): String =
+    if (file.getName.matches("(?i).*[.]tsv([.][a-z0-9]+)?")) "\t"
+    else {
+      val candidates = Separators.filter(lines.head.contains)
+      def fits(separator: String) = lines.map(_.count(_ == separator.head)).distinct.size == 1
+      for (other <- candidates.drop(1).find(fits) if lines.size > 1) {
+        val (one, another) = (candidates.head.replace("\t", "\\t"), other.replace("\t", "\\t"))
+        throw new UserError(
+          s"${shown(file)} may be separated by '$one' or by '$another'; give --option sep='$one' " +
+            s"or --option sep='$another'"
+        )
+      }
+      candidates.headOption.getOrElse(",")
+    }
+
+  private def twoEscapes(doubling: Path, escaping: Path) = new UserError(
+    s"${shown(escaping)} escapes with a backslash inside quotes, and ${shown(doubling)} does not; " +
+      "load the files of one kind, and add the others with --append"
+  )
+
+  private def unknownEscape(file: Path) = new UserError(
+    s"${shown(file)} has backslashes inside quotes that may or may not be escapes; give " +
+      "--option escape='\\' if Spark wrote it, and otherwise --option escape='\"'"
+  )
 }

@@ -1,9 +1,12 @@
 package carpool.spark.load
 
+import java.nio.file.Files
 import java.util.Locale
 
+import scala.util.Using
+
 import org.apache.hadoop.conf.Configuration
-import org.apache.hadoop.fs.{FileStatus, GlobPattern, Path}
+import org.apache.hadoop.fs.{FileStatus, GlobPattern, LocalFileSystem, Path}
 import org.apache.spark.sql.catalyst.catalog.ExternalCatalogUtils.unescapePathName
 import org.apache.spark.sql.execution.datasources.{DataSource, PartitionDirectory}
 import org.apache.spark.sql.types.StructType
@@ -31,11 +34,11 @@ private final class Listing(name: String, fileGlob: Option[String], conf: Config
   if (matches.isEmpty)
     throw new UserError(s"${ReadErrors.shown(name)} does not exist; check the path")
   FileSystems.explaining("open", name)(new TableFormats(files, isGlob).requirePlainFiles(matches))
+  FileSystems.explaining("open", name)(requireRegularFiles())
 
-  /** The files that are not empty, by name. Folders are listed only as far as it is read. */
-  def paths: Iterator[Path] = matches.iterator.flatMap(filesUnder).filter(counts).map(_.getPath)
+  private val firstFile = named.find(_.getLen > 0).map(_.getPath)
 
-  val firstFile: Option[Path] = paths.nextOption()
+  def hasOnlyEmptyFiles: Boolean = firstFile.isEmpty && named.nonEmpty
 
   /** By the first file's name. */
   def format: String = {
@@ -81,8 +84,30 @@ private final class Listing(name: String, fileGlob: Option[String], conf: Config
       "no value for their column; move it into one, or name only them, as in 'PATH/*=*'"
   )
 
-  private def counts(file: FileStatus): Boolean =
-    file.getLen > 0 && fileGlob.forall(new GlobPattern(_).matches(file.getPath.getName))
+  /** A pipe or a device has the length 0, and Spark would pass over it as an empty file. */
+  private def requireRegularFiles(): Unit = files match {
+    case local: LocalFileSystem =>
+      def isEmptyFile(file: FileStatus) = {
+        val place = local.pathToFile(file.getPath).toPath
+        Files.isRegularFile(place) && Using.resource(Files.newInputStream(place))(_.read() < 0)
+      }
+      // The loader is a process of its own, in which such a name means another file.
+      def isDescriptor(file: FileStatus) = Descriptor.matches(file.getPath.toUri.getPath)
+      for (file <- named.find(file => isDescriptor(file) || file.getLen == 0 && !isEmptyFile(file)))
+        throw new UserError(
+          s"${ReadErrors.shown(file.getPath.toString)} is not a regular file, and a load reads " +
+            "each file more than once; write what it gives to a file, and load that"
+        )
+    case _ =>
+  }
+
+  /** The files whose names count, in their order. Folders are listed only as far as it is read. */
+  private def named: Iterator[FileStatus] = matches.iterator.flatMap(filesUnder).filter(isNamed)
+
+  private def counts(file: FileStatus): Boolean = file.getLen > 0 && isNamed(file)
+
+  private def isNamed(file: FileStatus): Boolean =
+    fileGlob.forall(new GlobPattern(_).matches(file.getPath.getName))
 
   private def filesUnder(entry: FileStatus): Iterator[FileStatus] =
     if (entry.isFile) Iterator(entry) else childrenOf(entry).iterator.flatMap(filesUnder)
@@ -94,6 +119,8 @@ private final class Listing(name: String, fileGlob: Option[String], conf: Config
 }
 
 private object Listing {
+  private val Descriptor = "/dev/stdin|/dev/fd/[0-9]+|/proc/self/fd/[0-9]+".r
+
   private val FormatsByEnding = Map("parquet" -> "parquet", "csv" -> "csv", "tsv" -> "csv") ++
     Seq("json", "jsonl", "ndjson").map(_ -> "json") ++ Seq("txt", "log").map(_ -> "text")
 

@@ -27,7 +27,9 @@ object LoadMain {
   val ReaderSettings: Map[String, String] = Map(
     "spark.sql.session.timeZone" -> "UTC",
     // As pandas writes times. Spark has no such type, and would refuse the whole file.
-    "spark.sql.legacy.parquet.nanosAsLong" -> "true"
+    "spark.sql.legacy.parquet.nanosAsLong" -> "true",
+    // Or Spark would know no encoding of Excel's, such as windows-1252.
+    "spark.sql.legacy.javaCharsets" -> "true"
   )
 
   def main(args: Array[String]): Unit = {

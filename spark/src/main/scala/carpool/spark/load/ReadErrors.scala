@@ -12,8 +12,6 @@ import carpool.spark.hadoop.RecordLimit
 /** Turns the deep failures of Spark's readers into one line that names the file. */
 private[spark] object ReadErrors {
   private val MaxQuotedChars = 200
-  private val OtherHeader =
-    """CSV header does not conform.*\s+Header: (.*)\s+Schema: (.*)""".r.unanchored
 
   /** Matches running out of memory, however Spark has wrapped it. */
   object OutOfMemory {
@@ -40,28 +38,16 @@ private[spark] object ReadErrors {
     }
   }
 
-  private def damaged(file: String, failure: Throwable): UserError = {
-    val problem =
-      causes(failure).map(_.getMessage).collectFirst { case OtherHeader(found, wanted) =>
-        s"its header is '${brief(found)}', not '${brief(wanted)}'; load it by itself, or give " +
-          "--option header=false if the files have none"
-      }
-    val otherwise = s"${reason(failure)}; repair or remove it, or check --format and --schema"
-    new UserError(s"cannot read ${shown(file)}: ${problem.getOrElse(otherwise)}")
-  }
+  /** Runs a step that reads the file, and names the file if it fails. */
+  def blaming[T](file: String)(step: => T): T =
+    try step
+    catch {
+      case e: UserError => throw e
+      case BadFile(e) => throw unreadable(file, e)
+    }
 
-  def unclosedQuote(file: String, line: Long): UserError = new UserError(
-    s"${shown(file)}, line $line: malformed record, whose quote is not closed; correct the line, " +
-      "or give --option quote= if quotes mean nothing in this file"
-  )
-
-  def utf16(file: String): UserError = new UserError(
-    s"${shown(file)} is in UTF-16; give --option encoding=UTF-16 --option multiLine=true"
-  )
-
-  def textAfterRecord(file: String, line: Long): UserError = new UserError(
-    s"${shown(file)}, line $line: malformed record, with more after its JSON value; " +
-      "put each record on one line of its own"
+  private def damaged(file: String, failure: Throwable): UserError = new UserError(
+    s"cannot read ${shown(file)}: ${reason(failure)}; repair or remove it, or check --format and --schema"
   )
 
   def malformed(file: String, line: Long, record: String): UserError = {
@@ -89,7 +75,7 @@ private[spark] object ReadErrors {
   def shown(file: String): String = file.replaceFirst("^file:/+", "/")
 
   /** One short line, safe to print on a terminal. */
-  private def brief(text: String): String = {
+  def brief(text: String): String = {
     val line = text.trim.takeWhile(_ != '\n').replaceAll("\\p{Cntrl}", " ").stripSuffix(".")
     if (line.length > MaxQuotedChars) line.take(MaxQuotedChars) + "..." else line
   }

@@ -147,11 +147,20 @@ final class ShardLoad(request: LoadRequest, shard: Shard, id: String, pool: Pool
     val columns = DataType.fromJson(agreed.schemaJson).asInstanceOf[StructType]
     // An append's columns have been compared with the table's, which may have length limits.
     val isTables = request.append && load.existing.exists(_.schemaJson == agreed.schemaJson)
+    val inOtherUnits = columns.zip(own).collectFirst {
+      case (one, other) if ParquetSource.nanosecondsOf(one) != ParquetSource.nanosecondsOf(other) =>
+        one.name
+    }
     if (!isTables && !DataType.equalsIgnoreCaseAndNullability(columns, own))
       throw new UserError(
         s"load $id was begun with the columns '${columns.toDDL}', but the files of shard $shard " +
           s"have '${own.toDDL}'. Give every shard the same --schema; if the first was wrong, " +
           s"start afresh after ${agreed.dropCommand}"
+      )
+    for (column <- inOtherUnits if !isTables && request.schema.isEmpty)
+      throw new UserError(
+        s"only some shards of load $id have times in nanoseconds in the column $column; write " +
+          "all files alike, or give every shard --schema if the plain numbers are such times"
       )
   }
 

@@ -5,9 +5,7 @@ import scala.util.Using
 import org.apache.spark.carpool.InlineTask
 import org.apache.spark.sql.catalyst.{InternalRow, ProjectingInternalRow}
 import org.apache.spark.sql.catalyst.expressions.JoinedRow
-import org.apache.spark.sql.catalyst.json.{JSONOptions, JSONOptionsInRead}
 import org.apache.spark.sql.execution.datasources.{
-  CodecStreams,
   FileFormat,
   HadoopFileLinesReader,
   HadoopFsRelation,
@@ -48,10 +46,6 @@ final class SliceReader(relation: HadoopFsRelation, schema: StructType, mode: St
     else if (parsesLines) rowReader
     else readerOf(new StructType(), Refuse)
 
-  private val json = Option.when(checksLines && relation.fileFormat.isInstanceOf[JsonFileFormat]) {
-    new JSONOptionsInRead(relation.options, "UTC")
-  }
-
   /** Hands `consume` the slice's rows, which are reused. It may stop early. */
   def read[T](slice: PartitionedFile)(consume: Iterator[InternalRow] => T): T =
     open(rowReader, slice)(rows => consume(inTableOrder(withPath(rows, slice))))
@@ -67,23 +61,7 @@ final class SliceReader(relation: HadoopFsRelation, schema: StructType, mode: St
       }
       count += 1
     }
-    json.filter(_.encoding.isEmpty).foreach(requireOneValueEach(slice, _))
     count
-  }
-
-  private def requireOneValueEach(slice: PartitionedFile, options: JSONOptions): Unit = {
-    val (file, parsers) = (slice.toPath, options.buildJsonFactory())
-    val line =
-      if (options.multiLine) {
-        JsonRecords.lineOfRest(parsers.createParser(CodecStreams.createInputStream(conf, file)))
-      } else {
-        Using.resource(new HadoopFileLinesReader(slice, options.lineSeparatorInRead, conf)) {
-          _.find { text =>
-            JsonRecords.lineOfRest(parsers.createParser(text.getBytes, 0, text.getLength)).nonEmpty
-          }.map(text => lineOf(text.toString, slice))
-        }
-      }
-    line.foreach(number => throw ReadErrors.textAfterRecord(file.toString, number))
   }
 
   private def open[T](reader: ThreadLocal[Reader], slice: PartitionedFile)(
@@ -146,7 +124,7 @@ final class SliceReader(relation: HadoopFsRelation, schema: StructType, mode: St
   }
 
   /** Parsers give a bad record's text but not its place, so look for it from the file's start. */
-  private def lineOf(record: String, slice: PartitionedFile): Long = {
+  private[load] def lineOf(record: String, slice: PartitionedFile): Long = {
     val firstLine = record.linesIterator.nextOption().getOrElse("")
     val wholeFile = slice.copy(start = 0, length = slice.fileSize)
     Using.resource(new HadoopFileLinesReader(wholeFile, conf)) { lines =>

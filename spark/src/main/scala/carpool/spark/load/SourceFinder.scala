@@ -1,14 +1,23 @@
 package carpool.spark.load
 
-import java.util.Locale
+import scala.util.Using
 
 import org.apache.spark.SparkThrowable
-import org.apache.spark.sql.catalyst.util.CharVarcharUtils
+import org.apache.spark.sql.catalyst.util.{CaseInsensitiveMap, CharVarcharUtils}
 import org.apache.spark.sql.classic.SparkSession
-import org.apache.spark.sql.execution.datasources.{HadoopFsRelation, LogicalRelation}
-import org.apache.spark.sql.types.{StructField, StructType}
+import org.apache.spark.sql.execution.datasources.{
+  DataSourceUtils,
+  HadoopFsRelation,
+  LogicalRelation,
+  PartitionDirectory
+}
+import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat
+import org.apache.spark.sql.internal.SQLConf
+import org.apache.spark.sql.types.{Metadata, StringType, StructType}
 
 import carpool.pool.{PartitionFolder, UserError}
+import carpool.spark.hadoop.LimitedCodec
+import carpool.spark.load.Columns.{lower, named}
 
 /**
  * Files to load, and what the user has said about them.
@@ -24,7 +33,10 @@ final case class Origin(
     options: Map[String, String] = Map.empty
 )
 
-/** Works out how an origin's files are to be read, and with which columns. */
+/**
+ * Works out how an origin's files are to be read, and with which columns. It refuses them if
+ * Spark's readers would then change or drop a value. A program's files do not come this way.
+ */
 final class SourceFinder(spark: SparkSession, origin: Origin) {
   import SourceFinder._
   import origin.path
@@ -32,78 +44,83 @@ final class SourceFinder(spark: SparkSession, origin: Origin) {
   private val conf = spark.sessionState.newHadoopConf()
   private val chosen = origin.options.map { case (key, value) => lower(key) -> value }
   private val listing = new Listing(path, chosen.get("pathglobfilter"), conf)
-  private val format = origin.format.getOrElse(listing.format)
-  private val named = origin.schema.map(parseSchema)
-  private val defaults = Defaults.getOrElse(
-    format,
-    throw new UserError(s"unknown format '$format'; use parquet, csv, json or text")
-  )
-  private val csv = Option.when(format == "csv" && listing.firstFile.nonEmpty) {
-    new CsvDialect(listing.paths, chosen, conf)
-  }
+  private val format = SourceFormat.called(origin.format.getOrElse(listing.format))
+  private val schema = origin.schema.map(parseSchema)
+  format.requireKnown(origin.options)
 
   /**
    * @param table the columns of the table that the rows are to join, if there is one
    * @param loaded that table's folders, whose files are not looked into again
    */
-  def find(table: Option[StructType], loaded: Seq[PartitionFolder] = Nil): Source = {
-    val quoting = csv.map { dialect =>
-      dialect.quoting(read(table, Map("inferschema" -> "false")).without(loaded).paths)
-    }
-    read(table, quoting.fold(Map.empty[String, String])(_ -- chosen.keys))
-  }
+  def find(table: Option[StructType], loaded: Seq[PartitionFolder] = Nil): Source =
+    SQLConf.withExistingConf(spark.sessionState.conf) {
+      val options = Defaults ++ format.defaults ++ listing.folderOptions(table) ++ chosen
+      val wanted = Wanted(schema, table)
+      val (listed, found) = list(options, wanted)
+      val fresh = new Source(listed, found, listed.schema).without(loaded).paths.toSet
+      val unread =
+        found.map(folder => folder.copy(files = folder.files.filter(f => fresh(f.getPath))))
+      FolderValues.requireExact(listed.partitionSchema, unread, wanted)
 
-  private def read(table: Option[StructType], prevailing: Map[String, String]): Source = {
-    val folders = listing.folderOptions(table)
-    val options = defaults ++ folders ++ csv.toSeq.flatMap(_.options(named)) ++ chosen ++ prevailing
-    val columns = named.orElse(table.map(readAs(_, options)))
-    val relation = checkingHeaders(resolve(options, columns))
-    val found = relation.location.listFiles(Nil, Nil)
+      val reading = Using.resource(new Workers(spark.sparkContext.defaultParallelism)) { workers =>
+        val files = new NewFiles(listed.copy(fileFormat = format.reader)(spark), unread, workers)
+        val inFiles = wanted.without(listed.partitionSchema)
+        blamingTheSource {
+          if (fresh.nonEmpty) format.examine(files, options, inFiles)
+          else Reading(options, inFiles.columns.getOrElse(format.columnsOfNoFiles))
+        }
+      }
+      val relation = listed.copy(
+        dataSchema = reading.columns.toNullable,
+        fileFormat = format.reader,
+        options = CaseInsensitiveMap(reading.options)
+      )(spark)
+      if (reading.columns.isEmpty && (fresh.nonEmpty || wanted.columns.isEmpty)) throw noColumns
+      Columns.requireDistinct(reading.columns, path)
+      blamingTheSource(DataSourceUtils.verifySchema(format.reader, reading.columns, true))
+      val order = table.filter(sameNames(_, relation.schema)).orElse(schema)
+      new Source(relation, found, inOrder(relation.schema, order).toNullable, chosen.get("mode"))
+    }
+
+  /** A table may be replaced by files that are empty, but not because no file was found. */
+  def requireSomeFile(source: Source): Unit =
+    if (source.fileCount == 0 && !listing.hasOnlyEmptyFiles)
+      throw new UserError(
+        s"${ReadErrors.shown(path)} has no file to load, so the table was not replaced; names " +
+          "that start with . or _ are passed over, as are those that fail --option pathGlobFilter"
+      )
+
+  /** Lists the files without opening any. The relation's only true columns are the folders'. */
+  private def list(
+      options: Map[String, String],
+      wanted: Wanted
+  ): (HadoopFsRelation, Seq[PartitionDirectory]) = {
+    def listWith(types: StructType) = blamingTheSource {
+      val reader = spark.read.options(options - "singlevariantcolumn")
+      val frame = reader.format("parquet").schema(types.add(NoColumn, StringType)).load(path)
+      val scan = frame.queryExecution.analyzed.collectFirst { case scan: LogicalRelation => scan }
+      val relation = scan.get.relation.asInstanceOf[HadoopFsRelation]
+      (relation, relation.location.listFiles(Nil, Nil))
+    }
+    val stated = (wanted.schema ++ wanted.table).flatten.toSeq
+      .distinctBy(column => lower(column.name))
+      .filter(column => new ParquetFileFormat().supportReadDataType(column.dataType))
+    val known = StructType(stated.map(_.copy(metadata = Metadata.empty)))
+    val (relation, found) = listWith(known)
     listing.requireNoneMissed(found)
-    val order = table.filter(sameNames(_, relation.schema)).orElse(named)
-    new Source(relation, found, inOrder(relation.schema, order).toNullable, chosen.get("mode"))
+    val inferred = relation.partitionSchema.filter(column => named(known, column.name).isEmpty)
+    val codes = inferred.filter(FolderValues.changedBy(_, found, isChosen = false).nonEmpty)
+    if (codes.isEmpty) (relation, found)
+    else listWith(StructType(known ++ codes.map(_.copy(dataType = StringType))))
   }
 
-  /**
-   * One day's files might be inferred to have other types than the last day's, so they are read
-   * with the table's. Columns that differ by name are left so, and the append is then refused.
-   */
-  private def readAs(table: StructType, options: Map[String, String]): StructType =
-    if (listing.firstFile.isEmpty || csv.nonEmpty && !options("header").toBoolean) table
-    else {
-      val found = resolve(options + ("inferschema" -> "false"), None)
-      def typed(column: StructField) =
-        table.find(_.name.equalsIgnoreCase(column.name)).getOrElse(column)
-      format match {
-        case "json" => StructType((table ++ found.schema.map(typed)).distinct)
-        case "csv" => StructType(found.schema.map(typed))
-        case _ =>
-          val inFolders = found.partitionSchema.names.toSet
-          StructType(found.schema.map(c => if (inFolders(c.name)) typed(c) else c))
-      }
+  private def blamingTheSource[T](step: => T): T =
+    try step
+    catch {
+      case e: UserError => throw e
+      case ReadErrors.BadFile(e) =>
+        throw ReadErrors.unreadable(ReadErrors.fileNamedIn(e).getOrElse(path), e)
     }
-
-  /** Spark reads CSV by position, so a file with its columns in another order must be refused. */
-  private def checkingHeaders(relation: HadoopFsRelation): HadoopFsRelation =
-    if (!csv.exists(_.namesExactly(relation.dataSchema)) || chosen.contains("enforceschema"))
-      relation
-    else relation.copy(options = relation.options + ("enforceschema" -> "false"))(spark)
-
-  private def resolve(options: Map[String, String], columns: Option[StructType]) = {
-    val reader = spark.read.format(format).options(options)
-    columns.foreach(reader.schema)
-    val table =
-      try reader.load(path)
-      catch {
-        case e: SparkThrowable if e.getCondition == "UNABLE_TO_INFER_SCHEMA" => throw noColumns
-        case ReadErrors.BadFile(e) =>
-          throw ReadErrors.unreadable(ReadErrors.fileNamedIn(e).getOrElse(path), e)
-      }
-    if (table.schema.isEmpty) throw noColumns
-    // If a column was written as CHAR, Spark puts a projection that pads it above the scan.
-    val scan = table.queryExecution.analyzed.collectFirst { case scan: LogicalRelation => scan }
-    scan.get.relation.asInstanceOf[HadoopFsRelation]
-  }
 
   private def noColumns = new UserError(
     s"${ReadErrors.shown(path)} has no records to take columns from; " +
@@ -113,17 +130,11 @@ final class SourceFinder(spark: SparkSession, origin: Origin) {
 
 private object SourceFinder {
 
-  // In lower case, so that a user's replace them. Inference passes over malformed records, so that
-  // the survey can name their lines.
-  private val Defaults = Map(
-    "parquet" -> Map("parquet.page.verify-checksum.enabled" -> "true"),
-    "csv" -> Map("header" -> "true", "inferschema" -> "true"),
-    "json" -> Map("mode" -> "DROPMALFORMED", "maxstringlen" -> Int.MaxValue.toString),
-    // Or a carriage return would end a line too, and be lost.
-    "text" -> Map("linesep" -> "\n")
-  )
+  /** A recorded plan that lacks this option is from a load that skipped damaged blocks. */
+  private val Defaults = Map(LimitedCodec.SkipsDamageKey -> "false")
 
-  private def lower(text: String) = text.toLowerCase(Locale.ROOT)
+  /** Spark opens no file if it is given a column that is not a folder's. */
+  private val NoColumn = "_carpool_no_column"
 
   private def sameNames(one: StructType, other: StructType) =
     one.names.map(lower).toSet == other.names.map(lower).toSet

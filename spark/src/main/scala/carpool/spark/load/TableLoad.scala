@@ -9,7 +9,7 @@ import scala.jdk.OptionConverters._
 import scala.util.{Try, Using}
 
 import org.apache.spark.sql.catalyst.util.CharVarcharUtils
-import org.apache.spark.sql.types.{DataType, Metadata, StructField, StructType}
+import org.apache.spark.sql.types.{DataType, StructField, StructType}
 
 import carpool.coding.{Chunking, Cut, Family, LargeTables, Layout, MirroredChunking, Stripes}
 import carpool.node.{ParentCommand, StoreClient, Uploader}
@@ -51,9 +51,8 @@ final class TableLoad(
   private[load] def withoutLoaded(source: Source): Source = source.without(loaded)
 
   private[load] def find(finder: SourceFinder): Source = {
-    // Without their metadata, so that a length limit among the files' columns is the files' own.
-    val columns = extended.map(TableLoad.columnsOf(_).map(_.copy(metadata = Metadata.empty)))
-    val all = finder.find(columns.map(StructType(_)), loaded)
+    val all = finder.find(extended.map(TableLoad.columnsOf), loaded)
+    if (existing.nonEmpty && !request.append && request.shard.isEmpty) finder.requireSomeFile(all)
     extended.foreach(TableLoad.requireSameLengthLimits(_, all.schema))
     all
   }

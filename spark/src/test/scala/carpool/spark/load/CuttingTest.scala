@@ -58,8 +58,8 @@ class CuttingTest {
   }
 
   @Test def partitionFoldersBecomeColumns(@TempDir dir: Path): Unit = {
-    write(dir, "day=2/a.json", """{"day": 9, "n": 3}""")
-    write(dir, "day=1/a.json", """{"day": 9, "n": 1}""", """{"n": 2}""")
+    write(dir, "day=2/a.json", """{"day": 2, "n": 3}""")
+    write(dir, "day=1/a.json", """{"day": 1, "n": 1}""", """{"n": 2}""")
     val loaded = load(dir, "json")
     assertEquals(spark.read.json(dir.toString).schema, loaded.schema)
     assertEquals(Seq(Row(1, 1L), Row(1, 2L), Row(2, 3L)), loaded.rows)
@@ -133,7 +133,9 @@ class CuttingTest {
 
   @Test def utf16IsReadOnlyWhenItIsNamed(@TempDir dir: Path): Unit = {
     val file = Files.writeString(dir.resolve("a.csv"), "n,s\n1,x\n", UTF_16)
-    assertThat(refusal(file, "csv")).contains("--option encoding=UTF-16 --option multiLine=true")
+    assertThat(refusal(file, "csv")).endsWith("give --option encoding=UTF-16")
+    val plainly = Origin(s"$file", options = Map("encoding" -> "UTF-16"))
+    assertEquals(Seq(Row(1, "x")), load(find(plainly)).rows)
     val named = Origin(s"$file", options = Map("encoding" -> "UTF-16", "multiLine" -> "true"))
     assertEquals(Seq(Row(1, "x")), load(find(named)).rows)
   }

@@ -1,0 +1,13 @@
+# A CSV file that was not UTF-8 lost its letters
+
+**How it showed.** `Müller` and `Möller` in Windows-1252, as Excel saves them, were loaded with status 0 as one name with U+FFFD in it.
+
+**Cause.** Both the pass over the quotes and Spark's reader replaced what they could not decode.
+
+**Fix.** `TextFile` decodes every new file strictly, in every mode, and names the file, the line and `--option encoding`. It also refuses a UTF-8 file
+in a load that names a one-byte encoding, since any bytes fit those. Spark knows `windows-1252` only with `spark.sql.legacy.javaCharsets`, which the
+loader now sets. UTF-16 needs no second option.
+
+**Test.** `ExactLoadTest.csvIsReadOnlyInItsOwnEncoding`.
+
+**Cost.** `--option multiLine=false` no longer saves a pass. A one-byte encoding takes one more.

@@ -1,0 +1,55 @@
+package carpool.spark.load
+
+import java.util.Locale
+
+import org.apache.spark.sql.types._
+
+import carpool.pool.UserError
+
+/**
+ * The columns that a load is to have, as far as they are known before its files are read.
+ *
+ * @param schema those of `--schema`, which the user has chosen
+ * @param table those of the table that the rows are to join
+ */
+private final case class Wanted(schema: Option[StructType], table: Option[StructType]) {
+  def columns: Option[StructType] = schema.orElse(table)
+
+  /** Whether the user has stated the types, and so has asked for `007` to be the number 7. */
+  def isChosen: Boolean = schema.nonEmpty
+
+  /** The same without the table's metadata, which says nothing about the files. */
+  def types: Option[StructType] =
+    columns.map(all => StructType(all.map(_.copy(metadata = Metadata.empty))))
+
+  /** What messages call the owner of the columns. */
+  def owner: String =
+    if (isChosen) "--schema" else if (table.nonEmpty) "the table" else "the load"
+
+  def without(folderColumns: StructType): Wanted = {
+    def rest(all: StructType) =
+      StructType(all.filter(column => Columns.named(folderColumns, column.name).isEmpty))
+    Wanted(schema.map(rest), table.map(rest))
+  }
+}
+
+/** A table's columns are named without regard to case. */
+private object Columns {
+  def lower(name: String): String = name.toLowerCase(Locale.ROOT)
+
+  def named(columns: Seq[StructField], name: String): Option[StructField] =
+    columns.find(_.name.equalsIgnoreCase(name))
+
+  def requireDistinct(columns: DataType, path: String): Unit = columns match {
+    case struct: StructType =>
+      for (same <- struct.names.groupBy(lower).values.find(_.length > 1))
+        throw new UserError(
+          s"${ReadErrors.shown(path)} has both '${ReadErrors.brief(same(0))}' and " +
+            s"'${ReadErrors.brief(same(1))}', which would be one column; rename one of them"
+        )
+      struct.foreach(field => requireDistinct(field.dataType, path))
+    case array: ArrayType => requireDistinct(array.elementType, path)
+    case map: MapType => requireDistinct(map.valueType, path)
+    case _ =>
+  }
+}

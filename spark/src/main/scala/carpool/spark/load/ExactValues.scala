@@ -1,0 +1,145 @@
+package carpool.spark.load
+
+import java.math.{BigDecimal, MathContext, RoundingMode}
+import java.text.DecimalFormatSymbols
+import java.util.Locale
+import java.util.regex.Pattern
+
+import scala.util.Try
+
+import org.apache.spark.sql.catalyst.expressions.ExprUtils
+import org.apache.spark.sql.catalyst.util.DateTimeUtils
+import org.apache.spark.sql.types._
+import org.apache.spark.unsafe.types.UTF8String
+
+import carpool.pool.UserError
+
+/**
+ * Finds the texts that Spark's lenient parsers accept but change, such as `02134` as a number or
+ * `2026-03-02 17:45` as a date. Text that they reject is a malformed record, and not found here.
+ * It is not thread-safe.
+ *
+ * @param options of Spark's reader, with keys in lower case
+ * @param isChosen whether the user stated the types. Then `007` may be 7, and a `DOUBLE` may round.
+ */
+private final class ExactValues(options: Map[String, String], isChosen: Boolean) {
+  import ExactValues._
+
+  private val locale = options.get("locale").map(Locale.forLanguageTag)
+  private val symbols = new DecimalFormatSymbols(locale.getOrElse(Locale.US))
+  private val parseDecimal = ExprUtils.getDecimalParser(locale.getOrElse(Locale.US))
+  private val separator = options.get("sep").orElse(options.get("delimiter"))
+
+  private val grouped = {
+    def quoted(char: Char) = Pattern.quote(char.toString)
+    val (group, point) = (quoted(symbols.getGroupingSeparator), quoted(symbols.getDecimalSeparator))
+    s"[-+]?[1-9]\\d{0,2}($group\\d{2,3})*$group\\d{3}($point\\d*)?".r
+  }
+
+  def changes(text: String, to: DataType): Boolean = to match {
+    case ByteType | ShortType | IntegerType | LongType =>
+      !isChosen && text.toLongOption.exists(_.toString != text)
+    case FloatType | DoubleType => changesFloating(text.trim, to)
+    case decimal: DecimalType =>
+      Try(parseDecimal(text)).toOption.exists { value =>
+        hasMisreadGroups(text) || exceedsScale(value, decimal) || !isChosen && isCode(text)
+      }
+    case DateType =>
+      !options.contains("dateformat") && !Date.matches(text.trim) &&
+      (DateTimeUtils.stringToDate(legacy(text)).nonEmpty || text.toIntOption.nonEmpty)
+    case TimestampType => !options.contains("timestampformat") && changesTimestamp(text)
+    case TimestampNTZType => !options.contains("timestampntzformat") && changesTimestamp(text)
+    case _ => false
+  }
+
+  /** For text that is known to be a number, as in JSON. Spark casts some of them unchecked. */
+  def changesNumber(text: String, to: DataType): Boolean = to match {
+    case ByteType => text.toLongOption.exists(!_.isValidByte)
+    case ShortType => text.toLongOption.exists(!_.isValidShort)
+    case FloatType | DoubleType => Number.matches(text) && isRounded(text, to)
+    case decimal: DecimalType => Try(new BigDecimal(text)).toOption.exists(exceedsScale(_, decimal))
+    // Spark takes it for seconds, whereas pandas writes milliseconds.
+    case TimestampType => text.toLongOption.exists(_.abs > MaxEpochSeconds)
+    case _ => false
+  }
+
+  def refusal(file: String, column: String, text: String, to: DataType): UserError = {
+    val advice = to match {
+      case _: DecimalType if hasMisreadGroups(text) =>
+        "say how its numbers are written, with --option locale=de for a decimal comma or " +
+          "--option locale=en for a decimal point"
+      case _ if !isChosen && !new ExactValues(options, isChosen = true).changes(text, to) =>
+        "state the type with --schema if that is what you want, or else load the table anew"
+      case _ => "correct the value, or load the table anew with a --schema whose type holds it"
+    }
+    new UserError(
+      s"${ReadErrors.shown(file)}: '${ReadErrors.brief(text)}' in the column " +
+        s"${ReadErrors.brief(column)} would be changed by the type ${to.sql}; $advice"
+    )
+  }
+
+  private def changesFloating(text: String, to: DataType): Boolean =
+    if (Number.matches(text))
+      isRounded(text, to) || !isChosen && isCode(text) ||
+      symbols.getGroupingSeparator == '.' && grouped.matches(text)
+    // Java reads `1D` and `0x1p3` as numbers too.
+    else text.exists(_.isDigit) && text.toDoubleOption.nonEmpty
+
+  private def isRounded(text: String, to: DataType): Boolean = {
+    val isFloat = to == FloatType
+    val isShort = text.length <= (if (isFloat) FloatDigits else DoubleDigits)
+    !(isShort && text.indexOf('e') < 0 && text.indexOf('E') < 0) && {
+      val stored = if (isFloat) text.toFloat.toDouble else text.toDouble
+      def printed = new BigDecimal(if (isFloat) stored.toFloat.toString else stored.toString)
+      stored.isInfinite || !isChosen && Try(new BigDecimal(text)).toOption.forall { written =>
+        val digits = new MathContext(written.stripTrailingZeros.precision, RoundingMode.HALF_EVEN)
+        printed.compareTo(written) != 0 && new BigDecimal(stored, digits).compareTo(written) != 0
+      }
+    }
+  }
+
+  /**
+   * Spark deletes the locale's grouping separator wherever it stands. Without a locale, `7,250` is
+   * taken for thousands only in a file whose fields are separated by commas, where a decimal comma
+   * is not used. One whose fields are separated by `;` most likely has decimal commas.
+   */
+  private def hasMisreadGroups(text: String): Boolean =
+    text.contains(symbols.getGroupingSeparator) && {
+      def isUnambiguous = text.contains('.') || text.count(_ == ',') > 1
+      val allowsGroups =
+        locale.nonEmpty || separator.contains(",") || !separator.contains(";") && isUnambiguous
+      !(allowsGroups && grouped.matches(text))
+    }
+
+  private def changesTimestamp(text: String): Boolean =
+    !Timestamp.matches(text.trim) &&
+      DateTimeUtils.stringToTimestamp(legacy(text), java.time.ZoneOffset.UTC).nonEmpty
+}
+
+private object ExactValues {
+  private val FloatDigits = 6
+  private val DoubleDigits = 15
+
+  /** The end of the year 9999. */
+  private val MaxEpochSeconds = 253402300799L
+
+  private val Number = """[-+]?(\d+\.?\d*|\.\d+)([eE][-+]?\d+)?""".r
+
+  /** No program writes a number as `007`, `+4712345678` or `12E3`. */
+  private val Code = """\+.*|-?0\d.*|-?\d+[eE]\d+""".r
+
+  private val Day = """[-+]?\d{4,7}-\d\d?-\d\d?"""
+  private val Date = s"""$Day([ T]00:00(:00(\\.0*)?)?(Z|\\+00(:?00)?)?)?""".r
+
+  /** A whole date, a time to the microsecond at most, and a zone. */
+  private val Timestamp =
+    s"""$Day([ T]\\d\\d?(:\\d\\d?(:\\d\\d?(\\.\\d{0,6}0*)?)?)?( ?[-+A-Za-z].*)?)?""".r
+
+  private def isCode(text: String) = Code.matches(text)
+
+  private def exceedsScale(value: BigDecimal, to: DecimalType) =
+    value.stripTrailingZeros.scale > to.scale
+
+  private def legacy(text: String) =
+    DateTimeUtils.cleanLegacyTimestampStr(UTF8String.fromString(text))
+}

@@ -1,0 +1,386 @@
+package carpool.spark.load
+
+import java.io.{ByteArrayOutputStream, OutputStream}
+import java.nio.charset.StandardCharsets.UTF_8
+import java.nio.file.{Files, Path}
+
+import scala.util.{Random, Using}
+
+import org.apache.commons.compress.compressors.bzip2.BZip2CompressorOutputStream
+import org.apache.commons.compress.compressors.lz4.FramedLZ4CompressorOutputStream
+import org.apache.commons.compress.compressors.snappy.FramedSnappyCompressorOutputStream
+import org.apache.spark.SparkException
+import org.apache.spark.sql.types.StructType
+import org.assertj.core.api.Assertions.assertThat
+import org.junit.jupiter.api.{AfterAll, BeforeEach, Test, TestInstance}
+import org.junit.jupiter.api.Assertions.{assertEquals, assertThrows}
+import org.junit.jupiter.api.io.TempDir
+
+import carpool.pool.{PartitionFolder, UserError}
+
+/** Every value of every file arrives, or the load is refused. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class ExactLoadTest {
+  private val loads = new Loads
+  private val counter = Iterator.from(0)
+  private var root: Path = _
+
+  @BeforeEach def useFolder(@TempDir dir: Path): Unit = root = dir
+
+  @AfterAll def stop(): Unit = loads.close()
+
+  @Test def csvIsReadOnlyInItsOwnEncoding(): Unit = {
+    val names = "name\nOslo\nMüller €\n"
+    val excel = folderOf("a.csv" -> "name\nx\n".getBytes, "b.csv" -> names.getBytes("windows-1252"))
+    excel.isRefused("b.csv, line 3", "--option encoding=windows-1252")
+    excel.option("multiLine=false").isRefused("b.csv, line 3")
+    excel.option("mode=PERMISSIVE").isRefused("b.csv, line 3")
+    excel.onto("name STRING").isRefused("b.csv, line 3")
+    excel.option("encoding=US-ASCII").isRefused("b.csv, line 3")
+    excel.option("encoding=ISO-8859-1").isRefused("b.csv", "windows-1252")
+    excel.option("encoding=windows-1252").gives("x", "Oslo", "Müller €")
+
+    val utf8 = folder("a.csv" -> names)
+    utf8.option("encoding=windows-1252").isRefused("a.csv is in UTF-8")
+    utf8.option("encoding=UTF-16").isRefused("a.csv")
+    folderOf("a.csv" -> names.getBytes("UTF-16LE")).isRefused("UTF-16")
+    folderOf("a.txt" -> names.getBytes("UTF-16")).isRefused("UTF-16")
+  }
+
+  @Test def everyParquetFileMustHaveTheColumns(): Unit = {
+    val (day, table) = ("1 id, 5 grams", "id INT, grams INT")
+    for (odd <- Seq("2 id, 7 weight", "2 id, 7 grams, 8 weight"))
+      parquet(day, odd, day).onto(table).isRefused("1.parquet", "weight")
+    parquet(day, "2 id", day).onto(table).isRefused("1.parquet", "lacks the column grams")
+    parquet(day, "2 id, 7 weight").isRefused("1.parquet", "--option mergeSchema=true")
+    parquet(day, "2 id, 7 weight").option("mergeSchema=true").gives("1|5|null", "2|null|7")
+    parquet("[{'hub': 1}] AS stops", "[{'hub': 2, 'bay': 'n'}] AS stops").isRefused("stops.bay")
+    parquet("7 GRAMS, 2::SMALLINT id").onto(table).gives("2|7")
+
+    parquet(day).schema("id INT, gramms INT").isRefused("lacks the column gramms")
+    parquet(s"$day, uuid() u").schema("grams BIGINT").gives("5")
+  }
+
+  @Test def appendedJsonMayLackFieldsButHaveNoOthers(): Unit = {
+    val table = "id BIGINT, at STRUCT<hub: BIGINT>, stops ARRAY<STRUCT<n: BIGINT>>"
+    def appended(record: String) = folder("a.json" -> s"""{"id": 1}\n$record\n""").onto(table)
+    appended("""{"at": {"hub": 5, "bay": "north"}}""").isRefused("a.json, line 2", "at.bay")
+    appended("""{"stops": [{"n": 1}, {"m": 2}]}""").isRefused("stops.m")
+    appended("""{"id": 2, "id": 3}""").isRefused("'id' twice")
+    appended("""{"at": {"hub": 5, "bay": null}}""").gives("1|null|null", "null|{5}|null")
+
+    val record = folder("a.json" -> """{"id": 1, "grams": 5}""")
+    record.schema("id INT").gives("1")
+    record.schema("id INT, gramms INT").isRefused("grams", "gramms")
+  }
+
+  @Test def jsonKeysInAnotherCaseAreNamed(): Unit = {
+    val file = folder("a.json" -> """{"Grams": 7, "at": {"Hub": 1}}""")
+    file.onto("grams BIGINT, at STRUCT<Hub: BIGINT>").isRefused("'Grams'", "'grams'")
+    file.onto("Grams BIGINT, at STRUCT<hub: BIGINT>").isRefused("'at.Hub'", "'hub'")
+    file.schema("grams INT").isRefused("'Grams'", "'grams'")
+    file.onto("grams INT").schema("Grams INT").gives("7")
+    folder("a.json" -> "{\"id\": 1}\n{\"ID\": 2}\n").isRefused("'ID'", "'id'")
+  }
+
+  @Test def noJsonRecordIsLostInAnyEncodingOrMode(): Unit = {
+    val lines = "{\"city\": \"Zürich\"}\n{\"city\": \"Malmö\"}\n"
+    val wide = folderOf("a.json" -> lines.getBytes("UTF-16"))
+    wide.option("encoding=UTF-16").option("multiLine=true").isRefused("a.json, line 2")
+    val narrow = folderOf("a.json" -> lines.getBytes("windows-1252"))
+    narrow.isRefused("--option encoding=")
+    narrow.option("encoding=windows-1252").gives("Zürich", "Malmö")
+    folderOf("a.json" -> """[{"city": "Malmö"}]""".getBytes("windows-1252"))
+      .option("encoding=UTF-8")
+      .option("multiLine=true")
+      .isRefused("not in UTF-8")
+    for (option <- Seq("encoding=UTF-8", "mode=DROPMALFORMED", "mode=PERMISSIVE"))
+      folder("a.json" -> """{"id":1}{"id":2}""").option(option).isRefused("a.json, line 1")
+  }
+
+  @Test def aCompressedFileIsReadWholeOrRefused(): Unit = {
+    val random = new Random(1)
+    val lines = Seq.fill(30000)(random.alphanumeric.take(12).mkString)
+    val text = lines.mkString("", "\n", "\n").getBytes
+    def framed(bytes: Array[Byte])(stream: OutputStream => OutputStream) = {
+      val out = new ByteArrayOutputStream
+      Using.resource(stream(out))(_.write(bytes))
+      out.toByteArray
+    }
+    val few = text.take(13 * 500)
+    val sound = Seq("lz4", "snappy").map(e => (e, loads.packed(s"a.$e", text), lines)) ++ Seq(
+      ("lz4", framed(few)(new FramedLZ4CompressorOutputStream(_)), lines.take(500)),
+      ("snappy", framed(text)(new FramedSnappyCompressorOutputStream(_)), lines),
+      ("bz2", framed(text)(new BZip2CompressorOutputStream(_, 1)), lines)
+    )
+    for ((ending, bytes, expected) <- sound) {
+      val name = s"a.log.$ending"
+      folderOf(name -> bytes).gives(expected: _*)
+      folderOf(name -> (bytes ++ bytes)).gives(expected ++ expected: _*)
+      folderOf(name -> text).isRefused(name)
+      val cut = folderOf(name -> bytes.take(bytes.length * 5 / 6))
+      cut.isRefused(name)
+      assertThrows(classOf[SparkException], () => loads.spark.read.text(s"${cut.dir}").collect())
+    }
+
+    val bzip2 = sound.last._2
+    val secondBlock = (100 until bzip2.length * 8).find { bit =>
+      (bit until bit + 48).foldLeft(0L)((all, i) => all << 1 | bzip2(i / 8) >> (7 - i % 8) & 1) ==
+        0x314159265359L
+    }
+    val at = secondBlock.get / 8 + 2
+    folderOf("a.log.bz2" -> bzip2.updated(at, (bzip2(at) ^ 1).toByte)).isRefused("a.log.bz2")
+
+    val gzipped = loads.packed("a.gz", text)
+    folderOf("a.log.xz" -> text).isRefused("a.log.xz", "unpack it")
+    folderOf("a.log" -> gzipped).isRefused("gzip")
+    folderOf("a.log.gz" -> loads.packed("a.gz", gzipped)).isRefused("gzip")
+  }
+
+  @Test def aPipeIsRefused(): Unit = {
+    val logs = folder("a.log" -> "one\n", "empty.log" -> "")
+    logs.gives("one")
+    val pipe = logs.dir.resolve("feed.log")
+    assertEquals(0, new ProcessBuilder("mkfifo", s"$pipe").start().waitFor())
+    logs.isRefused("feed.log is not a regular file")
+    for (path <- Seq(s"$pipe", "/dev/null", "/proc/self/status"))
+      Load(Path.of(path), Origin(path, Some("text"))).isRefused("not a regular file")
+  }
+
+  @Test def aTypeIsInferredOnlyIfItKeepsEveryValue(): Unit = {
+    val codes = Seq(
+      Seq("02134", "2134"),
+      Seq("1D", "1F"),
+      Seq("12E3", "7"),
+      Seq("+4712345678", "1"),
+      Seq("08:30", "17:45"),
+      Seq("2026-03", "2026-04"),
+      Seq("1" * 40, "1"),
+      Seq("9007199254740993", "0.5"),
+      Seq("2026-03-01 10:00:00.123456789", "2026-03-01 10:00:00")
+    )
+    for (values <- codes) folder("a.csv" -> ("v" +: values).mkString("\n")).gives(values: _*)
+    folder("zip=02134/a.csv" -> "n\n1", "zip=2134/a.csv" -> "n\n2").gives("1|02134", "2|2134")
+    val numbers = Seq("9007199254740993", "0.12345678901234567890")
+    folder("a.json" -> numbers.map(n => s"""{"v": $n, "w": 1}""").mkString("\n"))
+      .gives(numbers.map(_ + "|1"): _*)
+
+    val ordinary = folder(
+      "a.csv" -> ("i,l,w,d,day,at,ok\n" +
+        s"-7,4000000000,${"9" * 30},12.50,2026-03-01,2026-03-01T10:00:00.000Z,True\n" +
+        "0,1,1,1e-05,2026-03-02,2026-03-02 10:00:00.123456+01,false\n" +
+        ",,,0.30000000000000004,,2026-03-03,\n")
+    )
+    assertEquals(
+      StructType.fromDDL(
+        "i INT, l BIGINT, w DECIMAL(30,0), d DOUBLE, day DATE, at TIMESTAMP, ok BOOLEAN"
+      ),
+      ordinary.run().columns
+    )
+  }
+
+  @Test def aValueThatItsColumnCannotHoldIsRefused(): Unit = {
+    def csv(value: String) = folder("a.csv" -> s"v\n$value\n")
+    def json(value: String) = folder("a.json" -> s"""{"v": $value}""")
+    val lossy = Seq(
+      "DATE" -> "2026-03-02 17:45:00",
+      "DATE" -> "2026",
+      "TIMESTAMP" -> "08:30",
+      "TIMESTAMP_NTZ" -> "2026-03-02 17:45:00.1234567",
+      "DECIMAL(20,0)" -> "1.5"
+    )
+    for ((kind, value) <- lossy; file <- Seq(csv(value), json(s"\"$value\""))) {
+      file.onto(s"v $kind").isRefused(s"'$value' in the column v")
+      file.schema(s"v $kind").isRefused(s"'$value' in the column v")
+    }
+    csv("1D").schema("v DOUBLE").isRefused("'1D'")
+    csv("02134").onto("v INT").isRefused("'02134'", "--schema")
+    csv("02134").onto("v INT").schema("v INT").gives("2134")
+    csv("2026-03-02 00:00:00").onto("v DATE").gives("2026-03-02")
+    json("9007199254740993").onto("v DOUBLE").isRefused("9007199254740993")
+    json("200").schema("v TINYINT").isRefused("'200'")
+    json("1772359200000").schema("v TIMESTAMP").isRefused("1772359200000")
+
+    def in(name: String) = folder(s"$name/a.csv" -> "n\n1")
+    in("day=2026-03-02 old").onto("n INT, day DATE").isRefused("2026-03-02 old")
+    in("zip=02134").onto("n INT, zip INT").isRefused("02134")
+    in("month=01").onto("n INT, month INT").gives("1|1")
+  }
+
+  @Test def everyHeaderIsComparedWithTheFirst(): Unit = {
+    def two(first: String, second: String) =
+      folder("a.csv" -> s"$first\n0,Oslo,Rome\n", "b.csv" -> s"$second\n1,Rome,Oslo\n")
+    val columns = "parcel INT, origin STRING, target STRING"
+    two(",origin,target", ",target,origin").isRefused("b.csv")
+    two(",origin,target", "7,Bern,Graz").isRefused("b.csv")
+    two("No,origin,target", "No,target,origin").schema(columns).isRefused("b.csv")
+    two("parcel, origin, target", "parcel, target, origin").schema(columns).isRefused("b.csv")
+    two("No,target,origin", "No,target,origin").schema(columns).isRefused("a.csv", "order")
+    two("No,origin,target", "no,\"origin\",target")
+      .schema(columns)
+      .gives("0|Oslo|Rome", "1|Rome|Oslo")
+    folder("a.csv" -> "x,y\n", "b.csv" -> "a,b\nx,y\n")
+      .schema("a STRING, b STRING")
+      .isRefused("b.csv")
+    folder("a.csv" -> "From,To,c\nx,y,z\n")
+      .schema("a STRING, b STRING, c STRING")
+      .isRefused("--option header=true")
+  }
+
+  @Test def aFirstLineThatMayBeARowOrHaveAnotherSeparatorNeedsAnOption(): Unit = {
+    val bare = folder("part-0.csv" -> "1,Oslo,2026-03-01\n2,Rome,2026-03-02\n")
+    bare.isRefused("part-0.csv", "--option header=false")
+    bare.option("header=false").gives("1|Oslo|2026-03-01", "2|Rome|2026-03-02")
+    folder("a.csv" -> "id,2026\n1,5\n").gives("1|5")
+
+    val german = folder("a.csv" -> "id;price, net\n1;7,25\n")
+    german.isRefused("a.csv", "--option sep=';'")
+    german.option("sep=;").gives("1|7,25")
+    folder("a.csv" -> "id,a;b\n1,x\n").gives("1|x")
+  }
+
+  @Test def anAppendLooksOnlyAtTheHeadersOfNewFiles(): Unit = {
+    val days = folder("day=1/a.csv" -> "Oslo,Rome\n").schema("a STRING, b STRING")
+    def find(table: Option[StructType], loaded: Seq[PartitionFolder]) =
+      new SourceFinder(loads.spark, days.origin).find(table, loaded).without(loaded)
+    val first = find(None, Nil)
+    val loaded = Using.resource(new Workers(1))(Survey.of(first, _)).folders
+    loads.write(days.dir.resolve("day=2/a.csv"), "a,b\nBern,Graz\n".getBytes)
+    assertEquals(Seq(Seq("Bern", "Graz", "2")), loads.rowsOf(find(Some(first.schema), loaded)))
+  }
+
+  @Test def parquetFilesInOtherUnitsAreRefused(): Unit = {
+    def moment(kind: String) = s"'2026-03-01 10:00:00'::$kind"
+    val pairs = Seq(
+      moment("TIMESTAMP_NS") -> moment("TIMESTAMP"),
+      moment("TIMESTAMP_NS") -> moment("TIMESTAMP_MS"),
+      moment("TIMESTAMP_NS") -> "1::BIGINT",
+      "1::BIGINT" -> "1.25::DECIMAL(18,2)",
+      "1::SMALLINT" -> "70000",
+      "1" -> "DATE '2026-03-01'",
+      "1.5::DECIMAL(9,1)" -> "1.25::DECIMAL(9,2)"
+    )
+    for ((one, other) <- pairs; shape <- Seq("%s v", "[{'x': %s}] v")) {
+      val (first, second) = (shape.format(one), shape.format(other))
+      parquet(first, second).isRefused("1.parquet")
+      parquet(second).copy(table = Some(parquet(first).run().columns)).isRefused("0.parquet")
+    }
+    parquet("70000 v").schema("v SMALLINT").isRefused("0.parquet")
+    parquet("1::SMALLINT v", "70000 v").schema("v INT").gives("1", "70000")
+    parquet(s"${moment("TIMESTAMP")} v", s"${moment("TIMESTAMP_MS")} v")
+      .gives("2026-03-01 10:00:00", "2026-03-01 10:00:00")
+  }
+
+  @Test def oneFilesQuotingDoesNotChangeAnothersValues(): Unit = {
+    val usual = "id,note\n1,\"a 5\"\" pipe\"\r\n2,\"\\\\depot\\scans\"\r\n3,ok\r\n"
+    folder("a.csv" -> usual).gives("1|a 5\" pipe", "2|\\\\depot\\scans", "3|ok")
+    folder("a.csv" -> usual, "b.csv" -> "id,note\n8,\"say \\\"hi\\\"\"\n")
+      .isRefused("a.csv", "b.csv")
+    folder("a.csv" -> usual, "b.csv" -> "id,note\n8,\"two\nlines\"\n").isRefused("a.csv")
+
+    val either = folder("a.csv" -> "id,note\n1,\"c:\\\\x, y\"\n")
+    either.isRefused("--option escape=")
+    either.option("escape=\\").gives("1|c:\\x, y")
+    folder("a.csv" -> "id,note\n1,\"a \"b\", c\"\n").isRefused("a.csv, line 2")
+    folder("a.csv" -> "a,b\nx,\"y\nz,w\"\n").option("multiLine=false").isRefused("a.csv, line 2")
+    folder("a.csv" -> "\"Parcel\nNo\";state\r\n1;ok\r\n").gives("1|ok")
+  }
+
+  @Test def aRowOfNullsIsNotTakenForAnEmptyLine(): Unit = {
+    folder("a.tsv" -> "a\tb\n\t\n1\t2\n").gives("null|null", "1|2")
+    val single = folder("a.csv" -> "a\n1\n\n2\n\n")
+    single.isRefused("a.csv, line 3", "mode=DROPMALFORMED")
+    single.option("mode=DROPMALFORMED").gives("1", "2")
+  }
+
+  @Test def aDecimalCommaNeedsItsLocale(): Unit = {
+    val columns = "n INT, euros DECIMAL(10,3)"
+    def csv(separator: String, amount: String) =
+      folder("a.csv" -> s"n${separator}euros\n1$separator\"$amount\"\n").schema(columns)
+    csv(";", "7,25").isRefused("'7,25'", "--option locale=de")
+    csv(";", "7,250").isRefused("--option locale=de")
+    csv(",", "7,25").isRefused("--option locale=de")
+    csv(",", "1,234.5").gives("1|1234.500")
+    csv(";", "1.007,25").option("locale=de").gives("1|1007.250")
+    csv(";", "12.5").option("locale=de").isRefused("'12.5'")
+    folder("a.csv" -> "n;euros\n1;7,25\n").onto(columns).isRefused("--option locale=de")
+    folder("a.json" -> """{"euros": "7,25"}""").onto(columns).isRefused("--option locale=de")
+  }
+
+  @Test def aFolderDoesNotReplaceAFilesOwnValues(): Unit = {
+    val day = "date=2026-03-08"
+    def csv(date: String) = folder(s"$day/a.csv" -> s"id,Date,n\n1,$date,2\n")
+    val late = csv("2026-03-07")
+    late.isRefused("a.csv", "'2026-03-07'", "--option recursiveFileLookup=true")
+    val alone = late.copy(origin = Origin(s"${late.dir}/$day/a.csv"))
+    alone.isRefused("'2026-03-07'")
+    alone.option("recursiveFileLookup=true").gives("1|2026-03-07|2")
+    csv("2026-03-08 17:45:00").isRefused("17:45")
+    val table = "id INT, date DATE, n INT"
+    late.onto(table).isRefused("'2026-03-07'")
+    for (
+      load <- Seq(csv("2026-03-08"), csv("2026-03-08").onto(table), csv("2026-03-08").schema(table))
+    )
+      load.gives("1|2026-03-08|2")
+    folder(s"$day/a.csv" -> "id,date\n1,2026-03-08,more\n").isRefused("line 2")
+
+    folder("day=1/a.json" -> """{"day": 9, "n": 1}""").isRefused("'9'")
+    folder("day=1/a.json" -> """{"Day": 9, "n": 1}""").onto("n INT, day INT").isRefused("'9'")
+    folder("value=a/a.txt" -> "line").isRefused("'line'")
+    val months = folder()
+    loads.exported(months.dir.resolve("month=03/a.parquet"), "SELECT 1 n, 3 AS month")
+    months.gives("1|03")
+    loads.exported(months.dir.resolve("month=04/a.parquet"), "SELECT 1 n, 5 AS month")
+    months.isRefused("month=04", "'5'")
+  }
+
+  @Test def aMisspeltOptionIsRefused(): Unit = {
+    val file = folder("a.csv" -> "id,city\n1,Oslo\n2,Rome,Italy\n")
+    file.option("mode=DROP_MALFORMED").isRefused("DROP_MALFORMED", "DROPMALFORMED")
+    file.option("mode=dropMalformed").gives("1|Oslo")
+    val sound = folder("a.csv" -> "id,city\n1,NA\n")
+    sound.option("nullValues=NA").isRefused("nullValues")
+    sound.option("locale=de_DE").isRefused("de_DE")
+    sound.option("encoding=ansi").isRefused("ansi")
+    sound.option("NULLVALUE=NA").gives("1|null")
+    parquet("1 n").option("mergeSchemas=true").isRefused("mergeSchemas")
+  }
+
+  private case class Load(dir: Path, origin: Origin, table: Option[StructType] = None) {
+    def option(setting: String): Load = {
+      val (key, value) = setting.span(_ != '=')
+      copy(origin = origin.copy(options = origin.options + (key -> value.tail)))
+    }
+
+    def schema(ddl: String): Load = copy(origin = origin.copy(schema = Some(ddl)))
+
+    def onto(ddl: String): Load = copy(table = Some(StructType.fromDDL(ddl)))
+
+    def run(): Loads.Loaded = loads(origin, table)
+
+    def gives(lines: String*): Unit = assertEquals(lines.toList, run().lines.toList)
+
+    def isRefused(words: String*): Unit = {
+      val message = assertThrows(classOf[UserError], () => run()).getMessage
+      assertThat(message).hasLineCount(1)
+      assertThat(message).contains(words: _*)
+    }
+  }
+
+  private def folder(files: (String, String)*): Load =
+    folderOf(files.map { case (name, text) => name -> text.getBytes(UTF_8) }: _*)
+
+  private def folderOf(files: (String, Array[Byte])*): Load = {
+    val dir = Files.createDirectory(root.resolve(s"t${counter.next()}"))
+    for ((name, bytes) <- files) loads.write(dir.resolve(name), bytes)
+    Load(dir, Origin(s"$dir"))
+  }
+
+  /** Files of one row each, with these lists of columns in DuckDB's SQL. */
+  private def parquet(rows: String*): Load = {
+    val load = folder()
+    for ((row, i) <- rows.zipWithIndex)
+      loads.exported(load.dir.resolve(s"$i.parquet"), s"SELECT $row")
+    load
+  }
+}
