@@ -25,7 +25,7 @@ without a heartbeat. So a folder in which someone has seen all of a save keeps i
 An undo removes only the files that the plan names. If another tool has written where old files belong, they are left in `.carpool-kept-…`.
 
 `InterruptedSaveTest` kills each kind of save at each of its steps, kills the recovery too, and overlaps each pair of saves at each step. It runs on a local folder, partly through
-Hadoop's generic calls. It cannot show a real power loss, and no object store was tried.
+Hadoop's generic calls. Three kinds of save were also killed and overtaken at each rename on a small HDFS, by hand. Neither can show a real power loss, and no object store was tried.
 
 ## What is left
 

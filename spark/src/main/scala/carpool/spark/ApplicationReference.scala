@@ -37,7 +37,8 @@ private final class ApplicationReference(record: JobRecord, reference: Reference
         None
       )
     val desk = new Desk(session, this, job, launch, decisions.salt, functionSalt = "")
-    new ApplicationProcess(job, desk).await()
+    try new ApplicationProcess(job, desk).await()
+    catch { case failure: UserError => throw reference.outage.getOrElse(failure) }
     desk.output.files.forEach { file =>
       val target = folder.resolve(file.name)
       Files.createDirectories(target.getParent)

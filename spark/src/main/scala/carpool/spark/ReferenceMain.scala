@@ -10,7 +10,7 @@ import scala.jdk.OptionConverters._
 import scala.util.Using
 
 import carpool.planner.Limits.ENOUGH_PARTITIONS
-import carpool.pool.{Job, JobRecord, Pool, StoredFile, UserError}
+import carpool.pool.{Job, JobRecord, Pool, StoredFile, UnavailableException, UserError}
 import carpool.spark.columnar.{BlockDecoder, BlockSink, Shares}
 import carpool.spark.plan.{Binder, JobPlan, Stage}
 import carpool.spark.stream.Counters
@@ -76,6 +76,9 @@ object ReferenceMain {
 private class Reference(download: (StoredFile, Path) => Unit, scratch: Path) extends Binder {
   private val finished = mutable.Map.empty[String, Shares]
 
+  /** Why a chunk was out of reach. A program learns only the words, and fails in its own way. */
+  @volatile var outage: Option[UnavailableException] = None
+
   def write(plan: JobPlan, folder: Path): Unit = write(plan.unrolled(fetch), plan.format, folder)
 
   def write(last: Stage, format: PartFormat, folder: Path): Unit = {
@@ -94,7 +97,12 @@ private class Reference(download: (StoredFile, Path) => Unit, scratch: Path) ext
 
   override def chunk(file: StoredFile): BlockSource = {
     val copy = scratch.resolve(file.digest.hex)
-    if (Files.notExists(copy)) download(file, copy)
+    try if (Files.notExists(copy)) download(file, copy)
+    catch {
+      case unavailable: UnavailableException =>
+        outage = Some(unavailable)
+        throw unavailable
+    }
     Reference.FileSource(copy.toString)
   }
 

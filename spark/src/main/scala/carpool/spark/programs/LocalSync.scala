@@ -12,7 +12,7 @@ import org.apache.hadoop.fs.{FileSystem, Path}
 
 /**
  * Puts on the disk what Hadoop has written to a local or mounted folder, which Hadoop itself never
- * does. A path that has been removed meanwhile needs no sync.
+ * does. A path that has been removed meanwhile needs no sync, nor does one that we may not read.
  */
 private[programs] object LocalSync {
 
@@ -50,5 +50,5 @@ private[programs] object LocalSync {
         Folders.list(path).forEach(contents(_))
         folder(path)
       } else if (Files.isRegularFile(path)) DurableFiles.sync(path)
-    catch { case _: NoSuchFileException => () }
+    catch { case _: NoSuchFileException | _: AccessDeniedException => () }
 }

@@ -57,7 +57,7 @@ final class StagingFolder(
 
   private val pending = {
     val operation =
-      if (replaced.nonEmpty) "overwrite files in"
+      if (replaced.exists(files.exists)) "overwrite files in"
       else if (replacesPartitions) "overwrite partitions in"
       else "write files to"
     recorder.begin(new Write(operation, target.toString), Some(root))
