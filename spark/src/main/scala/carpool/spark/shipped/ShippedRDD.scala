@@ -30,7 +30,7 @@ final case class Code(rows: RDD[InternalRow], settings: Seq[(String, String)])
 final case class Cargo(workspace: Broadcast[Workspace], values: Seq[Broadcast[PackedValue]]) {
 
   /** A task keeps to one copy of the program's files, even if another task finds it damaged. */
-  @transient lazy val current: Workspace = workspace.value.current
+  @transient lazy val current: Workspace = workspace.value.intact()
 
   def unpacker(sources: Map[String, BlockSource]): Unpacker =
     new Unpacker(current, values, sources)
@@ -52,7 +52,6 @@ private final class ShippedRDD(
 
   override def compute(split: Partition, task: TaskContext): Iterator[InternalRow] = {
     val input = split.asInstanceOf[ShippedInput]
-    cargo.current.verify()
     CheckedRowQueues.install()
     val unpack = cargo.unpacker(input.sources)
     val (thread, before) = (Thread.currentThread, Thread.currentThread.getContextClassLoader)

@@ -57,7 +57,13 @@ final class Workspace(
   }
 
   /** This one, or after damage another that unpacks the same files afresh. */
-  def current: Workspace = if (synchronized(damage) == null) this else replacement.current
+  def intact(): Workspace = {
+    try latest.verify()
+    catch { case _: DamagedFileException => () }
+    latest
+  }
+
+  private def latest: Workspace = if (synchronized(damage) == null) this else replacement.latest
 
   @transient lazy val classLoader: ProgramClassLoader =
     new ProgramClassLoader(searchPath(".jar").map(_.toUri.toURL), getClass.getClassLoader)
