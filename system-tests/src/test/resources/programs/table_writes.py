@@ -37,6 +37,8 @@ def several_inserts():
     for source in ["FROM open", "WITH c AS (SELECT * FROM open) FROM c"]:
         refusal = outcome(lambda: sql(f"{source} {keep} {move}"), "put the overwrite last")
         show(f"overwrite first, {refusal}", "open", "archive")
+    export = f"INSERT OVERWRITE DIRECTORY '{sys.argv[1]}-export' USING parquet SELECT *"
+    show(f"export, {outcome(lambda: sql(f'FROM open {keep} {export}'), 'overwrite last')}", "open")
     sql(f"FROM open {move} {keep}")
     show("overwrite last", "open", "archive")
     sql("FROM open INSERT INTO open SELECT 5, 5 INSERT OVERWRITE archive SELECT *")

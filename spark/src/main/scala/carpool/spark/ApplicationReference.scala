@@ -10,6 +10,7 @@ import scala.util.Using
 import carpool.link.Digest
 import carpool.pool._
 import carpool.shuffle.worker.Folders
+import carpool.spark.output.ParquetPart
 import carpool.spark.plan.Stage
 import carpool.spark.shipped.{ApplicationProcess, Desk, Host, Launch, Request}
 import carpool.spark.task.{BlockSource, PartFormat}
@@ -69,7 +70,7 @@ private final class ApplicationReference(record: JobRecord, reference: Reference
 
   override def publish(stage: Stage): Seq[StoredFile] = synchronized {
     val parts = Files.createTempDirectory(scratch, "parts")
-    reference.write(stage, PartFormat.Parquet(stage.schema), parts)
+    reference.write(stage, PartFormat.Parquet(ParquetPart.withDistinctNames(stage.schema)), parts)
     Folders.list(parts).asScala.toSeq.sorted.map { part =>
       val file = new StoredFile(
         s"${part.getFileName}",

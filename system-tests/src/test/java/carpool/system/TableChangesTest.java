@@ -103,6 +103,7 @@ class TableChangesTest {
         .containsExactly(
             "overwrite first, refused: 1:1 2:2 | none",
             "overwrite first, refused: 1:1 2:2 | none",
+            "export, refused: 1:1 2:2",
             "overwrite last: 1:1 | 2:2",
             "append first: 1:1 5:5 | 1:1",
             "two partitions: 7:1 8:5",

@@ -4,6 +4,8 @@ import carpool.pool.UserError
 import carpool.spark.plan.{Snapshot, StoredTable}
 import org.apache.spark.sql.catalyst.optimizer.InlineCTE
 import org.apache.spark.sql.catalyst.plans.logical._
+import org.apache.spark.sql.execution.command.InsertIntoDataSourceDirCommand
+import org.apache.spark.sql.execution.datasources.InsertIntoDataSourceCommand
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation
 
 /**
@@ -42,11 +44,11 @@ private object MultiInsert {
           )
       }
 
-      val reading = insert.transformUpWithSubqueries {
+      val reading = withQuery(insert)(_.transformUpWithSubqueries {
         case scan @ StoredTable(table, _) => fixed(scan, table)
         case scan: DataSourceV2Relation =>
           stored(scan).fold[LogicalPlan](scan)(table => fixed(scan, table.snapshot))
-      }
+      })
       Some(reading)
         .collect { case write: V2WriteCommand => (write, write.table, stored(write.table)) }
         .collect {
@@ -57,6 +59,13 @@ private object MultiInsert {
         .getOrElse(reading)
     }
   )
+
+  /** Some of Spark's commands do not have their query as a child. */
+  private def withQuery(insert: LogicalPlan)(change: LogicalPlan => LogicalPlan) = insert match {
+    case folder: InsertIntoDataSourceDirCommand => folder.copy(query = change(folder.query))
+    case sink: InsertIntoDataSourceCommand => sink.copy(query = change(sink.query))
+    case _ => change(insert)
+  }
 
   private def stored(relation: LogicalPlan): Option[PoolTable.Stored] = Some(relation)
     .collect { case v2: DataSourceV2Relation => v2.table }

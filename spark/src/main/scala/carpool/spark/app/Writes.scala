@@ -29,7 +29,7 @@ private final class Writes(application: Application) {
   /** @param rewrite says what the write replaces, once its rows are known */
   def toTable(session: classic.SparkSession, query: LogicalPlan, table: TableShape, mode: SaveMode)(
       rewrite: Parts => Rewrite
-  ): Unit = published(session, table.asSaved(query), table.name) { parts =>
+  ): Unit = unlessIgnored(mode)(published(session, table.asSaved(query), table.name) { parts =>
     // Each source lasts only while its parts are open.
     def saveWith(replaced: Rewrite, todo: List[SparedRows], done: Seq[Remainder]): Unit =
       todo match {
@@ -44,7 +44,7 @@ private final class Writes(application: Application) {
       val replaced = if (launch.isReference) Rewrite.Nothing else rewrite(parts)
       saveWith(replaced, replaced.spared, Nil)
     }
-  }
+  })
 
   /** It adds nothing to the job's output. */
   def withoutRows(table: TableShape, mode: SaveMode, rewrite: Rewrite): Unit =
@@ -59,6 +59,11 @@ private final class Writes(application: Application) {
       } else deliver(session, write)
     }
 
+  /** A write in that mode does nothing if someone else has created its table meanwhile. */
+  private def unlessIgnored(mode: SaveMode)(write: => Unit): Unit =
+    try write
+    catch { case _: TableAlreadyExistsException if mode == SaveMode.Ignore => () }
+
   private def save(table: TableShape, mode: SaveMode, rewrite: Rewrite, spared: Seq[Remainder])(
       source: => Source
   ): Unit =
@@ -67,10 +72,7 @@ private final class Writes(application: Application) {
       mode match {
         case SaveMode.Overwrite => tables.overwrite(table, source, rewrite)
         case SaveMode.Append => tables.append(table, source, rewrite, spared)
-        case SaveMode.ErrorIfExists => tables.create(table, source)
-        case SaveMode.Ignore =>
-          try tables.create(table, source)
-          catch { case _: TableAlreadyExistsException => () }
+        case SaveMode.ErrorIfExists | SaveMode.Ignore => tables.create(table, source)
       }
       CacheRenewal(SparkSession.active, tables)
     }
