@@ -82,6 +82,9 @@ def column_names():
     frame.write.partitionBy("id").saveAsTable("cases")
     frame.write.json(sys.argv[1])
     print("cases:", rows(sql("SELECT id, ID FROM cases")), "|", rows(spark.read.text(sys.argv[1])))
+    frame.write.partitionBy("id").parquet(sys.argv[1] + "-folders")
+    read = spark.read.json(sys.argv[1]), spark.read.parquet(sys.argv[1] + "-folders")
+    print("cases read:", " | ".join(rows(files.select("id", "ID")) for files in read))
     spark.conf.unset("spark.sql.caseSensitive")
 
     def with_ids(*ids):

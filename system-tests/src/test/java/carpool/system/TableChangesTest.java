@@ -113,6 +113,7 @@ class TableChangesTest {
             "odd partitions: 2:4DFC 2:None",
             "observed: 2",
             "cases: 1:2 | {\"id\":1,\"ID\":2}",
+            "cases read: 1:2 | 1:2",
             "field ids: 1:2 2:1",
             "made again: refused",
             "replaced: refused",

@@ -70,7 +70,8 @@ class Definitions(Steps):
             return None
         self.model.held = name
         self.planned[:0] = ["make_namesake", "read_held_frame"]
-        return Step(f"frames.update(held=spark.table({name!r}))")
+        # Spark Connect looks a frame's table up at each action, but a view keeps the frame's plan.
+        return Step(f"spark.table({name!r}).createOrReplaceTempView('held')")
 
     def make_namesake(self):
         name, table = self.model.held, self.model.tables[self.model.held]
@@ -84,7 +85,7 @@ class Definitions(Steps):
 
     def read_held_frame(self):
         """What stock Spark does depends on its file caches, but the guide promises a refusal."""
-        return Step("rows(frames.pop('held'))", ["frames['a refusal']"])
+        return Step("rows(spark.table('held'))", ["frames['a refusal']"])
 
     def rename(self):
         name, table = self._table()

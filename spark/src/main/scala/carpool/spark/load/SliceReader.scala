@@ -27,8 +27,12 @@ final class SliceReader(relation: HadoopFsRelation, schema: StructType, mode: St
   private val state = relation.sparkSession.sessionState
   private lazy val conf = state.newHadoopConf()
   private val folderColumns = relation.partitionSchema
-  private val fileColumns =
-    StructType(relation.dataSchema.filterNot(c => folderColumns.exists(sameName(c.name))))
+
+  /** A folder's column hides the file's, unless the schema tells the two apart by their case. */
+  private val fileColumns = StructType(relation.dataSchema.filterNot { column =>
+    folderColumns.names.contains(column.name) ||
+    folderColumns.exists(sameName(column.name)) && schema.count(sameName(column.name)) < 2
+  })
 
   private val pathColumns = schema.filter(_ == Source.PathColumn)
 
@@ -112,7 +116,7 @@ final class SliceReader(relation: HadoopFsRelation, schema: StructType, mode: St
   /** Readers put folder columns last, wherever the table has them. */
   private def inTableOrder(rows: Iterator[InternalRow]): Iterator[InternalRow] = {
     val asRead = fileColumns ++ folderColumns ++ pathColumns
-    val ordinals = schema.map(c => asRead.indexWhere(sameName(c.name))).toIndexedSeq
+    val ordinals = schema.map(c => placeOf(c.name, asRead)).toIndexedSeq
     if (ordinals == asRead.indices) rows
     else {
       val reordered = ProjectingInternalRow(schema, ordinals)
@@ -141,6 +145,12 @@ private object SliceReader {
   val Refuse = "FAILFAST"
 
   private val MalformedColumn = "_carpool_malformed_record"
+
+  /** Prefers the very name, since a case-sensitive session may have both `m` and `M`. */
+  private[load] def placeOf(name: String, columns: Seq[StructField]): Int =
+    Some(columns.indexWhere(_.name == name))
+      .filter(_ >= 0)
+      .getOrElse(columns.indexWhere(sameName(name)))
 
   private def sameName(name: String)(column: StructField): Boolean =
     column.name.equalsIgnoreCase(name)

@@ -37,7 +37,7 @@ final class Source private[load] (
 
   /** The columns that come from `key=value` folders, the outermost first. */
   val folderColumns: StructType = StructType(relation.partitionSchema.map { column =>
-    schema.find(_.name.equalsIgnoreCase(column.name)).get
+    schema(SliceReader.placeOf(column.name, schema))
   })
 
   /** Each file as one slice: by the values of their folders, and then by name. */
