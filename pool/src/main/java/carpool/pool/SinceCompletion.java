@@ -63,7 +63,7 @@ record SinceCompletion(
       return Stream.empty();
     }
     return reader.decisions().tableSegments().entrySet().stream()
-        .filter(read -> !reader.job().needs().containsKey(read.getKey()))
+        .filter(read -> !isAnOutput(read.getKey(), reader))
         .filter(read -> !read.getKey().startsWith(Names.CACHED_FILES_PREFIX))
         .flatMap(
             read ->
@@ -73,6 +73,12 @@ record SinceCompletion(
                     .stream()
                     .flatMap(table -> table.segmentIds().stream())
                     .filter(id -> !read.getValue().contains(id)));
+  }
+
+  /** A needed program's output does not hide a table that the program wrote to. */
+  private boolean isAnOutput(String table, JobRecord reader) {
+    JobRecord needed = latest.get(reader.job().needs().get(table));
+    return needed != null && !CatalogWrites.hasSavedTo(needed.program().writes(), table);
   }
 
   private Stream<JobRecord> withNeeds(JobRecord record) {
