@@ -4,7 +4,7 @@
 
 **Cause.** Nothing checked that other machines see a `file:` path.
 
-**Fix.** Before a save writes any file, every node that is up looks for its staging folder (`SharedFolders`). The save is refused if one misses it, or if no second machine answers. A DataFrame that is saved whole within the working folder is allowed with a note.
+**Fix.** Before a save writes any file, every node that is up looks for its staging folder (`SharedFolders`). The save is refused if one misses it, or if no second machine answers within two minutes. A DataFrame that is saved whole within the working folder is allowed with a note.
 
 **Test.** `SharedFoldersTest`, `StoreTest` and `LocalSavesTest`.
 

@@ -7,10 +7,12 @@ import carpool.pool.UserError;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -18,6 +20,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 
 /**
  * Finds out whether a local path is on a file system that the pool's machines share. A program
@@ -26,6 +29,7 @@ import java.util.function.IntFunction;
 public final class SharedFolders {
   private static final String STAGING_PREFIX = ".carpool-staging-";
   private static final long TIMEOUT_SECONDS = 30;
+  private static final long RETRY_MILLIS = 200;
 
   /** Once two machines have seen the folder, a silent node must not hold up every save for long. */
   private static final long STRAGGLER_SECONDS = 2;
@@ -39,41 +43,58 @@ public final class SharedFolders {
    * True if the pool has one machine, or if at least two see the folder and no node misses it.
    *
    * @param ask has the node with that id look for the folder
+   * @param patience for how long to keep asking, so that a brief fault of the network fails no save
    * @throws UserError if too few nodes answer
    */
   public static boolean isShared(
       Path folder,
       Collection<NodeSpec> nodes,
-      Set<Integer> live,
-      IntFunction<CompletableFuture<Boolean>> ask)
+      Supplier<Set<Integer>> live,
+      IntFunction<CompletableFuture<Boolean>> ask,
+      Duration patience)
       throws InterruptedException {
     if (nodes.stream().map(NodeSpec::host).distinct().count() < 2) {
       return true;
     }
+    long startNanos = System.nanoTime();
+    while (true) {
+      Set<Integer> up = live.get();
+      Optional<Boolean> verdict =
+          poll(nodes.stream().filter(n -> up.contains(n.id())).toList(), ask);
+      if (verdict.isPresent()) {
+        return verdict.get();
+      }
+      if (System.nanoTime() - startNanos >= patience.toNanos()) {
+        throw new UserError(
+            "cannot save in %s: no other machine has answered whether it shares that folder. Try again when one is up."
+                .formatted(folder.getParent()));
+      }
+      Thread.sleep(RETRY_MILLIS);
+    }
+  }
+
+  /** Empty if too few answer. */
+  private static Optional<Boolean> poll(
+      List<NodeSpec> nodes, IntFunction<CompletableFuture<Boolean>> ask)
+      throws InterruptedException {
     record Answer(String host, Boolean sees) {}
     BlockingQueue<Answer> answers = new LinkedBlockingQueue<>();
-    List<NodeSpec> asked = nodes.stream().filter(node -> live.contains(node.id())).toList();
-    for (NodeSpec node : asked) {
+    for (NodeSpec node : nodes) {
       ask.apply(node.id()).handle((sees, failure) -> answers.add(new Answer(node.host(), sees)));
     }
     Set<String> seenBy = new HashSet<>();
-    for (int i = 0; i < asked.size(); i++) {
+    for (int i = 0; i < nodes.size(); i++) {
       Answer answer =
           answers.poll(seenBy.size() < 2 ? TIMEOUT_SECONDS : STRAGGLER_SECONDS, TimeUnit.SECONDS);
       if (answer == null) {
         break;
       } else if (Boolean.FALSE.equals(answer.sees())) {
-        return false;
+        return Optional.of(false);
       } else if (answer.sees() != null) {
         seenBy.add(answer.host());
       }
     }
-    if (seenBy.size() < 2) {
-      throw new UserError(
-          "cannot save in %s: no other machine has answered whether it shares that folder. Try again when one is up."
-              .formatted(folder.getParent()));
-    }
-    return true;
+    return seenBy.size() < 2 ? Optional.empty() : Optional.of(true);
   }
 
   /** A node's side. It looks for nothing but a staging folder. */

@@ -9,9 +9,11 @@ import carpool.link.UnreachableException;
 import carpool.pool.NodeSpec;
 import carpool.pool.UserError;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -35,12 +37,27 @@ class SharedFoldersTest {
         .isInstanceOf(UserError.class);
   }
 
+  @Test
+  void aBriefFaultOfTheNetworkIsWaitedOut() throws InterruptedException {
+    var calls = new AtomicInteger();
+    IntFunction<CompletableFuture<Boolean>> ask =
+        node -> calls.incrementAndGet() <= HOSTS.size() ? LOST : completedFuture(true);
+    assertThat(isShared(HOSTS, ask, Duration.ofHours(1))).isTrue();
+  }
+
   private static boolean isShared(List<String> hosts, IntFunction<CompletableFuture<Boolean>> ask)
+      throws InterruptedException {
+    return isShared(hosts, ask, Duration.ZERO);
+  }
+
+  private static boolean isShared(
+      List<String> hosts, IntFunction<CompletableFuture<Boolean>> ask, Duration patience)
       throws InterruptedException {
     List<NodeSpec> nodes =
         IntStream.range(0, hosts.size())
             .mapToObj(id -> new NodeSpec(id, "n", "mid", 0, hosts.get(id), "", 1, 1, 1, 1, "/"))
             .toList();
-    return SharedFolders.isShared(Path.of("/data/staging"), nodes, Set.of(0, 1, 2, 3), ask);
+    return SharedFolders.isShared(
+        Path.of("/data/staging"), nodes, () -> Set.of(0, 1, 2, 3), ask, patience);
   }
 }

@@ -61,8 +61,9 @@ private final class Application {
     SharedFolders.isShared(
       folder,
       pool.spec.nodes,
-      pool.membership.live,
-      store.seesFolder(_, folder)
+      () => pool.membership.live,
+      store.seesFolder(_, folder),
+      java.time.Duration.ofMinutes(2)
     )
 
   private def download(file: StoredFile): BlockSource = () => {
