@@ -8,8 +8,10 @@ failed with "no intact copy".
 **Fix.** `Uploader.lease` precedes the commit of every load, shard, written table and shipped file. It now asks every holder whether it still has its copies
 (`ConfirmedCopies`), makes up the copies of any blob that would not survive the loss of a failure domain, and asks again. If a blob has no copy left, the command
 fails and the old table stays. Holders that have left the pool are taken off the lists of the blobs that are repaired, and a night's files are submitted with their new holders.
+The last shard of a load likewise does not complete it if an earlier shard has lost all copies of a chunk, and names the shards to run again.
 
-**Tests.** `DurabilityTest.aLoadCannotCommitAChunkWhoseHoldersHaveEachLostTheirDisk` and `aLoadMakesUpTheCopiesThatWereLostBeforeItsCommit`.
+**Tests.** `DurabilityTest.aLoadCannotCommitAChunkWhoseHoldersHaveEachLostTheirDisk` and `aLoadMakesUpTheCopiesThatWereLostBeforeItsCommit`,
+and `ShardedLoadTest.aLoadIsNotCompletedWithAShardWhoseChunksAreLost`.
 
 **Not chosen.** Asking only the holders that have restarted would miss a disk that fails under a running daemon. Reading every chunk through again would double a load's disk work.
 

@@ -36,6 +36,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -231,6 +232,15 @@ public final class Uploader implements Closeable {
       }
       lease = fresh;
     }
+  }
+
+  /** Of files that were stored earlier, those that none of their holders has any more. */
+  public Set<StoredFile> lostAmong(List<StoredFile> files) {
+    ConfirmedCopies copies = new ConfirmedCopies(stores(), files, pool.spec()::has);
+    return files.stream()
+        .filter(file -> copies.of(file).isEmpty())
+        .filter(file -> file.holders().stream().noneMatch(copies::isSilent))
+        .collect(Collectors.toSet());
   }
 
   /** A file that this returned, with the holders that it has after {@link #lease}. */

@@ -109,6 +109,16 @@ public final class ShardedLoads {
     return indexes(load).filter(shard -> !stored.contains(pathOf(load, shard))).boxed().toList();
   }
 
+  /** The shards by index, once all of them are stored and until the load is completed. */
+  public Optional<List<Segment>> allShards(ShardedLoad load) {
+    if (!missing(load).isEmpty()) {
+      return Optional.empty();
+    }
+    List<Segment> shards =
+        storedShards(load).stream().map(it -> it.value().segments().get(0)).toList();
+    return Optional.of(shards).filter(it -> it.size() == load.shards());
+  }
+
   /**
    * Moves the load into its table, if every shard is stored. Any process may try at any time.
    *

@@ -127,6 +127,27 @@ class ShardedLoadTest {
     assertThat(pool.tables()).doesNotContain("orphan");
   }
 
+  @Test
+  void aLoadIsNotCompletedWithAShardWhoseChunksAreLost() {
+    Path first = pool.oracle().makeTable("first_rows", ROWS.formatted(-20, -10));
+    Path second = pool.oracle().makeTable("second_rows", ROWS.formatted(-10, 0));
+    Object[] load = {"load", "--load-id", "a", "frail", "--shard"};
+    List<Path> older = blobs().stream().map(Path::getFileName).toList();
+    pool.carpool(load, "0/2", first).succeeds();
+    List<Path> copies = blobs().stream().filter(it -> !older.contains(it.getFileName())).toList();
+    assertThat(copies).isNotEmpty().allMatch(copy -> copy.toFile().delete());
+
+    pool.carpool(load, "1/2", second).failsSaying("Run these shards again: 0");
+
+    assertThat(pool.carpool(load, "0/2", first).succeeds().out()).contains("complete: 20 rows");
+  }
+
+  private List<Path> blobs() {
+    return pool.nodes().stream()
+        .flatMap(node -> node.folder().resolve("blobs").files().stream())
+        .toList();
+  }
+
   private Path makeShard(int index) {
     return pool.oracle()
         .makeTable("shard" + index, ROWS.formatted(index * SHARD_ROWS, (index + 1) * SHARD_ROWS));

@@ -54,7 +54,7 @@ final class ShardLoad(request: LoadRequest, shard: Shard, id: String, pool: Pool
           if (!loads.store(agreed, shard.index, segment, lease)) alreadyComplete(stamps)
           else {
             val stored = load.summary(draft, segment, uploader.wireBytes)
-            s"stored $name: $stored\n${complete(agreed)}"
+            s"stored $name: $stored\n${complete(agreed, uploader)}"
           }
         }
       }
@@ -101,11 +101,26 @@ final class ShardLoad(request: LoadRequest, shard: Shard, id: String, pool: Pool
     load.draft(source, survey, layouts, cutting.later.asScala.toSeq, cuts, uploader)
   }
 
-  private def complete(agreed: ShardedLoad): String = {
-    ParentCommand.haltIfGone()
+  /** An earlier shard may have waited for days, and its loss must not replace a good table. */
+  private def requireNoneLost(shards: Seq[Segment], uploader: Uploader): Unit = {
+    val lost = uploader.lostAmong(shards.flatMap(_.chunks.asScala).asJava)
+    val indexes = shards.indices.filter(shards(_).chunks.asScala.exists(lost.contains))
+    if (indexes.nonEmpty)
+      throw new UserError(
+        s"$name is stored, but the load cannot be completed, because the nodes have lost chunks of " +
+          s"other shards. Run these shards again: ${indexes.mkString(", ")}"
+      )
+  }
+
+  private def complete(agreed: ShardedLoad, uploader: Uploader): String = {
     loads
-      .complete(agreed)
+      .allShards(agreed)
       .toScala
+      .flatMap { shards =>
+        requireNoneLost(shards.asScala.toSeq, uploader)
+        ParentCommand.haltIfGone()
+        loads.complete(agreed).toScala
+      }
       .map(shards => completed(agreed, shards.asScala.toSeq))
       .getOrElse {
         if (loads.unfinished(request.table, id).isPresent) {
