@@ -8,6 +8,7 @@ nodes deleted the real chunks.
 **Fix.** `add`, `replace` and the daemon refuse a folder that is labelled as another pool's or another node's. Only a retired node's folder may be reused.
 For folders without a label, each keeper's `Position` now has an origin: the moment when the pool's root was created, which old logs have too. A keeper with another
 origin counts as one that does not answer. If the other two agree, it stops with a message, and its folder stays as it is.
+Another pool's list of nodes never replaces `pool.json`.
 A node without a label deletes the blobs that it found only if the catalog lists some of them on that node. Otherwise it keeps them for good (`unknown-blobs`).
 
 **Tests.** `KeeperTest.anotherPoolsLogIsRefusedHoweverFarItGoes`; in `WrongCatalogTest`, `aNodeRefusesTheFolderOfAnotherPoolOrNode` and

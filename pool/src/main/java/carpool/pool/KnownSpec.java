@@ -37,6 +37,9 @@ final class KnownSpec implements Supplier<PoolSpec> {
 
   /** Takes the nodes and keepers of a newer description, and returns the newest. */
   synchronized PoolSpec learn(PoolSpec newsOrNull) {
+    if (newsOrNull != null && !newsOrNull.id().equals(spec.id())) {
+      throw new WrongCatalogException("belongs to another pool, whose id is " + newsOrNull.id());
+    }
     if (newsOrNull != null && newsOrNull.changes().count() > spec.changes().count()) {
       save(poolDir, newsOrNull);
       spec = withNodesOf(newsOrNull, spec);

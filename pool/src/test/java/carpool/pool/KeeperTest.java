@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -210,6 +211,21 @@ class KeeperTest {
     keepers.wipe(2);
     keepers.startAll();
     assertThat(keepers.connectTo(2).catalog().tables()).containsExactly(confirmed);
+  }
+
+  @Test
+  void anotherPoolsListOfNodesDoesNotReplaceOurs() {
+    PoolSpec other = SamplePools.onePod(4, 0, 0, id -> "192.0.2." + (id + 1));
+    PoolSpec changed =
+        other.with(
+            other.nodes(),
+            other.keepers(),
+            new Changes(5, 0, List.of(), Map.of(), List.of()),
+            other.pairs());
+
+    assertThatThrownBy(() -> new KnownSpec(keepers.dir).learn(changed))
+        .isInstanceOf(WrongCatalogException.class);
+    assertThat(PoolSpec.read(keepers.dir)).isEqualTo(keepers.spec);
   }
 
   @Test

@@ -22,13 +22,17 @@ public enum Kind {
   /** Its port carries 2 Mbit/s each way. */
   THROTTLE,
   /** Its wall clock is set forwards or back, by a minute to a month, and later set right again. */
-  CLOCK_JUMP;
+  CLOCK_JUMP,
+  /** Bits flip in ZooKeeper's logs and snapshots, which the keeper then starts from. */
+  ROTTEN_KEEPER,
+  /** ZooKeeper's folder is deleted under its running daemon. */
+  WIPED_KEEPER;
 
   /** False for what is over at once, and for a client, whose own commands would have to wait. */
   boolean canLast(Role role) {
     return switch (this) {
       case KILL -> role.isNode() || role.isSeveralNodes() || role == Role.DAEMON;
-      case WIPED_DISK, OLD_DISK, FLIPPED_BITS -> false;
+      case WIPED_DISK, OLD_DISK, FLIPPED_BITS, ROTTEN_KEEPER, WIPED_KEEPER -> false;
       default -> role != Role.CLIENT;
     };
   }
@@ -47,6 +51,7 @@ public enum Kind {
       case PARTITION, ONE_WAY, LOSS, PARTIAL_PARTITION, LARGE_PACKET_LOSS, THROTTLE, CLOCK_JUMP ->
           role.isNode() || role == Role.CLIENT;
       case FULL_DISK, WIPED_DISK, OLD_DISK, FLIPPED_BITS -> role.isNode();
+      case ROTTEN_KEEPER, WIPED_KEEPER -> role == Role.KEEPER || role == Role.KEEPER_LEADER;
     };
   }
 }

@@ -12,6 +12,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -111,6 +112,37 @@ final class NodeDisk {
     return files(Jvm.executorTemp(node)).stream()
         .filter(file -> !file.getName().contains(".so"))
         .toList();
+  }
+
+  /** Damages one of ZooKeeper's logs or snapshots, or returns 0. A log's padding is spared. */
+  int flipKeeperBits(Random random) throws IOException {
+    List<File> files =
+        files(node.zooKeeper().resolve("data")).stream()
+            .filter(file -> file.getName().matches("(log|snapshot)\\.[0-9a-f]+"))
+            .toList();
+    if (files.isEmpty()) {
+      return 0;
+    }
+    Path file = Workload.pick(files, random).toPath();
+    byte[] bytes = Files.readAllBytes(file);
+    int used = bytes.length;
+    while (used > 0 && bytes[used - 1] == 0) {
+      used--;
+    }
+    if (used == 0) {
+      return 0;
+    }
+    bytes[random.nextInt(used)] ^= (byte) (1 << random.nextInt(8));
+    Files.write(file, bytes);
+    return 1;
+  }
+
+  /** Takes the folder away in one step, since its server is running. Returns how many files. */
+  int wipeKeeper() throws IOException {
+    Path gone = Files.move(node.zooKeeper(), Path.of(node.dir(), "wiped"));
+    int files = files(gone).size();
+    Folders.delete(gone);
+    return files;
   }
 
   boolean holdsIntact(StoredFile file) {

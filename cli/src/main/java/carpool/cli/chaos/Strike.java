@@ -1,9 +1,14 @@
 package carpool.cli.chaos;
 
+import carpool.cli.host.Deadline;
 import carpool.cli.host.LinkRate;
 import carpool.cli.host.ProcessStat;
+import carpool.link.PoolSecret;
 import carpool.pool.NodeSpec;
+import carpool.pool.PoolSpec;
+import carpool.pool.ServerCheck;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -22,6 +27,9 @@ final class Strike {
 
   /** Longer than a process takes to notice that its clock was set. */
   private static final long MIN_CLOCK_HOLD_MILLIS = 2_000;
+
+  private static final Duration KEEPER_TIMEOUT = Duration.ofMinutes(1);
+  private static final long KEEPER_POLL_MILLIS = 250;
 
   private final Testbed testbed;
   private final Blow blow;
@@ -70,6 +78,13 @@ final class Strike {
       case WIPED_DISK -> evidence(whileDown(NodeDisk::wipe), "files deleted");
       case OLD_DISK -> evidence(whileDown(NodeDisk::restore), "old files put back");
       case FLIPPED_BITS -> evidence(disk().flipBits(random), "files damaged");
+      case ROTTEN_KEEPER ->
+          evidence(whileDown(disk -> disk.flipKeeperBits(random)), "files damaged");
+      case WIPED_KEEPER -> {
+        int files = disk().wipeKeeper();
+        awaitKeeper();
+        yield evidence(files, "files deleted");
+      }
     };
   }
 
@@ -85,6 +100,17 @@ final class Strike {
     }
     testbed.ensureRunning(victim.nodes());
     return files;
+  }
+
+  /** The next fault must not strike another keeper while this one has no copy of the catalog. */
+  private void awaitKeeper() throws IOException, InterruptedException {
+    NodeSpec node = victim.nodes().get(0);
+    PoolSecret secret = PoolSecret.load(PoolSpec.secretDir(testbed.poolDir()));
+    var deadline = Deadline.after(KEEPER_TIMEOUT);
+    while (!deadline.hasPassed()
+        && !(Files.exists(node.zooKeeper()) && ServerCheck.ofKeeper(node, secret).serves())) {
+      Thread.sleep(KEEPER_POLL_MILLIS);
+    }
   }
 
   private long kill() throws IOException, InterruptedException {
