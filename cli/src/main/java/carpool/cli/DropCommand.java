@@ -86,11 +86,15 @@ final class DropCommand extends PoolCommand {
     }
   }
 
-  private static void drop(Pool pool, Table stored, List<Segment> dropped) {
+  private void drop(Pool pool, Table stored, List<Segment> dropped) {
     Set<String> ids = dropped.stream().map(Segment::id).collect(Collectors.toSet());
-    pool.catalog()
-        .changeSegments(
-            stored.name(), all -> all.stream().filter(s -> !ids.contains(s.id())).toList());
+    if (before != null) {
+      pool.catalog().expireSegments(stored.name(), ids);
+    } else {
+      pool.catalog()
+          .changeSegments(
+              stored.name(), all -> all.stream().filter(s -> !ids.contains(s.id())).toList());
+    }
     List<StoredFile> chunks =
         dropped.stream().flatMap(segment -> segment.chunks().stream()).toList();
     System.out.printf(

@@ -2,11 +2,15 @@ package carpool.pool;
 
 import carpool.pool.catalog.AppendCondition;
 import carpool.pool.catalog.Databases;
+import carpool.pool.catalog.LoadHistory;
+import carpool.pool.catalog.LoadHistory.Kept;
+import carpool.pool.catalog.LoadHistory.SeenFile;
 import carpool.pool.catalog.Overwrite;
 import carpool.pool.catalog.ReplacedSegments;
 import carpool.pool.catalog.TableDefinition;
 import carpool.pool.jobs.WriteLog.Write;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -14,8 +18,6 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** The tables. Names ignore case. Every method is atomic and linearizable. */
 public final class Catalog {
@@ -123,7 +125,8 @@ public final class Catalog {
           Document<Table> current = read(table.name());
           overwrite.require(current.optional(), table);
           String id = overwrite.makesNewTable() ? newId(current) : idOf(current);
-          return replace(transaction, current, table.withId(id));
+          return replace(
+              transaction, current, succeeding(current, table.withId(id), overwrite.kept()));
         });
   }
 
@@ -188,7 +191,13 @@ public final class Catalog {
   private int append(
       Transaction transaction, Document<Table> current, Table addition, ReplacedSegments replaced) {
     Table table =
-        current.optional().orElse(addition.withSegments(List.of()).withId(newId(current)));
+        current
+            .optional()
+            .orElse(
+                addition
+                    .withSegments(List.of())
+                    .withHistory(LoadHistory.EMPTY)
+                    .withId(newId(current)));
     if (!table.schemaJson().equals(addition.schemaJson())) {
       throw new UserError(
           "table "
@@ -196,7 +205,9 @@ public final class Catalog {
               + " has other columns: append the same ones, or replace it by loading"
               + " without --append");
     }
-    requireNewFiles(table, addition);
+    if (replaced.all().isEmpty()) {
+      requireNewFiles(table, addition);
+    }
     if (!table.segmentIds().containsAll(replaced.stored())) {
       throw new UserError(
           "part of %s was dropped or overwritten meanwhile: run this again"
@@ -204,20 +215,23 @@ public final class Catalog {
     }
     List<Segment> segments = new ArrayList<>(table.withoutSegments(replaced.stored()).segments());
     segments.addAll(addition.segments());
-    Table after = table.withSegments(segments);
+    LoadHistory history = table.history().withLoadsOf(table.segmentsIn(replaced.stored()));
+    Table after =
+        table.withSegments(segments).withHistory(history).withSeen(addition.history().roots());
     return write(transaction, current, TableChange.partial(after, addition, replaced.all()));
   }
 
-  private static Stream<Long> fileStamps(Table table, Function<Segment, List<PartitionFolder>> of) {
-    return table.segments().stream()
-        .flatMap(segment -> of.apply(segment).stream())
-        .flatMap(folder -> folder.fileStamps().stream());
-  }
-
-  /** Two loads that overlap have both found that the table lacks their files. */
+  /** Two loads that overlap have both found that the table lacks a file, in any version of it. */
   private static void requireNewFiles(Table table, Table addition) {
-    Set<Long> incoming = fileStamps(addition, Segment::folders).collect(Collectors.toSet());
-    if (fileStamps(table, Segment::loadedFolders).anyMatch(incoming::contains)) {
+    Set<Long> incoming = addition.loadedStamps();
+    boolean overlaps = !Collections.disjoint(table.loadedStamps(), incoming);
+    for (LoadHistory.Root root : addition.history().roots()) {
+      Map<Long, List<SeenFile>> known = table.history().filesIn(root.names());
+      overlaps |=
+          root.files().stream()
+              .anyMatch(file -> incoming.contains(file.stamp()) && known.containsKey(file.path()));
+    }
+    if (overlaps) {
       throw new UserError(
           "another load has just appended some of these files to %s: run this again for the rest"
               .formatted(table.name()));
@@ -225,17 +239,44 @@ public final class Catalog {
   }
 
   /**
-   * Drops some of a table's segments. Does nothing if it is gone.
+   * Drops some of a table's segments, and forgets their loads, so that those can be repeated. Does
+   * nothing if it is gone.
    *
    * @param change may run several times
    */
   public void changeSegments(String name, UnaryOperator<List<Segment>> change) {
+    change(name, table -> table.withSegments(change.apply(table.segments())).withSeen(List.of()));
+  }
+
+  /** Drops these segments for good: neither an append nor a shard will bring their rows back. */
+  public void expireSegments(String name, Set<String> ids) {
+    change(
+        name,
+        table -> {
+          List<Segment> expired = table.segmentsIn(ids);
+          return table
+              .withoutSegments(ids)
+              .withHistory(table.history().withFilesOf(expired).withLoadsOf(expired));
+        });
+  }
+
+  /** Notes where the table's files have been seen, so that they need not be read again. */
+  public void rememberFiles(String name, List<LoadHistory.Root> seen) {
+    // No rows change, so no night needs a snapshot.
+    transact(
+        transaction -> {
+          Document<Table> current = read(name);
+          return current.optional().map(table -> transaction.put(current, table.withSeen(seen)));
+        });
+  }
+
+  private void change(String name, UnaryOperator<Table> change) {
     transact(
         transaction -> {
           Document<Table> current = read(name);
           return current
               .optional()
-              .map(table -> table.withSegments(change.apply(table.segments())))
+              .map(change)
               .filter(changed -> !changed.equals(current.value()))
               .map(changed -> replace(transaction, current, changed));
         });
@@ -266,7 +307,8 @@ public final class Catalog {
 
   private static Table renamed(Table table, String name) {
     TableDefinition definition = LegacyTables.renamed(table.definition());
-    return new Table(name, table.schemaJson(), definition, table.segments(), table.id());
+    return new Table(
+        name, table.schemaJson(), definition, table.segments(), table.id(), table.history());
   }
 
   private Table asTheWriterReadsIt(Table latest) {
@@ -296,7 +338,17 @@ public final class Catalog {
 
   int replace(Transaction transaction, Table table) {
     Document<Table> current = read(table.name());
-    return replace(transaction, current, table.withId(idOf(current)));
+    return replace(
+        transaction, current, succeeding(current, table.withId(idOf(current)), Kept.LOAD_IDS));
+  }
+
+  /**
+   * The table that takes the place of all the rows of another, with what is kept of its history.
+   */
+  private static Table succeeding(Document<Table> current, Table next, Kept kept) {
+    LoadHistory history =
+        current.optional().map(Table::historyWithAllLoads).orElse(LoadHistory.EMPTY);
+    return next.withHistory(history.keeping(kept)).withSeen(next.history().roots());
   }
 
   private static String idOf(Document<Table> current) {

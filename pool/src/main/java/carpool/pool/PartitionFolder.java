@@ -7,7 +7,8 @@ import java.util.List;
  *
  * @param path such as {@code day=2026-03-01/region=north}, escaped as Hive does. Each value is what
  *     casting the column to a string gives in UTC.
- * @param fileStamps a hash of each file's name, size and time, by which a later append knows it
+ * @param fileStamps by which a later append knows its files: see {@link
+ *     carpool.pool.catalog.LoadHistory}
  */
 public record PartitionFolder(String path, long rows, List<Long> fileStamps) {
   public PartitionFolder {

@@ -25,8 +25,9 @@ import java.util.stream.Stream;
  * @param cores of a pod when it was loaded, or 0 if that is not known. Jobs are partitioned by it,
  *     so that their files do not change with the pool.
  * @param load null unless the loader cut its rows into chunks, and in what an earlier release wrote
- * @param inheritedFolders those of the segments that an overwrite replaced by this one. They say
- *     nothing about this segment's rows, only that an append must not load their files again.
+ * @param inheritedFolders those of the segments that an overwrite replaced by this one, or its own
+ *     if they gave no columns. They say nothing about this segment's rows, only that an append must
+ *     not load their files again.
  */
 public record Segment(
     String id,

@@ -1,7 +1,7 @@
 package carpool.pool;
 
+import carpool.pool.catalog.LoadHistory;
 import carpool.pool.catalog.ReplacedSegments;
-import carpool.pool.catalog.ShardFiles;
 import carpool.pool.catalog.ShardMerger;
 import carpool.pool.catalog.ShardedLoad;
 import java.util.ArrayList;
@@ -43,13 +43,11 @@ public final class ShardedLoads {
     return find(read(table), id);
   }
 
-  /** What the load of that id was given, if it is complete and the table still has its rows. */
-  public Optional<ShardFiles> completed(String table, String id) {
+  /** What the load of that id was given, if it is complete and the table has not forgotten it. */
+  public Optional<LoadHistory.FinishedLoad> completed(String table, String id) {
     return catalog.table(table).stream()
-        .flatMap(it -> it.segments().stream())
-        .filter(segment -> segment.load() != null && segment.load().shards() != null)
-        .map(segment -> segment.load().shards())
-        .filter(files -> files.loadId().equals(id))
+        .flatMap(it -> it.historyWithAllLoads().finishedLoads().stream())
+        .filter(load -> load.id().equals(id))
         .findAny();
   }
 
@@ -85,9 +83,11 @@ public final class ShardedLoads {
   /**
    * Records a shard, in the place of any earlier run of it. Its chunks must be synced.
    *
+   * @param seen where the shard has found its files
    * @return false, with nothing changed, if the load has been completed or dropped meanwhile
    */
-  public boolean store(ShardedLoad load, int shard, Segment segment, Lease lease) {
+  public boolean store(
+      ShardedLoad load, int shard, Segment segment, List<LoadHistory.Root> seen, Lease lease) {
     return documents.transact(
         null,
         transaction -> {
@@ -97,7 +97,8 @@ public final class ShardedLoads {
           }
           lease.guard(transaction);
           transaction.add(session.check(current.path(), current.version()));
-          transaction.put(documents.read(pathOf(load, shard), Table.class), tableOf(load, segment));
+          transaction.put(
+              documents.read(pathOf(load, shard), Table.class), tableOf(load, segment, seen));
           return true;
         });
   }
@@ -138,7 +139,9 @@ public final class ShardedLoads {
             return Optional.empty();
           }
           List<Segment> shards = stored.stream().map(it -> it.value().segments().get(0)).toList();
-          Table table = tableOf(load, ShardMerger.merge(load, shards));
+          List<LoadHistory.Root> seen =
+              stored.stream().flatMap(it -> it.value().history().roots().stream()).toList();
+          Table table = tableOf(load, ShardMerger.merge(load, shards), seen);
           try {
             if (load.append()) {
               catalog.append(transaction, table, ReplacedSegments.NONE);
@@ -211,8 +214,9 @@ public final class ShardedLoads {
     return documents.read(Paths.of(Paths.SHARDED_LOADS, Names.table(table)), OfTable.class);
   }
 
-  private static Table tableOf(ShardedLoad load, Segment segment) {
-    return new Table(load.table(), load.schemaJson(), load.definition(), List.of(segment));
+  private static Table tableOf(ShardedLoad load, Segment segment, List<LoadHistory.Root> seen) {
+    return new Table(load.table(), load.schemaJson(), load.definition(), List.of(segment))
+        .withHistory(LoadHistory.of(seen));
   }
 
   private static IntStream indexes(ShardedLoad load) {

@@ -1,10 +1,12 @@
 package carpool.pool;
 
+import carpool.pool.catalog.LoadHistory;
 import carpool.pool.catalog.TableDefinition;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * An ordered list of immutable chunks.
@@ -14,17 +16,23 @@ import java.util.stream.Collectors;
  *     and writes and renames keep it. For a table of an earlier release, it is the name.
  */
 public record Table(
-    String name, String schemaJson, TableDefinition definition, List<Segment> segments, String id) {
+    String name,
+    String schemaJson,
+    TableDefinition definition,
+    List<Segment> segments,
+    String id,
+    LoadHistory history) {
   public Table {
     name = Names.table(name);
     id = id == null ? name : id;
+    history = history == null ? LoadHistory.EMPTY : history;
     segments = List.copyOf(segments);
     definition = definition == null ? LegacyTables.definitionOf(schemaJson, segments) : definition;
   }
 
   /** A new table. */
   public Table(String name, String schemaJson, TableDefinition definition, List<Segment> segments) {
-    this(name, schemaJson, definition, segments, null);
+    this(name, schemaJson, definition, segments, null, null);
   }
 
   /** A new table without partition columns. To change a table, use {@link #withSegments}. */
@@ -33,11 +41,40 @@ public record Table(
   }
 
   public Table withSegments(List<Segment> newSegments) {
-    return new Table(name, schemaJson, definition, newSegments, id);
+    return new Table(name, schemaJson, definition, newSegments, id, history);
   }
 
   Table withId(String newId) {
-    return new Table(name, schemaJson, definition, segments, newId);
+    return new Table(name, schemaJson, definition, segments, newId, history);
+  }
+
+  public Table withHistory(LoadHistory newHistory) {
+    return new Table(name, schemaJson, definition, segments, id, newHistory);
+  }
+
+  /** The folders whose files an append passes over. */
+  public Stream<PartitionFolder> loadedFolders() {
+    return Stream.concat(
+        segments.stream().flatMap(segment -> segment.loadedFolders().stream()),
+        history.expiredFolders().stream());
+  }
+
+  /** The stamps of those files. */
+  public Set<Long> loadedStamps() {
+    return loadedFolders().flatMap(it -> it.fileStamps().stream()).collect(Collectors.toSet());
+  }
+
+  Table withSeen(List<LoadHistory.Root> seen) {
+    return withHistory(history.withSeen(seen, loadedStamps()));
+  }
+
+  /** Its history with all the sharded loads, whether or not it still has their segments. */
+  LoadHistory historyWithAllLoads() {
+    return history.withLoadsOf(segments);
+  }
+
+  List<Segment> segmentsIn(Set<String> ids) {
+    return segments.stream().filter(it -> ids.contains(it.id())).toList();
   }
 
   /**

@@ -1,5 +1,6 @@
 package carpool.pool;
 
+import carpool.pool.catalog.LoadHistory;
 import java.util.Set;
 
 /**
@@ -21,6 +22,7 @@ record TableChange(Table after, boolean isPartial, Table written, Set<String> re
   }
 
   static TableChange partial(Table after, Table added, Set<String> removed) {
-    return new TableChange(after, true, after.withSegments(added.segments()), removed);
+    Table written = after.withSegments(added.segments()).withHistory(LoadHistory.EMPTY);
+    return new TableChange(after, true, written, removed);
   }
 }

@@ -80,7 +80,7 @@ class ShardedLoadsTest extends OneKeeper {
     assertThat(pool.shardedLoads().drop("t", "monday")).isTrue();
     assertThat(load(pool, proposal("monday", 2, true), 1, shard(2, 1))).isFalse();
     try (Lease lease = pool.catalog().lease()) {
-      assertThat(pool.shardedLoads().store(dropped, 0, shard(0, 1), lease)).isFalse();
+      assertThat(pool.shardedLoads().store(dropped, 0, shard(0, 1), List.of(), lease)).isFalse();
     }
     assertThat(pool.catalog().tables()).isEmpty();
     assertThat(pool.holdings().inventory().files()).hasSize(2);
@@ -94,12 +94,22 @@ class ShardedLoadsTest extends OneKeeper {
     assertThat(pool.catalog().tables()).isEmpty();
   }
 
+  @Test
+  void filesAreComparedByTheirContentAndNotByTheirPaths() {
+    load(pool, proposal("linked", 2, false), 0, shardOf(1, 7L));
+    assertThatThrownBy(() -> load(pool, proposal("linked", 2, false), 1, shardOf(2, 8L, 7L)))
+        .hasMessageContaining("the same file");
+
+    load(pool, proposal("a", 2, false), 0, shardOf(1, 7L));
+    assertThat(load(pool, proposal("a", 2, false), 1, shardOf(1, 8L))).isTrue();
+  }
+
   /** Returns whether this shard completed the load. */
   private static boolean load(Pool client, ShardedLoad proposal, int index, Segment shard) {
     ShardedLoads loads = client.shardedLoads();
     ShardedLoad load = loads.join(proposal).orElseThrow();
     try (Lease lease = client.catalog().lease()) {
-      assertThat(loads.store(load, index, shard, lease)).isTrue();
+      assertThat(loads.store(load, index, shard, List.of(), lease)).isTrue();
     }
     return loads.complete(load).isPresent();
   }
@@ -110,8 +120,17 @@ class ShardedLoadsTest extends OneKeeper {
         "t", id, key, shards, append, Map.of(), SCHEMA, TableDefinition.PLAIN, null);
   }
 
+  /** As an earlier release stored it, without digests. */
   private static Segment shard(long file, int chunks) {
-    var files = new ShardFiles("a", List.of(List.of(file)));
+    return shard(file, chunks, Map.of());
+  }
+
+  private static Segment shardOf(long path, Long... digests) {
+    return shard(path, 1, Map.of(0, new ShardFiles.Contents(path, List.of(digests))));
+  }
+
+  private static Segment shard(long file, int chunks, Map<Integer, ShardFiles.Contents> contents) {
+    var files = new ShardFiles("a", List.of(List.of(file)), contents);
     return Samples.wideSegment("shard " + file, chunks).withLoad(new LoadRecord(1, null, files));
   }
 }

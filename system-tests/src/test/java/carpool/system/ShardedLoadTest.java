@@ -105,6 +105,20 @@ class ShardedLoadTest {
   }
 
   @Test
+  void neitherAShardNorAnAppendBringsBackWhatHasExpired() {
+    pool.folder().write("expiring/day=1/a.csv", "id\n1\n");
+    Path days = pool.folder().root().resolve("expiring");
+    Object[] shard = {"load", "--append", "--load-id", "a", "--shard", "0/1", "expiring", days};
+    pool.carpool(shard).succeeds();
+    pool.carpool("drop", "expiring", "--before", "2999-01-01").succeeds();
+
+    assertThat(pool.carpool(shard).succeeds().out()).contains("nothing to load");
+    pool.folder().write("expiring/day=2/a.csv", "id\n2\n");
+    assertThat(pool.carpool("load", "--append", "expiring", days).succeeds().out())
+        .contains("1 row,", "passed over 1 file");
+  }
+
+  @Test
   void theLoaderOfAKilledCommandStoresNothing() {
     // The loader's JVM makes the file, and waits until it is gone. `cat` ends when the loader has.
     String killedOnceItsLoaderRuns =

@@ -70,7 +70,9 @@ class Commands(Steps):
         command, files = ["drop", name.removeprefix("default.")], table.last_append
         stock = [uncaching(name), sql(f"TRUNCATE TABLE {name}")]
         if not files:
-            return Step(command + ["--before", "2999-01-01"], stock, True, self._emptying(name))
+            # The table goes on remembering its files.
+            expiring = command + ["--before", "2999-01-01"]
+            return Step(expiring, stock, True, lambda: self.model.touch(name))
 
         def accepted():
             table.had.difference_update(files)

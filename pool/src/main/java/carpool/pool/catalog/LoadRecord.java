@@ -7,8 +7,14 @@ package carpool.pool.catalog;
  *     with the chunks, and so with r and the pool.
  * @param source null if a program wrote the rows, or they came from too many files to list
  * @param shards null unless it was loaded in shards
+ * @param hasDigests false if an earlier release loaded it, which knew files by their times
  */
-public record LoadRecord(long estimatedBytes, SourceFiles source, ShardFiles shards) {
+public record LoadRecord(
+    long estimatedBytes, SourceFiles source, ShardFiles shards, boolean hasDigests) {
+  public LoadRecord(long estimatedBytes, SourceFiles source, ShardFiles shards) {
+    this(estimatedBytes, source, shards, true);
+  }
+
   public LoadRecord(long estimatedBytes, SourceFiles source) {
     this(estimatedBytes, source, null);
   }

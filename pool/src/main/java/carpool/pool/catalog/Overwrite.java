@@ -11,8 +11,12 @@ import java.util.Set;
  *
  * @param seen the table as the program read it before it computed the rows, or empty if it had none
  * @param makesNewTable whether the result is another table, and not that one with other rows
+ * @param kept what the table goes on remembering of its loads
  */
-public record Overwrite(Optional<Table> seen, boolean makesNewTable) {
+public record Overwrite(Optional<Table> seen, boolean makesNewTable, LoadHistory.Kept kept) {
+  public Overwrite(Optional<Table> seen, boolean makesNewTable) {
+    this(seen, makesNewTable, LoadHistory.Kept.LOAD_IDS);
+  }
 
   /**
    * @throws UserError if replacing {@code latest} by {@code next} would lose rows or bring some

@@ -3,6 +3,7 @@ package carpool.pool.catalog;
 import carpool.pool.Segment;
 import carpool.pool.StoredFile;
 import carpool.pool.UserError;
+import carpool.pool.catalog.ShardFiles.Contents;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -18,9 +19,22 @@ public final class ShardMerger {
    * @throws UserError if two of them were given the same file
    */
   public static Segment merge(ShardedLoad load, List<Segment> shards) {
-    List<List<Long>> stamps =
-        shards.stream().map(it -> it.load().shards().stamps().get(0)).toList();
-    requireDistinctFiles(load, stamps);
+    List<ShardFiles> files = shards.stream().map(it -> it.load().shards()).toList();
+    List<List<Long>> stamps = files.stream().map(it -> it.stamps().get(0)).toList();
+    Map<Integer, Contents> contents = new HashMap<>();
+    List<List<Long>> added = new ArrayList<>();
+    for (ShardFiles shard : files) {
+      Contents own = shard.contents().get(0);
+      if (own != null) {
+        contents.put(added.size(), new Contents(own.given(), List.of()));
+      }
+      added.add(own == null ? List.of() : own.added());
+    }
+    requireDistinctFiles(load, added);
+    boolean hasDigests = contents.size() == shards.size();
+    if (!hasDigests) {
+      requireDistinctFiles(load, stamps);
+    }
     List<Segment> filled = shards.stream().filter(it -> !it.chunks().isEmpty()).toList();
     Segment first = filled.isEmpty() ? shards.get(0) : filled.get(0);
     return new Segment(
@@ -33,15 +47,17 @@ public final class ShardMerger {
         new LoadRecord(
             shards.stream().mapToLong(it -> it.load().estimatedBytes()).sum(),
             sourceOf(filled.isEmpty() ? List.of(first) : filled),
-            new ShardFiles(load.id(), stamps)),
-        List.of());
+            new ShardFiles(load.id(), stamps, contents),
+            hasDigests),
+        shards.stream().flatMap(it -> it.inheritedFolders().stream()).toList());
   }
 
   /** The refusal of two shards that would load the same rows twice. */
   public static UserError sameFile(ShardedLoad load, int shard, int other) {
     return new UserError(
-        ("shards %d and %d of load %s were given the same file. A shard loads all of its PATH, so"
-                + " give each its own folder or glob, and start afresh after %s")
+        ("shards %d and %d of load %s were given the same file, or copies of it under one name."
+                + " A shard loads all of its PATH, so give each its own folder or glob, or rename"
+                + " the file if its rows are to count twice, and start afresh after %s")
             .formatted(
                 Math.min(shard, other), Math.max(shard, other), load.id(), load.dropCommand()));
   }
@@ -51,7 +67,7 @@ public final class ShardMerger {
     for (int shard = 0; shard < stamps.size(); shard++) {
       for (long stamp : stamps.get(shard)) {
         Integer other = shardOf.put(stamp, shard);
-        if (other != null) {
+        if (other != null && other != shard) {
           throw sameFile(load, shard, other);
         }
       }

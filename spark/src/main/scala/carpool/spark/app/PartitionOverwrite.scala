@@ -7,6 +7,7 @@ import scala.util.Try
 
 import carpool.pool.{LegacyTables, PartitionFolder, Table, UserError}
 import carpool.pool.catalog.{AppendCondition, Overwrite}
+import carpool.pool.catalog.LoadHistory.Kept
 import carpool.spark.plan.{FolderPaths, KnownDeterministic, Snapshot, StoredTable}
 import carpool.spark.tables.TableShape
 import org.apache.spark.sql.{Encoders, SaveMode}
@@ -47,8 +48,8 @@ private final case class Rewrite(
 private object Rewrite {
   val Nothing: Rewrite = Rewrite(Set.empty, Nil, Nil)
 
-  def ofWhole(seen: Option[Table], makesNewTable: Boolean): Rewrite =
-    Nothing.copy(whole = Some(new Overwrite(seen.toJava, makesNewTable)))
+  def ofWhole(seen: Option[Table], makesNewTable: Boolean, kept: Kept = Kept.LOAD_IDS): Rewrite =
+    Nothing.copy(whole = Some(new Overwrite(seen.toJava, makesNewTable, kept)))
 }
 
 /** The rows of one segment that stay, and the loaded folders that they came from. */

@@ -2,6 +2,7 @@ package carpool.spark.app
 
 import scala.jdk.CollectionConverters._
 
+import carpool.pool.catalog.LoadHistory.Kept
 import carpool.spark.plan.Snapshot
 import carpool.spark.tables.TableShape
 import org.apache.spark.sql.SaveMode
@@ -81,7 +82,9 @@ private object PoolTable {
       val (writes, table) = (Application.current.writes, seen.table)
       if (how.contains(SaveMode.Overwrite)) {
         val folders = table.segments.asScala.toSeq.flatMap(_.loadedFolders.asScala)
-        val rewrite = Rewrite.ofWhole(Some(table), makesNewTable = false).copy(folders = folders)
+        val rewrite = Rewrite
+          .ofWhole(Some(table), makesNewTable = false, Kept.EVERYTHING)
+          .copy(folders = folders)
         writes.toTable(session, rows, shape, SaveMode.Overwrite)(_ => rewrite)
       } else {
         val rewrite = Rewrite.Nothing.copy(condition = now => table.requireSameAs(now))
@@ -94,7 +97,7 @@ private object PoolTable {
 
     /** The table also forgets which files it has had, so that they can be appended again. */
     override def truncateTable(): Boolean = {
-      val rewrite = Rewrite.ofWhole(Some(snapshot.table), makesNewTable = false)
+      val rewrite = Rewrite.ofWhole(Some(snapshot.table), makesNewTable = false, Kept.NOTHING)
       Application.current.writes.withoutRows(shape, SaveMode.Overwrite, rewrite)
       true
     }

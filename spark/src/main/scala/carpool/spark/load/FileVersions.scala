@@ -7,7 +7,7 @@ import java.util.concurrent.ConcurrentHashMap
 import scala.jdk.CollectionConverters._
 
 import org.apache.hadoop.conf.Configuration
-import org.apache.hadoop.fs.{EtagSource, LocalFileSystem, Path}
+import org.apache.hadoop.fs.{EtagSource, FileStatus, LocalFileSystem, Path}
 import org.apache.hadoop.hdfs.protocol.HdfsFileStatus
 import org.apache.spark.sql.execution.datasources.PartitionedFile
 
@@ -39,9 +39,8 @@ private final class FileVersions(conf: Configuration, hasListedTimes: Boolean) {
         case (local: LocalFileSystem, _) =>
           val facts = Files.readAttributes(local.pathToFile(path).toPath, "unix:ino,ctime")
           facts.asScala.toSeq.sortBy(_._1).map(_._2).mkString(" ")
-        case (_, hdfs: HdfsFileStatus) => hdfs.getFileId.toString
         case (_, stored: EtagSource) => String.valueOf(stored.getEtag)
-        case _ => ""
+        case _ => FileVersions.idOf(status).mkString
       }
       val hasher = Digest.hasher.putLong(status.getLen).putLong(status.getModificationTime)
       val version = hasher.putString(more).finish.low
@@ -62,4 +61,11 @@ private final class FileVersions(conf: Configuration, hasListedTimes: Boolean) {
 
   private def changed(file: Path) =
     new UserError(s"${ReadErrors.shown(file.toString)} changed while it was read; load it again")
+}
+
+private object FileVersions {
+
+  /** What an inode is to a local file, where the file system has such a thing. */
+  def idOf(status: FileStatus): Option[String] =
+    Some(status).collect { case hdfs: HdfsFileStatus => hdfs.getFileId.toString }
 }

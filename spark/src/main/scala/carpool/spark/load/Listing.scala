@@ -13,6 +13,7 @@ import org.apache.spark.sql.types.StructType
 
 import carpool.pool.UserError
 import carpool.spark.hadoop.FileSystems
+import carpool.spark.load.FilePlace.isKeyed
 import carpool.spark.tables.TableFormats
 
 /**
@@ -29,12 +30,15 @@ private final class Listing(name: String, fileGlob: Option[String], conf: Config
   /** A name with brackets is a glob only if nothing is called that. */
   private val isGlob = FileSystems.explaining("open", name)(!files.exists(path))
   private val matches = FileSystems.explaining("open", name) {
-    if (isGlob) Option(files.globStatus(path)).toSeq.flatten else Seq(files.getFileStatus(path))
+    if (isGlob) expandGlob() else Seq(files.getFileStatus(path))
   }
   if (matches.isEmpty)
     throw new UserError(s"${ReadErrors.shown(name)} does not exist; check the path")
   FileSystems.explaining("open", name)(new TableFormats(files, isGlob).requirePlainFiles(matches))
   FileSystems.explaining("open", name)(requireRegularFiles())
+
+  /** What Spark is to list. It must not expand the glob again, or it would find hidden folders. */
+  def roots: Seq[String] = matches.map(_.getPath.toString)
 
   private val firstFile = named.find(_.getLen > 0).map(_.getPath)
 
@@ -48,39 +52,93 @@ private final class Listing(name: String, fileGlob: Option[String], conf: Config
   }
 
   /**
-   * The options by which Spark finds every file, and takes columns from the `key=value` folders
-   * that the path itself ends in: so one day's folder is read as it would be within its table.
+   * The options by which Spark finds every file, and takes columns from the `key=value` folders.
    *
-   * @param table if there is one, only folders that name its columns count
+   * @param table the columns of the table that the rows are to join, if there is one
    */
   def folderOptions(table: Option[StructType]): Map[String, String] = {
-    def isColumn(folder: Path) = folder.getName.contains("=") && table.forall { columns =>
-      columns.names.exists(unescapePathName(folder.getName.takeWhile(_ != '=')).equalsIgnoreCase)
-    }
-    val folder = if (matches.forall(_.isFile)) path.getParent else path
-    val base = Iterator.iterate(folder)(_.getParent).find(!isColumn(_)).get
-    val globbing = Map(DataSource.GLOB_PATHS_KEY -> isGlob.toString)
-    if (base != folder && !(isGlob && new GlobPattern(base.toString).hasWildcard)) {
-      globbing + ("basepath" -> base.toString)
-    } else {
+    val base = baseFolder(table)
+    val options =
       // Left to itself, Spark would silently skip the files in a plain folder.
-      val inside = matches.filter(_.isDirectory).flatMap(childrenOf)
-      val (keyed, plain) = inside.filter(_.isDirectory).partition(_.getPath.getName.contains("="))
-      if (keyed.nonEmpty) plain.find(filesUnder(_).nonEmpty).foreach(refuseStray)
-      globbing + ("recursivefilelookup" -> (keyed.isEmpty && plain.nonEmpty).toString)
-    }
+      if (named.forall(file => keyedFolders(file.getPath, base).isEmpty)) {
+        val inside = matches.filter(_.isDirectory).flatMap(childrenOf)
+        Map("recursivefilelookup" -> inside.exists(_.isDirectory).toString)
+      } else {
+        // Or it would refuse partition folders that lie in several plain ones.
+        Map("basepath" -> base.toString, "ignoreinvalidpartitionpaths" -> "true")
+      }
+    options + (DataSource.GLOB_PATHS_KEY -> "false")
   }
 
   /** Spark silently skips a file that lies beside partition folders. */
-  def requireNoneMissed(found: Seq[PartitionDirectory]): Unit = {
-    val read = found.flatMap(_.files).map(_.getPath).toSet
-    val beside = matches.filter(_.isDirectory).flatMap(childrenOf).filter(_.isFile)
-    if (found.exists(_.values.numFields > 0))
-      beside.find(file => counts(file) && !read(file.getPath)).foreach(refuseStray)
+  def requireNoneMissed(found: Seq[PartitionDirectory], table: Option[StructType]): Unit =
+    if (found.exists(_.values.numFields > 0)) {
+      val (read, base) = (found.flatMap(_.files).map(_.getPath).toSet, baseFolder(table))
+      val missed = named.filter(counts).map(_.getPath).filterNot(read)
+      for (file <- missed.filter(keyedFolders(_, base).isEmpty).maxByOption(_.depth)) {
+        val used = read.flatMap(lineageOf)
+        refuseStray(lineageOf(file).takeWhile(!used(_)).last)
+      }
+    }
+
+  /** Spark takes columns only from the innermost unbroken run of `key=value` folders. */
+  def requireAllColumns(
+      found: Seq[PartitionDirectory],
+      columns: StructType,
+      table: Option[StructType]
+  ): Unit = {
+    val base = baseFolder(table)
+    for {
+      file <- found.flatMap(_.files).distinctBy(_.getPath.getParent)
+      folder <- keyedFolders(file.getPath, base)
+      if !columns.exists(_.name.equalsIgnoreCase(keyOf(folder)))
+    } throw new UserError(
+      s"${ReadErrors.shown(folder.toString)} would give no column, because a plain folder lies " +
+        "between it and the key=value folders in it; move those up, or give --option " +
+        "recursiveFileLookup=true to take no columns from folders"
+    )
   }
 
-  private def refuseStray(entry: FileStatus): Unit = throw new UserError(
-    s"${ReadErrors.shown(entry.getPath.toString)} lies beside key=value folders, so it has " +
+  /**
+   * The folder below which `key=value` folders give columns. Those that the path ends in before any
+   * wildcard do too, so one day's folder is read as it would be within its table. If there is a
+   * table, they count only if they name its columns.
+   */
+  private def baseFolder(table: Option[StructType]): Path = {
+    val start =
+      if (isGlob) {
+        val fixed = lineageOf(path).reverse.takeWhile(!_.getName.exists("*?[{".contains(_))).last
+        lineageOf(matches.head.getPath.getParent).find(_.depth <= fixed.depth).get
+      } else if (matches.head.isFile) matches.head.getPath.getParent
+      else matches.head.getPath
+    def isColumn(folder: Path) =
+      isKeyed(folder) && table.forall(_.names.exists(keyOf(folder).equalsIgnoreCase))
+    lineageOf(start).find(!isColumn(_)).get
+  }
+
+  private def keyedFolders(file: Path, base: Path): Seq[Path] =
+    lineageOf(file.getParent).dropRight(base.depth + 1).filter(isKeyed)
+
+  /** The matches, each once, without those in which a wildcard stands for a hidden name. */
+  private def expandGlob(): Seq[FileStatus] = {
+    val pattern = lineageOf(files.makeQualified(path)).map(_.getName)
+    def isSpeltOut(name: String, part: String) =
+      part.startsWith(name.take(1)) || part.split("[{,}]").contains(name)
+    def isWanted(found: Path) = {
+      val names = lineageOf(found).map(_.getName)
+      names.indices.filter(level => isHidden(names(level))).forall { level =>
+        // Braces may hold slashes, and then no part of the pattern belongs to one level.
+        if (names.size == pattern.size) isSpeltOut(names(level), pattern(level))
+        else pattern.exists(_.split("[{,}]").contains(names(level)))
+      }
+    }
+    val all = Option(files.globStatus(path)).toSeq.flatten.filter(it => isWanted(it.getPath))
+    val paths = all.map(_.getPath).toSet
+    all.distinctBy(_.getPath).filterNot(it => lineageOf(it.getPath).tail.exists(paths))
+  }
+
+  private def refuseStray(entry: Path): Unit = throw new UserError(
+    s"${ReadErrors.shown(entry.toString)} lies beside key=value folders, so it has " +
       "no value for their column; move it into one, or name only them, as in 'PATH/*=*'"
   )
 
@@ -101,8 +159,8 @@ private final class Listing(name: String, fileGlob: Option[String], conf: Config
     case _ =>
   }
 
-  /** The files whose names count, in their order. Folders are listed only as far as it is read. */
-  private def named: Iterator[FileStatus] = matches.iterator.flatMap(filesUnder).filter(isNamed)
+  /** The files whose names count, in their order. */
+  private lazy val named: Seq[FileStatus] = matches.flatMap(filesUnder).filter(isNamed)
 
   private def counts(file: FileStatus): Boolean = file.getLen > 0 && isNamed(file)
 
@@ -114,7 +172,11 @@ private final class Listing(name: String, fileGlob: Option[String], conf: Config
 
   private def childrenOf(folder: FileStatus): Seq[FileStatus] =
     FileSystems.explaining("open", folder.getPath.toString) {
-      files.listStatus(folder.getPath).toSeq.filterNot(isHidden).sortBy(_.getPath.getName)
+      files
+        .listStatus(folder.getPath)
+        .toSeq
+        .filterNot(it => isHidden(it.getPath.getName))
+        .sortBy(_.getPath.getName)
     }
 }
 
@@ -124,8 +186,12 @@ private object Listing {
   private val FormatsByEnding = Map("parquet" -> "parquet", "csv" -> "csv", "tsv" -> "csv") ++
     Seq("json", "jsonl", "ndjson").map(_ -> "json") ++ Seq("txt", "log").map(_ -> "text")
 
-  private def isHidden(entry: FileStatus): Boolean = {
-    val name = entry.getPath.getName
+  private def isHidden(name: String): Boolean =
     name.startsWith(".") || name.startsWith("_") && !name.contains("=")
-  }
+
+  /** The path itself, and then each folder above it. */
+  private def lineageOf(path: Path): Seq[Path] =
+    Iterator.iterate(path)(_.getParent).takeWhile(_ != null).toSeq
+
+  private def keyOf(folder: Path): String = unescapePathName(folder.getName.takeWhile(_ != '='))
 }

@@ -9,7 +9,6 @@ import scala.util.Using
 import org.apache.spark.sql.types.{DataType, StructType}
 
 import carpool.coding.{Layout, Shards}
-import carpool.link.Digest
 import carpool.node.{ParentCommand, Uploader}
 import carpool.pool.{Pool, Segment, UserError}
 import carpool.pool.catalog.{LoadRecord, Shard, ShardFiles, ShardMerger, ShardedLoad}
@@ -26,32 +25,34 @@ final class ShardLoad(request: LoadRequest, shard: Shard, id: String, pool: Pool
   /** Returns what was done. */
   def runOn(finder: SourceFinder): String = {
     val all = load.find(finder)
+    val source = load.withoutLoaded(all)
+    val contents = load.loaded.stampsOf(all, source).view.mapValues(Long.box).toMap
     val stamps = all.stamps.map(Long.box).asJava
-    if (loads.completed(request.table, id).isPresent) alreadyComplete(stamps)
+    val stamp = ShardFiles.hashOf(contents.values.toSeq.sorted.asJava)
+    def alreadyComplete = requireSameFiles(Set(stamp, ShardFiles.hashOf(stamps)))
+    if (loads.completed(request.table, id).isPresent) alreadyComplete
     else
       Using.resource(new Uploader(pool)) { uploader =>
-        val source = load.withoutLoaded(all)
         val survey = load.surveyOf(source)
-        lazy val ownCutting = proposeCutting(survey, stamps, uploader)
+        lazy val ownCutting = proposeCutting(survey, stamp, uploader)
         val isCut = loads.unfinished(request.table, id).toScala.exists(_.cutting != null)
         val proposal = propose(source, if (isCut || survey.rows == 0) null else ownCutting)
-        loads.join(proposal).toScala.fold(alreadyComplete(stamps)) { agreed =>
+        loads.join(proposal).toScala.fold(alreadyComplete) { agreed =>
           requireSameColumns(agreed, source.schema)
           val cutting = Option(agreed.cutting).getOrElse(ownCutting)
-          if (
-            cutting.proposer != shard.index && cutting.proposerStamp == stampOf(
-              stamps
-            ) && survey.rows > 0
-          )
+          if (cutting.proposer != shard.index && cutting.proposerStamp == stamp && survey.rows > 0)
             throw ShardMerger.sameFile(agreed, shard.index, cutting.proposer)
           requireSameNodes(agreed, cutting.layouts.asScala.toSeq)
           val draft = upload(source, survey, cutting, uploader)
-          val files = new ShardFiles(id, java.util.List.of(stamps))
+          val added = survey.slices.map(slice => contents(slice.file.toPath)).distinct
+          val own = Map(Int.box(0) -> new ShardFiles.Contents(stamp, added.asJava))
+          val files = new ShardFiles(id, java.util.List.of(stamps), own.asJava)
           val record = new LoadRecord(draft.load.estimatedBytes, draft.load.source, files)
           val lease = uploader.lease
           val segment = load.segmentOf(draft.copy(load = record), uploader, lease)
           ParentCommand.haltIfGone()
-          if (!loads.store(agreed, shard.index, segment, lease)) alreadyComplete(stamps)
+          if (!loads.store(agreed, shard.index, segment, source.seenFiles.asJava, lease))
+            alreadyComplete
           else {
             val stored = load.summary(draft, segment, uploader.wireBytes)
             s"stored $name: $stored\n${complete(agreed, uploader)}"
@@ -84,13 +85,13 @@ final class ShardLoad(request: LoadRequest, shard: Shard, id: String, pool: Pool
   /** Takes the other shards to be as large as this one. */
   private def proposeCutting(
       survey: Survey,
-      stamps: java.util.List[java.lang.Long],
+      stamp: Long,
       uploader: Uploader
   ) = {
     val (rows, bytes) = (survey.rows * shard.count, survey.estimatedBytes * shard.count)
     val (layouts, later) = load.place(load.rooms(uploader.stores), bytes)
     val seed = (load.seed, id).hashCode.toLong
-    new Cutting(layouts.asJava, later.asJava, rows, bytes, seed, shard.index, stampOf(stamps))
+    new Cutting(layouts.asJava, later.asJava, rows, bytes, seed, shard.index, stamp)
   }
 
   private def upload(source: Source, survey: Survey, cutting: Cutting, uploader: Uploader) = {
@@ -148,14 +149,15 @@ final class ShardLoad(request: LoadRequest, shard: Shard, id: String, pool: Pool
     s"load $id is complete: ${Units.counted(rows.sum, "row")} in $chunks$advice"
   }
 
-  private def alreadyComplete(stamps: java.util.List[java.lang.Long]): String = {
-    val had = loads.completed(request.table, id).orElseThrow(() => dropped).stamps
-    if (had.size != shard.count || had.get(shard.index) != stamps)
+  /** @param stamps of all the shard's files, as this release takes it and as earlier ones did */
+  private def requireSameFiles(stamps: Set[Long]): String = {
+    val had = loads.completed(request.table, id).orElseThrow(() => dropped).shards
+    if (had.size != shard.count || !stamps(had.get(shard.index)))
       throw new UserError(
         s"load $id of ${request.table} is complete, and its shard $shard did not have these " +
           "files as they are now. Give a new load a new --load-id"
       )
-    s"nothing to load: ${request.table} has $name already"
+    s"nothing to load: ${request.table} has had $name already. A new load needs a new --load-id"
   }
 
   private def requireSameColumns(agreed: ShardedLoad, own: StructType): Unit = {
@@ -186,9 +188,6 @@ final class ShardLoad(request: LoadRequest, shard: Shard, id: String, pool: Pool
           s"Load all shards again after ${agreed.dropCommand}"
       )
     }
-
-  private def stampOf(stamps: java.util.List[java.lang.Long]): Long =
-    stamps.asScala.foldLeft(Digest.hasher)(_.putLong(_)).finish.low
 
   private def dropped = new UserError(s"load $id of ${request.table} was dropped meanwhile")
 }

@@ -4,7 +4,8 @@ import java.nio.charset.StandardCharsets.UTF_8
 
 import scala.jdk.CollectionConverters._
 
-import carpool.pool.catalog.SourceFiles
+import carpool.pool.catalog.{LoadHistory, SourceFiles}
+import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.Path
 import org.apache.spark.paths.SparkPath
 import org.apache.spark.sql.SparkSession
@@ -13,6 +14,7 @@ import org.apache.spark.sql.catalyst.expressions.InterpretedOrdering
 import org.apache.spark.sql.catalyst.util.PermissiveMode
 import org.apache.spark.sql.execution.datasources._
 import org.apache.spark.sql.execution.datasources.csv.CSVFileFormat
+import org.apache.spark.sql.execution.datasources.json.JsonFileFormat
 import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat
 import org.apache.spark.sql.sources.DataSourceRegister
 import org.apache.spark.sql.types.{StringType, StructField, StructType}
@@ -26,12 +28,15 @@ import carpool.spark.plan.FolderPaths
  *
  * @param schema the relation's columns, those from `key=value` folders included, in any order
  * @param mode Spark's name for what becomes of a malformed record; by default it is refused
+ * @param identities of the files in `key=value` folders, including those that were left out as known
  */
 final class Source private[load] (
     relation: HadoopFsRelation,
     folders: Seq[PartitionDirectory],
     val schema: StructType,
-    mode: Option[String] = None
+    mode: Option[String] = None,
+    private[load] val identities: Map[Path, FileIdentity] = Map.empty,
+    heldVersions: Option[FileVersions] = None
 ) {
   val reader = new SliceReader(relation, schema, mode.getOrElse(SliceReader.Refuse))
 
@@ -41,7 +46,7 @@ final class Source private[load] (
   })
 
   /** Each file as one slice: by the values of their folders, and then by name. */
-  private val files: IndexedSeq[PartitionedFile] = {
+  private[load] val files: IndexedSeq[PartitionedFile] = {
     val all = for {
       folder <- folders.toIndexedSeq
       file <- folder.files if file.getLen > 0
@@ -57,10 +62,15 @@ final class Source private[load] (
     all.sortBy(_.toPath.toString).sortBy(_.partitionValues)(byValue)
   }
 
-  private[load] lazy val versions = new FileVersions(
-    relation.sparkSession.sessionState.newHadoopConfWithOptions(relation.options),
-    relation.location.isInstanceOf[InMemoryFileIndex]
+  private[load] lazy val conf: Configuration =
+    relation.sparkSession.sessionState.newHadoopConfWithOptions(relation.options)
+
+  private[load] lazy val versions: FileVersions = heldVersions.getOrElse(
+    new FileVersions(conf, relation.location.isInstanceOf[InMemoryFileIndex])
   )
+
+  /** Whether a column that a file lacks is read as nulls, and not refused. */
+  private[load] def isJson: Boolean = relation.fileFormat.isInstanceOf[JsonFileFormat]
 
   /** Refuses a file that changes. A recorded plan's source lists none, as its chunks have digests. */
   def whileUnchanged[T](file: PartitionedFile)(read: => T): T =
@@ -93,10 +103,10 @@ final class Source private[load] (
   def partitionFolders(slices: Seq[CountedSlice]): Seq[PartitionFolder] =
     if (folderColumns.isEmpty) Nil
     else {
-      val paths = slices.map(slice => pathOf(slice.file))
+      val paths = slices.map(slice => folderOf(slice.file))
       val byPath = paths.zip(slices).groupMap(_._1)(_._2)
       paths.distinct.map { path =>
-        val stamps = byPath(path).map(slice => Long.box(stampOf(slice.file))).distinct
+        val stamps = stampsOf(byPath(path))
         new PartitionFolder(path, byPath(path).map(_.rows).sum, stamps.asJava)
       }
     }
@@ -106,7 +116,7 @@ final class Source private[load] (
     val byFile = slices.groupBy(_.file.toPath)
     val listed = slices.map(_.file).distinctBy(_.toPath).map { file =>
       val rows = byFile(file.toPath).map(_.rows).sum
-      new SourceFiles.Entry(file.toPath.toString, file.fileSize, rows, pathOf(file))
+      new SourceFiles.Entry(file.toPath.toString, file.fileSize, rows, folderOf(file))
     }
     new SourceFiles(
       relation.fileFormat.asInstanceOf[DataSourceRegister].shortName(),
@@ -119,21 +129,40 @@ final class Source private[load] (
     )
   }
 
-  /** Leaves out the files that these partition folders were loaded from, if they are unchanged. */
-  def without(loaded: Seq[PartitionFolder]): Source = {
-    val stamps = loaded.flatMap(_.fileStamps.asScala).toSet
-    val known = files.filter(file => stamps(Long.box(stampOf(file)))).map(_.toPath).toSet
-    val left =
-      folders.map(folder => folder.copy(files = folder.files.filterNot(f => known(f.getPath))))
-    new Source(relation, left, schema, mode)
+  /** Leaves out the files that are not new. */
+  private[load] def identified(found: Map[Path, FileIdentity]): Source = {
+    val left = folders.map { folder =>
+      folder.copy(files = folder.files.filter(file => found.get(file.getPath).forall(_.isNew)))
+    }
+    new Source(relation, left, schema, mode, found, Some(versions))
   }
 
-  private def pathOf(file: PartitionedFile) = FolderPaths.of(folderColumns, file.partitionValues)
+  /** What the table does not yet know about where its files are. */
+  def seenFiles: Seq[LoadHistory.Root] = identities.values.toSeq
+    .filterNot(_.isRemembered)
+    .groupMap(_.rootNames)(_.seen)
+    .map { case (names, seen) => new LoadHistory.Root(names.map(Long.box).asJava, seen.asJava) }
+    .toSeq
 
-  private def stampOf(file: PartitionedFile): Long = {
-    val facts = s"${pathOf(file)}/${file.toPath.getName} ${file.fileSize} ${file.modificationTime}"
-    Digest.of(facts.getBytes(UTF_8)).low
-  }
+  /** The `key=value` folders of these slices, if they give no columns. Their files load once too. */
+  def foldersWithoutColumns(slices: Seq[CountedSlice]): Seq[PartitionFolder] =
+    if (folderColumns.nonEmpty) Nil
+    else
+      slices
+        .groupBy(slice => identities.get(slice.file.toPath).map(_.place.folders))
+        .toSeq
+        .collect { case (Some(path), inside) =>
+          new PartitionFolder(path, 0, stampsOf(inside).asJava)
+        }
+
+  private[load] def folderOf(file: PartitionedFile): String =
+    FolderPaths.of(folderColumns, file.partitionValues)
+
+  private def stampsOf(slices: Seq[CountedSlice]) =
+    slices
+      .flatMap(slice => identities.get(slice.file.toPath))
+      .map(it => Long.box(it.seen.stamp))
+      .distinct
 }
 
 object Source {
@@ -145,7 +174,7 @@ object Source {
 
   /** Options that only helped to find the files, and those that may hold a credential. */
   private val UnrecordedOption =
-    "(?i)paths?|basepath|__globpaths__|.*(secret|password|token|credential|[.]key|accesskey).*".r
+    "(?i)paths?|basepath|ignoreinvalidpartitionpaths|__globpaths__|.*(secret|password|token|credential|[.]key|accesskey).*".r
 
   /** As a source's last column, this has the path of each row's file. */
   val PathColumn: StructField = StructField("_carpool_file", StringType, nullable = false)

@@ -15,7 +15,7 @@ import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat
 import org.apache.spark.sql.internal.SQLConf
 import org.apache.spark.sql.types.{Metadata, StringType, StructType}
 
-import carpool.pool.{PartitionFolder, UserError}
+import carpool.pool.UserError
 import carpool.spark.hadoop.LimitedCodec
 import carpool.spark.load.Columns.{lower, named}
 
@@ -50,14 +50,17 @@ final class SourceFinder(spark: SparkSession, origin: Origin) {
 
   /**
    * @param table the columns of the table that the rows are to join, if there is one
-   * @param loaded that table's folders, whose files are not looked into again
+   * @param loaded that table's files, which are not looked into again
    */
-  def find(table: Option[StructType], loaded: Seq[PartitionFolder] = Nil): Source =
+  def find(table: Option[StructType], loaded: Option[LoadedFiles] = None): Source =
     SQLConf.withExistingConf(spark.sessionState.conf) {
       val options = Defaults ++ format.defaults ++ listing.folderOptions(table) ++ chosen
       val wanted = Wanted(schema, table)
       val (listed, found) = list(options, wanted)
-      val fresh = new Source(listed, found, listed.schema).without(loaded).paths.toSet
+      if (!Seq("recursivefilelookup", "basepath").exists(chosen.contains))
+        listing.requireAllColumns(found, listed.partitionSchema, table)
+      val all = new Source(listed, found, listed.schema)
+      val fresh = loaded.fold(all)(_.newIn(all)).paths.toSet
       val unread =
         found.map(folder => folder.copy(files = folder.files.filter(f => fresh(f.getPath))))
       FolderValues.requireExact(listed.partitionSchema, unread, wanted)
@@ -97,7 +100,8 @@ final class SourceFinder(spark: SparkSession, origin: Origin) {
   ): (HadoopFsRelation, Seq[PartitionDirectory]) = {
     def listWith(types: StructType) = blamingTheSource {
       val reader = spark.read.options(options - "singlevariantcolumn")
-      val frame = reader.format("parquet").schema(types.add(NoColumn, StringType)).load(path)
+      val frame =
+        reader.format("parquet").schema(types.add(NoColumn, StringType)).load(listing.roots: _*)
       val scan = frame.queryExecution.analyzed.collectFirst { case scan: LogicalRelation => scan }
       val relation = scan.get.relation.asInstanceOf[HadoopFsRelation]
       (relation, relation.location.listFiles(Nil, Nil))
@@ -107,7 +111,7 @@ final class SourceFinder(spark: SparkSession, origin: Origin) {
       .filter(column => new ParquetFileFormat().supportReadDataType(column.dataType))
     val known = StructType(stated.map(_.copy(metadata = Metadata.empty)))
     val (relation, found) = listWith(known)
-    listing.requireNoneMissed(found)
+    listing.requireNoneMissed(found, wanted.table)
     val inferred = relation.partitionSchema.filter(column => named(known, column.name).isEmpty)
     val codes = inferred.filter(FolderValues.changedBy(_, found, isChosen = false).nonEmpty)
     if (codes.isEmpty) (relation, found)

@@ -16,7 +16,7 @@ import carpool.node.{ParentCommand, StoreClient, Uploader}
 import carpool.node.Uploader.Upload
 import carpool.pool.{PartitionFolder, Catalog, Lease, Pool, Segment, StoredFile, Table}
 import carpool.pool.{UnavailableException, UserError}
-import carpool.pool.catalog.{LoadRecord, SourceFiles, TableDefinition}
+import carpool.pool.catalog.{LoadHistory, LoadRecord, SourceFiles, TableDefinition}
 import carpool.spark.plan.Snapshot
 
 /**
@@ -36,22 +36,30 @@ final class TableLoad(
   private val extended = existing.filter(_ => request.append)
   Placement.requireEnoughNodes(request.coding, pool.membership.live.size)
 
+  private[load] lazy val loaded = new LoadedFiles(extended, request.shard.map(_._1.index), workers)
+
   /** An append passes over the files that it has had before, so that it can safely be repeated. */
   def runOn(finder: SourceFinder): String = {
     val all = find(finder)
     val fresh = withoutLoaded(all)
     val known = Units.counted(all.fileCount - fresh.fileCount, "file")
-    if (fresh.fileCount == all.fileCount) run(all)
-    else if (fresh.fileCount == 0) s"nothing to append: ${request.table} has had the $known already"
-    else s"${run(fresh)}; passed over $known that it has had already"
+    if (fresh.fileCount == all.fileCount) run(fresh)
+    else if (fresh.fileCount > 0) s"${run(fresh)}; passed over $known that it has had already"
+    else {
+      if (fresh.seenFiles.nonEmpty) catalog.rememberFiles(request.table, fresh.seenFiles.asJava)
+      s"nothing to append: ${request.table} has had the $known already"
+    }
   }
 
-  private def loaded = extended.toSeq.flatMap(_.segments.asScala).flatMap(_.loadedFolders.asScala)
-
-  private[load] def withoutLoaded(source: Source): Source = source.without(loaded)
+  private[load] def withoutLoaded(source: Source): Source = {
+    val fresh = loaded.newIn(source)
+    if (fresh.isJson || request.schema.nonEmpty)
+      extended.foreach(TableLoad.requirePartitionColumns(_, fresh))
+    fresh
+  }
 
   private[load] def find(finder: SourceFinder): Source = {
-    val all = finder.find(extended.map(TableLoad.columnsOf), loaded)
+    val all = finder.find(extended.map(TableLoad.columnsOf), extended.map(_ => loaded))
     if (existing.nonEmpty && !request.append && request.shard.isEmpty) finder.requireSomeFile(all)
     extended.foreach(TableLoad.requireSameLengthLimits(_, all.schema))
     all
@@ -72,21 +80,24 @@ final class TableLoad(
    * @param remainders further segments for the same commit
    */
   def run(source: Source, remainders: Seq[Remainder] = Nil): String =
-    store(schemaOf(source), definitionOf(source)) { uploader =>
-      remainders.map { case Remainder(rows, loadedAtMillis, folders) =>
+    store(schemaOf(source), definitionOf(source), source.seenFiles) { uploader =>
+      val spared = remainders.map { case Remainder(rows, loadedAtMillis, folders) =>
         draft(rows, uploader).copy(
           inheritedFolders = folders,
           loadedAtMillis = Some(loadedAtMillis)
         )
-      } :+ draft(source, uploader).copy(inheritedFolders = request.inheritedFolders)
+      }
+      val added = draft(source, uploader)
+      spared :+ added.copy(inheritedFolders = added.inheritedFolders ++ request.inheritedFolders)
     }
 
   /** Makes a new table, in which [[Splits.of]] finds each split again. */
-  def run(splits: Splits): String = store(splits.schema.json, TableDefinition.PLAIN) { uploader =>
-    val (layouts, later) = place(rooms(uploader.stores), splits.bytes.sum)
-    val cuts = inAll(layouts, Chunking.place(layouts.head, splits.bytes.toArray, seed), seed)
-    val uploaded = upload(uploader, layouts, _ => ())(splits.cut(cuts, workers))
-    Seq(Draft(layouts, later, uploaded, Nil))
+  def run(splits: Splits): String = store(splits.schema.json, TableDefinition.PLAIN, Nil) {
+    uploader =>
+      val (layouts, later) = place(rooms(uploader.stores), splits.bytes.sum)
+      val cuts = inAll(layouts, Chunking.place(layouts.head, splits.bytes.toArray, seed), seed)
+      val uploaded = upload(uploader, layouts, _ => ())(splits.cut(cuts, workers))
+      Seq(Draft(layouts, later, uploaded, Nil))
   }
 
   private def draft(source: Source, uploader: Uploader): Draft = {
@@ -120,12 +131,13 @@ final class TableLoad(
       later,
       uploaded,
       survey.folders,
-      new LoadRecord(survey.estimatedBytes, files)
+      new LoadRecord(survey.estimatedBytes, files),
+      source.foldersWithoutColumns(survey.slices)
     )
   }
 
   /** Commits all the drafts in one step, and sums up the last. */
-  private def store(schemaJson: String, definition: TableDefinition)(
+  private def store(schemaJson: String, definition: TableDefinition, seen: Seq[LoadHistory.Root])(
       uploadWith: Uploader => Seq[Draft]
   ): String =
     Committing { use =>
@@ -140,6 +152,7 @@ final class TableLoad(
         s"$done ${request.table}: ${summary(drafts.last, segments.last, uploader.wireBytes)}"
       ParentCommand.haltIfGone()
       val table = new Table(request.table, schemaJson, definition, segments.asJava)
+        .withHistory(LoadHistory.of(seen.asJava))
       request.overwrite match {
         case _ if request.append =>
           appending(catalog.append(table, request.replaced, request.condition, lease))
@@ -326,6 +339,19 @@ object TableLoad {
    * as old as that one, so that `carpool drop --before` still finds them.
    */
   final case class Remainder(rows: Source, loadedAtMillis: Long, folders: Seq[PartitionFolder])
+
+  /** Files that were named without their folders would put every row in the partition of nulls. */
+  private[load] def requirePartitionColumns(table: Table, source: Source): Unit =
+    for {
+      name <- table.definition.partitionColumns.asScala
+      if !source.folderColumns.exists(_.name.equalsIgnoreCase(name))
+      index = source.schema.indexWhere(_.name.equalsIgnoreCase(name)) if index >= 0
+      if !source.files.exists(source.reader.read(_)(_.exists(!_.isNullAt(index))))
+      file <- source.files.find(source.reader.read(_)(_.hasNext))
+    } throw new UserError(
+      s"table ${table.name} is partitioned by $name, but ${ReadErrors.shown(file.toPath.toString)} " +
+        s"has no value for it; name a folder $name=VALUE that has the files, or the folder above it"
+    )
 
   /** The loader neither checks a value's length nor pads it, so the files' writer must have. */
   private def requireSameLengthLimits(table: Table, incoming: StructType): Unit = {

@@ -92,15 +92,6 @@ class CuttingTest {
     assertEquals(Seq("kg", "code"), withoutKg.schema.names.toSeq)
   }
 
-  @Test def onlyNewFilesOfFoldersAreLeftForAnAppend(@TempDir dir: Path): Unit = {
-    write(dir, "day=1/a.txt", "old")
-    val loaded = Survey.of(find(Origin(dir.toString)), workers).folders
-    write(dir, "day=1/b.txt", "late")
-    write(dir, "day=2/a.txt", "new")
-    val left = find(Origin(dir.toString)).without(loaded)
-    assertEquals(Seq(Row("late", 1), Row("new", 2)), load(left).rows)
-  }
-
   @Test def withASchemaTheFirstLineIsAHeaderOnlyIfItNamesTheColumns(@TempDir dir: Path): Unit = {
     val ddl = Some("city VARCHAR(9), land STRING")
     val row = Seq(Row("Oslo", "NO"))

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.{AfterAll, BeforeEach, Test, TestInstance}
 import org.junit.jupiter.api.Assertions.{assertEquals, assertThrows}
 import org.junit.jupiter.api.io.TempDir
 
-import carpool.pool.{PartitionFolder, UserError}
+import carpool.pool.UserError
 
 /** Every value of every file arrives, or the load is refused. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -237,16 +237,6 @@ class ExactLoadTest {
     german.isRefused("a.csv", "--option sep=';'")
     german.option("sep=;").gives("1|7,25")
     folder("a.csv" -> "id,a;b\n1,x\n").gives("1|x")
-  }
-
-  @Test def anAppendLooksOnlyAtTheHeadersOfNewFiles(): Unit = {
-    val days = folder("day=1/a.csv" -> "Oslo,Rome\n").schema("a STRING, b STRING")
-    def find(table: Option[StructType], loaded: Seq[PartitionFolder]) =
-      new SourceFinder(loads.spark, days.origin).find(table, loaded).without(loaded)
-    val first = find(None, Nil)
-    val loaded = Using.resource(new Workers(1))(Survey.of(first, _)).folders
-    loads.write(days.dir.resolve("day=2/a.csv"), "a,b\nBern,Graz\n".getBytes)
-    assertEquals(Seq(Seq("Bern", "Graz", "2")), loads.rowsOf(find(Some(first.schema), loaded)))
   }
 
   @Test def parquetFilesInOtherUnitsAreRefused(): Unit = {

@@ -1,0 +1,82 @@
+package carpool.spark.load
+
+import java.nio.charset.StandardCharsets.UTF_8
+
+import scala.jdk.CollectionConverters._
+import scala.util.Try
+
+import org.apache.hadoop.fs.{LocalFileSystem, Path}
+import org.apache.spark.sql.execution.datasources.PartitionedFile
+
+import carpool.link.Digest
+import carpool.pool.{Table, UserError}
+import carpool.pool.catalog.SourceFiles
+
+/**
+ * Recognises the files that an earlier release loaded. It took no digests: a stamp was a hash of a
+ * file's folder, name, size and time. It did list the files' paths for recorded plans, though.
+ *
+ * @param loaded all the table's stamps
+ */
+private final class EarlierLoads(table: Option[Table], loaded: Set[Long]) {
+  private case class Listed(segmentId: String, entry: SourceFiles.Entry) {
+    val path = new Path(entry.path)
+  }
+
+  private val listed = for {
+    segment <- table.toSeq.flatMap(_.segments.asScala)
+    load <- Option(segment.load).filterNot(_.hasDigests).toSeq
+    entry <- Option(load.source).toSeq.flatMap(_.files.asScala)
+  } yield Listed(segment.id, entry)
+
+  private val byPath = listed.groupBy(_.path)
+  private val byLook = listed
+    .filter(_.entry.folder.nonEmpty)
+    .groupBy(it => (it.entry.folder, it.path.getName, it.entry.bytes))
+
+  def stampByTime(source: Source, file: PartitionedFile): Long =
+    stampOf(source.folderOf(file), file.toPath, file.fileSize, file.modificationTime)
+
+  /**
+   * The stamp by which such a load knew the file, or else `own`.
+   *
+   * @throws UserError if it may be one of their files, with a new time or with other content
+   */
+  def stampOf(source: Source, file: PartitionedFile, digest: => Digest)(own: => Long): Long = {
+    val byTime = Some(stampByTime(source, file)).filter(loaded)
+    def unlessDoubtful(suspects: Seq[Listed]) = byTime.getOrElse {
+      if (suspects.isEmpty || loaded(own)) own else throw doubtful(file.toPath, suspects.last)
+    }
+    byPath.get(file.toPath).map(unlessDoubtful).getOrElse {
+      val alike = byLook.getOrElse((source.folderOf(file), file.toPath.getName, file.fileSize), Nil)
+      val (gone, originals) = alike.partitionMap(it => original(source, it).toRight(it))
+      originals
+        .collectFirst { case (stamp, content) if content == digest => stamp }
+        .getOrElse {
+          val isAnothers = originals.exists(it => byTime.contains(it._1))
+          if (gone.isEmpty && isAnothers) own else unlessDoubtful(gone)
+        }
+    }
+  }
+
+  /** The stamp and digest of a listed file, if it is still there as it was loaded. */
+  private def original(source: Source, file: Listed): Option[(Long, Digest)] = Try {
+    val files = file.path.getFileSystem(source.conf) match {
+      // It is outside the source, but only its digest is taken.
+      case local: LocalFileSystem => local.getRawFileSystem
+      case other => other
+    }
+    val now = files.getFileStatus(file.path)
+    val stamp = stampOf(file.entry.folder, file.path, now.getLen, now.getModificationTime)
+    Option.when(loaded(stamp))(stamp -> LoadedFiles.read(files, file.path))
+  }.toOption.flatten
+
+  private def stampOf(folder: String, file: Path, bytes: Long, timeMillis: Long): Long =
+    Digest.of(s"$folder/${file.getName} $bytes $timeMillis".getBytes(UTF_8)).low
+
+  private def doubtful(file: Path, suspect: Listed) = new UserError(
+    s"an earlier release loaded ${ReadErrors.shown(suspect.entry.path)} into ${table.get.name}, " +
+      s"and kept too little to tell whether ${ReadErrors.shown(file.toString)} now has the same " +
+      s"rows. Name only the new folders, or ${LoadedFiles.howToReload(table.get, suspect.segmentId)}"
+  )
+}
