@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 
 import carpool.cli.host.SocketRelay;
 import carpool.node.Jvm;
+import carpool.node.ParentCommand;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -63,7 +64,9 @@ final class Confinement implements Closeable {
     line.add(servers.stream().map(Confinement::ipOf).distinct().collect(joining(" ")));
     line.add(Files.writeString(temp.resolve("hosts"), hosts()).toString());
     line.addAll(List.of(this.temp.toString(), outputFolder.toRealPath().toString(), "--"));
-    line.addAll(Jvm.installed().small(Confinement.class.getName(), List.of(this.temp.toString())));
+    List<String> inside =
+        Jvm.installed().small(Confinement.class.getName(), List.of(this.temp.toString()));
+    line.addAll(ParentCommand.tiedToThisProcess(inside));
     line.addAll(command);
     return line;
   }
@@ -82,6 +85,7 @@ final class Confinement implements Closeable {
 
   /** {@code TEMP COMMAND...}, within the namespaces. */
   public static void main(String[] arguments) throws IOException, InterruptedException {
+    ParentCommand.whenGone(() -> System.exit(1));
     Path temp = Path.of(arguments[0]);
     List<String> servers = Files.readAllLines(temp.resolve(SERVERS));
     for (int i = 0; i < servers.size(); i++) {
