@@ -5,9 +5,9 @@
 **Cause.** Spark's reader hands over any integer of the right width, whatever its logical type.
 
 **Fix.** `ParquetSource` accepts a file's type only if the column's type holds all of its values. A column's metadata notes which of its `BIGINT`
-values are nanoseconds, so that appends and shards of plain numbers are refused too. A column without that note accepts nanoseconds, because it may be
-from before the note existed.
+values are nanoseconds, so that appends and shards of plain numbers are refused too. Nanoseconds are refused after a load of plain numbers, unless
+that load is from before the note existed.
 
-**Test.** `ExactLoadTest.parquetFilesInOtherUnitsAreRefused`.
+**Test.** `ExactLoadTest.parquetFilesInOtherUnitsAreRefused` and `nanosecondsAreNotAppendedToPlainNumbers`.
 
 **Cost.** Files in nanoseconds and in other units cannot be in one table.

@@ -15,6 +15,8 @@ import org.apache.spark.sql.execution.datasources.parquet.{
 import org.apache.spark.sql.types._
 
 import carpool.pool.UserError
+import carpool.pool.catalog.SourceFiles
+import carpool.spark.hadoop.LimitedCodec
 import carpool.spark.load.Columns.named
 
 /**
@@ -37,6 +39,24 @@ private object ParquetSource extends SourceFormat {
     if (column.metadata.contains(NanosecondsKey))
       column.metadata.getStringArray(NanosecondsKey).toSet
     else Set.empty
+
+  /**
+   * Refuses to append times in nanoseconds to a column of plain numbers. The table's columns do not
+   * tell those from times that were loaded before units were noted, but the records of its loads do.
+   */
+  def requireNoNewNanoseconds(earlier: Seq[SourceFiles], incoming: StructType): Unit = {
+    // The loads that note units are those that record this option.
+    val noting = earlier.filter(_.options.containsKey(LimitedCodec.SkipsDamageKey))
+    for (last <- noting.findLast(!_.files.isEmpty); column <- incoming) {
+      val times = nanosecondsOf(column)
+      lazy val columns = DataType.fromJson(last.schemaJson).asInstanceOf[StructType]
+      for (path <- times if !named(columns, column.name).exists(nanosecondsOf(_)(path)))
+        throw new UserError(
+          s"the files have times in nanoseconds in $path, where the table has plain numbers; " +
+            "write them as the earlier files were, or give --schema if its numbers are such times"
+        )
+    }
+  }
 
   def examine(files: NewFiles, options: Map[String, String], wanted: Wanted): Reading = {
     // Most files have the same columns, which are then kept and compared once.

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Assertions.{assertEquals, assertThrows}
 import org.junit.jupiter.api.io.TempDir
 
 import carpool.pool.UserError
+import carpool.pool.catalog.SourceFiles
 
 /** Every value of every file arrives, or the load is refused. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -259,6 +260,26 @@ class ExactLoadTest {
     parquet("1::SMALLINT v", "70000 v").schema("v INT").gives("1", "70000")
     parquet(s"${moment("TIMESTAMP")} v", s"${moment("TIMESTAMP_MS")} v")
       .gives("2026-03-01 10:00:00", "2026-03-01 10:00:00")
+  }
+
+  @Test def nanosecondsAreNotAppendedToPlainNumbers(): Unit = {
+    def recordOf(load: Load) = {
+      val source = new SourceFinder(loads.spark, load.origin).find(None)
+      source.record(Using.resource(new Workers(1))(Survey.of(source, _)).slices)
+    }
+    val times = parquet("'2026-03-01 10:00:00'::TIMESTAMP_NS v")
+    val incoming = times.onto("v BIGINT").run().columns
+    def appendAfter(earlier: SourceFiles) =
+      ParquetSource.requireNoNewNanoseconds(Seq(earlier), incoming)
+
+    val plain = recordOf(parquet("1772359200::BIGINT v"))
+    assertThrows(classOf[UserError], () => appendAfter(plain))
+    appendAfter(recordOf(times))
+    // Before units were noted, a load of such times left this record.
+    val (columns, none) = (plain.schemaJson, java.util.Map.of[String, String]())
+    appendAfter(
+      new SourceFiles("parquet", none, null, columns, columns, plain.folderColumns, plain.files)
+    )
   }
 
   @Test def oneFilesQuotingDoesNotChangeAnothersValues(): Unit = {
