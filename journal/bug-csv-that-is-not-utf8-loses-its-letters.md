@@ -8,6 +8,9 @@
 in a load that names a one-byte encoding, since any bytes fit those. Spark knows `windows-1252` only with `spark.sql.legacy.javaCharsets`, which the
 loader now sets. UTF-16 needs no second option.
 
+A first attempt passed its tests and still failed in the command, whose main thread has no active session and so missed that setting. The tests now
+have none either.
+
 **Test.** `ExactLoadTest.csvIsReadOnlyInItsOwnEncoding`.
 
 **Cost.** `--option multiLine=false` no longer saves a pass. A one-byte encoding takes one more.

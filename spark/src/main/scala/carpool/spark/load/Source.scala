@@ -16,6 +16,7 @@ import org.apache.spark.sql.execution.datasources._
 import org.apache.spark.sql.execution.datasources.csv.CSVFileFormat
 import org.apache.spark.sql.execution.datasources.json.JsonFileFormat
 import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat
+import org.apache.spark.sql.internal.SQLConf
 import org.apache.spark.sql.sources.DataSourceRegister
 import org.apache.spark.sql.types.{StringType, StructField, StructType}
 
@@ -90,8 +91,10 @@ final class Source private[load] (
     val even = files.map(_.length).sum / Source.WantedSlices
     val sliceBytes = even.max(Source.MinSliceBytes).min(Source.MaxSliceBytes)
     files.flatMap { file =>
-      val splittable =
+      // This parses the options, by the settings of the thread's session. The loader's has none.
+      val splittable = SQLConf.withExistingConf(relation.sparkSession.sessionState.conf) {
         relation.fileFormat.isSplitable(relation.sparkSession, relation.options, file.toPath)
+      }
       val step = if (splittable) sliceBytes else file.length
       (0L until file.length by step).map { start =>
         file.copy(start = start, length = step.min(file.length - start))

@@ -68,7 +68,8 @@ final class TableLoad(
   private[load] def schemaOf(source: Source): String = {
     val columns = request.columns.getOrElse(source.schema)
     for (table <- extended if request.recordsSource && request.schema.isEmpty) {
-      val earlier = table.segments.asScala.flatMap(s => Option(s.load).flatMap(l => Option(l.source)))
+      val earlier =
+        table.segments.asScala.flatMap(s => Option(s.load).flatMap(l => Option(l.source)))
       ParquetSource.requireNoNewNanoseconds(earlier.toSeq, columns)
     }
     extended.fold(columns.json)(TableLoad.schemaForAppend(_, columns))

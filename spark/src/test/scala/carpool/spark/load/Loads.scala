@@ -20,11 +20,14 @@ final class Loads extends AutoCloseable {
   import Loads.Loaded
 
   val spark: SparkSession = LoadMain.localSpark(threads = 2)
+  // The loader starts Spark on another thread, so the session is not that of its own.
+  SparkSession.clearActiveSession()
   private val workers = new Workers(2)
   private val duckDb = DriverManager.getConnection("jdbc:duckdb:")
 
   /** @param table the columns of the table that it is appended to */
   def apply(origin: Origin, table: Option[StructType] = None): Loaded = {
+    SparkSession.clearActiveSession()
     val source = new SourceFinder(spark, origin).find(table)
     if (!table.forall(DataType.equalsIgnoreCaseAndNullability(_, source.schema)))
       throw new UserError(s"the table has other columns than '${source.schema.toDDL}'")
