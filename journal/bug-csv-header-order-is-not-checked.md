@@ -8,6 +8,6 @@ the oldest file decided whether the new ones had a header.
 **Fix.** `CsvSource` compares the first record of every new file with that of the first new file, and refuses a `--schema` that has a name of the
 header at another position.
 
-**Test.** `ExactLoadTest.everyHeaderIsComparedWithTheFirst` and `anAppendLooksOnlyAtTheHeadersOfNewFiles`.
+**Test.** `ExactLoadTest.everyHeaderIsComparedWithTheFirst` and `LoadedFilesTest.anAppendLooksOnlyAtTheHeadersOfNewFiles`.
 
 **Cost.** A first line in which fewer than half of the fields are names of `--schema`, but some are, needs `--option header`.
