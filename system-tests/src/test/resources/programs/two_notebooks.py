@@ -5,6 +5,7 @@ import pathlib
 import socket
 import subprocess
 import sys
+import traceback
 
 from pyspark.sql import SparkSession, functions as F
 
@@ -40,8 +41,11 @@ with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as connect:
         print([session.read.csv(depots, header=True).count() for session in sessions])
         for session in sessions:
             session.stop()
+    except Exception:
+        traceback.print_exc(file=sys.stdout)
     finally:
         connect.terminate()
 
+# At a normal exit a session that is still open would go on calling a server that has gone.
 sys.stdout.flush()
 os._exit(0)
