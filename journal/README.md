@@ -73,3 +73,116 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [Racks as failure domains](racks.md)
 - [A window operator in generated code](window-operator.md)
 - [ZooKeeper: what it doesn't give, and what we added](zookeeper.md)
+- [A save to a path that is whole](saving-to-paths.md)
+
+## Bugs
+
+One page for each bug that has been fixed. Those that are open are in [the README](../README.md#known-issues).
+
+- [An added folder did not reach the tasks](bug-added-folder-does-not-reach-the-tasks.md)
+- [An append added a file's rows again after it had grown or been touched](bug-append-adds-a-changed-file-twice.md)
+- [An append beside an overwrite kept a part of its rows](bug-append-beside-an-overwrite-keeps-part-of-its-rows.md)
+- [An append brought back the days that `drop --before` had removed](bug-append-brings-back-dropped-days.md)
+- [An append through a glob lost the folders' columns, and added every day again](bug-append-doubles-rows-when-folder-columns-vanish.md)
+- [An append dropped the values of columns that had changed](bug-append-drops-changed-columns.md)
+- [An append passed over a file that it had never had](bug-append-passes-over-a-file-it-never-had.md)
+- [An append that had committed said that it was safe to try again](bug-append-says-try-again-after-it-has-committed.md)
+- [A save to a path that the nodes do not share lived on one disk](bug-appends-to-a-local-path-stay-on-one-node.md)
+- [Approximate actions ran outside the pool](bug-approximate-actions-run-outside-the-pool.md)
+- [A cached encrypted column changed at each read](bug-cached-encrypted-column-changes-at-each-read.md)
+- [Cached files were read again after a setting changed](bug-cached-files-are-read-again-after-a-setting.md)
+- [A cached frame changed when its parent was uncached](bug-cached-rows-differ-between-readers.md)
+- [Columns whose names differ only in case were read with one value](bug-columns-that-differ-in-case-get-one-value.md)
+- [A copy of a pool's folder ran on the original's data](bug-copied-pool-folder-works-on-the-original.md)
+- [Copies on a failed disk were never replaced](bug-copies-on-a-failed-disk-are-never-replaced.md)
+- [Corrupt CSV records were not marked](bug-corrupt-csv-records-are-not-marked.md)
+- [A decimal comma was dropped](bug-csv-decimal-comma-is-dropped.md)
+- [A CSV file's first line was misjudged](bug-csv-first-line-is-misjudged.md)
+- [CSV files with their columns in another order were loaded by position](bug-csv-header-order-is-not-checked.md)
+- [One CSV file's quoting changed the values of the other files](bug-csv-quoting-guess-changes-other-files.md)
+- [A CSV row of nulls was dropped as an empty line](bug-csv-row-of-nulls-is-taken-for-an-empty-line.md)
+- [A CSV file that was not UTF-8 lost its letters](bug-csv-that-is-not-utf8-loses-its-letters.md)
+- [A load changed values that did not fit their type](bug-csv-values-are-changed-silently.md)
+- [A CTE with a nondeterministic Python UDF did not equal itself](bug-cte-with-python-udf-is-drawn-twice.md)
+- [A stranger whom Spark dialled could have it deserialise any object](bug-dialled-spark-connections-are-not-guarded.md)
+- [A drain put both copies of a file on one host](bug-drain-puts-both-copies-on-one-host.md)
+- [A dynamic overwrite kept the old rows of some partitions](bug-dynamic-overwrite-keeps-old-rows-of-odd-partitions.md)
+- [A refused `up` deleted a running pool's catalog](bug-failed-up-deletes-a-running-pools-catalog.md)
+- [A file that was replaced during a load gave rows of both versions](bug-file-replaced-during-a-load-is-mixed.md)
+- [A folder's name replaced the values of a file's own column](bug-folder-name-overwrites-a-files-own-column.md)
+- [`--force-quorum` could start an empty catalog, and then delete the damaged one](bug-force-quorum-starts-empty-over-damaged-data.md)
+- [`foreachPartition` sent rows twice in a notebook, and in a script with threads](bug-foreach-sends-rows-twice-from-threads-and-notebooks.md)
+- [A frame of a dropped table read a new table of the same name](bug-frame-of-a-dropped-table-reads-its-namesake.md)
+- [`get` deleted the user's files whose names begin with `part-`](bug-get-deletes-users-files-named-part.md)
+- [`get` exited with 1 when the pool stopped under it](bug-get-exits-1-when-the-pool-stops-under-it.md)
+- [`get` left checksums that made the output unreadable](bug-get-leaves-checksums-that-make-the-output-unreadable.md)
+- [`get` left the folders of an earlier output](bug-get-leaves-folders-of-the-earlier-output.md)
+- [A glob loaded the files in hidden folders](bug-glob-loads-hidden-folders.md)
+- [`history` showed a failed night as complete](bug-history-shows-a-failed-night-as-complete.md)
+- [An overwrite deleted the other partitions of some Hive tables](bug-hive-style-tables-lose-their-other-partitions.md)
+- [An INSERT made a renamed or dropped table again](bug-insert-makes-a-renamed-table-again.md)
+- [JSON values whose key was spelt in another case became NULL](bug-json-keys-in-another-case-become-null.md)
+- [With an encoding, a JSON load kept only the first record of a file or line](bug-json-with-an-encoding-keeps-only-the-first-record.md)
+- [A keeper that crashed during a handover stopped the pool for good](bug-keeper-crash-during-handover-stops-pool-for-good.md)
+- [A keeper whose disk was wiped while it ran voted with an empty log](bug-keeper-wiped-while-running-votes-with-an-empty-log.md)
+- [The keepers stayed on one host as the pool grew](bug-keepers-stay-on-one-host-as-the-pool-grows.md)
+- [A killed `load` went on, and committed later](bug-killed-load-goes-on-and-appends.md)
+- [A killed overwrite lost a partition's old and new files](bug-killed-overwrite-loses-old-and-new-files.md)
+- [A library's class shadowed the program's own](bug-library-jar-shadows-the-programs-own-classes.md)
+- [A load confirmed chunks that no node had](bug-load-confirms-chunks-that-no-node-has.md)
+- [A load from a pipe replaced the table with no rows](bug-load-from-a-pipe-empties-the-table.md)
+- [A flipped bit in a map's spill gave wrong rows](bug-map-spill-is-not-verified.md)
+- [A misspelt mode turned off every check](bug-misspelt-mode-fills-bad-records-with-nulls.md)
+- [A pool that was pointed at an empty ZooKeeper deleted its data](bug-moving-to-another-zookeeper-deletes-all-data.md)
+- [A statement with several INSERTs lost the rows that it moved](bug-multi-insert-loses-the-rows-it-moves.md)
+- [A needed program hid the table that it had appended to](bug-needed-program-hides-the-table-it-appends-to.md)
+- [A program's second Spark context got the first one's shuffles](bug-new-spark-context-gets-the-old-ones-shuffle.md)
+- [A night file's numbers were changed](bug-night-file-changes-the-numbers-in-parameters.md)
+- [A night's name matched the id of another night](bug-night-name-matches-another-nights-id.md)
+- [A night read later rows through a job that was run again](bug-night-reads-rows-appended-after-its-submission.md)
+- [Notebooks shared their modules](bug-notebook-sessions-share-their-modules.md)
+- [observe() counted no rows in a dynamic overwrite](bug-observe-counts-no-rows-in-a-dynamic-overwrite.md)
+- [One flipped bit in one keeper's log made the nodes delete a table](bug-one-rotten-bit-in-a-keeper-log-deletes-tables.md)
+- [An overwrite brought back rows that had been dropped](bug-overwrite-brings-back-dropped-rows.md)
+- [An overwrite ignored its own partitionOverwriteMode](bug-overwrite-ignores-its-dynamic-option.md)
+- [An overwrite deleted what a later run of a needed job had appended](bug-overwrite-loses-rows-of-a-needed-job-run-again.md)
+- [Parquet files in different units were read as if all had the first one's](bug-parquet-files-are-mixed-in-different-units.md)
+- [An overwrite of a partition put other rows in the job's output](bug-partition-overwrite-puts-other-rows-in-the-output.md)
+- [A try that woke from a pause deleted its successor's files](bug-paused-try-wakes-and-deletes-its-successors-files.md)
+- [A pool that began with two nodes died with one of them](bug-pool-begun-with-two-nodes-dies-with-one.md)
+- [A flipped bit in a Python broadcast gave a wrong answer](bug-python-broadcast-file-is-not-verified.md)
+- [Python's times shifted with the machines' zone](bug-python-times-shift-with-the-nodes-time-zone.md)
+- [A queued program overwrote a table from its need's old output](bug-queued-program-overwrites-from-a-stale-output.md)
+- [A recorded plan lost rows of folders that two shards had](bug-recorded-plan-loses-rows-of-sharded-folders.md)
+- [A disk from another pool replaced this pool's catalog](bug-recycled-disk-replaces-the-pools-catalog.md)
+- [`carpool reference` deleted the files that a job had saved](bug-reference-deletes-what-the-job-saved.md)
+- [A renamed column took another column's name](bug-renamed-column-takes-anothers-name.md)
+- [A repeated query got the first query's random ids](bug-repeated-query-gets-the-first-querys-random-ids.md)
+- [A failed program that was run again reused what its functions had computed from old data](bug-rerun-of-a-failed-program-uses-old-rates.md)
+- [A retry of a night repeated the appends of its complete programs](bug-rerun-of-a-night-repeats-finished-appends.md)
+- [A program that was not restartable was started again after writing to its own database](bug-restart-repeats-writes-that-carpool-cannot-see.md)
+- [A restarted program skipped the write tasks that its lost try had finished](bug-restarted-program-skips-finished-write-tasks.md)
+- [A node that had been away brought a complete run's map outputs into the next run](bug-returning-node-brings-rows-of-a-finished-run.md)
+- [Saved files were confirmed before they were on disk](bug-saved-files-are-not-synced.md)
+- [A save mixed up columns whose names differ in case](bug-saves-mix-up-columns-whose-names-differ-in-case.md)
+- [A save to a relative path vanished with the program](bug-saves-to-a-relative-path-vanish-with-the-program.md)
+- [A flipped bit in a streaming script's lines gave wrong output](bug-script-output-spool-is-not-verified.md)
+- [Two shards loaded one file twice through a link](bug-shards-load-one-file-twice-through-a-link.md)
+- [Shards that were run again after an overwrite added their rows again](bug-shards-run-again-after-an-overwrite-add-their-rows-twice.md)
+- [A shipped script lost to a system command of its name](bug-shipped-script-loses-to-a-system-command.md)
+- [`show` printed times in UTC without saying so](bug-show-ignores-the-jobs-time-zone.md)
+- [A sort into one partition was split](bug-sort-in-one-partition-is-split.md)
+- [A flipped bit in one of Spark's spills gave wrong rows](bug-spark-spills-are-not-verified.md)
+- [Two readers of a cached table saw other rows](bug-sql-cached-table-does-not-equal-itself.md)
+- [An SQL job could read Spark's secret](bug-sql-sandbox-leaks-sparks-secret.md)
+- [A job's settings did not reach its shuffle keys](bug-sql-settings-do-not-reach-shuffle-keys.md)
+- [SQL's xpath functions opened files and URLs](bug-sql-xpath-opens-files-and-urls.md)
+- [A streaming aggregate forgot earlier batches](bug-streaming-aggregate-forgets-earlier-batches.md)
+- [A blank combiner or reducer dropped every line](bug-streaming-blank-command-drops-every-line.md)
+- [A row with a line break reached a mapper as two lines](bug-streaming-row-with-a-line-break-is-two-lines.md)
+- [A struct with a repeated field gave a corrupt file](bug-struct-with-repeated-field-gives-corrupt-file.md)
+- [A table of many chunks could not be read](bug-table-of-many-chunks-cannot-be-read.md)
+- [Two saves of one new table both added their rows](bug-two-saves-of-a-new-table-both-add-rows.md)
+- [Two saves to one new path both succeeded](bug-two-saves-to-a-new-path-both-succeed.md)
+- [Some compressed files were loaded as no rows, or as part of their rows](bug-unreadable-compressed-files-load-as-no-rows.md)
+- [A flipped bit in a window's overflow file gave wrong rows](bug-window-spill-is-not-verified.md)
