@@ -223,6 +223,17 @@ class ResubmissionTest extends OneKeeper {
   }
 
   @Test
+  void aNotebooksServerThatHasEndedIsStartedAgain() {
+    Job server =
+        new ApplicationSpec(ApplicationSpec.Form.CONNECT, "server", List.of(), "python", "/")
+            .toJob("p", Map.of());
+    start(server);
+    complete();
+
+    assertThat(stateAfter(RestartOptions.NONE, server)).isEqualTo(State.QUEUED);
+  }
+
+  @Test
   void theLogStaysSmallAndNeverForgetsThatThereWereWrites() {
     WriteLog log = WriteLog.EMPTY;
     for (int i = 0; i < 1000; i++) {

@@ -137,7 +137,8 @@ public final class Resubmission {
             false,
             resumes && refused,
             resumes || !job.isProgram() ? before.functionSalt() : night.id(),
-            job.isProgram()
+            // A notebook's server is never a retry: each one that is asked for must start.
+            job.isProgram() && !ApplicationSpec.isServer(job)
                 ? new Origin(options.parameters(), night.submittedAtMillis(), !night.detached())
                 : null);
     if (!refused) {
