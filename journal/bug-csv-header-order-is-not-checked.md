@@ -6,7 +6,8 @@ the oldest file decided whether the new ones had a header.
 **Cause.** Spark's check of headers was on only if the first header was exactly the table's columns.
 
 **Fix.** `CsvSource` compares the first record of every new file with that of the first new file, and refuses a `--schema` that has a name of the
-header at another position.
+header at another position. At first the refusal advised appending the odd file by itself. With a `--schema` that renames every column, that loads it
+by position after all, so the refusal now asks for the same columns in the same order.
 
 **Test.** `ExactLoadTest.everyHeaderIsComparedWithTheFirst` and `LoadedFilesTest.anAppendLooksOnlyAtTheHeadersOfNewFiles`.
 

@@ -91,8 +91,8 @@ private object CsvSource extends SourceFormat {
     for ((file, fields) <- firsts if fields.map(plain) != first.map(plain))
       throw new UserError(
         s"cannot read ${shown(file)}: its header is '${listed(fields)}', not '${listed(first)}' " +
-          s"as in ${shown(firstFile)}; add it by itself with --append, or give " +
-          "--option header=false if the files have none"
+          s"as in ${shown(firstFile)}; give all files the same columns in the same order, or " +
+          "give --option header=false if they have no header"
       )
   }
 
