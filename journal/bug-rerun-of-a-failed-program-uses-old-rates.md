@@ -8,4 +8,6 @@
 
 **Test.** `ProgramsTest.aRerunReusesAFunctionsMapsOnlyAfterAFaultAndNeverAnActionsTasks` and `ResubmissionTest.onlyAnIdenticalRerunAfterAFaultNamesItsFunctionsStagesAsBefore`.
 
+`SettingsTest.localPropertiesReachTasksAndARerunReusesTheirMaps` counted on the old reuse. Its script is now killed instead of failing by itself, and the test asserts all that it did.
+
 **Cost.** After a failure of its own or a cancellation, a program maps those stages again. Programs' stages have other names than in older releases.

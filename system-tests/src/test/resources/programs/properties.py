@@ -1,6 +1,7 @@
-"""Reads its properties in tasks. It fails at its end unless the file that it is given exists."""
+"""Reads its properties in tasks. It is killed at its end unless the file that it is given exists."""
 
 import os
+import signal
 import sys
 import time
 
@@ -35,4 +36,5 @@ sc.setLocalProperty("depot", None)
 print(numbers.map(lambda _: seen("depot")).first())
 print(spark.range(1).select(F.udf(lambda _: os.environ["REGION"])("id")).first()[0])
 print(spark.sql("SELECT string(timestamp_seconds(0))").first()[0])
-sys.exit(0 if os.path.exists(sys.argv[1]) else 1)
+if not os.path.exists(sys.argv[1]):
+    os.kill(os.getpid(), signal.SIGKILL)  # After a failure of its own, its functions would run again.

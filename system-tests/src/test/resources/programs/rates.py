@@ -25,8 +25,9 @@ print([row.rate for row in parcels.select(rate("id").alias("rate")).distinct().c
 def send(rows):
     (number,) = next(rows)
     if number == 7 and (folder / "fate").read_text() == "killed":
+        pid = int((folder / "pid").read_text())
         time.sleep(3)  # The other tasks finish meanwhile.
-        os.kill(int((folder / "pid").read_text()), signal.SIGKILL)
+        os.kill(pid, signal.SIGKILL)
         time.sleep(3)
         raise RuntimeError("its program was killed")
     (sink / str(number)).touch()

@@ -111,7 +111,7 @@ class SettingsTest {
     Object[] run = {
       "run", "--conf", ZONE + "+03:00", PROGRAMS.resolve("properties.py"), "--", ready
     };
-    assertThat(pool.carpool(run).status()).isOne();
+    assertThat(pool.carpool(run).failsSaying("was killed").status()).isOne();
     pool.folder().write("ready", "");
     Outcome second = pool.carpool(run).succeeds();
 
