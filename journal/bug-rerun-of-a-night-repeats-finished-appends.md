@@ -8,6 +8,12 @@
 
 **Test.** `ResubmissionTest.aRetryOfANightKeepsItsCompleteProgramUntilAClientHasSeenItSucceed` and `aCompleteProgramThatCannotBeKeptIsRefusedUntilItsUserSaysOtherwise`.
 
+**Holes in the first fix.** Each now has a test in `ResubmissionTest`.
+
+- When another program of the night had failed after a write, its error advised `--forget-writes` or `--restartable`, and either one repeated the complete programs too. They now stay complete.
+- A program was kept although its user had dropped the rows that it saved, or bad rows that it had read, so the night succeeded without them being made again. It is now refused.
+- A client that joined a detached night and was lost did not make the next submission a retry. And after a detached retry had succeeded, later nights kept the program for 20 hours.
+
 **Options that we rejected.** Keeping every unchanged program would silently skip the next night of one that takes no date. Keeping only those with recorded writes would repeat the writes that we cannot see.
 
 **Cost.** A nightly program that takes no date is refused after a night in which any job failed and was left so. A successful `run` of programs makes one more transaction. The job's record has new fields. A program that completed under an older release has no origin, and runs anew.

@@ -302,7 +302,7 @@ public final class Catalog {
               transaction, vacant, TableChange.whole(renamed(old.value(), to), renamed(seen, to)));
         },
         transaction ->
-            List.of(new Write("rename table", Names.table(from) + " to " + Names.table(to))));
+            List.of(CatalogWrites.rename(Names.table(from), Names.table(to))));
   }
 
   private static Table renamed(Table table, String name) {

@@ -9,18 +9,34 @@ import java.util.stream.Stream;
 
 /** Describes what a program's transaction does to the catalog, for the log of its writes. */
 final class CatalogWrites {
-  private static final String CREATE = "create table";
-  private static final String APPEND = "append to table";
-  private static final String OVERWRITE = "overwrite table";
+  static final String CREATE = "create table";
+  static final String APPEND = "append to table";
+  static final String OVERWRITE = "overwrite table";
+  static final String DROP = "drop table";
+  private static final String RENAME = "rename table";
 
   private CatalogWrites() {}
 
   /** Whether a program has created that table or written rows to it. */
   static boolean hasSavedTo(WriteLog log, String table) {
+    return targets(log, CREATE, APPEND, OVERWRITE).anyMatch(table::equalsIgnoreCase);
+  }
+
+  static Write rename(String from, String to) {
+    return new Write(RENAME, from + " to " + to);
+  }
+
+  /** The old and the new names of the tables that a program has renamed. */
+  static Stream<String> renamed(WriteLog log) {
+    return targets(log, RENAME).flatMap(names -> Stream.of(names.split(" to ")));
+  }
+
+  /** The tables to which a program has done any of those operations. */
+  static Stream<String> targets(WriteLog log, String... operations) {
     return log.entries().stream()
         .map(WriteLog.Entry::write)
-        .filter(write -> List.of(CREATE, APPEND, OVERWRITE).contains(write.operation()))
-        .anyMatch(write -> write.target().equalsIgnoreCase(table));
+        .filter(write -> List.of(operations).contains(write.operation()))
+        .map(Write::target);
   }
 
   /** The copies of files that a program reads are only a cache, so they are left out. */
@@ -54,7 +70,7 @@ final class CatalogWrites {
       return CREATE;
     }
     if (after == null) {
-      return "drop table";
+      return DROP;
     }
     boolean isAppend =
         after.segments().size() > before.segments().size()

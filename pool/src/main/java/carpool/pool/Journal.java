@@ -168,7 +168,7 @@ public final class Journal {
       var since = new SinceCompletion(documents, earlier, latest, upset, startedAgain);
       next =
           joins(earlier, isUpset)
-              ? Resubmission.joining(next, restarts)
+              ? Resubmission.joining(next, night, restarts)
               : Resubmission.starting(earlier, next, night, restarts, since);
       if (next.job().isProgram() && next.state() != JobRecord.State.COMPLETE) {
         startedAgain.add(names.get(i));

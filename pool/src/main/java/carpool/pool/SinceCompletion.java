@@ -1,9 +1,17 @@
 package carpool.pool;
 
+import static carpool.pool.CatalogWrites.APPEND;
+import static carpool.pool.CatalogWrites.CREATE;
+import static carpool.pool.CatalogWrites.DROP;
+import static carpool.pool.CatalogWrites.OVERWRITE;
+import static carpool.pool.CatalogWrites.targets;
+
 import carpool.pool.jobs.Resubmission;
+import carpool.pool.jobs.WriteLog;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -58,21 +66,79 @@ record SinceCompletion(
         .anyMatch(id -> nightsOwn.stream().noneMatch(id::startsWith));
   }
 
+  @Override
+  public boolean tablesHaveLostRows() {
+    WriteLog writes = program.program().writes();
+    String own = program.output().fingerprint() + "-";
+    Stream<String> gone =
+        targets(writes, CREATE, APPEND, OVERWRITE).filter(table -> segmentsOf(table).isEmpty());
+    Stream<String> withoutItsAppend =
+        targets(writes, APPEND)
+            .filter(
+                table ->
+                    segmentsOf(table).orElse(Set.of()).stream()
+                        .noneMatch(id -> id.startsWith(own)));
+    Stream<String> withoutWhatWasRead =
+        withNeeds(program)
+            .flatMap(this::tablesReadBy)
+            .filter(
+                read ->
+                    segmentsOf(read.getKey())
+                        .filter(ids -> !ids.containsAll(read.getValue()))
+                        .isPresent())
+            .map(Map.Entry::getKey);
+    return gone.anyMatch(table -> !itsNightMayHaveDone(table, DROP))
+        || Stream.concat(withoutItsAppend, withoutWhatWasRead)
+            .anyMatch(table -> !itsNightMayHaveDone(table, DROP, OVERWRITE));
+  }
+
+  @Override
+  public Stream<String> programsThatAwaitTheirUser() {
+    return jobsOfItsNight()
+        .filter(record -> record.state().endedShort())
+        .filter(
+            record ->
+                record.program().interrupted()
+                    || record.program().refused()
+                    || !record.program().writes().isEmpty())
+        .map(record -> record.job().name());
+  }
+
+  /** A rename takes a table from one name and gives other rows to another, so it always counts. */
+  private boolean itsNightMayHaveDone(String table, String... operations) {
+    return jobsOfItsNight()
+        .map(record -> record.program().writes())
+        .anyMatch(
+            log ->
+                log.truncated()
+                    || Stream.concat(targets(log, operations), CatalogWrites.renamed(log))
+                        .anyMatch(table::equals));
+  }
+
   private Stream<String> segmentsAddedSince(JobRecord reader) {
+    return tablesReadBy(reader)
+        .flatMap(
+            read ->
+                segmentsOf(read.getKey()).orElse(Set.of()).stream()
+                    .filter(id -> !read.getValue().contains(id)));
+  }
+
+  /** The catalog's, each with the ids of the segments that were read. */
+  private Stream<Map.Entry<String, List<String>>> tablesReadBy(JobRecord reader) {
     if (reader.decisions() == null) {
       return Stream.empty();
     }
     return reader.decisions().tableSegments().entrySet().stream()
         .filter(read -> !isAnOutput(read.getKey(), reader))
-        .filter(read -> !read.getKey().startsWith(Names.CACHED_FILES_PREFIX))
-        .flatMap(
-            read ->
-                documents
-                    .read(Paths.of(Paths.TABLES, read.getKey()), Table.class)
-                    .optional()
-                    .stream()
-                    .flatMap(table -> table.segmentIds().stream())
-                    .filter(id -> !read.getValue().contains(id)));
+        .filter(read -> !read.getKey().startsWith(Names.CACHED_FILES_PREFIX));
+  }
+
+  /** Empty if there is no such table. */
+  private Optional<Set<String>> segmentsOf(String table) {
+    return documents
+        .read(Paths.of(Paths.TABLES, table), Table.class)
+        .optional()
+        .map(Table::segmentIds);
   }
 
   /** A needed program's output does not hide a table that the program wrote to. */

@@ -234,6 +234,61 @@ class ResubmissionTest extends OneKeeper {
   }
 
   @Test
+  void theOptionThatAFailedProgramAsksForDoesNotRepeatACompleteOne() {
+    Job failing = ApplicationSpec.of(monday).toJob("q", Map.of());
+    start(RestartOptions.NONE, monday, failing);
+    complete();
+    for (var options : List.of(FORGET, new RestartOptions(Set.of("p", "q"), false))) {
+      failAfterAWrite(failing);
+
+      submit(options, monday, failing);
+
+      assertThat(record().state()).isEqualTo(State.COMPLETE);
+      assertThat(pool.journal().job("q").orElseThrow().state()).isEqualTo(State.QUEUED);
+    }
+    failAfterAWrite(failing);
+    assertThat(stateAfter(FORGET, monday)).as("submitted alone").isEqualTo(State.QUEUED);
+  }
+
+  @Test
+  void aProgramIsNotKeptOnceOthersHaveRemovedWhatItReadOrSaved() {
+    List<Runnable> removals =
+        List.of(
+            () -> pool.catalog().drop("saved"),
+            () -> pool.catalog().changeSegments("saved", all -> all.subList(0, 1)),
+            () -> pool.catalog().changeSegments("read", all -> List.of()));
+    for (Runnable removal : removals) {
+      List.of("saved", "read").forEach(name -> pool.catalog().commit(table(name, 1)));
+      Catalog catalog = pool.catalog().under(start(FORGET, monday, other));
+      catalog.append("saved", Samples.SCHEMA, Samples.segment("f-0", 1));
+      catalog.commit(table("staging", 1));
+      catalog.rename("staging", "spent");
+      catalog.drop("spent");
+      complete(Map.of("read", List.of("read1"), "staging", List.of("staging1")));
+      assertThat(stateAfter(RestartOptions.NONE, monday)).isEqualTo(State.COMPLETE);
+
+      removal.run();
+
+      assertThat(stateAfter(RestartOptions.NONE, monday)).isEqualTo(State.FAILED);
+    }
+  }
+
+  @Test
+  void aNightAwaitsARetryOnlyIfAClientHasWaitedForIt() {
+    submitDetached(monday);
+    start(monday);
+    complete();
+    assertThat(stateAfter(RestartOptions.NONE, monday))
+        .as("after a client joined it and was lost")
+        .isEqualTo(State.COMPLETE);
+
+    submitDetached(monday);
+    assertThat(record().state()).isEqualTo(State.COMPLETE);
+    submitDetached(monday);
+    assertThat(record().state()).as("after a detached retry succeeded").isEqualTo(State.QUEUED);
+  }
+
+  @Test
   void theLogStaysSmallAndNeverForgetsThatThereWereWrites() {
     WriteLog log = WriteLog.EMPTY;
     for (int i = 0; i < 1000; i++) {
@@ -256,6 +311,23 @@ class ResubmissionTest extends OneKeeper {
     pool.journal().submit(night(UUID.randomUUID().toString(), jobs), null, true, options);
   }
 
+  private void submitDetached(Job job) {
+    String id = UUID.randomUUID().toString();
+    var night = new Night(id, List.of(job), 0, true, false, 0, "", 0, Map.of(), true);
+    pool.journal().submit(night, null, true, RestartOptions.NONE);
+  }
+
+  private void failAfterAWrite(Job job) {
+    JobRecord queued = pool.journal().job(job.name()).orElseThrow();
+    pool.journal().post(Map.of(queued, new Posting(0, 2, 0, List.of())));
+    driver.update(
+        job.name(),
+        job,
+        now ->
+            now.withState(State.FAILED)
+                .withProgram(now.program().withWrites(log -> log.begin(DELETE))));
+  }
+
   private State stateAfter(RestartOptions options, Job job) {
     submit(options, job);
     return record().state();
@@ -263,7 +335,11 @@ class ResubmissionTest extends OneKeeper {
 
   /** It has read the table `arrived`, while that had no rows. */
   private void complete() {
-    var decisions = new Decisions(1, "", Map.of("arrived", List.of()));
+    complete(Map.of("arrived", List.of()));
+  }
+
+  private void complete(Map<String, List<String>> segmentsRead) {
+    var decisions = new Decisions(1, "", segmentsRead);
     var output = new Output("f", files("out", 1));
     driver.update("p", record().job(), now -> completed(now, output).withDecisions(decisions));
   }

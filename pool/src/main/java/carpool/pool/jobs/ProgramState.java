@@ -154,6 +154,14 @@ public record ProgramState(
     return edited(draft -> draft.retainedStages = last(MAX_RETAINED_STAGES, ids));
   }
 
+  ProgramState withAwaited(boolean value) {
+    return origin == null
+        ? this
+        : edited(
+            draft ->
+                draft.origin = new Origin(origin.parameters(), origin.submittedAtMillis(), value));
+  }
+
   ProgramState withRestartable(boolean value) {
     return edited(draft -> draft.restartable = value);
   }

@@ -55,6 +55,12 @@ public final class Resubmission {
 
     /** Whether it, or a job that it needs, read a table to which others have added rows. */
     boolean tablesHaveNewRows();
+
+    /** Whether others have removed rows that it or such a job read, or those that it saved. */
+    boolean tablesHaveLostRows();
+
+    /** The names of those in its night that a fault ended, that were refused, or left writes. */
+    Stream<String> programsThatAwaitTheirUser();
   }
 
   /** What to do about a complete run with the same arguments, whose night has not succeeded. */
@@ -69,10 +75,12 @@ public final class Resubmission {
   /**
    * A submission that joins an unfinished job starts nothing, but can make that job restartable.
    */
-  public static JobRecord joining(JobRecord unfinished, RestartOptions options) {
-    return options.restartable().contains(unfinished.job().name())
-        ? unfinished.withProgram(unfinished.program().withRestartable(true))
-        : unfinished;
+  public static JobRecord joining(JobRecord unfinished, Night night, RestartOptions options) {
+    ProgramState state = unfinished.program();
+    if (options.restartable().contains(unfinished.job().name())) {
+      state = state.withRestartable(true);
+    }
+    return unfinished.withProgram(night.detached() ? state : state.withAwaited(true));
   }
 
   /**
@@ -89,17 +97,12 @@ public final class Resubmission {
     Job job = queued.job();
     String arguments = argumentsOf(job);
     boolean restartable = options.restartable().contains(job.name());
-    boolean mayRepeatComplete = restartable || isForced(night, options);
+    boolean mayRepeatComplete = restartable || night.again() || options.forgetWrites();
     ProgramState before = earlier == null ? ProgramState.NONE : earlier.program();
     List<OtherRun> runs = new ArrayList<>(before.otherRuns());
     for (OtherRun last : toRemember(earlier, since).stream().toList()) {
       boolean isRepeated = last.completed() && last.arguments().equals(arguments);
-      // A restartable program that ran again could undo the writes of one that needs it and is
-      // kept.
-      if (!isRepeated
-          || isForced(night, options)
-          || restartable
-              && since.completeProgramsThatNeedIt().allMatch(options.restartable()::contains)) {
+      if (!isRepeated || isAskedToRunAgain(earlier, night, options, since)) {
         runs.add(last);
         continue;
       }
@@ -191,21 +194,39 @@ public final class Resubmission {
     if (origin.parameters().equals(options.parameters())
         && night.submittedAtMillis() - origin.submittedAtMillis() < RETRY_WINDOW.toMillis()) {
       boolean isStale =
-          since.needsAreReplaced() || since.neededProgramRunsAgain() || since.tablesHaveNewRows();
+          since.needsAreReplaced()
+              || since.neededProgramRunsAgain()
+              || since.tablesHaveNewRows()
+              || since.tablesHaveLostRows();
       return isStale ? Verdict.REFUSE : Verdict.KEEP;
     }
     boolean isNewNight = since.needsAreReplaced() || !since.nightIsIncomplete();
     return isNewNight ? Verdict.RUN_ANEW : Verdict.REFUSE;
   }
 
-  private static boolean isForced(Night night, RestartOptions options) {
-    return night.again() || options.forgetWrites();
+  /**
+   * A failed program's error tells its user to give an option, which then holds for the whole
+   * night. That is no request to repeat the programs that completed.
+   */
+  private static boolean isAskedToRunAgain(
+      JobRecord complete, Night night, RestartOptions options, Since since) {
+    List<String> submitted = night.jobs().stream().map(Job::name).toList();
+    boolean isForAnother = since.programsThatAwaitTheirUser().anyMatch(submitted::contains);
+    boolean isRestartable =
+        options.restartable().contains(complete.job().name())
+            && (complete.program().restartable() || !isForAnother);
+    // If it ran again, it could undo the writes of a program that needs it and is kept.
+    return night.again()
+        || options.forgetWrites() && !isForAnother
+        || isRestartable
+            && since.completeProgramsThatNeedIt().allMatch(options.restartable()::contains);
   }
 
   /** Its costs stay with the night that ran it. */
   private static JobRecord kept(JobRecord complete, Night night) {
     return complete
         .withNight(night.id())
+        .withProgram(complete.program().withAwaited(!night.detached()))
         .withFigures(Figures.NONE)
         .withStages(List.of())
         .withSeconds(0)
