@@ -146,7 +146,7 @@ public final class Checker {
                 : !((Call) event).said().contains(Query.ALARM));
   }
 
-  /** It appends exactly once, since it may fail only after that, and the pool's list says so. */
+  /** It begins and appends at most once, and the pool's list says whether it appended. */
   private Verdict programsAreNotRepeated() {
     return judge(
         "P4 a program that began is not repeated",
@@ -157,6 +157,7 @@ public final class Checker {
   /** Only a run that failed may have stopped short of its append. */
   private static boolean ranOnce(Ran run) {
     return run.tries() <= 1
+        && run.appends() <= run.tries()
         && run.appends() == run.listedAppends()
         && (run.appends() == 1 || run.appends() == 0 && run.state() == JobRecord.State.FAILED);
   }

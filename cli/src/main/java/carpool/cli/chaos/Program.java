@@ -43,7 +43,7 @@ final class Program implements Resumable {
   /** The table's rows before the current run. Null if a run's client was lost, with its outcome. */
   private Long rowsBefore = 0L;
 
-  /** Whether the last run failed. */
+  /** Whether the last run failed after a write. */
   private boolean hasFailed;
 
   /** Whether the last run completed, so that its files must still be there. */
@@ -225,7 +225,7 @@ final class Program implements Resumable {
     int appended = traces.appended();
     traces.clear();
     isSaved = record.state() == JobRecord.State.COMPLETE;
-    hasFailed = !isSaved;
+    hasFailed = !isSaved && !record.program().writes().isEmpty();
     noteSavedFiles(client);
     for (int i = 0; i < started; i++) {
       client.appended(results, BUCKETS, i < appended);
@@ -263,6 +263,7 @@ final class Program implements Resumable {
       Predicate<String> isExplicit =
           said ->
               said.contains("was not started again")
+                  && client.record(job).program().begun()
                   && listsAppend(said) == (listedAppends(client.record(job)) > 0)
                   && tries.lossIsExplained();
       return client

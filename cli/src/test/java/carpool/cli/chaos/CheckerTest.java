@@ -75,6 +75,9 @@ class CheckerTest {
     assertThat(brokenBy(new Ran("job", false, complete, 1, 1, 0))).contains("not repeated");
     assertThat(brokenBy(new Ran("job", false, complete, 2, 1, 1))).contains("not repeated");
     assertThat(brokenBy(new Ran("job", false, complete, 1, 0, 0))).contains("not repeated");
+    assertThat(brokenBy(new Ran("job", false, complete, 0, 1, 1))).contains("not repeated");
+    assertThat(brokenBy(new Ran("job", false, JobRecord.State.FAILED, 2, 0, 0)))
+        .contains("not repeated");
     assertThat(brokenBy(new Rerun("job", false))).contains("not repeated");
     assertThat(brokenBy(new Ran("job", true, complete, 2, 2, 1))).contains("restartable");
     assertThat(brokenBy(new Ran("job", true, JobRecord.State.FAILED, 1, 1, 1)))
