@@ -301,8 +301,7 @@ public final class Catalog {
           return write(
               transaction, vacant, TableChange.whole(renamed(old.value(), to), renamed(seen, to)));
         },
-        transaction ->
-            List.of(CatalogWrites.rename(Names.table(from), Names.table(to))));
+        transaction -> List.of(CatalogWrites.rename(Names.table(from), Names.table(to))));
   }
 
   private static Table renamed(Table table, String name) {
