@@ -7,6 +7,7 @@ The bugs in [the table layer](table-definitions.md) each needed two or three ord
 
 A sequence has 40 steps on a few tables of its own: `load`, `load --append`, `drop` and SQL jobs through the command line; DDL, inserts,
 overwrites and their options, statements with several `INSERT`s, DataFrame writers, frames that outlive their table, names that differ in case, views, caching, queries and settings in a session; and some mistakes and unsupported statements on purpose.
+The first four sequences of a seed leave out the rarer steps. When those were added to all, the test's seed no longer drew a rename or an unsupported statement.
 
 A step runs on Carpool first. If it is accepted, stock Spark must accept it too and give the same columns and rows. If it is refused, stock Spark
 skips it, and a refusal that is a crash counts as a difference. After every step that could change a table, both sides must list the same tables,

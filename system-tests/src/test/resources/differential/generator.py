@@ -21,9 +21,6 @@ OTHERS = dict(
     write_frame=6,
     replace_where=1,
     insert_twice=1,
-    move_rows=2,
-    save_cases=1,
-    hold_frame=1,
     write_files=1,
     read_files=2,
     view=5,
@@ -36,6 +33,7 @@ OTHERS = dict(
     unsupported=2,
     mistake=3,
 )
+RARER = dict(move_rows=2, save_cases=1, hold_frame=1)
 
 
 class Generator(Commands, Definitions, Writes, Reads, Refusals):
@@ -43,6 +41,8 @@ class Generator(Commands, Definitions, Writes, Reads, Refusals):
         """Gives the kind of the step, and the step."""
         # A program is not promised to see what others change while it runs.
         weights = OTHERS if self.in_program else COMMANDS | OTHERS
+        if self.is_wide:
+            weights = weights | RARER
         while True:
             drawn = self.random.choices(list(weights), list(weights.values()))[0]
             kind = self.planned.pop(0) if self.planned else drawn

@@ -25,6 +25,8 @@ from session import Session
 from steps.base import sql
 
 PROGRAM_EVERY = 4
+# These draw none of the rarer steps. A new kind changes all later draws, and would end what they cover.
+BASIC_SEQUENCES = 4
 # A refusal must give its reason. These are crashes.
 CRASH = re.compile(
     "INTERNAL_ERROR|NullPointer|ClassCast|MatchError|NoSuchElement|requirement failed"
@@ -87,7 +89,8 @@ class Sequence:
         self.folder.mkdir()
         self.in_program = number % PROGRAM_EVERY == PROGRAM_EVERY - 1
         draws = random.Random(f"{settings['seed']} {number}")
-        self.generator = Generator(draws, self.prefix, self.folder, self.in_program)
+        is_wide = number >= BASIC_SEQUENCES
+        self.generator = Generator(draws, self.prefix, self.folder, self.in_program, is_wide)
         if self.in_program:
             script = shutil.copy(
                 Path(__file__).with_name("session.py"), self.folder / f"{self.prefix}program.py"

@@ -33,7 +33,7 @@ class DifferentialTest {
               Host.ROOT.resolve("carpool"),
               pool.folder().root().resolve("pool"),
               "--seed=" + Integer.getInteger("differential.seed", 1),
-              "--steps=" + Integer.getInteger("differential.steps", 160),
+              "--steps=" + Integer.getInteger("differential.steps", 320),
               "--first=" + Integer.getInteger("differential.first", 0),
               "--lanes=" + (Host.IS_BIG ? 4 : 2));
       System.out.print(run.out());

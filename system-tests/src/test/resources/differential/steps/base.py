@@ -33,13 +33,14 @@ def arranged(columns, partitions):
 class Steps:
     """Each kind of step is a public method of a subclass, which gives None if it cannot apply now."""
 
-    def __init__(self, random, prefix, folder, in_program):
+    def __init__(self, random, prefix, folder, in_program, is_wide):
         self.random = random
         self.model = Model(prefix)
         self.queries = Queries(random, self.model)
         self.spell = self.queries.spell
         self.folder = folder
         self.in_program = in_program
+        self.is_wide = is_wide
         self.scratch = f"default.scratch_{prefix}"
         self.sources = []
         self.planned = ["load"] * (random.random() < 0.7) + ["dynamic"] * (random.random() < 0.6)

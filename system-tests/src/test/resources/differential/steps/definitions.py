@@ -22,7 +22,7 @@ class Definitions(Steps):
             (" STORED AS PARQUET", dynamic),
             (" ROW FORMAT DELIMITED", dynamic),
         ]
-        ours, stocks = self.random.choices(formats, [3, 3, 1, 1, 1])[0]
+        ours, stocks = self.random.choices(formats, [3, 3, 1, 1, int(self.is_wide)])[0]
         tail = partitioned_by(partitions) + self.random.choice(["", "", " COMMENT 'made'"])
         table = self.model.tables.get(name) or arranged(columns, partitions)
         if name not in self.model.tables:

@@ -103,7 +103,8 @@ class Writes(Steps):
             clause += f" ({', '.join(columns)})" if naming == "list" else " BY NAME"
         query = self.queries.rows_for(columns)
         # Stock Spark refuses an option that contradicts the table's.
-        if verb == "OVERWRITE" and not table.is_always_dynamic and self.random.random() < 0.2:
+        may_have_option = self.is_wide and verb == "OVERWRITE" and not table.is_always_dynamic
+        if may_have_option and self.random.random() < 0.2:
             mode = self.random.choice(["dynamic", "static"])
             clause = f" WITH (partitionOverwriteMode = '{mode}'){clause}"
         head = f"INSERT {verb} {self.spell(name)}{clause} "
