@@ -296,7 +296,7 @@ public final class Catalog {
                 "table %s can't be renamed, as it is gone or %s exists".formatted(from, to));
           }
           Table seen = asTheWriterReadsIt(old.value());
-          replace(transaction, old, null);
+          write(transaction, old, TableChange.RENAMED_AWAY);
           seen.requireSameAs(old.optional());
           return write(
               transaction, vacant, TableChange.whole(renamed(old.value(), to), renamed(seen, to)));

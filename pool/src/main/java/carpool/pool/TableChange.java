@@ -11,18 +11,26 @@ import java.util.Set;
  * @param written the added segments if it is partial. Otherwise the table that the writer reads
  *     from now on, or null.
  * @param removed the ids of the segments that a partial change removes
+ * @param keepsRowsElsewhere whether the table only leaves this name for another
  */
-record TableChange(Table after, boolean isPartial, Table written, Set<String> removed) {
+record TableChange(
+    Table after,
+    boolean isPartial,
+    Table written,
+    Set<String> removed,
+    boolean keepsRowsElsewhere) {
+  static final TableChange RENAMED_AWAY = new TableChange(null, false, null, Set.of(), true);
+
   static TableChange whole(Table afterOrNull) {
     return whole(afterOrNull, afterOrNull);
   }
 
   static TableChange whole(Table after, Table asTheWriterReadsIt) {
-    return new TableChange(after, false, asTheWriterReadsIt, Set.of());
+    return new TableChange(after, false, asTheWriterReadsIt, Set.of(), false);
   }
 
   static TableChange partial(Table after, Table added, Set<String> removed) {
     Table written = after.withSegments(added.segments()).withHistory(LoadHistory.EMPTY);
-    return new TableChange(after, true, written, removed);
+    return new TableChange(after, true, written, removed, false);
   }
 }

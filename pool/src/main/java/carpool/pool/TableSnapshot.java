@@ -24,7 +24,8 @@ record TableSnapshot(String night, String name, Table atSubmission, List<Write> 
    * @param run tells the job's runs apart: it is the {@link JobRecord#snapshotNight} of this one
    * @param content the added segments if it is partial. Otherwise the whole table as the program
    *     reads it from then on, or null if it dropped the table.
-   * @param removed the ids of the segments that a partial write removes
+   * @param removed the ids of the segments that a partial write removes. For a drop or a rename,
+   *     those that the program still read, although others had dropped them.
    * @param foreign the ids of those segments of the content that the program did not write
    */
   record Write(
@@ -77,20 +78,36 @@ record TableSnapshot(String night, String name, Table atSubmission, List<Write> 
     return ids;
   }
 
+  /** The ids of the segments with rows that those jobs read, but that the latest table lacks. */
+  Set<String> droppedUnder(Writers writers, Table latestOrNull) {
+    Set<String> ids =
+        new HashSet<>(withWritesOf(writers).map(Table::idsOfSegmentsWithRows).orElse(Set.of()));
+    ids.removeAll(latestOrNull == null ? Set.of() : latestOrNull.segmentIds());
+    return ids;
+  }
+
+  /** Whether one of those jobs has dropped or renamed the table while it read such segments. */
+  boolean wasLeftWithDroppedRows(Writers writers) {
+    return writes.stream()
+        .anyMatch(write -> writers.made(write) && !write.isPartial() && !write.removed().isEmpty());
+  }
+
   /**
    * Adds a program's change. A partial one is kept as the segments that it adds and removes, so
    * that it does not bring in what others have changed meanwhile.
    *
    * @param withNeeds the program and the jobs that it needs
+   * @param dropped see {@link #droppedUnder}
    */
-  TableSnapshot withWrite(JobRecord writer, Writers withNeeds, TableChange change) {
+  TableSnapshot withWrite(
+      JobRecord writer, Writers withNeeds, TableChange change, Set<String> dropped) {
     String job = writer.job().name();
     String run = writer.snapshotNight();
     Predicate<Write> isOwn = write -> write.job().equals(job) && run.equals(write.run());
     List<Write> all = new ArrayList<>(writes);
     if (!change.isPartial()) {
       all.removeIf(isOwn);
-      all.add(new Write(job, run, false, change.written(), Set.of(), Set.of()));
+      all.add(new Write(job, run, false, change.written(), dropped, Set.of()));
     } else if (hasSameColumns(withWritesOf(withNeeds).orElse(null), change.after())) {
       // No job can read what this one has both written and removed, so its chunks need not be kept.
       all.replaceAll(

@@ -40,6 +40,21 @@ public final class TableSnapshots {
     return new CatalogView(latest, all().stream().map(Document::value).toList(), jobs);
   }
 
+  /**
+   * The table as the programs that this one needs have read it, where they kept an earlier night's
+   * tables. A version that has not changed since is left out.
+   */
+  public List<Table> earlierVersionsBehind(JobRecord program, String name) {
+    session.barrier();
+    Map<String, Writers> seen = writersSeenByNight(program, Writers.of(program, jobs));
+    seen.remove(program.snapshotNight());
+    return all().stream()
+        .map(Document::value)
+        .filter(it -> it.name().equals(name) && seen.containsKey(it.night()))
+        .flatMap(it -> it.withWritesOf(seen.get(it.night())).stream())
+        .toList();
+  }
+
   /** Deletes the snapshots that no job can read any more, so that their chunks are collected. */
   public void releaseUnused() {
     List<Document<TableSnapshot>> all = all();
@@ -75,6 +90,7 @@ public final class TableSnapshots {
     // If a night is submitted from here on, the transaction is repeated and sees it.
     transaction.add(session.check(Paths.NIGHTS, session.stat(Paths.NIGHTS).getVersion()));
     String name = Paths.nameOf(before.path());
+    boolean isCache = name.startsWith(Names.CACHED_FILES_PREFIX);
     Writers withNeeds = writer.map(it -> Writers.of(it, jobs)).orElse(Writers.NONE);
     Map<String, Writers> binding =
         writer
@@ -85,11 +101,21 @@ public final class TableSnapshots {
       Document<TableSnapshot> current = find(night, name);
       TableSnapshot old =
           current.optional().orElse(new TableSnapshot(night, name, before.value(), List.of()));
-      if (before.value() != null && binding.containsKey(night)) {
-        requireRemovesOnly(old.segmentsKnownTo(binding.get(night)), before.value(), change.after());
-        requireBringsNoneBack(old.withWritesOf(binding.get(night)), before.value(), change);
+      Writers seen = binding.get(night);
+      Set<String> dropped =
+          seen == null || isCache ? Set.of() : old.droppedUnder(seen, before.value());
+      if (seen != null) {
+        if (before.value() != null) {
+          requireRemovesOnly(old.segmentsKnownTo(seen), before.value(), change.after());
+        }
+        boolean createsIt = before.value() == null && change.after() != null;
+        if (createsIt && (!dropped.isEmpty() || old.wasLeftWithDroppedRows(seen))
+            || !dropped.isEmpty() && couldBringRowsBack(writer.get(), before.value(), change)) {
+          throw Overwrite.rowsWereDropped(name);
+        }
       }
-      TableSnapshot next = writer.map(it -> old.withWrite(it, withNeeds, change)).orElse(old);
+      TableSnapshot next =
+          writer.map(it -> old.withWrite(it, withNeeds, change, dropped)).orElse(old);
       if (!next.equals(current.value())) {
         transaction.put(current, next);
       }
@@ -126,17 +152,15 @@ public final class TableSnapshots {
   }
 
   /**
-   * Nor may it replace the whole table once others have dropped rows that the night still reads.
+   * Once others have dropped rows that the night still reads, a program may not replace, empty or
+   * drop the table: its next statement could fill it from a copy, and it is better stopped while
+   * the table is whole. It may drop a table that is gone already, and rename one before it has
+   * written anything. Neither destroys a row, but it may not put another table in that place.
    */
-  private static void requireBringsNoneBack(
-      Optional<Table> seen, Table before, TableChange change) {
-    boolean replacesAll = !change.isPartial() && change.after() != null && change.after().hasRows();
-    if (replacesAll
-        && !before
-            .segmentIds()
-            .containsAll(seen.map(Table::idsOfSegmentsWithRows).orElse(Set.of()))) {
-      throw Overwrite.rowsWereDropped(before.name());
-    }
+  private static boolean couldBringRowsBack(JobRecord writer, Table before, TableChange change) {
+    boolean isHarmless =
+        before == null || change.keepsRowsElsewhere() && writer.program().writes().isEmpty();
+    return !change.isPartial() && !isHarmless;
   }
 
   /**

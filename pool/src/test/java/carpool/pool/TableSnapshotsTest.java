@@ -270,8 +270,57 @@ class TableSnapshotsTest extends OneKeeper {
 
     assertThatThrownBy(() -> writer.commit(table("t", "w")))
         .hasMessageContaining("bring them back");
-    writer.commit(table("t"));
-    writer.commit(table("t", "w"));
+  }
+
+  @Test
+  void aProgramCannotMakeRoomForACopyOfATableThatHasLostRows() {
+    journal.submit(night("one", program("writer")));
+    Catalog writer = catalog.under(beginTry(takeAllJobs(), "writer"));
+    catalog.changeSegments("t", all -> all.subList(0, 1));
+
+    assertWouldBringRowsBack(() -> writer.commit(table("t")));
+    assertWouldBringRowsBack(() -> writer.drop("t"));
+    writer.commit(table("copy", "c"));
+    assertWouldBringRowsBack(() -> writer.rename("t", "old"));
+    assertThat(describe(catalog.tables())).isEqualTo("copy=c t=a");
+  }
+
+  @Test
+  void noCopyTakesThePlaceOfATableThatHadLostRowsWhenAProgramRenamedOrDroppedIt() {
+    Job second = program("second").withNeeds(Map.of("f", "first"));
+    catalog.commit(table("gone", "g"));
+    catalog.commit(table("whole", "h"));
+    journal.submit(night("one", program("first"), second));
+    Attempt attempt = takeAllJobs();
+    Catalog first = catalog.under(beginTry(attempt, "first"));
+    Catalog writer = catalog.under(beginTry(attempt, "second"));
+    catalog.changeSegments("t", all -> all.subList(0, 1));
+    catalog.drop("gone");
+    first.rename("t", "old");
+    writer.commit(table("copy", "c"));
+    writer.drop("gone");
+    writer.drop("whole");
+
+    assertWouldBringRowsBack(() -> writer.rename("copy", "t"));
+    assertWouldBringRowsBack(() -> writer.append("gone", SCHEMA, segment("w", 1)));
+    writer.rename("copy", "whole");
+    assertThat(describe(catalog.tables())).isEqualTo("old=a whole=c");
+  }
+
+  @Test
+  void aProgramLearnsOfTheDroppedRowsThatAProgramWhichItNeedsStillRead() {
+    Job reader = program("reader");
+    List<Job> jobs = List.of(reader, program("writer").withNeeds(Map.of("r", "reader")));
+    journal.submit(night("one", jobs));
+    takeAllJobs().update("reader", reader, it -> it.withState(RUNNING).withStartedAtMillis(1));
+    catalog.changeSegments("t", all -> all.subList(0, 1));
+    journal.submit(night("two", jobs));
+    complete(reader);
+    pool.snapshots().releaseUnused();
+    JobRecord writer = journal.job("writer").orElseThrow();
+
+    assertThat(seenBy("writer")).isEqualTo("t=a");
+    assertThat(describe(pool.snapshots().earlierVersionsBehind(writer, "t"))).isEqualTo("t=ab");
   }
 
   @Test
@@ -319,6 +368,12 @@ class TableSnapshotsTest extends OneKeeper {
     assertThatThrownBy(change)
         .isInstanceOf(UserError.class)
         .hasMessageContaining("would lose them");
+  }
+
+  private static void assertWouldBringRowsBack(ThrowingCallable change) {
+    assertThatThrownBy(change)
+        .isInstanceOf(UserError.class)
+        .hasMessageContaining("bring them back");
   }
 
   private Mandate beginTry(Attempt attempt, String name) {

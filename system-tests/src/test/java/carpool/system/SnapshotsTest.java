@@ -213,6 +213,74 @@ class SnapshotsTest {
     assertThat(rowsOf("days")).isEqualTo(10 + 20 + 100);
   }
 
+  /** The night is run again while `reader`, which keeps the first night's tables, is running. */
+  @Test
+  void anOverwriteOfPartitionsDoesNotBringBackRowsThatOnlyANeededProgramStillRead() {
+    appendDay(0);
+    appendDay(1);
+    String segment = pool.carpool("tables", "days", "--json").json().at("/segments/0/id").asText();
+    Path gate = pool.folder().root().resolve("latch");
+    pool.folder()
+        .write(
+            "store.py",
+            """
+            from pyspark.sql import SparkSession
+            SparkSession.builder.getOrCreate().table("reader").writeTo("days").overwritePartitions()
+            """);
+    Path night =
+        nightWithProgram(
+            "reader",
+            gate,
+            "spark.table('days').write.saveAsTable('copy')",
+            "jobs.store = { needs = 'reader', file = 'store.py', python = '%s' }"
+                .formatted(Python.COMMAND));
+    CompletableFuture<Outcome> client = runUntil(gate, night);
+
+    pool.carpool("drop", "days", "--segment", segment).succeeds();
+    pool.carpool("run", "--detach", night).succeeds();
+    pool.folder().write("latch", "");
+
+    Outcome waited = client.join();
+    assertThat(waited.out() + waited.err()).contains("could bring them back");
+    assertThat(rowsOf("days")).isEqualTo(100);
+  }
+
+  /** A program follows a table that it has written, as a notebook follows every table. */
+  @Test
+  void aCachedFrameKeepsItsRowsWhenTheChunksOfItsTableMove() {
+    pool.carpool("load", "--coding", 2, "scans", rows).succeeds();
+    Path gate = pool.folder().root().resolve("latch");
+    Path night =
+        nightWithProgram(
+            "cacher",
+            gate,
+            """
+            import uuid
+            from pyspark.sql import functions as F
+            spark.sql("INSERT INTO scans SELECT * FROM scans LIMIT 1")
+            new_id = F.udf(lambda: uuid.uuid4().hex).asNondeterministic()
+            frame = spark.table("scans").limit(20).select(new_id()).cache()
+            first = frame.collect()
+            open(sys.argv[1] + "2.reached", "w").close()
+            while not os.path.exists(sys.argv[1] + "2"):
+                time.sleep(0.2)
+            assert frame.collect() == first
+            assert spark.table("scans").distinct().count() == %d
+            """
+                .formatted(ROWS_A_LOAD),
+            "");
+    pool.folder().write("latch", "");
+    CompletableFuture<Outcome> client = runUntil(Path.of(gate + "2"), night);
+    var before = pool.carpool("tables", "scans", "--json").json().at("/segments/0/held_bytes");
+
+    pool.carpool("add", "extra").succeeds();
+    var after = pool.carpool("tables", "scans", "--json").json().at("/segments/0/held_bytes");
+    pool.folder().write("latch2", "");
+
+    client.join().succeeds();
+    assertThat(after).isNotEqualTo(before);
+  }
+
   private void appendDay(int day) {
     String query = "SELECT range::INT AS id, %d AS day FROM range(100)".formatted(day);
     pool.carpool("load", "--append", "days", pool.oracle().addFolders("day" + day, "day", query))

@@ -39,7 +39,7 @@ public record Overwrite(Optional<Table> seen, boolean makesNewTable, LoadHistory
 
   public static UserError rowsWereDropped(String table) {
     return new UserError(
-        "rows were dropped from %s meanwhile, and this overwrite could bring them back: run it again"
+        "rows were dropped from %s meanwhile, and this change could bring them back: run it again"
             .formatted(table));
   }
 }

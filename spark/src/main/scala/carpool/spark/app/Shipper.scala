@@ -123,7 +123,7 @@ private final class Shipper(host: HostLine, job: Job, textOf: RDD[_] => Option[S
       code,
       router,
       inputs,
-      tables.map(snapshot => Json.toBytes(snapshot.table)),
+      tables.map(snapshot => Json.toBytes(Application.current.tables.located(snapshot))),
       earlier.map(_.number),
       pack.broadcasts.map(hand),
       pack.accumulators,

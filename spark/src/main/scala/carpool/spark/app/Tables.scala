@@ -8,7 +8,7 @@ import scala.jdk.OptionConverters._
 import scala.util.Using
 
 import carpool.pool.{ApplicationSpec, Job, PartitionFolder, Pool, Segment, Table, UserError}
-import carpool.pool.catalog.{AppendCondition, ReplacedSegments}
+import carpool.pool.catalog.{AppendCondition, LoadHistory, ReplacedSegments}
 import carpool.spark.load.{LoadRequest, Progress, Source, TableLoad, Workers}
 import carpool.spark.load.TableLoad.Remainder
 import carpool.spark.plan.{Snapshot, StoredTable}
@@ -24,7 +24,8 @@ import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
  */
 private final class Tables(pool: Pool, job: Job, launch: Launch) {
   private val catalog = launch.mandate.fold(pool.catalog)(pool.catalog.under)
-  private val snapshots = CacheBuilder.newBuilder.weakValues.build[Table, Snapshot]()
+  private val snapshots = CacheBuilder.newBuilder.weakValues.build[Tables.Content, Snapshot]()
+  private val lastSeen = CacheBuilder.newBuilder.weakKeys.build[Table, Table]()
   private val isServer = ApplicationSpec.isServer(job)
   private val changed = ConcurrentHashMap.newKeySet[String]()
   private val replayed = ConcurrentHashMap.newKeySet[String]()
@@ -46,8 +47,19 @@ private final class Tables(pool: Pool, job: Job, launch: Launch) {
 
   def find(name: String): Option[Table] = all.find(_.name.equalsIgnoreCase(name))
 
-  /** The same object while the table is unchanged, or Spark would not find a query in its cache. */
-  def snapshotOf(table: Table): Snapshot = snapshots.get(table, () => new Snapshot(table))
+  /**
+   * The same object while the table has the same rows, wherever its chunks move. Otherwise Spark
+   * would not find a query in its cache.
+   */
+  def snapshotOf(table: Table): Snapshot = {
+    val snapshot = snapshots.get(Tables.contentOf(table), () => new Snapshot(table))
+    if (snapshot.table ne table) lastSeen.put(snapshot.table, table)
+    snapshot
+  }
+
+  /** The snapshot's table, with the holders that its chunks had when it was last looked up. */
+  def located(snapshot: Snapshot): Table =
+    Option(lastSeen.getIfPresent(snapshot.table)).getOrElse(snapshot.table)
 
   /** The same table as the program reads it now. */
   def current(seen: Snapshot): Snapshot =
@@ -59,11 +71,20 @@ private final class Tables(pool: Pool, job: Job, launch: Launch) {
     if (launch.isReference) seen
     else new Snapshot(seen.table.requireSameAs(catalog.table(seen.table.name)))
 
-  /** The segments of `seen` that are gone from `latest`, but that this program still reads. */
-  def droppedSince(seen: Snapshot, latest: Snapshot): Seq[Segment] = {
-    val stored = latest.table.segmentIds
-    if (isServer) Nil else seen.table.segments.asScala.toSeq.filterNot(it => stored.contains(it.id))
-  }
+  /** The segments of `seen` that are gone from `latest`, but that this program or its needs read. */
+  def droppedSince(seen: Snapshot, latest: Snapshot): Seq[Segment] =
+    if (isServer || launch.isReference) Nil
+    else {
+      val earlier = pool.snapshots
+        .earlierVersionsBehind(pool.journal.job(job.name).get, seen.table.name)
+        .asScala
+        .filter(_.schemaJson == seen.table.schemaJson)
+      val stored = latest.table.segmentIds
+      (seen.table +: earlier.toSeq)
+        .flatMap(_.segments.asScala)
+        .distinctBy(_.id)
+        .filterNot(it => stored.contains(it.id))
+    }
 
   def drop(name: String): Boolean = launch.isReference || changing(name)(catalog.drop(name))
 
@@ -112,8 +133,8 @@ private final class Tables(pool: Pool, job: Job, launch: Launch) {
    * server's, which may be days old, sees anyone's.
    */
   def upToDate(plan: LogicalPlan): LogicalPlan = plan.transformWithSubqueries {
-    case scan @ StoredTable(old, _) if snapshots.getIfPresent(old.table) eq old =>
-      Option.when(isFollowed(old))(old).flatMap(successorOf).fold(scan)(StoredTable(_, scan.output))
+    case scan @ StoredTable(old, _) if isFollowed(old) =>
+      successorOf(old).fold(scan)(StoredTable(_, scan.output))
   }
 
   /** A table that the plan reads, but that has since been dropped, renamed or replaced. */
@@ -127,7 +148,8 @@ private final class Tables(pool: Pool, job: Job, launch: Launch) {
   def load(name: String)(run: TableLoad => Unit): Unit = load(request(name))(run)
 
   private def isFollowed(old: Snapshot): Boolean =
-    (isServer || changed.contains(old.table.name)) && (snapshots.getIfPresent(old.table) eq old)
+    (isServer || changed.contains(old.table.name)) &&
+      (snapshots.getIfPresent(Tables.contentOf(old.table)) eq old)
 
   private def successorOf(old: Snapshot): Option[Snapshot] =
     find(old.table.name)
@@ -169,4 +191,12 @@ private final class Tables(pool: Pool, job: Job, launch: Launch) {
 
 private object Tables {
   private val LoadThreads = 3
+
+  /** All that a query can see of a table: it without its segments or history, and their ids. */
+  private final case class Content(outline: Table, segmentIds: Seq[String])
+
+  private def contentOf(table: Table) = Content(
+    table.withSegments(java.util.List.of()).withHistory(LoadHistory.EMPTY),
+    table.segments.asScala.map(_.id).toSeq
+  )
 }
