@@ -8,6 +8,12 @@
 values are nanoseconds, so that appends and shards of plain numbers are refused too. Nanoseconds are refused after a load of plain numbers, unless
 that load is from before the note existed.
 
-**Test.** `ExactLoadTest.parquetFilesInOtherUnitsAreRefused` and `nanosecondsAreNotAppendedToPlainNumbers`.
+Comparing types alone refused sound exports of pandas, which types each file by its own values. So `AdaptingParquetFormat` reads a column that has only nulls,
+by the footer's counts, as any type. It also converts nanoseconds to timestamps, and between `BIGINT` and `DOUBLE`, and fails on a value that would change.
+Durations have no type in Parquet and were still mixed; their units are now compared by the note that pandas leaves in the footer.
 
-**Cost.** Files in nanoseconds and in other units cannot be in one table.
+**Test.** `ExactLoadTest.parquetFilesInOtherUnitsAreRefused`, `nanosecondsAreNotAppendedToPlainNumbers`, `aParquetColumnOfOnlyNullsFitsAnyType`,
+`aParquetColumnWithoutATypeIsAString`, `nanosecondsBecomeATimestampThatHoldsThem`, `wholeNumbersAndDoublesAreMixedIfNoValueChanges` and `durationsInOtherUnitsAreRefused`.
+
+**Cost.** Times in other units cannot join a `BIGINT` column of nanoseconds. A load that needs a conversion records the option `carpool.parquet.adapts`,
+and reads each footer once more. A column of durations has the metadata `carpool.duration.unit`; one that an earlier release made has none, and is not checked.

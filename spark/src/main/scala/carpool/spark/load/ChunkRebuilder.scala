@@ -13,7 +13,6 @@ import org.apache.spark.sql.catalyst.util.CaseInsensitiveMap
 import org.apache.spark.sql.execution.datasources._
 import org.apache.spark.sql.execution.datasources.csv.CSVFileFormat
 import org.apache.spark.sql.execution.datasources.json.JsonFileFormat
-import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat
 import org.apache.spark.sql.execution.datasources.text.TextFileFormat
 import org.apache.spark.sql.types.{DataType, StructType}
 
@@ -100,7 +99,7 @@ final class ChunkRebuilder(
 
   private def source: Source = {
     val format = recorded.format match {
-      case "parquet" => new ParquetFileFormat
+      case "parquet" => new AdaptingParquetFormat
       case "csv" => new CSVFileFormat
       case "json" => new JsonFileFormat
       case "text" => new TextFileFormat

@@ -40,6 +40,31 @@ private object Columns {
   def named(columns: Seq[StructField], name: String): Option[StructField] =
     columns.find(_.name.equalsIgnoreCase(name))
 
+  def isNested(kind: DataType): Boolean = kind match {
+    case _: StructType | _: ArrayType | _: MapType => true
+    case _ => false
+  }
+
+  /** Changes `kind` wherever it and `other` have a place in common, and nest no further alike. */
+  def zipLeaves(kind: DataType, other: DataType)(change: (DataType, DataType) => DataType): DataType =
+    (kind, other) match {
+      case (own: StructType, their: StructType) =>
+        StructType(own.map { field =>
+          named(their, field.name).fold(field) { same =>
+            field.copy(dataType = zipLeaves(field.dataType, same.dataType)(change))
+          }
+        })
+      case (own: ArrayType, their: ArrayType) =>
+        own.copy(elementType = zipLeaves(own.elementType, their.elementType)(change))
+      case (own: MapType, their: MapType) =>
+        own.copy(
+          keyType = zipLeaves(own.keyType, their.keyType)(change),
+          valueType = zipLeaves(own.valueType, their.valueType)(change)
+        )
+      case (_: VariantType | _: UserDefinedType[_], _) if isNested(other) => kind
+      case _ => change(kind, other)
+    }
+
   def requireDistinct(columns: DataType, path: String): Unit = columns match {
     case struct: StructType =>
       for (same <- struct.names.groupBy(lower).values.find(_.length > 1))

@@ -24,6 +24,11 @@ private object CsvSource extends SourceFormat {
   def examine(files: NewFiles, chosen: Map[String, String], wanted: Wanted): Reading = {
     val dialect = new CsvDialect(files, chosen)
     val firsts = dialect.firstRecords
+    for ((file, fields) <- firsts if SeparatorLine.matches(fields.mkString(",")) && !chosen.contains("header"))
+      throw new UserError(
+        s"${shown(file)} begins with a line that names its separator, as some programs write for " +
+          "Excel; delete that line, which would be taken for the header"
+      )
     val options =
       Map("header" -> hasHeader(firsts, chosen, wanted, files).toString) ++ dialect.options
     val settings = new CSVOptions(options, false, "UTC")
@@ -43,9 +48,8 @@ private object CsvSource extends SourceFormat {
       values.requireFolderValues()
       if (wanted.columns.nonEmpty) Reading(options, values.checked(wanted))
       else {
-        val inferred = values.inferred
-        if (!chosen.contains("header")) requireNames(firsts.head, inferred, settings)
-        Reading(options, inferred)
+        if (!chosen.contains("header")) requireNames(firsts, values, settings)
+        Reading(options, values.inferred)
       }
     }
   }
@@ -67,19 +71,32 @@ private object CsvSource extends SourceFormat {
     isHeader
   }
 
-  /** Spark writes no header unless asked to. Such a file has numbers or dates above its own. */
+  /**
+   * Spark writes no header unless asked to. Such a file has numbers or dates above its own.
+   * If it has only text, the signs are its name, and a first line whose values the rows have too.
+   */
   private def requireNames(
-      first: (Path, Seq[String]),
-      columns: StructType,
+      firsts: Seq[(Path, Seq[String])],
+      values: Values,
       settings: CSVOptions
   ): Unit = {
-    val inference = new CSVInferSchema(settings)
-    val aboveTypes = columns.map(_.dataType).zip(first._2).collect {
+    val (first @ (file, fields), inference) = (firsts.head, new CSVInferSchema(settings))
+    val aboveTypes = values.sparkTypes.map(_.dataType).zip(fields).collect {
       case (kind, field) if kind != StringType && field.nonEmpty =>
         inference.inferField(kind, field)
     }
-    if (aboveTypes.nonEmpty && !aboveTypes.contains(StringType)) throw headerOrRow(first)
+    def isText(field: String) = field.isEmpty || inference.inferField(NullType, field) == StringType
+    val mayBeRow =
+      if (aboveTypes.nonEmpty) !aboveTypes.contains(StringType)
+      // Several files that begin alike have a header.
+      else firsts.size == 1 &&
+        (SparkFile.matches(file.getName) || !fields.forall(isText) || values.repeatAnyOf(fields))
+    if (mayBeRow) throw headerOrRow(first)
   }
+
+  private val SeparatorLine = "(?i)sep=.".r
+
+  private val SparkFile = """part-\d{5,}-[-0-9a-f]{36}[-.]c\d{3,}\..*""".r
 
   private def headerOrRow(first: (Path, Seq[String])) = new UserError(
     s"${shown(first._1)} begins with '${listed(first._2)}', which may be a header or a row; give " +
@@ -154,8 +171,16 @@ private object CsvSource extends SourceFormat {
         FolderValues.requireRepeated(files, texts, hasNulls = true)
       }
 
+    def repeatAnyOf(first: Seq[String]): Boolean =
+      bySlice((_, records) => records.exists(_.lazyZip(first).exists(_ == _))).contains(true)
+
     /** The types that Spark infers, except that a column whose values one would change is text. */
-    def inferred: StructType =
+    def inferred: StructType = {
+      val changed = changesBy(sparkTypes, isChosen = false).map(_.column).toSet
+      StructType(columns.indices.map(i => if (changed(i)) columns(i) else sparkTypes(i)))
+    }
+
+    lazy val sparkTypes: Seq[StructField] =
       if (!settings.inferSchemaFlag) columns
       else {
         val found = bySlice { (_, records) =>
@@ -169,9 +194,7 @@ private object CsvSource extends SourceFormat {
           inference.mergeRowTypes(one, other).lazyZip(one).map { (merged, own) =>
             if (merged == NullType && own != NullType) StringType else merged
           }
-        val typed = inference.toStructFields(found.reduce(merge), columns.names)
-        val changed = changesBy(typed.toSeq, isChosen = false).map(_.column).toSet
-        StructType(columns.indices.map(i => if (changed(i)) columns(i) else typed(i)))
+        inference.toStructFields(found.reduce(merge), columns.names).toSeq
       }
 
     def checked(wanted: Wanted): StructType = {

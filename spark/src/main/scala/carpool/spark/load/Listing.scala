@@ -37,6 +37,13 @@ private final class Listing(name: String, fileGlob: Option[String], conf: Config
   FileSystems.explaining("open", name)(new TableFormats(files, isGlob).requirePlainFiles(matches))
   FileSystems.explaining("open", name)(requireRegularFiles())
 
+  // Spark passes over such a file even if the path spells out its name.
+  for (file <- matches.find(it => it.isFile && counts(it) && isHidden(it.getPath.getName)))
+    throw new UserError(
+      s"${ReadErrors.shown(file.getPath.toString)} cannot be loaded, because its name starts " +
+        "with . or _; rename it"
+    )
+
   /** What Spark is to list. It must not expand the glob again, or it would find hidden folders. */
   def roots: Seq[String] = matches.map(_.getPath.toString)
 

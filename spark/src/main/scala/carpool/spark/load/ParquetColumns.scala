@@ -3,26 +3,38 @@ package carpool.spark.load
 import scala.jdk.CollectionConverters._
 import scala.util.Try
 
-import org.apache.parquet.hadoop.metadata.FileMetaData
-import org.apache.parquet.schema.LogicalTypeAnnotation.{TimeUnit, TimestampLogicalTypeAnnotation}
+import com.fasterxml.jackson.databind.ObjectMapper
+import org.apache.hadoop.conf.Configuration
+import org.apache.hadoop.fs.Path
+import org.apache.parquet.column.ColumnDescriptor
+import org.apache.parquet.column.statistics.Statistics
+import org.apache.parquet.format.converter.ParquetMetadataConverter.NO_FILTER
+import org.apache.parquet.hadoop.metadata.ColumnChunkMetaData
+import org.apache.parquet.hadoop.util.HadoopInputFile
+import org.apache.parquet.schema.LogicalTypeAnnotation.{TimeUnit, TimestampLogicalTypeAnnotation, UnknownLogicalTypeAnnotation}
 import org.apache.parquet.schema.MessageType
 import org.apache.spark.sql.execution.datasources.parquet.{
   ParquetColumn,
+  ParquetFooterReader,
   ParquetReadSupport,
   ParquetToSparkSchemaConverter
 }
 import org.apache.spark.sql.internal.SQLConf
 import org.apache.spark.sql.types._
 
-import carpool.spark.load.Columns.{lower, named}
+import carpool.spark.load.Columns.{lower, named, zipLeaves}
 
 /**
  * The columns of one Parquet file. Each is converted only when it is asked for, because `--schema`
  * may leave out one that Spark has no type for.
  *
  * @param writtenBySpark the columns as Spark noted them in the footer, if it did
+ * @param durationUnits by the names in lower case of the columns that pandas wrote from durations
+ * @param valueless the paths of the leaves that have nothing but nulls
  */
-private final case class ParquetColumns(stored: MessageType, writtenBySpark: Option[StructType]) {
+private final case class ParquetColumns(stored: MessageType, writtenBySpark: Option[StructType], durationUnits: Map[String, String], valueless: Set[Seq[String]]) {
+  import ParquetColumns.{isUntyped, pathOf}
+
   val names: Seq[String] = stored.getFields.asScala.map(_.getName).toSeq
 
   def column(name: String): Option[StructField] = converted(name).map { case (field, _) =>
@@ -30,6 +42,34 @@ private final case class ParquetColumns(stored: MessageType, writtenBySpark: Opt
     val noted = writtenBySpark.flatMap(named(_, name)).filter(c => hasIntervals(c.dataType))
     noted.getOrElse(field)
   }
+
+  /** The type of a column that the file has, with `VOID` for each leaf that has no value. */
+  def typeOfValues(name: String): DataType = voided(name)(leaf => valueless(pathOf(leaf)))
+
+  /** The same, but only for the leaves to which the writer gave no type, as pandas does for `None`. */
+  def declaredType(name: String): DataType = voided(name)(isUntyped)
+
+  /** How the file's column becomes the wanted one, if Spark cannot read it as that. */
+  def conversionTo(wanted: StructField): Option[ExactConversion] =
+    column(wanted.name).flatMap { own =>
+      val isNanoseconds = bigints(wanted.name).get(lower(wanted.name)).contains(true)
+      ExactConversion.between(own.dataType, isNanoseconds, wanted.dataType)
+    }
+
+  /** The wanted columns as Spark can read them from this file. A null is the same in any type. */
+  def readable(wanted: StructType): StructType = StructType(wanted.map { field =>
+    val conversion = conversionTo(field)
+    if (conversion.nonEmpty) field.copy(dataType = conversion.get.from)
+    else if (!valueless.exists(_.head.equalsIgnoreCase(field.name))) field
+    else {
+      val ofValueless = zipLeaves(column(field.name).get.dataType, typeOfValues(field.name)) {
+        (own, ofValues) => if (ofValues == NullType) own else NullType
+      }
+      field.copy(dataType = zipLeaves(field.dataType, ofValueless) { (kind, own) =>
+        if (own == NullType || Columns.isNested(own)) kind else own
+      })
+    }
+  })
 
   /** The paths of a column's `BIGINT` values, and whether each is a time in nanoseconds. */
   def bigints(name: String): Map[String, Boolean] = {
@@ -50,6 +90,19 @@ private final case class ParquetColumns(stored: MessageType, writtenBySpark: Opt
     val noted = writtenBySpark.flatMap(named(_, name)).toSet.flatMap(ParquetSource.nanosecondsOf)
     val found = converted(name).toSeq.flatMap { case (_, column) => within(lower(name), column) }
     found.map { case (path, isTime) => path -> (isTime || noted(path)) }.toMap
+  }
+
+  private def voided(name: String)(isVoid: ColumnDescriptor => Boolean): DataType = {
+    def marks(column: ParquetColumn): DataType = (column.sparkType, column.children.map(marks)) match {
+      case (struct: StructType, inside) =>
+        StructType(struct.zip(inside).map { case (field, kind) => field.copy(dataType = kind) })
+      case (array: ArrayType, Seq(element)) => array.copy(elementType = element)
+      case (map: MapType, Seq(key, value)) => map.copy(keyType = key, valueType = value)
+      case (kind, _) => if (column.descriptor.exists(isVoid)) NullType else kind
+    }
+    zipLeaves(column(name).get.dataType, marks(converted(name).get._2)) { (own, mark) =>
+      if (mark == NullType) mark else own
+    }
   }
 
   private def converted(name: String): Option[(StructField, ParquetColumn)] =
@@ -75,9 +128,42 @@ private final case class ParquetColumns(stored: MessageType, writtenBySpark: Opt
 }
 
 private object ParquetColumns {
-  def of(footer: FileMetaData): ParquetColumns = {
+  def of(file: Path, conf: Configuration): ParquetColumns = {
+    val whole = ParquetFooterReader.readFooter(HadoopInputFile.fromPath(file, conf), NO_FILTER)
+    val footer = whole.getFileMetaData
+    val mayHaveValues = whole.getBlocks.asScala.iterator
+      .flatMap(_.getColumns.asScala)
+      .filterNot(hasOnlyNulls)
+      .map(_.getPath.toArray.toSeq)
+      .toSet
+    val valueless = footer.getSchema.getColumns.asScala.collect {
+      case leaf if isUntyped(leaf) || !mayHaveValues(pathOf(leaf)) => pathOf(leaf)
+    }
     val note = Option(footer.getKeyValueMetaData.get(ParquetReadSupport.SPARK_METADATA_KEY))
     val noted = note.flatMap(json => Try(DataType.fromJson(json).asInstanceOf[StructType]).toOption)
-    ParquetColumns(footer.getSchema, noted)
+    val units = Option(footer.getKeyValueMetaData.get("pandas")).flatMap(note => Try(durationUnitsIn(note)).toOption)
+    ParquetColumns(footer.getSchema, noted, units.getOrElse(Map.empty), valueless.toSet)
   }
+
+  private val Duration = """timedelta64\[(\w+)\]|duration\[(\w+)\]\[pyarrow\]""".r
+  private val mapper = new ObjectMapper
+
+  /** Parquet has no type for a duration, so only the writer's note has its unit. */
+  private def durationUnitsIn(pandasNote: String): Map[String, String] =
+    mapper.readTree(pandasNote).path("columns").asScala.flatMap { column =>
+      Some(column.path("numpy_type").asText).collect { case Duration(one, other) =>
+        lower(column.path("field_name").asText) -> Option(one).getOrElse(other)
+      }
+    }.toMap
+
+  private def hasOnlyNulls(chunk: ColumnChunkMetaData) = {
+    val counts: Statistics[_] = chunk.getStatistics
+    chunk.getValueCount == 0 || counts != null && counts.isNumNullsSet &&
+    counts.getNumNulls == chunk.getValueCount && !counts.hasNonNullValue
+  }
+
+  private def pathOf(leaf: ColumnDescriptor): Seq[String] = leaf.getPath.toSeq
+
+  private def isUntyped(leaf: ColumnDescriptor) =
+    leaf.getPrimitiveType.getLogicalTypeAnnotation.isInstanceOf[UnknownLogicalTypeAnnotation]
 }

@@ -1,23 +1,18 @@
 package carpool.spark.load
 
 import scala.collection.concurrent.TrieMap
+import scala.util.Try
 
 import org.apache.hadoop.fs.Path
-import org.apache.parquet.format.converter.ParquetMetadataConverter.SKIP_ROW_GROUPS
-import org.apache.parquet.hadoop.util.HadoopInputFile
 import org.apache.spark.sql.catalyst.util.CharVarcharUtils
 import org.apache.spark.sql.execution.datasources.FileFormat
-import org.apache.spark.sql.execution.datasources.parquet.{
-  ParquetFileFormat,
-  ParquetFooterReader,
-  ParquetOptions
-}
+import org.apache.spark.sql.execution.datasources.parquet.ParquetOptions
 import org.apache.spark.sql.types._
 
 import carpool.pool.UserError
 import carpool.pool.catalog.SourceFiles
 import carpool.spark.hadoop.LimitedCodec
-import carpool.spark.load.Columns.named
+import carpool.spark.load.Columns.{isNested, lower, named, zipLeaves}
 
 /**
  * `--format parquet`. Spark reads every file with one set of columns. It gives nulls for one that a
@@ -26,7 +21,7 @@ import carpool.spark.load.Columns.named
 private object ParquetSource extends SourceFormat {
   val name = "parquet"
 
-  def reader: FileFormat = new ParquetFileFormat
+  def reader: FileFormat = new AdaptingParquetFormat
 
   val defaults: Map[String, String] = Map("parquet.page.verify-checksum.enabled" -> "true")
 
@@ -34,6 +29,12 @@ private object ParquetSource extends SourceFormat {
 
   /** In a column's metadata: the paths of its `BIGINT` values that are times in nanoseconds. */
   private val NanosecondsKey = "carpool.nanoseconds"
+
+  /** In a column's metadata: the unit of the durations that its numbers are. */
+  private val DurationUnitKey = "carpool.duration.unit"
+
+  def durationUnitOf(column: StructField): Option[String] =
+    Option.when(column.metadata.contains(DurationUnitKey))(column.metadata.getString(DurationUnitKey))
 
   def nanosecondsOf(column: StructField): Set[String] =
     if (column.metadata.contains(NanosecondsKey))
@@ -62,14 +63,15 @@ private object ParquetSource extends SourceFormat {
     // Most files have the same columns, which are then kept and compared once.
     val distinct = TrieMap.empty[ParquetColumns, ParquetColumns]
     val footers = files.map { file =>
-      val input = HadoopInputFile.fromPath(file, files.conf)
-      val footer = ParquetFooterReader.readFooter(input, SKIP_ROW_GROUPS)
-      val found = ParquetColumns.of(footer.getFileMetaData)
-      distinct.getOrElseUpdate(found, found)
+      val found = ParquetColumns.of(file, files.conf)
+      val kind = found.copy(valueless = Set.empty)
+      (distinct.getOrElseUpdate(kind, kind), file, found.valueless)
     }
-    val kinds = files.paths.zip(footers).groupMap(_._2)(_._1).toSeq.sortBy(_._2.head.toString)
-    val columns = wanted.types.getOrElse(files.inferColumns(options))
+    val kinds = footers.groupBy(_._1).toSeq.sortBy(_._2.head._2.toString).map { case (kind, alike) =>
+      kind.copy(valueless = alike.map(_._3).reduce(_ & _)) -> alike.map(_._2)
+    }
     val isMerged = options.get("mergeschema").exists(_.toBoolean)
+    val columns = wanted.types.getOrElse(inferred(files, options, kinds.map(_._1), isMerged))
     val (repeated, own) =
       columns.partition(column => named(files.folderColumns, column.name).nonEmpty)
     for ((found, paths) <- kinds) {
@@ -87,9 +89,50 @@ private object ParquetSource extends SourceFormat {
           found -> paths.head
       }
       if (repeated.contains(column)) column
-      else withNanoseconds(withLengthLimit(column, holders.map(_._1), wanted), holders, wanted)
+      else {
+        val limited = withLengthLimit(column, holders.map(_._1), wanted)
+        withDurationUnit(withNanoseconds(limited, holders, wanted), holders, wanted)
+      }
     }
-    Reading(options, StructType(described))
+    val adapts = kinds.exists { case (found, _) => found.readable(StructType(own)) != StructType(own) }
+    Reading(options ++ Option.when(adapts)(AdaptingParquetFormat.Key -> "true"), StructType(described))
+  }
+
+  /**
+   * The columns that Spark finds, except where a file's type stands for nothing but nulls. Then the
+   * first file that has values gives the type. A column that no writer gave a type is a string.
+   */
+  private def inferred(
+      files: NewFiles,
+      options: Map[String, String],
+      kinds: Seq[ParquetColumns],
+      isMerged: Boolean
+  ): StructType = {
+    val hasValueless = kinds.exists(_.valueless.nonEmpty)
+    // Spark cannot merge two types, even if one has no values. Every file is compared afterwards.
+    val columns = Try(files.inferColumns(options)).recover {
+      case _ if isMerged && hasValueless =>
+        StructType(kinds.flatMap(kind => kind.names.flatMap(kind.column)).distinctBy(c => lower(c.name)))
+    }.get
+    StructType(columns.map { column =>
+      val holders = kinds.filter(_.names.exists(_.equalsIgnoreCase(column.name)))
+      if (!holders.headOption.exists(_.valueless.nonEmpty)) column
+      else {
+        val each = holders.map(_.typeOfValues(column.name))
+        val ofAll = each.reduce(zipLeaves(_, _)((own, next) => if (own == NullType) next else own))
+        val ofLater = zipLeaves(ofAll, each.head)((all, first) => if (first == NullType) all else NullType)
+        val typed = zipLeaves(column.dataType, ofLater) { (own, later) =>
+          if (widens(later, own) || isNested(own)) own else later
+        }
+        val declared = zipLeaves(ofAll, holders.head.declaredType(column.name)) { (all, first) =>
+          if (all == NullType) first else all
+        }
+        val kind = zipLeaves(typed, declared) { (own, stated) =>
+          if (stated == NullType && own == IntegerType) StringType else own
+        }
+        if (kind == column.dataType) column else StructField(column.name, kind)
+      }
+    })
   }
 
   /** An appended column has a `CHAR` or `VARCHAR` type if all the files were written with it. */
@@ -106,7 +149,12 @@ private object ParquetSource extends SourceFormat {
       holders: Seq[(ParquetColumns, Path)],
       wanted: Wanted
   ): StructField = {
-    val units = holders.map { case (found, file) => (found.bigints(column.name), file) }
+    val units = holders.collect {
+      case (found, file) if column.dataType == LongType && found.typeOfValues(column.name) == DoubleType =>
+        (Map(lower(column.name) -> false), file)
+      case (found, file) if column.dataType == LongType || isNested(column.dataType) =>
+        (found.bigints(column.name), file)
+    }
     val inTable = wanted.table.flatMap(named(_, column.name)).toSeq.flatMap(nanosecondsOf)
     val times = (inTable ++ units.flatMap(_._1.filter(_._2).keys)).distinct.sorted
     if (!wanted.isChosen)
@@ -122,11 +170,36 @@ private object ParquetSource extends SourceFormat {
     }
   }
 
+  /** pandas writes a duration as a plain number of whichever unit the frame had. */
+  private def withDurationUnit(
+      column: StructField,
+      holders: Seq[(ParquetColumns, Path)],
+      wanted: Wanted
+  ): StructField = {
+    val inFiles = for {
+      (found, file) <- holders
+      unit <- found.durationUnits.get(lower(column.name))
+      if found.typeOfValues(column.name) != NullType
+    } yield unit -> ReadErrors.shown(file.toString)
+    val inTable = wanted.table.flatMap(named(_, column.name)).flatMap(durationUnitOf)
+    (inTable.map(_ -> "the table") ++ inFiles).headOption.fold(column) { case (unit, owner) =>
+      for ((other, file) <- inFiles if other != unit)
+        throw new UserError(
+          s"$file has the durations of ${column.name} in $other, and $owner has them in $unit; " +
+            s"write them in one unit, as astype('timedelta64[$unit]') does in pandas"
+        )
+      val metadata = new MetadataBuilder().withMetadata(column.metadata)
+      column.copy(metadata = metadata.putString(DurationUnitKey, unit).build())
+    }
+  }
+
   /** @param isMerged whether the user has allowed the file to lack columns */
   private final class Comparison(file: Path, wanted: Wanted, isMerged: Boolean) {
     def requireFit(found: ParquetColumns, columns: Seq[StructField], folders: StructType): Unit = {
       val names = found.names.filter(named(folders, _).isEmpty)
-      fields("", names, found.column(_).get.dataType, columns)
+      def typeOf(name: String) =
+        named(columns, name).filter(found.conversionTo(_).nonEmpty).fold(found.typeOfValues(name))(_.dataType)
+      fields("", names, typeOf, columns)
     }
 
     private def fields(
@@ -170,7 +243,8 @@ private object ParquetSource extends SourceFormat {
           refuse(
             s"has $path as ${found.sql}, which would be changed by its type in ${wanted.owner}, " +
               s"${column.sql}; load all of the files with a --schema whose type holds every " +
-              "value, or write them with one type. A time in nanoseconds counts as BIGINT"
+              "value, or write them with one type. A time in nanoseconds is a BIGINT, unless " +
+              "--schema makes its column a timestamp"
           )
       }
 

@@ -128,7 +128,8 @@ final class SourceFinder(spark: SparkSession, origin: Origin) {
 
   private def noColumns = new UserError(
     s"${ReadErrors.shown(path)} has no records to take columns from; " +
-      "check it and --format, or give --schema"
+      "check it and --format, or give --schema" +
+      (if (format == JsonSource) ", or --option multiLine=true if records span lines" else "")
   )
 }
 

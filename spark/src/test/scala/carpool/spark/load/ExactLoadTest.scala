@@ -4,11 +4,17 @@ import java.io.{ByteArrayOutputStream, OutputStream}
 import java.nio.charset.StandardCharsets.UTF_8
 import java.nio.file.{Files, Path}
 
+import scala.jdk.CollectionConverters._
 import scala.util.{Random, Using}
 
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorOutputStream
 import org.apache.commons.compress.compressors.lz4.FramedLZ4CompressorOutputStream
 import org.apache.commons.compress.compressors.snappy.FramedSnappyCompressorOutputStream
+import org.apache.parquet.example.data.Group
+import org.apache.parquet.example.data.simple.SimpleGroup
+import org.apache.parquet.hadoop.example.ExampleParquetWriter
+import org.apache.parquet.io.LocalOutputFile
+import org.apache.parquet.schema.MessageTypeParser
 import org.apache.spark.SparkException
 import org.apache.spark.sql.types.StructType
 import org.assertj.core.api.Assertions.assertThat
@@ -266,6 +272,86 @@ class ExactLoadTest {
       .gives("2026-03-01 10:00:00", "2026-03-01 10:00:00")
   }
 
+  @Test def aParquetColumnOfOnlyNullsFitsAnyType(): Unit = {
+    val (text, none) = ("1 id, 'x' note", "2 id, NULL::DOUBLE note")
+    parquet(text, none).gives("1|x", "2|null")
+    parquet(none, text).gives("2|null", "1|x")
+    parquet(none, s"$text, 3 n").option("mergeSchema=true").gives("2|null|null", "1|x|3")
+    parquet(none).onto("id INT, note ARRAY<STRING>").gives("2|null")
+    parquet("[{'a': NULL::INT, 'b': 1}] v", "[{'a': 'x', 'b': 2}] v").gives("[{null, 1}]", "[{x, 2}]")
+    parquet("'x' v", "1.5::DOUBLE v WHERE false").gives("x")
+    parquet(text, none, "3 id, 1.5::DOUBLE note").isRefused("note as DOUBLE")
+  }
+
+  @Test def aParquetColumnWithoutATypeIsAString(): Unit = {
+    // As pandas writes a column that has only None.
+    val load = folder()
+    writeParquet(load.dir.resolve("a.parquet"), "int32 v (UNKNOWN)", Map.empty)(identity)
+    assertEquals(Loads.Loaded(StructType.fromDDL("v STRING"), Seq(Seq("null"))), load.run())
+    load.onto("v DATE").gives("null")
+  }
+
+  @Test def wholeNumbersAndDoublesAreMixedIfNoValueChanges(): Unit = {
+    parquet("1::BIGINT v", "2::DOUBLE v").gives("1", "2")
+    parquet("1.5::DOUBLE v", "2::BIGINT v").gives("1.5", "2.0")
+    val fraction = parquet("1::BIGINT v", "2.5::DOUBLE v")
+    fraction.isRefused("1.parquet", "2.5", "DOUBLE", "--schema")
+    fraction.schema("v DOUBLE").gives("1.0", "2.5")
+    parquet("9007199254740993 v").onto("v DOUBLE").isRefused("9007199254740993")
+    val time = "'2026-03-01 10:00:00'::TIMESTAMP_NS v"
+    parquet(time, "2::DOUBLE v").isRefused("1.parquet", "nanoseconds")
+    parquet(time).onto("v DOUBLE").isRefused("0.parquet")
+  }
+
+  @Test def durationsInOtherUnitsAreRefused(): Unit = {
+    def durations(units: String*) = {
+      val load = folder()
+      for ((unit, i) <- units.zipWithIndex) {
+        val note = s"""{"columns": [{"field_name": "v", "numpy_type": "timedelta64[$unit]"}]}"""
+        writeParquet(load.dir.resolve(s"$i.parquet"), "int64 v", Map("pandas" -> note))(_.append("v", 5L))
+      }
+      load
+    }
+    durations("ns", "us").isRefused("1.parquet", "in us", "in ns")
+    val table = Some(durations("s", "s").run().columns)
+    durations("s").copy(table = table).gives("5")
+    durations("us").copy(table = table).isRefused("0.parquet", "the table")
+  }
+
+  @Test def aFileThatWouldBeMisreadOrPassedOverIsNamed(): Unit = {
+    val hidden = folder("_a.csv" -> "1,2")
+    for (name <- Seq("_a.csv", "_*.csv"))
+      hidden.copy(origin = Origin(s"${hidden.dir}/$name")).schema("a INT, b INT").isRefused("_a.csv")
+    folder("a.csv" -> "sep=;\na;b\n1;2").isRefused("a.csv", "separator")
+    folder("a.json" -> "[\n {\n  \"a\": 1\n }\n]").isRefused("--option multiLine=true")
+  }
+
+  @Test def nanosecondsBecomeATimestampThatHoldsThem(): Unit = {
+    val moment = "2026-03-01 10:00:00.123456"
+    val (nanos, micros) = (s"1 id, '$moment'::TIMESTAMP_NS t", s"2 id, '$moment'::TIMESTAMP t")
+    parquet(nanos, micros).isRefused("1.parquet", "--schema")
+    parquet(nanos, micros).schema("id INT, t TIMESTAMP").gives(s"1|$moment", s"2|$moment")
+    parquet(micros, nanos).gives(s"2|$moment", s"1|$moment")
+    parquet(nanos, "2 id, NULL::TIMESTAMP_NS t").onto("t TIMESTAMP_NTZ, id INT").gives(s"$moment|1", "null|2")
+    parquet(s"'${moment}789'::TIMESTAMP_NS t").onto("t TIMESTAMP").isRefused("0.parquet", "BIGINT")
+  }
+
+  @Test def aFirstRowOfTextIsNotTakenForAHeader(): Unit = {
+    val bySpark = "part-00000-1b4e28ba-2fa1-41d2-883f-0016d3cca427-c000.csv"
+    val files = Seq(
+      bySpark -> "Ada,Oslo\nBo,Rome",
+      "a.csv" -> "Ada,Oslo\nBo,Oslo",
+      "a.csv" -> "02134,Boston\n02139,Cambridge",
+      "a.csv" -> "1,Oslo"
+    )
+    for (file <- files) {
+      folder(file).isRefused("--option header=false")
+      folder(file).option("header=false").gives(file._2.replace(',', '|').split('\n').toSeq: _*)
+    }
+    folder("a.csv" -> "name,city\nAda,Oslo").gives("Ada|Oslo")
+    folder(bySpark -> "id,city\n1,Oslo").gives("1|Oslo")
+  }
+
   @Test def nanosecondsAreNotAppendedToPlainNumbers(): Unit = {
     def recordOf(load: Load) = {
       val source = new SourceFinder(loads.spark, load.origin).find(None)
@@ -389,6 +475,13 @@ class ExactLoadTest {
     val dir = Files.createDirectory(root.resolve(s"t${counter.next()}"))
     for ((name, bytes) <- files) loads.write(dir.resolve(name), bytes)
     Load(dir, Origin(s"$dir"))
+  }
+
+  /** A file of one row and one column, with these notes in its footer. */
+  private def writeParquet(file: Path, column: String, notes: Map[String, String])(fill: Group => Group): Unit = {
+    val columns = MessageTypeParser.parseMessageType(s"message m { optional $column; }")
+    val writer = ExampleParquetWriter.builder(new LocalOutputFile(file)).withType(columns)
+    Using.resource(writer.withExtraMetaData(notes.asJava).build())(_.write(fill(new SimpleGroup(columns))))
   }
 
   /** Files of one row each, with these lists of columns in DuckDB's SQL. */
