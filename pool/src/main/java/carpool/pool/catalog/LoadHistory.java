@@ -40,8 +40,13 @@ public record LoadHistory(
    * @param path a hash of its path below its root
    * @param version a hash of its size, time and the like. While that is the same, so is its stamp,
    *     and it need not be read again.
+   * @param isEarlier whether an earlier release made the stamp, which then says nothing of content
    */
-  public record SeenFile(long path, long version, long stamp) {}
+  public record SeenFile(long path, long version, long stamp, boolean isEarlier) {
+    public SeenFile(long path, long version, long stamp) {
+      this(path, version, stamp, false);
+    }
+  }
 
   /**
    * @param shards by index, a hash of all the files that the shard was given

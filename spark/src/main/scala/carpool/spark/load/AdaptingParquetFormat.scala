@@ -45,7 +45,8 @@ private final class AdaptingParquetFormat extends ParquetFileFormat {
         val found = ParquetColumns.of(slice.toPath, conf)
         val readable = found.readable(requiredSchema)
         val rows = readers.getOrElseUpdate(readable, readerOf(readable))(slice)
-        val conversions = requiredSchema.indices.flatMap(i => found.conversionTo(requiredSchema(i)).map(i -> _))
+        val conversions =
+          requiredSchema.indices.flatMap(i => found.conversionTo(requiredSchema(i)).map(i -> _))
         if (conversions.isEmpty) rows
         else converted(rows, StructType(requiredSchema ++ partitionSchema), conversions)
       }
@@ -66,7 +67,8 @@ private object AdaptingParquetFormat {
   ): Iterator[InternalRow] = {
     val (values, joined) = (new GenericInternalRow(conversions.size), new JoinedRow)
     val own = conversions.map(_._1).zipWithIndex.toMap
-    val result = ProjectingInternalRow(columns, columns.indices.map(i => own.getOrElse(i, own.size + i)))
+    val result =
+      ProjectingInternalRow(columns, columns.indices.map(i => own.getOrElse(i, own.size + i)))
     rows.map { row =>
       for (i <- conversions.indices) {
         val (place, convert) = conversions(i)

@@ -46,7 +46,9 @@ private object Columns {
   }
 
   /** Changes `kind` wherever it and `other` have a place in common, and nest no further alike. */
-  def zipLeaves(kind: DataType, other: DataType)(change: (DataType, DataType) => DataType): DataType =
+  def zipLeaves(kind: DataType, other: DataType)(
+      change: (DataType, DataType) => DataType
+  ): DataType =
     (kind, other) match {
       case (own: StructType, their: StructType) =>
         StructType(own.map { field =>

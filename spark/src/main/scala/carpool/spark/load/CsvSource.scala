@@ -24,7 +24,10 @@ private object CsvSource extends SourceFormat {
   def examine(files: NewFiles, chosen: Map[String, String], wanted: Wanted): Reading = {
     val dialect = new CsvDialect(files, chosen)
     val firsts = dialect.firstRecords
-    for ((file, fields) <- firsts if SeparatorLine.matches(fields.mkString(",")) && !chosen.contains("header"))
+    for (
+      (file, fields) <- firsts
+      if SeparatorLine.matches(fields.mkString(",")) && !chosen.contains("header")
+    )
       throw new UserError(
         s"${shown(file)} begins with a line that names its separator, as some programs write for " +
           "Excel; delete that line, which would be taken for the header"
@@ -89,7 +92,8 @@ private object CsvSource extends SourceFormat {
     val mayBeRow =
       if (aboveTypes.nonEmpty) !aboveTypes.contains(StringType)
       // Several files that begin alike have a header.
-      else firsts.size == 1 &&
+      else
+        firsts.size == 1 &&
         (SparkFile.matches(file.getName) || !fields.forall(isText) || values.repeatAnyOf(fields))
     if (mayBeRow) throw headerOrRow(first)
   }

@@ -34,27 +34,52 @@ private final class EarlierLoads(table: Option[Table], loaded: Set[Long]) {
     .filter(_.entry.folder.nonEmpty)
     .groupBy(it => (it.entry.folder, it.path.getName, it.entry.bytes))
 
+  /** The paths of their files that appends have seen, but that no segment lists any more. */
+  private val unlisted: Set[Long] = table.fold(Set.empty[Long]) { it =>
+    val listing = listed.map(_.segmentId).toSet
+    val segments = it.segments.asScala.filter(segment => listing(segment.id))
+    val stamps = segments.flatMap(_.folders.asScala).flatMap(_.fileStamps.asScala).toSet
+    val seen = it.history.roots.asScala.flatMap(_.files.asScala)
+    seen
+      .filter(file => file.isEarlier && loaded(file.stamp) && !stamps(file.stamp))
+      .map(_.path)
+      .toSet
+  }
+
+  /** Refuses a file that seems new, but may be a copy of one whose rows were dropped or overwritten. */
+  def requireNoCopy(file: Path, pathHash: Long): Unit =
+    if (unlisted(pathHash))
+      throw new UserError(
+        s"an earlier release loaded a file of this name and partition into ${table.get.name}, and " +
+          s"kept too little to tell whether ${ReadErrors.shown(file.toString)} is a copy of it. " +
+          "Name only the new folders, copy the source with its files' times, or give the file a " +
+          "new name if its rows are new"
+      )
+
   def stampByTime(source: Source, file: PartitionedFile): Long =
     stampOf(source.folderOf(file), file.toPath, file.fileSize, file.modificationTime)
 
   /**
-   * The stamp by which such a load knew the file, or else `own`.
+   * The stamp by which such a load knew the file, if it did.
    *
+   * @param isLoaded whether the table has the file by its digest
    * @throws UserError if it may be one of their files, with a new time or with other content
    */
-  def stampOf(source: Source, file: PartitionedFile, digest: => Digest)(own: => Long): Long = {
+  def stampOf(source: Source, file: PartitionedFile, digest: => Digest)(
+      isLoaded: => Boolean
+  ): Option[Long] = {
     val byTime = Some(stampByTime(source, file)).filter(loaded)
-    def unlessDoubtful(suspects: Seq[Listed]) = byTime.getOrElse {
-      if (suspects.isEmpty || loaded(own)) own else throw doubtful(file.toPath, suspects.last)
+    def unlessDoubtful(suspects: Seq[Listed]) = byTime.orElse {
+      if (suspects.isEmpty || isLoaded) None else throw doubtful(file.toPath, suspects.last)
     }
     byPath.get(file.toPath).map(unlessDoubtful).getOrElse {
       val alike = byLook.getOrElse((source.folderOf(file), file.toPath.getName, file.fileSize), Nil)
       val (gone, originals) = alike.partitionMap(it => original(source, it).toRight(it))
       originals
         .collectFirst { case (stamp, content) if content == digest => stamp }
-        .getOrElse {
+        .orElse {
           val isAnothers = originals.exists(it => byTime.contains(it._1))
-          if (gone.isEmpty && isAnothers) own else unlessDoubtful(gone)
+          if (gone.isEmpty && isAnothers) None else unlessDoubtful(gone)
         }
     }
   }

@@ -68,7 +68,7 @@ final class LoadedFiles(table: Option[Table], shard: Option[Int], workers: Worke
       if (file.isNew || root.knows(file) || !present(file.seen.stamp)) file
       else {
         val stamp = root.stampOfTwin(file.seen.stamp)
-        val seen = new SeenFile(file.seen.path, file.seen.version, stamp)
+        val seen = new SeenFile(file.seen.path, file.seen.version, stamp, file.seen.isEarlier)
         file.copy(seen = seen, isNew = !loaded(stamp))
       }
     }
@@ -86,20 +86,30 @@ final class LoadedFiles(table: Option[Table], shard: Option[Int], workers: Worke
 
   private def identify(source: Source, file: PartitionedFile, place: FilePlace, root: Root) = {
     val (path, version) = (hash(place.below), source.versions.of(file))
-    def identity(stamp: Long) =
-      FileIdentity(place, root.names, new SeenFile(path, version, stamp), isNew = !loaded(stamp))
+    def identity(stamp: Long, isEarlier: Boolean) = {
+      val seen = new SeenFile(path, version, stamp, isEarlier)
+      FileIdentity(place, root.names, seen, isNew = !loaded(stamp))
+    }
     lazy val digest = digestOf(source, file)
     lazy val stamp = stampOf(place.below, digest)
+    def earlierStamp = earlier.stampOf(source, file, digest)(loaded(stamp))
 
     val before = root.files.getOrElse(path, Nil)
-    val (stamps, unchanged) = (before.map(_.stamp), before.find(_.version == version))
-    if (unchanged.nonEmpty) identity(unchanged.get.stamp).copy(isRemembered = true)
-    else if (before.isEmpty) identity(earlier.stampOf(source, file, digest)(stamp))
+    val unchanged = before.find(_.version == version)
+    if (unchanged.nonEmpty)
+      identity(unchanged.get.stamp, unchanged.get.isEarlier).copy(isRemembered = true)
+    else if (before.isEmpty) earlierStamp.map(identity(_, isEarlier = true)).getOrElse {
+      if (!loaded(stamp)) earlier.requireNoCopy(file.toPath, path)
+      identity(stamp, isEarlier = false)
+    }
     else {
       val candidates = Iterator(earlier.stampByTime(source, file)) ++
-        Iterator(stamp, root.stampOfTwin(stamp)) ++
-        Iterator(earlier.stampOf(source, file, digest)(stamp))
-      identity(candidates.find(stamps.contains).getOrElse(throw changed(file.toPath, stamps.head)))
+        Iterator(stamp, root.stampOfTwin(stamp)) ++ earlierStamp
+      val same = candidates
+        .flatMap(candidate => before.find(_.stamp == candidate))
+        .nextOption()
+        .getOrElse(throw changed(file.toPath, before.head.stamp))
+      identity(same.stamp, same.isEarlier)
     }
   }
 

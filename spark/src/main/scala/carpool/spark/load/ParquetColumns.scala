@@ -11,7 +11,11 @@ import org.apache.parquet.column.statistics.Statistics
 import org.apache.parquet.format.converter.ParquetMetadataConverter.NO_FILTER
 import org.apache.parquet.hadoop.metadata.ColumnChunkMetaData
 import org.apache.parquet.hadoop.util.HadoopInputFile
-import org.apache.parquet.schema.LogicalTypeAnnotation.{TimeUnit, TimestampLogicalTypeAnnotation, UnknownLogicalTypeAnnotation}
+import org.apache.parquet.schema.LogicalTypeAnnotation.{
+  TimeUnit,
+  TimestampLogicalTypeAnnotation,
+  UnknownLogicalTypeAnnotation
+}
 import org.apache.parquet.schema.MessageType
 import org.apache.spark.sql.execution.datasources.parquet.{
   ParquetColumn,
@@ -32,7 +36,12 @@ import carpool.spark.load.Columns.{lower, named, zipLeaves}
  * @param durationUnits by the names in lower case of the columns that pandas wrote from durations
  * @param valueless the paths of the leaves that have nothing but nulls
  */
-private final case class ParquetColumns(stored: MessageType, writtenBySpark: Option[StructType], durationUnits: Map[String, String], valueless: Set[Seq[String]]) {
+private final case class ParquetColumns(
+    stored: MessageType,
+    writtenBySpark: Option[StructType],
+    durationUnits: Map[String, String],
+    valueless: Set[Seq[String]]
+) {
   import ParquetColumns.{isUntyped, pathOf}
 
   val names: Seq[String] = stored.getFields.asScala.map(_.getName).toSeq
@@ -93,13 +102,14 @@ private final case class ParquetColumns(stored: MessageType, writtenBySpark: Opt
   }
 
   private def voided(name: String)(isVoid: ColumnDescriptor => Boolean): DataType = {
-    def marks(column: ParquetColumn): DataType = (column.sparkType, column.children.map(marks)) match {
-      case (struct: StructType, inside) =>
-        StructType(struct.zip(inside).map { case (field, kind) => field.copy(dataType = kind) })
-      case (array: ArrayType, Seq(element)) => array.copy(elementType = element)
-      case (map: MapType, Seq(key, value)) => map.copy(keyType = key, valueType = value)
-      case (kind, _) => if (column.descriptor.exists(isVoid)) NullType else kind
-    }
+    def marks(column: ParquetColumn): DataType =
+      (column.sparkType, column.children.map(marks)) match {
+        case (struct: StructType, inside) =>
+          StructType(struct.zip(inside).map { case (field, kind) => field.copy(dataType = kind) })
+        case (array: ArrayType, Seq(element)) => array.copy(elementType = element)
+        case (map: MapType, Seq(key, value)) => map.copy(keyType = key, valueType = value)
+        case (kind, _) => if (column.descriptor.exists(isVoid)) NullType else kind
+      }
     zipLeaves(column(name).get.dataType, marks(converted(name).get._2)) { (own, mark) =>
       if (mark == NullType) mark else own
     }
@@ -141,7 +151,9 @@ private object ParquetColumns {
     }
     val note = Option(footer.getKeyValueMetaData.get(ParquetReadSupport.SPARK_METADATA_KEY))
     val noted = note.flatMap(json => Try(DataType.fromJson(json).asInstanceOf[StructType]).toOption)
-    val units = Option(footer.getKeyValueMetaData.get("pandas")).flatMap(note => Try(durationUnitsIn(note)).toOption)
+    val units = Option(footer.getKeyValueMetaData.get("pandas")).flatMap(note =>
+      Try(durationUnitsIn(note)).toOption
+    )
     ParquetColumns(footer.getSchema, noted, units.getOrElse(Map.empty), valueless.toSet)
   }
 
@@ -150,11 +162,16 @@ private object ParquetColumns {
 
   /** Parquet has no type for a duration, so only the writer's note has its unit. */
   private def durationUnitsIn(pandasNote: String): Map[String, String] =
-    mapper.readTree(pandasNote).path("columns").asScala.flatMap { column =>
-      Some(column.path("numpy_type").asText).collect { case Duration(one, other) =>
-        lower(column.path("field_name").asText) -> Option(one).getOrElse(other)
+    mapper
+      .readTree(pandasNote)
+      .path("columns")
+      .asScala
+      .flatMap { column =>
+        Some(column.path("numpy_type").asText).collect { case Duration(one, other) =>
+          lower(column.path("field_name").asText) -> Option(one).getOrElse(other)
+        }
       }
-    }.toMap
+      .toMap
 
   private def hasOnlyNulls(chunk: ColumnChunkMetaData) = {
     val counts: Statistics[_] = chunk.getStatistics

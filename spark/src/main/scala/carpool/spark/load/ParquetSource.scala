@@ -34,7 +34,9 @@ private object ParquetSource extends SourceFormat {
   private val DurationUnitKey = "carpool.duration.unit"
 
   def durationUnitOf(column: StructField): Option[String] =
-    Option.when(column.metadata.contains(DurationUnitKey))(column.metadata.getString(DurationUnitKey))
+    Option.when(column.metadata.contains(DurationUnitKey))(
+      column.metadata.getString(DurationUnitKey)
+    )
 
   def nanosecondsOf(column: StructField): Set[String] =
     if (column.metadata.contains(NanosecondsKey))
@@ -67,9 +69,10 @@ private object ParquetSource extends SourceFormat {
       val kind = found.copy(valueless = Set.empty)
       (distinct.getOrElseUpdate(kind, kind), file, found.valueless)
     }
-    val kinds = footers.groupBy(_._1).toSeq.sortBy(_._2.head._2.toString).map { case (kind, alike) =>
-      kind.copy(valueless = alike.map(_._3).reduce(_ & _)) -> alike.map(_._2)
-    }
+    val kinds =
+      footers.groupBy(_._1).toSeq.sortBy(_._2.head._2.toString).map { case (kind, alike) =>
+        kind.copy(valueless = alike.map(_._3).reduce(_ & _)) -> alike.map(_._2)
+      }
     val isMerged = options.get("mergeschema").exists(_.toBoolean)
     val columns = wanted.types.getOrElse(inferred(files, options, kinds.map(_._1), isMerged))
     val (repeated, own) =
@@ -94,8 +97,13 @@ private object ParquetSource extends SourceFormat {
         withDurationUnit(withNanoseconds(limited, holders, wanted), holders, wanted)
       }
     }
-    val adapts = kinds.exists { case (found, _) => found.readable(StructType(own)) != StructType(own) }
-    Reading(options ++ Option.when(adapts)(AdaptingParquetFormat.Key -> "true"), StructType(described))
+    val adapts = kinds.exists { case (found, _) =>
+      found.readable(StructType(own)) != StructType(own)
+    }
+    Reading(
+      options ++ Option.when(adapts)(AdaptingParquetFormat.Key -> "true"),
+      StructType(described)
+    )
   }
 
   /**
@@ -112,7 +120,9 @@ private object ParquetSource extends SourceFormat {
     // Spark cannot merge two types, even if one has no values. Every file is compared afterwards.
     val columns = Try(files.inferColumns(options)).recover {
       case _ if isMerged && hasValueless =>
-        StructType(kinds.flatMap(kind => kind.names.flatMap(kind.column)).distinctBy(c => lower(c.name)))
+        StructType(
+          kinds.flatMap(kind => kind.names.flatMap(kind.column)).distinctBy(c => lower(c.name))
+        )
     }.get
     StructType(columns.map { column =>
       val holders = kinds.filter(_.names.exists(_.equalsIgnoreCase(column.name)))
@@ -120,7 +130,8 @@ private object ParquetSource extends SourceFormat {
       else {
         val each = holders.map(_.typeOfValues(column.name))
         val ofAll = each.reduce(zipLeaves(_, _)((own, next) => if (own == NullType) next else own))
-        val ofLater = zipLeaves(ofAll, each.head)((all, first) => if (first == NullType) all else NullType)
+        val ofLater =
+          zipLeaves(ofAll, each.head)((all, first) => if (first == NullType) all else NullType)
         val typed = zipLeaves(column.dataType, ofLater) { (own, later) =>
           if (widens(later, own) || isNested(own)) own else later
         }
@@ -150,7 +161,8 @@ private object ParquetSource extends SourceFormat {
       wanted: Wanted
   ): StructField = {
     val units = holders.collect {
-      case (found, file) if column.dataType == LongType && found.typeOfValues(column.name) == DoubleType =>
+      case (found, file)
+          if column.dataType == LongType && found.typeOfValues(column.name) == DoubleType =>
         (Map(lower(column.name) -> false), file)
       case (found, file) if column.dataType == LongType || isNested(column.dataType) =>
         (found.bigints(column.name), file)
@@ -198,7 +210,9 @@ private object ParquetSource extends SourceFormat {
     def requireFit(found: ParquetColumns, columns: Seq[StructField], folders: StructType): Unit = {
       val names = found.names.filter(named(folders, _).isEmpty)
       def typeOf(name: String) =
-        named(columns, name).filter(found.conversionTo(_).nonEmpty).fold(found.typeOfValues(name))(_.dataType)
+        named(columns, name)
+          .filter(found.conversionTo(_).nonEmpty)
+          .fold(found.typeOfValues(name))(_.dataType)
       fields("", names, typeOf, columns)
     }
 

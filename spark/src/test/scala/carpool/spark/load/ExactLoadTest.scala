@@ -278,7 +278,10 @@ class ExactLoadTest {
     parquet(none, text).gives("2|null", "1|x")
     parquet(none, s"$text, 3 n").option("mergeSchema=true").gives("2|null|null", "1|x|3")
     parquet(none).onto("id INT, note ARRAY<STRING>").gives("2|null")
-    parquet("[{'a': NULL::INT, 'b': 1}] v", "[{'a': 'x', 'b': 2}] v").gives("[{null, 1}]", "[{x, 2}]")
+    parquet("[{'a': NULL::INT, 'b': 1}] v", "[{'a': 'x', 'b': 2}] v").gives(
+      "[{null, 1}]",
+      "[{x, 2}]"
+    )
     parquet("'x' v", "1.5::DOUBLE v WHERE false").gives("x")
     parquet(text, none, "3 id, 1.5::DOUBLE note").isRefused("note as DOUBLE")
   }
@@ -308,7 +311,9 @@ class ExactLoadTest {
       val load = folder()
       for ((unit, i) <- units.zipWithIndex) {
         val note = s"""{"columns": [{"field_name": "v", "numpy_type": "timedelta64[$unit]"}]}"""
-        writeParquet(load.dir.resolve(s"$i.parquet"), "int64 v", Map("pandas" -> note))(_.append("v", 5L))
+        writeParquet(load.dir.resolve(s"$i.parquet"), "int64 v", Map("pandas" -> note))(
+          _.append("v", 5L)
+        )
       }
       load
     }
@@ -321,7 +326,10 @@ class ExactLoadTest {
   @Test def aFileThatWouldBeMisreadOrPassedOverIsNamed(): Unit = {
     val hidden = folder("_a.csv" -> "1,2")
     for (name <- Seq("_a.csv", "_*.csv"))
-      hidden.copy(origin = Origin(s"${hidden.dir}/$name")).schema("a INT, b INT").isRefused("_a.csv")
+      hidden
+        .copy(origin = Origin(s"${hidden.dir}/$name"))
+        .schema("a INT, b INT")
+        .isRefused("_a.csv")
     folder("a.csv" -> "sep=;\na;b\n1;2").isRefused("a.csv", "separator")
     folder("a.json" -> "[\n {\n  \"a\": 1\n }\n]").isRefused("--option multiLine=true")
   }
@@ -332,7 +340,9 @@ class ExactLoadTest {
     parquet(nanos, micros).isRefused("1.parquet", "--schema")
     parquet(nanos, micros).schema("id INT, t TIMESTAMP").gives(s"1|$moment", s"2|$moment")
     parquet(micros, nanos).gives(s"2|$moment", s"1|$moment")
-    parquet(nanos, "2 id, NULL::TIMESTAMP_NS t").onto("t TIMESTAMP_NTZ, id INT").gives(s"$moment|1", "null|2")
+    parquet(nanos, "2 id, NULL::TIMESTAMP_NS t")
+      .onto("t TIMESTAMP_NTZ, id INT")
+      .gives(s"$moment|1", "null|2")
     parquet(s"'${moment}789'::TIMESTAMP_NS t").onto("t TIMESTAMP").isRefused("0.parquet", "BIGINT")
   }
 
@@ -478,10 +488,14 @@ class ExactLoadTest {
   }
 
   /** A file of one row and one column, with these notes in its footer. */
-  private def writeParquet(file: Path, column: String, notes: Map[String, String])(fill: Group => Group): Unit = {
+  private def writeParquet(file: Path, column: String, notes: Map[String, String])(
+      fill: Group => Group
+  ): Unit = {
     val columns = MessageTypeParser.parseMessageType(s"message m { optional $column; }")
     val writer = ExampleParquetWriter.builder(new LocalOutputFile(file)).withType(columns)
-    Using.resource(writer.withExtraMetaData(notes.asJava).build())(_.write(fill(new SimpleGroup(columns))))
+    Using.resource(writer.withExtraMetaData(notes.asJava).build())(
+      _.write(fill(new SimpleGroup(columns)))
+    )
   }
 
   /** Files of one row each, with these lists of columns in DuckDB's SQL. */

@@ -150,6 +150,18 @@ class LoadedFilesTest {
     assertEquals(Nil, appendToOld("copy"))
     write("other/day=1/a.txt", "two")
     assertEquals(Seq("two|1"), appendToOld("other"))
+
+    // Once its day is dropped, nothing lists the file, and a copy must still not bring it back.
+    appendToOld("t")
+    table = table.map { it =>
+      it.withSegments(java.util.List.of()).withHistory(it.history.withFilesOf(it.segments))
+    }
+    assertEquals(Nil, append("t"))
+    assertThat(refusal("copy")).contains("an earlier release", "copy/day=1/a.txt")
+    write("exact/day=1/a.txt", "one")
+    write("exact/day=1/late.txt", "late")
+    assertEquals(Seq("late|1"), append("exact"))
+
     Files.setLastModifiedTime(file, FileTime.fromMillis(5000))
     for (name <- Seq("t", "copy"))
       assertThat(assertThrows(classOf[UserError], () => appendToOld(name)))
