@@ -6,6 +6,12 @@
 
 **Fix.** A commit stores its renames first, and the next save undoes one that did not reach its end: see [saving-to-paths.md](saving-to-paths.md). A staging folder of an earlier release that holds old files is kept.
 
-**Test.** `InterruptedSaveTest` kills each kind of save, and its recovery, at each step.
+**Holes in the first fix.**
 
-**Cost.** A commit makes a few dozen more calls to the file system. Another job's first save after such a kill waits 20 s.
+- Only a save undid the killed one. Another job that read the folder and overwrote it, as a compaction does, first missed the partition and then deleted it for good. Now a program's read, `delete` or `rename` undoes it too, and `load` refuses the folder (`UnfinishedSaves`).
+- An old file that could not be deleted kept the lock, and every later save failed. It is now left in `.carpool-replaced-…`.
+- Whoever could write in a folder could plant a plan with `..` in it, and have the next save delete a file elsewhere. Such a plan is refused.
+
+**Test.** `InterruptedSaveTest` kills each kind of save, and its recovery, at each step, and has a case for each hole. `ProgramWritesTest.aProgramThatReadsOrDeletesFindsNoHalfOfAnotherJobsKilledSave` and `HostileSourceTest.aFolderWithHalfOfASaveIsRefused` cover the readers.
+
+**Cost.** A commit makes a few dozen more calls to the file system. A read lists each path once more, and looks for two locks in each folder above it. Another job's first save or read after such a kill waits 20 s.

@@ -4,7 +4,7 @@
 
 **Cause.** The working folder fell back to the program's scratch folder, which is deleted at its end.
 
-**Fix.** The fallback is now a `SubstituteFolder`, and `LocalSaves` refuses a save into it. A DataFrame that is saved whole is allowed with a note, since the job's output has its rows. Other files that are left there fail the job.
+**Fix.** The fallback is now a `SubstituteFolder`, and `LocalSaves` refuses a save into it. A DataFrame that is saved whole is allowed with a note, since the job's output has its rows. Other files that are left there fail the job. At first Spark's own checkpoints did so too, after `setCheckpointDir` with a relative path. They are now excused.
 
 **Test.** `LocalSavesTest`, and `ProgramWritesTest.aSaveThatWouldVanishOrMixWithAnotherIsRefused`.
 

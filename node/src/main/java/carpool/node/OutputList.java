@@ -54,6 +54,16 @@ public final class OutputList {
     return path.equals(FILE) || paths.contains(path);
   }
 
+  /**
+   * Whether the file may be the only copy of what Hadoop or an RDD saved, which has the names of a
+   * streaming job's output. Without a list, only another output of that kind may replace it.
+   *
+   * @param newPaths the files of the new output
+   */
+  public boolean isAnotherToolsText(String path, Collection<String> newPaths) {
+    return isMissing() && isText(path) && newPaths.stream().noneMatch(OutputList::isText);
+  }
+
   /** Never true if the list is missing. */
   public boolean hasFolder(String path) {
     return !isMissing() && paths.stream().anyMatch(file -> file.startsWith(path + "/"));
@@ -71,6 +81,10 @@ public final class OutputList {
   public static String subjectOf(String path) {
     Matcher checksum = CHECKSUM.matcher(path);
     return checksum.matches() ? checksum.replaceFirst("$1$2") : path;
+  }
+
+  private static boolean isText(String path) {
+    return OUR_PART.matcher(nameOf(path)).matches() && !path.endsWith(".parquet");
   }
 
   private static String nameOf(String path) {

@@ -256,6 +256,13 @@ class ProgramWritesTest {
   }
 
   @Test
+  void aProgramThatReadsOrDeletesFindsNoHalfOfAnotherJobsKilledSave() {
+    pool.carpool(
+            "run", PROGRAMS.resolve("half_saved.py"), "--", pool.folder().resolve("half").root())
+        .succeeds();
+  }
+
+  @Test
   void theReferenceChangesNoFileAndReachesNoDatabase() throws IOException {
     String script =
         """

@@ -47,6 +47,12 @@ public record Replacement(
             new ArrayList<>(),
             new ArrayList<>());
     replacement.compare(Path.of(""));
+    List<String> newPaths = replacement.added.stream().map(Path::toString).toList();
+    for (Path file : replacement.removed) {
+      if (replacement.earlier.isAnotherToolsText(file.toString(), newPaths)) {
+        throw replacement.wouldBeMixedIn(file);
+      }
+    }
     return replacement;
   }
 

@@ -119,7 +119,12 @@ class OutputFolderTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"part-00000-1f.snappy.parquet", "part-r-00000", "rejects/part-00000.parquet"})
+      strings = {
+        "part-00000-1f.snappy.parquet",
+        "part-r-00000",
+        "part-00000",
+        "rejects/part-00000.parquet"
+      })
   void whatLooksLikeAnOutputButMayBeTheUsersIsRefused(String file) throws IOException {
     Path out = dir.resolve("out");
     write(out, file);

@@ -99,6 +99,7 @@ private final class RemoteFolder(folder: Path, names: Seq[String], conf: Configu
         val path = prefix + entry.getPath.getName
         val subject = OutputList.subjectOf(path)
         if (entry.isDirectory && isOurFolder(path)) othersIn(entry.getPath, s"$path/")
+        else if (earlier.isAnotherToolsText(path, names.asJava)) Some(path)
         else Option.unless(entry.isFile && (earlier.hasFile(subject) || subject == SUCCESS))(path)
       }
     othersIn(target, "").nextOption().foreach { other =>

@@ -14,6 +14,7 @@ import org.apache.spark.sql.types.StructType
 import carpool.pool.UserError
 import carpool.spark.hadoop.FileSystems
 import carpool.spark.load.FilePlace.isKeyed
+import carpool.spark.programs.UnfinishedSaves
 import carpool.spark.tables.TableFormats
 
 /**
@@ -29,6 +30,11 @@ private final class Listing(name: String, fileGlob: Option[String], conf: Config
 
   /** A name with brackets is a glob only if nothing is called that. */
   private val isGlob = FileSystems.explaining("open", name)(!files.exists(path))
+  for (lock <- UnfinishedSaves.lockAt(files, path))
+    throw new UserError(
+      s"a program's save to ${ReadErrors.shown(name)} is half done, as " +
+        s"${ReadErrors.shown(lock.toString)} records; if that program has been killed, run it again first"
+    )
   private val matches = FileSystems.explaining("open", name) {
     if (isGlob) expandGlob() else Seq(files.getFileStatus(path))
   }

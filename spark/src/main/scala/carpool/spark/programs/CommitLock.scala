@@ -117,7 +117,14 @@ private final class CommitLock(
     def release(): Unit = {
       files.delete(below(folder, CommitPlan.PlanFile))
       files.syncFolder(folder)
-      files.delete(folder)
+      try files.delete(folder)
+      catch {
+        // An old file may be another user's, or open on NFS. It must not keep the lock for ever.
+        case e: IOException =>
+          val left = below(path.getParent, s"${HiddenPrefix}replaced-${randomId()}")
+          files.move(folder, left)
+          System.err.println(s"Some files that a save has replaced are left in $left: $e")
+      }
       files.deleteIfEmpty(path)
     }
 
@@ -149,6 +156,10 @@ private object CommitLock {
       .flatMap(folder => Option.unless(folder.isRoot)(beside(folder)) ++ Seq(inside(folder)))
       .takeWhile(_ != lock)
   }
+
+  /** The locks that lie directly in a folder. */
+  def in(files: CommitFiles, folder: Path): Seq[Path] =
+    files.list(folder).map(_.name).filter(_.startsWith(Name)).map(below(folder, _))
 
   /** Puts a folder that may have the last copy of some files where Carpool leaves it alone. */
   def keep(files: CommitFiles, folder: Path, within: Path): Unit = {

@@ -130,6 +130,11 @@ private object CommitPlan {
       val lists = Json.MAPPER
         .readValue(stored, classOf[Array[Array[Array[String]]]])
         .map(_.toSeq.map(row => Move(row(0), row(1), row.toSeq.drop(2))))
+      // Whoever may write in a folder could plant a plan there that names our other files.
+      val names = lists.flatten.flatMap(move => Seq(move.held, move.visible) ++ move.contents)
+      for (name <- names.find(name => name.startsWith("/") || name.split('/').contains(".."))) {
+        throw new IOException(s"Carpool did not make $folder, since it names '$name'. Remove it.")
+      }
       new CommitPlan(files, folder, lists(0), lists(1))
     }
 }

@@ -5,6 +5,7 @@ import java.lang.reflect.{Method, Modifier}
 import java.util.{Collections, WeakHashMap}
 
 import scala.collection.mutable
+import scala.util.Try
 
 import carpool.pool.jobs.WriteLog.Write
 import carpool.spark.programs.Interception.Call
@@ -60,6 +61,7 @@ object HadoopWrites {
       _.getDeclaredMethods("write").foreach(_.insertBefore(s"$Self.beforeBytes();"))
     }
     RddSaves.install()
+    UnfinishedSaves.install()
   }
 
   /** The constructor of `FileSystem` calls this. */
@@ -105,6 +107,10 @@ object HadoopWrites {
       case _ => paths.head.getFileSystem(new Configuration)
     }
     recorder.revokeEarlierTries(fileSystem, paths.head)
+    // Or a later undo would bring back files that this call was meant to take away.
+    if (Set("delete", "rename")(call.method.getName)) {
+      Try(fileSystem).foreach(UnfinishedSaves.settle(_, paths, recorder.stagingPrefix))
+    }
     val target = paths.mkString(" to ")
     val pending = recorder.begin(new Write(Operations(call.method.getName), target))
     val result = call.proceed()

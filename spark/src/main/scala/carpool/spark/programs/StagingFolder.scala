@@ -160,7 +160,8 @@ final class StagingFolder(
     new IOException(s"nothing was saved to $target: another write has overtaken this one", cause)
 
   private def awaitCommitsIn(folder: Path): Unit =
-    heldLocks(locksIn(files, folder).filter(_ != lock.path).map(lockAt)).foreach(_.awaitFree())
+    heldLocks(CommitLock.in(files, folder).filter(_ != lock.path).map(lockAt))
+      .foreach(_.awaitFree())
 
   private def lockAt(path: Path) = new CommitLock(files, path, root.getName, patience)
 }
@@ -204,7 +205,7 @@ object StagingFolder {
       try files.move(folder, revoked)
       catch { case _: IOException if !files.exists(folder) => () }
       discard()
-      for (path <- locksIn(files, folder.getParent)) {
+      for (path <- CommitLock.in(files, folder.getParent)) {
         val lock = new CommitLock(files, path, folder.getName, CommitLock.Patience)
         heldLocks(Seq(lock)).flatMap(_.holders).filter(_.startsWith(folder.getName)).foreach {
           lock.takeOver
@@ -215,9 +216,6 @@ object StagingFolder {
   /** Earlier releases moved old files into the staging folder, and did not record from where. */
   private def hasReplacedFiles(files: CommitFiles, folder: Path) =
     files.list(below(folder, "sealed")).exists(_.name.startsWith("replaced-"))
-
-  private def locksIn(files: CommitFiles, folder: Path): Seq[Path] =
-    files.list(folder).map(_.name).filter(_.startsWith(CommitLock.Name)).map(below(folder, _))
 
   /** A lock that we may not even look at belongs to no write of ours. */
   private def heldLocks(locks: Seq[CommitLock]): Seq[CommitLock] = locks.filter { lock =>

@@ -35,7 +35,9 @@ final class SubstituteFolder(temp: Path) {
       .flatMap(Folders.list(_).asScala)
       .map(note => Path.of(Files.readString(note)))
     def matters(file: Path) = Files.isRegularFile(file, NOFOLLOW_LINKS) &&
-      !saves.exists(file.startsWith(_)) && !file.getParent.endsWith("__pycache__")
+      !saves.exists(file.startsWith(_)) && !SubstituteFolder.Disposable.matches(
+        s"${file.getParent}"
+      )
     val left = Using.resource(Files.walk(root))(_.iterator.asScala.filter(matters).take(3).toList)
     if (left.nonEmpty) {
       throw new UserError(
@@ -50,6 +52,10 @@ final class SubstituteFolder(temp: Path) {
 }
 
 object SubstituteFolder {
+
+  /** The folders of Python's bytecode, and of the checkpoints that Spark makes for one run. */
+  private val Disposable = ".*/(__pycache__|[0-9a-f-]{36}/rdd-[0-9]+)".r
+
   val Explanation: String = "the program's node lacks the folder that it was submitted from, so " +
     "its working folder is deleted when it ends"
 }

@@ -28,6 +28,12 @@ class RemoteFolderTest {
       assertTrue(Files.exists(own))
     }
 
+  @Test def whatAnRddSavedIsNotReplacedByParquetFiles(@TempDir dir: Path): Unit = {
+    val lines = Files.writeString(dir.resolve("part-00000"), "the only copy")
+    assertThrows(classOf[UserError], () => get(dir, Seq("part-00000.parquet")))
+    assertTrue(Files.exists(lines))
+  }
+
   @Test def theFoldersOfAnEarlierOutputGoWithIt(@TempDir dir: Path): Unit = {
     get(dir.resolve("out"), Parts)
     get(dir.resolve("out"), Seq("part-00000.parquet"))

@@ -48,6 +48,14 @@ class HostileSourceTest {
     assertThat(rowsOf(file, "text", "lineSep" -> "|")).isGreaterThan(64L)
   }
 
+  @Test def aFolderWithHalfOfASaveIsRefused(@TempDir dir: Path): Unit = {
+    val commit = Files.createDirectories(dir.resolve(".carpool-commit/killed"))
+    Files.writeString(commit.resolve("plan.json"), """[[["old-1", "a"], ["old-2", "b"]], []]""")
+    Seq(commit.resolve("old-1"), dir.resolve("b")).foreach(Files.writeString(_, "row"))
+    assertThat(assertThrows(classOf[UserError], () => rowsOf(dir, "text")).getMessage)
+      .contains("half done")
+  }
+
   @Test def aLinkOutOfTheSourceIsRefused(@TempDir dir: Path): Unit = {
     val secret = Files.writeString(Files.createDirectory(dir.resolve("other")).resolve("s"), "s")
     def refusal(name: String, link: String, target: Path, suffix: String = "") = {

@@ -29,6 +29,32 @@ class InterruptedSaveTest {
     for (save <- Seq(Overwrite, Dynamic))
       killAtEveryStep(dir, save, isRemote = true, isSameJob = true)
 
+  @Test def aReaderFindsAllOfAKilledSaveOrNone(@TempDir dir: LocalPath): Unit =
+    for ((save, read) <- Seq(Dynamic -> "", Overwrite -> "day=*/part-*", Changes(4) -> ""))
+      atEveryStep(dir, Marked) { (folder, at) =>
+        val wasKilled = isKilled(at)(new folder.Job().write(save, "first", _))
+        val expected = save.after(Old, "first").filter(_ == folder.visible).getOrElse(Old)
+        folder.prepareToRead(read)
+        assertEquals(expected, folder.visible, s"$save, step $at")
+        wasKilled
+      }
+
+  @Test def anOldFileThatCannotBeDeletedStopsNoLaterSave(@TempDir dir: LocalPath): Unit = {
+    val folder = new SavedFolder(dir, Old)
+    folder.undeletable = Some("part-old")
+    for (id <- Seq("first", "second")) new folder.Job().write(Overwrite, id)
+    assertEquals(Overwrite.files("second"), folder.visible)
+  }
+
+  @Test def aPlantedPlanReachesNoFileOutsideItsFolder(@TempDir dir: LocalPath): Unit = {
+    val plan = """[[["new", "../precious"], ["old-1", "day=1"]], []]"""
+    val folder = new SavedFolder(dir, Old + (".carpool-commit/planted/plan.json" -> plan))
+    put(dir, Map("precious" -> "precious"))
+    val saved = Try(new folder.Job().write(Append, "first"))
+    assertTrue(Files.exists(dir.resolve("precious")))
+    assertTrue(saved.failed.get.getMessage.contains("Carpool did not make"))
+  }
+
   @Test def theRecoveryMayBeKilledToo(@TempDir dir: LocalPath): Unit =
     for (save <- Seq(Overwrite, Dynamic)) atEveryStep(dir, Marked) { (folder, at) =>
       val job = new folder.Job

@@ -35,6 +35,8 @@ class LocalSavesTest {
     assertTrue(notes.head.contains("bands lasts only in the job's output"))
 
     SavedFolder.put(folder, Map("bands/part-0" -> "rows"))
+    val checkpoint = s"checkpoints/${java.util.UUID.randomUUID}/rdd-7/part-00000"
+    SavedFolder.put(folder, Map(checkpoint -> "rows"))
     substitute.requireNothingLeft("/home/ann/jobs")
     SavedFolder.put(folder, Map("report.csv" -> "rows"))
     assertRefused("report.csv")(substitute.requireNothingLeft("/home/ann/jobs"))

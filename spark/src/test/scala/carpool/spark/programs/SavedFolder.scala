@@ -35,6 +35,13 @@ private final class SavedFolder(
 
   def hidden: Set[String] = contents(dir).keySet.filter(_.contains(".carpool-"))
 
+  /** What a program does before it lists that path. */
+  def prepareToRead(relative: String): Unit =
+    UnfinishedSaves.settle(files(() => ()), Seq(pathOf(relative)), "reader", Duration.Zero)
+
+  /** A folder with a file of this name cannot be deleted. */
+  var undeletable: Option[String] = None
+
   /** `step` runs before each use of a path, and before and after each use of the journal. */
   final class Job {
     private var state = ProgramState.NONE
@@ -92,6 +99,11 @@ private final class SavedFolder(
           step()
         }
         file
+      }
+      override def delete(path: Path, recursive: Boolean): Boolean = {
+        def inside = contents(LocalPath.of(path.toUri.getPath)).keys
+        !undeletable
+          .exists(name => inside.exists(_.endsWith(name))) && super.delete(path, recursive)
       }
       override def getFileLinkStatus(path: Path): FileStatus = getFileStatus(path)
       override def getFileStatus(path: Path): FileStatus = {

@@ -1,0 +1,95 @@
+package carpool.spark.programs
+
+import java.io.IOException
+
+import scala.concurrent.duration.FiniteDuration
+import scala.util.Try
+
+import carpool.spark.programs.CommitFiles.below
+import org.apache.hadoop.conf.Configuration
+import org.apache.hadoop.fs.{FileSystem, Path}
+import org.apache.hadoop.mapred.{FileInputFormat => OldFileInputFormat, JobConf}
+import org.apache.hadoop.mapreduce.JobContext
+import org.apache.hadoop.mapreduce.lib.input.FileInputFormat
+import org.apache.spark.sql.execution.datasources.DataSource
+
+/**
+ * Keeps readers from a folder in which a commit has made only some of its renames. A program that
+ * read such a folder and saved the result over it would lose the files that had been moved aside.
+ *
+ * It finds the commits to a path, to the folders above it, and those that replace a folder directly
+ * in it. For a glob, the path is what comes before the first wildcard.
+ */
+object UnfinishedSaves {
+
+  /** Makes a program's DataFrames and RDDs settle them before they list their files. */
+  def install(): Unit = {
+    val sources = DataSource.getClass
+    val expand = sources.getDeclaredMethods.toSeq.filter(_.getName == "checkAndGlobPathIfNecessary")
+    before(sources, expand) { case Seq(names: Seq[_], conf: Configuration, _*) =>
+      names.map(name => new Path(s"$name")) -> conf
+    }
+    val old = classOf[OldFileInputFormat[_, _]]
+    before(old, Seq(old.getDeclaredMethod("listStatus", classOf[JobConf]))) {
+      case Seq(job: JobConf) => OldFileInputFormat.getInputPaths(job).toSeq -> job
+    }
+    val format = classOf[FileInputFormat[_, _]]
+    before(format, Seq(format.getDeclaredMethod("listStatus", classOf[JobContext]))) {
+      case Seq(job: JobContext) => FileInputFormat.getInputPaths(job).toSeq -> job.getConfiguration
+    }
+  }
+
+  /** The lock of one such commit, for a reader that must change nothing. */
+  def lockAt(fs: FileSystem, path: Path): Option[Path] = {
+    val files = new CommitFiles(fs)
+    locksAround(files, Seq(fs.makeQualified(path))).find(isHalfDone(files, _))
+  }
+
+  /** Waits for those that are under way, and undoes those that were killed. */
+  private[programs] def settle(
+      fs: FileSystem,
+      paths: Seq[Path],
+      owner: String,
+      patience: FiniteDuration = CommitLock.Patience
+  ): Unit = HadoopWrites.unobserved {
+    val files = new CommitFiles(fs)
+    // If the file system is down, each look would wait as long as the caller's own call will.
+    val answers = Try(files.exists(paths.head)).isSuccess
+    val locks = if (answers) locksAround(files, paths.map(fs.makeQualified)) else Iterator.empty
+    for (lock <- locks if isHalfDone(files, lock)) {
+      try new CommitLock(files, lock, owner, patience).awaitFree()
+      catch {
+        case e: IOException =>
+          throw new IOException(s"a save that $lock records is half done, and cannot be undone", e)
+      }
+    }
+  }
+
+  private def before(owner: Class[_], methods: Seq[java.lang.reflect.Method])(
+      inputs: PartialFunction[Seq[AnyRef], (Seq[Path], Configuration)]
+  ): Unit = Interception.around(owner, methods) { call =>
+    for (recorder <- WriteRecorder.current) {
+      val (paths, conf) = inputs(call.arguments)
+      for (some <- paths.groupBy(path => (path.toUri.getScheme, path.toUri.getAuthority)).values) {
+        settle(some.head.getFileSystem(conf), some, recorder.stagingPrefix)
+      }
+    }
+    call.proceed()
+  }
+
+  /** Outermost first, and lazily, since an undo may bring back a folder with a lock in it. */
+  private def locksAround(files: CommitFiles, paths: Seq[Path]): Iterator[Path] =
+    paths.iterator.flatMap { path =>
+      val lineage = Iterator.iterate(path)(_.getParent).takeWhile(_ != null).toSeq.reverse
+      val fixed = lineage.takeWhile(!_.getName.exists("*?[{".contains(_))).last
+      CommitLock.above(fixed, CommitLock.inside(fixed)).iterator ++
+        Try(CommitLock.in(files, fixed)).getOrElse(Nil)
+    }.distinct
+
+  /** A reader needs no right to look at the folders above its own, and some cannot be listed. */
+  private def isHalfDone(files: CommitFiles, path: Path): Boolean = Try {
+    val lock = new CommitLock(files, path, "", CommitLock.Patience)
+    val plans = lock.holders.flatMap(holder => CommitPlan.read(files, below(path, holder)))
+    plans.exists(!_.hasHappened) && !lock.isAnotherUsers
+  }.getOrElse(false)
+}
