@@ -4,10 +4,10 @@
 
 **Cause.** Values were joined by tabs as they were.
 
-**Fix.** `Lines.field` fails the job, and names the column, for a line break, a tab among several columns, or the string `\N`. Lines of text tables pass byte for byte.
+**Fix.** `Lines.field` fails the job, and names the column, for a line break, a tab among several columns, or the string `\N`. Lines of text tables pass byte for byte, also where partition folders give the table more columns. At first a tab in such a line failed the job.
 
 **What was tried or rejected.** Escaping was rejected. To be unambiguous it must double every backslash, which would silently change what today's mappers get from paths and JSON.
 
-**Test.** `StreamTest.aValueThatTheMapperWouldMisreadFailsTheJob`.
+**Test.** `StreamTest.aValueThatTheMapperWouldMisreadFailsTheJob` and `linesOfTextInPartitionFoldersKeepTheirTabs`.
 
 **Cost.** Such a job fails until an SQL job cleans its input. Each value is scanned once more.

@@ -6,6 +6,7 @@ import socket
 import subprocess
 import sys
 import traceback
+import zipfile
 
 from pyspark.sql import SparkSession, functions as F
 
@@ -39,6 +40,12 @@ with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as connect:
             print(rates.collect()[0].rate)
         depots = written("depots.csv", "name\noslo\nbergen\n")
         print([session.read.csv(depots, header=True).count() for session in sessions])
+        # Of two zips with the same module, the later one prevails.
+        for name in ("base", "patch"):
+            with zipfile.ZipFile(folder / f"{name}.zip", "w") as library:
+                library.writestr("tariff.py", f"NAME = '{name}'")
+            sessions[0].addArtifacts(str(folder / f"{name}.zip"), pyfile=True)
+        print(sessions[0].range(1).select(F.udf(lambda _: __import__("tariff").NAME)("id")).first()[0])
         for session in sessions:
             session.stop()
     except Exception:

@@ -102,7 +102,7 @@ class StockProgramsTest {
             pool.folder().root().resolve("pool"),
             emptyFolder());
 
-    assertThat(notebooks.succeeds().out()).isEqualTo("0\n1\n[2, 2, 2]\n");
+    assertThat(notebooks.succeeds().out()).isEqualTo("0\n1\n[2, 2, 2]\npatch\n");
   }
 
   private Path emptyFolder() throws IOException {

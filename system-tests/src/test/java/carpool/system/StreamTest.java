@@ -98,6 +98,16 @@ class StreamTest {
     assertThat(lines(pool.get("odd"))).containsExactlyInAnyOrder(text.split("\n"));
   }
 
+  @Test
+  void linesOfTextInPartitionFoldersKeepTheirTabs() throws IOException {
+    Path file = pool.folder().write("days/day=7/scans.txt", "oslo\t3\n\\N\n");
+    loadText(file.getParent().getParent());
+
+    pool.carpool("stream", "days", "--input", "days", "--mapper", "cat").succeeds();
+
+    assertThat(lines(pool.get("days"))).containsExactlyInAnyOrder("oslo\t3\t7", "\\N\t7");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"at\ndoor", "at\tdoor", "\\N"})
   void aValueThatTheMapperWouldMisreadFailsTheJob(String note) {

@@ -30,7 +30,11 @@ final class TomlLiterals extends DeserializationProblemHandler {
 
   private static final Map<String, Integer> RADIXES = Map.of("0x", 16, "0o", 8, "0b", 2);
 
-  /** The same document, which must be valid, with every number and date in quotes. */
+  /**
+   * The same document, which must be valid, with every number and date in quotes. The underscores
+   * in {@code 1_000} are left out, since SQL, Spark's settings and most commands would misread
+   * them.
+   */
   static String quoted(String toml) {
     Deque<Boolean> isArray = new ArrayDeque<>(); // For each bracket that is open.
     boolean followsEquals = false;
@@ -44,18 +48,17 @@ final class TomlLiterals extends DeserializationProblemHandler {
       } else if (token.equals("]") || token.equals("}")) {
         isArray.pop();
       } else if (isValue && tokens.group("bare") != null && !token.matches("true|false")) {
-        tokens.appendReplacement(result, "'$0'");
+        tokens.appendReplacement(result, "'" + token.replace("_", "") + "'");
       }
       followsEquals = tokens.group("comment") == null ? token.equals("=") : followsEquals;
     }
     return tokens.appendTail(result).toString();
   }
 
-  /** Reads the forms that only TOML gives a number, such as {@code 1_000} and {@code 0x10}. */
+  /** Reads the forms that only TOML gives a number, such as {@code 0x10}. */
   @Override
   public Object handleWeirdStringValue(
-      DeserializationContext context, Class<?> type, String text, String problem) {
-    String digits = text.replace("_", "");
+      DeserializationContext context, Class<?> type, String digits, String problem) {
     try {
       Integer radix = RADIXES.get(digits.substring(0, Math.min(2, digits.length())));
       BigDecimal number =

@@ -65,6 +65,21 @@ class NightFileTest {
   }
 
   @Test
+  void theUnderscoresThatGroupANumbersDigitsAreNotPasted() throws IOException {
+    String night =
+        """
+        parameters = { most = 1_000_000, rate = -1_000.50, tag = "1_0" }
+        jobs.a.sql = "SELECT ${most}, ${rate}, '${tag}'"
+        jobs.a.conf = { "spark.sql.shuffle.partitions" = 1_000 }
+        """;
+    NightOrder order = read(night, Map.of());
+
+    assertThat(order.jobs().get(0).job().text()).isEqualTo("SELECT 1000000, -1000.50, '1_0'");
+    assertThat(order.jobs().get(0).job().settings())
+        .containsEntry("spark.sql.shuffle.partitions", "1000");
+  }
+
+  @Test
   void aJobComesAfterThoseItNeedsAndLendsThemItsPriority() throws IOException {
     NightOrder night =
         read(

@@ -6,11 +6,12 @@ applications, so the daemon ends by itself once it has no workers. Spark starts 
 
 import os
 import signal
+import sys
 
 import carpool_checks
 import carpool_classes
 import carpool_spills
-from pyspark import SparkFiles, daemon
+from pyspark import SparkFiles, daemon, worker_util
 
 FOLDER = os.path.dirname(os.path.abspath(__file__))
 IDLE_SECONDS = 60
@@ -29,10 +30,20 @@ def run_task(*streams, stock=daemon.worker_main):
     stock(*streams)
 
 
+def add_path(path, stock=worker_util.add_path):
+    """PySpark puts each added zip first in turn, but may look for it in a folder that lacks it."""
+    archive = os.path.join(FOLDER, os.path.basename(path))
+    if archive in sys.path:
+        sys.path.remove(archive)
+        path = archive
+    stock(path)
+
+
 os.chdir(FOLDER)
 carpool_checks.install()
 carpool_classes.install_in_worker()
 daemon.worker_main = run_task
+worker_util.add_path = add_path
 SparkFiles.getRootDirectory = classmethod(lambda _: FOLDER)
 signal.signal(signal.SIGALRM, end_if_idle)
 signal.setitimer(signal.ITIMER_REAL, IDLE_SECONDS, IDLE_SECONDS)

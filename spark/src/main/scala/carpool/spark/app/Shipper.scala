@@ -1,12 +1,13 @@
 package carpool.spark.app
 
 import java.lang.ref.Cleaner
-import java.nio.file.Files
+import java.nio.file.{Files, Path}
 import java.util.UUID
 import java.util.concurrent.atomic.AtomicLong
 
 import scala.collection.mutable
 import scala.jdk.CollectionConverters._
+import scala.util.Using
 
 import carpool.link.Digest
 import carpool.pool.{ApplicationSpec, Job, Json}
@@ -92,16 +93,14 @@ private final class Shipper(host: HostLine, job: Job, textOf: RDD[_] => Option[S
     val properties = LocalProperties.of(bound.rows.context)
     val code = pack(Code(bound.rows, settings.toSeq.flatMap(Shipper.settingsOf) ++ properties.own))
     val router = pack(bound.router)
-    val added = AddedFiles.of(bound.rows.context).map { case (name, file) =>
-      name -> Files.readAllBytes(file)
-    }
+    val added = handFiles(AddedFiles.of(bound.rows.context))
 
     val id = Digest.hasher().putDigest(pack.digest).putString(salt).putString(schema.json)
     // Only their RDDs' ids tell two shuffles of the same code apart, and each context counts anew.
     id.putLong(numberOf(bound.rows.context).toLong)
     earlier.foreach(stage => id.putDigest(stage.id))
     job.files.forEach(file => id.putString(file.name).putDigest(file.digest))
-    added.foreach { case (name, bytes) => id.putString(name).putDigest(Digest.of(bytes)) }
+    added.foreach { case (name, value) => value.digests.foreach(id.putString(name).putDigest) }
     // Outside data may have changed.
     if (lineage.outsideSources.nonEmpty) id.putString(s"${UUID.randomUUID}")
     lineage.outsideSources.foreach { kind =>
@@ -185,6 +184,21 @@ private final class Shipper(host: HostLine, job: Job, textOf: RDD[_] => Option[S
     if (value.head.length <= Shipper.MostEnclosedBytes) Value.Enclosed(value.head)
     else Value.Stowed(value.map(stow))
 
+  /** The smallest go with the request, and those for which it has no room to the nodes' stores. */
+  private def handFiles(files: Seq[(String, Path)]): Seq[(String, Value)] = {
+    var room = Shipper.MostEnclosedFileBytes
+    files.sortBy(file => if (file._1.endsWith("/")) 0 else Files.size(file._2)).map {
+      case (folder, _) if folder.endsWith("/") => folder -> Value.Enclosed(Array.emptyByteArray)
+      case (name, file) =>
+        room -= Files.size(file)
+        name -> Using.resource(Files.newInputStream(file)) { in =>
+          val stretches = Iterator.continually(in.readNBytes(Request.StretchBytes))
+          if (room >= 0) Value.Enclosed(in.readAllBytes())
+          else Value.Stowed(stretches.takeWhile(_.nonEmpty).map(stow).toVector)
+        }
+    }
+  }
+
   private def stow(stretch: Array[Byte]): Digest = stowed.synchronized {
     val digest = Digest.of(stretch)
     if (!stowed(digest)) host(Request.Stow(stretch))
@@ -196,6 +210,7 @@ private final class Shipper(host: HostLine, job: Job, textOf: RDD[_] => Option[S
 
 private object Shipper {
   private val MostEnclosedBytes = 16 << 20
+  private val MostEnclosedFileBytes = 64L << 20
 
   /** Those that could change a task's rows. */
   def settingsOf(session: SparkSession): Seq[(String, String)] =

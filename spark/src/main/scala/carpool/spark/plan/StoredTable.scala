@@ -85,6 +85,11 @@ final class Snapshot(
 
   def hasFolders: Boolean = table.segments.asScala.exists(!_.folders.isEmpty)
 
+  /** The names of the partition folders that its rows were loaded from. */
+  def folderColumns: Set[String] = table.segments.asScala
+    .flatMap(_.loadedFolders.asScala.flatMap(folder => FolderPaths.columns(folder.path)))
+    .toSet
+
   def only(others: BitSet, rejected: Set[String] = rejectedFolders): Snapshot =
     if (others == places && rejected == rejectedFolders) this
     else new Snapshot(table, others, rejected)

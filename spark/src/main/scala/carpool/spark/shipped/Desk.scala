@@ -1,5 +1,6 @@
 package carpool.spark.shipped
 
+import java.io.ByteArrayInputStream
 import java.util.concurrent.ConcurrentHashMap
 
 import scala.collection.concurrent.TrieMap
@@ -109,10 +110,16 @@ final class Desk(
       case Value.Enclosed(bytes) => once("value", bytes)(sc.broadcast(PackedValue.enclosing(bytes)))
       case Value.Stowed(all) => once(s"$all")(sc.broadcast(new PackedValue(all.map(stowed))))
     }
-    val added = spec.addedFiles.toSeq.sortBy(_._1)
-    val workspace = once(spec.context, added.flatMap(file => Seq(file._1.getBytes, file._2)): _*) {
+    val listing = spec.addedFiles.toSeq.sortBy(_._1).flatMap { case (name, value) =>
+      (name +: value.digests.map(_.hex)).map(_.getBytes)
+    }
+    val workspace = once(spec.context, listing: _*) {
+      val added = spec.addedFiles.transform {
+        case (_, Value.Enclosed(bytes)) => Seq(Desk.sourceOf(bytes))
+        case (_, Value.Stowed(all)) => all.map(stowed)
+      }
       val files = ShippedFiles(job.files.asScala.toSeq, host.source)
-      sc.broadcast(new Workspace(files, spec.addedFiles, ApplicationSpec.of(job).python, redactor))
+      sc.broadcast(new Workspace(files, added, ApplicationSpec.of(job).python, redactor))
     }
     val earlier = spec.earlier.map(number => number -> stages.get(number)).toMap
     val rest = spec.copy(tables = Nil, broadcasts = Nil, addedFiles = Map.empty)
@@ -137,4 +144,6 @@ final class Desk(
 private object Desk {
   private val MostNotes = 20
   private val MostHeldBytes = Runtime.getRuntime.maxMemory / 8
+
+  private def sourceOf(bytes: Array[Byte]): BlockSource = () => new ByteArrayInputStream(bytes)
 }

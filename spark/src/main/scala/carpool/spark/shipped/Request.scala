@@ -23,7 +23,7 @@ object Request {
   /** Gives the next [[StretchBytes]] of those blocks, or the rest. */
   final case class Stretch(number: Long, from: Long) extends Request[Array[Byte]]
 
-  /** Stores a stretch of a large broadcast value. Stages then name it by its digest. */
+  /** Stores a stretch of a large broadcast value or added file. Stages then name it by its digest. */
   final case class Stow(bytes: Array[Byte]) extends Request[Unit]
 
   /** Makes a stage's rows a part of the job's output, under a name that it has not used before. */
@@ -109,7 +109,7 @@ final case class StageSpec(
     earlier: Seq[Long],
     broadcasts: Seq[Value],
     accumulators: IndexedSeq[Long],
-    addedFiles: Map[String, Array[Byte]],
+    addedFiles: Map[String, Value],
     context: String,
     labels: Map[String, String]
 ) {
@@ -118,8 +118,13 @@ final case class StageSpec(
   def heldBytes: Long = code.length + router.length + inputs.map(_.split.length.toLong).sum
 }
 
-/** A packed broadcast value. */
-sealed trait Value extends Serializable
+/** A packed broadcast value, or the contents of an added file. */
+sealed trait Value extends Serializable {
+  def digests: Seq[Digest] = this match {
+    case Value.Enclosed(bytes) => Seq(Digest.of(bytes))
+    case Value.Stowed(stretches) => stretches
+  }
+}
 
 object Value {
   final case class Enclosed(bytes: Array[Byte]) extends Value

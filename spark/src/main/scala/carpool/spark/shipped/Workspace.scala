@@ -11,18 +11,19 @@ import carpool.shuffle.worker.Folders
 import carpool.spark.programs.ProgramClassLoader
 import carpool.spark.scratch.{DamagedFileException, UnpackedFiles}
 import carpool.spark.stream.ShippedFiles
+import carpool.spark.task.BlockSource
 
 /**
  * An application's files, unpacked once by each process that needs them. They are deleted when that
  * process lets go of this object.
  *
- * @param added by name, those that the program added while it ran
+ * @param added by name, those that the program added while it ran. A folder's ends in a slash.
  * @param python the interpreter for its Python functions
  * @param redactor knows the job's passwords
  */
 final class Workspace(
     files: ShippedFiles,
-    added: Map[String, Array[Byte]],
+    added: Map[String, Seq[BlockSource]],
     val python: String,
     val redactor: Redactor
 ) extends Serializable {
@@ -34,12 +35,17 @@ final class Workspace(
     val made = Files.createTempDirectory("application")
     Workspace.deleteAfter(this, made)
     unpacked = files.unpackInto(made)
-    (added ++ Workspace.Modules).foreach { case (name, bytes) =>
-      val file = made.resolve(name)
+    def write(name: String, read: () => Array[Byte]): Unit = {
+      val (file, bytes) = (made.resolve(name), read())
       Files.createDirectories(file.getParent)
       Files.write(file, bytes).toFile.setExecutable(true)
-      unpacked.add(file.normalize, bytes, () => bytes)
+      unpacked.add(file.normalize, bytes, read)
     }
+    added.foreach {
+      case (name, _) if name.endsWith("/") => Files.createDirectories(made.resolve(name))
+      case (name, stretches) => write(name, Workspace.joined(stretches))
+    }
+    Workspace.Modules.foreach { case (name, bytes) => write(name, () => bytes) }
     made
   }
 
@@ -86,6 +92,9 @@ object Workspace {
       name =>
         name -> Using.resource(getClass.getResourceAsStream(name))(_.readAllBytes())
     }
+
+  private def joined(stretches: Seq[BlockSource]): () => Array[Byte] = () =>
+    Array.concat(stretches.map(stretch => Using.resource(stretch.open())(_.readAllBytes())): _*)
 
   private val cleaner = Cleaner.create()
 

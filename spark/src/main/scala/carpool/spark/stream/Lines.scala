@@ -26,7 +26,7 @@ object Lines {
    * Gives the value back if a mapper would read it as that one field, and throws if not. Generated
    * code calls this.
    *
-   * @param isAlone whether it is the row's only value, so that a tab in it moves no other
+   * @param isAlone whether it is the row's only value or a line of text, and so may have tabs
    * @param isText whether it is a line of a text table, which has no nulls to mistake it for
    */
   def field(value: UTF8String, where: UTF8String, isAlone: Boolean, isText: Boolean): UTF8String = {

@@ -42,11 +42,13 @@ final class StreamPlan(job: Job) {
 
   private def map(table: Snapshot): SparkPlan = {
     val columns = DataTypeUtils.toAttributes(table.schema)
-    val isText = table.schema.map(c => c.name -> c.dataType) == Seq("value" -> StringType)
+    val ofFolders = table.folderColumns
+    val inFiles = columns.filterNot(column => ofFolders(column.name))
     val fields = columns.map { column =>
+      val isText = inFiles == Seq(column) && column.name == "value" && column.dataType == StringType
       val text = Cast(column, StringType, Some(SQLConf.get.sessionLocalTimeZone))
       val where = Literal(s"column `${column.name}` of table ${table.table.name}")
-      val arguments = Seq(text, where, Literal(columns.size == 1), Literal(isText))
+      val arguments = Seq(text, where, Literal(isText || columns.size == 1), Literal(isText))
       Coalesce(
         Seq(StaticInvoke(Lines.getClass, StringType, "field", arguments), Literal(Lines.Null))
       )

@@ -40,14 +40,20 @@ object AddedFiles {
   def folderOf(session: SparkSession): Path =
     Path.of(SparkFiles.getRootDirectory(), s"${FieldUtils.readField(session, "sessionUUID", true)}")
 
-  /** The links at the top are the job's own files, which the nodes have already. */
+  /**
+   * The links at the top are the job's own files, which the nodes have already. Python's compiled
+   * modules differ in each try. A folder is listed too, with a slash, since it may be empty.
+   */
   private def filesIn(folder: Path): Seq[(String, Path)] = Using
     .resource(Files.list(folder))(_.toList.asScala.toSeq)
     .filterNot(Files.isSymbolicLink)
     .filterNot(top => Files.isDirectory(top) && SessionFolder.matches(s"${top.getFileName}"))
     .flatMap(top => Using.resource(Files.walk(top, FileVisitOption.FOLLOW_LINKS))(_.toList.asScala))
-    .filter(Files.isRegularFile(_))
-    .map(file => s"${folder.relativize(file)}" -> file)
+    .filterNot(file => Seq(file, file.getParent).exists(_.endsWith("__pycache__")))
+    .collect {
+      case file if Files.isRegularFile(file) => s"${folder.relativize(file)}" -> file
+      case file if Files.isDirectory(file) => s"${folder.relativize(file)}/" -> file
+    }
 
   /**
    * Until the task ends, `SparkFiles.get` on its thread looks in this folder. Spark joins its root,
