@@ -89,7 +89,10 @@ class StrangerTest {
     Path file = pool.folder().root().resolve("defaults.parquet");
     Python.run(SCRIPTS.resolve("defaults.py"), file).succeeds();
 
-    pool.carpool("load", "defaults", file).failsSaying("system-property");
+    pool.carpool("load", "defaults", file).failsSaying("lacks the column found");
+    // With this option the column may be missing, and Spark's reader evaluates its default.
+    pool.carpool("load", "--option", "mergeSchema=true", "defaults", file)
+        .failsSaying("system-property");
   }
 
   @Test
