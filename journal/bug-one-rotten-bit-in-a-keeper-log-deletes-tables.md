@@ -10,6 +10,7 @@ If that begins a new epoch, nothing shows the gap. The collector then deleted on
 - A keeper repairs a length or a marker from the record's checksum (`LogFraming`). At each change of epoch it leaves a milestone that names its last zxid. A replay that skips a zxid, or
   misses a milestone or the zxid of an unreadable snapshot, is damage: the data is set aside and copied from the others. A lone keeper stops with a message.
 - Before it deletes anything, a node asks a majority of ZooKeeper's servers, each alone (`Pool.askQuorum`). A blob stays if any of them lists it differently, or knows of a load or job that may yet commit it.
+  A node that reaches no majority deletes nothing, and still mends its lost copies. At first its whole review ended there (`WrongCatalogTest.aNodeThatReachesNoMajorityOfTheServersKeepsItsGarbageAndStillMends`).
 
 **Tests.** `KeeperTest.aMemberDoesNotServeWithoutTheEndOfAnEarlierEpoch`. For the second defence by itself, `WrongCatalogTest.nodesThatReadFromAKeeperWhichLacksATableKeepItsChunks` and two cases in `CollectorTest`.
 

@@ -9,10 +9,11 @@ nodes deleted the real chunks.
 For folders without a label, each keeper's `Position` now has an origin: the moment when the pool's root was created, which old logs have too. A keeper with another
 origin counts as one that does not answer. If the other two agree, it stops with a message, and its folder stays as it is.
 Another pool's list of nodes never replaces `pool.json`.
-A node without a label deletes the blobs that it found only if the catalog lists some of them on that node. Otherwise it keeps them for good (`unknown-blobs`).
+A node without a label deletes the blobs that it found only if the catalog lists some of them on that node. Otherwise it keeps them (`unknown-blobs`), except for those that
+the catalog later lists on it. At first it kept these too, so a node that was away during an upgrade, and took its chunks back, never freed their space.
 
-**Tests.** `KeeperTest.anotherPoolsLogIsRefusedHoweverFarItGoes`; in `WrongCatalogTest`, `aNodeRefusesTheFolderOfAnotherPoolOrNode` and
-`anUnlabelledFolderIsCollectedOnlyByACatalogThatListsSomeOfItsFiles`.
+**Tests.** `KeeperTest.anotherPoolsLogIsRefusedHoweverFarItGoes`; in `WrongCatalogTest`, `aNodeRefusesTheFolderOfAnotherPoolOrNode`,
+`anUnlabelledFolderIsCollectedOnlyByACatalogThatListsSomeOfItsFiles` and `aKeptFileIsCollectedLikeAnyOtherOnceTheCatalogHasListedItOnItsNode`.
 
 **Not chosen.** Refusing every unlabelled folder whose blobs are all unlisted would stop the upgrade of a pool that had just dropped a table.
 

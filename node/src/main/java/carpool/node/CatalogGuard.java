@@ -129,12 +129,21 @@ final class CatalogGuard {
     return unknownBlobs.contains(blob);
   }
 
-  /** Takes note of the files that the catalog now lists on this node. */
+  /** Takes note of the files that the catalog now lists on this node. Those are this pool's. */
   synchronized void holds(List<StoredFile> files) {
     int hash = files.stream().map(StoredFile::digest).toList().hashCode();
     heldFilesChanged |= hash != heldFilesHash && !files.isEmpty();
     heldFilesHash = hash;
     holdsFiles = !files.isEmpty();
+    if (!unknownBlobs.isEmpty()
+        && unknownBlobs.removeAll(
+            files.stream().map(StoredFile::digest).collect(Collectors.toSet()))) {
+      try {
+        writeUnknownBlobs();
+      } catch (IOException e) {
+        LOG.warn("cannot write {}: {}", folder.unknownBlobsFile(), e.toString());
+      }
+    }
   }
 
   /**
@@ -166,14 +175,18 @@ final class CatalogGuard {
       throw new WrongCatalogException("is empty, though " + self.blobs() + " has files");
     }
     unknownBlobs.addAll(blobsAtStart);
-    String list = unknownBlobs.stream().map(it -> it.hex() + "\n").collect(Collectors.joining());
-    DurableFiles.replace(folder.unknownBlobsFile(), list.getBytes(StandardCharsets.UTF_8));
+    writeUnknownBlobs();
     LOG.warn(
         "the catalog lists none of the {} files in {} on this node. They may be another pool's, and"
             + " are kept until you delete {} and restart the node",
         blobsAtStart.size(),
         self.blobs(),
         folder.unknownBlobsFile());
+  }
+
+  private void writeUnknownBlobs() throws IOException {
+    String list = unknownBlobs.stream().map(it -> it.hex() + "\n").collect(Collectors.joining());
+    DurableFiles.replace(folder.unknownBlobsFile(), list.getBytes(StandardCharsets.UTF_8));
   }
 
   private void readUnknownBlobs() throws IOException {

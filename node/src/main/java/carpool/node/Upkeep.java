@@ -215,7 +215,7 @@ final class Upkeep {
     return patience.review().toNanos() * (areJobsRunning ? NIGHT_SLOWDOWN : 1);
   }
 
-  /** A disk that cannot delete must not keep the review from seeing to the copies that it lost. */
+  /** A node that cannot delete must still see to the copies that it has lost. */
   private Inventory collect(Pool pool) {
     try {
       return collector.collect(
@@ -225,7 +225,10 @@ final class Upkeep {
           new Peers(client)::holdsIntact);
     } catch (IOException e) {
       LOG.warn("cannot delete the blobs that nothing refers to: {}", e.toString());
-      return pool.holdings().inventoryOf(self.id());
+    } catch (UnavailableException e) {
+      LOG.info("deletes nothing for now: {}", e.getMessage());
+      prompted.set(true);
     }
+    return pool.holdings().inventoryOf(self.id());
   }
 }

@@ -159,18 +159,45 @@ class WrongCatalogTest {
   }
 
   @Test
+  void aKeptFileIsCollectedLikeAnyOtherOnceTheCatalogHasListedItOnItsNode() throws Exception {
+    nodes.start(0, 1);
+    load("t", 0, 1);
+    Path stranger = plantBlob(2);
+    Path own = plantBlob(2);
+    nodes.start(2);
+
+    // As when a node that was away during an upgrade takes its chunks back.
+    seed--;
+    assertThat(copies(load("u", 1, 2))).contains(own);
+    Path list = new NodeFolder(nodes.spec.node(2)).unknownBlobsFile();
+    Eventually.holds(() -> assertThat(Files.readAllLines(list)).hasSize(1));
+    load("u", 0, 1);
+
+    Eventually.holds(() -> assertThat(own).doesNotExist());
+    assertThat(stranger).exists();
+  }
+
+  @Test
+  void aNodeThatReachesNoMajorityOfTheServersKeepsItsGarbageAndStillMends() throws Exception {
+    StoredFile chunk = startAndLoad();
+    nodes.stop(1);
+    Path garbage = plantBlob(1);
+    // Node 1 now takes node 2, which runs no server, for a second keeper.
+    nameKeepers(nodes, 0, 2);
+    nodes.start(1);
+    Thread.sleep(3_000); // The copy is to be lost only when each review wants to delete.
+
+    Path copy = nodes.spec.node(1).blob(chunk.digest());
+    Files.delete(copy);
+
+    Eventually.holds(() -> assertThat(copy).exists());
+    assertThat(garbage).exists();
+  }
+
+  @Test
   void nodesThatReadFromAKeeperWhichLacksATableKeepItsChunks() throws Exception {
     TestPool wide = resources.add(new TestPool(dir.resolve("wide"), 6, 1 << 24));
-    PoolSpec one = wide.spec;
-    new PoolSpec(
-            one.id(),
-            one.nodes(),
-            List.of(0, 1, 2),
-            null,
-            one.multicastAddress(),
-            one.multicastPort(),
-            true)
-        .write(wide.dir);
+    nameKeepers(wide, 0, 1, 2);
     nodes = wide;
     nodes.start(0, 1, 2, 3, 4, 5);
     StoredFile chunk = load("t", 0, 1, 2, 3, 4, 5);
@@ -184,6 +211,20 @@ class WrongCatalogTest {
       Eventually.holds(() -> assertThat(copies(replaced)).noneMatch(Files::exists));
       assertThat(copies(chunk)).allMatch(Files::exists);
     }
+  }
+
+  /** For the nodes that start after this. */
+  private static void nameKeepers(TestPool pool, Integer... keepers) {
+    PoolSpec one = pool.spec;
+    new PoolSpec(
+            one.id(),
+            one.nodes(),
+            List.of(keepers),
+            null,
+            one.multicastAddress(),
+            one.multicastPort(),
+            true)
+        .write(pool.dir);
   }
 
   private ZooKeeperServer busiestServer() {

@@ -206,9 +206,22 @@ public final class LocalPool {
   public Closeable lock() throws IOException {
     PrivateFolders.ensure(dir);
     Path file = Files.createDirectories(ProcessGroup.runDir(dir)).resolve("lock");
-    return FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE)
-        .lock()
-        .channel();
+    FileChannel lock =
+        FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE)
+            .lock()
+            .channel();
+    revokeAcceptCatalog();
+    return lock;
+  }
+
+  /** A command gives that permission under the lock, and leaves it behind only if it is killed. */
+  private void revokeAcceptCatalog() throws IOException {
+    for (NodeSpec node : exists() ? spec().nodes() : List.<NodeSpec>of()) {
+      Path permission = new NodeFolder(node).acceptCatalogFile();
+      if (Files.exists(permission) && isHere(node)) {
+        Files.deleteIfExists(permission);
+      }
+    }
   }
 
   /** Starts a node's daemon, once whatever is left of its last life has been ended. */

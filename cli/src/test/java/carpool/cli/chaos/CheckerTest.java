@@ -142,12 +142,14 @@ class CheckerTest {
   void aSeedFixesThePlanAndEveryKindMeetsEveryRoleItCan() {
     Set<Kind> kinds = EnumSet.allOf(Kind.class);
     Set<Role> roles = EnumSet.range(Role.CLIENT, Role.KEEPER_LEADER);
-    List<Blow> plan = Blow.plan(1, 75, kinds, roles, 20);
+    List<Blow> plan = Blow.plan(1, 79, kinds, roles, 20);
 
     assertThat(plan)
-        .isEqualTo(Blow.plan(1, 75, kinds, roles, 20))
-        .isNotEqualTo(Blow.plan(2, 75, kinds, roles, 20));
+        .isEqualTo(Blow.plan(1, 79, kinds, roles, 20))
+        .isNotEqualTo(Blow.plan(2, 79, kinds, roles, 20));
     assertThat(plan).map(blow -> blow.kind() + " " + blow.role()).doesNotHaveDuplicates();
+    assertThat(kinds.stream().flatMap(kind -> roles.stream().filter(kind::canStrike)))
+        .hasSameSizeAs(plan);
     assertThat(plan.subList(0, kinds.size())).map(Blow::kind).containsAll(kinds);
   }
 

@@ -102,6 +102,19 @@ class LocalPoolTest {
     }
   }
 
+  @Test
+  void thePermissionToAcceptACatalogDoesNotOutlastACommandThatWasKilled() throws IOException {
+    PoolSpec spec = pool("pool").create(spec(dir.resolve("disks")));
+    pretendToRun(spec, 0, "pool");
+    Path permission = new NodeFolder(spec.node(0)).acceptCatalogFile();
+    pool("pool").acceptCatalog();
+    assertThat(permission).exists();
+
+    pool("pool").lock().close();
+
+    assertThat(permission).doesNotExist();
+  }
+
   private LocalPool pool(String name) throws IOException {
     return new LocalPool(dir.resolve(name));
   }
