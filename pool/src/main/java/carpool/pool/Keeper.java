@@ -39,7 +39,7 @@ public final class Keeper implements Closeable {
   private PoolSpec spec;
   private volatile PoolSpec latest;
   private Admission admission;
-  private boolean hasServed;
+  private volatile boolean hasServed;
   private Position reached = Position.EMPTY;
   private volatile Peer peer;
 
@@ -160,12 +160,12 @@ public final class Keeper implements Closeable {
       // One that has served since it started knows that its disk is current, and need ask nobody.
       admission = hasServed ? admission.settled() : newAdmission();
     }
-    Peer current = load();
+    Peer current = loadCatalogOrNothing();
     try {
       distrustIfChanged(current.position());
       peer = current;
       if (awaitFloor()) {
-        current.serve(admission);
+        current.serve(admission, leader -> hasOtherCatalog(leader, current.position()));
         tend(current);
       }
     } finally {
@@ -196,6 +196,19 @@ public final class Keeper implements Closeable {
                 + " it is lost for good, move it away and run `carpool up --accept-catalog`.")
             .formatted(node.zooKeeper(), problem),
         causeOrNull);
+  }
+
+  private Peer loadCatalogOrNothing() throws IOException, InterruptedException {
+    Peer loaded = load();
+    if (spec.keepers().size() == 1 || !loaded.position().hasOnlyElections()) {
+      return loaded;
+    }
+    LOG.info("keeper {} has a log without a catalog, and starts empty", node.id());
+    loaded.retire();
+    folder.startEmpty();
+    hasServed = false;
+    admission = newAdmission();
+    return load();
   }
 
   private Peer load() throws IOException {
@@ -250,7 +263,10 @@ public final class Keeper implements Closeable {
     }
   }
 
-  /** A keeper that has another catalog counts as one that does not answer. */
+  /**
+   * A keeper that has another catalog counts as one that does not answer. So does one that holds
+   * elections without any, until it starts again and is empty.
+   */
   private Map<Integer, Position> askOthers(List<Integer> keepers) {
     Map<Integer, Position> answers = status.ask(keepers);
     Position own = Optional.ofNullable(peer).map(Peer::position).orElse(Position.EMPTY);
@@ -262,7 +278,17 @@ public final class Keeper implements Closeable {
           }
         });
     answers.keySet().removeAll(foreignOrigins.keySet());
+    answers.values().removeIf(theirs -> own.origin() != 0 && theirs.hasOnlyElections());
     return answers;
+  }
+
+  /** A leader that was empty when it answered may since have joined keepers without our catalog. */
+  private boolean hasOtherCatalog(int leader, Position own) {
+    if (hasServed || leader == node.id() || own.origin() == 0) {
+      return false;
+    }
+    Position theirs = status.ask(List.of(leader)).get(leader);
+    return theirs != null && (theirs.hasOnlyElections() || theirs.isForeignTo(own));
   }
 
   private void tend(Peer current) throws IOException, InterruptedException {

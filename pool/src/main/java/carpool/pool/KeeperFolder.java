@@ -103,6 +103,16 @@ final class KeeperFolder {
     DurableFiles.sync(root);
   }
 
+  /** Moves away a log that has no catalog. Unlike damaged data, it need not be replaced. */
+  void startEmpty() throws IOException {
+    Path unused = root.resolve("without-catalog");
+    if (Files.exists(unused)) {
+      delete(unused);
+    }
+    Files.move(data, unused);
+    DurableFiles.sync(root);
+  }
+
   boolean isDamaged() {
     return Files.exists(damaged);
   }

@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntPredicate;
 import org.apache.zookeeper.common.X509Exception;
 import org.apache.zookeeper.server.DataNode;
 import org.apache.zookeeper.server.NettyServerCnxnFactory;
@@ -70,6 +71,7 @@ final class Peer extends QuorumPeer {
   private final KeeperFolder folder;
   private final KeeperLog log;
   private volatile Admission admission;
+  private volatile IntPredicate hasOtherCatalog;
   private final int fatalErrorsAtBirth = FATAL_ERRORS.get();
 
   private Peer(PoolSpec spec, NodeSpec node, KeeperFolder folder, KeeperLog log)
@@ -127,9 +129,10 @@ final class Peer extends QuorumPeer {
     }
   }
 
-  /** Opens the ports and looks for a leader. */
-  void serve(Admission rules) throws IOException {
+  /** Opens the ports and looks for a leader, which must not be one that has another catalog. */
+  void serve(Admission rules, IntPredicate hasOtherCatalog) throws IOException {
     admission = rules;
+    this.hasOtherCatalog = hasOtherCatalog;
     ServerCnxnFactory clients = ServerCnxnFactory.createFactory();
     clients.configure(KeeperPort.CLIENT.address(node), 0, -1, true);
     GuardedPorts.guardClientPort(clients);
@@ -225,7 +228,9 @@ final class Peer extends QuorumPeer {
 
   private boolean admits(Vote vote) {
     setCurrentVote(vote);
-    boolean admitted = isHealthy() && admission.accepts((int) vote.getId(), position());
+    int leader = (int) vote.getId();
+    boolean admitted =
+        isHealthy() && admission.accepts(leader, position()) && !hasOtherCatalog.test(leader);
     if (!admitted) {
       LOG.info(
           "keeper {} refuses leader {}, which may lack confirmed writes", node.id(), vote.getId());

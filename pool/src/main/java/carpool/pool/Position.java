@@ -45,6 +45,14 @@ record Position(long epoch, long zxid, long origin) implements Comparable<Positi
     return origin != 0 && other.origin != 0 && origin != other.origin;
   }
 
+  /**
+   * Whether the log has seen elections but never a catalog, as when keepers start without their
+   * disks. However far it goes, it must not replace a log that has one.
+   */
+  boolean hasOnlyElections() {
+    return origin == 0 && !EMPTY.reaches(this);
+  }
+
   boolean reaches(Position other) {
     return compareTo(other) >= 0;
   }

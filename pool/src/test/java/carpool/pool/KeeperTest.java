@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class KeeperTest {
   /** Several times what two members need to form a quorum when nothing stops them. */
@@ -211,6 +212,49 @@ class KeeperTest {
     keepers.wipe(2);
     keepers.startAll();
     assertThat(keepers.connectTo(2).catalog().tables()).containsExactly(confirmed);
+  }
+
+  /** A service manager starts the nodes again and again, while they refuse the empty catalog. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void electionsHeldWithoutTheDisksDoNotOutrankTheCatalog(boolean othersStillRun, @TempDir Path dir)
+      throws Exception {
+    keepers.connect().catalog().commit(confirmed);
+    for (int id : keepers.spec.keepers()) {
+      assertThat(keepers.connectTo(id).catalog().table("confirmed")).isPresent();
+    }
+    keepers.close();
+    Path unmounted = Files.move(keepers.spec.node(0).zooKeeper(), dir.resolve("unmounted"));
+    keepers.wipe(1);
+    keepers.wipe(2);
+    for (int start = 0; start < 3; start++) {
+      keepers.startAll().stopAll();
+    }
+    if (othersStillRun) {
+      keepers.startAll();
+      for (int election = 0; election < 2; election++) {
+        keepers.stop(keepers.leader());
+        keepers.startAll();
+      }
+      keepers.stop(0);
+    }
+
+    keepers.wipe(0);
+    Files.move(unmounted, keepers.spec.node(0).zooKeeper());
+    if (othersStillRun) {
+      keepers.start(0);
+      for (int id : List.of(1, 2)) {
+        keepers.stop(id);
+        keepers.start(id);
+        sleep(LONG_ENOUGH_TO_ELECT);
+      }
+      keepers.stopAll();
+    }
+    keepers.startAll();
+
+    for (int id : keepers.spec.keepers()) {
+      assertThat(keepers.connectTo(id).catalog().tables()).containsExactly(confirmed);
+    }
   }
 
   @Test
