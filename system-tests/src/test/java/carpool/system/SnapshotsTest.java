@@ -264,7 +264,7 @@ class SnapshotsTest {
             open(sys.argv[1] + "2.reached", "w").close()
             while not os.path.exists(sys.argv[1] + "2"):
                 time.sleep(0.2)
-            assert frame.collect() == first
+            assert frame.select("*").collect() == first
             assert spark.table("scans").distinct().count() == %d
             """
                 .formatted(ROWS_A_LOAD),
