@@ -14,3 +14,6 @@ have none either.
 **Test.** `ExactLoadTest.csvIsReadOnlyInItsOwnEncoding`.
 
 **Cost.** `--option multiLine=false` no longer saves a pass. A one-byte encoding takes one more.
+
+The first fix also refused a file for `--format text` that merely began with the bytes of UTF-16's mark, although lines may hold any bytes.
+`StreamTest.anyBytesAndLongLinesOfSeveralTablesComeThrough` found that. Such a file now needs UTF-16's zero bytes too.

@@ -39,6 +39,16 @@ private final class TextFile(file: Path, charset: Charset, conf: Configuration) 
   /** By its byte-order mark, or by the zero bytes of its first two characters. */
   def isUtf16: Boolean = Utf16Marks.exists(head.startsWith) || Utf16Start.matches(head.take(4))
 
+  /**
+   * A line of text may hold any bytes, so it takes more than the first two to call it UTF-16: the
+   * zero bytes of a first character or of a line break.
+   */
+  def isUtf16Text: Boolean = isUtf16 && {
+    val units = head.map(char => if (char == 0) '0' else if (char == '\n') 'n' else '.').grouped(2)
+    units.exists(Set("n0", "0n")) || Utf16Marks
+      .exists(head.startsWith) && head.take(4).contains(0.toChar)
+  }
+
   /** Refuses a file that the charset decodes, but that is plainly in another. */
   def requireCharset(): Unit =
     if (isWide(charset)) {

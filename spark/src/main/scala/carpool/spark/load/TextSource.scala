@@ -29,7 +29,7 @@ private object TextSource extends SourceFormat {
     files.map { file =>
       val text = new TextFile(file, UTF_8, files.conf)
       text.requireUnpacked()
-      if (text.isUtf16)
+      if (text.isUtf16Text)
         throw new UserError(s"${ReadErrors.shown(file.toString)} is in UTF-16; $advice")
     }
     val reading = Reading(options, wanted.schema.filter(_.nonEmpty).getOrElse(columnsOfNoFiles))
