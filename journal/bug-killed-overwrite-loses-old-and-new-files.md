@@ -15,3 +15,5 @@
 **Test.** `InterruptedSaveTest` kills each kind of save, and its recovery, at each step, and has a case for each hole. `ProgramWritesTest.aProgramThatReadsOrDeletesFindsNoHalfOfAnotherJobsKilledSave` and `HostileSourceTest.aFolderWithHalfOfASaveIsRefused` cover the readers.
 
 **Cost.** A commit makes a few dozen more calls to the file system. A read lists each path once more, and looks for two locks in each folder above it. Another job's first save or read after such a kill waits 20 s.
+
+The search for an unfinished save at first made `load` of a named pipe wait for ever, since it opened the pipe to list it. `ExactLoadTest.aPipeIsRefused` showed that.

@@ -1,6 +1,7 @@
 package carpool.spark.programs
 
 import java.io.{FileNotFoundException, IOException}
+import java.nio.file.attribute.BasicFileAttributes
 import java.nio.file.{Files, NoSuchFileException, NotDirectoryException, Path => LocalPath}
 import java.nio.file.StandardCopyOption.ATOMIC_MOVE
 
@@ -31,9 +32,12 @@ private final class CommitFiles(fileSystem: FileSystem) {
   def list(folder: Path): Seq[Entry] = (local(folder) match {
     case Some(directory) =>
       try
-        Using
-          .resource(Files.list(directory))(_.iterator.asScala.toVector)
-          .map(file => Entry(s"${file.getFileName}", !Files.isDirectory(file)))
+        // Java opens a path to list it, and opening a pipe waits for a writer.
+        if (Files.readAttributes(directory, classOf[BasicFileAttributes]).isOther) Nil
+        else
+          Using
+            .resource(Files.list(directory))(_.iterator.asScala.toVector)
+            .map(file => Entry(s"${file.getFileName}", !Files.isDirectory(file)))
       catch { case e: IOException if isMissing(e, directory) => Nil }
     case None =>
       try
