@@ -32,6 +32,19 @@ class SameBytesTest {
         repeat('x', 500) || i AS note
       FROM range(%d, %d) t(i)""";
 
+  /**
+   * The readings with half of each note made random, or a sort would keep its encoded runs in
+   * memory. A table of such notes would instead get more and smaller partitions, which need not
+   * spill.
+   */
+  private static final String NOISY =
+      """
+      (SELECT id, sensor, batch, weight, concat(sha2(concat('a', id), 256), sha2(concat('b', id), 256),
+        sha2(concat('c', id), 256), sha2(concat('d', id), 256), substr(note, 257)) AS note FROM readings)""";
+
+  private static final String NOISY_IN_ORACLE =
+      NOISY.replace("sha2(", "sha256(").replace(", 256)", ")");
+
   private final TestPool pool = new TestPool("same-bytes");
 
   @BeforeAll
@@ -54,33 +67,38 @@ class SameBytesTest {
     FileTree output =
         runSpilling(
             "sums",
-            "SELECT batch, sum(weight) AS weight, max(note) AS note, count(*) AS n FROM readings GROUP BY batch");
+            "SELECT batch, sum(weight) AS weight, max(note) AS note, count(*) AS n FROM "
+                + NOISY
+                + " GROUP BY batch");
 
     pool.oracle()
         .assertAnswers(
             output,
             "SELECT batch, note, n, abs(output.weight / exact.weight - 1) < 1e-9 FROM output"
                 + " JOIN (SELECT batch, sum(weight) AS weight FROM readings GROUP BY batch) exact USING (batch)",
-            "SELECT batch, max(note), count(*), true FROM readings GROUP BY batch");
+            "SELECT batch, max(note), count(*), true FROM " + NOISY_IN_ORACLE + " GROUP BY batch");
   }
 
   @Test
   void collectedLists() {
     FileTree output =
         runSpilling(
-            "lists", "SELECT batch, collect_list(note) AS notes FROM readings GROUP BY batch");
+            "lists", "SELECT batch, collect_list(note) AS notes FROM " + NOISY + " GROUP BY batch");
 
     pool.oracle()
         .assertAnswers(
-            output, "SELECT batch, unnest(notes) FROM output", "SELECT batch, note FROM readings");
+            output,
+            "SELECT batch, unnest(notes) FROM output",
+            "SELECT batch, note FROM " + NOISY_IN_ORACLE);
   }
 
   @Test
   void aSortWithTiesAndNullKeys() {
     FileTree output =
-        runSpilling("sorted", "SELECT sensor, id, note FROM readings ORDER BY sensor NULLS FIRST");
+        runSpilling(
+            "sorted", "SELECT sensor, id, note FROM " + NOISY + " ORDER BY sensor NULLS FIRST");
 
-    pool.oracle().assertAnswers(output, "SELECT sensor, id, note FROM readings");
+    pool.oracle().assertAnswers(output, "SELECT sensor, id, note FROM " + NOISY_IN_ORACLE);
     pool.oracle()
         .assertAnswers(
             output,
@@ -110,7 +128,7 @@ class SameBytesTest {
     long before = spillsOfCrampedNodes();
     pool.run(2, pool.job(job, sql));
 
-    assertThat(spillsOfCrampedNodes()).as("sorts that spilled").isGreaterThan(before);
+    assertThat(spillsOfCrampedNodes()).as("sorts with runs on disk").isGreaterThan(before);
     return identicalOutput(job);
   }
 
@@ -125,7 +143,8 @@ class SameBytesTest {
         .filter(node -> node.name().startsWith("cramped"))
         .flatMap(node -> node.folder().resolve("logs").files().stream())
         .flatMap(log -> contentOf(log.toFile()).lines())
-        .filter(line -> line.contains("A sort outgrew its memory"))
+        .filter(
+            line -> line.matches(".*A sort outgrew its memory.* of which [1-9]\\d* are on disk.*"))
         .count();
   }
 }
