@@ -91,6 +91,7 @@ One page for each bug that has been fixed. Those that are open are in [the READM
 - [Approximate actions ran outside the pool](bug-approximate-actions-run-outside-the-pool.md)
 - [A cached encrypted column changed at each read](bug-cached-encrypted-column-changes-at-each-read.md)
 - [Cached files were read again after a setting changed](bug-cached-files-are-read-again-after-a-setting.md)
+- [A cached frame was computed again when a chunk of its table moved](bug-cached-frame-changes-when-chunks-move.md)
 - [A cached frame changed when its parent was uncached](bug-cached-rows-differ-between-readers.md)
 - [Columns whose names differ only in case were read with one value](bug-columns-that-differ-in-case-get-one-value.md)
 - [A copy of a pool's folder ran on the original's data](bug-copied-pool-folder-works-on-the-original.md)
@@ -107,6 +108,7 @@ One page for each bug that has been fixed. Those that are open are in [the READM
 - [A stranger whom Spark dialled could have it deserialise any object](bug-dialled-spark-connections-are-not-guarded.md)
 - [A drain put both copies of a file on one host](bug-drain-puts-both-copies-on-one-host.md)
 - [A dynamic overwrite kept the old rows of some partitions](bug-dynamic-overwrite-keeps-old-rows-of-odd-partitions.md)
+- [Keepers that had run without their disks replaced the catalog with an empty one](bug-empty-keepers-outrank-the-catalog.md)
 - [A refused `up` deleted a running pool's catalog](bug-failed-up-deletes-a-running-pools-catalog.md)
 - [A file that was replaced during a load gave rows of both versions](bug-file-replaced-during-a-load-is-mixed.md)
 - [A folder's name replaced the values of a file's own column](bug-folder-name-overwrites-a-files-own-column.md)
@@ -135,6 +137,7 @@ One page for each bug that has been fixed. Those that are open are in [the READM
 - [A misspelt mode turned off every check](bug-misspelt-mode-fills-bad-records-with-nulls.md)
 - [A pool that was pointed at an empty ZooKeeper deleted its data](bug-moving-to-another-zookeeper-deletes-all-data.md)
 - [A statement with several INSERTs lost the rows that it moved](bug-multi-insert-loses-the-rows-it-moves.md)
+- [A file whose name starts with `_` loaded no rows](bug-named-hidden-file-loads-no-rows.md)
 - [A needed program hid the table that it had appended to](bug-needed-program-hides-the-table-it-appends-to.md)
 - [A program's second Spark context got the first one's shuffles](bug-new-spark-context-gets-the-old-ones-shuffle.md)
 - [A night file's numbers were changed](bug-night-file-changes-the-numbers-in-parameters.md)
@@ -167,6 +170,7 @@ One page for each bug that has been fixed. Those that are open are in [the READM
 - [A save mixed up columns whose names differ in case](bug-saves-mix-up-columns-whose-names-differ-in-case.md)
 - [A save to a relative path vanished with the program](bug-saves-to-a-relative-path-vanish-with-the-program.md)
 - [A flipped bit in a streaming script's lines gave wrong output](bug-script-output-spool-is-not-verified.md)
+- [A second `carpool connect` waited for ever](bug-second-notebook-server-never-starts.md)
 - [Two shards loaded one file twice through a link](bug-shards-load-one-file-twice-through-a-link.md)
 - [Shards that were run again after an overwrite added their rows again](bug-shards-run-again-after-an-overwrite-add-their-rows-twice.md)
 - [A shipped script lost to a system command of its name](bug-shipped-script-loses-to-a-system-command.md)
