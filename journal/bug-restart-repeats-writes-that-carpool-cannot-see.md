@@ -9,3 +9,6 @@
 **Test.** `ResubmissionTest.aProgramWhoseCodeHasBegunIsNotStartedAgainThoughNoWriteWasSeen`, and in `ProgramsTest` the two tests that expect "was not started again". `carpool chaos` now counts the tries of such a program.
 
 **Cost.** Availability. Without `--restartable`, a program fails if its driver is lost or hands over, if the pool is stopped, or if lost rows come out differently, even when it has written nothing. Its start takes one more transaction.
+
+At first the beginning was recorded after Python's gateway had opened its port. `StrangerTest` then sometimes found that port with no script to know it by.
+It is now recorded before.

@@ -31,8 +31,9 @@ private final class PythonProgram(workspace: Workspace) {
         s"$argumentFile"
       ) ++ lease.map(_.file.toString)
     )
-    command.environment.putAll(PythonGateway.open().asJava)
+    // This waits for ZooKeeper, and the gateway's port should not stand open without its script.
     WriteRecorder.current.foreach(_.beginProgram())
+    command.environment.putAll(PythonGateway.open().asJava)
     val process = command.redirectError(Redirect.INHERIT).start()
     val printing = new Thread(() => process.getInputStream.transferTo(System.out))
     printing.start()
