@@ -77,7 +77,9 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 
 ## Bugs
 
-One page for each bug that has been fixed. Those that are open are in [the README](../README.md#known-issues).
+One page for each bug. [The README](../README.md#known-issues) also lists some open ones that have no page or script yet.
+
+### Fixed
 
 - [An added folder did not reach the tasks](bug-added-folder-does-not-reach-the-tasks.md)
 - [An append added a file's rows again after it had grown or been touched](bug-append-adds-a-changed-file-twice.md)
@@ -190,3 +192,59 @@ One page for each bug that has been fixed. Those that are open are in [the READM
 - [Two saves to one new path both succeeded](bug-two-saves-to-a-new-path-both-succeed.md)
 - [Some compressed files were loaded as no rows, or as part of their rows](bug-unreadable-compressed-files-load-as-no-rows.md)
 - [A flipped bit in a window's overflow file gave wrong rows](bug-window-spill-is-not-verified.md)
+
+### Open
+
+- [On a congested link a broadcast is cut off every 4 s and begun again, so its job makes no progress](bug-broadcast-join-never-ends-on-a-slow-link.md)
+- [When the link gets busier, healthy nodes are taken for cut off, and shuffles are sent again uncoded](bug-busy-link-makes-healthy-nodes-look-cut-off.md)
+- [`cache()` on an RDD silently zeroes its objects' transient and inherited fields](bug-cached-rdd-loses-fields-of-its-objects.md)
+- [`cancelJobGroup` does nothing, so a cancelled write runs to its end and saves its files](bug-cancelled-job-group-runs-on-and-writes.md)
+- [A cancelled job's trial maps go on running, and later jobs wait behind them](bug-cancelled-job-keeps-its-trial-running.md)
+- [A cancelled query keeps computing, and every later job waits behind it](bug-cancelled-query-holds-its-cores.md)
+- [A file that is replaced with the same size and time is read from Carpool's old copy, even with `--again`](bug-changed-file-is-read-from-an-old-copy.md)
+- [A job that coalesces its partitions sends nine times its computed load, with no failure](bug-coalesce-sends-the-shuffle-again.md)
+- [A codebook's sample doubles the bytes of a middling shuffle, and the report leaves it out](bug-codebook-samples-exceed-the-load.md)
+- [Draining the driver's node kills the programs that started during the drain, half way through their writes](bug-drain-kills-a-program-that-started-meanwhile.md)
+- [A job that fails on full disks keeps them full, so the next load is refused even when no table is left](bug-failed-job-keeps-the-disks-full.md)
+- [A loop of small queries on local data fails, because finished queries still count against the limit](bug-finished-queries-use-up-the-local-data-limit.md)
+- [Folders whose values are equal as numbers become one partition](bug-folders-that-are-equal-as-numbers-become-one.md)
+- [`get` of a streaming job deletes Hadoop's parts from a folder that it never wrote](bug-get-replaces-hadoops-parts-in-an-unlisted-folder.md)
+- [A CSV file of text with no header loses its first line](bug-headerless-csv-of-text-loses-its-first-line.md)
+- [`input_file_name()` names the wrong file when the query also has a Python UDF](bug-input-file-name-is-another-file-after-a-udf.md)
+- [`DataFrame.inputFiles()` is empty for a frame that reads files](bug-input-files-of-a-frame-is-empty.md)
+- [A notebook's interrupted query goes on running, and the night's jobs wait behind it](bug-interrupted-notebook-query-holds-its-cores.md)
+- [Jobs that run out of memory kill executors again and again, until a sound job beside them fails](bug-job-out-of-memory-fails-its-neighbours.md)
+- [At r=2 the two sides of a join go to different partners, so one side is sent again uncoded](bug-join-sides-go-to-different-partners.md)
+- [With Kryo chosen, `collect` and broadcasts still use Java's serialisation, which silently zeroes fields](bug-kryo-is-not-used-for-results-and-broadcasts.md)
+- [A sum of 300 columns fails with a bare StackOverflowError, although Spark runs it](bug-long-expression-overflows-the-stack.md)
+- [One job with many partitions runs every daemon out of memory, and takes ZooKeeper and the pool down](bug-many-partitions-wreck-every-daemon.md)
+- [Durations inside a nested column are mixed in different units](bug-nested-durations-are-mixed-in-different-units.md)
+- [While a notebook server runs, the stage files of failed jobs are never deleted](bug-notebook-server-stops-stage-sweep.md)
+- [If one node cannot start, `up` stops all the others again, so one bad disk keeps the whole pool down](bug-one-bad-disk-keeps-up-from-starting-any-node.md)
+- [One job's long task stops every other job of the pod, while the other nodes stand idle](bug-one-hot-key-stalls-every-other-job.md)
+- [One notebook's oversized query ends the shared server and every `carpool connect`, and nothing starts it again](bug-one-notebooks-large-query-ends-everyones-connect.md)
+- [A jar's tasks do not see the job's own settings, and silently use their defaults](bug-own-settings-are-missing-in-a-jars-tasks.md)
+- [A program's printed output is cut at 16 MB, and the job is still marked complete](bug-printed-output-is-cut-at-16-mb.md)
+- [SQL that samples, reads the clock by a literal or draws its own random numbers differs from its reference, and the report says nothing](bug-random-sql-is-reported-as-repeatable.md)
+- [An RDD key that holds `None` or a Java enum goes to several partitions, so one key gives several groups](bug-rdd-key-with-none-or-enum-is-split.md)
+- [`lookup` on an RDD whose keys are enums finds nothing](bug-rdd-lookup-of-an-enum-key-finds-nothing.md)
+- [`carpool reference` gives other rows, or fails, for a program that reads a table which it also writes](bug-reference-differs-for-programs-that-use-their-tables.md)
+- [With a schema that renames every column, an append ignores the order of its header](bug-renamed-csv-columns-are-appended-by-position.md)
+- [After a driver is lost, the report drops the bytes already sent, and claims a gain of thousands](bug-report-forgets-bytes-after-a-new-driver.md)
+- [The report leaves out most of the bytes that a broadcast join puts on the link](bug-report-leaves-out-broadcasts.md)
+- [A failed job that needs another job is rerun in any pod, and so maps everything again](bug-rerun-in-another-pod-maps-again.md)
+- [One unrelated query deletes a failed job's finished maps, so its rerun maps everything again](bug-rerun-maps-again-after-another-night.md)
+- [A restarted SQL job maps everything again if it samples a table, or reads the clock through a variable or a literal](bug-restart-maps-again-with-samples-and-clocks.md)
+- [A restarted program maps a finished stage again if it calls `rand()`, has a malformed JSON line or fills an accumulator](bug-restarted-program-maps-again-with-bad-lines-or-rand.md)
+- [A restarted program maps its earlier steps again, because their outputs were deleted with their variables](bug-restarted-program-maps-its-earlier-steps-again.md)
+- [A retry of a night keeps a complete program although the files that it read have changed](bug-retried-night-keeps-a-program-whose-files-changed.md)
+- [A retry of a night keeps a complete program whose input table has been dropped](bug-retried-night-keeps-a-program-whose-table-was-dropped.md)
+- [With a shared driver, a broadcast join's shuffle sends over twice its computed load, however large it is](bug-shared-driver-reads-broadcast-rows-again.md)
+- [The SKEW hint makes a correct job fail, on rows that the job has already filtered out](bug-skew-hint-fails-on-filtered-rows.md)
+- [When disks are slower than the link, nodes acknowledge frames and drop them, and the rows are sent again](bug-slow-disks-drop-acknowledged-frames.md)
+- [Small shuffles send twice their computed load or more, and the documents exempt them](bug-small-shuffles-exceed-their-load.md)
+- [Some sound files cannot be loaded with any option](bug-some-sound-files-cannot-be-loaded.md)
+- [A streaming job never ends if its script leaves a child with a session and an environment of its own](bug-streaming-job-hangs-on-a-detached-child.md)
+- [One sick node hangs a job for ever if it gets a trial map, or a task of any small stage](bug-stuck-task-of-a-small-stage-is-awaited-for-ever.md)
+- [A task that is too large for a small node is retried on small nodes only, and its job fails](bug-task-short-of-memory-never-reaches-a-large-node.md)
+- [`up` on a full disk leaves a daemon that `down` cannot stop, and the pool then never starts](bug-up-on-a-full-disk-leaves-a-daemon-that-down-misses.md)
