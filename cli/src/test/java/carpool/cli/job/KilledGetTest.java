@@ -15,7 +15,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Has strace kill a process that replaces an output, at each call that changes a folder in turn.
@@ -51,20 +51,32 @@ class KilledGetTest {
     publish(Path.of(args[0]), NEW);
   }
 
-  /** A file of the user's lets the folder be exchanged. A subfolder takes the switch of links. */
+  /**
+   * A file of the user's lets the folder be exchanged. A subfolder takes the switch of links. The
+   * folder of an earlier release has no list of its files.
+   */
   @ParameterizedTest
-  @ValueSource(strings = {"notes", "keep/notes"})
-  void theFolderAlwaysHasOneWholeOutputAndTheNextGetTidiesUp(String usersFile) throws Exception {
+  @CsvSource({"notes, true", "keep/notes, true", "notes, false", "keep/notes, false"})
+  void theFolderAlwaysHasOneWholeOutputAndTheNextGetTidiesUp(String usersFile, boolean isListed)
+      throws Exception {
+    Map<String, String> old = new TreeMap<>(OLD);
+    if (!isListed) {
+      old.remove("gone/part-00000");
+    }
     List<Map<String, String>> seen = new ArrayList<>();
     for (int call = 0; call < CALLS.size(); call++) {
       boolean wasKilled = true;
       for (int nth = 1; wasKilled; nth++) {
         Path out = dir.resolve(call + "-" + nth).resolve("out");
-        publish(out, OLD);
+        if (isListed) {
+          publish(out, old);
+        } else {
+          write(out, old);
+        }
         write(out, Map.of(usersFile, "mine"));
         String kill = "--inject=%s:signal=KILL:when=%d".formatted(CALLS.get(call), nth);
         wasKilled = traced(out, "--trace=" + CALLS.get(call), kill) != 0;
-        assertThat(parts(out)).as(kill).isIn(OLD, NEW);
+        assertThat(parts(out)).as(kill).isIn(old, NEW);
         seen.add(parts(out));
 
         publish(out, NEW);
@@ -76,7 +88,7 @@ class KilledGetTest {
         assertThat(nth).as("it never ran to its end").isLessThan(50);
       }
     }
-    assertThat(seen).contains(OLD, NEW);
+    assertThat(seen).contains(old, NEW);
   }
 
   @Test
