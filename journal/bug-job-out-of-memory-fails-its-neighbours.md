@@ -1,11 +1,16 @@
-# Open: Jobs that run out of memory kill executors again and again, until a sound job beside them fails
+# Jobs that ran out of memory killed executors until a sound job beside them failed
 
-**How it shows.** On three nodes, a sound streaming job has long reducers. Beside it run two queries whose every map task runs out of memory. Each is tried again when it fails, as Airflow would. After 33 executor deaths, within three minutes, the sound job fails with "failed 16 times … ExecutorLostFailure". One such query, run twice, has also been enough. Beside a single run of it, which kills about 20 executors, a sound job of 40 s survived. The script showed it in only two runs of four.
+**How it showed.** Two queries whose every task ran out of memory killed about 30 executors. A sound job with long reducers then failed with "failed 16 times … ExecutorLostFailure".
 
-**Cause.** `TaskRDD.blame` in spark/src/main/scala/carpool/spark/task/TaskRDD.scala holds an `OutOfMemoryError` against the node, so the guilty job gets 16 tries for each input. `TaskScheduler.count` in core/shuffle/src/main/java/carpool/shuffle/tasks/TaskScheduler.java charges every other task of that executor too, towards the same `MAX_FAILURES`.
+**Cause.** An `OutOfMemoryError` in a task ended its executor. The guilty job had 16 tries for each input, and each death also used up a try of every other task in that executor.
 
-**State.** Open. No fix has been tried yet, so none has failed or cost anything.
+**Fix.** A task that runs out of heap now fails alone, and its executor lives on (`OutOfHeap`). The executor still ends if the error strikes one of its own threads or a class's initializer.
+The guilty input gets [a few tries on the largest node](bug-task-short-of-memory-never-reaches-a-large-node.md), and then fails its job.
+For a minute after one stage has run out of memory, a lost executor uses up no try of other stages' inputs, up to 100 losses for each.
+A heap that one task fills may throw the error in a sound task too, so an input has eight reserved tries instead of two while another stage is also running out.
 
-**For users.** A job that keeps running out of memory can fail the jobs beside it. Don't retry it while they run.
+**Tests.** `MemoryTest.aSoundStageOutlivesTheExecutorsThatOtherStagesKill` and `StockProgramsTest.aTaskThatFitsNoHeapFailsItsJobAndKillsNoExecutor`.
 
-**Test.** `known-bugs/run job-out-of-memory-fails-its-neighbours` is expected to fail. [Its folder](../known-bugs/job-out-of-memory-fails-its-neighbours/README.md) has the full description.
+**Considered.** Charging a death to the youngest stage in the executor would fail sound jobs that start beside a guilty one. Running a suspect in an empty executor would make it wait for other jobs' long tasks.
+
+**Cost.** None in a sound job. A job that ends executors in another way, such as `System.exit` in a jar's function, cannot be told from its neighbours. Its deaths still count against them all.

@@ -1,11 +1,13 @@
-# Open: One job with many partitions runs every daemon out of memory, and takes ZooKeeper and the pool down
+# One job with many partitions ran every daemon out of memory
 
-**How it shows.** On four small nodes, a query with two `GROUP BY`s over a million rows runs with `spark.sql.shuffle.partitions=20000`. Within two minutes all four daemons, three of them keepers, throw `OutOfMemoryError`. They stay alive with dead threads. In one run the job never ended, and five minutes later ZooKeeper still did not answer. In another the job could be cancelled, but no driver was ready afterwards and `carpool up` hung. Only `down` and `up` cured that. With 2,000 partitions the job completes. Larger heaps only move the threshold.
+**How it showed.** With `spark.sql.shuffle.partitions=20000` on four small nodes, all daemons threw `OutOfMemoryError` and stayed alive with dead threads. ZooKeeper stopped answering.
 
-**Cause.** A daemon keeps 32 bytes for each piece, even an empty one, and far more while it fetches: `BundleFetcher.verify` and `Inbox.admit` in core/shuffle/src/main/java/carpool/shuffle/worker. A later stage has inputs times shares of them, here 25 million, and nothing bounds that. `Jvm.daemon` in node/src/main/java/carpool/node/Jvm.java lacks `ExitOnOutOfMemoryError`.
+**Cause.** A daemon keeps 32 bytes or more for each piece, even an empty one, and a stage has its inputs times its shares of them. Nothing bounded that. Fetching, listing, scrubbing and recovering a stage each took several times as much again.
 
-**State.** Open. No fix has been tried yet, so none has failed or cost anything.
+**Fix.** Daemons tell the driver how much heap they have for pieces: 60% of what their buffer leaves, as the planner assumes. A stage that could not fit fails before it maps anything, and says what to change (`PieceForecast`).
+That covers every way to ask for partitions. Each daemon also counts the pieces of all the stages that it holds, and refuses more as it does when its disk is full (`PieceBudget`). Small stages have some room beyond that, so large ones cannot stop them.
+Fetched bundles are admitted in batches, and the inbox's log is written and read an entry at a time. A daemon that runs out of heap all the same now exits.
 
-**For users.** About 20,000 partitions on small nodes run the daemons out of memory, and the pool needs a restart. Leave the number to the pool.
+**Tests.** `MemoryTest.aStageWhosePiecesCouldNotFitADaemonFailsBeforeAnyMapRuns` and `PieceBudgetTest`.
 
-**Test.** `known-bugs/run many-partitions-wreck-every-daemon` is expected to fail. [Its folder](../known-bugs/many-partitions-wreck-every-daemon/README.md) has the full description.
+**Cost.** `Pong` has a new field. A stage that would have taken between 60% and all of a daemon's heap is now refused. Stock Spark runs such a job, and Carpool does not: empty pieces still take memory.

@@ -9,6 +9,7 @@ met the limit at about 500,000.
 The planner's limit of 250,000 chunks for a stage is gone. What bounds a stage now is the heaps of the driver and the daemons, which the planner reports.
 
 **Tests.** `ShuffleWorkerTest.aPartitionOfManyInputsIsLocatedInAnswersThatDoNotGrowWithTheStage` and `LargeStageTest.aNewOwnerIsToldOfEveryInputInRequestsThatDoNotGrowWithTheStage`.
-The second takes any size with `-Dcarpool.large.inputs`.
+The second takes any size with `-Dcarpool.large.inputs`. `LargeStageTest.aStageOfTheLargestPlannedTableFitsEveryMessageAndTheDriversPlannedHeap` coordinates the 1.26 million inputs of 60 TB in 28 appends
+against nodes that agree to everything, and `AttemptTest.theChecksumsOfTheLargestPlannedStageReachTheNextDriver` journals their checksums. No real daemon has been run at that size.
 
 **Cost.** Two messages have a new field. A fetch of several pages reserves its disk space page by page, so one that does not fit may keep the pages that did until the stage is dropped.

@@ -1,11 +1,14 @@
-# Open: A task that is too large for a small node is retried on small nodes only, and its job fails
+# A task that was too large for a small node was retried on small nodes only
 
-**How it shows.** A pod has 18 small nodes and two large ones. A job collects each customer's notes, and two customers have a million. With one partition, a large node does the whole job. With the default partitions, one task runs out of heap on 16 small nodes in turn, each time killing that node's executor. Then the job fails: "failed 16 times, last on small16: OutOfMemoryError". No large node was tried. On 600 nodes the first 80 are small, so a task that outgrows a small or mid pair meets the same end.
+**How it showed.** On 18 small nodes and two large ones, one task ran out of heap on 16 small nodes in turn, and its job failed. No large node was tried.
 
-**Cause.** `StageInputs.candidates` (spark/src/main/scala/carpool/spark/driver/StageInputs.scala) lists a partition's holders, its heir, and then all nodes by id, which puts small ones first. `InputState.bestOf` (core/shuffle/src/main/java/carpool/shuffle/tasks/InputState.java) takes the first that has not failed it, and `TaskScheduler` stops at 16 failures. `TaskRDD.blame` does not tell a lack of memory from other faults.
+**Cause.** A lack of memory counted as any other fault of a node. Retries went round the nodes by id, and a chunk was only ever mapped by its holders.
 
-**State.** Open. No fix has been tried yet, so none has failed or cost anything.
+**Fix.** A task now reports that it ran out of heap, and `MemoryRetries` sends its input to a node with the largest heap, which fetches the chunk or the partition.
+If it runs out there too, it reserves such a node, so that no other task of its stage runs beside it. After two such tries the job goes to another pod if one has a larger node.
+Otherwise it fails, and says what to change. A broadcast that is too large for a small executor takes the same path. An input that has lost two executors without a word is tried on the largest nodes first.
 
-**For users.** A task that is too large for a small node is retried only on small nodes, and fails. Use more partitions, or a pod of large nodes.
+**Tests.** `MemoryTest`, which also runs the simulation's seeds with inputs that need a large node.
 
-**Test.** `known-bugs/run task-short-of-memory-never-reaches-a-large-node` is expected to fail. [Its folder](../known-bugs/task-short-of-memory-never-reaches-a-large-node/README.md) has the full description.
+**Cost.** A reserved node runs one task of that stage at a time. Other jobs' tasks still share its heap. A task that may have written rows to a sink is still not run again, here as after any fault.
+A Python worker's memory is outside the heap, and its failures count as the job's own.

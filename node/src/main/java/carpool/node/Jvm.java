@@ -77,6 +77,8 @@ public final class Jvm {
         "-XX:NewSize=4m",
         "-XX:MaxNewSize=32m",
         "-Xmx" + (Limits.daemonHeapBytes(node.memoryBytes()) >> 20) + "m",
+        // Or it would stay a member, and perhaps a keeper, with some of its threads dead.
+        "-XX:+ExitOnOutOfMemoryError",
         // For HeapShrinker.
         "-XX:-ShrinkHeapInSteps",
         "-Xss512k",
@@ -209,7 +211,7 @@ public final class Jvm {
   }
 
   /** What the node's other processes leave of its memory, the driver included if it runs here. */
-  private static long executorHeapBytes(NodeSpec node, String driverUrl) {
+  public static long executorHeapBytes(NodeSpec node, String driverUrl) {
     long left = node.memoryBytes() - Limits.DAEMON_BYTES - Limits.OFF_HEAP_BYTES;
     left -= Limits.OFF_HEAP_BYTES_A_CORE * node.cores();
     left -= Limits.shuffleBufferBytes(node.memoryBytes());

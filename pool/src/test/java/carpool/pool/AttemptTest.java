@@ -49,6 +49,15 @@ class AttemptTest extends OneKeeper {
     assertThat(pool.journal().job("j")).contains(JobRecord.queued(job, "one"));
   }
 
+  /** A stage over 60 TB in 28 appends has so many inputs, and each has a checksum of 16 bytes. */
+  @Test
+  void theChecksumsOfTheLargestPlannedStageReachTheNextDriver() {
+    byte[] checksums = bytes(1, 28 * 44_850 * 16);
+    pool.journal().takeOver(0).decide("stage", checksums);
+
+    assertThat(keepers.connect().journal().takeOver(0).decided("stage")).hasValue(checksums);
+  }
+
   @Test
   void aPodCannotWriteAJobThatWasMovedAndAStaleLeaderCannotMoveItBack() {
     pool.journal().submit(night("one", job));

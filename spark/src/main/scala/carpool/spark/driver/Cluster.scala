@@ -5,7 +5,7 @@ import java.io.IOException
 import scala.concurrent.{ExecutionContext, Future}
 import scala.jdk.CollectionConverters._
 
-import carpool.node.{ExitStatus, MulticastCheck, StoreClient}
+import carpool.node.{ExitStatus, Jvm, MulticastCheck, StoreClient}
 import carpool.pool._
 import carpool.shuffle.health.{Loop, Pod}
 import carpool.spark.Failures
@@ -73,8 +73,25 @@ final class Cluster(val driver: Driver, val podId: Int, val attempt: Attempt) {
       if (spec.has(node)) pod.setDraining(node, !spec.takesWork(node)) else pod.retire(node)
     }
     members = now
+    noteHeaps()
   }
 
+  private def noteHeaps(): Unit = {
+    val url = PinnedCluster.driverUrl(session.sparkContext)
+    val crew = driver.site match {
+      case crew: Crew => Some(crew)
+      case _ => None
+    }
+    for (node <- nodes) {
+      pod.heaps.setBytes(node.id, crew.fold(Jvm.executorHeapBytes(node, url))(_.executorHeapBytes))
+    }
+    val largest = nodes.map(_.memoryBytes).maxOption.getOrElse(0L)
+    pod.heaps.setLargerElsewhere(
+      crew.isEmpty && followed.nodes.asScala.exists(_.memoryBytes > largest)
+    )
+  }
+
+  loop.execute(() => noteHeaps())
   pool.lineup.follow(spec => loop.execute(() => follow(spec)))
   loop.execute(() => driver.home.fold(pod.shareAnExecutor())(node => pod.setHome(node.id)))
 

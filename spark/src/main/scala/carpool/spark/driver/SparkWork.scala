@@ -171,6 +171,8 @@ private final class SparkWork[W, R](
     }
     override def lost(task: Int, reason: String): Unit =
       tasks(task).failed(new StageFailure(Blame.NODE, reason))
+    override def lostWithExecutor(task: Int, reason: String): Unit =
+      tasks(task).failed(new StageFailure(Blame.EXECUTOR, reason))
   }
 
   private def report(task: Task[R], outcome: Outcome[R]): Unit = outcome.failure match {

@@ -8,7 +8,7 @@ import carpool.shuffle.worker.MissingPieceException
 import carpool.spark.Failures
 import carpool.spark.programs.SettingsTurns
 import carpool.spark.scratch.DamagedFileException
-import carpool.spark.task.{BlockSource, RowsWithMemo, TaskNotes}
+import carpool.spark.task.{BlockSource, OutOfHeap, RowsWithMemo, TaskNotes}
 import org.apache.spark.{Partition, SparkContext, TaskContext, TaskKilledException}
 import org.apache.spark.broadcast.Broadcast
 import org.apache.spark.carpool.{
@@ -106,6 +106,7 @@ private object ShippedRDD {
   private def isOurs(failure: Throwable): Boolean = failure match {
     case _: StageFailure | _: MissingPieceException | _: TaskKilledException => true
     case _: DamagedFileException => true
+    case _ if OutOfHeap.hasBrokenAClass(failure) => true
     case _ => failure.isInstanceOf[OutOfMemoryError] || s"$failure".contains("No space left")
   }
 }

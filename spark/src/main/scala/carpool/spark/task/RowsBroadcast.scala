@@ -6,7 +6,10 @@ import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 
 import carpool.pool.UserError
+import carpool.shuffle.health.StageFailure
+import carpool.shuffle.health.StageFailure.Blame
 import carpool.spark.columnar.BlockDecoder
+import org.apache.spark.TaskContext
 import org.apache.spark.broadcast.Broadcast
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
@@ -56,10 +59,11 @@ object RowsBroadcast {
 
   /** Rows that every process must hold may not take a process down, and other jobs with it. */
   def requireSmall(bytes: Long): Unit = if (bytes > MostBytes) {
-    throw new UserError(
-      s"the job broadcasts over ${MostBytes >> 20} MB, too much for a node's memory: " +
-        "remove its BROADCAST hint, or give the join an equality and a MERGE hint"
-    )
+    val message = s"the job broadcasts over ${MostBytes >> 20} MB, too much for a node's memory: " +
+      "remove its BROADCAST hint, or give the join an equality and a MERGE hint"
+    // A task can be tried on a node with more.
+    throw if (TaskContext.get() == null) new UserError(message)
+    else new StageFailure(Blame.MEMORY, message)
   }
 
   def decode(blocks: Array[Byte], schema: StructType): Array[InternalRow] = {

@@ -14,7 +14,6 @@ import carpool.spark.columnar.codebook.Codebook
 import org.apache.spark.{Partition, SparkContext, TaskContext, TaskKilledException}
 import org.apache.spark.scheduler.carpool.Tasks
 import org.apache.spark.internal.Logging
-import org.apache.spark.memory.SparkOutOfMemoryError
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 
@@ -65,7 +64,10 @@ final class TaskRDD[R](
       Iterator(Outcome(None, results.map(_._1), results.map(_._2), cpuNanos, blockSizes))
     } catch {
       case killed: TaskKilledException => throw killed
-      case e @ (_: Exception | _: SparkOutOfMemoryError | _: StackOverflowError) =>
+      case e: Throwable if OutOfHeap.hasBrokenAClass(e) =>
+        // Spark ends the executor for this error, and its daemon starts another.
+        throw new InternalError("a class could not be initialized for lack of memory", e)
+      case e: Throwable if TaskRDD.isSurvivable(e) =>
         TaskRDD.logFailure(split.asInstanceOf[TaskRDD.Inputs], task, e)
         Iterator(Outcome(Some(TaskRDD.blame(e)), Nil))
     } finally {
@@ -87,6 +89,11 @@ object TaskRDD extends Logging {
     logWarning(s"$label node=${LocalNode.of(mine.node).name}: a task failed", failure)
   }
 
+  private def isSurvivable(failure: Throwable): Boolean = failure match {
+    case _: Exception | _: StackOverflowError => true
+    case _ => OutOfHeap.is(failure)
+  }
+
   private def blame(failure: Throwable): StageFailure = {
     Failures
       .causes(failure)
@@ -95,6 +102,8 @@ object TaskRDD extends Logging {
         case e: MissingPieceException => new StageFailure(Blame.INPUT, e.getMessage)
         case e: IOException if s"$e".contains("No space left") =>
           new StageFailure(Blame.DISK, s"$e")
+        case e if Failures.causes(e).exists(OutOfHeap.is) =>
+          new StageFailure(Blame.MEMORY, s"${Failures.causes(e).find(OutOfHeap.is).get}")
         case e @ (_: IOException | _: OutOfMemoryError) => new StageFailure(Blame.NODE, s"$e")
       }
       .getOrElse(new StageFailure(Blame.JOB, Failures.explain(failure)))

@@ -115,6 +115,11 @@ public final class Shuffle {
    * partitions, or fails with a {@link StageFailure}. The stage must have at least one input.
    */
   public CompletableFuture<Void> start() {
+    Optional<StageFailure> refusal = PieceForecast.refusal(pod, plan, inputs.size());
+    if (refusal.isPresent()) {
+      outputs.onFailure(refusal.get());
+      return ready;
+    }
     orFail(
         pod.onLoop(journal.read())
             .thenAccept(known -> known.ifPresent(this::bind))

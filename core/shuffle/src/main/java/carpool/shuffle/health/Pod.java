@@ -58,6 +58,7 @@ public final class Pod {
     boolean isExecutorSilent;
     long ranTaskAtMillis = Long.MIN_VALUE;
     long lagMillis;
+    long pieceBudgetBytes;
     String benchedBecause;
     int failuresInARow;
     long failedAtMillis;
@@ -77,6 +78,7 @@ public final class Pod {
   private volatile boolean isOnOneHost;
 
   private final Meter control = new Meter();
+  private final ExecutorHeaps heaps = new ExecutorHeaps();
   private final PassQueue passQueue = new PassQueue();
   private final TransferLimiter transferLimiter = new TransferLimiter();
   private final PendingTransfers transfers = new PendingTransfers();
@@ -383,6 +385,19 @@ public final class Pod {
 
   public boolean hasMulticast() {
     return hasMulticast;
+  }
+
+  /** How much heap the node's daemon has for lists of pieces, or 0 if it has named no limit. */
+  public long pieceBudgetBytes(int node) {
+    return states.get(node).pieceBudgetBytes;
+  }
+
+  void setPieceBudgetBytes(int node, long bytes) {
+    states.get(node).pieceBudgetBytes = bytes;
+  }
+
+  public ExecutorHeaps heaps() {
+    return heaps;
   }
 
   public PassQueue passQueue() {

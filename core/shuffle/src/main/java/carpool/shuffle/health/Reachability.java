@@ -91,6 +91,7 @@ final class Reachability {
       pod.transferLimiter().recordTraffic(Math.max(0, totalBytes - trafficBytes));
     }
     trafficBytes = totalBytes;
+    pod.setPieceBudgetBytes(node, pong.getPieceBudgetBytes());
     return pong.getKnewDriver();
   }
 

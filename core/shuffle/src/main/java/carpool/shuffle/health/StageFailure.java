@@ -9,6 +9,10 @@ public final class StageFailure extends RuntimeException {
     JOB,
     /** The node, its executor or the way to it. Another node may do. */
     NODE,
+    /** The task's executor ended under it. Any task that ran there may be why, or none. */
+    EXECUTOR,
+    /** The task ran out of heap. A node with more may do. */
+    MEMORY,
     /** The node has no room. Another node may do, and this one should be left alone for a while. */
     DISK,
     /** The task's input was not intact on the node. It can be fetched there again. */

@@ -80,6 +80,7 @@ public final class TaskScheduler<R> {
   private final Map<Task<R>, Attempt> attempts = new LinkedHashMap<>();
   private final StragglerDetector stragglers;
   private final MissingInputTimeout missingInput = new MissingInputTimeout();
+  private final MemoryRetries memory;
   private boolean advancing;
   private boolean willAdvance;
   private boolean ticking;
@@ -91,6 +92,7 @@ public final class TaskScheduler<R> {
     this.outcomes = work.inputs() > Loop.SLICE ? new Backlog(pod.loop()) : pod.loop();
     this.stragglers = new StragglerDetector(pod.sharesAnExecutor());
     this.listener = listener;
+    this.memory = new MemoryRetries(pod, work);
     for (int input = 0; input < work.inputs(); input++) {
       inputs.add(new InputState<>());
       inputs.get(input).runsAlone = work.reruns() != Reruns.FREELY;
@@ -242,6 +244,7 @@ public final class TaskScheduler<R> {
 
   private void settle(int index) {
     inputs.get(index).settled = true;
+    memory.release(index);
     for (Task<R> task : List.copyOf(inputs.get(index).running)) {
       if (task.inputs().stream().allMatch(input -> inputs.get(input).settled)) {
         withdraw(task);
@@ -252,7 +255,7 @@ public final class TaskScheduler<R> {
 
   private Optional<Integer> place(int index) {
     InputState<R> input = inputs.get(index);
-    Optional<Integer> best = input.bestOf(work.candidates(index), pod);
+    Optional<Integer> best = input.bestOf(memory.candidates(index), pod);
     long now = pod.loop().nowMillis();
     if (best.isPresent() || !input.running.isEmpty()) {
       input.strandedSinceMillis = null;
@@ -269,7 +272,28 @@ public final class TaskScheduler<R> {
               .formatted(work.describe(index), nodes));
     }
     return best.filter(
-        node -> input.running.size() < MAX_AT_ONCE_FOR_AN_INPUT && input.mayTry(node, now));
+            node -> input.running.size() < MAX_AT_ONCE_FOR_AN_INPUT && input.mayTry(node, now))
+        .filter(node -> makeRoom(index, node));
+  }
+
+  /**
+   * Says whether the input may start on the node now. If it needs the node to itself, clears it.
+   */
+  private boolean makeRoom(int index, int node) {
+    if (memory.isReservedForAnother(index, node)) {
+      return false;
+    } else if (!memory.needsReservation(index, node)) {
+      return true;
+    } else if (!inputs.get(index).running.isEmpty()) {
+      return false;
+    } else if (!memory.isReservedFor(index, node)) {
+      // Other inputs may have been placed there in this very turn, so it waits for the next tick.
+      memory.reserve(index, node);
+      return false;
+    }
+    List<Task<R>> there = attempts.keySet().stream().filter(task -> task.node() == node).toList();
+    there.stream().filter(it -> it.startedAtMillis() == Task.NOT_STARTED).forEach(this::withdraw);
+    return there.isEmpty();
   }
 
   private void launch(Map<Integer, List<Integer>> inputsByNode) {
@@ -353,11 +377,16 @@ public final class TaskScheduler<R> {
   }
 
   private void count(Task<R> task, StageFailure failure) {
+    boolean isShortage = memory.isShortage(task, failure.blame());
+    boolean isExcused =
+        failure.blame() == Blame.EXECUTOR && !isShortage && memory.excusesExecutorLoss(task);
     if (Set.of(Blame.FINAL, Blame.POD, Blame.IRREPRODUCIBLE).contains(failure.blame())) {
       fail(failure);
     } else if (failure.blame() == Blame.DISK) {
       pod.bench(task.node(), failure.getMessage());
-    } else if (failure.blame() == Blame.NODE) {
+    } else if (isShortage) {
+      memory.recordShortage(task);
+    } else if (failure.blame() == Blame.NODE || failure.blame() == Blame.EXECUTOR && !isExcused) {
       pod.failed(task.node(), failure.getMessage());
     }
     // Any fault of the pool may strike after the task has written some of its rows.
@@ -366,7 +395,8 @@ public final class TaskScheduler<R> {
     }
     for (int index : task.inputs()) {
       InputState<R> input = inputs.get(index);
-      input.failures++;
+      input.failures += isExcused ? 0 : 1;
+      input.runsAlone |= isShortage;
       if (failure.blame() == Blame.DISK) {
         input.fullNodes.add(task.node());
       }
@@ -382,7 +412,11 @@ public final class TaskScheduler<R> {
       // Failures come in bursts, so their retries wait for the tick and are launched together.
       changed.remove(index);
       unplaced.add(index);
-      if (failure.blame() == Blame.JOB && input.jobFailures >= MAX_JOB_FAILURES) {
+      Optional<StageFailure> tooLarge =
+          isShortage ? memory.verdict(index, task.node(), failure.getMessage()) : Optional.empty();
+      if (tooLarge.isPresent()) {
+        fail(tooLarge.get());
+      } else if (failure.blame() == Blame.JOB && input.jobFailures >= MAX_JOB_FAILURES) {
         fail(new StageFailure(Blame.FINAL, failure.getMessage()));
       } else if (failure.blame() == Blame.GONE
           && missingInput.recordFailure(task.node(), pod.loop().nowMillis())) {
@@ -468,7 +502,7 @@ public final class TaskScheduler<R> {
   }
 
   private boolean hasHope(int input) {
-    return work.candidates(input).stream()
+    return memory.candidates(input).stream()
         .anyMatch(node -> pod.isAvailable(node) && inputs.get(input).trusts(node));
   }
 

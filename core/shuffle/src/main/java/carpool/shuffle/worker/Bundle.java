@@ -78,7 +78,9 @@ record Bundle(List<Piece> pieces) {
       }
       Digest checksum = masked(tag, partitions, pieces);
       pieces.replaceAll(piece -> piece.withChecksum(checksum));
-      return pieces.isEmpty() ? Optional.empty() : Optional.of(new Bundle(pieces));
+      return pieces.isEmpty()
+          ? Optional.empty()
+          : Optional.of(new Bundle(new Pieces(input, checksum, Inbox.NAME, pieces)));
     } catch (IOException | MalformedException e) {
       return Optional.empty();
     }

@@ -28,6 +28,9 @@ import java.util.function.BooleanSupplier;
  * bundle, verifies it, and tries the next source for whatever is still not right.
  */
 final class BundleFetcher {
+  /** Pieces count against the daemon's {@link PieceBudget} only once the inbox has them. */
+  private static final int PIECES_AT_ONCE = 100_000;
+
   /** A bundle that is not yet verified. */
   private static final class Item {
     final WantedBundle wanted;
@@ -184,6 +187,10 @@ final class BundleFetcher {
                   .filter(found -> found.checksum().equals(item.checksum));
           if (bundle.isPresent()) {
             right.add(bundle.get());
+            if (right.size() * partitions.size() >= PIECES_AT_ONCE) {
+              store.inbox().admit(partitions, right);
+              right.clear();
+            }
             continue;
           }
           region.forgetAll();

@@ -8,8 +8,13 @@ import carpool.link.Digest;
 import carpool.link.MalformedException;
 import carpool.link.WireReader;
 import carpool.link.WireWriter;
+import carpool.shuffle.protocol.PieceCosts;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -17,6 +22,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +41,8 @@ final class Inbox implements Closeable {
   static final String NAME = "inbox";
 
   private static final int WRITE_BYTES = 256 << 10;
+  private static final int MAX_VARINT_BYTES = 10;
+  private static final int MAX_ENTRY_BYTES = 16 << 20;
 
   /** These partitions of one map output are here. */
   record Received(int input, Digest checksum, List<Integer> partitions) {}
@@ -49,6 +57,7 @@ final class Inbox implements Closeable {
 
   private final Path file;
   private final Path log;
+  private final PieceBudget.Account heap;
   private volatile FileChannel channel;
 
   /** By input, newest first. There is more than one only after damage, or if replicas differ. */
@@ -56,26 +65,34 @@ final class Inbox implements Closeable {
 
   private long end;
 
-  Inbox(Path folder) throws IOException {
+  Inbox(Path folder, PieceBudget.Account heap) throws IOException {
+    this.heap = heap;
     file = folder.resolve(NAME);
     log = folder.resolve("verified");
     channel = FileChannel.open(file, CREATE, WRITE);
     end = channel.size();
-    if (Files.exists(log)) {
-      replay(Files.readAllBytes(log));
-    }
   }
 
-  private void replay(byte[] bytes) throws IOException {
-    int goodBytes = 0;
-    try {
-      for (WireReader in = new WireReader(bytes); in.remaining() > 0; goodBytes = in.position()) {
-        byte[] entry = in.bytes();
-        if (!Digest.of(entry).equals(in.digest())) {
+  /** Reads what an earlier daemon logged, an entry at a time, for the log may exceed the heap. */
+  synchronized void recover() throws IOException {
+    if (Files.notExists(log)) {
+      return;
+    }
+    long goodBytes = 0;
+    try (InputStream in = new BufferedInputStream(Files.newInputStream(log))) {
+      for (long logBytes = Files.size(log); goodBytes < logBytes; ) {
+        in.mark(MAX_VARINT_BYTES);
+        WireReader prefix = new WireReader(in.readNBytes(MAX_VARINT_BYTES));
+        int length = prefix.varint32();
+        in.reset();
+        in.skipNBytes(prefix.position());
+        byte[] entry = in.readNBytes(Math.min(length, MAX_ENTRY_BYTES));
+        if (!Digest.of(entry).equals(new WireReader(in.readNBytes(Digest.BYTES)).digest())) {
           break;
         }
         WireReader fields = new WireReader(entry);
         remember(fields.ints(), fields.list(Piece::read));
+        goodBytes += prefix.position() + length + Digest.BYTES;
       }
     } catch (MalformedException e) {
       // A crash tore the last entry. Its bundle will be pulled again.
@@ -91,6 +108,7 @@ final class Inbox implements Closeable {
   synchronized void recreateIfDeleted() throws IOException {
     if (channel.isOpen() && Files.notExists(file)) {
       FileChannel deleted = channel;
+      pieces().forEach(pieces -> heap.add(-(long) pieces.size() * PieceCosts.RECEIVED_BYTES));
       stored.clear();
       Files.deleteIfExists(log);
       channel = FileChannel.open(file, CREATE, WRITE);
@@ -160,15 +178,16 @@ final class Inbox implements Closeable {
 
   /** Records bundles that are whole. */
   synchronized void admit(List<Integer> partitions, List<Bundle> bundles) throws IOException {
-    WireWriter entries = new WireWriter();
-    for (Bundle bundle : bundles) {
-      List<Piece> pieces = bundle.pieces();
-      remember(partitions, pieces);
-      byte[] entry =
-          new WireWriter().ints(partitions).list(pieces, (out, p) -> p.write(out)).toBytes();
-      entries.bytes(entry).digest(Digest.of(entry));
+    try (OutputStream entries =
+        new BufferedOutputStream(Files.newOutputStream(log, CREATE, APPEND), WRITE_BYTES)) {
+      for (Bundle bundle : bundles) {
+        List<Piece> pieces = bundle.pieces();
+        remember(partitions, pieces);
+        byte[] entry =
+            new WireWriter().ints(partitions).list(pieces, (out, p) -> p.write(out)).toBytes();
+        entries.write(new WireWriter().bytes(entry).digest(Digest.of(entry)).toBytes());
+      }
     }
-    Files.write(log, entries.toBytes(), CREATE, APPEND);
   }
 
   private void remember(List<Integer> partitions, List<Piece> pieces) {
@@ -185,15 +204,17 @@ final class Inbox implements Closeable {
   private void change(Piece piece, Consumer<Map<Integer, Piece>> edit) {
     List<Stored> versions = stored.computeIfAbsent(piece.input(), key -> new ArrayList<>(1));
     Map<Integer, Piece> known = new TreeMap<>();
-    for (Stored before : List.copyOf(versions)) {
+    for (Stored before : versions) {
       if (before.checksum.equals(piece.checksum())) {
-        versions.remove(before);
         for (int i = 0; i < before.partitions.length; i++) {
           known.put(before.partitions[i], before.pieces.get(i));
         }
       }
     }
+    long countBefore = known.size();
     edit.accept(known);
+    heap.add((known.size() - countBefore) * PieceCosts.RECEIVED_BYTES);
+    versions.removeIf(before -> before.checksum.equals(piece.checksum()));
     int[] partitions = known.keySet().stream().mapToInt(Integer::intValue).toArray();
     Pieces pieces = new Pieces(piece.input(), piece.checksum(), NAME, known.values());
     versions.add(0, new Stored(piece.checksum(), partitions, pieces));
@@ -217,11 +238,9 @@ final class Inbox implements Closeable {
         .findFirst();
   }
 
-  synchronized List<Piece> pieces() {
-    return stored.values().stream()
-        .flatMap(List::stream)
-        .flatMap(all -> all.pieces.stream())
-        .toList();
+  /** By map output. */
+  synchronized List<Pieces> pieces() {
+    return stored.values().stream().flatMap(List::stream).map(Stored::pieces).toList();
   }
 
   synchronized void forget(Piece piece) {
@@ -230,11 +249,14 @@ final class Inbox implements Closeable {
 
   synchronized List<Received> received() {
     List<Received> received = new ArrayList<>();
+    // Nearly all have the same partitions, and a list for each would not fit the heap.
+    Map<List<Integer>, List<Integer>> shared = new HashMap<>();
     stored.forEach(
         (input, versions) -> {
           for (Stored version : versions) {
             List<Integer> partitions = Arrays.stream(version.partitions).boxed().toList();
-            received.add(new Received(input, version.checksum, partitions));
+            shared.putIfAbsent(partitions, partitions);
+            received.add(new Received(input, version.checksum, shared.get(partitions)));
           }
         });
     return received;

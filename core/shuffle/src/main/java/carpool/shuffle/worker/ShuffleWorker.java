@@ -84,6 +84,7 @@ public final class ShuffleWorker implements CallHandler, FrameHandler, Closeable
   private final Calls calls;
   private final Frames frames;
   private final DiskBudget budget;
+  private final PieceBudget pieceBudget;
   private final PassBuffers buffers;
   private final Executor diskThreads;
   private final Executor shortlyAfter;
@@ -112,6 +113,7 @@ public final class ShuffleWorker implements CallHandler, FrameHandler, Closeable
         frames,
         budget,
         bufferBytes,
+        PieceBudget.limitFor(Runtime.getRuntime().maxMemory() - bufferBytes),
         diskThreads,
         CompletableFuture.delayedExecutor(
             LAST_FRAMES_MILLIS,
@@ -120,7 +122,11 @@ public final class ShuffleWorker implements CallHandler, FrameHandler, Closeable
         () -> NANOSECONDS.toMillis(System.nanoTime()));
   }
 
-  /** With a clock of the caller's: {@code shortlyAfter} waits {@link #LAST_FRAMES_MILLIS}. */
+  /**
+   * With a clock of the caller's: {@code shortlyAfter} waits {@link #LAST_FRAMES_MILLIS}.
+   *
+   * @param pieceBudgetBytes how much of the heap the lists of pieces may use, or 0 for no limit
+   */
   public ShuffleWorker(
       int self,
       Path folder,
@@ -128,6 +134,7 @@ public final class ShuffleWorker implements CallHandler, FrameHandler, Closeable
       Frames frames,
       DiskBudget budget,
       long bufferBytes,
+      long pieceBudgetBytes,
       Executor diskThreads,
       Executor shortlyAfter,
       LongSupplier clockMillis) {
@@ -137,6 +144,7 @@ public final class ShuffleWorker implements CallHandler, FrameHandler, Closeable
     this.calls = calls;
     this.frames = frames;
     this.budget = budget;
+    this.pieceBudget = new PieceBudget(pieceBudgetBytes);
     this.buffers = new PassBuffers(bufferBytes);
     this.diskThreads = diskThreads;
     this.shortlyAfter = shortlyAfter;
@@ -344,6 +352,7 @@ public final class ShuffleWorker implements CallHandler, FrameHandler, Closeable
       }
     }
     return Pong.newBuilder()
+        .setPieceBudgetBytes(pieceBudget.limitBytes())
         .setKnewDriver(before >= ping.getEpoch())
         .setWireBytes(traffic.frames.bytes() + traffic.twinFrames.bytes() + traffic.pulls.bytes())
         .build();
@@ -388,7 +397,7 @@ public final class ShuffleWorker implements CallHandler, FrameHandler, Closeable
 
   private synchronized StageStore stage(Digest stage) throws IOException {
     if (!stages.containsKey(stage)) {
-      stages.put(stage, new StageStore(folder.resolve(stage.hex()), budget));
+      stages.put(stage, new StageStore(folder.resolve(stage.hex()), budget, pieceBudget));
     }
     return stages.get(stage);
   }

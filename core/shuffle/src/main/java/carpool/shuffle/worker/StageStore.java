@@ -8,6 +8,7 @@ import carpool.link.MalformedException;
 import carpool.link.RefusedException;
 import carpool.shuffle.protocol.ChecksumSum;
 import carpool.shuffle.protocol.DiskBudget;
+import carpool.shuffle.protocol.PieceCosts;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -31,6 +32,7 @@ final class StageStore implements Closeable {
 
   private final Path folder;
   private final DiskBudget budget;
+  private final PieceBudget.Account heap;
   private final Inbox inbox;
 
   /** By input, newest first. There is more than one only if the map is not deterministic. */
@@ -42,11 +44,13 @@ final class StageStore implements Closeable {
   private boolean deleted;
 
   /** Opens the folder with whatever an earlier daemon left in it. */
-  StageStore(Path folder, DiskBudget budget) throws IOException {
+  StageStore(Path folder, DiskBudget budget, PieceBudget pieceBudget) throws IOException {
     this.folder = Files.createDirectories(folder);
     this.budget = budget;
-    this.inbox = new Inbox(folder);
+    this.heap = pieceBudget.new Account();
+    this.inbox = new Inbox(folder, heap);
     try {
+      inbox.recover();
       reserve(inbox.bytes());
       for (Path file : Folders.list(folder)) {
         Matcher name = OUTPUT_NAME.matcher(file.getFileName().toString());
@@ -66,7 +70,7 @@ final class StageStore implements Closeable {
       if (!file.endsWith(output.fileName())) {
         return false;
       }
-      reserve(output.fileBytes());
+      reserve(output);
       add(output);
       return true;
     } catch (MalformedException e) {
@@ -84,10 +88,24 @@ final class StageStore implements Closeable {
 
   synchronized void adopt(Path file, int input) throws IOException {
     MapOutput output = MapOutput.read(file, input);
-    reserve(output.fileBytes());
+    reserve(output);
     Files.move(file, folder.resolve(output.fileName()), ATOMIC_MOVE, REPLACE_EXISTING);
     output(input, output.checksum()).ifPresent(this::remove);
     add(output);
+  }
+
+  private void reserve(MapOutput output) throws IOException {
+    heap.add(heapBytes(output));
+    try {
+      reserve(output.fileBytes());
+    } catch (IOException | RefusedException e) {
+      heap.add(-heapBytes(output));
+      throw e;
+    }
+  }
+
+  private static long heapBytes(MapOutput output) {
+    return (long) output.pieces().size() * PieceCosts.MAPPED_BYTES;
   }
 
   private void add(MapOutput output) {
@@ -98,6 +116,7 @@ final class StageStore implements Closeable {
     if (!deleted && outputs.get(output.input()).remove(output)) {
       reservedBytes -= output.fileBytes();
       budget.release(output.fileBytes());
+      heap.add(-heapBytes(output));
     }
   }
 
@@ -185,10 +204,8 @@ final class StageStore implements Closeable {
           discard(output);
         }
       }
-      for (Piece piece : inbox.pieces()) {
-        if (!piece.isIntact(folder, files)) {
-          discard(piece);
-        }
+      for (Pieces pieces : inbox.pieces()) {
+        pieces.stream().filter(piece -> !piece.isIntact(folder, files)).forEach(this::discard);
       }
     }
   }
@@ -210,6 +227,7 @@ final class StageStore implements Closeable {
 
   synchronized void delete() throws IOException {
     deleted = true;
+    heap.close();
     budget.release(reservedBytes);
     reservedBytes = 0;
     close();

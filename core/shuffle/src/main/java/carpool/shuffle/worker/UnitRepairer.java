@@ -139,6 +139,8 @@ final class UnitRepairer {
         store.inbox().admit(partitions, bundles.subList(at, end));
       }
       bundles.forEach(bundle -> inputs.set(bundle.input()));
+    } catch (RefusedException e) {
+      // Fetching the bundles will meet the same lack of room, and report it to the coordinator.
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

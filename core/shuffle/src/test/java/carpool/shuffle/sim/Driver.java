@@ -66,6 +66,7 @@ final class Driver {
       machine.disk.mapped.forEach(
           output -> mappedBefore.computeIfAbsent(output, key -> new HashSet<>()).add(machine));
     }
+    world.machines.forEach(machine -> pod.heaps().setBytes(machine.id(), machine.heapBytes()));
     pod.setPairs(scenario.pairs());
     pollExecutors();
     program.schedule(START_MILLIS, () -> inJournal(this::readJob).thenAccept(Runnable::run));

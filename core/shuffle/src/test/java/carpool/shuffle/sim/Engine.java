@@ -103,6 +103,10 @@ final class Engine<R> implements Work<R> {
   }
 
   private R runOne(Machine machine, int input) {
+    if (input == 0 && machine.heapBytes() < world.firstInputHeapBytes) {
+      world.shortagesOfMemory++;
+      throw new StageFailure(Blame.MEMORY, "the heap is full");
+    }
     try {
       return body.run(machine, input, read(machine, input));
     } catch (MissingPieceException e) {

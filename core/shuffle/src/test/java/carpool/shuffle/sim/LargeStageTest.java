@@ -41,6 +41,9 @@ class LargeStageTest {
   private static final int PARTITIONS = 8;
   private static final int LATE_MILLIS = 20_000;
 
+  /** The part of what the planner allows a driver that is for the shuffle, and not for Spark. */
+  private static final long PLANNED_BYTES_PER_INPUT = 1_700;
+
   /** It reads as an answer with no fields set, whichever answer is expected. */
   private static final byte[] AGREED = {};
 
@@ -99,6 +102,32 @@ class LargeStageTest {
 
     assertThat(fetchedInputs.cardinality()).isEqualTo(INPUTS);
     assertThat(largestRequestBytes).isLessThan(Calls.MAX_MESSAGE_BYTES / 8);
+  }
+
+  /**
+   * On 600 nodes each large append adds 44,850 chunks, so this is 60 TB in 28 appends. On few nodes
+   * each has more of them, which makes its messages longer.
+   */
+  @Test
+  void aStageOfTheLargestPlannedTableFitsEveryMessageAndTheDriversPlannedHeap() {
+    int inputs = 28 * 44_850;
+    long[] pieceBytes = LongStream.range(0, PARTITIONS).map(partition -> 1_000).toArray();
+    long heapBytesBefore = liveHeapBytes();
+    Shuffle shuffle = shuffle(inputs, i -> new MapReport(i, new Digest(0, i), pieceBytes));
+
+    await(shuffle.start()).join();
+    fetchedInputs.clear();
+    await(shuffle.deliver((shuffle.owner(0) + 1) % NODES, List.of(0))).join();
+
+    assertThat(liveHeapBytes() - heapBytesBefore).isLessThan(PLANNED_BYTES_PER_INPUT * inputs);
+    assertThat(shuffle.bytes(0)).isEqualTo(1_000L * inputs);
+    assertThat(fetchedInputs.cardinality()).isEqualTo(inputs);
+    assertThat(largestRequestBytes).isLessThan(Calls.MAX_MESSAGE_BYTES / 2);
+  }
+
+  private static long liveHeapBytes() {
+    System.gc();
+    return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
   }
 
   /** With larger properties and a log of the collector, this measures what the planner assumes. */

@@ -36,6 +36,9 @@ final class Machine {
 
   boolean hasBeenToldToSend;
 
+  /** From its next start on. With 0 there is no limit. */
+  long pieceBudgetBytes;
+
   private final World world;
   private final long[] coreFreeAtMillis;
   private Program program;
@@ -60,6 +63,11 @@ final class Machine {
 
   int id() {
     return spec.member().node();
+  }
+
+  /** Its executor has a gigabyte for each core. */
+  long heapBytes() {
+    return (long) spec.member().capacity() << 30;
   }
 
   Program program() {
@@ -92,6 +100,7 @@ final class Machine {
             world.network.framesOf(life),
             disk,
             world.scenario.bufferBytes(),
+            pieceBudgetBytes,
             life,
             action -> life.schedule(ShuffleWorker.LAST_FRAMES_MILLIS, action),
             life::nowMillis);

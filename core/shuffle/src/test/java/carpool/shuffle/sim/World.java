@@ -32,6 +32,11 @@ final class World {
   final List<Driver> drivers = new ArrayList<>();
   final List<Fault> struck = new ArrayList<>();
 
+  /** The heap that the first input of each stage needs. */
+  long firstInputHeapBytes;
+
+  int shortagesOfMemory;
+
   private long driverHeardAtMillis;
 
   private World(Scenario scenario, FileSystem disks) {
@@ -64,6 +69,21 @@ final class World {
     } catch (IOException | RuntimeException | StackOverflowError | AssertionError e) {
       String faults = scenario.strikes() + " " + scenario.job();
       throw new AssertionError("seed %d: %s%n  %s".formatted(scenario.seed(), e, faults), e);
+    }
+  }
+
+  /** Only the two largest nodes and their equals can run them, so one may still be lost. */
+  void makeFirstInputsLarge() {
+    firstInputHeapBytes =
+        machines.stream().map(Machine::heapBytes).sorted().toList().get(machines.size() - 2);
+  }
+
+  /** Starts every daemon again, with so much heap for its lists of pieces. */
+  void limitPieces(long bytes) {
+    for (Machine machine : machines) {
+      machine.pieceBudgetBytes = bytes;
+      machine.crash();
+      machine.restart();
     }
   }
 

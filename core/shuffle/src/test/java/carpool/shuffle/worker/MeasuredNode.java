@@ -87,6 +87,7 @@ public final class MeasuredNode {
             new Link(),
             new Unlimited(),
             bufferBytes,
+            0,
             task -> loop.execute(continuing(task)),
             task -> loop.schedule(ShuffleWorker.LAST_FRAMES_MILLIS, continuing(task)),
             loop::nowMillis);

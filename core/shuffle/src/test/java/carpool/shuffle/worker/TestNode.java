@@ -56,6 +56,10 @@ final class TestNode implements Closeable {
   private long freeBytes;
 
   TestNode(int self, Path folder, long diskBytes, Calls calls) {
+    this(self, folder, diskBytes, 0, calls);
+  }
+
+  TestNode(int self, Path folder, long diskBytes, long pieceBudgetBytes, Calls calls) {
     this.folder = folder;
     this.freeBytes = diskBytes;
     this.exchange =
@@ -66,6 +70,7 @@ final class TestNode implements Closeable {
             new Recorder(),
             new Budget(),
             BUFFER_BYTES,
+            pieceBudgetBytes,
             Runnable::run,
             Runnable::run,
             () -> 0);

@@ -27,6 +27,9 @@ trait Pins {
 
   /** The task was launched and will give no result. Spark does not try it again. */
   def lost(task: Int, reason: String): Unit
+
+  /** Like [[lost]], where the reason is that the task's executor has ended. */
+  def lostWithExecutor(task: Int, reason: String): Unit = lost(task, reason)
 }
 
 /**

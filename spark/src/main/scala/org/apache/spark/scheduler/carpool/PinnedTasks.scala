@@ -3,7 +3,7 @@ package org.apache.spark.scheduler.carpool
 import scala.annotation.tailrec
 import scala.collection.mutable
 
-import org.apache.spark.TaskFailedReason
+import org.apache.spark.{ExecutorLostFailure, TaskFailedReason}
 import org.apache.spark.TaskState.TaskState
 import org.apache.spark.scheduler._
 
@@ -78,7 +78,9 @@ private class PinnedTasks(
   }
 
   override def handleFailedTask(id: Long, state: TaskState, reason: TaskFailedReason): Unit = {
-    pins.lost(taskInfos(id).index, reason.toErrorString.linesIterator.next())
+    val (index, words) = (taskInfos(id).index, reason.toErrorString.linesIterator.next())
+    if (reason.isInstanceOf[ExecutorLostFailure]) pins.lostWithExecutor(index, words)
+    else pins.lost(index, words)
     super.handleFailedTask(id, state, reason)
   }
 }

@@ -1,0 +1,73 @@
+package carpool.shuffle.worker;
+
+import carpool.link.RefusedException;
+import carpool.shuffle.protocol.DiskBudget;
+import carpool.shuffle.protocol.PieceCosts;
+
+/**
+ * The part of a daemon's heap that the lists of all its stages' pieces may take. A stage that would
+ * exceed it is refused as if the disk were full, so that the daemon lives on. Thread-safe.
+ */
+final class PieceBudget {
+  /** The rest of a heap is for new objects, and for the collector to work in. */
+  private static final double USABLE_SHARE = 0.6;
+
+  /**
+   * Stages that take under 1/64 of the limit may exceed it by 1/8, so large ones can't stop them.
+   */
+  private static final int SMALL_STAGE_DIVISOR = 64;
+
+  private static final int HEADROOM_DIVISOR = 8;
+
+  private final long limitBytes;
+  private long usedBytes;
+
+  /**
+   * @param limitBytes 0 for no limit
+   */
+  PieceBudget(long limitBytes) {
+    this.limitBytes = limitBytes;
+  }
+
+  /** The limit for a process with so much heap beside its buffers. */
+  static long limitFor(long heapBytes) {
+    return Math.max(1, (long) (heapBytes * USABLE_SHARE));
+  }
+
+  long limitBytes() {
+    return limitBytes;
+  }
+
+  /** What one stage has taken. */
+  final class Account {
+    private long bytes;
+    private boolean isClosed;
+
+    /** Takes so many bytes more, or gives some back if the number is negative. */
+    void add(long moreBytes) {
+      synchronized (PieceBudget.this) {
+        if (isClosed) {
+          return;
+        }
+        boolean isSmall = bytes + moreBytes <= limitBytes / SMALL_STAGE_DIVISOR;
+        long allowedBytes = limitBytes + (isSmall ? limitBytes / HEADROOM_DIVISOR : 0);
+        if (limitBytes > 0 && moreBytes > 0 && usedBytes + moreBytes > allowedBytes) {
+          String message =
+              "the lists of its stages' pieces fill the %d MB that a daemon has for them. Run fewer"
+                  + " such jobs at once, or make them smaller. %s";
+          throw new RefusedException(
+              DiskBudget.FULL, message.formatted(limitBytes >> 20, PieceCosts.ADVICE));
+        }
+        bytes += moreBytes;
+        usedBytes += moreBytes;
+      }
+    }
+
+    void close() {
+      synchronized (PieceBudget.this) {
+        add(-bytes);
+        isClosed = true;
+      }
+    }
+  }
+}
