@@ -1,11 +1,13 @@
-# Open: Draining the driver's node kills the programs that started during the drain, half way through their writes
+# Draining the driver's node killed the programs that had started meanwhile
 
-**How it shows.** While one program runs, drain the node that has the driver. The drain waits for that program. Meanwhile a second one starts, as the next job of a night would, and appends to a table. When the first ends, the drain exits 0 at once. The second fails with "its driver or its node was lost, and it was not started again", with one of its two writes done. No node had failed. It should have run elsewhere, or been waited for.
+**How it showed.** One program ran while the driver's node was drained, and a second started. When the first ended, the node left the pool, and the second failed half way through its writes.
 
-**Cause.** `Drain.awaitWriters` (cli/src/main/java/carpool/cli/change/Drain.java) waits only for the jobs that it saw at first: "Those that start later know better." But programs are children of the driver, which stays on the draining node and goes on starting them. `Daemon.retire` then ends it. `PodCandidacy` (node/src/main/java/carpool/node/PodCandidacy.java) does not look at draining either.
+**Cause.** A drain waits for the jobs that it sees at first. But programs are children of the driver, which stayed on the draining node and went on starting them. A sibling: a drain or an `add` that changed the failure domains, by leaving one rack or bringing the second, restarted every driver at once.
 
-**State.** Open. No fix has been tried yet, so none has failed or cost anything.
+**Fix.** `ProgramPlaces` starts no program on a draining node. The program waits until the journal has the outcomes of those that are running, and a notebook's earlier queries have ended. The driver then gives up its seat. A draining node does not stand for election. A driver learns of new failure domains while it runs, and restarts only for `carpool racks`, which is refused while jobs run.
 
-**For users.** Draining the driver's node fails a program that started during the drain. Drain between nights.
+**What was tried or rejected.** Moving the driver as soon as the drain begins would end notebooks' running queries. Holding programs back until the node has left would stop them for as long as its data takes to move.
 
-**Test.** `known-bugs/run drain-kills-a-program-that-started-meanwhile` is expected to fail. [Its folder](../known-bugs/drain-kills-a-program-that-started-meanwhile/README.md) has the full description.
+**Test.** `DrainedDriverTest` drains the driver's node, the last of its rack, between the starts of two programs. `SupervisorTest.aDrainingNodeKeepsItsDriverButStartsNoOther`.
+
+**Cost.** During such a drain the pod's new programs wait for its running ones, and then for a new driver. A pod whose other nodes are all down gets no new driver until the drain is called off. Each program's start reads the list of nodes from ZooKeeper.

@@ -1,11 +1,11 @@
-# Open: If one node cannot start, `up` stops all the others again, so one bad disk keeps the whole pool down
+# One bad disk kept `up` from starting any node
 
-**How it shows.** A pool of four nodes on one host is down. The disk of one node, which is no keeper, has become read-only. `carpool up` exits 1 with a bare `java.io.IOException` and leaves nothing running. `get` then says "Start it with `carpool up`". The node cannot be drained or replaced either, since those need a running pool. The three sound nodes should have kept running, with a message about the fourth.
+**How it showed.** With the pool down and one node's disk read-only, `up` failed with a bare `IOException` and stopped the sound nodes again.
 
-**Cause.** `Startup.run` (cli/src/main/java/carpool/cli/host/Startup.java) treats any node's failure as the pool's, and its `finally` kills every node that it started. It carries on without nodes only if they are on other machines.
+**Cause.** `Startup` took any node's failure for the pool's. So did its limit of five minutes, even if one node was only still fetching its copies.
 
-**State.** Open. No fix has been tried yet, so none has failed or cost anything.
+**Fix.** For a pool that has run before, `up` names each node that cannot start, with the reason, and succeeds once the rest take jobs. After five minutes it leaves everything running if any pod takes jobs. `--force-quorum` passes over a keeper whose folder cannot be written, and `up` suggests that option when a failed keeper leaves ZooKeeper without a quorum. A node that finds the wrong catalog still stops them all, since the others may not be able to tell.
 
-**For users.** If one node's disk is read-only, `up` starts no node. Start the others with `carpool node`.
+**Test.** `PoolLifeTest.upCarriesOnWithoutANodeThatCannotStart`. No test waits out the five minutes.
 
-**Test.** `known-bugs/run one-bad-disk-keeps-up-from-starting-any-node` is expected to fail. [Its folder](../known-bugs/one-bad-disk-keeps-up-from-starting-any-node/README.md) has the full description.
+**Cost.** `up` can exit with 0 while a node is down, so a script that needs every node should ask `carpool status`. A daemon that refuses the catalog exits with 78.

@@ -1,11 +1,13 @@
-# Open: `up` on a full disk leaves a daemon that `down` cannot stop, and the pool then never starts
+# `up` on a full disk left a daemon that `down` missed
 
-**How it shows.** The pool is down and its disk is full. `up` fails with a bare `java.io.IOException: No space left on device`. Make room. `down` exits 0, but one daemon still runs. From then on `up` fails with "small1 is already running: stop it first with `carpool down`", which does not help. Someone has to find the process and kill it by hand.
+**How it showed.** `up` failed on a full disk. `down` then exited with 0, but one daemon still ran, and every later `up` failed with "already running".
 
-**Cause.** `ProcessGroup.start` (cli/src/main/java/carpool/cli/host/ProcessGroup.java) starts the process first and writes `run/NAME.pid` afterwards. If that write fails, the process is in no list, and neither `Startup.run` nor `down` knows of it.
+**Cause.** `ProcessGroup` started a process first, and recorded it in `run/` afterwards. A failed write, or the death of `up` in between, left it in no list.
 
-**State.** Open. No fix has been tried yet, so none has failed or cost anything.
+**Fix.** The process is held back until its record is written, and ends if its parent closes the pipe first. If `run/` is lost, `RunningDaemons` finds the pool's daemons by their main class and working folder, for `up`, `down`, `status` and `rotate-secret` alike.
 
-**For users.** `up` on a full disk can leave a daemon that `down` misses. Make room, and kill that process.
+**What was tried or rejected.** Killing the child when the write fails would not cover the death of `up`. The holder of `daemon.lock` may be another pool's daemon, if two pools name one folder.
 
-**Test.** `known-bugs/run up-on-a-full-disk-leaves-a-daemon-that-down-misses` is expected to fail. [Its folder](../known-bugs/up-on-a-full-disk-leaves-a-daemon-that-down-misses/README.md) has the full description.
+**Test.** `ProcessGroupTest.aProcessThatCannotBeRecordedNeverRuns` and `LocalPoolTest.aDaemonWhoseRecordIsLostIsFoundAndStoppedByItsOwnPoolAlone`.
+
+**Cost.** A command that finds a node down lists the host's processes once.

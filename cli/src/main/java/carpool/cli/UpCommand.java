@@ -20,6 +20,7 @@ import carpool.pool.PoolSpec;
 import carpool.pool.UserError;
 import carpool.pool.security.SecretRotation;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Optional;
 import picocli.CommandLine.Command;
@@ -116,10 +117,14 @@ final class UpCommand extends PoolCommand {
       if (forceQuorum) {
         spec.keepers().stream()
             .filter(id -> local.isHere(spec.node(id)))
-            .forEach(id -> Keeper.allowColdStart(spec, id));
+            .forEach(id -> allowColdStart(spec, id, progress));
       }
       try (var permission = acceptCatalog ? local.acceptCatalog() : null) {
-        int started = new Startup(local, progress).run();
+        Startup startup =
+            isNew
+                ? Startup.ofNewNodes(local, spec.nodes(), progress)
+                : Startup.ofExistingPool(local, progress);
+        int started = startup.run();
         if (!local.hasMulticast()) {
           progress.print(PoolStatus.NO_MULTICAST);
         }
@@ -140,6 +145,17 @@ final class UpCommand extends PoolCommand {
         }
         throw failure;
       }
+    }
+  }
+
+  /** The keeper that is lost may be one of this host's. */
+  private static void allowColdStart(PoolSpec spec, int keeper, Progress progress) {
+    try {
+      Keeper.allowColdStart(spec, keeper);
+    } catch (UncheckedIOException e) {
+      progress.print(
+          "--force-quorum leaves out %s, whose folder cannot be written (%s)."
+              .formatted(spec.node(keeper).name(), e.getCause().getMessage()));
     }
   }
 

@@ -9,6 +9,7 @@ import carpool.pool.Pool;
 import carpool.pool.PoolSpec;
 import carpool.pool.SparkSite;
 import carpool.pool.UserError;
+import carpool.pool.WrongCatalogException;
 import carpool.pool.security.PrivateFolders;
 import carpool.pool.security.SecretRotation;
 import java.io.IOException;
@@ -35,7 +36,7 @@ public final class Daemon {
       start(args, resources, console);
     } catch (UserError | IOException e) {
       console.println("carpool: " + (e instanceof UserError ? e.getMessage() : e));
-      System.exit(1);
+      System.exit(statusFor(e));
     } catch (RuntimeException e) {
       e.printStackTrace(console);
       System.exit(1);
@@ -92,7 +93,11 @@ public final class Daemon {
   private static void refuse(UserError why, PrintStream console) {
     LoggerFactory.getLogger(Daemon.class).error("this node stops: {}", why.getMessage());
     console.println("carpool: " + why.getMessage());
-    System.exit(1);
+    System.exit(statusFor(why));
+  }
+
+  private static int statusFor(Exception failure) {
+    return failure instanceof WrongCatalogException ? ExitStatus.WRONG_CATALOG : 1;
   }
 
   /** With 0, so that no service manager starts it again. */

@@ -4,6 +4,7 @@ import carpool.pool.Marks;
 import carpool.pool.NodeSpec;
 import carpool.pool.PoolSpec;
 import java.io.IOException;
+import java.util.function.BooleanSupplier;
 import java.util.function.ToIntFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +36,7 @@ final class DriverSupervisor {
   }
 
   private final Candidacy candidacy;
+  private final BooleanSupplier takesWork;
   private final Coroner coroner;
   private final Child.Launcher launcher;
   private boolean standing;
@@ -43,8 +45,16 @@ final class DriverSupervisor {
   private int failures;
   private Child child;
 
+  /**
+   * @param takesWork false while the node is draining. It then starts no driver. It must not block.
+   */
   DriverSupervisor(
-      Candidacy candidacy, long delayMillis, Child.Launcher launcher, Coroner coroner) {
+      Candidacy candidacy,
+      long delayMillis,
+      BooleanSupplier takesWork,
+      Child.Launcher launcher,
+      Coroner coroner) {
+    this.takesWork = takesWork;
     this.coroner = coroner;
     this.candidacy = candidacy;
     this.waitMillis = delayMillis;
@@ -67,6 +77,10 @@ final class DriverSupervisor {
   }
 
   void tick(long elapsedMillis) {
+    if (child == null && !takesWork.getAsBoolean()) {
+      stop();
+      return;
+    }
     if (!standing) {
       waitMillis -= elapsedMillis;
       if (waitMillis <= 0) {

@@ -84,6 +84,7 @@ final class Supervision implements AutoCloseable {
         new DriverSupervisor(
             candidacy,
             delayMillis,
+            () -> !(self instanceof NodeSpec node) || pool.spec().takesWork(node.id()),
             () -> new Child(driverCommand, Jvm.driverTemp(self), driverLog),
             (pid, strikes) -> noteDeath(pool, Marks.driver(self, pid), strikes));
     executor =

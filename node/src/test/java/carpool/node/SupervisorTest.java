@@ -23,6 +23,7 @@ class SupervisorTest {
   private final List<Child> children = new ArrayList<>();
   private final List<Integer> strikes = new ArrayList<>();
   private final Seat seat = new Seat();
+  private boolean takesWork = true;
 
   private static final class Seat implements Candidacy {
     boolean standing;
@@ -99,6 +100,26 @@ class SupervisorTest {
     assertThat(strikes).isEmpty();
   }
 
+  @Test
+  void aDrainingNodeKeepsItsDriverButStartsNoOther() {
+    DriverSupervisor supervisor = leading(RUNS);
+    supervisor.tick(0);
+    takesWork = false;
+    supervisor.tick(0);
+    assertThat(seat.standing).isTrue();
+    assertThat(children).noneMatch(Child::hasExited);
+
+    children.forEach(Child::kill);
+    untilItsDriverHasEnded(supervisor);
+    supervisor.tick(DriverSupervisor.REST_MILLIS);
+    assertThat(seat.standing).isFalse();
+    assertThat(children).hasSize(1);
+
+    takesWork = true;
+    supervisor.tick(0);
+    assertThat(seat.standing).isTrue();
+  }
+
   private void untilItsDriverHasEnded(DriverSupervisor supervisor) {
     supervisor.tick(0);
     Eventually.holds(() -> assertThat(children).allMatch(Child::hasExited));
@@ -158,7 +179,11 @@ class SupervisorTest {
 
   private DriverSupervisor supervisor(long delayMillis, String script) {
     return new DriverSupervisor(
-        seat, delayMillis, () -> launch(script), (pid, count) -> strikes.add(count));
+        seat,
+        delayMillis,
+        () -> takesWork,
+        () -> launch(script),
+        (pid, count) -> strikes.add(count));
   }
 
   private DriverSupervisor leading(String script) {

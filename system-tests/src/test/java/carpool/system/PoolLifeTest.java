@@ -7,6 +7,8 @@ import carpool.system.harness.Outcome;
 import carpool.system.harness.Parcels;
 import carpool.system.harness.TestNode;
 import carpool.system.harness.TestPool;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -64,6 +66,27 @@ class PoolLifeTest {
     pool.oracle().assertAnswers(pool.get("kept"), Parcels.job("parcels"));
     pool.run(2, pool.job("later", "SELECT count(*) AS n FROM parcels"));
     pool.oracle().assertAnswers(pool.get("later"), "SELECT count(*) FROM parcels");
+  }
+
+  @Test
+  void upCarriesOnWithoutANodeThatCannotStart() throws IOException {
+    TestNode broken =
+        pool.nodes().stream().filter(node -> !node.isKeeper()).findAny().orElseThrow();
+    pool.carpool("down").succeeds();
+
+    // Without the first, its daemon cannot be started. Without the second, it ends at once.
+    for (String name : List.of("logs/daemon.out", "daemon.lock")) {
+      Path unwritable = broken.folder().root().resolve(name);
+      Files.delete(unwritable);
+      Files.createDirectory(unwritable);
+      try {
+        assertThat(pool.carpool("up").succeeds().err()).contains(broken.name() + " did not start");
+      } finally {
+        Files.delete(unwritable);
+      }
+      assertThat(pool.nodes()).filteredOn(node -> node.state().equals("up")).hasSize(3);
+      pool.oracle().assertAnswers(pool.get("kept"), Parcels.job("parcels"));
+    }
   }
 
   @Test

@@ -73,7 +73,7 @@ final class Drain {
 
   /**
    * A job or load that is under way may read the node's chunks, or have files on it that it has yet
-   * to commit. Those that start later know better.
+   * to commit. Those that start later know better, and no program starts on a draining node.
    */
   private void awaitWriters() throws InterruptedException {
     Set<String> writers = writers();

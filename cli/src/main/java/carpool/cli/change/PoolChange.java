@@ -166,7 +166,7 @@ public final class PoolChange implements AutoCloseable {
     wanted.requireSame(node);
     if (node.isOnLoopback()) {
       try (var lock = local.lock()) {
-        new Startup(local, List.of(node), progress).run();
+        Startup.ofNewNodes(local, List.of(node), progress).run();
       }
     } else {
       awaitRemote(node);

@@ -29,11 +29,13 @@ import java.util.stream.Stream;
 /** The part of a pool that is on this host: its folder, its processes and its link. */
 public final class LocalPool {
   private final Path dir;
+  private final RunningDaemons daemons;
   private final List<Path> created = new ArrayList<>();
 
   /** The folder need not exist. Every spelling of its path gives the same {@link #dir}. */
   public LocalPool(Path dir) throws IOException {
     this.dir = dir.toFile().getCanonicalFile().toPath();
+    daemons = new RunningDaemons(this.dir);
   }
 
   public Path dir() {
@@ -69,7 +71,12 @@ public final class LocalPool {
   }
 
   public ProcessGroup group(NodeSpec node) {
-    return new ProcessGroup(dir, "node-" + node.name());
+    return groupOfDaemon("node-" + node.name(), String.valueOf(node.id()));
+  }
+
+  private ProcessGroup groupOfDaemon(String name, String lastArgument) {
+    return new ProcessGroup(
+        dir, name, () -> Optional.ofNullable(daemons.byLastArgument().get(lastArgument)));
   }
 
   public List<Crew> crews() {
@@ -77,7 +84,7 @@ public final class LocalPool {
   }
 
   public ProcessGroup group(Crew crew) {
-    return new ProcessGroup(dir, crew.name());
+    return groupOfDaemon(crew.name(), crew.name());
   }
 
   public boolean isHere(NodeSpec node) {
@@ -259,6 +266,10 @@ public final class LocalPool {
   /** Ends every process of the pool on this host, and its link. It needs no pool.json. */
   public void stop() throws IOException, InterruptedException {
     requireOwnProcesses();
-    ProcessGroup.kill(ProcessGroup.recorded(dir));
+    List<ProcessGroup> groups = new ArrayList<>(ProcessGroup.recorded(dir));
+    for (ProcessStat daemon : new RunningDaemons(dir).byLastArgument().values()) {
+      groups.add(new ProcessGroup(dir, "daemon-" + daemon.pid(), () -> Optional.of(daemon)));
+    }
+    ProcessGroup.kill(groups);
   }
 }

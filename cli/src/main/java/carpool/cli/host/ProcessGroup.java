@@ -1,9 +1,10 @@
 package carpool.cli.host;
 
 import carpool.pool.UserError;
-import java.io.File;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -12,6 +13,8 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -25,11 +28,24 @@ public final class ProcessGroup {
   private static final String SUFFIX = ".pid";
   private static final Duration KILL_PATIENCE = Duration.ofSeconds(60);
 
+  /** Becomes its arguments once it reads a line, and ends if its input is closed first. */
+  private static final List<String> HELD_BACK =
+      List.of("setsid", "sh", "-c", "read -r line && exec \"$@\" </dev/null", "sh");
+
   private final Path poolDir;
   private final Path pidFile;
+  private final Supplier<Optional<ProcessStat>> unrecorded;
 
   ProcessGroup(Path poolDir, String name) {
+    this(poolDir, name, Optional::empty);
+  }
+
+  /**
+   * @param unrecorded finds the leader if its record was lost
+   */
+  ProcessGroup(Path poolDir, String name, Supplier<Optional<ProcessStat>> unrecorded) {
     this.poolDir = poolDir;
+    this.unrecorded = unrecorded;
     this.pidFile = runDir(poolDir).resolve(name + SUFFIX);
   }
 
@@ -50,18 +66,34 @@ public final class ProcessGroup {
     }
   }
 
-  /** Starts the command as the leader of a new session, so that no terminal's signals reach it. */
+  /**
+   * Starts the command as the leader of a new session, so that no terminal's signals reach it. It
+   * runs only once it is recorded, so neither a full disk nor our own death leaves an orphan.
+   */
   Process start(ProcessBuilder builder) throws IOException {
     // Our child is no group leader, so setsid needs no fork, and its pid is the group's id.
-    builder.command(Stream.concat(Stream.of("setsid"), builder.command().stream()).toList());
+    builder.command(Stream.concat(HELD_BACK.stream(), builder.command().stream()).toList());
     Files.createDirectories(pidFile.getParent());
-    Process leader =
-        builder.directory(poolDir.toFile()).redirectInput(new File("/dev/null")).start();
+    Process leader = builder.directory(poolDir.toFile()).redirectInput(Redirect.PIPE).start();
+    try (OutputStream release = leader.getOutputStream()) {
+      record(leader);
+      release.write('\n');
+    }
+    return leader;
+  }
+
+  private void record(Process leader) {
     long startTicks = ProcessStat.of(leader.pid()).map(ProcessStat::startTicks).orElse(0L);
     Path draft = pidFile.resolveSibling(pidFile.getFileName() + ".new");
-    Files.writeString(draft, leader.pid() + " " + startTicks + " " + bootId() + "\n");
-    Files.move(draft, pidFile, StandardCopyOption.ATOMIC_MOVE);
-    return leader;
+    try {
+      Files.writeString(draft, leader.pid() + " " + startTicks + " " + bootId() + "\n");
+      Files.move(draft, pidFile, StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException e) {
+      throw new UserError(
+          "cannot write %s (%s). Make room on that disk, or mend it."
+              .formatted(pidFile, e.getMessage()),
+          e);
+    }
   }
 
   /** The group's id, which is its leader's, as long as the leader runs. */
@@ -132,11 +164,19 @@ public final class ProcessGroup {
   }
 
   private Optional<ProcessStat> leader() {
-    return started()
-        .flatMap(s -> ProcessStat.of(s.pid()).filter(s::is).filter(ProcessStat::isAlive));
+    return started().flatMap(Started::running);
   }
 
   private Optional<Started> started() {
+    Optional<Started> recorded = readRecord();
+    Predicate<Started> runs = it -> it.running().isPresent();
+    return recorded
+        .filter(runs)
+        .or(() -> unrecorded.get().map(p -> new Started(p.pid(), p.startTicks())).filter(runs))
+        .or(() -> recorded);
+  }
+
+  private Optional<Started> readRecord() {
     try {
       String[] words = Files.readString(pidFile).strip().split(" ");
       return words.length == 3 && words[2].equals(bootId())
@@ -156,6 +196,10 @@ public final class ProcessGroup {
   private record Started(long pid, long startTicks) {
     boolean is(ProcessStat process) {
       return process.pid() == pid && process.startTicks() == startTicks;
+    }
+
+    Optional<ProcessStat> running() {
+      return ProcessStat.of(pid).filter(this::is).filter(ProcessStat::isAlive);
     }
   }
 }

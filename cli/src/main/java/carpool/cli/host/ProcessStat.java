@@ -39,6 +39,19 @@ public record ProcessStat(long pid, char state, long group, int threads, long st
     return read(pid, "cmdline").orElse("").contains('\0' + argument + '\0');
   }
 
+  List<String> arguments() {
+    return List.of(read(pid, "cmdline").orElse("").split("\0"));
+  }
+
+  /** Compares the folders themselves, since a path may mean another in the process's mounts. */
+  boolean worksIn(Path folder) {
+    try {
+      return Files.isSameFile(Path.of("/proc", Long.toString(pid), "cwd"), folder);
+    } catch (IOException goneOrNotOurs) {
+      return false;
+    }
+  }
+
   Optional<Path> workingDirectory() {
     try {
       return Optional.of(Files.readSymbolicLink(Path.of("/proc", Long.toString(pid), "cwd")));

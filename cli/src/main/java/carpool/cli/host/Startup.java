@@ -1,6 +1,7 @@
 package carpool.cli.host;
 
 import carpool.cli.text.Progress;
+import carpool.node.ExitStatus;
 import carpool.node.StoreClient;
 import carpool.node.StoreStats;
 import carpool.pool.Crew;
@@ -14,6 +15,7 @@ import carpool.pool.UnavailableException;
 import carpool.pool.UserError;
 import carpool.pool.WrongCatalogException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -27,6 +29,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
@@ -42,6 +45,9 @@ public final class Startup {
 
   /** Another machine may be gone for good, and this one's nodes must start all the same. */
   private static final Duration PATIENCE_WITH_OTHER_MACHINES = Duration.ofSeconds(30);
+
+  /** How long the other keepers get to make a quorum, once one has failed to start. */
+  private static final Duration PATIENCE_WITHOUT_A_KEEPER = Duration.ofSeconds(60);
 
   /** A small pool starts all at once, whatever its host. */
   private static final int STARTS_AT_ONCE =
@@ -62,7 +68,9 @@ public final class Startup {
   private final LocalPool local;
   private final PoolSpec spec;
   private final List<NodeSpec> wanted;
+  private final boolean needsEveryNode;
   private final Progress progress;
+  private final Map<NodeSpec, String> failures = new ConcurrentHashMap<>();
   private final Queue<NodeSpec> waiting = new ArrayDeque<>();
   private final Map<Integer, Deadline> starting = new HashMap<>();
   private final Set<Integer> present = ConcurrentHashMap.newKeySet();
@@ -70,17 +78,26 @@ public final class Startup {
   private final List<ProcessGroup> startedCrews = new ArrayList<>();
   private final Deadline otherMachines = Deadline.after(PATIENCE_WITH_OTHER_MACHINES);
   private boolean crewsAreStarted;
+  private Deadline forQuorum;
+  private volatile boolean takesJobs;
   private volatile String awaited = QUORUM;
   private volatile WrongCatalogException wrongCatalog;
   private volatile List<NodeSpec> absent = List.of();
 
-  public Startup(LocalPool local, Progress progress) {
-    this(local, local.spec().nodes(), progress);
+  /** For a pool that has run before. It carries on without the nodes that cannot start. */
+  public static Startup ofExistingPool(LocalPool local, Progress progress) {
+    return new Startup(local, local.spec().nodes(), false, progress);
   }
 
-  /** For these nodes alone: any others that are down stay so. */
-  public Startup(LocalPool local, List<NodeSpec> wanted, Progress progress) {
+  /** For nodes that are new, each of which must start. Any others that are down stay so. */
+  public static Startup ofNewNodes(LocalPool local, List<NodeSpec> nodes, Progress progress) {
+    return new Startup(local, nodes, true, progress);
+  }
+
+  private Startup(
+      LocalPool local, List<NodeSpec> wanted, boolean needsEveryNode, Progress progress) {
     this.wanted = wanted;
+    this.needsEveryNode = needsEveryNode;
     this.local = local;
     this.spec = local.spec();
     this.progress = progress;
@@ -112,7 +129,15 @@ public final class Startup {
         }
         checkDaemons();
         startMore();
+        checkQuorum();
         if (deadline.hasPassed()) {
+          if (takesJobs && !needsEveryNode) {
+            progress.print(
+                "No longer waiting for "
+                    + awaited
+                    + ". `carpool status` shows when the whole pool is up.");
+            break;
+          }
           throw new UserError(
               "gave up waiting for %s after %d minutes. Look in each node's logs, such as %s."
                   .formatted(awaited, PATIENCE.toMinutes(), wanted.get(0).logs()));
@@ -122,8 +147,10 @@ public final class Startup {
       }
       checkDaemons();
       ready = true;
-      if (!absent.isEmpty()) {
-        progress.print("Carrying on without " + names(absent) + ", on other machines.");
+      failed().forEach(node -> progress.print("Carrying on, although " + failure(node)));
+      List<NodeSpec> elsewhere = absent.stream().filter(node -> !local.isHere(node)).toList();
+      if (!elsewhere.isEmpty()) {
+        progress.print("Carrying on without " + names(elsewhere) + ", on other machines.");
       }
       return started.size();
     } finally {
@@ -150,10 +177,19 @@ public final class Startup {
     starting.values().removeIf(Deadline::hasPassed);
     while (!waiting.isEmpty() && starting.size() < STARTS_AT_ONCE) {
       NodeSpec node = waiting.remove();
-      new NodeFolder(node).requireOwn(spec);
-      DurableFiles.createFolder(node.logs());
-      started.put(node, local.start(node, Redirect.to(output(node).toFile())));
-      starting.put(node.id(), Deadline.after(LONGEST_START));
+      try {
+        new NodeFolder(node).requireOwn(spec);
+        DurableFiles.createFolder(node.logs());
+        started.put(node, local.start(node, Redirect.to(output(node).toFile())));
+        starting.put(node.id(), Deadline.after(LONGEST_START));
+      } catch (UserError e) {
+        noteFailure(node, e.getMessage());
+      } catch (IOException | UncheckedIOException e) {
+        noteFailure(
+            node,
+            "its folder %s cannot be used (%s)."
+                .formatted(node.dir(), Objects.requireNonNullElse(e.getCause(), e).getMessage()));
+      }
     }
     if (!crewsAreStarted && waiting.size() <= NODES_LEFT_AT_CREWS_START) {
       for (Crew crew : local.crews()) {
@@ -165,25 +201,75 @@ public final class Startup {
     }
   }
 
-  private void checkDaemons() throws IOException {
-    for (var daemon : started.entrySet()) {
-      if (!daemon.getValue().isAlive()) {
-        NodeSpec node = daemon.getKey();
+  private void checkDaemons() throws IOException, InterruptedException {
+    for (NodeSpec node : List.copyOf(started.keySet())) {
+      Process daemon = started.get(node);
+      if (!daemon.isAlive()) {
         String reason =
-            new String(Files.readAllBytes(output(node)), StandardCharsets.UTF_8)
-                .lines()
-                .filter(line -> line.startsWith(USER_ERROR_PREFIX))
-                .map(line -> line.substring(USER_ERROR_PREFIX.length()))
-                .findFirst()
+            lastWords(node)
                 .orElse(
-                    "it ended with status "
-                        + daemon.getValue().exitValue()
-                        + ". Look in "
-                        + node.logs()
-                        + ".");
-        throw new UserError("node " + node.name() + " did not start: " + reason);
+                    "it ended with status %d. Look in %s."
+                        .formatted(daemon.exitValue(), node.logs()));
+        // Other nodes may not be able to tell, and would delete what that catalog does not list.
+        if (daemon.exitValue() == ExitStatus.WRONG_CATALOG) {
+          failures.put(node, reason);
+          throw new UserError(failure(node));
+        }
+        local.stop(List.of(node));
+        started.remove(node);
+        starting.remove(node.id());
+        noteFailure(node, reason);
       }
     }
+  }
+
+  private static Optional<String> lastWords(NodeSpec node) {
+    try {
+      return new String(Files.readAllBytes(output(node)), StandardCharsets.UTF_8)
+          .lines()
+          .filter(line -> line.startsWith(USER_ERROR_PREFIX))
+          .map(line -> line.substring(USER_ERROR_PREFIX.length()))
+          .findFirst();
+    } catch (IOException unreadable) {
+      return Optional.empty();
+    }
+  }
+
+  /**
+   * @throws UserError if the pool cannot do without the node, or no other is left on this host
+   */
+  private void noteFailure(NodeSpec node, String reason) {
+    failures.put(node, reason);
+    if (needsEveryNode || wanted.stream().filter(local::isHere).allMatch(failures::containsKey)) {
+      throw new UserError(failure(node));
+    }
+    if (spec.keepers().contains(node.id())) {
+      forQuorum = Deadline.after(PATIENCE_WITHOUT_A_KEEPER);
+    }
+  }
+
+  private void checkQuorum() {
+    List<NodeSpec> keepers =
+        failed().stream().filter(node -> spec.keepers().contains(node.id())).toList();
+    if (keepers.isEmpty() || !QUORUM.equals(awaited)) {
+      return;
+    }
+    if (2 * keepers.size() >= spec.keepers().size()) {
+      throw new UserError(failure(keepers.get(0)));
+    }
+    if (forQuorum.hasPassed()) {
+      throw new UserError(
+          failure(keepers.get(0))
+              + " It is a keeper, and after a full stop ZooKeeper needs all of them. If its disk is lost for good, run `carpool up --force-quorum`.");
+    }
+  }
+
+  private List<NodeSpec> failed() {
+    return wanted.stream().filter(failures::containsKey).toList();
+  }
+
+  private String failure(NodeSpec node) {
+    return "node " + node.name() + " did not start: " + failures.get(node);
   }
 
   private void awaitReady() {
@@ -195,6 +281,7 @@ public final class Startup {
         try {
           awaited = missing(Roll.of(pool), stores).orElse(null);
         } catch (UnavailableException noQuorum) {
+          takesJobs = false;
           awaited = QUORUM;
         }
       }
@@ -211,11 +298,6 @@ public final class Startup {
     unconfirmed.removeAll(present);
     present.addAll(caughtUp(unconfirmed, stores));
     absent = wanted.stream().filter(node -> !present.contains(node.id())).toList();
-    List<NodeSpec> needed =
-        absent.stream().filter(node -> local.isHere(node) || !otherMachines.hasPassed()).toList();
-    if (!needed.isEmpty()) {
-      return Optional.of(names(needed));
-    }
     Predicate<Integer> isReady =
         pod ->
             Optional.ofNullable(roll.driversByPod().get(pod))
@@ -228,6 +310,16 @@ public final class Startup {
             .map(NodeSpec::pod)
             .distinct()
             .toList();
+    takesJobs = pods.stream().anyMatch(isReady);
+    List<NodeSpec> needed =
+        absent.stream()
+            .filter(
+                node ->
+                    local.isHere(node) ? !failures.containsKey(node) : !otherMachines.hasPassed())
+            .toList();
+    if (!needed.isEmpty()) {
+      return Optional.of(names(needed));
+    }
     return !pods.isEmpty() && pods.stream().allMatch(isReady)
         ? Optional.empty()
         : Optional.of("the drivers and their executors");

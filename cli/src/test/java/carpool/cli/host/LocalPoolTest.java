@@ -3,6 +3,7 @@ package carpool.cli.host;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import carpool.node.Daemon;
 import carpool.pool.NodeFolder;
 import carpool.pool.NodeSpec;
 import carpool.pool.PoolSpec;
@@ -98,6 +99,30 @@ class LocalPoolTest {
       pool("moved").stop();
       assertThat(daemon.waitFor()).isNotZero();
     } finally {
+      daemon.destroyForcibly();
+    }
+  }
+
+  @Test
+  void aDaemonWhoseRecordIsLostIsFoundAndStoppedByItsOwnPoolAlone() throws Exception {
+    NodeSpec node = pool("pool").create(spec(dir.resolve("pool/nodes"))).node(0);
+    pool("other").create(spec(dir.resolve("other/nodes")));
+    var command =
+        new ProcessBuilder(
+            "sh", "-c", "echo; sleep 600; :", Daemon.class.getName(), dir + "/pool", "0");
+    Process daemon = pool("pool").group(node).start(command);
+    try {
+      daemon.inputReader().readLine();
+      Folders.delete(dir.resolve("pool/run"));
+
+      assertThat(pool("pool").group(node).id()).contains(daemon.pid());
+      assertThat(pool("other").hasRunningNodes()).isFalse();
+      pool("other").stop();
+      assertThat(daemon.isAlive()).isTrue();
+      pool("pool").stop();
+      assertThat(ProcessStat.all()).noneMatch(p -> p.isAlive() && p.group() == daemon.pid());
+    } finally {
+      daemon.descendants().forEach(ProcessHandle::destroyForcibly);
       daemon.destroyForcibly();
     }
   }

@@ -1,6 +1,7 @@
 package carpool.cli.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -43,6 +44,25 @@ class ProcessGroupTest {
     } finally {
       stranger.destroyForcibly();
     }
+  }
+
+  @Test
+  void aProcessThatCannotBeRecordedNeverRuns() throws Exception {
+    Files.createDirectories(pool.resolve("run"));
+    Files.createSymbolicLink(pool.resolve("run/node.pid.new"), Path.of("/dev/full"));
+    var command = new ProcessBuilder("sh", "-c", "touch ran");
+
+    Throwable failure = catchThrowable(() -> new ProcessGroup(pool, "node").start(command));
+
+    while (ProcessHandle.current().children().anyMatch(this::worksInThePool)) {
+      Thread.sleep(10);
+    }
+    assertThat(pool.resolve("ran")).doesNotExist();
+    assertThat(failure).hasMessageContainingAll("node.pid", "Make room");
+  }
+
+  private boolean worksInThePool(ProcessHandle process) {
+    return Path.of("/proc/" + process.pid() + "/cwd/run/node.pid.new").toFile().exists();
   }
 
   private static void backdate(Path pidFile) throws IOException {

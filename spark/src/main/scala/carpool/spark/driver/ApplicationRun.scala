@@ -2,8 +2,8 @@ package carpool.spark.driver
 
 import java.io.IOException
 import java.util.UUID
-import java.util.concurrent.Semaphore
 
+import scala.concurrent.Promise
 import scala.jdk.CollectionConverters._
 import scala.util.Using
 
@@ -30,6 +30,7 @@ private final class ApplicationRun(
   private val tries = new ProgramTries(cluster)
   private val tryId = UUID.randomUUID.toString.replace("-", "")
   private val mandate = cluster.attempt.mandate(name, tryId)
+  private val ended = Promise[Unit]()
   @volatile private var earlierWrites = WriteLog.EMPTY
 
   /** With its files where they are when its process starts. From then on a drain waits for it. */
@@ -70,21 +71,35 @@ private final class ApplicationRun(
     s"it was started again, as it is restartable, after it had written:\n${earlierWrites.describe}"
   }
 
+  /** It is called once the journal has the outcome. Until then the driver must stay. */
+  override def deleteData(): Unit = {
+    ended.trySuccess(())
+    super.deleteData()
+  }
+
   override protected def work(): Output = {
     tries.awaitEarlierTry(record)(requireWanted())
-    obstacle = Some("behind other applications")
-    ApplicationRun.places.acquire()
+    def waiting(reason: String): Unit = {
+      requireWanted()
+      obstacle = Some(reason)
+    }
     try {
-      requireWanted() // It may have been cancelled while it waited.
-      obstacle = None
-      runProcess()
+      cluster.driver.programPlaces.run(
+        ApplicationSpec.isServer(record.job),
+        ended.future,
+        waiting
+      ) {
+        requireWanted() // It may have been cancelled while it waited.
+        obstacle = None
+        runProcess()
+      }
     } catch {
       case fault @ (_: NodeFault | _: IOException) if !output.isCompleted =>
         throw new StageFailure(
           if (anotherNodeMayDo) Blame.HOME else Blame.POD,
           Failures.explain(fault)
         )
-    } finally ApplicationRun.places.release()
+    }
     val written = desk.output
     written.withFiles((written.files.asScala ++ store(desk.transcript.standardOutput)).asJava)
   }
@@ -109,10 +124,4 @@ private final class ApplicationRun(
   private def store(printed: Array[Byte]): Option[StoredFile] = Option.when(printed.nonEmpty) {
     Using.resource(new Uploader(cluster.pool))(_.uploadForJob(ApplicationSpec.PRINTED, printed))
   }
-}
-
-private object ApplicationRun {
-
-  /** Each is a JVM and perhaps a Python process, beside the driver. */
-  private val places = new Semaphore(4, true)
 }

@@ -61,8 +61,8 @@ final class Cluster(val driver: Driver, val podId: Int, val attempt: Attempt) {
     new Pod.Node(node.member, node.name, followed.failureDomain(node.id))
 
   private def follow(spec: PoolSpec): Unit = {
-    // A pod learns each node's failure domain once, and would go on placing copies by the old ones.
-    if (spec.hasOtherFailureDomainsThan(followed)) {
+    // Nodes that change their racks change their partners too. No job is running then.
+    if (followed.nodes.asScala.exists(old => spec.node(old.id).rack != old.rack)) {
       Cluster.abandon(new UnavailableException("the pool's racks have changed", null))
     }
     followed = spec
@@ -72,6 +72,7 @@ final class Cluster(val driver: Driver, val podId: Int, val attempt: Attempt) {
     pod.membersAndNeighbours.forEach { node =>
       if (spec.has(node)) pod.setDraining(node, !spec.takesWork(node)) else pod.retire(node)
     }
+    pod.setFailureDomains(spec.failureDomain(_))
     members = now
     noteHeaps()
   }

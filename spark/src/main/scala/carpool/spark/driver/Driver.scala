@@ -27,6 +27,7 @@ final class Driver(
   private val threads = ExecutionContext.fromExecutor(Executors.newCachedThreadPool())
 
   private[driver] val turns = new Turns
+  private[driver] val programPlaces = new ProgramPlaces(this)
   val store = new StoreClient(calls)
 
   /** The node that it runs on, unless it is a crew's. */

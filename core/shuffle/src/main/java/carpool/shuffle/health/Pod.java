@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -49,7 +50,7 @@ public final class Pod {
   public record Node(Member member, String name, String host) {}
 
   private static final class State {
-    Node node;
+    volatile Node node;
     volatile boolean isMember;
     volatile boolean hasRetired;
     boolean isDraining;
@@ -175,6 +176,14 @@ public final class Pod {
       summarize();
       states.get(node.member.node()).reachability.beat();
     }
+  }
+
+  /** They change for all nodes when a pool gains its second rack, or is left with one. */
+  public void setFailureDomains(IntFunction<String> domainOf) {
+    states.forEach(
+        (id, state) ->
+            state.node = new Node(state.node.member, state.node.name, domainOf.apply(id)));
+    summarize();
   }
 
   /** A node that drains is given only the work that no other can do, and no copies. */
