@@ -22,7 +22,8 @@ class DrainedDriverTest {
       nodes = [
         { name = 'a', class = 'small', host = 'a', rack = 'kept' },
         { name = 'b', class = 'small', host = 'b', rack = 'kept' },
-        { name = 'leaver', class = 'mid', host = 'c', rack = 'given-up' },
+        { name = 'c', class = 'small', host = 'c', rack = 'kept' },
+        { name = 'leaver', class = 'mid', host = 'd', rack = 'given-up' },
       ]
       """;
 
@@ -45,6 +46,7 @@ class DrainedDriverTest {
     Meanwhile.await("the first program", () -> first.isDone() || hasBegun("first"));
     var drain = inBackground("drain", "leaver");
     Meanwhile.await("the drain to begin", () -> drain.isDone() || statusHas("draining"));
+    assertThat(drain.getNow(null)).as("the drain, which must wait for the first program").isNull();
     var second = run("second");
     Meanwhile.await(
         "the second program to reach the driver",
