@@ -8,6 +8,7 @@ import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -221,7 +222,8 @@ public final class Keeper implements Closeable {
       }
       // A lone keeper has nobody to copy from, and an empty catalog would disown every blob.
       if (spec.keepers().size() == 1) {
-        throw loneKeeperFailed("cannot be read (" + e + ")", e);
+        throw loneKeeperFailed(
+            "cannot be read (" + Objects.requireNonNullElse(e.getCause(), e) + ")", e);
       }
       LOG.warn("keeper {} cannot read its data, and will copy the others'", node.id(), e);
       folder.setAside();

@@ -1,5 +1,6 @@
 package carpool.pool;
 
+import carpool.pool.zookeeper.LogEnd;
 import carpool.pool.zookeeper.LogFraming;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -60,6 +61,10 @@ final class KeeperFolder {
     for (Path folder : new Path[] {files, data, root, root.getParent()}) {
       DurableFiles.sync(folder);
     }
+  }
+
+  LogEnd logEnd() {
+    return new LogEnd(files.resolve("end-of-log"));
   }
 
   /** Repairs what can be repaired in the logs. */

@@ -2,6 +2,7 @@ package carpool.pool;
 
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.concurrent.ConcurrentHashMap;
@@ -17,6 +18,7 @@ import org.apache.zookeeper.server.util.ZxidUtils;
  */
 final class KeeperLog extends FileTxnSnapLog {
   private final KeeperFolder folder;
+  private final boolean isAlone;
   private volatile long appendedZxid;
   private final AtomicLong durableZxid = new AtomicLong();
   private volatile long truncatedAtZxid;
@@ -24,9 +26,10 @@ final class KeeperLog extends FileTxnSnapLog {
   private volatile boolean failed;
   private volatile boolean newFile = true;
 
-  KeeperLog(KeeperFolder folder) throws IOException {
+  KeeperLog(KeeperFolder folder, boolean isAlone) throws IOException {
     super(folder.data().toFile(), folder.data().toFile());
     this.folder = folder;
+    this.isAlone = isAlone;
   }
 
   /** The last write appended since this log was opened, committed or not. */
@@ -67,6 +70,11 @@ final class KeeperLog extends FileTxnSnapLog {
         throw new IOException(
             "the log has lost transaction 0x%x"
                 .formatted(missing == null ? truncatedAtZxid : missing));
+      }
+      folder.logEnd().requireReachedBy(restored);
+      // Among several keepers a leader may cut a log short, and the others know how far it went.
+      if (!isAlone && Files.deleteIfExists(folder.logEnd().file())) {
+        folder.sync();
       }
       durableZxid.set(restored);
       isWhole = true;
@@ -114,7 +122,10 @@ final class KeeperLog extends FileTxnSnapLog {
         folder.sync();
         newFile = false;
       }
-      durableZxid.accumulateAndGet(appendedZxid, Math::max);
+      long durable = durableZxid.accumulateAndGet(appendedZxid, Math::max);
+      if (isAlone) {
+        folder.logEnd().write(durable);
+      }
     } catch (IOException e) {
       failed = true;
       throw e;

@@ -118,7 +118,7 @@ final class Peer extends QuorumPeer {
 
   /** Reads the member's disk and opens no port. Damaged data may cause any exception. */
   static Peer load(PoolSpec spec, NodeSpec node, KeeperFolder folder) throws IOException {
-    KeeperLog log = new KeeperLog(folder);
+    KeeperLog log = new KeeperLog(folder, spec.keepers().size() == 1);
     try {
       Peer peer = new Peer(spec, node, folder, log);
       peer.getLastLoggedZxid();

@@ -186,6 +186,29 @@ class KeeperTest {
   }
 
   @Test
+  void aLoneKeeperWhoseLogHasLostItsEndDoesNotServeUnasked(@TempDir Path dir) throws Exception {
+    keepers.close();
+    keepers = new LocalKeepers(dir, 1).startAll();
+    keepers.connect().catalog().commit(table("earlier", 1));
+    keepers.connect().catalog().commit(confirmed);
+    keepers.closeClients();
+    keepers.stopAll();
+    damageRecordOf("/tables/confirmed", 0, LogDamage.CUT_SHORT);
+
+    keepers.start(0);
+    await(
+        "a decision", () -> keepers.keeper(0).isServing() || keepers.keeper(0).refusal().isDone());
+    assertThat(keepers.keeper(0).isServing()).isFalse();
+    String advice = keepers.keeper(0).refusal().get().getMessage();
+
+    keepers.stop(0);
+    Files.delete(Path.of(advice.replaceFirst(".*delete (\\S+)\\).*", "$1")));
+    assertThat(keepers.startAll().connect().catalog().tables())
+        .map(Table::name)
+        .containsExactly("earlier");
+  }
+
+  @Test
   void anotherPoolsLogIsRefusedHoweverFarItGoes(@TempDir Path trialDir) throws Exception {
     keepers.connect().catalog().commit(confirmed);
     for (int id : keepers.spec.keepers()) {
