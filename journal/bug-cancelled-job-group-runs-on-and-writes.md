@@ -1,11 +1,12 @@
-# Open: `cancelJobGroup` does nothing, so a cancelled write runs to its end and saves its files
+# `cancelJobGroup` did nothing
 
-**How it shows.** A script runs a slow write in a thread, under `setJobGroup`. Its watchdog calls `cancelJobGroup` with 30 s to go. The call returns without complaint, the write runs on, and its files appear. In stock PySpark the thread's action fails at once. If the action is stuck on a service that never answers, the script's own time limit cannot end it, and it holds one of the driver's four places for the night. `statusTracker().getJobIdsForGroup` is empty too.
+**How it showed.** A script's watchdog cancelled the group of a slow write. The write ran to its end and saved its files.
 
-**Cause.** `Internals.divert` in spark/src/main/scala/org/apache/spark/carpool/Internals.scala runs each action inside `submitJob`, so Spark's scheduler never knows of it. The scheduler's cancelling methods are not overridden.
+**Cause.** Actions run on the pool, so Spark's scheduler in the program never knew of them.
 
-**State.** Open. No fix has been tried yet, so none has failed or cost anything.
+**Fix.** Each action, write and broadcast is a `RunningAction`, with its thread's group and tags. `CancellingScheduler` passes every way of cancelling jobs on to those, and the host [stops their stages](bug-interrupted-notebook-query-holds-its-cores.md).
+Listeners and the status tracker see each as a job with no stages. `carpool reference` honours a cancellation too.
 
-**For users.** `cancelJobGroup` does nothing, so the write that it was meant to stop is made. Use `carpool cancel`.
+**Test.** `ProgramWritesTest.aCancelledActionSavesNothingAndItsEarlierStagesStop`.
 
-**Test.** `known-bugs/run cancelled-job-group-runs-on-and-writes` is expected to fail. [Its folder](../known-bugs/cancelled-job-group-runs-on-and-writes/README.md) has the full description.
+**Cost.** None. Two differences from Spark remain. An asynchronous action blocks, so it can be cancelled only by its group or tag. In a classic session `interruptTag` cancels its queries but does not return their ids.

@@ -1,11 +1,11 @@
-# Open: A cancelled job's trial maps go on running, and later jobs wait behind them
+# A cancelled job's trial maps went on running
 
-**How it shows.** On a slow link, a streaming job with a stuck mapper starts with `--coding auto`, so two chunks are mapped on trial. `carpool cancel` returns, and the job is `cancelled`. Both mappers still run 20 s later. A query that took 2 s before has then not ended after 60 s, while `status` shows every node up and nothing else running. With `--coding 1`, which has no trial, cancel kills the mappers. A trial maps each chunk three times and retries failures, so a slow job holds these cores for a long time.
+**How it showed.** A streaming job with a stuck mapper was cancelled during its trial. The mappers ran on, and later jobs waited behind them.
 
-**Cause.** `SamplingRun.run` in core/shuffle/src/main/java/carpool/shuffle/tasks/SamplingRun.java keeps no handle on its `TaskScheduler`. `StageRun.cancel` in spark/src/main/scala/carpool/spark/driver/StageRun.scala stops only the shuffle, which does not exist yet.
+**Cause.** `StageRun.cancel` stopped only the shuffle, which did not exist yet. Nothing had a handle on a sampling run.
 
-**State.** Open. No fix has been tried yet, so none has failed or cost anything.
+**Fix.** A `SamplingRun` stops when its future completes. A cancelled stage fails at once, which stops its trial or its codebook's sample through `Sampling`, and starts no further one.
 
-**For users.** A cancelled job's trial maps run on. Give `--coding`, which needs no trial.
+**Test.** `WrongBytesTest.cancellingAJobEndsTheMapsOfItsTrial`, and `LongTaskTest.aSamplingRunThatIsCancelledGivesUpItsCores`.
 
-**Test.** `known-bugs/run cancelled-job-keeps-its-trial-running` is expected to fail. [Its folder](../known-bugs/cancelled-job-keeps-its-trial-running/README.md) has the full description.
+**Cost.** None.

@@ -1,11 +1,14 @@
-# Open: A cancelled query keeps computing, and every later job waits behind it
+# A cancelled query kept computing, and later jobs waited behind it
 
-**How it shows.** A self-join of 200,000 rows on `levenshtein(a, b) < 3` is started and then cancelled. The job is `cancelled` at once, but its tasks keep their cores: the executors use 182 more CPU seconds in the next 90 s. A query that took 3 s before has not ended by then, and `status` shows every node up. Nothing tells the operator which executors to restart.
+**How it showed.** A self-join on `levenshtein` was cancelled. Its tasks kept their cores, and a query of 3 s had not ended after 90 s.
 
-**Cause.** `PinnedTasks.killTasksOn` in spark/src/main/scala/org/apache/spark/scheduler/carpool/PinnedTasks.scala only sets the task's flag. `BlockSource.batches` in spark/src/main/scala/carpool/spark/task/BlockScanExec.scala looks at it once for each block, and one block can mean hours of joining. Nothing follows up on a task that was killed and does not end, and the scheduler no longer knows of it.
+**Cause.** A kill only sets a flag, which a task looks at once for each block. Nothing followed up on a task that did not end. A withdrawn task was not even killed while its stage had other tasks on that node.
 
-**State.** Open. No fix has been tried yet, so none has failed or cost anything.
+**Fix.** Each withdrawn task is killed at once. `TaskReaper` interrupts its thread after 5 s, and replaces its executor after 20 s, counting only the time in which the node answers. The executor's other tasks are preempted: they run again, and
+nothing counts against their inputs or their node. The executor stays while it runs a task with side effects, or one that has been preempted twice. That is decided under the scheduler's lock, so no such task can start meanwhile.
 
-**For users.** A cancelled query can keep its cores, so later jobs wait. Restart the busy nodes.
+**Rejected.** Spark's own task reaper, which ends an executor whatever else it runs. That would fail a neighbour's JDBC write.
 
-**Test.** `known-bugs/run cancelled-query-holds-its-cores` is expected to fail. [Its folder](../known-bugs/cancelled-query-holds-its-cores/README.md) has the full description.
+**Test.** `ProgramWritesTest.aTaskThatIgnoresItsKillEndsWithItsExecutorButNotWhileItsNeighbourWrites`, and `LongTaskTest.aTaskIsPreemptedTwiceAtMostAndThatIsNoFailure`.
+
+**Cost.** Preempted tasks lose their progress, and the new executor is cold. That can also follow from a speculative copy that lost and is slow to stop.

@@ -1,11 +1,12 @@
-# Open: A notebook's interrupted query goes on running, and the night's jobs wait behind it
+# A notebook's interrupted query went on running
 
-**How it shows.** A notebook runs a `groupBy` over a slow function, and calls `spark.interruptAll()`. The cell ends at once, but the function is still being called 20 s later, with over an hour of rows to go. Closing the session does not stop it. A small SQL job then has not ended after 45 s. The same function with no shuffle after it stops at the interrupt. The only cure is to cancel `connect`, which ends everybody's sessions.
+**How it showed.** After `interruptAll()`, the function in a query's first stage was still being called, and other jobs waited behind it.
 
-**Cause.** `Actions.run` in spark/src/main/scala/carpool/spark/app/Actions.scala releases only the action's last stage when its thread is interrupted. The stages before it stay in `Actions.recent`, so they stay claimed, and `StageRuns.release` in spark/src/main/scala/carpool/spark/driver/StageRuns.scala never cancels them.
+**Cause.** An action that ended early released only its last stage. The earlier ones stayed claimed for later queries, and a claimed stage was never cancelled.
 
-**State.** Open. No fix has been tried yet, so none has failed or cost anything.
+**Fix.** `StageRuns.forAction` counts the running actions that wait for each stage. When the last of them is cancelled or fails, an unfinished stage is cancelled. A later action starts it again and reuses its map outputs.
+A thread that is interrupted sends `Request.Cancel`, and still waits for the answer, because a write may have finished meanwhile. This covers actions, writes, broadcasts and subqueries.
 
-**For users.** A notebook's interrupted query runs on. `carpool cancel connect` stops it, and ends every session.
+**Test.** `ProgramWritesTest.aCancelledActionSavesNothingAndItsEarlierStagesStop` cancels by a tag, as Spark Connect does, and then runs the same query to its end.
 
-**Test.** `known-bugs/run interrupted-notebook-query-holds-its-cores` is expected to fail. [Its folder](../known-bugs/interrupted-notebook-query-holds-its-cores/README.md) has the full description.
+**Cost.** A program that catches a failure and tries again must finish the stages that were stopped.

@@ -1,11 +1,11 @@
-# Open: A streaming job never ends if its script leaves a child with a session and an environment of its own
+# A streaming job never ended if its script left a detached child
 
-**How it shows.** A Python mapper starts a service with `subprocess.Popen(..., env={...}, start_new_session=True, stdout=DEVNULL)`, copies its two lines and exits with 0. The job stays running for as long as the service lives, and holds its core. Neither the limit of 20 seconds nor that of 10 minutes applies, because the script itself has ended.
+**How it showed.** A mapper started a service with a session and an environment of its own, and exited. The job ran for as long as the service lived.
 
-**Cause.** The service still holds the script's stderr. `complete` in `spark/src/main/scala/carpool/spark/stream/ScriptRun.scala` joins the thread that drains it, without a limit. `watch` loops on `ProcessTree.killStrays`, which finds strays only by the variable `SCRIPT_RUN_ID`, and the service does not have that. The loop does not look for a cancellation either.
+**Cause.** The service held the script's stderr, which the task read to its end. Strays were found only by a variable in their environment.
 
-**State.** Open. No fix has been tried yet, so none has failed or cost anything.
+**Fix.** `ProcessTree` also kills a process that is younger than the script and holds the script's end of its stdin or stderr. If one cannot be killed, `ScriptRun` leaves those two pipes after 20 s. No output is lost by that, since only the relay writes to the pipe of stdout.
 
-**For users.** A streaming job waits for a child that its script has started with a session and an environment of its own. Redirect that child's stderr too.
+**Test.** `StreamTest.aDaemonWithAnEnvironmentOfItsOwnIsFoundByThePipeThatItHolds`. No test has a child of another user.
 
-**Test.** `known-bugs/run streaming-job-hangs-on-a-detached-child` is expected to fail. [Its folder](../known-bugs/streaming-job-hangs-on-a-detached-child/README.md) has the full description.
+**Cost.** A script's input is written by another thread, 64 KB at a time. A child that cannot be killed keeps a thread of the executor until it ends.

@@ -1,11 +1,12 @@
-# Open: One sick node hangs a job for ever if it gets a trial map, or a task of any small stage
+# A stuck task of a small stage was awaited for ever
 
-**How it shows.** A PySpark function blocks on one node of four, as on a hung mount, and is quick on the others. Every chunk has three holders. With `--coding 3` the job goes on without that node, and completes in 28 s. With the default, `auto`, the sick node gets one of the two trial maps. After 90 s the job has not started its first stage, though the other holders are idle. No timer is running that could end the wait.
+**How it showed.** A function blocked on one node of four. That node got one of the two trial maps, and the job never started its first stage.
 
-**Cause.** `StragglerDetector.expectedMillis` in core/shuffle/src/main/java/carpool/shuffle/tasks/StragglerDetector.java says nothing until four tasks of the same scheduler have finished. So `TaskScheduler.chargeLag` never calls a task late in a stage of four tasks or fewer. `CodingPolicy` in spark/src/main/scala/carpool/spark/driver/CodingPolicy.scala puts such a stage, of two tasks, before every large coded stage.
+**Cause.** `StragglerDetector` called no task late until four had finished, which never happens in a stage of four tasks or fewer.
 
-**State.** Open. No fix has been tried yet, so none has failed or cost anything.
+**Fix.** With one to three finished tasks, a task is late after 20 s plus three times what those took. Replica writers go by the first writers' times. With none, a task that has run for 20 s gets a copy on a free core, and another when
+its time has doubled. It is still awaited then, because all the stage's tasks may simply be long, and dropping replicas would spoil the code. A trial needs no limit of its own, since its tasks get copies too.
 
-**For users.** A task that is stuck on one node is awaited for ever if its stage is small, or is a trial of `--coding auto`. Restart that node, or give `--coding`.
+**Test.** `LongTaskTest.aStuckTaskOfASmallStageIsCopied`, `aStuckCopyIsCopiedToo` and `aStuckReplicaWriterIsGivenUp`.
 
-**Test.** `known-bugs/run stuck-task-of-a-small-stage-is-awaited-for-ever` is expected to fail. [Its folder](../known-bugs/stuck-task-of-a-small-stage-is-awaited-for-ever/README.md) has the full description.
+**Cost.** In a stage of up to 64 long tasks, each may run three times at once on cores that were idle. A task with side effects never gets a copy, so one that is stuck is awaited until its job is cancelled, as in Spark.

@@ -3,7 +3,9 @@ package carpool.spark
 import java.io.OutputStream
 import java.nio.file.{Files, Path}
 import java.nio.file.StandardCopyOption.REPLACE_EXISTING
+import java.util.UUID
 
+import scala.concurrent.{ExecutionContext, Future}
 import scala.jdk.CollectionConverters._
 import scala.util.Using
 
@@ -56,8 +58,9 @@ private final class ApplicationReference(record: JobRecord, reference: Reference
   override def memos(stage: Stage): Seq[Array[Byte]] = Nil
   override def log(lines: String): Unit = ()
 
-  override def run(stage: Stage): Long =
+  override def run(stage: Stage, cancelled: Future[Unit]): Long = until(cancelled, stage) {
     Using.resource(blocksOf(stage))(_.transferTo(OutputStream.nullOutputStream))
+  }
 
   override def stretch(stage: Stage, from: Long): Array[Byte] = Using.resource(blocksOf(stage)) {
     in =>
@@ -68,7 +71,18 @@ private final class ApplicationReference(record: JobRecord, reference: Reference
   override def stow(bytes: Array[Byte]): BlockSource =
     Reference.FileSource(s"${Files.write(Files.createTempFile(scratch, "stowed", ""), bytes)}")
 
-  override def publish(stage: Stage): Seq[StoredFile] = synchronized {
+  override def publish(stage: Stage, cancelled: Future[Unit]): Seq[StoredFile] =
+    until(cancelled, stage)(writeParts(stage))
+
+  private def until[T](cancelled: Future[Unit], stage: Stage)(body: => T): T = {
+    val (sc, group) = (stage.plan.session.sparkContext, s"${UUID.randomUUID}")
+    sc.setJobGroup(group, null)
+    cancelled.foreach(_ => sc.cancelJobGroupAndFutureJobs(group))(ExecutionContext.parasitic)
+    try body
+    finally sc.clearJobGroup()
+  }
+
+  private def writeParts(stage: Stage): Seq[StoredFile] = synchronized {
     val parts = Files.createTempDirectory(scratch, "parts")
     reference.write(stage, PartFormat.Parquet(ParquetPart.withDistinctNames(stage.schema)), parts)
     Folders.list(parts).asScala.toSeq.sorted.map { part =>

@@ -62,6 +62,27 @@ class ProgramWritesTest {
   }
 
   @Test
+  void aCancelledActionSavesNothingAndItsEarlierStagesStop() {
+    Path folder = pool.folder().write("cancelling/empty", "").getParent();
+
+    Outcome run = pool.carpool("run", PROGRAMS.resolve("cancelling.py"), "--", folder).succeeds();
+
+    assertThat(run.out().lines())
+        .containsExactly("write was cancelled", "shuffle was cancelled", "[(0, 2), (1, 2)]");
+    assertThat(folder.resolve("export")).doesNotExist();
+  }
+
+  @Test
+  void aTaskThatIgnoresItsKillEndsWithItsExecutorButNotWhileItsNeighbourWrites() {
+    Path jar = Jars.build(PROGRAMS.resolve("Runaway.java"), pool.folder());
+    Path folder = pool.folder().write("runaway/empty", "").getParent();
+
+    pool.carpool("run", jar, "--", folder).succeeds();
+
+    assertThat(folder.resolve("sink")).hasContent("begun\nended");
+  }
+
+  @Test
   void aProgramThatHasWrittenFailsWithItsNodeAndRunsAgainOnlyIfItsUserSaysSo() throws IOException {
     FileTree value = pool.folder().resolve("counter/value");
     value.write("part-0", "0\n");

@@ -207,6 +207,18 @@ class StreamTest {
   }
 
   @Test
+  void aDaemonWithAnEnvironmentOfItsOwnIsFoundByThePipeThatItHolds() throws IOException {
+    String sleep = "sleep 903." + ProcessHandle.current().pid();
+    String daemon = "setsid env -i /bin/" + sleep + " >/dev/null";
+    String holdsStderr = daemon + " & sleep 0.3; cut -f4";
+    String holdsStdin = "exec 5<&0; " + daemon + " <&5 2>&1 & sleep 0.3; echo done";
+    stream("detached", holdsStderr, "--reducer", holdsStdin, "--reducers", 1).succeeds();
+
+    assertThat(isRunning(sleep)).isFalse();
+    assertThat(lines(pool.get("detached"))).containsExactly("done");
+  }
+
+  @Test
   void aChildThatOutlivesItsScriptLosesNoLine() throws IOException {
     stream("late", "cut -f4 >kept; (sleep 2; cat kept) &").succeeds();
 

@@ -11,6 +11,7 @@ import carpool.system.harness.TestPool;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -52,6 +53,23 @@ class WrongBytesTest {
     assertThat(damaged).isNotEmpty();
     assertThat(pool.report().figure("repair_pulls")).isPositive();
     pool.oracle().assertAnswers(pool.get("units"), Parcels.job("parcels"));
+  }
+
+  /** It is here because only a slow link makes a small table worth a trial. */
+  @Test
+  void cancellingAJobEndsTheMapsOfItsTrial() {
+    String sleep = "/bin/sleep 904." + ProcessHandle.current().pid();
+    BooleanSupplier isRunning =
+        () ->
+            ProcessHandle.allProcesses()
+                .anyMatch(process -> process.info().commandLine().orElse("").endsWith(sleep));
+    Object[] scripts = {"--mapper", "exec " + sleep, "--reducer", "cat"};
+    pool.carpool("stream", "stuck", "--input", "parcels", scripts, "--detach").succeeds();
+    Meanwhile.await("the mappers to start", isRunning);
+
+    pool.carpool("cancel", "stuck").succeeds();
+
+    Meanwhile.await("the mappers to end", () -> !isRunning.getAsBoolean());
   }
 
   @Test

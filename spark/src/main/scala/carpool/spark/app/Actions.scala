@@ -16,6 +16,7 @@ import carpool.spark.task.{BlockSource, Sampler, Router, RowsBroadcast}
 import org.apache.spark.TaskContext
 import org.apache.spark.carpool.{AddedFiles, Internals}
 import org.apache.spark.rdd.RDD
+import org.apache.spark.scheduler.carpool.RunningAction
 
 /** Has the host run what the program asks for. Thread-safe. */
 private final class Actions(application: Application) extends Internals.Elsewhere {
@@ -37,26 +38,32 @@ private final class Actions(application: Application) extends Internals.Elsewher
       function: (TaskContext, Iterator[T]) => U,
       partitions: Seq[Int],
       title: String
-  ): Option[Iterator[U]] = Option.when(partitions.nonEmpty && !Locally.isOn)(holdingFiles {
-    val bound = Stage.Bound(new ResultRDD(rdd, function, partitions), Router.InTurn(1))
-    // It may be there for its side effects, so it runs even if the same action ran before.
-    val stage = shipper.ship(
-      Actions.brief(title),
-      bound,
-      Records.Schema,
-      salt = s"${count.incrementAndGet()}",
-      reruns = SideEffects.rerunsOfAction(title)
-    )
-    Using.resource(stage) { _ =>
-      val blocks = blocksOf(stage, counted(host(Request.Run(stage.number))))
-      ResultRDD.read[U](blocks, Internals.mostResultBytes(rdd.context))
-    }
-  })
+  ): Option[Iterator[U]] =
+    Option.when(partitions.nonEmpty && !Locally.isOn)(holdingFiles(RunningAction.in(rdd.context) {
+      action =>
+        val bound = Stage.Bound(new ResultRDD(rdd, function, partitions), Router.InTurn(1))
+        // It may be there for its side effects, so it runs even if the same action ran before.
+        val stage = shipper.ship(
+          Actions.brief(title),
+          bound,
+          Records.Schema,
+          salt = s"${count.incrementAndGet()}",
+          reruns = SideEffects.rerunsOfAction(title)
+        )
+        Using.resource(stage) { _ =>
+          val blocks = blocksOf(stage, counted(host.cancellable(Request.Run(stage.number), action)))
+          ResultRDD.read[U](blocks, Internals.mostResultBytes(rdd.context))
+        }
+    }))
 
   /** Writes a query's rows as Parquet files of the job's output. */
   def publish(last: Stage, name: String): Seq[StoredFile] =
-    Using.resource(ship(last)) { stage =>
-      counted(host(Request.Publish(stage.number, name)))
+    RunningAction.in(last.plan.session.sparkContext) { action =>
+      Using.resource(ship(last)) { stage =>
+        val files = counted(host.cancellable(Request.Publish(stage.number, name), action))
+        action.throwIfCancelled() // The write has yet to deliver them.
+        files
+      }
     }
 
   /** A stage that holds a query's rows, once something reads it. */
@@ -87,11 +94,14 @@ private final class Actions(application: Application) extends Internals.Elsewher
   })
 
   /** Runs a stage of one partition, and gives its blocks. */
-  def fetch(from: Stage): Array[Byte] = {
+  def fetch(from: Stage): Array[Byte] = RunningAction.in(from.plan.session.sparkContext) { action =>
     val stage = shipped(from)
     // A sample's rows are all computed again by the stage that is sampled.
     val isSample = from.plan.isInstanceOf[Sampler]
-    val bytes = counted(holdingFiles(host(Request.Run(stage.number))), isRehearsal = isSample)
+    val bytes = counted(
+      holdingFiles(host.cancellable(Request.Run(stage.number), action)),
+      isRehearsal = isSample
+    )
     RowsBroadcast.requireSmall(bytes)
     blocksOf(stage, bytes).readAllBytes()
   }

@@ -8,6 +8,7 @@ import java.util.concurrent.atomic.AtomicLong
 import carpool.pool.UserError
 import carpool.spark.shipped.{Channel, Request}
 import org.apache.spark.SparkException
+import org.apache.spark.scheduler.carpool.RunningAction
 
 /** Calls the host that started this process, and ends the process when the host has gone. */
 private final class HostLine {
@@ -32,7 +33,31 @@ private final class HostLine {
   }
 
   /** Blocks. From any thread. */
-  def apply[A](request: Request[A]): A = {
+  def apply[A](request: Request[A]): A = valueOf[A](send(request)._2.get())
+
+  /**
+   * Like [[apply]], but the host is told to give up if the action is cancelled or this thread is
+   * interrupted. Its answer is awaited even so, for it may have finished, and published files.
+   */
+  def cancellable[A](request: Request[A], action: RunningAction): A = {
+    action.throwIfCancelled()
+    val (number, reply) = send(request)
+    val isInterrupted =
+      try { CompletableFuture.anyOf(reply, action.cancellation).get(); false }
+      catch { case _: InterruptedException => true }
+    if (!reply.isDone) send(Request.Cancel(number))
+    reply.join() match {
+      case Left(_) if isInterrupted => throw new InterruptedException
+      case Left(_) => action.throwIfCancelled()
+      case _ => if (isInterrupted) Thread.currentThread.interrupt()
+    }
+    valueOf[A](reply.join())
+  }
+
+  private def valueOf[A](reply: AnyRef): A =
+    reply.asInstanceOf[Either[String, A]].fold(why => throw new SparkException(why), identity)
+
+  private def send(request: Request[_]): (Long, CompletableFuture[AnyRef]) = {
     val (number, reply) = (numbers.incrementAndGet(), new CompletableFuture[AnyRef])
     waiting.put(number, reply)
     if (!channel.send(number, request)) {
@@ -42,7 +67,7 @@ private final class HostLine {
           "broadcast larger data, or put it in a table"
       )
     }
-    reply.get().asInstanceOf[Either[String, A]].fold(why => throw new SparkException(why), identity)
+    number -> reply
   }
 
   /** What is printed here reaches the host within a second, and before the process exits. */

@@ -2,11 +2,9 @@ package carpool.spark.driver
 
 import scala.concurrent.Future
 import scala.jdk.CollectionConverters._
-import scala.jdk.FutureConverters._
 import scala.jdk.OptionConverters._
 
 import carpool.planner.BlockSizes
-import carpool.shuffle.tasks.SamplingRun
 import carpool.spark.columnar.CodebookSample
 import carpool.spark.columnar.codebook.Codebook
 import carpool.spark.plan.Stage
@@ -27,7 +25,8 @@ private object Codebooks {
       cluster: Cluster,
       stage: Stage,
       inputs: StageInputs,
-      label: String
+      label: String,
+      sampling: Sampling
   ): Future[Option[Codebook]] = {
     import cluster.onLoop
     val rows = Effort.passedOn(stage, inputs.chunkRows.toDouble)
@@ -35,7 +34,6 @@ private object Codebooks {
     if (!pays || !suits(stage)) Future.successful(None)
     else {
       val startMillis = cluster.loop.nowMillis
-      val sampled = inputs.spread(SampledInputs).map(Int.box).asJava
       val writer = BlockSampleWriter(stage.schema, inputs.bound.router, inputs.shares)
       val work = new SparkWork(
         cluster,
@@ -46,7 +44,7 @@ private object Codebooks {
         (_: Seq[Array[Byte]]).asJava
       )
       for {
-        samples <- SamplingRun.run(cluster.pod, work, sampled).asScala
+        samples <- sampling.run(work, inputs.spread(SampledInputs))
         trained <- cluster.background(
           CodebookSample.train(stage.schema, samples.values.stream.toList).toScala
         )

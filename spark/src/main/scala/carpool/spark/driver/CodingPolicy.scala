@@ -2,9 +2,7 @@ package carpool.spark.driver
 
 import scala.concurrent.Future
 import scala.jdk.CollectionConverters._
-import scala.jdk.FutureConverters._
 
-import carpool.shuffle.tasks.SamplingRun
 import carpool.spark.columnar.codebook.Codebook
 import carpool.spark.plan.Stage
 import carpool.spark.task.{Sample, SampleWriter}
@@ -24,14 +22,15 @@ private final class CodingPolicy(cluster: Cluster) {
       stage: Stage,
       inputs: StageInputs,
       codebook: Option[Codebook],
-      tactics: Tactics
+      tactics: Tactics,
+      sampling: Sampling
   ): Future[Coding] = {
     import tactics.{coding => forced, prices}
     val layout = inputs.layouts.values.maxByOption(_.r)
     val tableBytes = inputs.layouts.keys.toSeq.map(inputs.bytes).sum
     rules
       .withoutTrial(stage, layout, tableBytes, forced, cluster.multicast.works, prices)
-      .fold(byTrial(stage, inputs, codebook, tableBytes, tactics))(Future.successful)
+      .fold(byTrial(stage, inputs, codebook, tableBytes, tactics, sampling))(Future.successful)
   }
 
   private def byTrial(
@@ -39,7 +38,8 @@ private final class CodingPolicy(cluster: Cluster) {
       inputs: StageInputs,
       codebook: Option[Codebook],
       tableBytes: Long,
-      tactics: Tactics
+      tactics: Tactics,
+      sampling: Sampling
   ) = {
     val prices = tactics.prices
     val label = StageLabel(tactics.jobs, stage.id, stage)
@@ -50,19 +50,18 @@ private final class CodingPolicy(cluster: Cluster) {
       new SparkWork[Sample, Sample](cluster, s"trial of $label", -1, inputs, writer, identity)
     val (layout, rulesNow) = (inputs.layouts.values.maxBy(_.r), rules)
     val load = cluster.background(rulesNow.load(stage, layout))
-    SamplingRun.run(cluster.pod, work, tried.map(Int.box).asJava).asScala.zip(load).map {
-      case (samples, loadAt) =>
-        val scaled = samples.asScala.toSeq.map { case (input, sample) =>
-          val scale = tableBytes.toDouble / inputs.bytes(input)
-          (sample.outputBytes * scale, sample.cpuNanos * scale / 1e9)
-        }
-        val (bytes, cpuSeconds) = (scaled.map(_._1).sum / scaled.size, scaled.map(_._2).min)
-        val fixedCosts = FixedCosts(cluster.nodes.size, inputs.count, inputs.shares.count)
-        val size = CodingRules.Size(bytes, cpuSeconds, fixedCosts)
-        val coding =
-          CodingRules.cheapest(layout, loadAt, size, tactics.outputs, prices)
-        log.info(s"r=${coding.r} for $label: ${CodingRules.figures(bytes, cpuSeconds, prices)}")
-        coding
+    sampling.run(work, tried).zip(load).map { case (samples, loadAt) =>
+      val scaled = samples.asScala.toSeq.map { case (input, sample) =>
+        val scale = tableBytes.toDouble / inputs.bytes(input)
+        (sample.outputBytes * scale, sample.cpuNanos * scale / 1e9)
+      }
+      val (bytes, cpuSeconds) = (scaled.map(_._1).sum / scaled.size, scaled.map(_._2).min)
+      val fixedCosts = FixedCosts(cluster.nodes.size, inputs.count, inputs.shares.count)
+      val size = CodingRules.Size(bytes, cpuSeconds, fixedCosts)
+      val coding =
+        CodingRules.cheapest(layout, loadAt, size, tactics.outputs, prices)
+      log.info(s"r=${coding.r} for $label: ${CodingRules.figures(bytes, cpuSeconds, prices)}")
+      coding
     }
   }
 }

@@ -53,9 +53,13 @@ private final class PodHost(
   override def release(stage: Stage): Unit =
     await(Future.successful(runs.delete(letGo(stage, keepData = false))))
 
-  override def run(stage: Stage): Long = await(
-    ready(stage, runs.run(stage), tries = 1).map(_.bytes(0))
-  )
+  override def run(stage: Stage, cancelled: Future[Unit]): Long =
+    await(action(stage, cancelled)(ready(stage, runs.run(stage), tries = 1).map(_.bytes(0))))
+
+  private def action[T](last: Stage, cancelled: Future[Unit])(start: => Future[T]): Future[T] = {
+    val failure = cancelled.map(_ => throw new UserError("the action was cancelled"))
+    runs.forAction(last)(Future.firstCompletedOf(Seq(start, failure)))
+  }
 
   /**
    * An action's results often differ from run to run: a write's name the files of one attempt. If
@@ -77,10 +81,13 @@ private final class PodHost(
   override def stow(bytes: Array[Byte]): BlockSource =
     ChunkSource(Using.resource(new Uploader(cluster.pool))(_.uploadForJob("a broadcast", bytes)))
 
-  override def publish(stage: Stage): Seq[StoredFile] = outputOf(stage).files.asScala.toSeq
+  override def publish(stage: Stage, cancelled: Future[Unit]): Seq[StoredFile] =
+    await(action(stage, cancelled)(write(stage))).files.asScala.toSeq
 
   /** Writes the stage's rows as files. For other threads. */
-  def outputOf(stage: Stage): Output = await {
+  def outputOf(stage: Stage): Output = await(write(stage))
+
+  private def write(stage: Stage): Future[Output] = {
     val plan = JobPlan.ofStage(stage, decisions)
     val run = new JobRun(cluster, runs, plan, stage, _ => tactics, isClaimed = true)
     publishing(stage) = run

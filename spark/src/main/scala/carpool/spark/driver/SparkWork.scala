@@ -81,7 +81,9 @@ private final class SparkWork[W, R](
             job.wake()
           }
       }
-      for (_ <- anyGivenUp(mine); job <- submitted) cluster.background(job.killTasksOn(node))
+    }
+    for ((task, index) <- all.zipWithIndex; _ <- task.outcome.asScala.failed if task.hasStarted) {
+      submitted.foreach(job => cluster.background(job.kill(index)))
     }
   }
 
@@ -165,10 +167,10 @@ private final class SparkWork[W, R](
     override def node(task: Int): Int = tasks(task).node
     override def cores(node: Int): Int = cluster.pool.spec.node(node).cores
     override def isReady(node: Int): Boolean = isSupplied(node)
-    override def mayLaunch(task: Int): Boolean = {
-      tasks(task).started()
-      !tasks(task).outcome.isDone
-    }
+    override def mayLaunch(task: Int): Boolean = tasks(task).started()
+    override def isPreemptible(task: Int): Boolean =
+      tasks(task).isPreemptible || tasks(task).outcome.isDone
+    override def preempted(task: Int): Unit = tasks(task).preempted()
     override def lost(task: Int, reason: String): Unit =
       tasks(task).failed(new StageFailure(Blame.NODE, reason))
     override def lostWithExecutor(task: Int, reason: String): Unit =

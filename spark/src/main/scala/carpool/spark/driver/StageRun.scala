@@ -2,7 +2,7 @@ package carpool.spark.driver
 
 import java.util.Optional
 
-import scala.concurrent.Future
+import scala.concurrent.{Future, Promise}
 import scala.jdk.CollectionConverters._
 import scala.jdk.FutureConverters._
 
@@ -32,18 +32,24 @@ private final class StageRun(
   private var shuffle = Option.empty[Shuffle]
   private var mapping = Option.empty[SparkWork[_, _]]
   private var coding = Coding(1, None)
-  private var cancelled = false
   private var seconds = 0.0
   private var size = Option.empty[StageSize]
   private var charged = Figures.NONE
 
+  private val result = Promise[Shuffled]()
+
   /** Completes when later stages can read it. */
-  val ready: Future[Shuffled] = for {
+  val ready: Future[Shuffled] = result.future
+
+  private val sampling = new Sampling(cluster, ready)
+
+  result.completeWith(for {
     (name, inputs) <- prepared
-    codebook <- Codebooks.train(cluster, stage, inputs, StageLabel(tactics.jobs, stage.id, stage))
-    chosen <- policy.choose(stage, inputs, codebook, tactics)
+    label = StageLabel(tactics.jobs, stage.id, stage)
+    codebook <- Codebooks.train(cluster, stage, inputs, label, sampling)
+    chosen <- policy.choose(stage, inputs, codebook, tactics, sampling)
     done <- start(codebook.fold(name)(_.qualify(name)), inputs, codebook, chosen)
-  } yield done
+  } yield done)
 
   private def start(
       id: Digest,
@@ -51,7 +57,7 @@ private final class StageRun(
       codebook: Option[Codebook],
       chosen: Coding
   ): Future[Shuffled] = {
-    if (cancelled) throw new StageFailure(Blame.FINAL, "the stage was cancelled")
+    if (ready.isCompleted) throw StageRun.cancellation
     coding = chosen
     val layouts = inputs.layouts.map { case (input, layout) => Int.box(input) -> layout }.asJava
     val shares = inputs.shares
@@ -107,7 +113,7 @@ private final class StageRun(
   def replicasDiffered: Boolean = shuffle.exists(_.replicasDiffered)
 
   def cancel(): Unit = {
-    cancelled = true
+    result.tryFailure(StageRun.cancellation)
     shuffle.foreach(_.cancel())
   }
 
@@ -136,6 +142,8 @@ private object StageRun {
 
   /** For the report: so many inputs show what the rows would take in large blocks. */
   private val SampledInputs = 4
+
+  private def cancellation = new StageFailure(Blame.FINAL, "the stage was cancelled")
 
   private type Digests = java.util.List[Digest]
 

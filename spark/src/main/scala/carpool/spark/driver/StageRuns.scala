@@ -22,6 +22,9 @@ private final class StageRuns(cluster: Cluster) {
   private val policy = new CodingPolicy(cluster)
   private val entries = mutable.Map.empty[Digest, Entry]
 
+  /** By stage, how many actions of programs are waiting for it or for a stage that reads it. */
+  private val waiters = mutable.Map.empty[Digest, Int]
+
   /** A job says what it will need, which may be long before it starts. */
   def claim(stages: Seq[Stage], tactics: Stage => Tactics): Unit = stages.foreach { stage =>
     val entry = entries.getOrElseUpdate(stage.id, new Entry(tactics(stage)))
@@ -60,6 +63,21 @@ private final class StageRuns(cluster: Cluster) {
     def ours = cluster.attempt.decidedKeys.asScala.filter(_.startsWith(StageRun.keyPrefix(cluster)))
     cluster.background(ours.toSet -- keep.map(StageRun.keyOf(cluster, _))).foreach { stale =>
       if (entries.isEmpty) cluster.background(stale.foreach(cluster.attempt.forget))
+    }
+  }
+
+  /**
+   * A program keeps its claims for later actions, so they do not show what should be running. When
+   * an action ends early, this cancels the unfinished stages of its lineage that no other action
+   * waits for. A later one starts them again, and reuses their map outputs.
+   */
+  def forAction[T](last: Stage)(action: => Future[T]): Future[T] = {
+    val lineage = last.lineage
+    lineage.foreach(stage => waiters.updateWith(stage.id)(count => Some(count.getOrElse(0) + 1)))
+    Future.delegate(action).andThen { _ =>
+      for (stage <- lineage if waiters.updateWith(stage.id)(_.map(_ - 1).filter(_ > 0)).isEmpty) {
+        started(stage).filterNot(_.ready.isCompleted).foreach(_.cancel())
+      }
     }
   }
 

@@ -56,6 +56,9 @@ private final class ExecutorMonitor(cluster: Cluster) {
     nodes.foreach(node => pod.setExecutorSilent(node, ailment(node).nonEmpty))
   }
 
+  /** The node's executor was dropped. Its daemon is to kill it, in case it does not exit by itself. */
+  def expectReplacement(node: Int): Unit = replacing += node
+
   def ailment(node: Int): Option[Ailment] =
     if (replacing(node)) Some(Ailment.EXECUTOR_DROPPED)
     else Option.when(silent(node))(Ailment.EXECUTOR_SILENT)

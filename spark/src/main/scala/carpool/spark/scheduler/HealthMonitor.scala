@@ -7,7 +7,7 @@ import scala.concurrent.duration._
 import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
 
-import org.apache.spark.scheduler.carpool.NodeExecutor
+import org.apache.spark.scheduler.carpool.{KilledTask, NodeExecutor}
 
 import carpool.pool.HealthReport
 import carpool.pool.HealthReport.Ailment
@@ -27,6 +27,7 @@ final class HealthMonitor(cluster: Cluster) {
   private val home = cluster.driver.home.map(_.id)
   private val inherited = membership.health(cluster.podId)
   private val executors = new ExecutorMonitor(cluster)
+  private val reaper = new TaskReaper(cluster, executors)
   private val policy = new HandoverPolicy(pod, inherited.handovers)
   private var published =
     new HealthReport(cluster.attempt.epoch, java.util.Map.of(), inherited.handovers)
@@ -52,13 +53,15 @@ final class HealthMonitor(cluster: Cluster) {
     cluster.every(TickMillis) {
       stalls.check()
       val registered = NodeExecutor.all(cluster.session.sparkContext)
+      val killed = KilledTask.all(cluster.session.sparkContext)
       // Waits, so that ticks do not pile up behind a busy loop.
-      Await.result(Future(tick(registered)), Duration.Inf)
+      Await.result(Future(tick(registered, killed)), Duration.Inf)
     }
   }
 
-  private def tick(registered: Seq[NodeExecutor]): Unit = if (!isEnding) {
+  private def tick(registered: Seq[NodeExecutor], killed: Seq[KilledTask]): Unit = if (!isEnding) {
     executors.tick(registered)
+    reaper.tick(killed)
     if (cluster.nodes.exists(node => ailment(node.id).nonEmpty)) readLive()
     val reason = home.flatMap(_ => policy.check(live).toScala)
     val ailments = for {

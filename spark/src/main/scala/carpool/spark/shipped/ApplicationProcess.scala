@@ -5,6 +5,8 @@ import java.nio.charset.StandardCharsets.UTF_8
 import java.nio.file.{Files, Path}
 import java.util.concurrent.{Executors, TimeUnit}
 
+import scala.collection.concurrent.TrieMap
+import scala.concurrent.Promise
 import scala.jdk.CollectionConverters._
 import scala.util.Try
 import scala.util.control.NonFatal
@@ -32,6 +34,9 @@ final class ApplicationProcess(job: Job, desk: Desk) {
   private val scratch = Files.createTempDirectory("application")
   private val substitute = new SubstituteFolder(scratch)
   private val threads = Executors.newCachedThreadPool()
+
+  /** By number, for the requests that are being answered. */
+  private val cancellations = TrieMap.empty[Long, Promise[Unit]]
 
   private val guard = new ProcessTreeGuard
 
@@ -106,7 +111,14 @@ final class ApplicationProcess(job: Job, desk: Desk) {
   private def serve(): Unit =
     try
       Iterator.continually(channel.receive()).takeWhile(_.nonEmpty).flatten.foreach {
-        case (number, request) => threads.execute(() => answer(number, request))
+        case (number, request) =>
+          // This thread alone sees requests in the order in which they were sent.
+          request match {
+            case Request.Cancel(earlier) => cancellations.get(earlier).foreach(_.trySuccess(()))
+            case _ =>
+          }
+          cancellations(number) = Promise()
+          threads.execute(() => answer(number, request))
       }
     catch {
       case NonFatal(e) =>
@@ -116,8 +128,9 @@ final class ApplicationProcess(job: Job, desk: Desk) {
 
   private def answer(number: Long, request: AnyRef): Unit = {
     val reply =
-      try Right(desk.answer(request.asInstanceOf[Request[_]]))
+      try Right(desk.answer(request.asInstanceOf[Request[_]], cancellations(number).future))
       catch { case NonFatal(e) => Left(Failures.explain(e)) }
+      finally cancellations -= number
     try if (!channel.send(number, reply)) channel.send(number, Left(TooLarge))
     catch { case _: IOException => kill() }
   }

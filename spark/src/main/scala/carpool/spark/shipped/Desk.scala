@@ -5,6 +5,7 @@ import java.util.concurrent.ConcurrentHashMap
 
 import scala.collection.concurrent.TrieMap
 import scala.collection.mutable
+import scala.concurrent.Future
 import scala.jdk.CollectionConverters._
 
 import carpool.link.Digest
@@ -46,21 +47,22 @@ final class Desk(
 
   val transcript = new Transcript(host.log, redactor)
 
-  def answer(request: Request[_]): Any = request match {
+  def answer(request: Request[_], cancelled: Future[Unit]): Any = request match {
     case Begin => launch
     case Define(number, spec) =>
       requireRoom(spec.heldBytes)
       val stage = define(spec)
       stages.put(number, stage)
       host.claim(stage)
-    case Run(number) => done(stages.get(number))(host.run)
+    case Run(number) => done(stages.get(number))(host.run(_, cancelled))
     case Stretch(number, from) => host.stretch(stages.get(number), from)
     case Stow(bytes) => stowed(Digest.of(bytes)) = host.stow(bytes)
     case Publish(number, name) =>
       val stage = stages.get(number)
-      val published = done(stage)(host.publish)
+      val published = done(stage)(host.publish(_, cancelled))
       if (!ApplicationSpec.isServer(job)) synchronized(written(name) = stage -> published.value)
       published
+    case Cancel(_) => ()
     case Withdraw(name) => synchronized[Unit](written -= name)
     case Forget(number) => Option(stages.remove(number)).foreach(host.release)
     case Note(text) => synchronized(if (said.size < Desk.MostNotes) said += text)

@@ -1,5 +1,7 @@
 package carpool.spark.shipped
 
+import scala.concurrent.Future
+
 import carpool.pool.{StoredFile, Table}
 import carpool.spark.plan.Stage
 import carpool.spark.task.BlockSource
@@ -17,11 +19,11 @@ trait Host {
   def claim(stage: Stage): Unit
   def release(stage: Stage): Unit
 
-  /** See the [[Request]]s of these names. */
-  def run(stage: Stage): Long
+  /** See the [[Request]]s of these names. Those that wait throw once `cancelled` completes. */
+  def run(stage: Stage, cancelled: Future[Unit]): Long
   def stretch(stage: Stage, from: Long): Array[Byte]
   def stow(bytes: Array[Byte]): BlockSource
-  def publish(stage: Stage): Seq[StoredFile]
+  def publish(stage: Stage, cancelled: Future[Unit]): Seq[StoredFile]
 
   /** By input, the memos of a stage that has run. None if it left no map outputs. */
   def memos(stage: Stage): Seq[Array[Byte]]

@@ -32,6 +32,9 @@ object Request {
   /** Takes what was published under that name out of the job's output. Its files can still be read. */
   final case class Withdraw(name: String) extends Request[Unit]
 
+  /** Makes a [[Run]] or [[Publish]] of the channel's number `request` fail, unless it has ended. */
+  final case class Cancel(request: Long) extends Request[Unit]
+
   /** No later stage will read this one. */
   final case class Forget(number: Long) extends Request[Unit]
 

@@ -3,10 +3,12 @@ package carpool.spark.stream
 import java.lang.ProcessBuilder.Redirect
 import java.nio.charset.StandardCharsets.ISO_8859_1
 import java.nio.file.{Files, Path}
+import java.nio.file.LinkOption.NOFOLLOW_LINKS
+import java.time.Instant
 import java.util.UUID
 
 import scala.jdk.CollectionConverters._
-import scala.util.Try
+import scala.util.{Try, Using}
 
 /**
  * A shell command and all that it starts. They end when the command has ended and none of them holds
@@ -49,6 +51,18 @@ private final class ProcessTree(command: String, folder: Path, environment: Map[
         throw failure
     }
 
+  private val startedAt = root.info.startInstant.orElse(Instant.EPOCH)
+
+  /** The command's ends of its stdin and stderr. It starts once they have been looked at. */
+  private val pipes =
+    Seq(0, 2).flatMap(fd => ProcessTree.endAt(Path.of(s"/proc/${root.pid}/fd/$fd")))
+
+  // If this fails the shell has been killed, which its status will show.
+  Try {
+    root.getOutputStream.write('\n')
+    root.getOutputStream.flush()
+  }
+
   // What it left in the background would keep its pipes open.
   root.onExit.thenRun(() => close())
 
@@ -57,10 +71,20 @@ private final class ProcessTree(command: String, folder: Path, environment: Map[
 
   /** Kills those that left the group, as a daemon does. It is costly: it looks at every process. */
   def killStrays(): Unit = ProcessHandle.allProcesses.forEach { process =>
-    val variables = Try(Files.readString(Path.of(s"/proc/${process.pid}/environ"), ISO_8859_1))
-    if (variables.toOption.exists(_.contains(s"${ProcessTree.Mark}=$mark")))
-      process.destroyForcibly()
+    if (isMarked(process) || holdsAPipe(process)) process.destroyForcibly()
   }
+
+  private def isMarked(process: ProcessHandle): Boolean =
+    Try(Files.readString(Path.of(s"/proc/${process.pid}/environ"), ISO_8859_1)).toOption
+      .exists(_.contains(s"${ProcessTree.Mark}=$mark"))
+
+  /** One that is older than the command is not its child, and has only been lent the pipe. */
+  private def holdsAPipe(process: ProcessHandle): Boolean =
+    process != ProcessHandle.current &&
+      process.info.startInstant.filter(!_.isBefore(startedAt)).isPresent &&
+      Using(Files.list(Path.of(s"/proc/${process.pid}/fd"))) {
+        _.iterator.asScala.flatMap(ProcessTree.endAt).exists(pipes.contains)
+      }.getOrElse(false)
 
   /** From any thread, any number of times. */
   override def close(): Unit = {
@@ -76,12 +100,21 @@ private final class ProcessTree(command: String, folder: Path, environment: Map[
 private object ProcessTree {
 
   /**
-   * Runs the command in [[Command]], and then makes the file in its argument. Java closes a
+   * What a descriptor in /proc refers to, and whether it reads or writes. That tells the two ends of
+   * a pipe apart, for any process that we are starting briefly holds ours.
+   */
+  private def endAt(descriptor: Path) = Try {
+    Files.readSymbolicLink(descriptor) -> Files.getPosixFilePermissions(descriptor, NOFOLLOW_LINKS)
+  }.toOption
+
+  /**
+   * After an empty line on stdin, runs the command in [[Command]], and then makes the file in its argument. Java closes a
    * process's pipes when it exits, which would lose the lines of a child that was not waited for, as
    * in `tee >(sort)`. `cat` reads on for as long as anyone can write. The status goes by descriptor 4.
    */
   private val Relay =
-    """exec 3>&1
+    """read -r _ || exit
+      |exec 3>&1
       |status=$({
       |  { /bin/sh -c 'eval "unset SCRIPT_COMMAND; $SCRIPT_COMMAND"' 3>&- 4>&-; echo $? >&4; true >"$1"; } | command -p cat >&3
       |} 4>&1) && exit "${status:-1}"

@@ -28,22 +28,24 @@ private final class ScriptRun(script: Script, tree: ProcessTree, task: TaskConte
   /** What the script did, if it was stopped for that. */
   @volatile private var offence = Option.empty[String]
 
+  /** Completes if a process that cannot be killed still holds its stdin or stderr after its end. */
+  private val pipesAreAbandoned = new CompletableFuture[Void]
+
   /** Returns once all its lines are in `spool`. Throws [[UserError]] if the script failed. */
   def complete(rows: Iterator[InternalRow], spool: Path, counters: Counters): Unit = {
     val stderr = new Stderr(counters)
     val startNanos = System.nanoTime()
-    val drains = Seq(
-      inBackground(Using.resource(heard(process.getInputStream)) { stdout =>
-        Using.resource(new CheckedOutput(Files.newOutputStream(spool)))(stdout.transferTo)
-      }),
-      inBackground(Using.resource(heard(process.getErrorStream))(stderr.read))
-    )
+    val spooling = inBackground(Using.resource(heard(process.getInputStream)) { stdout =>
+      Using.resource(new CheckedOutput(Files.newOutputStream(spool)))(stdout.transferTo)
+    })
+    val listening = inBackground(Using.resource(heard(process.getErrorStream))(stderr.read))
     val pipesAreClosed = new CountDownLatch(1)
     val watcher = inBackground(watch(pipesAreClosed))
     val stdin = new java.io.BufferedOutputStream(new Stdin, 1 << 16)
     try {
       Using.resource(stdin)(Lines.write(rows, _, counters))
-      drains.foreach(_.join())
+      spooling.join()
+      awaitPipe(listening)
     } finally pipesAreClosed.countDown()
     watcher.join()
     TaskNotes.spentOutside(System.nanoTime() - startNanos)
@@ -70,8 +72,16 @@ private final class ScriptRun(script: Script, tree: ProcessTree, task: TaskConte
     } finally {
       tree.close()
       // A daemon that the script left behind would hold them open for ever.
-      while (!pipesAreClosed.await(1, TimeUnit.SECONDS)) tree.killStrays()
+      var seconds = 0
+      while (seconds < MostLingeringSeconds && !pipesAreClosed.await(1, TimeUnit.SECONDS)) {
+        tree.killStrays()
+        seconds += 1
+      }
+      pipesAreAbandoned.complete(null)
     }
+
+  private def awaitPipe(transfer: CompletableFuture[Void]): Unit =
+    CompletableFuture.anyOf(transfer, pipesAreAbandoned).join()
 
   private def inBackground(body: => Unit): CompletableFuture[Void] = {
     val guarded: Runnable = () =>
@@ -94,7 +104,7 @@ private final class ScriptRun(script: Script, tree: ProcessTree, task: TaskConte
 
   /** A script may stop reading, as `head` does. Its exit status says whether that is a failure. */
   private final class Stdin extends OutputStream {
-    private var isOpen = true
+    @volatile private var isOpen = true
 
     override def write(byte: Int): Unit = write(Array(byte.toByte), 0, 1)
 
@@ -105,9 +115,13 @@ private final class ScriptRun(script: Script, tree: ProcessTree, task: TaskConte
 
     override def close(): Unit = whileOpen(process.getOutputStream.close())
 
-    private def whileOpen(step: => Unit): Unit =
-      try if (isOpen) step
-      catch { case _: IOException => isOpen = false }
+    /** On another thread, since nothing can end a write to a pipe that nobody reads. */
+    private def whileOpen(step: => Unit): Unit = if (isOpen && !pipesAreAbandoned.isDone) {
+      awaitPipe(inBackground {
+        try step
+        catch { case _: IOException => isOpen = false }
+      })
+    }
   }
 }
 

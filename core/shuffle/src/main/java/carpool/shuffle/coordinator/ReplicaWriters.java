@@ -81,10 +81,11 @@ final class ReplicaWriters implements TaskScheduler.Listener<Part> {
         IntStream.range(0, work.inputs()).mapToDouble(input -> work.bytes(input) + 1).sum()
             / sampledInputBytes;
     long outputBytes = (long) (sampledOutputBytes * scale);
+    double millisPerByte = (double) taskMillis / sampledInputBytes;
     Map<Integer, List<Integer>> partners = partnersThatListened();
     if (!partners.isEmpty()) {
       if (rows.pays(outputBytes, (long) (taskMillis * scale), true)) {
-        scheduler.startOptional(partners);
+        scheduler.startOptional(partners, millisPerByte);
       } else {
         giveUp();
       }
@@ -106,7 +107,7 @@ final class ReplicaWriters implements TaskScheduler.Listener<Part> {
             (wireBytes, failure) -> {
               if (failure == null) {
                 metrics.copyBytes += wireBytes;
-                scheduler.startOptional(nodesByInput);
+                scheduler.startOptional(nodesByInput, millisPerByte);
               } else {
                 giveUp();
               }

@@ -80,6 +80,7 @@ public final class Pod {
 
   private final Meter control = new Meter();
   private final ExecutorHeaps heaps = new ExecutorHeaps();
+  private final CoreUse cores = new CoreUse(this);
   private final PassQueue passQueue = new PassQueue();
   private final TransferLimiter transferLimiter = new TransferLimiter();
   private final PendingTransfers transfers = new PendingTransfers();
@@ -407,6 +408,10 @@ public final class Pod {
 
   public ExecutorHeaps heaps() {
     return heaps;
+  }
+
+  public CoreUse cores() {
+    return cores;
   }
 
   public PassQueue passQueue() {

@@ -30,6 +30,16 @@ final class InputState<R> {
   /** The nodes that had no room for its result. */
   final List<Integer> fullNodes = new ArrayList<>(0);
 
+  /** The nodes whose queues it has left because long tasks held their cores. */
+  final List<Integer> heldNodes = new ArrayList<>(0);
+
+  int preemptions;
+
+  /** How often a speculative copy of it has given up its core to another stage's task. */
+  int copiesYielded;
+
+  long nextCopyAtMillis = Long.MIN_VALUE;
+
   private long disappointedAtMillis;
 
   void disappointedBy(int node, long nowMillis) {
@@ -49,6 +59,10 @@ final class InputState<R> {
     }
   }
 
+  boolean runsOn(int node) {
+    return running.stream().anyMatch(task -> task.node() == node);
+  }
+
   boolean trusts(int node) {
     return !disappointments.contains(node);
   }
@@ -61,7 +75,7 @@ final class InputState<R> {
     List<Integer> working = candidates.stream().filter(pod::canWork).toList();
     boolean allAreFull = !working.isEmpty() && fullNodes.containsAll(working);
     return (allAreFull ? pod.members().stream().map(Member::node) : working.stream())
-        .filter(node -> pod.canWork(node) && running.stream().noneMatch(t -> t.node() == node))
+        .filter(node -> pod.canWork(node) && !runsOn(node))
         .min(
             Comparator.comparing((Integer node) -> Collections.frequency(disappointments, node))
                 .thenComparing(node -> !pod.isAvailable(node)));

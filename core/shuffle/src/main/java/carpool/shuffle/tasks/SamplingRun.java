@@ -18,13 +18,18 @@ public final class SamplingRun<R> implements TaskScheduler.Listener<R> {
     this.count = count;
   }
 
-  /** Completes with a result for each of the inputs, of which there is at least one. */
+  /**
+   * Completes with a result for each of the inputs, of which there is at least one. To stop the
+   * run, complete the future exceptionally, on the loop.
+   */
   public static <R> CompletableFuture<Map<Integer, R>> run(
       Pod pod, Work<R> work, List<Integer> inputs) {
     Map<Integer, List<Integer>> anywhere = new TreeMap<>();
     inputs.forEach(input -> anywhere.put(input, new ArrayList<>()));
     SamplingRun<R> sampling = new SamplingRun<>(anywhere.size());
-    new TaskScheduler<>(pod, work, sampling).start(anywhere);
+    TaskScheduler<R> scheduler = new TaskScheduler<>(pod, work, sampling);
+    sampling.done.whenComplete((results, failure) -> scheduler.stop());
+    scheduler.start(anywhere);
     return sampling.done;
   }
 

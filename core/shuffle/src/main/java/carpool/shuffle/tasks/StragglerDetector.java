@@ -5,12 +5,16 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 
 /** How long a stage's tasks take, from those that have finished. */
 final class StragglerDetector {
   private static final int FEWEST_SAMPLES = 4;
   private static final double TOLERANCE = 3;
+
+  /** What any task may take while too few have finished for a median. */
+  private static final long GRACE_MILLIS = 20_000;
 
   private static final int FEWEST_NODES_OF_A_CROWD = 3;
   private static final long MAX_SHARED_LAG_MILLIS = 30_000;
@@ -19,6 +23,7 @@ final class StragglerDetector {
   private final List<Double> millisPerByte = new ArrayList<>();
 
   private long sharedLagMillis;
+  private Double assumedMillisPerByte;
 
   /** One executor for all nodes is as slow as it is for any, so only a task that hangs is late. */
   StragglerDetector(boolean nodesShareAnExecutor) {
@@ -50,7 +55,7 @@ final class StragglerDetector {
 
   /** The median task's time, and more for a task that is larger than most. */
   OptionalLong expectedMillis(long bytes) {
-    return millis.size() < FEWEST_SAMPLES
+    return !hasMedian()
         ? OptionalLong.empty()
         : OptionalLong.of((long) Math.max(median(millis), median(millisPerByte) * bytes));
   }
@@ -60,6 +65,28 @@ final class StragglerDetector {
     return expectedMillis(bytes).stream()
         .map(expected -> (long) (TOLERANCE * (expected + sharedLagMillis)))
         .findFirst();
+  }
+
+  /** Gives a rough measure for the time until a task has finished. */
+  void assume(double millisPerByte) {
+    assumedMillisPerByte = millisPerByte;
+  }
+
+  boolean hasMeasure() {
+    return !millis.isEmpty() || assumedMillisPerByte != null;
+  }
+
+  boolean hasMedian() {
+    return millis.size() >= FEWEST_SAMPLES;
+  }
+
+  /** Like {@link #allowedMillis}, but for any number of finished tasks, and so more generous. */
+  long roughlyAllowedMillis(long bytes) {
+    double expected =
+        millis.isEmpty()
+            ? Objects.requireNonNullElse(assumedMillisPerByte, 0.0) * (bytes + 1)
+            : Math.max(median(millis), median(millisPerByte) * bytes);
+    return GRACE_MILLIS + (long) (TOLERANCE * (expected + sharedLagMillis));
   }
 
   private static void insert(List<Double> sorted, double value) {

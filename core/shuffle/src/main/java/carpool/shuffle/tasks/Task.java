@@ -16,6 +16,9 @@ public final class Task<R> {
   private volatile long queuedAtMillis = NOT_STARTED;
   private volatile long startedAtMillis = NOT_STARTED;
   private volatile long finishedAtMillis = Long.MAX_VALUE;
+  private boolean mayStart = true;
+  private volatile boolean isPreemptible;
+  private volatile boolean wasPreempted;
 
   Task(int node, List<Integer> inputs, Loop loop) {
     this.node = node;
@@ -41,9 +44,45 @@ public final class Task<R> {
     queuedAtMillis = loop.nowMillis();
   }
 
-  /** It has left the node's queue. Time before this is not held against the node. */
-  public void started() {
+  /**
+   * It has left the node's queue. Time before this is not held against the node. Returns false if
+   * the task is no longer wanted, and must not run.
+   */
+  public synchronized boolean started() {
+    if (!mayStart || outcome.isDone()) {
+      return false;
+    }
     startedAtMillis = loop.nowMillis();
+    return true;
+  }
+
+  /** Returns false if it has started. Otherwise it never will, so its inputs may run elsewhere. */
+  synchronized boolean preventStart() {
+    mayStart = false;
+    return startedAtMillis == NOT_STARTED;
+  }
+
+  public boolean hasStarted() {
+    return startedAtMillis != NOT_STARTED;
+  }
+
+  /** Whether it may be ended for another job's sake, and run again. */
+  public boolean isPreemptible() {
+    return isPreemptible;
+  }
+
+  void allowPreemption() {
+    isPreemptible = true;
+  }
+
+  /** Its executor is being replaced. That counts against neither its inputs nor its node. */
+  public void preempted() {
+    wasPreempted = true;
+    failed(new StageFailure(StageFailure.Blame.NODE, "its executor is being replaced"));
+  }
+
+  boolean wasPreempted() {
+    return wasPreempted;
   }
 
   /** With a result for each input, in order. */

@@ -1,6 +1,8 @@
 package carpool.shuffle.tasks;
 
+import carpool.coding.Member;
 import carpool.shuffle.health.Backlog;
+import carpool.shuffle.health.CoreUse;
 import carpool.shuffle.health.Loop;
 import carpool.shuffle.health.Pod;
 import carpool.shuffle.health.StageFailure;
@@ -19,6 +21,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -27,7 +30,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Gets at least one result for every input of a stage, whatever nodes do. It waits for all the
  * replicas that were asked for, but only on nodes that keep up. No wait and no retry is unbounded,
- * except the wait for a running task that must not be repeated: see {@link Reruns}.
+ * except the wait for a running task that must not be repeated (see {@link Reruns}), and for a core
+ * while long tasks hold all that the pod has.
  */
 public final class TaskScheduler<R> {
   private static final Logger LOG = LoggerFactory.getLogger(TaskScheduler.class);
@@ -38,6 +42,24 @@ public final class TaskScheduler<R> {
   private static final int MAX_JOB_FAILURES = 3;
   private static final int MAX_FAILURES = 16;
   private static final int MAX_AT_ONCE_FOR_AN_INPUT = 3;
+
+  /** After this many, an input's task keeps its executor, or a long one might never finish. */
+  private static final int MAX_PREEMPTIONS = 2;
+
+  /** A node is held once it has started no task for this much longer than ours may run. */
+  private static final long HELD_AFTER_MILLIS = 10_000;
+
+  /** A task that has not started after this long is waiting for a core, and not for its launch. */
+  private static final long LAUNCH_MILLIS = 3_000;
+
+  /** A wait that is so many times too long is ended, even if that may not save any time. */
+  private static final int LONG_WAIT_FACTOR = 10;
+
+  /** If none of more tasks than this has finished, they are all long, and none is copied. */
+  private static final int MAX_TASKS_OF_A_SMALL_STAGE = 64;
+
+  /** How long a speculative copy keeps a core that is wanted. It doubles each time. */
+  private static final long FIRST_COPY_TURN_MILLIS = 30_000;
 
   public interface Listener<R> {
     void onResult(int input, int node, R result);
@@ -55,11 +77,13 @@ public final class TaskScheduler<R> {
   private static final class Attempt {
     long bytes;
     boolean awaited = true;
+    boolean isSpeculative;
     long lagChargedMillis;
     long nodeSeenAtMillis;
   }
 
   private final Pod pod;
+  private final CoreUse cores;
   private final Work<R> work;
   private final Listener<R> listener;
 
@@ -88,6 +112,7 @@ public final class TaskScheduler<R> {
 
   public TaskScheduler(Pod pod, Work<R> work, Listener<R> listener) {
     this.pod = pod;
+    this.cores = pod.cores();
     this.work = work;
     this.outcomes = work.inputs() > Loop.SLICE ? new Backlog(pod.loop()) : pod.loop();
     this.stragglers = new StragglerDetector(pod.sharesAnExecutor());
@@ -143,8 +168,13 @@ public final class TaskScheduler<R> {
         .exceptionally(this::failUnexpectedly);
   }
 
-  /** Like {@link #start}, but an input is settled even if its nodes give no result. */
-  public void startOptional(Map<Integer, List<Integer>> nodesByInput) {
+  /**
+   * Like {@link #start}, but an input is settled even if its nodes give no result.
+   *
+   * @param millisPerByte what the same work has taken on other nodes
+   */
+  public void startOptional(Map<Integer, List<Integer>> nodesByInput, double millisPerByte) {
+    stragglers.assume(millisPerByte);
     inputs.forEach(input -> input.hasResult = true);
     begin(nodesByInput);
   }
@@ -219,7 +249,7 @@ public final class TaskScheduler<R> {
       }
     }
     advancing = false;
-    launch(inputsByNode);
+    launch(inputsByNode).forEach(this::markIfSpeculative);
     if (!ticking && !stopped && !(attempts.isEmpty() && unplaced.isEmpty() && changed.isEmpty())) {
       ticking = true;
       pod.loop().schedule(TICK_MILLIS, () -> orFail(this::tick));
@@ -255,6 +285,9 @@ public final class TaskScheduler<R> {
 
   private Optional<Integer> place(int index) {
     InputState<R> input = inputs.get(index);
+    if (input.copiesYielded > 0 && !input.running.isEmpty()) {
+      return freeCoreForCopy(index);
+    }
     Optional<Integer> best = input.bestOf(memory.candidates(index), pod);
     long now = pod.loop().nowMillis();
     if (best.isPresent() || !input.running.isEmpty()) {
@@ -292,14 +325,25 @@ public final class TaskScheduler<R> {
       return false;
     }
     List<Task<R>> there = attempts.keySet().stream().filter(task -> task.node() == node).toList();
-    there.stream().filter(it -> it.startedAtMillis() == Task.NOT_STARTED).forEach(this::withdraw);
+    there.stream().filter(Task::preventStart).forEach(this::withdraw);
     return there.isEmpty();
   }
 
-  private void launch(Map<Integer, List<Integer>> inputsByNode) {
+  private List<Task<R>> launch(Map<Integer, List<Integer>> inputsByNode) {
     List<Task<R>> tasks = cut(inputsByNode);
     tasks.forEach(this::follow);
     run(tasks);
+    return stopped ? List.of() : tasks;
+  }
+
+  private void markIfSpeculative(Task<R> task) {
+    attempts.get(task).isSpeculative = runsElsewhereToo(task);
+  }
+
+  private boolean runsElsewhereToo(Task<R> task) {
+    return task.inputs().stream()
+        .allMatch(
+            input -> inputs.get(input).running.stream().anyMatch(t -> t != task && t.hasStarted()));
   }
 
   private List<Task<R>> cut(Map<Integer, List<Integer>> inputsByNode) {
@@ -322,7 +366,12 @@ public final class TaskScheduler<R> {
       inputs.get(input).awaited++;
       inputs.get(input).running.add(task);
     }
+    if (work.reruns() == Reruns.FREELY
+        && task.inputs().stream().allMatch(it -> inputs.get(it).preemptions < MAX_PREEMPTIONS)) {
+      task.allowPreemption();
+    }
     attempts.put(task, attempt);
+    cores.assign(task.node());
     task.outcome().whenCompleteAsync((all, e) -> orFail(() -> ended(task, all, e)), outcomes);
   }
 
@@ -359,7 +408,7 @@ public final class TaskScheduler<R> {
       listener.onTimed(task.node(), millis);
     }
     if (task.startedAtMillis() != Task.NOT_STARTED) {
-      pod.recordRunningTask(task.node());
+      recordRunning(task);
     }
     withdraw(task);
     if (failure == null) {
@@ -370,6 +419,8 @@ public final class TaskScheduler<R> {
         listener.onResult(task.inputs().get(i), task.node(), results.get(i));
       }
       task.forgetResults();
+    } else if (task.wasPreempted()) {
+      task.inputs().forEach(input -> inputs.get(input).preemptions++);
     } else {
       count(task, StageFailure.of(failure, Blame.NODE));
     }
@@ -458,20 +509,187 @@ public final class TaskScheduler<R> {
           requireRepeatable(task, "the node was lost");
         }
       } else if (task.startedAtMillis() != Task.NOT_STARTED) {
-        pod.recordRunningTask(task.node());
+        recordRunning(task);
         chargeLag(task, attempt, false);
-        if (work.reruns() == Reruns.FREELY
-            && (attempt.lagChargedMillis > LATE_AFTER_MILLIS || isBetterElsewhere(task))) {
-          stopAwaiting(task, attempt);
+        if (work.reruns() == Reruns.FREELY) {
+          speculate(task, attempt);
         }
       } else if (isBetterElsewhere(task)) {
-        withdraw(task);
-        requireRepeatable(task, "it started just as it was withdrawn");
+        if (task.preventStart()) {
+          withdraw(task);
+        }
       } else if (task.queuedAtMillis() != Task.NOT_STARTED) {
         pod.recordQueuedTask(task.node(), task.queuedAtMillis());
       }
     }
+    leaveHeldNodes();
     advance();
+  }
+
+  private void recordRunning(Task<R> task) {
+    pod.recordRunningTask(task.node());
+    cores.recordRunning(task.node(), task.startedAtMillis());
+  }
+
+  /** Decides whether a running task that may be repeated needs a copy, or is one too many. */
+  private void speculate(Task<R> task, Attempt attempt) {
+    long roughlyAllowedMillis = stragglers.roughlyAllowedMillis(attempt.bytes);
+    if (attempt.isSpeculative && mustYield(task)) {
+      withdraw(task);
+      for (int index : task.inputs()) {
+        InputState<R> input = inputs.get(index);
+        input.nextCopyAtMillis = pod.loop().nowMillis() + 2 * copyTurnMillis(input);
+        input.copiesYielded++;
+      }
+    } else if (attempt.lagChargedMillis > LATE_AFTER_MILLIS || isBetterElsewhere(task)) {
+      stopAwaiting(task, attempt);
+    } else if (!stragglers.hasMedian() && task.runningMillis() > roughlyAllowedMillis) {
+      boolean isLongOverdueReplica =
+          task.runningMillis() > LONG_WAIT_FACTOR * roughlyAllowedMillis
+              && task.inputs().stream().allMatch(input -> inputs.get(input).hasResult);
+      if (stragglers.hasMeasure() || isLongOverdueReplica) {
+        stopAwaiting(task, attempt);
+      } else if (attempt.awaited && attempts.size() <= MAX_TASKS_OF_A_SMALL_STAGE) {
+        copyOnFreeCores(task);
+      }
+    }
+  }
+
+  /** Otherwise the copies of one long task could take all the cores of a small pod. */
+  private boolean mustYield(Task<R> copy) {
+    return cores.isWanted(copy.node())
+        && copy.inputs().stream()
+            .allMatch(input -> copy.runningMillis() > copyTurnMillis(inputs.get(input)))
+        && runsElsewhereToo(copy);
+  }
+
+  private static long copyTurnMillis(InputState<?> input) {
+    return FIRST_COPY_TURN_MILLIS << Math.min(input.copiesYielded, 16);
+  }
+
+  /**
+   * No task has finished, so this one may be stuck, or all may be long. It is still awaited, and
+   * its copies are not. The first task to finish shows whether the others are late.
+   */
+  private void copyOnFreeCores(Task<R> task) {
+    Map<Integer, List<Integer>> inputsByNode = new TreeMap<>();
+    for (int index : task.inputs()) {
+      InputState<R> input = inputs.get(index);
+      if (!input.hasResult && input.running.stream().allMatch(Task::hasStarted)) {
+        freeCoreForCopy(index)
+            .ifPresent(
+                node -> {
+                  inputsByNode.computeIfAbsent(node, key -> new ArrayList<>()).add(index);
+                  input.nextCopyAtMillis = pod.loop().nowMillis() + task.runningMillis();
+                });
+      }
+    }
+    for (Task<R> copy : launch(inputsByNode)) {
+      markIfSpeculative(copy);
+      stopAwaiting(copy, attempts.get(copy));
+    }
+  }
+
+  private Optional<Integer> freeCoreForCopy(int index) {
+    InputState<R> input = inputs.get(index);
+    if (input.running.size() >= MAX_AT_ONCE_FOR_AN_INPUT
+        || pod.loop().nowMillis() < input.nextCopyAtMillis) {
+      return Optional.empty();
+    }
+    return memory.candidates(index).stream()
+        .filter(node -> cores.hasFreeCore(node) && mayAlsoTry(index, node))
+        .findFirst();
+  }
+
+  /** Is the node fit for an input that already has a task on another? */
+  private boolean mayAlsoTry(int index, int node) {
+    return inputs.get(index).trusts(node)
+        && !inputs.get(index).runsOn(node)
+        && !memory.isReservedForAnother(index, node)
+        && !memory.needsReservation(index, node);
+  }
+
+  /**
+   * Takes tasks out of the queues of nodes whose cores are held by other stages' long tasks. That
+   * may cost a stage some of its coding, so it is done only after several times as long as one of
+   * its own tasks takes, and not on a node whose running tasks it must wait for anyway.
+   */
+  private void leaveHeldNodes() {
+    Set<Integer> staying = new HashSet<>();
+    List<Task<R>> waiting = new ArrayList<>();
+    long launchedByMillis = pod.loop().nowMillis() - LAUNCH_MILLIS;
+    attempts.forEach(
+        (task, attempt) -> {
+          if (task.hasStarted() && attempt.awaited) {
+            staying.add(task.node());
+          } else if (!task.hasStarted()
+              && task.queuedAtMillis() != Task.NOT_STARTED
+              && task.queuedAtMillis() < launchedByMillis
+              && isHeld(task.node(), attempt, 1)) {
+            waiting.add(task);
+          }
+        });
+    for (Task<R> task : waiting) {
+      if (!stopped && !staying.contains(task.node()) && !leave(task)) {
+        cores.recordWanted(task.node());
+        staying.add(task.node());
+      }
+    }
+  }
+
+  private boolean isHeld(int node, Attempt attempt, int factor) {
+    long patienceMillis = HELD_AFTER_MILLIS + stragglers.roughlyAllowedMillis(attempt.bytes);
+    return cores.heldMillis(node) > factor * patienceMillis;
+  }
+
+  /** Withdraws a queued task, if each of its inputs has a result or somewhere better to run. */
+  private boolean leave(Task<R> task) {
+    Attempt attempt = attempts.get(task);
+    Predicate<Integer> isMoving = node -> pod.isAvailable(node) && !isHeld(node, attempt, 1);
+    boolean isLongHeld = isHeld(task.node(), attempt, LONG_WAIT_FACTOR);
+    Predicate<Integer> hasRoom =
+        node ->
+            node != task.node() && (cores.hasFreeCore(node) || isLongHeld && isMoving.test(node));
+    if (!isLongHeld && pod.members().stream().map(Member::node).noneMatch(hasRoom)) {
+      return false;
+    }
+    Map<Integer, List<Integer>> inputsByNode = new TreeMap<>();
+    for (int index : task.inputs()) {
+      InputState<R> input = inputs.get(index);
+      if (input.hasResult) {
+        continue;
+      }
+      // A replica that is under way will soon give it a result.
+      if (input.running.stream()
+          .filter(other -> other != task && attempts.get(other).awaited)
+          .anyMatch(other -> other.hasStarted() || isMoving.test(other.node()))) {
+        return false;
+      }
+      Optional<Integer> better = betterNode(index, hasRoom, isMoving);
+      if (better.isEmpty()) {
+        return false;
+      }
+      inputsByNode.computeIfAbsent(better.get(), key -> new ArrayList<>()).add(index);
+    }
+    if (task.preventStart()) {
+      withdraw(task);
+      task.inputs().forEach(input -> inputs.get(input).heldNodes.add(task.node()));
+      launch(inputsByNode).forEach(this::markIfSpeculative);
+    }
+    return true;
+  }
+
+  /** If all of an input's candidates are held, any node is one: it can fetch the input. */
+  private Optional<Integer> betterNode(
+      int index, Predicate<Integer> hasRoom, Predicate<Integer> isMoving) {
+    InputState<R> input = inputs.get(index);
+    Predicate<Integer> isUntried =
+        node -> mayAlsoTry(index, node) && !input.heldNodes.contains(node);
+    List<Integer> candidates =
+        memory.candidates(index).stream().filter(isUntried.and(hasRoom.or(isMoving))).toList();
+    return (candidates.isEmpty() ? pod.members().stream().map(Member::node) : candidates.stream())
+        .filter(isUntried.and(hasRoom))
+        .findFirst();
   }
 
   /** A node that is only suspected may come back, and finish a task that has side effects. */
@@ -529,6 +747,8 @@ public final class TaskScheduler<R> {
   }
 
   private void withdraw(Task<R> task) {
+    task.preventStart();
+    cores.release(task.node());
     stopAwaiting(task, attempts.remove(task));
     task.inputs().forEach(input -> inputs.get(input).running.remove(task));
     changed.addAll(task.inputs());

@@ -11,7 +11,8 @@ import org.apache.commons.lang3.reflect.FieldUtils
 import org.apache.spark.internal.config.MAX_RESULT_SIZE
 import org.apache.spark.partial.{ApproximateEvaluator, PartialResult}
 import org.apache.spark.rdd.{EmptyRDD, ParallelCollectionRDD, RDD}
-import org.apache.spark.scheduler.{DAGScheduler, JobWaiter}
+import org.apache.spark.scheduler.JobWaiter
+import org.apache.spark.scheduler.carpool.CancellingScheduler
 import org.apache.spark.storage.{RDDBlockId, StorageLevel}
 import org.apache.spark.util.{AccumulatorContext, AccumulatorV2, CallSite, Utils}
 import org.apache.spark.{SparkConf, SparkContext, SparkEnv, TaskContext}
@@ -33,40 +34,43 @@ object Internals {
   }
 
   /** From now on the context's jobs go `elsewhere`. Even asynchronous actions then block. */
-  def divert(sc: SparkContext, elsewhere: Elsewhere): Unit = sc.dagScheduler = new DAGScheduler(
-    sc
-  ) {
-    override def submitJob[T, U](
-        rdd: RDD[T],
-        function: (TaskContext, Iterator[T]) => U,
-        partitions: Seq[Int],
-        site: CallSite,
-        handler: (Int, U) => Unit,
-        properties: Properties
-    ): JobWaiter[U] = elsewhere.run(rdd, function, partitions, site.shortForm) match {
-      case None => super.submitJob(rdd, function, partitions, site, handler, properties)
-      case Some(results) =>
-        val waiter = new JobWaiter(this, jobId = -1, partitions.size, handler)
-        results.zipWithIndex.foreach { case (result, index) => waiter.taskSucceeded(index, result) }
-        waiter
-    }
-
-    /** It waits for the exact result, however long that takes. */
-    override def runApproximateJob[T, U, R](
-        rdd: RDD[T],
-        function: (TaskContext, Iterator[T]) => U,
-        evaluator: ApproximateEvaluator[U, R],
-        site: CallSite,
-        timeout: Long,
-        properties: Properties
-    ): PartialResult[R] =
-      elsewhere.run(rdd, function, rdd.partitions.indices, site.shortForm) match {
-        case None => super.runApproximateJob(rdd, function, evaluator, site, timeout, properties)
+  def divert(sc: SparkContext, elsewhere: Elsewhere): Unit = sc.dagScheduler =
+    new CancellingScheduler(
+      sc
+    ) {
+      override def submitJob[T, U](
+          rdd: RDD[T],
+          function: (TaskContext, Iterator[T]) => U,
+          partitions: Seq[Int],
+          site: CallSite,
+          handler: (Int, U) => Unit,
+          properties: Properties
+      ): JobWaiter[U] = elsewhere.run(rdd, function, partitions, site.shortForm) match {
+        case None => super.submitJob(rdd, function, partitions, site, handler, properties)
         case Some(results) =>
-          results.zipWithIndex.foreach { case (result, index) => evaluator.merge(index, result) }
-          new PartialResult(evaluator.currentResult(), true)
+          val waiter = new JobWaiter(this, jobId = -1, partitions.size, handler)
+          results.zipWithIndex.foreach { case (result, index) =>
+            waiter.taskSucceeded(index, result)
+          }
+          waiter
       }
-  }
+
+      /** It waits for the exact result, however long that takes. */
+      override def runApproximateJob[T, U, R](
+          rdd: RDD[T],
+          function: (TaskContext, Iterator[T]) => U,
+          evaluator: ApproximateEvaluator[U, R],
+          site: CallSite,
+          timeout: Long,
+          properties: Properties
+      ): PartialResult[R] =
+        elsewhere.run(rdd, function, rdd.partitions.indices, site.shortForm) match {
+          case None => super.runApproximateJob(rdd, function, evaluator, site, timeout, properties)
+          case Some(results) =>
+            results.zipWithIndex.foreach { case (result, index) => evaluator.merge(index, result) }
+            new PartialResult(evaluator.currentResult(), true)
+        }
+    }
 
   /** The context's own settings, not a copy. */
   def settingsOf(sc: SparkContext): SparkConf = sc.conf

@@ -2,8 +2,6 @@ package org.apache.spark.scheduler.carpool
 
 import java.util.concurrent.ConcurrentHashMap
 
-import scala.collection.mutable
-
 import org.apache.spark.SparkContext
 import org.apache.spark.rpc.RpcEndpointAddress
 import org.apache.spark.scheduler._
@@ -30,6 +28,12 @@ trait Pins {
 
   /** Like [[lost]], where the reason is that the task's executor has ended. */
   def lostWithExecutor(task: Int, reason: String): Unit = lost(task, reason)
+
+  /** Whether a running task may be ended with its executor, for another job's sake. */
+  def isPreemptible(task: Int): Boolean = true
+
+  /** Comes before [[lost]], if that is the reason. */
+  def preempted(task: Int): Unit = ()
 }
 
 /**
@@ -86,8 +90,8 @@ final class PinnedJob private[carpool] (
   /** Makes the scheduler ask [[Pins.isReady]] again. Does not block. */
   def wake(): Unit = sc.schedulerBackend.reviveOffers()
 
-  /** Kills the job's tasks that are running on the node. May wait for the scheduler's lock. */
-  def killTasksOn(node: Int): Unit = tasks.foreach(_.killTasksOn(node))
+  /** Kills the task, if it is running. May wait for the scheduler's lock. */
+  def kill(task: Int): Unit = tasks.foreach(_.kill(task))
 
   override def close(): Unit = unpin()
 }
@@ -97,18 +101,7 @@ class PinnedClusterManager extends ExternalClusterManager {
   override def canCreate(master: String): Boolean = master == PinnedCluster.Master
 
   override def createTaskScheduler(sc: SparkContext, master: String): TaskScheduler =
-    new TaskSchedulerImpl(sc) {
-      private val running = mutable.Map.empty[Int, Int].withDefaultValue(0)
-
-      override def createTaskSetManager(tasks: TaskSet, maxFailures: Int): TaskSetManager =
-        PinnedCluster
-          .jobOf(tasks)
-          .fold(super.createTaskSetManager(tasks, maxFailures)) { job =>
-            val pinned = new PinnedTasks(this, tasks, job.pins, running)
-            job.tasks = Some(pinned)
-            pinned
-          }
-    }
+    new PinnedScheduler(sc)
 
   override def createSchedulerBackend(
       sc: SparkContext,

@@ -7,17 +7,11 @@ import org.apache.spark.{ExecutorLostFailure, TaskFailedReason}
 import org.apache.spark.TaskState.TaskState
 import org.apache.spark.scheduler._
 
-/**
- * Launches each task of a Spark job on the node that it is pinned to, at most once.
- *
- * @param running counts each node's tasks, of all jobs
- */
-private class PinnedTasks(
-    scheduler: TaskSchedulerImpl,
-    all: TaskSet,
-    pins: Pins,
-    running: mutable.Map[Int, Int]
-) extends TaskSetManager(scheduler, all, Int.MaxValue) {
+/** Launches each task of a Spark job on the node that it is pinned to, at most once. */
+private class PinnedTasks(scheduler: PinnedScheduler, all: TaskSet, val pins: Pins)
+    extends TaskSetManager(scheduler, all, Int.MaxValue) {
+  import scheduler.{runningByNode => running}
+
   priority = pins.priority
 
   /** The tasks that have not been launched, by node. No queue is empty. */
@@ -34,7 +28,9 @@ private class PinnedTasks(
       cpus: Int,
       resources: Map[String, Map[String, Long]]
   ): (Option[TaskDescription], Boolean, Int) = {
-    val next = if (isZombie) None else takeNext(PinnedCluster.nodeOf(executorId))
+    val next =
+      if (isZombie || scheduler.closed(executorId)) None
+      else takeNext(PinnedCluster.nodeOf(executorId))
     val now = System.currentTimeMillis()
     val launch = next.map { index =>
       val here = TaskLocality.PROCESS_LOCAL
@@ -61,15 +57,20 @@ private class PinnedTasks(
     .filter(node => pins.isReady(node) && running(node) < pins.cores(node))
     .minByOption(node => running(node).toDouble / pins.cores(node))
 
-  def killTasksOn(node: Int): Unit = scheduler.synchronized {
-    for (task <- runningTasksSet.map(taskInfos) if pins.node(task.index) == node) {
-      scheduler.backend.killTask(task.taskId, task.executorId, false, "it was withdrawn")
+  def kill(index: Int): Unit = scheduler.synchronized {
+    for (task <- taskAttempts(index) if runningTasksSet(task.taskId)) {
+      val killed = new KilledTask(task.taskId, pins.node(index), task.executorId, scheduler)
+      scheduler.killed(task.taskId) = killed
+      killed.kill(interruptsThread = false)
     }
   }
 
   override def addRunningTask(id: Long): Unit = counting(id)(super.addRunningTask(id))
 
-  override def removeRunningTask(id: Long): Unit = counting(id)(super.removeRunningTask(id))
+  override def removeRunningTask(id: Long): Unit = {
+    scheduler.killed -= id
+    counting(id)(super.removeRunningTask(id))
+  }
 
   private def counting(id: Long)(change: => Unit): Unit = {
     val before = runningTasks

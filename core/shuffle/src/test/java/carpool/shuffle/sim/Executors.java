@@ -1,0 +1,61 @@
+package carpool.shuffle.sim;
+
+import carpool.shuffle.tasks.Task;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Executors that several stages share. Each has a queue, and a task keeps its core until it ends or
+ * is killed. Some tasks never end, and some ignore a kill.
+ */
+final class Executors {
+  static final long NEVER = Scenario.FOR_EVER;
+
+  record Run(Task<Integer> task, long millis, boolean ignoresKill, Runnable onStart) {}
+
+  private final World world;
+  private final List<Run> queued = new ArrayList<>();
+  private final List<Run> running = new ArrayList<>();
+
+  Executors(World world) {
+    this.world = world;
+  }
+
+  void submit(Run run) {
+    queued.add(run);
+    run.task.queued();
+    run.task
+        .outcome()
+        .whenComplete(
+            (results, failure) -> {
+              if (!run.ignoresKill) {
+                running.remove(run);
+              }
+              world.events.after(10, this::launch);
+            });
+    world.events.after(10, this::launch);
+  }
+
+  Stream<Task<Integer>> running() {
+    return running.stream().map(Run::task);
+  }
+
+  int cores(int node) {
+    return (int) world.machines.get(node).spec.member().capacity();
+  }
+
+  private void launch() {
+    for (Run run : List.copyOf(queued)) {
+      int node = run.task.node();
+      if (running().filter(task -> task.node() == node).count() < cores(node)) {
+        queued.remove(run);
+        if (run.task.started()) {
+          running.add(run);
+          run.onStart.run();
+          world.events.after(run.millis, () -> run.task.finished(run.task.inputs()));
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,19 @@
+package carpool.spark.driver
+
+import scala.concurrent.Future
+import scala.jdk.CollectionConverters._
+import scala.jdk.FutureConverters._
+
+import carpool.shuffle.tasks.{SamplingRun, Work}
+
+/** Starts the sampling runs of a stage, and stops them if the stage fails or is cancelled. */
+private final class Sampling(cluster: Cluster, stage: Future[_]) {
+  import cluster.onLoop
+
+  def run[R](work: Work[R], inputs: Seq[Int]): Future[java.util.Map[Integer, R]] = {
+    stage.value.foreach(_.get)
+    val samples = SamplingRun.run(cluster.pod, work, inputs.map(Int.box).asJava)
+    stage.failed.foreach(samples.completeExceptionally)
+    samples.asScala
+  }
+}

@@ -1,0 +1,70 @@
+package org.apache.spark.scheduler.carpool
+
+import scala.collection.mutable
+import scala.jdk.CollectionConverters._
+
+import org.apache.spark.SparkContext
+import org.apache.spark.scheduler.{TaskSchedulerImpl, TaskSet, TaskSetManager}
+
+/** Spark's task scheduler, with what its pinned jobs have in common. Its lock guards that too. */
+private class PinnedScheduler(context: SparkContext) extends TaskSchedulerImpl(context) {
+
+  /** Counts each node's tasks, of all jobs. */
+  val runningByNode: mutable.Map[Int, Int] = mutable.Map.empty[Int, Int].withDefaultValue(0)
+
+  /** By task id, those that were killed and are still running. */
+  val killed = mutable.Map.empty[Long, KilledTask]
+
+  /** The executors that are being replaced, and must be given no task. */
+  val closed = mutable.Set.empty[String]
+
+  override def createTaskSetManager(tasks: TaskSet, maxFailures: Int): TaskSetManager =
+    PinnedCluster.jobOf(tasks).fold(super.createTaskSetManager(tasks, maxFailures)) { job =>
+      val pinned = new PinnedTasks(this, tasks, job.pins)
+      job.tasks = Some(pinned)
+      pinned
+    }
+
+  def replace(executorId: String): Boolean = synchronized {
+    val others = for {
+      (id, tasks: PinnedTasks) <- taskIdToTaskSetManager.asScala.toSeq
+      task = tasks.taskInfos(id)
+      if task.executorId == executorId && tasks.runningTasksSet(id) && !killed.contains(id)
+    } yield tasks.pins -> task.index
+    val mayEnd = others.forall { case (pins, task) => pins.isPreemptible(task) }
+    if (mayEnd && closed.add(executorId)) {
+      others.foreach { case (pins, task) => pins.preempted(task) }
+      backend.asInstanceOf[PinnedBackend].drop(executorId, "a task that was killed did not end")
+    }
+    mayEnd
+  }
+}
+
+/** A task that was killed and is still running. Its methods may wait for the scheduler's lock. */
+final class KilledTask private[carpool] (
+    val id: Long,
+    val node: Int,
+    val executorId: String,
+    scheduler: PinnedScheduler
+) {
+  private[carpool] def kill(interruptsThread: Boolean): Unit =
+    scheduler.backend.killTask(id, executorId, interruptsThread, "it was withdrawn")
+
+  def interrupt(): Unit = kill(interruptsThread = true)
+
+  /**
+   * Ends its executor, whose other tasks are run again. Does nothing and returns false if this task
+   * has ended after all, or if one of the others must not be run again.
+   */
+  def replaceExecutor(): Boolean =
+    scheduler.synchronized(scheduler.killed.contains(id) && scheduler.replace(executorId))
+}
+
+object KilledTask {
+
+  /** May wait for the scheduler's lock. */
+  def all(sc: SparkContext): Seq[KilledTask] = {
+    val scheduler = sc.taskScheduler.asInstanceOf[PinnedScheduler]
+    scheduler.synchronized(scheduler.killed.values.toSeq)
+  }
+}
