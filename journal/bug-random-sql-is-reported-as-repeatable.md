@@ -1,11 +1,11 @@
-# Open: SQL that samples, reads the clock by a literal or draws its own random numbers differs from its reference, and the report says nothing
+# SQL that sampled, read the clock by a literal or drew its own random numbers was reported as repeatable
 
-**How it shows.** Four jobs use `TABLESAMPLE (10 PERCENT)` without `REPEATABLE`, `TIMESTAMP 'now'`, `aes_encrypt` and `kll_sketch_agg_bigint`. Each is complete with no note in its report, and each has other bytes than `carpool reference` gives. So they look like breaches of P1. A job with `rand()` or `now()` does get the note, and a sample with `REPEATABLE` equals its reference.
+**How it showed.** Jobs with an unseeded `TABLESAMPLE`, `TIMESTAMP 'now'`, `aes_encrypt` or a KLL sketch differed from their reference, and their reports had no note.
 
-**Cause.** `JobPlan.isRepeatable`, in spark/src/main/scala/carpool/spark/plan/JobPlan.scala, trusts Spark's `deterministic` flag and two tree patterns. The parser has already turned the sample's seed and `'now'` into constants. Spark calls the other two deterministic, although they draw random numbers as they run.
+**Cause.** `JobPlan` trusted Spark's `deterministic` flag. The parser had turned the first two into constants, and Spark calls the others deterministic.
 
-**State.** Open, and partly fixed. `HiddenRandomness` now gives the note for `aes_encrypt` and KLL sketches. Unseeded samples, the literal `'now'` and `mode` have not been tried.
+**Fix.** `HiddenRandomness` lists the functions, with `mode` of a binary or a map. `SeedsAndClock` [finds samples and the special dates](bug-restart-maps-again-with-samples-and-clocks.md), in views and functions too.
 
-**For users.** The report does not say that P1 cannot apply to an unseeded `TABLESAMPLE` or to `TIMESTAMP 'now'`. Use `REPEATABLE` and `now()`.
+**Test.** `SqlScriptTest.samplesLiteralsVariablesAndCachesAreTheSameInEveryAttemptAndAreNoted`.
 
-**Test.** `known-bugs/run random-sql-is-reported-as-repeatable` is expected to fail. [Its folder](../known-bugs/random-sql-is-reported-as-repeatable/README.md) has the full description.
+**Cost.** Such a job's output is copied and not written twice, and it is not made again if it is lost.

@@ -31,7 +31,9 @@ private final class JobPlanner(cluster: Cluster) extends Logging {
         quarantine.each(Phase.PLANNING, records) { record =>
           val tables = journal.tablesOf(record.job, loaded(record.job.name).asJava).asScala.toSeq
           val seed = Digest.of(s"${night.id} ${record.job.name}".getBytes(UTF_8)).low
-          JobPlan(cluster.session, record.job, tables, decide(night, record, _), Some(seed))
+          val clock = clockOf(night, record)
+          def decisions(read: Seq[Snapshot]) = decide(night, record, JobPlan.segmentsOf(read), read, clock)
+          JobPlan(cluster.session, record.job, tables, decisions, Some(seed), Some(clock))
         }
       }
 
@@ -69,18 +71,23 @@ private final class JobPlanner(cluster: Cluster) extends Logging {
   /** Blocks. Nobody knows which tables an application will read, so it is sized for any. */
   def decideForApplication(night: Night, record: JobRecord): Decisions = {
     val all = cluster.pool.snapshots.read.tablesFor(record).asScala.toSeq.map(new Snapshot(_))
-    decide(night, record, java.util.Map.of(), all)
+    decide(night, record, java.util.Map.of(), all, clockOf(night, record))
   }
 
-  private def decide(night: Night, record: JobRecord, tables: Seq[Snapshot]): Decisions =
-    decide(night, record, JobPlan.segmentsOf(tables), tables)
+  /** The time at which the job was first planned for this night. */
+  private def clockOf(night: Night, record: JobRecord): Decisions.Clock =
+    Option(record.decisions)
+      .flatMap(decisions => Option(decisions.clock))
+      .filter(_.night == night.id)
+      .getOrElse(new Decisions.Clock(night.id, ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now)))
 
   /** Earlier decisions stand while the tables do, so that a second attempt has the same stages. */
   private def decide(
       night: Night,
       record: JobRecord,
       segments: java.util.Map[String, java.util.List[String]],
-      tables: Seq[Snapshot]
+      tables: Seq[Snapshot],
+      clock: Decisions.Clock
   ): Decisions = {
     val earlier = Option(record.decisions).filter(_.tableSegments == segments)
     val salt = earlier.map(_.salt).filter(salt => !night.again || salt.startsWith(night.id))
@@ -88,12 +95,7 @@ private final class JobPlanner(cluster: Cluster) extends Logging {
       earlier.fold(Snapshot.partitionsFor(tables, cluster.cores))(_.partitions),
       salt.getOrElse(if (night.again) night.id else ""),
       segments,
-      earlier
-        .flatMap(decisions => Option(decisions.clock))
-        .filter(_.night == night.id)
-        .getOrElse(
-          new Decisions.Clock(night.id, ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now))
-        )
+      clock
     )
   }
 

@@ -3,9 +3,10 @@ package carpool.spark.plan
 import scala.util.Try
 
 import org.apache.spark.sql.catalyst.expressions.{AesEncrypt, CallMethodViaReflection, Expression}
-import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateFunction
+import org.apache.spark.sql.catalyst.expressions.aggregate.{AggregateFunction, Mode}
 import org.apache.spark.sql.catalyst.expressions.objects.StaticInvoke
 import org.apache.spark.sql.catalyst.plans.QueryPlan
+import org.apache.spark.sql.types._
 
 /** Finds the functions that draw random numbers as they run, and so have no seed in the plan. */
 private object HiddenRandomness {
@@ -17,9 +18,18 @@ private object HiddenRandomness {
     case _: CallMethodViaReflection => true
     case call: AesEncrypt => drawsItsVector(call.children)
     case call: StaticInvoke => call.functionName == "aesEncrypt" && drawsItsVector(call.arguments)
+    // These keys are hashed by their addresses, which then decide a tie.
+    case mode: Mode => holdsBinaryOrMap(mode.child.dataType)
     // A KLL sketch tosses a coin whenever it drops half of a level.
     case sketch: AggregateFunction => sketch.prettyName.startsWith("kll_")
     case other => other.prettyName.startsWith("kll_sketch_merge")
+  }
+
+  private def holdsBinaryOrMap(dataType: DataType): Boolean = dataType match {
+    case BinaryType | _: MapType => true
+    case array: ArrayType => holdsBinaryOrMap(array.elementType)
+    case struct: StructType => struct.exists(field => holdsBinaryOrMap(field.dataType))
+    case _ => false
   }
 
   /** Every mode but ECB draws an initialisation vector, unless it is given one. */

@@ -1,7 +1,10 @@
 package carpool.spark.plan
 
+import java.time.Instant
+
 import scala.collection.immutable.BitSet
 import scala.jdk.CollectionConverters._
+import scala.util.Random
 
 import carpool.pool.{Decisions, Job, Table, UserError}
 import carpool.spark.output.ParquetPart
@@ -11,6 +14,7 @@ import org.apache.spark.sql.{classic, AnalysisException, SparkSession}
 import org.apache.spark.sql.catalyst.expressions.Alias
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.catalyst.trees.TreePattern.{CURRENT_LIKE, EXPRESSION_WITH_RANDOM_SEED}
+import org.apache.spark.sql.catalyst.util.DateTimeUtils
 import org.apache.spark.sql.execution._
 import org.apache.spark.sql.execution.exchange.ShuffleExchangeExec
 import org.apache.spark.sql.internal.SQLConf
@@ -63,21 +67,24 @@ object JobPlan {
    * Throws [[UserError]] or Spark's own errors.
    *
    * @param decide is told which tables the job reads
-   * @param seed for random functions that are called without one
+   * @param seed for samples and random functions that have none of their own
+   * @param clock the time that the job sees, instead of the real one
    */
   def apply(
       root: SparkSession,
       job: Job,
       tables: Seq[Table],
       decide: Seq[Snapshot] => Decisions,
-      seed: Option[Long] = None
+      seed: Option[Long] = None,
+      clock: Option[Decisions.Clock] = None
   ): JobPlan = {
     val session = root.newSession().asInstanceOf[classic.SparkSession]
     session.withActive {
       job.kind match {
         case Job.SQL =>
-          seed.foreach(SeedsAndClock.seedFunctions(session, _))
-          ofSql(session, job, tables, decide)
+          val now = clock.fold(Instant.now)(it => DateTimeUtils.microsToInstant(it.micros))
+          val fixed = new SeedsAndClock(session, seed.getOrElse(Random.nextLong()), now)
+          ofSql(session, job, tables, decide, fixed)
         case Job.STREAM =>
           job.settings.forEach(JobSettings.set(session, _, _))
           ofStream(new StreamPlan(job), tables, decide)
@@ -99,32 +106,27 @@ object JobPlan {
       session: classic.SparkSession,
       job: Job,
       tables: Seq[Table],
-      decide: Seq[Snapshot] => Decisions
+      decide: Seq[Snapshot] => Decisions,
+      fixed: SeedsAndClock
   ) = {
     session.experimental.extraStrategies = Seq(StoredTable.Strategy, CachedTables.Strategy)
     session.experimental.extraOptimizations = Seq(DistinctsInQueryOrder, PruneFolders)
     SqlSandbox.install(session, job)
-    val script = new SqlScript(session, tables)
+    val script = new SqlScript(session, tables, fixed)
     job.settings.forEach(script.set(_, _))
     val query = analyse(session, script, job)
     ParquetPart.check(ParquetPart.withDistinctNestedNames(query.analyzed.schema))
     val decisions = decide(tablesRead(session, query.analyzed, script.tablesNamed))
     val count = partitions(session, decisions)
     session.conf.set(SQLConf.SHUFFLE_PARTITIONS.key, count.toLong)
-    val timed =
-      Option(decisions.clock).filter(_ => SeedsAndClock.readsTheClock(query.analyzed)).fold(query) {
-        clock =>
-          val fixed = SeedsAndClock.at(query.analyzed, clock.micros)
-          session.sessionState.executePlan(fixed, CommandExecutionMode.SKIP)
-      }
     val executed =
-      if (SkewedJoins.areHinted(job.text)) SkewedJoins.executedPlan(timed, count)
-      else timed.executedPlan
+      if (SkewedJoins.areHinted(job.text)) SkewedJoins.executedPlan(query, count)
+      else query.executedPlan
     val physical = named(prepare(executed), query.analyzed.output.map(_.name))
     new JobPlan(
       physical,
       decisions,
-      script.sources.forall(isRepeatable),
+      !script.dependsOnItsNight && script.sources.forall(isRepeatable),
       PartFormat.Parquet(ParquetPart.withDistinctNestedNames(physical.schema))
     )
   }

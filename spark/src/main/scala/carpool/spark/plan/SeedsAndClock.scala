@@ -1,47 +1,151 @@
 package carpool.spark.plan
 
-import java.util.SplittableRandom
+import java.time.{Instant, ZonedDateTime, ZoneId}
+import java.util.{Locale, SplittableRandom}
 
+import scala.jdk.CollectionConverters._
+import scala.util.Try
+
+import org.antlr.v4.runtime.{CharStreams, Token}
+import org.antlr.v4.runtime.misc.Interval
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.FunctionIdentifier
 import org.apache.spark.sql.catalyst.analysis.UnresolvedSeed
 import org.apache.spark.sql.catalyst.expressions._
-import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
-import org.apache.spark.sql.catalyst.trees.TreePattern.CURRENT_LIKE
-import org.apache.spark.sql.types.TimestampType
+import org.apache.spark.sql.catalyst.parser.SqlBaseLexer
+import org.apache.spark.sql.catalyst.plans.logical.{LogicalPlan, Sample}
+import org.apache.spark.sql.catalyst.trees.Origin
+import org.apache.spark.sql.catalyst.util.DateTimeUtils
+import org.apache.spark.sql.internal.SQLConf
+import org.apache.spark.sql.types._
 
 /**
- * Spark draws new random seeds and reads the clock each time it plans a query. A restarted job would
- * then have other stages, and could reuse none of its maps. So both are fixed for the job's night.
+ * Spark draws new random seeds and reads the clock each time it parses or plans a query. A restarted
+ * job would then have other stages, and could reuse none of its maps. So both are fixed for the job's
+ * night, in every statement of its script.
+ *
+ * @param session the job's own. Its random functions draw their seeds from `seed` from now on.
  */
+private final class SeedsAndClock(session: SparkSession, seed: Long, now: Instant) {
+  import SeedsAndClock._
+
+  private val seeds = new SplittableRandom(seed)
+  private val nowLiteral = Literal(DateTimeUtils.instantToMicros(now), TimestampType)
+
+  /** The analyser copies a sample where it inlines a query. The copies have one origin. */
+  private val sampleSeeds = new java.util.IdentityHashMap[Origin, Long]().asScala
+
+  for (id <- RandomFunctions.map(FunctionIdentifier(_))) {
+    val functions = session.sessionState.functionRegistry
+    val seeded = functions.lookupFunctionBuilder(id).get.andThen {
+      case call: ExpressionWithRandomSeed if call.seedExpression == UnresolvedSeed =>
+        call.withNewSeed(seeds.nextLong())
+      case other => other
+    }
+    functions.registerFunction(id, functions.lookupFunction(id).get, seeded)
+  }
+
+  /**
+   * The statement with the night's time in literals such as `TIMESTAMP 'now'`. Spark's parser would
+   * read the clock for them, and again each time that a view or a function is used.
+   */
+  def inText(statement: String): String = {
+    val words = SqlScript.wordsOf(statement)
+    val zone = DateTimeUtils.getZoneId(SQLConf.get.sessionLocalTimeZone)
+    val times = for {
+      (keyword, word) <- words.zip(words.drop(1))
+      dataType <- typeOf(keyword) if StringTokens(word.getType)
+      quoted = textOf(statement, word.getStartIndex, word.getStopIndex)
+      value <- Some(session.sessionState.sqlParser.parseExpression(quoted))
+      time <- Some(value).collect { case Literal(text, _) => s"$text" }.flatMap(named(_, zone))
+    } yield word -> (dataType match {
+      case DateType => time.toLocalDate
+      case TimestampNTZType => time.toLocalDate.toString + " " + time.toLocalTime
+      case _ => time.toInstant
+    })
+    times.foldRight(statement) { case ((word, time), text) =>
+      def offset(codePoints: Int) = text.offsetByCodePoints(0, codePoints)
+      s"${text.take(offset(word.getStartIndex))}'$time'${text.drop(offset(word.getStopIndex + 1))}"
+    }
+  }
+
+  /** The same query or command, with the night's time and with a seed for each sample. */
+  def inPlan(analysed: LogicalPlan): LogicalPlan =
+    if (!isNeededBy(analysed)) analysed
+    else
+      analysed.transformDownWithSubqueries {
+        case sample: Sample if lacksASeed(sample) =>
+          sample.copy(seed = sampleSeeds.getOrElseUpdate(sample.origin, seeds.nextLong()))
+        case operator => operator.transformExpressionsUp((valueOf _).unlift)
+      }
+
+  /** Whether it reads the clock, or has a sample without a seed. */
+  def isNeededBy(analysed: LogicalPlan): Boolean =
+    analysed.collectWithSubqueries { case operator => operator }.exists {
+      case sample: Sample => lacksASeed(sample)
+      case operator => operator.expressions.exists(_.exists(valueOf(_).nonEmpty))
+    }
+
+  /** What an expression that reads the clock gives tonight. */
+  private def valueOf(expression: Expression): Option[Expression] = expression match {
+    case _: CurrentTimestamp | _: Now => Some(nowLiteral)
+    case today: CurrentDate => Some(Cast(nowLiteral, today.dataType, today.timeZoneId))
+    case local: LocalTimestamp => Some(Cast(nowLiteral, local.dataType, local.timeZoneId))
+    case time: CurrentTime =>
+      val nanos = DateTimeUtils.instantToNanosOfDay(now, SQLConf.get.sessionLocalTimeZone)
+      Some(Literal(DateTimeUtils.truncateTimeToPrecision(nanos, time.precision), time.dataType))
+    case cast @ Cast(text, DateType | TimestampType | TimestampNTZType, _, _)
+        if text.foldable && text.dataType == StringType =>
+      // An error is left to Spark, which knows whether the value is ever needed.
+      Try(s"${text.eval()}").toOption.flatMap(named(_, cast.zoneId)).map { time =>
+        val instant = Literal(DateTimeUtils.instantToMicros(time.toInstant), TimestampType)
+        Cast(instant, cast.dataType, cast.timeZoneId)
+      }
+    case call: ParseToDate => valueOf(call.replacement)
+    case call: ParseToTimestamp => valueOf(call.replacement)
+    case _ => None
+  }
+
+  /** The time that Spark takes this text for, if that depends on the clock. */
+  private def named(text: String, zone: ZoneId): Option[ZonedDateTime] = {
+    def midnight(days: Int) = now.atZone(zone).toLocalDate.plusDays(days.toLong).atStartOfDay(zone)
+    DateTimeUtils
+      .convertSpecialTimestamp(text, zone)
+      .map(_ => text.trim.takeWhile(_.isLetter).toLowerCase(Locale.ROOT))
+      .collect {
+        case "now" => now.atZone(zone)
+        case "today" => midnight(0)
+        case "yesterday" => midnight(-1)
+        case "tomorrow" => midnight(1)
+      }
+  }
+}
+
 private object SeedsAndClock {
   private val RandomFunctions =
     Seq("rand", "random", "randn", "randstr", "uniform", "uuid", "shuffle")
 
-  /** Call it on the job's own session. Calls that give no seed of their own get one from `seed`. */
-  def seedFunctions(session: SparkSession, seed: Long): Unit = {
-    val (functions, seeds) = (session.sessionState.functionRegistry, new SplittableRandom(seed))
-    for (id <- RandomFunctions.map(FunctionIdentifier(_))) {
-      val seeded = functions.lookupFunctionBuilder(id).get.andThen {
-        case call: ExpressionWithRandomSeed if call.seedExpression == UnresolvedSeed =>
-          call.withNewSeed(seeds.nextLong())
-        case other => other
-      }
-      functions.registerFunction(id, functions.lookupFunction(id).get, seeded)
+  private val StringTokens = Set(SqlBaseLexer.STRING_LITERAL, SqlBaseLexer.DOUBLEQUOTED_STRING)
+
+  private def typeOf(keyword: Token): Option[DataType] = Some(keyword.getType).collect {
+    case SqlBaseLexer.DATE => DateType
+    case SqlBaseLexer.TIMESTAMP => SQLConf.get.timestampType
+    case SqlBaseLexer.TIMESTAMP_LTZ => TimestampType
+    case SqlBaseLexer.TIMESTAMP_NTZ => TimestampNTZType
+  }
+
+  /** Spark's parser has drawn one by now, so only the text tells. */
+  private def lacksASeed(sample: Sample): Boolean = {
+    val origin = sample.origin
+    val clause =
+      for (text <- origin.sqlText; first <- origin.startIndex; last <- origin.stopIndex)
+        yield SqlScript.wordsOf(textOf(text, first, last)).map(_.getType)
+    clause.exists { words =>
+      words.contains(SqlBaseLexer.TABLESAMPLE) && !words.contains(SqlBaseLexer.REPEATABLE)
     }
   }
 
-  def readsTheClock(analysed: LogicalPlan): Boolean = analysed.containsPattern(CURRENT_LIKE)
-
-  /** The same query, as it would be at this time. */
-  def at(analysed: LogicalPlan, micros: Long): LogicalPlan = {
-    val now = Literal(micros, TimestampType)
-    analysed.transformDownWithSubqueries { case operator =>
-      operator.transformExpressions {
-        case _: CurrentTimestamp | _: Now => now
-        case today: CurrentDate => Cast(now, today.dataType, today.timeZoneId)
-        case local: LocalTimestamp => Cast(now, local.dataType, local.timeZoneId)
-      }
-    }
-  }
+  /** The lexer's places count code points. */
+  private def textOf(text: String, first: Int, last: Int): String =
+    CharStreams.fromString(text).getText(Interval.of(first, last))
 }

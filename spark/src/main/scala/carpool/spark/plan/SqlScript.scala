@@ -11,10 +11,13 @@ import org.apache.spark.sql.catalyst.{InternalRow, TableIdentifier}
 import org.apache.spark.sql.catalyst.analysis.{
   LocalTempView,
   PlanWithUnresolvedIdentifier,
+  UnresolvedAttribute,
   UnresolvedRelation
 }
+import org.apache.spark.sql.catalyst.expressions.{Alias, VariableReference}
 import org.apache.spark.sql.catalyst.parser.SqlBaseLexer
 import org.apache.spark.sql.catalyst.plans.logical._
+import org.apache.spark.sql.catalyst.util.ResolveDefaultColumns
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.CommandExecutionMode
 import org.apache.spark.sql.execution.command.{
@@ -32,7 +35,7 @@ import org.apache.spark.sql.internal.SQLConf
  * The statements of an SQL job. The last is its query. Those before it only prepare the job's own
  * session: none reads a row, so they can be repeated wherever the job is planned.
  */
-private final class SqlScript(session: SparkSession, tables: Seq[Table]) {
+private final class SqlScript(session: SparkSession, tables: Seq[Table], fixed: SeedsAndClock) {
   import SqlScript._
 
   private val variables = mutable.Map.empty[String, String]
@@ -44,6 +47,11 @@ private final class SqlScript(session: SparkSession, tables: Seq[Table]) {
    * gave variables their values, since the query shows only the values.
    */
   val sources: mutable.Buffer[LogicalPlan] = mutable.Buffer.empty
+
+  private var hasTimeInALiteral = false
+
+  /** Whether the script reads the clock, or takes a sample without a seed. */
+  def dependsOnItsNight: Boolean = hasTimeInALiteral || sources.exists(fixed.isNeededBy)
 
   // Spark's substitution would read the driver's environment, and drop a name that it doesn't know.
   session.conf.set(SQLConf.VARIABLE_SUBSTITUTE_ENABLED.key, value = false)
@@ -62,7 +70,7 @@ private final class SqlScript(session: SparkSession, tables: Seq[Table]) {
     sources += analyse(query)
     // A command whose table is named by IDENTIFIER(...) shows what it is only once it is analysed.
     requireQuery(sources.last)
-    cached.substitute(sources.last)
+    cached.substitute(fixed.inPlan(sources.last))
   }
 
   private def requireQuery(plan: LogicalPlan): Unit =
@@ -79,7 +87,9 @@ private final class SqlScript(session: SparkSession, tables: Seq[Table]) {
     case view: CreateViewCommand if view.viewType == LocalTempView => run(view)
     case function: CreateSQLFunctionCommand if function.isTemp => run(function)
     case function: DropFunctionCommand if function.isTemp => run(function)
-    case variable: CreateVariable => sources += run(variable)
+    case variable: CreateVariable =>
+      sources += analysedCommand(variable)
+      run(fixed.inPlan(sources.last))
     case assignment: SetVariable => assign(assignment, line)
     case drop: DropView => carryOut(analysedCommand(drop), line)
     case drop: DropTableCommand if drop.isView =>
@@ -92,12 +102,12 @@ private final class SqlScript(session: SparkSession, tables: Seq[Table]) {
     case _: DropTempViewCommand | _: DropVariable => run(command)
     case cache: CacheTableAsSelect =>
       run(viewOf(cache))
-      cached.add(cache.tempViewName, analyse(UnresolvedRelation(Seq(cache.tempViewName))))
+      cached.add(cache.tempViewName, fixed.inPlan(analyse(UnresolvedRelation(Seq(cache.tempViewName)))))
     case cache: CacheTable =>
-      cached.add(cache.multipartIdentifier.mkString("."), analyse(cache.table))
+      cached.add(cache.multipartIdentifier.mkString("."), fixed.inPlan(analyse(cache.table)))
     case uncache: UncacheTable =>
       analysedCommand(uncache) match {
-        case found: UncacheTable => cached.remove(JobCatalog.withStoredTables(found.table))
+        case found: UncacheTable => cached.remove(fixed.inPlan(JobCatalog.withStoredTables(found.table)))
         case _ => // IF EXISTS, and it does not.
       }
     case ClearCacheCommand => cached.clear()
@@ -114,8 +124,8 @@ private final class SqlScript(session: SparkSession, tables: Seq[Table]) {
   /** Only a value that Spark's optimiser can work out, since no task may run while a job is planned. */
   private def assign(parsed: SetVariable, line: Int): Unit = {
     def optimised(plan: LogicalPlan) = session.sessionState.executePlan(plan).optimizedPlan
-    val assignment = analyse(parsed).asInstanceOf[SetVariable]
-    val withLocalRow = optimised(assignment.sourceQuery).transform { case _: OneRowRelation =>
+    val assignment = analyse(withClockDefaults(parsed)).asInstanceOf[SetVariable]
+    val withLocalRow = optimised(fixed.inPlan(assignment.sourceQuery)).transform { case _: OneRowRelation =>
       LocalRelation(Nil, Seq(InternalRow.empty))
     }
     optimised(withLocalRow) match {
@@ -130,6 +140,23 @@ private final class SqlScript(session: SparkSession, tables: Seq[Table]) {
     }
   }
 
+  /** Spark's analyser would work out a `DEFAULT` that reads the clock, by the real one. */
+  private def withClockDefaults(parsed: SetVariable): SetVariable = parsed.sourceQuery match {
+    case row @ Project(values, _: OneRowRelation) =>
+      val variables = analyse(parsed).asInstanceOf[SetVariable].targetVariables
+      val spelledOut = values.zip(variables).map {
+        case (word: UnresolvedAttribute, variable: VariableReference)
+            if ResolveDefaultColumns.isExplicitDefaultColumn(word) =>
+          val default = session.sessionState.sqlParser.parseExpression(variable.varDef.defaultValueSQL)
+          Some(Alias(default, word.name)())
+            .filter(value => fixed.isNeededBy(analyse(row.copy(projectList = Seq(value)))))
+            .getOrElse(word)
+        case (value, _) => value
+      }
+      parsed.copy(sourceQuery = row.copy(projectList = spelledOut))
+    case _ => parsed
+  }
+
   private def analyse(query: LogicalPlan): LogicalPlan =
     JobCatalog.withStoredTables(analysedCommand(query))
 
@@ -142,11 +169,8 @@ private final class SqlScript(session: SparkSession, tables: Seq[Table]) {
     JobSettings.set(session, name, value)
   }
 
-  private def run(command: LogicalPlan): LogicalPlan = {
-    val execution = session.sessionState.executePlan(command)
-    execution.assertCommandExecuted()
-    execution.analyzed
-  }
+  private def run(command: LogicalPlan): Unit =
+    session.sessionState.executePlan(command).assertCommandExecuted()
 
   private def parse(statement: Statement): LogicalPlan = {
     val filled = Variable.replaceAllIn(
@@ -162,7 +186,14 @@ private final class SqlScript(session: SparkSession, tables: Seq[Table]) {
       )
     }
     // The newlines make errors name the line of the file.
-    val parsed = session.sessionState.sqlParser.parsePlan("\n" * (statement.line - 1) + filled)
+    def planOf(text: String) = session.sessionState.sqlParser.parsePlan("\n" * (statement.line - 1) + text)
+    val parsed = planOf(filled) match {
+      case setting: SetCommand => setting
+      case asWritten =>
+        val timed = fixed.inText(filled)
+        hasTimeInALiteral ||= timed != filled
+        if (timed == filled) asWritten else planOf(timed)
+    }
     SqlSandbox.checkStatement(parsed)
   }
 }
@@ -194,7 +225,7 @@ private object SqlScript {
   )
 
   /** All but comments and spaces, by Spark's own lexer. Take their text from `text`, by their places. */
-  private def wordsOf(text: String): List[Token] = {
+  def wordsOf(text: String): List[Token] = {
     // It knows the R of a raw string only in upper case.
     val lexer = new SqlBaseLexer(CharStreams.fromString(text.replace('r', 'R')))
     lexer.removeErrorListeners()

@@ -74,7 +74,7 @@ class SqlScriptTest {
     def plan(columns: String, seed: Long, micros: Long) = {
       val decisions = new Decisions(2, "", java.util.Map.of(), new Decisions.Clock("night", micros))
       val job = new Job("j", Job.SQL, s"SELECT $columns FROM range(3)")
-      JobPlan(spark.session, job, Nil, _ => decisions, Some(seed))
+      JobPlan(spark.session, job, Nil, _ => decisions, Some(seed), Some(decisions.clock))
     }
     val random = Seq(
       "rand()",
@@ -100,6 +100,64 @@ class SqlScriptTest {
     )
   }
 
+  private def planAt(script: String, night: Long) = {
+    val decisions = new Decisions(2, "", java.util.Map.of(), new Decisions.Clock("night", night))
+    val job = new Job("j", Job.SQL, script)
+    JobPlan(spark.session, job, Nil, _ => decisions, Some(night), Some(decisions.clock))
+  }
+
+  @Test def samplesLiteralsVariablesAndCachesAreTheSameInEveryAttemptAndAreNoted(): Unit = {
+    val ids = "CREATE TEMP VIEW t AS SELECT * FROM range(99);"
+    val sample = "t TABLESAMPLE (50 PERCENT)"
+    val scripts = Seq(
+      s"$ids SELECT '\uD83D\uDE9A\uD83D\uDE9A', * FROM $sample /* REPEATABLE (1) */",
+      s"$ids SELECT * FROM t TABLESAMPLE (BUCKET 1 OUT OF 2)",
+      s"$ids CREATE TEMP VIEW v AS SELECT * FROM $sample; SELECT * FROM v UNION ALL SELECT * FROM v",
+      s"$ids SELECT * FROM t WHERE id IN (SELECT id FROM $sample)",
+      s"$ids CREATE TEMP FUNCTION f() RETURNS LONG RETURN SELECT max(id) FROM $sample; SELECT f()",
+      "DECLARE cutoff = now(); SELECT cutoff",
+      "DECLARE cutoff TIMESTAMP; SET VAR cutoff = now(); SELECT cutoff",
+      "DECLARE cutoff = now(); SET VAR cutoff = DEFAULT; SELECT cutoff",
+      "CACHE TABLE c AS SELECT now() AS at, id FROM range(9) LIMIT 3; SELECT * FROM c",
+      "CREATE TEMP VIEW v AS SELECT TIMESTAMP 'now' AS at; SELECT * FROM v",
+      "SELECT * FROM VALUES (TIMESTAMP 'now')",
+      "SELECT DATE 'today'",
+      "SELECT CAST('now' AS TIMESTAMP)",
+      "SELECT to_date('yesterday')",
+      "SET spark.sql.timeType.enabled=true; SELECT string(current_time())"
+    )
+    for (script <- scripts) {
+      val plans = Seq(1L, 1L, 1L << 50).map(planAt(script, _))
+      assertEquals(Seq(true, false), plans.tail.map(_.stages.id == plans.head.stages.id), script)
+      assertEquals(false, plans.head.isRepeatable, script)
+    }
+    for (script <- Seq(s"$ids SELECT * FROM $sample REPEATABLE (7)", "SELECT DATE 'epoch', 'now'")) {
+      assertEquals(planAt(script, 1).stages.id, planAt(script, 2).stages.id, script)
+      assertEquals(true, planAt(script, 1).isRepeatable, script)
+    }
+    val modes = Seq("id", "binary(string(id))", "map(id, id)").map(key => s"SELECT mode($key) FROM range(9)")
+    assertEquals(Seq(true, false, false), modes.map(planAt(_, 1).isRepeatable))
+  }
+
+  @Test def theSpecialDatesAreThoseOfTheNightInTheJobsTimeZone(): Unit = {
+    val expected = Seq(
+      "TIMESTAMP 'now'" -> "1970-01-02 08:00:00.000001",
+      "TIMESTAMP_NTZ ' NOW '" -> "1970-01-02 08:00:00.000001",
+      "TIMESTAMP_NTZ 'today'" -> "1970-01-02 00:00:00",
+      "TIMESTAMP_LTZ 'tomorrow'" -> "1970-01-03 00:00:00",
+      "DATE \"now\"" -> "1970-01-02",
+      "CAST('yesterday' AS DATE)" -> "1970-01-01",
+      "CAST('to' || 'day' AS TIMESTAMP_NTZ)" -> "1970-01-02 00:00:00",
+      "to_timestamp('now')" -> "1970-01-02 08:00:00.000001",
+      "'\uD83D\uDE9A' || DATE 'today'" -> "\uD83D\uDE9A1970-01-02",
+      "\"DATE 'today'\"" -> "DATE 'today'"
+    )
+    val columns = expected.map { case (value, _) => s"string($value)" }.mkString(", ")
+    val plan = planAt(s"SET spark.sql.session.timeZone=+09:00; SELECT $columns", 23 * 3600000000L + 1)
+    val row = spark.rows(plan.physical).head.toSeq(plan.physical.schema)
+    assertEquals(expected.map(_._2), row.map(_.toString))
+  }
+
   @Test def aVariableThatReadsTheClockMakesAJobUnrepeatable(): Unit = {
     def isRepeatable(value: String) = {
       val job = new Job("j", Job.SQL, s"DECLARE day = $value; SELECT day")
@@ -123,7 +181,7 @@ class SqlScriptTest {
     val session = spark.session.newSession().asInstanceOf[SparkSession]
     session.experimental.extraStrategies = Seq(CachedTables.Strategy)
     session.withActive {
-      session.sessionState.executePlan(new SqlScript(session, Nil).prepare(text)).executedPlan
+      session.sessionState.executePlan(new SqlScript(session, Nil, new SeedsAndClock(session, 1, java.time.Instant.now)).prepare(text)).executedPlan
     }
   }
 
