@@ -1,11 +1,11 @@
-# Open: A job that fails on full disks keeps them full, so the next load is refused even when no table is left
+# A job that failed on full disks kept them full
 
-**How it shows.** Three nodes have 40 MB each, and a table of 19 MB loads. One runaway query fills the disks with map outputs and fails. Drop every table. With no job running, `stages/` still holds 88 MB, and the same load now exits 1 with "give the nodes more disk or drop a table". The documented nightly routine begins with a load, so one bad job stops the following night. No message names the cause.
+**How it showed.** A runaway query filled the disks and failed. The next load was refused, even with every table dropped.
 
-**Cause.** `NightRunner.admit` (spark/src/main/scala/carpool/spark/driver/NightRunner.scala) keeps the stages of the last night's failed jobs until another night has ended. They count against the same `Disk` budget (node/src/main/java/carpool/node/Disk.java) as chunks and outputs, and nothing evicts them.
+**Cause.** The failed job's stages counted against the disk's budget, and nothing evicted them.
 
-**State.** Open. No fix has been tried yet, so none has failed or cost anything.
+**Fix.** [Unused stages](stage-cache.md) count as free space, and `Disk` evicts the oldest when anything needs the room. The report of a rerun says when and why its maps were given up.
 
-**For users.** A job that fails on full disks keeps them full, so the next load is refused. Run any small job, which sweeps them.
+**Test.** `UnusedStagesTest.unusedStagesMakeRoomForJobsAndLoadsAndTheRerunSaysSo`, `DiskTest` and `StageCacheTest`.
 
-**Test.** `known-bugs/run failed-job-keeps-the-disks-full` is expected to fail. [Its folder](../known-bugs/failed-job-keeps-the-disks-full/README.md) has the full description.
+**Cost.** The shuffle's protocol has a new request, `SweepStages`. A write that needs room waits for a stage's folder to be deleted.

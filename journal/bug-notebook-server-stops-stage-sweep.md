@@ -1,11 +1,12 @@
-# Open: While a notebook server runs, the stage files of failed jobs are never deleted
+# While a notebook server ran, the stage files of failed jobs were never deleted
 
-**How it shows.** A job fails after its shuffle, and a later night with other jobs completes. Normally the failed job's files then leave every node's `stages` folder within seconds. With an idle `carpool connect` open, all 12 MB are still there 45 s later, and nothing will remove them while anyone is connected. Each failed or cancelled job adds its whole shuffle. Those files count against the nodes' disk budgets, so the small nodes fill first, and `carpool drop` cannot free them.
+**How it showed.** With an idle `carpool connect` open, each failed job's shuffle stayed on the disks for good.
 
-**Cause.** `NightRunner.readJournal` and `NightRunner.admit` in spark/src/main/scala/carpool/spark/driver/NightRunner.scala sweep only when every job of the whole pool is finished, and the server is an unfinished job. `StageRuns.sweep` in spark/src/main/scala/carpool/spark/driver/StageRuns.scala also does nothing while any stage is claimed, as a notebook's recent and cached stages always are.
+**Cause.** The driver swept only when every job of the pool was finished, and the server is an unfinished job.
 
-**State.** Open. No fix has been tried yet, so none has failed or cost anything.
+**Fix.** The driver [names the stages in use](stage-cache.md) every ten seconds, whatever is running. The others go after a day, or when a disk needs the room, and their checksums leave ZooKeeper.
 
-**For users.** While a notebook is connected, failed jobs' stage files stay on the disks. Disconnect when the disks run short.
+**Test.** `StageCacheTest.anUnusedStageExpiresWhileOthersAreInUse`. The script that first showed the bug expected the files to go with the next night, which was
+[a bug itself](bug-rerun-maps-again-after-another-night.md). It passes with `CARPOOL_KEEP_STAGES_SECONDS=5`.
 
-**Test.** `known-bugs/run notebook-server-stops-stage-sweep` is expected to fail. [Its folder](../known-bugs/notebook-server-stops-stage-sweep/README.md) has the full description.
+**Cost.** One small request to each node every ten seconds, also while jobs run.

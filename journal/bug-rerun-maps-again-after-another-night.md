@@ -1,11 +1,13 @@
-# Open: One unrelated query deletes a failed job's finished maps, so its rerun maps everything again
+# One unrelated query deleted a failed job's finished maps
 
-**How it shows.** A streaming job finishes its maps and fails in its reducer. If the cause is mended and the job is run again, no mapper runs. But if anyone runs `SELECT count(*) FROM t` in between, as someone who looks into the failure would, the rerun starts every mapper again. No disk was short of room, and nothing says that the maps were dropped.
+**How it showed.** A job failed in its reducer. After any other `run`, its rerun mapped everything again. So did the rerun of a cancelled job.
 
-**Cause.** `NightRunner.admit` in spark/src/main/scala/carpool/spark/driver/NightRunner.scala sweeps as soon as the pool is idle, and keeps only the stages of failed jobs of the *last* night. Any `run` is a new night. `ProgramTries.retainedStages` keeps maps for a day, but only for programs that have written.
+**Cause.** An idle pod kept only the stages of the last night's failed jobs. A job that completed also deleted a stage that a failed job had in common with it.
 
-**State.** Open. No fix has been tried yet, so none has failed or cost anything.
+**Fix.** [Stage files are a cache](stage-cache.md), kept for a day after their last use. A completed job leaves the stages that a failed job's record names.
 
-**For users.** A failed job maps everything again if any other job ran before its rerun. Rerun it first.
+**Test.** `UnusedStagesTest.aFailedJobsMapsOutlastOtherNightsAndAnotherJobWithTheSameStage`.
 
-**Test.** `known-bugs/run rerun-maps-again-after-another-night` is expected to fail. [Its folder](../known-bugs/rerun-maps-again-after-another-night/README.md) has the full description.
+**Cost.** Disks hold more between nights. If a streaming job's mapper reads something outside the pool that has changed, `--again` is now needed for a day, and also after a cancellation.
+
+**Left.** A job that shared a scan has other stages when it is run again alone, and maps again.

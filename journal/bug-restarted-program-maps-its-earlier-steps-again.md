@@ -1,11 +1,12 @@
-# Open: A restarted program maps its earlier steps again, because their outputs were deleted with their variables
+# A restarted program mapped its earlier steps again
 
-**How it shows.** A restartable script runs a `reduceByKey` and collects it, without keeping the RDD in a variable, as any step in a function does. It goes on to other steps, and garbage is collected. Its process is then killed, and the pool starts it again. All 8 maps of that step run again. A shuffle whose RDD was still in a variable runs none. The later a long program is struck, the more of its work it repeats.
+**How it showed.** A restartable script was killed after a step whose RDD had become garbage. The next try repeated all of that step's maps.
 
-**Cause.** `Shipped.forgetAfter` in spark/src/main/scala/carpool/spark/app/Shipper.scala sends `Forget` once a stage is garbage. `PodHost.release` in spark/src/main/scala/carpool/spark/driver/PodHost.scala then deletes its data, though a restart begins at the first line and needs it. A DataFrame's shuffles go the same way once 32 later ones have pushed them out of `Actions.recent`, and so do unpersisted caches.
+**Cause.** `PodHost.release` deleted a stage's data as soon as the program let go of it.
 
-**State.** Open. No fix has been tried yet, so none has failed or cost anything.
+**Fix.** A released stage becomes [unused](stage-cache.md), and is deleted when the job completes. An action's results and a notebook's stages are still deleted at once, since no later try has their names.
+Within one try no stage is shipped twice under one name, because its RDDs' ids are part of that.
 
-**For users.** A restarted program maps again the steps whose RDDs it no longer held. Keep them in variables.
+**Test.** `UnusedStagesTest.aRestartedProgramFindsTheMapsOfAStepThatItNoLongerHeld`.
 
-**Test.** `known-bugs/run restarted-program-maps-its-earlier-steps-again` is expected to fail. [Its folder](../known-bugs/restarted-program-maps-its-earlier-steps-again/README.md) has the full description.
+**Cost.** A long program uses more disk while there is room. A node keeps at most 1,000 unused stages.

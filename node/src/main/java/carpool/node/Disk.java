@@ -3,6 +3,7 @@ package carpool.node;
 import carpool.link.RefusedException;
 import carpool.planner.Limits;
 import carpool.shuffle.protocol.DiskBudget;
+import carpool.shuffle.protocol.DiskCache;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -16,11 +17,13 @@ import java.util.function.LongSupplier;
  */
 final class Disk implements DiskBudget {
   private static final long MAX_FILE_SYSTEM_RESERVE_BYTES = 256L << 20;
+  private static final int HEADROOM_IN_RESERVES = 4;
 
   private final String nodeName;
   private final long capacityBytes;
   private final long fileSystemReserveBytes;
   private final LongSupplier fileSystemFreeBytes;
+  private volatile DiskCache cache = DiskCache.NONE;
   private long usedBytes;
   private long unreservedBytes;
   private boolean enforced;
@@ -38,15 +41,30 @@ final class Disk implements DiskBudget {
     enforced = true;
   }
 
+  /** From now on the cache's files count as free, and are evicted when their room is needed. */
+  void evictFrom(DiskCache cache) {
+    this.cache = cache;
+  }
+
+  /** The cache is never called under this object's lock, which it takes to release its bytes. */
   @Override
-  public synchronized void reserve(long bytes) {
-    if (enforced && bytes > freeBytes()) {
-      throw new RefusedException(
-          FULL,
-          "the disk of %s is full: it needs %,d bytes and has %,d left"
-              .formatted(nodeName, bytes, freeBytes()));
+  public void reserve(long bytes) {
+    boolean hasEvicted = true;
+    while (!tryReserve(bytes)) {
+      if (!hasEvicted) {
+        throw new RefusedException(
+            FULL,
+            "the disk of %s is full: it needs %,d bytes and has %,d left"
+                .formatted(nodeName, bytes, freeBytes()));
+      }
+      hasEvicted = bytes <= freeBytes() && cache.evictOldest();
     }
-    usedBytes += bytes;
+  }
+
+  private synchronized boolean tryReserve(long bytes) {
+    boolean fits = !enforced || bytes <= Math.max(0, roomBytes());
+    usedBytes += fits ? bytes : 0;
+    return fits;
   }
 
   @Override
@@ -54,12 +72,25 @@ final class Disk implements DiskBudget {
     usedBytes -= bytes;
   }
 
-  /** Takes note of what is in these folders, where the executor writes without asking first. */
+  /**
+   * Takes note of what is in these folders, where the executor writes without asking first, and
+   * makes room for it.
+   */
   void measureUnreserved(List<Path> folders) {
     long bytes = folders.stream().map(Path::toFile).mapToLong(Disk::bytesIn).sum();
     synchronized (this) {
       unreservedBytes = bytes;
     }
+    boolean hasEvicted = true;
+    while (hasEvicted && isShortOfRoom()) {
+      hasEvicted = cache.evictOldest();
+    }
+  }
+
+  /** Spills, and other nodes on the same file system, need room before they can be measured. */
+  private synchronized boolean isShortOfRoom() {
+    return roomBytes() < 0
+        || fileSystemFreeBytes.getAsLong() < HEADROOM_IN_RESERVES * fileSystemReserveBytes;
   }
 
   /** A file that vanishes meanwhile counts as nothing. */
@@ -72,9 +103,19 @@ final class Disk implements DiskBudget {
     return usedBytes;
   }
 
-  synchronized long freeBytes() {
+  /** With all that could be evicted. */
+  long freeBytes() {
+    return Math.max(0, cache.evictableBytes() + roomBytes());
+  }
+
+  long evictableBytes() {
+    return cache.evictableBytes();
+  }
+
+  /** Negative if the disk is overfull. */
+  private synchronized long roomBytes() {
     long onFileSystem = fileSystemFreeBytes.getAsLong() - fileSystemReserveBytes;
-    return Math.max(0, Math.min(capacityBytes - usedBytes - unreservedBytes, onFileSystem));
+    return Math.min(capacityBytes - usedBytes - unreservedBytes, onFileSystem);
   }
 
   /** What to tell a caller about a failed read or write. */

@@ -241,6 +241,7 @@ final class Node implements AutoCloseable {
         Checkup.SERVICE,
         new Checkup(
             () -> spec, self, secret, calls, frames.mtu(), resources.threads("checkup", 2)));
+    disk.evictFrom(exchange.cache());
     disk.enforce();
     List<Path> unreserved =
         List.of(Jvm.executorTemp(self), self.stages().resolve(ShuffleWorker.INCOMING));

@@ -208,7 +208,7 @@ final class StoreService implements CallHandler, FrameHandler {
         .varint(missingCopies.getAsInt())
         .bool(caughtUp.getAsBoolean())
         .int64(volume.device())
-        .varint(volume.freeBytes())
+        .varint(volume.freeBytes() + disk.evictableBytes())
         .toBytes();
   }
 }

@@ -3,6 +3,7 @@ package carpool.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import carpool.shuffle.protocol.DiskCache;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,6 +27,65 @@ class DiskTest {
     Files.delete(spill);
     disk.measureUnreserved(List.of(folder));
     assertThat(disk.freeBytes()).isEqualTo(19_000);
+  }
+
+  @Test
+  void cachedFilesCountAsFreeAndGoOnlyAsTheirRoomIsNeeded(@TempDir Path folder) throws IOException {
+    Disk disk = new Disk("mid1", 20_000, () -> Long.MAX_VALUE);
+    Cache cache = new Cache(disk, 6);
+    assertThat(disk.freeBytes()).isEqualTo(19_000);
+
+    assertThatThrownBy(() -> disk.reserve(19_001)).hasMessageContaining("mid1 is full");
+    disk.reserve(1_000);
+    assertThat(cache.files).isEqualTo(6);
+
+    disk.reserve(4_000);
+    assertThat(cache.files).isEqualTo(4);
+
+    Files.write(folder.resolve("spill"), new byte[4_000]);
+    disk.measureUnreserved(List.of(folder));
+    assertThat(cache.files).isEqualTo(3);
+    assertThat(disk.freeBytes()).isEqualTo(10_000);
+  }
+
+  @Test
+  void cachedFilesGoWhenOthersFillTheFileSystem() {
+    Disk disk = new Disk("mid1", 20_000, () -> 2_000);
+    Cache cache = new Cache(disk, 2);
+
+    disk.measureUnreserved(List.of());
+
+    assertThat(cache.files).isZero();
+  }
+
+  private static final class Cache implements DiskCache {
+    private static final long FILE_BYTES = 3_000;
+
+    private final Disk disk;
+    int files;
+
+    Cache(Disk disk, int files) {
+      this.disk = disk;
+      this.files = files;
+      disk.reserve(files * FILE_BYTES);
+      disk.evictFrom(this);
+      disk.enforce();
+    }
+
+    @Override
+    public long evictableBytes() {
+      return files * FILE_BYTES;
+    }
+
+    @Override
+    public boolean evictOldest() {
+      if (files == 0) {
+        return false;
+      }
+      files--;
+      disk.release(FILE_BYTES);
+      return true;
+    }
   }
 
   @Test

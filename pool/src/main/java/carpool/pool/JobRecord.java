@@ -145,7 +145,10 @@ public record JobRecord(
    * waits for a pod until that night's runs of its needs are complete.
    */
   public JobRecord awaitingItsNeeds() {
-    return withLatestInputs().withState(State.QUEUED).withPosting(Posting.NONE);
+    boolean neverRanInItsPod = posting.hasPod() && startedAtMillis == 0;
+    return withLatestInputs()
+        .withState(State.QUEUED)
+        .withPosting(neverRanInItsPod ? Posting.NONE : posting.forRerun());
   }
 
   JobRecord withLatestInputs() {

@@ -534,6 +534,9 @@ public final class Journal {
           queued.withPosting(
               new Posting(
                   posting.pod(), posting.atMillis(), posting.linkBytesPerSecond(), List.of()));
+    } else if (earlier.state() != JobRecord.State.COMPLETE) {
+      // Even with another text, its earlier stages may be the same.
+      queued = queued.withPosting(earlier.posting().forRerun());
     }
     return queued.withDecisions(earlier.decisions()).withOutput(earlier.output());
   }

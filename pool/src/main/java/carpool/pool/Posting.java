@@ -10,12 +10,27 @@ import java.util.stream.Stream;
  * @param atMillis the same for jobs that were handed out together
  * @param linkBytesPerSecond the pod's share of the link, or 0 if it has the link to itself
  * @param formerPods those that the job was taken from, in order
+ * @param preferredPod while it waits for a pod, the one that may have its map outputs, or null
  */
-public record Posting(int pod, long atMillis, double linkBytesPerSecond, List<Integer> formerPods) {
+public record Posting(
+    int pod,
+    long atMillis,
+    double linkBytesPerSecond,
+    List<Integer> formerPods,
+    Integer preferredPod) {
   public static final Posting NONE = new Posting(-1, 0, 0, List.of());
 
   public Posting {
     formerPods = List.copyOf(formerPods);
+  }
+
+  public Posting(int pod, long atMillis, double linkBytesPerSecond, List<Integer> formerPods) {
+    this(pod, atMillis, linkBytesPerSecond, formerPods, null);
+  }
+
+  /** For the job's next run. It has no pod yet, and would best have the same one. */
+  Posting forRerun() {
+    return new Posting(-1, 0, 0, List.of(), hasPod() ? Integer.valueOf(pod) : preferredPod);
   }
 
   public boolean hasPod() {

@@ -7,6 +7,9 @@ import java.util.Optional;
 public enum Variable {
   CARPOOL_DIR("The pool's folder, unless `--dir` is given. Default: `~/.carpool`."),
   CARPOOL_WARM_UP("`0`: a new driver does not spend up to 10 seconds on warming its pod's JVMs."),
+  CARPOOL_KEEP_STAGES_SECONDS(
+      "For how long after their last use the nodes keep the map outputs of a job that did not complete."
+          + " Drivers read it, so set it for `up` and `node`. Default: 86400, which is a day."),
   CARPOOL_ARCHIVE(
       "`0`: the launcher archives no classes. That saves a build 20 seconds, and slows every JVM's"
           + " start."),

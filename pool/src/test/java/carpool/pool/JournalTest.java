@@ -128,6 +128,24 @@ class JournalTest extends OneKeeper {
   }
 
   @Test
+  void aJobThatDidNotCompleteRemembersItsPodEvenIfItWaitsOrIsChanged() {
+    Journal journal = pool.journal();
+    Job child = job("child", 10).withNeeds(Map.of("t", "b"));
+    journal.submit(night("one", b, child));
+    journal.post(Map.of(journal.job("child").orElseThrow(), new Posting(1, 1, 0, List.of())));
+    journal.takeOver(1).update("child", child, r -> r.withState(JobRecord.State.FAILED));
+
+    journal.submit(night("two", b, child));
+    Posting waiting = journal.job("child").orElseThrow().posting();
+    assertThat(waiting.hasPod()).isFalse();
+    assertThat(waiting.preferredPod()).isEqualTo(1);
+
+    journal.cancel(List.of("child"));
+    journal.submit(night("three", job("child", 11)));
+    assertThat(journal.job("child").orElseThrow().posting()).isEqualTo(waiting);
+  }
+
+  @Test
   void aNodesInventoryHasEveryUnfinishedJobButOnlyTheOutputsThatItHolds() {
     Holdings holdings = keepers.connect().holdings();
     pool.journal().submit(night("one", a, b));

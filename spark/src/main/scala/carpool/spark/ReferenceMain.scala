@@ -45,7 +45,8 @@ object ReferenceMain {
           val application = new ApplicationReference(record, reference, scratch)
           application.write(session, Path.of(args(0)), folder)
         } else {
-          val plan = JobPlan(session, record.job, tables, _ => decisions, clock = Option(decisions.clock))
+          val plan =
+            JobPlan(session, record.job, tables, _ => decisions, clock = Option(decisions.clock))
           requireSameRanges(record, plan)
           reference.write(plan, folder)
         }

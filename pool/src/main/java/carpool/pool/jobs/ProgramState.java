@@ -16,7 +16,6 @@ import java.util.function.UnaryOperator;
  * @param otherRuns earlier runs under the same name that a new submission must not repeat unasked
  * @param stagingFolders the folders in which tries have prepared files, and which they have not
  *     removed. A later try removes them before it writes, so that they can never be committed.
- * @param retainedStages the stages whose map outputs are kept for a rerun, after a failure
  * @param refused whether the last submission was refused, because it would repeat an earlier run
  * @param begun whether a try of this submission has reached the program's own code
  * @param interrupted whether it failed through a fault, and not by its own doing
@@ -31,7 +30,6 @@ public record ProgramState(
     WriteLog writes,
     List<OtherRun> otherRuns,
     List<String> stagingFolders,
-    List<String> retainedStages,
     boolean refused,
     Boolean begun,
     boolean interrupted,
@@ -39,18 +37,7 @@ public record ProgramState(
     Origin origin) {
   public static final ProgramState NONE =
       new ProgramState(
-          false,
-          null,
-          null,
-          WriteLog.EMPTY,
-          List.of(),
-          List.of(),
-          List.of(),
-          false,
-          false,
-          false,
-          "",
-          null);
+          false, null, null, WriteLog.EMPTY, List.of(), List.of(), false, false, false, "", null);
 
   /** For a program that an older release began. That release did not record writes. */
   public static final ProgramState UNKNOWN =
@@ -58,7 +45,6 @@ public record ProgramState(
           log -> log.begin(new WriteLog.Write("any write", "from before the pool was upgraded")));
 
   private static final int MAX_STAGING_FOLDERS = 100;
-  private static final int MAX_RETAINED_STAGES = 200;
 
   /** The driver that started a try. */
   public record Site(int pod, int node) {}
@@ -84,7 +70,6 @@ public record ProgramState(
     functionSalt = Objects.requireNonNullElse(functionSalt, "");
     otherRuns = List.copyOf(otherRuns);
     stagingFolders = List.copyOf(stagingFolders);
-    retainedStages = List.copyOf(retainedStages);
   }
 
   /** Whether the pool may start it unasked. Code that has begun may have made unseen writes. */
@@ -150,10 +135,6 @@ public record ProgramState(
     return edited(draft -> draft.stagingFolders = folders);
   }
 
-  public ProgramState withRetainedStages(List<String> ids) {
-    return edited(draft -> draft.retainedStages = last(MAX_RETAINED_STAGES, ids));
-  }
-
   ProgramState withAwaited(boolean value) {
     return origin == null
         ? this
@@ -180,7 +161,6 @@ public record ProgramState(
         draft.writes,
         otherRuns,
         draft.stagingFolders,
-        draft.retainedStages,
         refused,
         draft.begun,
         draft.interrupted,
@@ -194,7 +174,6 @@ public record ProgramState(
     Site runningAt = runningAt();
     WriteLog writes = writes();
     List<String> stagingFolders = stagingFolders();
-    List<String> retainedStages = retainedStages();
     boolean begun = begun();
     boolean interrupted = interrupted();
     Origin origin = origin();

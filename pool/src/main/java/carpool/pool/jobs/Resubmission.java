@@ -135,7 +135,6 @@ public final class Resubmission {
             writes,
             ProgramState.last(MAX_OTHER_RUNS, runs),
             before.stagingFolders(),
-            writes.isEmpty() && !resumes ? List.of() : before.retainedStages(),
             refused,
             false,
             resumes && refused,

@@ -23,7 +23,14 @@ private final class ApplicationRun(
     record: JobRecord,
     decided: Decisions,
     tactics: Tactics
-) extends HostedRun(cluster, runs, record.job.name, decided, tactics) {
+) extends HostedRun(
+      cluster,
+      runs,
+      record.job.name,
+      decided,
+      tactics,
+      mayResume = !ApplicationSpec.isServer(record.job)
+    ) {
   import cluster.onLoop
 
   private val name = record.job.name

@@ -13,10 +13,11 @@ private abstract class HostedRun(
     runs: StageRuns,
     name: String,
     decided: Decisions,
-    tactics: Tactics
+    tactics: Tactics,
+    mayResume: Boolean = true
 ) extends Run {
   private val result = Promise[Output]()
-  protected val host = new PodHost(cluster, runs, name, decided, tactics, abandon)
+  protected val host = new PodHost(cluster, runs, name, decided, tactics, mayResume, abandon)
   private var unused = Seq.empty[Digest]
 
   /** Ends this try, all of whose work is void. */
@@ -43,6 +44,8 @@ private abstract class HostedRun(
   override def takePrinted(): Seq[String] = Nil
 
   override def isRepeatable: Boolean = host.isRepeatable
+
+  override def evictionNotes: Seq[String] = host.evictionNotes
 
   override def close(keepData: Boolean): Seq[StageReport] = {
     val (reports, released) = host.close(keepData)

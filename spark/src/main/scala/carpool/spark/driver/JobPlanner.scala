@@ -32,7 +32,8 @@ private final class JobPlanner(cluster: Cluster) extends Logging {
           val tables = journal.tablesOf(record.job, loaded(record.job.name).asJava).asScala.toSeq
           val seed = Digest.of(s"${night.id} ${record.job.name}".getBytes(UTF_8)).low
           val clock = clockOf(night, record)
-          def decisions(read: Seq[Snapshot]) = decide(night, record, JobPlan.segmentsOf(read), read, clock)
+          def decisions(read: Seq[Snapshot]) =
+            decide(night, record, JobPlan.segmentsOf(read), read, clock)
           JobPlan(cluster.session, record.job, tables, decisions, Some(seed), Some(clock))
         }
       }
@@ -79,7 +80,9 @@ private final class JobPlanner(cluster: Cluster) extends Logging {
     Option(record.decisions)
       .flatMap(decisions => Option(decisions.clock))
       .filter(_.night == night.id)
-      .getOrElse(new Decisions.Clock(night.id, ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now)))
+      .getOrElse(
+        new Decisions.Clock(night.id, ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now))
+      )
 
   /** Earlier decisions stand while the tables do, so that a second attempt has the same stages. */
   private def decide(

@@ -75,6 +75,8 @@ private final class JobRun(
   override def isRepeatable: Boolean =
     plan.isRepeatable && !earlier.flatMap(runs.started).exists(_.replicasDiffered)
 
+  override def evictionNotes: Seq[String] = earlier.flatMap(runs.started).flatMap(_.evictionNotes)
+
   override def cancel(): Unit =
     result.tryFailure(new StageFailure(Blame.FINAL, "the job was replaced"))
 

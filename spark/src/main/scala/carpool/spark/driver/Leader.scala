@@ -121,7 +121,8 @@ private final class Leader(cluster: Cluster, ownPods: Set[Int]) {
     val tables =
       if (mayReadAny) storing.keys.toSeq.sorted
       else stages.flatMap(_.scans).map(_.snapshot.table.name).distinct
-    val nearInputs = tables.flatMap(storing.get) ++ home.map(Set(_))
+    val withItsMaps = Option(job.posting.preferredPod).map(_.toInt)
+    val nearInputs = tables.flatMap(storing.get) ++ (withItsMaps ++ home).map(Set(_))
     // Each wish is granted unless it would leave no pod.
     val wishes =
       Seq(health.fit, health.liveCores.keySet -- tried) ++ nearInputs

@@ -7,7 +7,6 @@ import scala.jdk.CollectionConverters._
 import scala.jdk.FutureConverters._
 import scala.util.{Failure, Success}
 
-import carpool.link.Digest
 import carpool.planner.{Limits, Prices}
 import carpool.pool.{JobRecord, Night}
 import carpool.pool.Marks.Phase
@@ -96,34 +95,29 @@ final class NightRunner(cluster: Cluster) {
     cluster.every(SweepMillis) {
       cluster.attempt.requireCurrent()
       reading.request()
+      cluster.loop.execute(() => runs.unusedStages.sweepPeriodically())
     }
   }
 
   /** A reading that overlaps the end of a job could still show it unfinished, and is discarded. */
   private def read(): Future[Unit] = {
     val before = inCare.values.toSet
-    cluster.background(readJournal()).map { case (records, nights, last) =>
-      if (before.forall(job => inCare.get(job.name).contains(job))) admit(records, nights, last)
+    cluster.background(readJournal()).map { case (records, nights) =>
+      if (before.forall(job => inCare.get(job.name).contains(job))) admit(records, nights)
       else reading.request()
     }
   }
 
-  /** The pod's records, their open nights, and the last night if nothing more may come to the pod. */
+  /** The pod's records, and their open nights. */
   private def readJournal() = {
-    val all = journal.jobs.asScala.toSeq
-    val records = all.filter(_.posting.pod == cluster.podId)
+    val records = journal.jobs.asScala.toSeq.filter(_.posting.pod == cluster.podId)
     val open = records.filterNot(_.runState.finished).map(_.night).distinct
-    val last = Option.when(all.forall(_.runState.finished))(journal.lastNight.map(_.id).orElse(""))
     val nights = open.map(journal.night(_).get).sortBy(_.submittedAtMillis)
     nights.foreach(journal.clock.follow)
-    (records, nights, last)
+    (records, nights)
   }
 
-  private def admit(
-      records: Seq[JobRecord],
-      nights: Seq[Night],
-      lastNight: Option[String]
-  ): Unit = {
+  private def admit(records: Seq[JobRecord], nights: Seq[Night]): Unit = {
     val byName = records.map(record => record.job.name -> record).toMap
     inCare.values
       .filterNot(job =>
@@ -151,16 +145,9 @@ final class NightRunner(cluster: Cluster) {
           if (planned.nonEmpty) begin(night, all, planned)
         }
     }
-    for (last <- lastNight if inCare.isEmpty) {
-      val failed = records.filter(r => r.night == last && r.state.endedShort)
-      val reported = failed.flatMap(_.stages.asScala).map(stage => Digest.parse(stage.id))
-      // A program that was lost with its driver has not reported the stages that were under way.
-      if (
-        !failed.exists(r => ProgramTries.awaitsItsUser(r) && r.stages.isEmpty && !r.program.refused)
-      ) {
-        runs.sweep((reported ++ ProgramTries.retainedStages(records)).toSet)
-      }
-    }
+    val isResuming =
+      inCare.values.exists(job => job.record.state == JobRecord.State.RUNNING && !job.isServer)
+    runs.unusedStages.follow(records, isResuming)
   }
 
   /** Finished jobs are planned too, so that a resumed night has the stages that it began with. */

@@ -19,6 +19,7 @@ import carpool.spark.task.{BlockSource, ChunkSource}
  * Runs the stages of one application, or recursive query, on the pod. The methods of [[Host]] are
  * for other threads.
  *
+ * @param mayResume whether a later try would begin at the first line, and need the same stages
  * @param onVoid told of a failure that the program must not catch, for all its work is void
  */
 private final class PodHost(
@@ -27,6 +28,7 @@ private final class PodHost(
     job: String,
     decisions: Decisions,
     tactics: Tactics,
+    mayResume: Boolean,
     onVoid: StageFailure => Unit
 ) extends Host {
   import cluster.onLoop
@@ -34,6 +36,8 @@ private final class PodHost(
   private val claimed = mutable.LinkedHashSet.empty[Stage]
   private val publishing = mutable.Map.empty[Stage, JobRun]
   private var reports = Vector.empty[StageReport]
+  private val released = mutable.LinkedHashSet.empty[Digest]
+  private var earlierEvictionNotes = Seq.empty[String]
   private var stagesEnded = 0
   private var wasRepeatable = true
   private var isClosed = false
@@ -50,8 +54,16 @@ private final class PodHost(
     Future.successful(runs.claim(Seq(stage), _ => tactics))
   }
 
-  override def release(stage: Stage): Unit =
-    await(Future.successful(runs.delete(letGo(stage, keepData = false))))
+  /** A stage that a later try could reuse is only deleted when the job completes. */
+  override def release(stage: Stage): Unit = await {
+    val unused = letGo(stage, keepData = false)
+    if (!mayResume || !stage.isReusable) runs.delete(unused)
+    else if (unused.nonEmpty) {
+      released ++= unused
+      runs.unusedStages.sweepSoon()
+    }
+    Future.unit
+  }
 
   override def run(stage: Stage, cancelled: Future[Unit]): Long =
     await(action(stage, cancelled)(ready(stage, runs.run(stage), tries = 1).map(_.bytes(0))))
@@ -112,11 +124,17 @@ private final class PodHost(
 
   def isRepeatable: Boolean = wasRepeatable && claimed.forall(isRepeatable)
 
+  def evictionNotes: Seq[String] = withEvictionNotesOf(claimed.toSeq)
+
+  private def withEvictionNotesOf(stages: Seq[Stage]): Seq[String] =
+    (earlierEvictionNotes ++ stages.flatMap(runs.started).flatMap(_.evictionNotes)).distinct
+      .take(PodHost.MaxEvictionNotes)
+
   /** Gives all its stages' reports, and the data that may now be deleted. */
   def close(keepData: Boolean): (Seq[StageReport], Seq[Digest]) = {
     isClosed = true
     val unused = claimed.toSeq.flatMap(letGo(_, keepData))
-    (reports, unused)
+    (reports, if (keepData) unused else (released ++ unused).toSeq)
   }
 
   private def isRepeatable(stage: Stage): Boolean =
@@ -124,6 +142,7 @@ private final class PodHost(
 
   private def letGo(stage: Stage, keepData: Boolean): Seq[Digest] = {
     wasRepeatable &&= isRepeatable(stage)
+    earlierEvictionNotes = withEvictionNotesOf(Seq(stage))
     claimed -= stage
     val written = publishing.remove(stage).toSeq.flatMap { run =>
       run.cancel()
@@ -148,6 +167,7 @@ private final class PodHost(
 
 private object PodHost {
   private val MostReports = 200
+  private val MaxEvictionNotes = 10
   private val MaxTries = 3
 
   /** A program that loops may run any number of stages, and its record must stay small. */

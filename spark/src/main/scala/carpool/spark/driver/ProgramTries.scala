@@ -1,9 +1,7 @@
 package carpool.spark.driver
 
 import scala.concurrent.duration._
-import scala.jdk.CollectionConverters._
 
-import carpool.link.Digest
 import carpool.pool._
 import carpool.pool.JobRecord.State
 import carpool.pool.jobs.ProgramState
@@ -56,21 +54,10 @@ private final class ProgramTries(cluster: Cluster) {
     if (!isOurs || mustWait) throw new ProgramTries.Superseded
     found
   }
-
-  /** Blocks. The stages that are finished in this pod, among which are those of a lost try. */
-  def finishedStages: Seq[String] = {
-    val prefix = StageRun.keyPrefix(cluster)
-    cluster.attempt.decidedKeys.asScala.toSeq
-      .filter(_.startsWith(prefix))
-      .map(_.stripPrefix(prefix))
-  }
 }
 
 private object ProgramTries {
   val NotRestarted = "its driver or its node was lost, and it was not started again."
-
-  /** Its user needs time to look at what it wrote, and may run other jobs to do so. */
-  private val MapsKeptFor = 1.day
 
   /** The job was cancelled or submitted anew, so what became of this try no longer matters. */
   final class Superseded extends Exception
@@ -78,17 +65,6 @@ private object ProgramTries {
   /** A notebooks' server repeats no statement when it starts again. */
   def mayStart(record: JobRecord): Boolean =
     record.program.mayStart || ApplicationSpec.isServer(record.job)
-
-  /** Whether only its user can start it again. */
-  def awaitsItsUser(record: JobRecord): Boolean =
-    record.state.endedShort && (record.program.interrupted || !record.program.writes.isEmpty)
-
-  /** The stages whose map outputs a rerun of these programs could reuse. */
-  def retainedStages(records: Seq[JobRecord]): Seq[Digest] = records
-    .filter(awaitsItsUser)
-    .filter(_.startedAtMillis > System.currentTimeMillis() - MapsKeptFor.toMillis)
-    .flatMap(r => r.program.retainedStages.asScala ++ r.stages.asScala.map(_.id))
-    .map(Digest.parse)
 
   /**
    * `record` as it is once it has failed. The error lists what it had written.
@@ -98,14 +74,9 @@ private object ProgramTries {
   def failed(
       record: JobRecord,
       reason: String,
-      stages: Seq[String],
       isFault: Boolean
   ): JobRecord = {
     val program = record.program.withInterrupted(isFault && record.job.isProgram)
-    val retained = (program.retainedStages.asScala ++ stages).distinct
-    val failed =
-      record.withState(State.FAILED).withError(program.explain(reason)).withProgram(program)
-    if (awaitsItsUser(failed)) failed.withProgram(program.withRetainedStages(retained.asJava))
-    else failed
+    record.withState(State.FAILED).withError(program.explain(reason)).withProgram(program)
   }
 }

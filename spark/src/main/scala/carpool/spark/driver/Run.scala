@@ -30,6 +30,9 @@ private trait Run {
   /** What else its report should say. */
   def notes: Seq[String] = Nil
 
+  /** When and why nodes had given up maps that it could have reused. Not after [[close]]. */
+  def evictionNotes: Seq[String]
+
   /** Call once, when the output is done. */
   def close(keepData: Boolean): Seq[StageReport]
 

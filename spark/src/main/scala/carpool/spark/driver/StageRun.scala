@@ -112,6 +112,12 @@ private final class StageRun(
 
   def replicasDiffered: Boolean = shuffle.exists(_.replicasDiffered)
 
+  /** For the report: when and why nodes gave up what an earlier attempt had left of it. */
+  def evictionNotes: Seq[String] =
+    shuffle.toSeq.flatMap(it =>
+      UnusedStages.explain(cluster, s"$stage", it.evictions.asScala.toSeq)
+    )
+
   def cancel(): Unit = {
     result.tryFailure(StageRun.cancellation)
     shuffle.foreach(_.cancel())
@@ -160,6 +166,11 @@ private object StageRun {
     override def propose(roots: Digests) = inJournal {
       val bytes = new WireWriter().list(roots, (out: WireWriter, root: Digest) => out.digest(root))
       decode(cluster.attempt.decide(keyOf(cluster, id), bytes.toBytes))
+    }
+
+    override def forget() = inJournal[Void] {
+      cluster.attempt.forget(keyOf(cluster, id))
+      null
     }
 
     private def decode(bytes: Array[Byte]): Digests = new WireReader(bytes).list(_.digest)

@@ -2,7 +2,6 @@ package carpool.spark.driver
 
 import scala.collection.mutable
 import scala.concurrent.{Future, Promise}
-import scala.jdk.CollectionConverters._
 
 import carpool.link.Digest
 import carpool.pool.StageReport
@@ -25,6 +24,9 @@ private final class StageRuns(cluster: Cluster) {
   /** By stage, how many actions of programs are waiting for it or for a stage that reads it. */
   private val waiters = mutable.Map.empty[Digest, Int]
 
+  val unusedStages =
+    new UnusedStages(cluster, () => entries.values.flatMap(_.run).flatMap(_.storedAs).toSeq)
+
   /** A job says what it will need, which may be long before it starts. */
   def claim(stages: Seq[Stage], tactics: Stage => Tactics): Unit = stages.foreach { stage =>
     val entry = entries.getOrElseUpdate(stage.id, new Entry(tactics(stage)))
@@ -33,8 +35,8 @@ private final class StageRuns(cluster: Cluster) {
   }
 
   /**
-   * Gives the job's share of the costs, and the data that may now be deleted. Data that is kept is
-   * left for a later sweep.
+   * Gives the job's share of the costs, and the data that may now be deleted. Data that is kept or
+   * not deleted becomes one of the [[UnusedStages]].
    */
   def release(stages: Seq[Stage], keepData: Boolean): (Seq[StageReport], Seq[Digest]) = {
     val mine = stages.map(stage => entries(stage.id))
@@ -46,25 +48,11 @@ private final class StageRuns(cluster: Cluster) {
     entries.filterInPlace((_, entry) => entry.users > 0)
     val unused = mine.filter(_.users == 0)
     unused.flatMap(_.run).foreach(_.cancel())
+    if (unused.exists(_.keepsData)) unusedStages.sweepSoon()
     (reports, unused.filterNot(_.keepsData).flatMap(_.run).flatMap(_.storedAs))
   }
 
-  def delete(stored: Seq[Digest]): Unit = {
-    val unused = stored.diff(entries.values.flatMap(_.run).flatMap(_.storedAs).toSeq)
-    if (unused.nonEmpty) cluster.pod.drop(false, unused.asJava)
-    cluster.background(
-      unused.foreach(name => cluster.attempt.forget(StageRun.keyOf(cluster, name)))
-    )
-  }
-
-  /** Deletes the data of all stages but these. Only for when no job is unfinished. */
-  def sweep(keep: Set[Digest]): Unit = if (entries.isEmpty) {
-    cluster.pod.drop(true, keep.toSeq.asJava)
-    def ours = cluster.attempt.decidedKeys.asScala.filter(_.startsWith(StageRun.keyPrefix(cluster)))
-    cluster.background(ours.toSet -- keep.map(StageRun.keyOf(cluster, _))).foreach { stale =>
-      if (entries.isEmpty) cluster.background(stale.foreach(cluster.attempt.forget))
-    }
-  }
+  def delete(stored: Seq[Digest]): Unit = unusedStages.delete(stored)
 
   /**
    * A program keeps its claims for later actions, so they do not show what should be running. When

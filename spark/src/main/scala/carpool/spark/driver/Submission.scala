@@ -31,6 +31,7 @@ private final class Submission(
   private var lastProgress = ""
   private var cancelled = false
   private var isRepeatable = true
+  private var evictionNotes = Seq.empty[String]
 
   def name: String = record.job.name
 
@@ -48,11 +49,9 @@ private final class Submission(
 
   /** For a program that an earlier driver ran, and that may not be started again. */
   def failUnrestarted(): Future[Unit] = write { now =>
-    val stages = new ProgramTries(cluster).finishedStages
     ProgramTries.failed(
       ended(now, now.decisions, State.FAILED),
       ProgramTries.NotRestarted,
-      stages,
       isFault = true
     )
   }
@@ -71,9 +70,11 @@ private final class Submission(
     run = Some(started)
     if (cancelled) started.cancel()
     started.output.transformWith { outcome =>
-      val isWorthKeeping = outcome.isFailure && !cancelled && !isIrreproducible(outcome)
+      val isWorthKeeping =
+        (outcome.isFailure || cancelled) && !isServer && !isIrreproducible(outcome)
       log(started.takePrinted())
       isRepeatable = started.isRepeatable
+      evictionNotes = started.evictionNotes
       val reports = started.close(isWorthKeeping)
       finish(outcome, reports, started.decisions).andThen(_ => started.deleteData())
     }
@@ -139,7 +140,9 @@ private final class Submission(
         val warnings = reports.flatMap(_.fixedCostWarning.toScala).distinct
         log(warnings)
         val notes =
-          (Seq(NotRepeatable).filter(_ => !isRepeatable) ++ run.get.notes ++ warnings).asJava
+          (Seq(NotRepeatable).filter(_ =>
+            !isRepeatable
+          ) ++ run.get.notes ++ evictionNotes ++ warnings).asJava
         commit(decisions, charged)(_.withOutput(output).withNotes(notes))
       case _ if isIrreproducible(outcome) && mayStartAfresh =>
         val salt = s"${night.id} ${java.util.UUID.randomUUID()}"
@@ -194,7 +197,6 @@ private final class Submission(
     ProgramTries.failed(
       ended(now, decisions, State.FAILED),
       reason,
-      now.stages.asScala.toSeq.map(_.id),
       isFault
     )
 

@@ -102,12 +102,16 @@ private final class SqlScript(session: SparkSession, tables: Seq[Table], fixed: 
     case _: DropTempViewCommand | _: DropVariable => run(command)
     case cache: CacheTableAsSelect =>
       run(viewOf(cache))
-      cached.add(cache.tempViewName, fixed.inPlan(analyse(UnresolvedRelation(Seq(cache.tempViewName)))))
+      cached.add(
+        cache.tempViewName,
+        fixed.inPlan(analyse(UnresolvedRelation(Seq(cache.tempViewName))))
+      )
     case cache: CacheTable =>
       cached.add(cache.multipartIdentifier.mkString("."), fixed.inPlan(analyse(cache.table)))
     case uncache: UncacheTable =>
       analysedCommand(uncache) match {
-        case found: UncacheTable => cached.remove(fixed.inPlan(JobCatalog.withStoredTables(found.table)))
+        case found: UncacheTable =>
+          cached.remove(fixed.inPlan(JobCatalog.withStoredTables(found.table)))
         case _ => // IF EXISTS, and it does not.
       }
     case ClearCacheCommand => cached.clear()
@@ -125,8 +129,9 @@ private final class SqlScript(session: SparkSession, tables: Seq[Table], fixed: 
   private def assign(parsed: SetVariable, line: Int): Unit = {
     def optimised(plan: LogicalPlan) = session.sessionState.executePlan(plan).optimizedPlan
     val assignment = analyse(withClockDefaults(parsed)).asInstanceOf[SetVariable]
-    val withLocalRow = optimised(fixed.inPlan(assignment.sourceQuery)).transform { case _: OneRowRelation =>
-      LocalRelation(Nil, Seq(InternalRow.empty))
+    val withLocalRow = optimised(fixed.inPlan(assignment.sourceQuery)).transform {
+      case _: OneRowRelation =>
+        LocalRelation(Nil, Seq(InternalRow.empty))
     }
     optimised(withLocalRow) match {
       case values: LocalRelation =>
@@ -147,7 +152,8 @@ private final class SqlScript(session: SparkSession, tables: Seq[Table], fixed: 
       val spelledOut = values.zip(variables).map {
         case (word: UnresolvedAttribute, variable: VariableReference)
             if ResolveDefaultColumns.isExplicitDefaultColumn(word) =>
-          val default = session.sessionState.sqlParser.parseExpression(variable.varDef.defaultValueSQL)
+          val default =
+            session.sessionState.sqlParser.parseExpression(variable.varDef.defaultValueSQL)
           Some(Alias(default, word.name)())
             .filter(value => fixed.isNeededBy(analyse(row.copy(projectList = Seq(value)))))
             .getOrElse(word)
@@ -186,7 +192,8 @@ private final class SqlScript(session: SparkSession, tables: Seq[Table], fixed: 
       )
     }
     // The newlines make errors name the line of the file.
-    def planOf(text: String) = session.sessionState.sqlParser.parsePlan("\n" * (statement.line - 1) + text)
+    def planOf(text: String) =
+      session.sessionState.sqlParser.parsePlan("\n" * (statement.line - 1) + text)
     val parsed = planOf(filled) match {
       case setting: SetCommand => setting
       case asWritten =>

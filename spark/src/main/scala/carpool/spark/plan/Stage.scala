@@ -66,6 +66,9 @@ class Stage(
   /** Whether an input may be run once more and left unfinished, and would give the same rows. */
   def mayBeSampled: Boolean = isDeterministic && !plan.exists(_.isInstanceOf[PipeExec])
 
+  /** Whether a later try of its job may have a stage of the same name. */
+  def isReusable: Boolean = true
+
   /** Whether a report has its tasks among the maps that were run or reused. */
   def countsAsMaps: Boolean = true
 

@@ -52,6 +52,8 @@ final class ShippedStage(
 
   override def mayRunAnew: Boolean = spec.reruns == Reruns.FREELY
 
+  override def isReusable: Boolean = !spec.isAction
+
   override def toString: String = spec.title
 
   override def bind(binder: Binder): Stage.Bound = {

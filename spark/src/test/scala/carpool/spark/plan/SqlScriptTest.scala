@@ -131,11 +131,14 @@ class SqlScriptTest {
       assertEquals(Seq(true, false), plans.tail.map(_.stages.id == plans.head.stages.id), script)
       assertEquals(false, plans.head.isRepeatable, script)
     }
-    for (script <- Seq(s"$ids SELECT * FROM $sample REPEATABLE (7)", "SELECT DATE 'epoch', 'now'")) {
+    for (
+      script <- Seq(s"$ids SELECT * FROM $sample REPEATABLE (7)", "SELECT DATE 'epoch', 'now'")
+    ) {
       assertEquals(planAt(script, 1).stages.id, planAt(script, 2).stages.id, script)
       assertEquals(true, planAt(script, 1).isRepeatable, script)
     }
-    val modes = Seq("id", "binary(string(id))", "map(id, id)").map(key => s"SELECT mode($key) FROM range(9)")
+    val modes =
+      Seq("id", "binary(string(id))", "map(id, id)").map(key => s"SELECT mode($key) FROM range(9)")
     assertEquals(Seq(true, false, false), modes.map(planAt(_, 1).isRepeatable))
   }
 
@@ -153,7 +156,8 @@ class SqlScriptTest {
       "\"DATE 'today'\"" -> "DATE 'today'"
     )
     val columns = expected.map { case (value, _) => s"string($value)" }.mkString(", ")
-    val plan = planAt(s"SET spark.sql.session.timeZone=+09:00; SELECT $columns", 23 * 3600000000L + 1)
+    val plan =
+      planAt(s"SET spark.sql.session.timeZone=+09:00; SELECT $columns", 23 * 3600000000L + 1)
     val row = spark.rows(plan.physical).head.toSeq(plan.physical.schema)
     assertEquals(expected.map(_._2), row.map(_.toString))
   }
@@ -181,7 +185,12 @@ class SqlScriptTest {
     val session = spark.session.newSession().asInstanceOf[SparkSession]
     session.experimental.extraStrategies = Seq(CachedTables.Strategy)
     session.withActive {
-      session.sessionState.executePlan(new SqlScript(session, Nil, new SeedsAndClock(session, 1, java.time.Instant.now)).prepare(text)).executedPlan
+      session.sessionState
+        .executePlan(
+          new SqlScript(session, Nil, new SeedsAndClock(session, 1, java.time.Instant.now))
+            .prepare(text)
+        )
+        .executedPlan
     }
   }
 

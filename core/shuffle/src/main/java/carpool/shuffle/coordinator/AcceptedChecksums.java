@@ -11,4 +11,7 @@ public interface AcceptedChecksums {
 
   /** The first list ever proposed wins. Completes with the winner once that is durable. */
   CompletableFuture<List<Digest>> propose(List<Digest> checksums);
+
+  /** Lets the next proposal win. Completes once that is durable. */
+  CompletableFuture<Void> forget();
 }

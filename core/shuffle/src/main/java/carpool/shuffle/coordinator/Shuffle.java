@@ -7,6 +7,7 @@ import carpool.shuffle.health.Pod;
 import carpool.shuffle.health.StageFailure;
 import carpool.shuffle.health.StageFailure.Blame;
 import carpool.shuffle.protocol.ChecksumSum;
+import carpool.shuffle.protocol.Eviction;
 import carpool.shuffle.protocol.MapReport;
 import carpool.shuffle.protocol.Messages;
 import carpool.shuffle.protocol.PartitionHandle;
@@ -94,6 +95,7 @@ public final class Shuffle {
   /** Whether an earlier attempt got as far as making the accepted checksums durable. */
   private boolean wasMapped;
 
+  private Map<Integer, Eviction> evictions = Map.of();
   private EarlierDeliveries earlier;
   private Pushes pushes;
 
@@ -120,14 +122,28 @@ public final class Shuffle {
       outputs.onFailure(refusal.get());
       return ready;
     }
+    CompletableFuture<Optional<List<Digest>>> known = pod.onLoop(journal.read());
+    StageRecovery recovery = new StageRecovery(pod, plan.id(), metrics, this::reuse);
+    evictions = recovery.evictions();
     orFail(
-        pod.onLoop(journal.read())
-            .thenAccept(known -> known.ifPresent(this::bind))
-            .thenCombine(
-                new StageRecovery(pod, plan.id(), metrics, this::reuse).run(),
-                (bound, delivered) -> delivered)
-            .thenCompose(this::mapTheRest));
+        known
+            .thenCombine(recovery.run(), (ignored, delivered) -> delivered)
+            .thenCompose(
+                delivered ->
+                    bindOrForget(known.join()).thenCompose(done -> mapTheRest(delivered))));
     return ready;
+  }
+
+  /**
+   * Evicted outputs are made again, and a random mapper then gives other rows. That is no fault. No
+   * job was using the old rows, and the names of later stages keep the two apart.
+   */
+  private CompletableFuture<Void> bindOrForget(Optional<List<Digest>> known) {
+    if (known.isPresent() && !evictions.isEmpty()) {
+      return pod.onLoop(journal.forget());
+    }
+    known.ifPresent(this::bind);
+    return CompletableFuture.completedFuture(null);
   }
 
   private void bind(List<Digest> known) {
@@ -245,6 +261,11 @@ public final class Shuffle {
 
   public Digest id() {
     return plan.id();
+  }
+
+  /** By node, those that had evicted what an earlier attempt left of this stage. */
+  public Map<Integer, Eviction> evictions() {
+    return evictions;
   }
 
   public ShuffleMetrics tally() {

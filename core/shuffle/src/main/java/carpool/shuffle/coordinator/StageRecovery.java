@@ -3,6 +3,7 @@ package carpool.shuffle.coordinator;
 import carpool.coding.Member;
 import carpool.link.Digest;
 import carpool.shuffle.health.Pod;
+import carpool.shuffle.protocol.Eviction;
 import carpool.shuffle.protocol.FinishRound;
 import carpool.shuffle.protocol.ListStage;
 import carpool.shuffle.protocol.MapReport;
@@ -14,6 +15,8 @@ import carpool.shuffle.protocol.StageListing;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -31,6 +34,7 @@ final class StageRecovery {
   private final ShuffleMetrics metrics;
   private final BiConsumer<Integer, MapReport> onOutput;
   private final Set<Long> unfinishedRounds = new TreeSet<>();
+  private final SortedMap<Integer, Eviction> evictions = new TreeMap<>();
   private EarlierDeliveries deliveries;
   private CompletableFuture<Void> lastTurn = CompletableFuture.completedFuture(null);
 
@@ -57,6 +61,11 @@ final class StageRecovery {
         .thenApply(ignored -> deliveries);
   }
 
+  /** By node. For after {@link #run}. */
+  SortedMap<Integer, Eviction> evictions() {
+    return evictions;
+  }
+
   private CompletableFuture<Void> listAll() {
     deliveries = new EarlierDeliveries();
     return onEveryNode(node -> list(node, 0));
@@ -72,6 +81,9 @@ final class StageRecovery {
               StageListing page = Messages.parse(StageListing.parser(), answer);
               page.getOutputsList().forEach(status -> onOutput.accept(node, MapReport.of(status)));
               page.getReceivedList().forEach(bundles -> deliveries.add(node, bundles));
+              if (page.hasEviction()) {
+                evictions.put(node, page.getEviction());
+              }
               unfinishedRounds.addAll(page.getUnfinishedRoundsList());
               return page.getNextInput() > firstInput
                   ? list(node, page.getNextInput())

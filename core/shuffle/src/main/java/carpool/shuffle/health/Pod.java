@@ -5,12 +5,16 @@ import carpool.link.Calls;
 import carpool.link.Digest;
 import carpool.link.Meter;
 import carpool.shuffle.protocol.DropStages;
+import carpool.shuffle.protocol.KeptStages;
 import carpool.shuffle.protocol.Messages;
 import carpool.shuffle.protocol.Probe;
 import carpool.shuffle.protocol.ShuffleRequest;
+import carpool.shuffle.protocol.SweepStages;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
@@ -89,6 +93,7 @@ public final class Pod {
   private long strandedAtMillis = Long.MIN_VALUE;
   private Long mostSilentSinceMillis;
   private volatile List<List<Integer>> pairs = List.of();
+  private long sweeps;
   private Integer home;
   private boolean sharesAnExecutor;
   private boolean hasMulticast = true;
@@ -566,5 +571,46 @@ public final class Pod {
     DropStages.Builder drop = DropStages.newBuilder().setEpoch(epoch).setAllBut(allBut);
     stages.forEach(stage -> drop.addStages(Messages.bytes(stage)));
     reachableMembers().forEach(node -> call(node, Messages.request().setDropStages(drop), control));
+  }
+
+  /**
+   * Tells the nodes that answer which stages are in use. They may evict any other.
+   *
+   * @param keepMillis for how long after its last use a stage is kept, or 0 for no limit
+   */
+  public void sweep(List<Digest> inUse, long keepMillis) {
+    sendSweep(inUse, keepMillis, false);
+  }
+
+  /**
+   * Like {@link #sweep}, and completes with the stages that are left, unless too few nodes answer.
+   */
+  public CompletableFuture<Optional<Set<Digest>>> sweepAndList(
+      List<Digest> inUse, long keepMillis) {
+    Set<Digest> kept = new HashSet<>();
+    boolean isMostlyUp = 2 * reachableMembers().size() > members().size();
+    return CompletableFuture.allOf(
+            sendSweep(inUse, keepMillis, true).stream()
+                .map(call -> call.thenApply(answer -> Messages.parse(KeptStages.parser(), answer)))
+                .map(call -> call.thenApply(KeptStages::getStagesList))
+                .map(
+                    call ->
+                        call.thenAccept(ids -> ids.forEach(id -> kept.add(Messages.digest(id)))))
+                .toArray(CompletableFuture<?>[]::new))
+        .handle((done, failure) -> Optional.of(kept).filter(it -> isMostlyUp && failure == null));
+  }
+
+  private List<CompletableFuture<byte[]>> sendSweep(
+      List<Digest> inUse, long keepMillis, boolean listsKept) {
+    SweepStages.Builder sweep =
+        SweepStages.newBuilder()
+            .setEpoch(epoch)
+            .setSequence(++sweeps)
+            .addAllInUse(inUse.stream().map(Messages::bytes).toList())
+            .setKeepMillis(keepMillis)
+            .setListsKept(listsKept);
+    return reachableMembers().stream()
+        .map(node -> call(node, Messages.request().setSweepStages(sweep), control))
+        .toList();
   }
 }

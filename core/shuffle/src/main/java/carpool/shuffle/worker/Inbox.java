@@ -177,7 +177,13 @@ final class Inbox implements Closeable {
   }
 
   /** Records bundles that are whole. */
-  synchronized void admit(List<Integer> partitions, List<Bundle> bundles) throws IOException {
+  void admit(List<Integer> partitions, List<Bundle> bundles) throws IOException {
+    heap.makeRoomFor((long) bundles.size() * partitions.size() * PieceCosts.RECEIVED_BYTES);
+    rememberAndLog(partitions, bundles);
+  }
+
+  private synchronized void rememberAndLog(List<Integer> partitions, List<Bundle> bundles)
+      throws IOException {
     try (OutputStream entries =
         new BufferedOutputStream(Files.newOutputStream(log, CREATE, APPEND), WRITE_BYTES)) {
       for (Bundle bundle : bundles) {

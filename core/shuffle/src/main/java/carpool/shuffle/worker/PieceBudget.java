@@ -3,6 +3,7 @@ package carpool.shuffle.worker;
 import carpool.link.RefusedException;
 import carpool.shuffle.protocol.DiskBudget;
 import carpool.shuffle.protocol.PieceCosts;
+import java.util.function.BooleanSupplier;
 
 /**
  * The part of a daemon's heap that the lists of all its stages' pieces may take. A stage that would
@@ -19,8 +20,12 @@ final class PieceBudget {
 
   private static final int HEADROOM_DIVISOR = 8;
 
+  /** Unused stages go before the limit is reached, since others may take room at the same time. */
+  private static final double EVICTION_SHARE = 0.75;
+
   private final long limitBytes;
   private long usedBytes;
+  private volatile BooleanSupplier evictOldest = () -> false;
 
   /**
    * @param limitBytes 0 for no limit
@@ -38,10 +43,29 @@ final class PieceBudget {
     return limitBytes;
   }
 
+  /**
+   * @param evictOldest deletes an unused stage, or returns false if there is none
+   */
+  void evictWith(BooleanSupplier evictOldest) {
+    this.evictOldest = evictOldest;
+  }
+
+  private synchronized boolean isShortOf(long moreBytes) {
+    return limitBytes > 0 && usedBytes + moreBytes > EVICTION_SHARE * limitBytes;
+  }
+
   /** What one stage has taken. */
   final class Account {
     private long bytes;
     private boolean isClosed;
+
+    /** Evicts unused stages, if need be. Call it before {@link #add}, without any stage's lock. */
+    void makeRoomFor(long moreBytes) {
+      boolean hasEvicted = true;
+      while (hasEvicted && isShortOf(moreBytes)) {
+        hasEvicted = evictOldest.getAsBoolean();
+      }
+    }
 
     /** Takes so many bytes more, or gives some back if the number is negative. */
     void add(long moreBytes) {

@@ -15,11 +15,14 @@ import carpool.shuffle.protocol.AdoptOutput;
 import carpool.shuffle.protocol.ConfirmBundles;
 import carpool.shuffle.protocol.Confirmation;
 import carpool.shuffle.protocol.DiskBudget;
+import carpool.shuffle.protocol.DiskCache;
 import carpool.shuffle.protocol.DropStages;
+import carpool.shuffle.protocol.Eviction;
 import carpool.shuffle.protocol.FetchBundles;
 import carpool.shuffle.protocol.FetchResult;
 import carpool.shuffle.protocol.FinishPass;
 import carpool.shuffle.protocol.FinishRound;
+import carpool.shuffle.protocol.KeptStages;
 import carpool.shuffle.protocol.ListStage;
 import carpool.shuffle.protocol.LoadPass;
 import carpool.shuffle.protocol.LocatePartition;
@@ -39,6 +42,7 @@ import carpool.shuffle.protocol.RoundFinished;
 import carpool.shuffle.protocol.RoundOpened;
 import carpool.shuffle.protocol.ShuffleRequest;
 import carpool.shuffle.protocol.StageListing;
+import carpool.shuffle.protocol.SweepStages;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import java.io.Closeable;
@@ -47,7 +51,6 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -83,7 +86,6 @@ public final class ShuffleWorker implements CallHandler, FrameHandler, Closeable
   private final Path folder;
   private final Calls calls;
   private final Frames frames;
-  private final DiskBudget budget;
   private final PieceBudget pieceBudget;
   private final PassBuffers buffers;
   private final Executor diskThreads;
@@ -91,7 +93,7 @@ public final class ShuffleWorker implements CallHandler, FrameHandler, Closeable
   private final LongSupplier clockMillis;
   private final PullQueue pulls;
   private final Rounds rounds = new Rounds();
-  private final Map<Digest, StageStore> stages = new LinkedHashMap<>();
+  private final StageCache stages;
   private final AtomicLong latestEpoch = new AtomicLong();
   private volatile List<Integer> excluded = List.of();
 
@@ -143,11 +145,16 @@ public final class ShuffleWorker implements CallHandler, FrameHandler, Closeable
     this.folder = folder;
     this.calls = calls;
     this.frames = frames;
-    this.budget = budget;
     this.pieceBudget = new PieceBudget(pieceBudgetBytes);
     this.buffers = new PassBuffers(bufferBytes);
     this.diskThreads = diskThreads;
     this.shortlyAfter = shortlyAfter;
+    this.stages =
+        new StageCache(
+            folder,
+            budget,
+            pieceBudget,
+            evicted -> diskThreads.execute(() -> closeRounds(evicted)));
     this.pulls =
         new PullQueue(
             (node, pull, meter) -> calls.call(node, pull, new Meter(meter, traffic.pulls)),
@@ -166,11 +173,16 @@ public final class ShuffleWorker implements CallHandler, FrameHandler, Closeable
     return traffic;
   }
 
+  /** The stages that no running job uses. */
+  public DiskCache cache() {
+    return stages;
+  }
+
   private void recover(Path entry) throws IOException {
     String name = entry.getFileName().toString();
     try {
       if (name.matches("[0-9a-f]{32}")) {
-        stage(Digest.parse(name));
+        stages.recover(Digest.parse(name));
         return;
       }
     } catch (IOException | RefusedException e) {
@@ -207,6 +219,7 @@ public final class ShuffleWorker implements CallHandler, FrameHandler, Closeable
       case FETCH_BUNDLES -> later(fetch(request.getFetchBundles()));
       case READ_PARTITION -> now(read(request.getReadPartition()));
       case DROP_STAGES -> run(() -> drop(request.getDropStages()));
+      case SWEEP_STAGES -> now(sweep(request.getSweepStages()));
       case READ_UNITS -> {
         ReadUnits read = request.getReadUnits();
         yield now(ReadService.read(read, rounds.get(read.getRound())));
@@ -254,15 +267,19 @@ public final class ShuffleWorker implements CallHandler, FrameHandler, Closeable
   }
 
   private StageListing list(ListStage request) {
-    Optional<StageStore> store = known(request.getStage());
-    if (store.isEmpty()) {
-      return StageListing.getDefaultInstance();
-    }
+    Optional<Eviction> eviction = stages.beginUse(Messages.digest(request.getStage()));
+    StageListing.Builder listing = StageListing.newBuilder();
+    known(request.getStage()).ifPresent(store -> listing.mergeFrom(list(store, request)));
+    eviction.ifPresent(listing::setEviction);
+    return listing.build();
+  }
+
+  private StageListing list(StageStore store, ListStage request) {
     List<Long> unfinished =
-        rounds.of(store.get()).stream()
+        rounds.of(store).stream()
             .filter(id -> rounds.find(id).filter(Round::isUnfinished).isPresent())
             .toList();
-    return StageLister.page(store.get(), Messages.unsigned(request.getFirstInput()))
+    return StageLister.page(store, Messages.unsigned(request.getFirstInput()))
         .addAllUnfinishedRounds(unfinished)
         .build();
   }
@@ -373,39 +390,49 @@ public final class ShuffleWorker implements CallHandler, FrameHandler, Closeable
             });
   }
 
-  private synchronized void drop(DropStages drop) throws IOException {
+  private void drop(DropStages drop) throws IOException {
     if (drop.getEpoch() < latestEpoch.get()) {
       return;
     }
     List<Digest> named = drop.getStagesList().stream().map(Messages::digest).toList();
-    for (Digest stage : List.copyOf(stages.keySet())) {
-      if (named.contains(stage) != drop.getAllBut()) {
-        StageStore store = stages.remove(stage);
-        rounds.of(store).forEach(rounds::close);
-        store.delete();
-      }
+    List<Digest> unwanted =
+        drop.getAllBut()
+            ? stages.all().keySet().stream().filter(stage -> !named.contains(stage)).toList()
+            : named;
+    for (Digest stage : unwanted) {
+      stages.find(stage).ifPresent(this::closeRounds);
+      stages.drop(stage);
     }
   }
 
-  private synchronized Optional<StageStore> known(ByteString stage) {
-    return Optional.ofNullable(stages.get(Messages.digest(stage)));
+  private KeptStages sweep(SweepStages sweep) {
+    if (sweep.getEpoch() >= latestEpoch.get()) {
+      stages.sweep(sweep, System.currentTimeMillis());
+    }
+    KeptStages.Builder kept = KeptStages.newBuilder();
+    if (sweep.getListsKept()) {
+      stages.all().keySet().forEach(stage -> kept.addStages(Messages.bytes(stage)));
+    }
+    return kept.build();
+  }
+
+  /** Never under the cache's lock: a round that reserves room takes that lock under its own. */
+  private void closeRounds(StageStore store) {
+    rounds.of(store).forEach(rounds::close);
+  }
+
+  private Optional<StageStore> known(ByteString stage) {
+    return stages.find(Messages.digest(stage));
   }
 
   private StageStore stage(ByteString stage) throws IOException {
-    return stage(Messages.digest(stage));
-  }
-
-  private synchronized StageStore stage(Digest stage) throws IOException {
-    if (!stages.containsKey(stage)) {
-      stages.put(stage, new StageStore(folder.resolve(stage.hex()), budget, pieceBudget));
-    }
-    return stages.get(stage);
+    return stages.findOrCreate(Messages.digest(stage));
   }
 
   @Override
-  public synchronized void close() throws IOException {
-    for (StageStore store : stages.values()) {
-      rounds.of(store).forEach(rounds::close);
+  public void close() throws IOException {
+    for (StageStore store : stages.all().values()) {
+      closeRounds(store);
       store.close();
     }
   }

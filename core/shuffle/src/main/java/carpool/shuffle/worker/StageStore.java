@@ -86,12 +86,15 @@ final class StageStore implements Closeable {
     return inbox;
   }
 
-  synchronized void adopt(Path file, int input) throws IOException {
+  void adopt(Path file, int input) throws IOException {
     MapOutput output = MapOutput.read(file, input);
+    heap.makeRoomFor(heapBytes(output));
     reserve(output);
-    Files.move(file, folder.resolve(output.fileName()), ATOMIC_MOVE, REPLACE_EXISTING);
-    output(input, output.checksum()).ifPresent(this::remove);
-    add(output);
+    synchronized (this) {
+      Files.move(file, folder.resolve(output.fileName()), ATOMIC_MOVE, REPLACE_EXISTING);
+      output(input, output.checksum()).ifPresent(this::remove);
+      add(output);
+    }
   }
 
   private void reserve(MapOutput output) throws IOException {
@@ -120,15 +123,25 @@ final class StageStore implements Closeable {
     }
   }
 
-  /** Takes room from the node's budget until the stage is deleted. */
-  synchronized void reserve(long bytes) throws IOException {
-    if (deleted) {
-      throw new IOException("the stage has been deleted");
-    }
+  /**
+   * Takes room from the node's budget until the stage is deleted. Call it without this stage's
+   * lock, since the budget may evict a stage to make the room.
+   */
+  void reserve(long bytes) throws IOException {
     if (bytes > 0) {
       budget.reserve(bytes);
+    }
+    synchronized (this) {
+      if (deleted) {
+        budget.release(bytes);
+        throw new IOException("the stage has been deleted");
+      }
       reservedBytes += bytes;
     }
+  }
+
+  synchronized long diskBytes() {
+    return reservedBytes;
   }
 
   synchronized Optional<MapOutput> output(int input, Digest checksum) {

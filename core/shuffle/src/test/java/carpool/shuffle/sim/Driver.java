@@ -188,6 +188,11 @@ final class Driver {
   private AcceptedChecksums rootsOf(Digest stage) {
     return new AcceptedChecksums() {
       @Override
+      public CompletableFuture<Void> forget() {
+        throw new AssertionError("these nodes evict nothing");
+      }
+
+      @Override
       public CompletableFuture<Optional<List<Digest>>> read() {
         return inJournal(() -> Optional.of(world.journal.roots(stage)));
       }

@@ -68,6 +68,11 @@ class LargeStageTest {
   private final AcceptedChecksums roots =
       new AcceptedChecksums() {
         @Override
+        public CompletableFuture<Void> forget() {
+          throw new AssertionError("these nodes evict nothing");
+        }
+
+        @Override
         public CompletableFuture<Optional<List<Digest>>> read() {
           return CompletableFuture.completedFuture(Optional.empty());
         }

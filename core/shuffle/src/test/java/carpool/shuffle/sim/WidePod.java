@@ -239,6 +239,11 @@ final class WidePod {
 
   private static final class Journal implements AcceptedChecksums {
     @Override
+    public CompletableFuture<Void> forget() {
+      throw new AssertionError("these nodes evict nothing");
+    }
+
+    @Override
     public CompletableFuture<Optional<List<Digest>>> read() {
       return CompletableFuture.completedFuture(Optional.empty());
     }

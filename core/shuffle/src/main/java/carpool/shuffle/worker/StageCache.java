@@ -1,0 +1,202 @@
+package carpool.shuffle.worker;
+
+import carpool.link.Digest;
+import carpool.shuffle.protocol.DiskBudget;
+import carpool.shuffle.protocol.DiskCache;
+import carpool.shuffle.protocol.Eviction;
+import carpool.shuffle.protocol.Messages;
+import carpool.shuffle.protocol.SweepStages;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The stages that a node holds. Those that no running job uses are a cache, for a job that is
+ * started again. They are evicted, the oldest first, when their time is up or the node needs the
+ * room. No answer depends on that, since a stage's name rules out stale rows. Thread-safe.
+ */
+final class StageCache implements DiskCache {
+  private static final Logger LOG = LoggerFactory.getLogger(StageCache.class);
+
+  /** Each stage has an open file here, and a record in ZooKeeper. */
+  static final int MAX_UNUSED_STAGES = 1000;
+
+  private static final int MAX_REMEMBERED_STAGES = 4096;
+
+  private final Path folder;
+  private final DiskBudget budget;
+  private final PieceBudget pieceBudget;
+  private final Consumer<StageStore> onEvicted;
+  private final Map<Digest, StageStore> stores = new LinkedHashMap<>();
+
+  /** When each unused stage was last used. Its folder's time says the same to the next daemon. */
+  private final Map<Digest, Long> unusedSinceMillis = new HashMap<>();
+
+  private final Map<Digest, Eviction> evictions = new LinkedHashMap<>();
+
+  /** A late task may bring a dropped stage back. Nobody will read what it wrote. */
+  private final Set<Digest> dropped = new LinkedHashSet<>();
+
+  private SweepStages lastSweep = SweepStages.getDefaultInstance();
+
+  /**
+   * @param onEvicted is called under this object's lock, so it must not wait for another
+   */
+  StageCache(
+      Path folder, DiskBudget budget, PieceBudget pieceBudget, Consumer<StageStore> onEvicted) {
+    this.folder = folder;
+    this.budget = budget;
+    this.pieceBudget = pieceBudget;
+    this.onEvicted = onEvicted;
+    pieceBudget.evictWith(() -> evictOldest(Eviction.Reason.MEMORY));
+  }
+
+  /**
+   * Opens what an earlier daemon left. It is unused until it is written to, or a driver names it.
+   */
+  synchronized void recover(Digest stage) throws IOException {
+    long usedAtMillis = Files.getLastModifiedTime(folder.resolve(stage.hex())).toMillis();
+    findOrCreate(stage);
+    unusedSinceMillis.put(stage, usedAtMillis);
+  }
+
+  synchronized Optional<StageStore> find(Digest stage) {
+    return Optional.ofNullable(stores.get(stage));
+  }
+
+  synchronized StageStore findOrCreate(Digest stage) throws IOException {
+    if (lastSweep.getSequence() == 0) {
+      unusedSinceMillis.remove(stage); // A job that outlived the earlier daemon is using it.
+    }
+    if (!stores.containsKey(stage)) {
+      stores.put(stage, new StageStore(folder.resolve(stage.hex()), budget, pieceBudget));
+    }
+    return stores.get(stage);
+  }
+
+  synchronized Map<Digest, StageStore> all() {
+    return new LinkedHashMap<>(stores);
+  }
+
+  /** Marks a stage as in use, and tells once of its eviction since it was last used. */
+  synchronized Optional<Eviction> beginUse(Digest stage) {
+    unusedSinceMillis.remove(stage);
+    dropped.remove(stage);
+    return Optional.ofNullable(evictions.remove(stage));
+  }
+
+  /** Deletes a stage that no job will want again. */
+  synchronized void drop(Digest stage) throws IOException {
+    evictions.remove(stage);
+    dropped.add(stage);
+    forgetOldest(dropped);
+    unusedSinceMillis.remove(stage);
+    StageStore store = stores.remove(stage);
+    if (store != null) {
+      store.delete();
+    }
+  }
+
+  /** Notes which stages are in use, and evicts those that may no longer be kept. */
+  synchronized void sweep(SweepStages sweep, long nowMillis) {
+    if (sweep.getEpoch() < lastSweep.getEpoch()
+        || sweep.getEpoch() == lastSweep.getEpoch()
+            && sweep.getSequence() < lastSweep.getSequence()) {
+      return;
+    }
+    lastSweep = sweep;
+    Set<Digest> inUse =
+        sweep.getInUseList().stream().map(Messages::digest).collect(Collectors.toSet());
+    for (Digest stage : List.copyOf(stores.keySet())) {
+      if (inUse.contains(stage)) {
+        beginUse(stage);
+        touch(stage, nowMillis);
+      } else if (dropped.contains(stage)) {
+        delete(stage);
+      } else if (unusedSinceMillis.putIfAbsent(stage, nowMillis) == null) {
+        touch(stage, nowMillis);
+      }
+    }
+    for (Digest stage : unusedOldestFirst()) {
+      long keepMillis = sweep.getKeepMillis();
+      if (keepMillis > 0 && nowMillis - unusedSinceMillis.get(stage) > keepMillis) {
+        evict(stage, Eviction.Reason.EXPIRED, nowMillis);
+      } else if (unusedSinceMillis.size() > MAX_UNUSED_STAGES) {
+        evict(stage, Eviction.Reason.MEMORY, nowMillis);
+      }
+    }
+  }
+
+  @Override
+  public synchronized long evictableBytes() {
+    return unusedSinceMillis.keySet().stream().mapToLong(it -> stores.get(it).diskBytes()).sum();
+  }
+
+  @Override
+  public boolean evictOldest() {
+    return evictOldest(Eviction.Reason.DISK);
+  }
+
+  private synchronized boolean evictOldest(Eviction.Reason reason) {
+    Optional<Digest> oldest =
+        unusedOldestFirst().stream().filter(it -> stores.get(it).diskBytes() > 0).findFirst();
+    oldest.ifPresent(stage -> evict(stage, reason, System.currentTimeMillis()));
+    return oldest.isPresent();
+  }
+
+  private List<Digest> unusedOldestFirst() {
+    return stores.keySet().stream()
+        .filter(unusedSinceMillis::containsKey)
+        .sorted(Comparator.comparing(unusedSinceMillis::get))
+        .toList();
+  }
+
+  private void evict(Digest stage, Eviction.Reason reason, long nowMillis) {
+    StageStore store = stores.get(stage);
+    if (store.diskBytes() > 0) {
+      LOG.info("Evicted the {} bytes of unused stage {}: {}", store.diskBytes(), stage, reason);
+      evictions.put(stage, Eviction.newBuilder().setAtMillis(nowMillis).setReason(reason).build());
+      forgetOldest(evictions.keySet());
+    }
+    delete(stage);
+  }
+
+  private void delete(Digest stage) {
+    StageStore store = stores.remove(stage);
+    unusedSinceMillis.remove(stage);
+    onEvicted.accept(store);
+    try {
+      store.delete();
+    } catch (IOException e) {
+      LOG.warn("Stage {} could not be deleted: {}", stage, e.toString());
+    }
+  }
+
+  private void touch(Digest stage, long nowMillis) {
+    try {
+      Files.setLastModifiedTime(stores.get(stage).folder(), FileTime.fromMillis(nowMillis));
+    } catch (IOException e) {
+      LOG.debug("The next daemon may evict stage {} early: {}", stage, e.toString());
+    }
+  }
+
+  private static void forgetOldest(Collection<Digest> stages) {
+    if (stages.size() > MAX_REMEMBERED_STAGES) {
+      stages.remove(stages.iterator().next());
+    }
+  }
+}

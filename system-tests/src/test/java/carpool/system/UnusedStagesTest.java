@@ -1,0 +1,117 @@
+package carpool.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import carpool.system.harness.Outcome;
+import carpool.system.harness.Parcels;
+import carpool.system.harness.Report;
+import carpool.system.harness.TestPool;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** P5: stage files that no job uses are kept for a rerun, until a disk needs the room. */
+class UnusedStagesTest {
+  /** Its shuffle takes three quarters of each disk, and then it fails. */
+  private static final String RUNAWAY =
+      """
+      SELECT raise_error('a bad row ' || h) IS NULL AS n
+      FROM (SELECT /*+ REPARTITION(h) */ xxhash64(seal, i) AS h FROM parcels LATERAL VIEW explode(sequence(1, 120)) AS i)""";
+
+  /** It holds its first step in no variable, so the garbage collector releases that stage. */
+  private static final String STEPS =
+      """
+      import gc, os, signal, sys, time
+      from pyspark.sql import SparkSession
+
+      context, folder = SparkSession.builder.getOrCreate().sparkContext, sys.argv[1]
+
+      def pairs(numbers):
+          with open(folder + "/maps", "a") as log:
+              log.write("x")
+          return ((n % 7, n) for n in numbers)
+
+      context.parallelize(range(800), 4).mapPartitions(pairs).reduceByKey(max, 2).collect()
+      if os.path.exists(folder + "/killed"):
+          print(os.path.getsize(folder + "/maps") - os.path.getsize(folder + "/killed"))
+      else:
+          for _ in range(2):
+              context.parallelize([1], 1).count()
+              gc.collect()
+              time.sleep(1)
+              context._jvm.System.gc()
+          time.sleep(1)
+          with open(folder + "/killed", "w") as killed:
+              killed.write(open(folder + "/maps").read())
+          os.kill(os.getpid(), signal.SIGKILL)
+      """;
+
+  private final TestPool pool = new TestPool("unused-stages");
+
+  @BeforeAll
+  void start() {
+    String small = "classes.small = { count = 3, cores = 1, disk = \"40m\" }";
+    pool.up("--pool", pool.folder().write("pool.toml", small));
+    pool.load(Parcels.table(pool.oracle(), "parcels", 50_000, 0), 2);
+  }
+
+  @AfterAll
+  void stop() {
+    pool.close();
+  }
+
+  @Test
+  void aFailedJobsMapsOutlastOtherNightsAndAnotherJobWithTheSameStage() {
+    assertThat(stream("billing", "cat").status()).isOne();
+    pool.run(2, pool.job("look", "SELECT count(*) AS n FROM parcels"));
+    pool.folder().write("billing.ready", "");
+    stream("billing", "cat").succeeds();
+    assertThat(pool.report().figure("maps_run")).isZero();
+
+    String numbered = "SELECT row_number() OVER (PARTITION BY seal ORDER BY id) AS n FROM parcels";
+    String inverses = "SELECT 1 / (n - %d) AS inverse FROM (" + numbered + ")";
+    Path broken = pool.job("broken", inverses.formatted(1));
+    assertThat(pool.carpool("run", "--coding", 2, broken).status()).isOne();
+    pool.run(2, pool.job("probe", inverses.formatted(-1)));
+    Report mended = pool.run(2, pool.job("broken", inverses.formatted(0)));
+    assertThat(mended.figure("maps_run")).isZero();
+    assertThat(mended.figure("maps_reused")).isPositive();
+  }
+
+  @Test
+  void unusedStagesMakeRoomForJobsAndLoadsAndTheRerunSaysSo() {
+    String random = "sed \"s/$/ $(od -An -N8 -tx8 /dev/urandom)/\"";
+    assertThat(stream("evicted", random).status()).isOne();
+    assertThat(pool.carpool("run", "--coding", 1, pool.job("runaway", RUNAWAY)).err())
+        .contains("a bad row");
+
+    pool.load(Parcels.table(pool.oracle(), "tomorrow", 2_000_000, 0), 2);
+    pool.carpool("drop", "tomorrow").succeeds();
+
+    pool.folder().write("evicted.ready", "");
+    stream("evicted", random).succeeds();
+    assertThat(pool.report().job("evicted").json().required("notes").toString())
+        .contains("were given up on small", "because the disk needed the room")
+        .doesNotContain("started again");
+  }
+
+  @Test
+  void aRestartedProgramFindsTheMapsOfAStepThatItNoLongerHeld() {
+    Path script = pool.folder().write("steps/steps.py", STEPS);
+
+    Outcome run = pool.carpool("run", "--restartable", script, "--", script.getParent());
+
+    assertThat(run.succeeds().out()).isEqualTo("0\n");
+  }
+
+  /** Its reducer fails until the job's file {@code .ready} exists. */
+  private Outcome stream(String name, String mapper) {
+    Path ready = pool.folder().root().resolve(name + ".ready");
+    Path map = pool.folder().write(name + "/map.sh", mapper);
+    Path reduce = pool.folder().write(name + "/reduce.sh", "wc -l && test -e " + ready);
+    Object[] scripts = {"--mapper", "sh map.sh", "--reducer", "sh reduce.sh"};
+    Object[] files = {"--files", map + "," + reduce};
+    return pool.carpool("stream", name, "--input", "parcels", "--coding", 2, files, scripts);
+  }
+}
