@@ -1,11 +1,12 @@
-# Open: A sum of 300 columns fails with a bare StackOverflowError, although Spark runs it
+# A sum of 300 columns failed with a bare StackOverflowError, although Spark runs it
 
-**How it shows.** Run `SELECT coalesce(n, 0) + coalesce(n, 1) + ...` with 350 terms, as a generated query over a wide table has them. The job fails with only "java.lang.StackOverflowError". Stock Spark with its default settings gives the rows. Carpool runs 260 terms and fails at 300. The other jobs of the night go on.
+**How it showed.** `SELECT coalesce(n, 0) + coalesce(n, 1) + ...` with 350 terms failed with only "java.lang.StackOverflowError".
 
-**Cause.** `PlanWalk`, in spark/src/main/scala/carpool/spark/plan/Fingerprint.scala, recurses through `add`, `addExpression`, `addFields` and `node`. It takes about eight frames for each level of the expression, on a driver thread with the default stack.
+**Cause.** Taking a plan's fingerprint needs about eight frames for each level of an expression, several times as many as Spark's own walks, and threads had the JVM's default stack of 1 MB.
 
-**State.** Open. No fix has been tried yet, so none has failed or cost anything.
+**Fix.** Every process that runs Spark has stacks of 16 MB, so this covers programs, `explain` and `reference`, and all other walks of a plan. Executors have 32 MB, so that they can deserialize whatever a driver could serialize.
+A query that is deeper still fails with a message that says what to change. An overflow while the driver answers a program is now passed to the program, which would have waited for ever.
 
-**For users.** An expression of about 300 terms overflows the stack. Group its terms in brackets.
+**Test.** The job `long_sum` of `SqlTest`.
 
-**Test.** `known-bugs/run long-expression-overflows-the-stack` is expected to fail. [Its folder](../known-bugs/long-expression-overflows-the-stack/README.md) has the full description.
+**Cost.** Address space only, unless a thread goes that deep.

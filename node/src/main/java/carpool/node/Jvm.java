@@ -26,6 +26,12 @@ import java.util.stream.Stream;
  * behind ours are in journal/jvm-and-warm-up.md.
  */
 public final class Jvm {
+  /**
+   * Stock Spark has 1 MB, and our walks of a plan take several times the stack of Spark's own. A
+   * thread uses memory only for the part that it reaches.
+   */
+  private static final int STACK_MEGABYTES = 16;
+
   private final Path home;
   private final Map<String, String> environment;
   private final List<String> moreClasses;
@@ -149,6 +155,8 @@ public final class Jvm {
                 ? crew.executorHeapBytes()
                 : executorHeapBytes((NodeSpec) site, driverUrl));
     flags.add("-XX:ActiveProcessorCount=" + Math.max(2, site.cores()));
+    // It must be able to deserialize any plan that a driver was able to serialize.
+    flags.add("-Xss" + 2 * STACK_MEGABYTES + "m");
     Collections.addAll(
         flags,
         // Sorts and hash maps reach all over the heap. Where Linux declines, the JVM carries on.
@@ -233,6 +241,7 @@ public final class Jvm {
     List<String> flags = new ArrayList<>();
     flags.add("@" + sparkLib().resolve("jvm.options"));
     flags.add("-Xmx" + (heapBytes >> 20) + "m");
+    flags.add("-Xss" + STACK_MEGABYTES + "m");
     flags.add("-XX:+UseParallelGC");
     flags.add("-XX:ReservedCodeCacheSize=384m");
     // Or loading Spark's classes sets off several full collections.

@@ -6,6 +6,9 @@ import org.apache.spark.{SparkException, SparkThrowable}
 private[spark] object Failures {
   private val MostCauses = 16
   private val UnreadFile = "FAILED_READ_FILE.NO_HINT"
+  private val TooDeep = "the stack overflowed (java.lang.StackOverflowError). If a query or an " +
+    "expression is nested very deeply, group its terms in brackets or compute it in steps. " +
+    "Otherwise look for a function that calls itself without end"
 
   def causes(failure: Throwable): Seq[Throwable] =
     Iterator.iterate(failure)(_.getCause).takeWhile(_ != null).take(MostCauses).toSeq
@@ -18,6 +21,7 @@ private[spark] object Failures {
       // Spark's message names the file, and only its cause says what is wrong with it.
       case unread: SparkException if unread.getCondition == UnreadFile && unread.getCause != null =>
         s"${unread.getMessage}\n${causes(unread).last}"
+      case _: StackOverflowError => TooDeep
       case known: SparkThrowable if known.getCondition != null => known.getMessage
     }
     .getOrElse(causes(failure).last.toString)

@@ -11,6 +11,8 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -90,6 +92,16 @@ class SqlTest {
               "SELECT /*+ SKEW, SHUFFLE_HASH(s) */ o.id, s.shop FROM shops s RIGHT JOIN orders o"
                   + " ON s.shop = nullif(o.shop % 3, 0) WHERE NOT EXISTS (SELECT /*+ MERGE(p) */ 1"
                   + " FROM orders p WHERE p.id = greatest(o.buyer, 9000) AND p.shop < o.shop)"),
+          entry(
+              "skewed_key_of_kept_rows",
+              "SELECT /*+ SKEW, MERGE(s) */ o.id, s.shop FROM (SELECT * FROM orders WHERE shop IN"
+                  + " (SELECT shop + 1 FROM shops) AND id < 9000) o"
+                  + " LEFT JOIN shops s ON CAST(floor(40 / o.shop) AS INT) = s.shop"),
+          entry(
+              "long_sum",
+              IntStream.range(0, 350)
+                  .mapToObj(term -> "coalesce(shop, %d)".formatted(term))
+                  .collect(Collectors.joining(" + ", "SELECT ", " AS total FROM shops"))),
           entry(
               "recursive_counter",
               "WITH RECURSIVE t(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM t WHERE n < 90)"

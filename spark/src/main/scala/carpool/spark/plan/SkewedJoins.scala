@@ -2,6 +2,7 @@ package carpool.spark.plan
 
 import carpool.spark.task.{HotKeysExec, KeySampleExec, NumberedExec}
 import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.optimizer.NormalizeNaNAndZero
 import org.apache.spark.sql.catalyst.plans._
 import org.apache.spark.sql.catalyst.plans.logical.CTERelationDef
 import org.apache.spark.sql.catalyst.plans.physical.{HashPartitioning, SinglePartition}
@@ -110,18 +111,50 @@ private object SkewedJoins {
 
     def tableBytes: Long = rows.collect { case scan: ChunkScan => scan.snapshot.plannedBytes }.sum
 
-    def sourceOfKeys: SparkPlan = cheapest(rows, AttributeSet(keys.flatMap(_.references)))
+    def sourceOfKeys: SparkPlan =
+      cheapest(rows, AttributeSet(keys.flatMap(_.references)), keys.exists(mayThrow))
   }
 
-  /** About the same values of these columns, without reading others or joining where it can. */
-  private def cheapest(plan: SparkPlan, wanted: AttributeSet): SparkPlan = plan match {
-    case scan: ChunkScan => scan.only(wanted)
-    case FilterExec(test, child) => FilterExec(test, cheapest(child, wanted ++ test.references))
-    case ProjectExec(columns, child) =>
-      val kept = columns.filter(column => wanted.contains(column.toAttribute))
-      ProjectExec(kept, cheapest(child, AttributeSet(kept.flatMap(_.references))))
-    case join: BaseJoinExec =>
-      join.children.find(side => wanted.subsetOf(side.outputSet)).fold(plan)(cheapest(_, wanted))
-    case _ => plan
+  /**
+   * About the same values of these columns, without reading others or joining where it can.
+   *
+   * @param isFragile whether an operator above may throw on a row that the query never gives it
+   */
+  private def cheapest(plan: SparkPlan, wanted: AttributeSet, isFragile: Boolean): SparkPlan =
+    plan match {
+      case scan: ChunkScan => scan.only(wanted)
+      case FilterExec(test, child) =>
+        FilterExec(test, cheapest(child, wanted ++ test.references, isFragile || mayThrow(test)))
+      case ProjectExec(columns, child) =>
+        val kept = columns.filter(column => wanted.contains(column.toAttribute))
+        val needed = AttributeSet(kept.flatMap(_.references))
+        ProjectExec(kept, cheapest(child, needed, isFragile || kept.exists(mayThrow)))
+      case join: BaseJoinExec =>
+        (if (isFragile) sidesKeptWhole(join) else join.children)
+          .find(side => wanted.subsetOf(side.outputSet))
+          .fold(plan)(cheapest(_, wanted, isFragile))
+      case _ => plan
+    }
+
+  /** The sides of which the join drops no row. */
+  private def sidesKeptWhole(join: BaseJoinExec): Seq[SparkPlan] = join.joinType match {
+    case LeftOuter | ExistenceJoin(_) => Seq(join.left)
+    case RightOuter => Seq(join.right)
+    case FullOuter => join.children
+    case _ => Nil
   }
+
+  /** True of every expression that is not known to have a value for any row. */
+  private def mayThrow(expression: Expression): Boolean = expression.exists {
+    case cast: Cast => !Cast.canUpCast(cast.child.dataType, cast.dataType) || isTimed(cast)
+    case _: Attribute | _: Literal | _: Alias | _: GetStructField => false
+    case _: BinaryComparison | _: In | _: InSet | _: IsNull | _: IsNotNull => false
+    case _: And | _: Or | _: Not | _: If | _: CaseWhen | _: Coalesce => false
+    case _: Least | _: Greatest | _: KnownFloatingPointNormalized | _: NormalizeNaNAndZero => false
+    case _ => true
+  }
+
+  /** A distant date overflows a timestamp, although Spark counts that cast as a widening. */
+  private def isTimed(cast: Cast): Boolean =
+    Seq(TimestampType, TimestampNTZType).contains(cast.dataType)
 }

@@ -129,7 +129,7 @@ final class ApplicationProcess(job: Job, desk: Desk) {
   private def answer(number: Long, request: AnyRef): Unit = {
     val reply =
       try Right(desk.answer(request.asInstanceOf[Request[_]], cancellations(number).future))
-      catch { case NonFatal(e) => Left(Failures.explain(e)) }
+      catch { case e @ (NonFatal(_) | _: StackOverflowError) => Left(Failures.explain(e)) }
       finally cancellations -= number
     try if (!channel.send(number, reply)) channel.send(number, Left(TooLarge))
     catch { case _: IOException => kill() }
