@@ -1,11 +1,12 @@
-# Open: A loop of small queries on local data fails, because finished queries still count against the limit
+# A loop of small queries on local data failed, because finished queries still counted against the limit
 
-**How it shows.** A script makes a frame of 10 MB with `createDataFrame`, groups it and collects the result, once for each of 30 days. It keeps none of them. The 13th fails with "its stages hold over 122 MB of local data". A loop over pandas frames of 250,000 rows fails at the 23rd, where stock PySpark ran all 45. In a notebook server all sessions share this one allowance.
+**How it showed.** A script ran 30 queries, each on a frame of 10 MB from `createDataFrame`. The 13th failed with "its stages hold over 122 MB of local data".
 
-**Cause.** `Actions.recent` in spark/src/main/scala/carpool/spark/app/Actions.scala holds on to the last 32 shuffles, whatever their size, and evicts one only after a new one was accepted. Other stages are released only when the garbage collector happens to run. `Desk.requireRoom` in spark/src/main/scala/carpool/spark/shipped/Desk.scala counts them all.
+**Cause.** The driver kept every stage's local data in its heap for as long as the program might use the stage again, and refused more than an eighth of its heap.
 
-**State.** Open. No fix has been tried yet, so none has failed or cost anything.
+**Fix.** What exceeds that eighth goes to an unnamed temporary file in the driver (`LocalData`). It is read, and checked against its digest, whenever a task is launched. So there is no limit on the sum,
+also where the program really needs all its stages, as in a chain of cached frames or a server with many notebooks. Releasing old stages instead would not have covered those.
 
-**For users.** A loop of queries on `createDataFrame` fails once they add up to about 120 MB. Read the data from files.
+**Tests.** `LocalDataTest` and `StockProgramsTest.aProgramsStagesMayHoldMoreLocalDataThanTheDriverKeepsInMemory`.
 
-**Test.** `known-bugs/run finished-queries-use-up-the-local-data-limit` is expected to fail. [Its folder](../known-bugs/finished-queries-use-up-the-local-data-limit/README.md) has the full description.
+**Cost.** Such data takes room on the driver's disk until its stage is forgotten or the program ends. If that disk is full or damages it, the query fails and says so.

@@ -1,11 +1,11 @@
-# Open: One notebook's oversized query ends the shared server and every `carpool connect`, and nothing starts it again
+# One notebook's oversized query ended the shared server and every `carpool connect`
 
-**How it shows.** One session runs a query that needs more than the server's 1 GB. `createDataFrame` of a pandas frame of 48 MB is enough. The job `connect` fails, and each user's `carpool connect` exits with "the Spark Connect server has ended". Their addresses are then worthless. A notebook is told nothing: its client goes on retrying for minutes, and so does a new session.
+**How it showed.** One session's query needed more than the server's heap. The job `connect` failed, every `carpool connect` exited, and their addresses were worthless.
 
-**Cause.** `ApplicationProcess.failure` in spark/src/main/scala/carpool/spark/shipped/ApplicationProcess.scala turns the exhausted heap into a `UserError`, which fails the job for good, even if it is a server. `ConnectSession.follow` in cli/src/main/java/carpool/cli/job/ConnectSession.java starts another only after a server that ended well.
+**Cause.** `ConnectSession` started another server only after one that had ended well.
 
-**State.** Open. No fix has been tried yet, so none has failed or cost anything.
+**Fix.** Once a server has answered, `carpool connect` also starts another after one that has failed, whatever the reason, and prints that reason. It gives up after three starts in a row that never answered. A cancelled server stays cancelled.
 
-**For users.** One notebook's oversized query ends the shared server. Raise `spark.driver.memory` for `carpool connect`.
+**Test.** `StockProgramsTest.aNotebookServerThatRanOutOfMemoryIsStartedAgainAtTheSameAddress`.
 
-**Test.** `known-bugs/run one-notebooks-large-query-ends-everyones-connect` is expected to fail. [Its folder](../known-bugs/one-notebooks-large-query-ends-everyones-connect/README.md) has the full description.
+**Cost.** None. Every session of the failed server is still lost, and each notebook has to make a new one.

@@ -105,6 +105,53 @@ class StockProgramsTest {
     assertThat(notebooks.succeeds().out()).isEqualTo("0\n1\n[2, 2, 2]\npatch\n");
   }
 
+  @Test
+  void aNotebookServerThatRanOutOfMemoryIsStartedAgainAtTheSameAddress() {
+    Outcome notebooks =
+        Python.run(
+            PROGRAMS.resolve("large_notebook_query.py"),
+            Host.ROOT.resolve("carpool"),
+            pool.folder().root().resolve("pool"));
+
+    assertThat(notebooks.succeeds().out()).isEqualTo("3\nTrue\n5\n");
+  }
+
+  /** Together they bring more than an eighth of the driver's heap, and it keeps them all. */
+  @Test
+  void aProgramsStagesMayHoldMoreLocalDataThanTheDriverKeepsInMemory() {
+    String script =
+        """
+        import random
+        from pyspark.sql import SparkSession
+        sc = SparkSession.builder.getOrCreate().sparkContext
+        days = [
+            sc.parallelize([random.Random(day).randbytes(8_000_000)] * 4, 4)
+            .map(lambda photo: (0, len(photo)))
+            .reduceByKey(lambda a, b: a + b, 1)
+            for day in range(6)
+        ]
+        print(sc.union(days).values().sum())
+        """;
+
+    Outcome run = pool.carpool("run", pool.folder().write("photos.py", script));
+
+    assertThat(run.succeeds().out()).isEqualTo("192000000\n");
+  }
+
+  @Test
+  void aTaskThatFitsNoHeapFailsItsJobAndKillsNoExecutor() throws IOException {
+    String query = "SELECT array_position(array_repeat(id, 1000000000 + int(id)), 7) FROM range(1)";
+
+    pool.carpool("run", pool.folder().write("hungry.sql", query))
+        .failsSaying("ran out of memory even on", "more partitions");
+
+    Path nodes = pool.folder().root().resolve("pool/nodes");
+    for (String node : List.of("mid1", "mid2", "mid3")) {
+      assertThat(Files.readString(nodes.resolve(node).resolve("logs/daemon.log")))
+          .doesNotContain("the executor exited");
+    }
+  }
+
   private Path emptyFolder() throws IOException {
     return Files.createTempDirectory(pool.folder().root(), "files");
   }

@@ -19,6 +19,9 @@ public final class ConnectSession implements Closeable {
 
   private static final long KNOCK_MILLIS = 1500;
 
+  /** A server may answer others and fail again between two of our knocks. */
+  private static final int MAX_STARTS_WITHOUT_AN_ANSWER = 3;
+
   /** Submits the server's job. */
   public interface Starter {
     void start() throws IOException, InterruptedException;
@@ -30,6 +33,9 @@ public final class ConnectSession implements Closeable {
   /** Until the server is found, a port that refuses. */
   private volatile SocketAddress exit = new InetSocketAddress(0);
 
+  /** How often a server that has failed may be started again. It is 0 until one has answered. */
+  private int restartsLeft;
+
   public ConnectSession(Pool pool, SocketAddress listen) throws IOException {
     this.pool = pool;
     entrance = new GrpcEntrance(pool.secret(), listen, () -> exit);
@@ -37,10 +43,11 @@ public final class ConnectSession implements Closeable {
 
   /**
    * Keeps knocking at the server, which ends when nobody does. If it has ended so, as when this
-   * machine slept, another is started.
+   * machine slept, another is started. So is one after a server that had been serving has failed,
+   * for one user's query may have been the cause.
    *
    * @param onReady is given the token, once a server has answered
-   * @throws UserError when the server has failed or was cancelled
+   * @throws UserError when the server was cancelled, or cannot be started
    */
   public void serve(Starter starter, Consumer<String> onReady)
       throws IOException, InterruptedException {
@@ -57,7 +64,10 @@ public final class ConnectSession implements Closeable {
         // A client that was cut off asks again for what it lacks, or is told that its session is
         // gone.
         entrance.hangUp();
-      } else if (!wasReady) {
+        continue;
+      }
+      restartsLeft = MAX_STARTS_WITHOUT_AN_ANSWER;
+      if (!wasReady) {
         wasReady = true;
         onReady.accept(entrance.token());
       }
@@ -68,6 +78,10 @@ public final class ConnectSession implements Closeable {
     JobRecord job = pool.journal().job(JOB).orElseThrow();
     if (job.state() == JobRecord.State.COMPLETE) {
       starter.start();
+    } else if (job.state() == JobRecord.State.FAILED && restartsLeft > 0) {
+      System.err.println("The Spark Connect server is started again, after this: " + job.error());
+      starter.start();
+      restartsLeft--;
     } else if (job.state().finished()) {
       throw new UserError("the Spark Connect server has ended: " + job.error());
     } else if (job.posting().hasPod()) {

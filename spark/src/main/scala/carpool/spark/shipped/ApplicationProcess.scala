@@ -80,6 +80,7 @@ final class ApplicationProcess(job: Job, desk: Desk) {
       kill()
       threads.shutdown()
       process.waitFor()
+      desk.close()
       Folders.delete(scratch)
     }
 

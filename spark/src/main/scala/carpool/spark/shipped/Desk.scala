@@ -35,6 +35,7 @@ final class Desk(
 ) {
   private val sc = session.sparkContext
   private val stages = new ConcurrentHashMap[Long, ShippedStage]
+  private val localData = new LocalData(Desk.MostHeldBytes)
   private val stowed = TrieMap.empty[Digest, BlockSource]
   private val written = mutable.SortedMap.empty[String, (ShippedStage, Seq[StoredFile])]
   private val said = mutable.LinkedHashSet.empty[String]
@@ -50,7 +51,6 @@ final class Desk(
   def answer(request: Request[_], cancelled: Future[Unit]): Any = request match {
     case Begin => launch
     case Define(number, spec) =>
-      requireRoom(spec.heldBytes)
       val stage = define(spec)
       stages.put(number, stage)
       host.claim(stage)
@@ -64,7 +64,11 @@ final class Desk(
       published
     case Cancel(_) => ()
     case Withdraw(name) => synchronized[Unit](written -= name)
-    case Forget(number) => Option(stages.remove(number)).foreach(host.release)
+    case Forget(number) =>
+      for (stage <- Option(stages.remove(number))) {
+        host.release(stage)
+        localData.release(stage.shippedId)
+      }
     case Note(text) => synchronized(if (said.size < Desk.MostNotes) said += text)
     case Print(bytes) => transcript.printed(bytes)
   }
@@ -87,13 +91,8 @@ final class Desk(
     new Output(launch.run, files.asJava, schema.orNull, java.util.Map.of())
   }
 
-  /** A program must not be able to exhaust the memory of a driver that runs other jobs too. */
-  private def requireRoom(bytes: Long): Unit =
-    if (stages.values.asScala.map(_.heldBytes).sum + bytes > Desk.MostHeldBytes) {
-      throw new UserError(
-        s"its stages hold over ${Desk.MostHeldBytes >> 20} MB of local data: put that in a table"
-      )
-    }
+  /** Call it once the application has ended. */
+  def close(): Unit = localData.close()
 
   private def done[A](stage: ShippedStage)(run: ShippedStage => A): Done[A] = {
     val value = run(stage)
@@ -124,9 +123,18 @@ final class Desk(
       sc.broadcast(new Workspace(files, added, ApplicationSpec.of(job).python, redactor))
     }
     val earlier = spec.earlier.map(number => number -> stages.get(number)).toMap
-    val rest = spec.copy(tables = Nil, broadcasts = Nil, addedFiles = Map.empty)
+    val held = localData.hold(spec.id, Vector(spec.code, spec.router) ++ spec.inputs.map(_.split))
+    val packed = ShippedStage.Packed(held(0), held(1), held.drop(2))
+    val rest = spec.copy(
+      code = Array.emptyByteArray,
+      router = Array.emptyByteArray,
+      inputs = spec.inputs.map(_.copy(split = Array.emptyByteArray)),
+      tables = Nil,
+      broadcasts = Nil,
+      addedFiles = Map.empty
+    )
     session.withActive(
-      new ShippedStage(sc, rest, tables, earlier, Cargo(workspace, values), saltOf(spec))
+      new ShippedStage(sc, rest, packed, tables, earlier, Cargo(workspace, values), saltOf(spec))
     )
   }
 

@@ -115,11 +115,7 @@ final case class StageSpec(
     addedFiles: Map[String, Value],
     context: String,
     labels: Map[String, String]
-) {
-
-  /** What a host holds in memory for as long as it knows the stage. */
-  def heldBytes: Long = code.length + router.length + inputs.map(_.split.length.toLong).sum
-}
+)
 
 /** A packed broadcast value, or the contents of an added file. */
 sealed trait Value extends Serializable {

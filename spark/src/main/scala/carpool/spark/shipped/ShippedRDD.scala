@@ -36,13 +36,13 @@ final case class Cargo(workspace: Broadcast[Workspace], values: Seq[Broadcast[Pa
     new Unpacker(current, values, sources)
 }
 
-final case class ShippedInput(index: Int, split: Array[Byte], sources: Map[String, BlockSource])
+final case class ShippedInput(index: Int, split: HeldBytes, sources: Map[String, BlockSource])
     extends Partition
 
 /** Unpacks the code anew for each input, so that its accumulators count that input alone. */
 private final class ShippedRDD(
     sc: SparkContext,
-    code: Array[Byte],
+    code: HeldBytes,
     labels: Map[String, String],
     cargo: Cargo,
     reported: CollectionAccumulator[(Int, Array[Byte])],
@@ -65,9 +65,9 @@ private final class ShippedRDD(
     EnterFile.reset()
     val startNanos = ShippedRDD.idleNanos
     val rows = blamingTheJob {
-      val opened = unpack[Code](code)
+      val opened = unpack[Code](code.get)
       Internals.propertiesOf(task).putAll((labels ++ opened.settings).asJava)
-      opened.rows.iterator(unpack[Partition](input.split), task)
+      opened.rows.iterator(unpack[Partition](input.split.get), task)
     }
     new RowsWithMemo {
       override lazy val memo: Option[Array[Byte]] = unpack.updates

@@ -2,6 +2,7 @@ package carpool.spark.shipped
 
 import scala.jdk.CollectionConverters._
 
+import carpool.link.Digest
 import carpool.shuffle.tasks.Reruns
 import carpool.spark.plan._
 import carpool.spark.task.{BlockSource, Router}
@@ -22,6 +23,7 @@ import org.apache.spark.sql.types.{DataType, StructType}
 final class ShippedStage(
     sc: SparkContext,
     spec: StageSpec,
+    packed: ShippedStage.Packed,
     tables: Seq[Snapshot],
     earlier: Map[Long, Stage],
     cargo: Cargo,
@@ -35,7 +37,7 @@ final class ShippedStage(
   private val reported = sc.collectionAccumulator[(Int, Array[Byte])]
   private var isCounted = false
 
-  val heldBytes: Long = spec.heldBytes
+  def shippedId: Digest = spec.id
 
   override def isDeterministic: Boolean = spec.isDeterministic
 
@@ -63,11 +65,11 @@ final class ShippedStage(
       case Read.Partition(stage, partition) => binder.partition(earlier(stage), partition)
     }
     val inputs = spec.inputs.zipWithIndex.map { case (input, index) =>
-      ShippedInput(index, input.split, input.reads.transform((_, read) => sourceOf(read)))
+      ShippedInput(index, packed.splits(index), input.reads.transform((_, read) => sourceOf(read)))
     }
-    val (packedRouter, needed) = (spec.router, cargo)
-    val router = Router.Deferred(partitions, () => needed.unpacker(Map.empty)[Router](packedRouter))
-    Stage.Bound(new ShippedRDD(sc, spec.code, spec.labels, cargo, reported, inputs), router)
+    val (packedRouter, needed) = (packed.router, cargo)
+    val router = Router.Deferred(partitions, () => needed.unpacker(Map.empty)[Router](packedRouter.get))
+    Stage.Bound(new ShippedRDD(sc, packed.code, spec.labels, cargo, reported, inputs), router)
   }
 
   /**
@@ -87,7 +89,11 @@ final class ShippedStage(
   }
 }
 
-private object ShippedStage {
+object ShippedStage {
+
+  /** The parts of a stage's spec that may hold local data, which the spec then no longer has. */
+  final case class Packed(code: HeldBytes, router: HeldBytes, splits: IndexedSeq[HeldBytes])
+
   private def outline(spec: StageSpec, tables: Seq[Snapshot], earlier: Seq[Stage]): SparkPlan = {
     val scans = tables.map { table =>
       ChunkScan(table, table.schema.indices, DataTypeUtils.toAttributes(table.schema))
