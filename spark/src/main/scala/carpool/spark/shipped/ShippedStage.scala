@@ -68,7 +68,8 @@ final class ShippedStage(
       ShippedInput(index, packed.splits(index), input.reads.transform((_, read) => sourceOf(read)))
     }
     val (packedRouter, needed) = (packed.router, cargo)
-    val router = Router.Deferred(partitions, () => needed.unpacker(Map.empty)[Router](packedRouter.get))
+    val router =
+      Router.Deferred(partitions, () => needed.unpacker(Map.empty)[Router](packedRouter.get))
     Stage.Bound(new ShippedRDD(sc, packed.code, spec.labels, cargo, reported, inputs), router)
   }
 

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -30,8 +31,8 @@ final class MemoryRetries {
 
   private static final int MAX_EXCUSED_EXECUTOR_LOSSES = 100;
 
-  /** How long an input waits for a larger node that is up but has no executor. */
-  private static final long EXECUTOR_WAIT_MILLIS = 30_000;
+  /** How long an input waits for a larger node that is away, when no other is large enough. */
+  private static final long LARGER_NODE_WAIT_MILLIS = 30_000;
 
   private static final class Shortage {
     /** The largest heap that was not enough. */
@@ -63,22 +64,25 @@ final class MemoryRetries {
     List<Integer> usual = work.candidates(input);
     Shortage shortage = shortages.get(input);
     if (shortage != null) {
-      List<Integer> largest = largest(input, usual, now() - shortage.atMillis);
+      List<Integer> largest = largest(input, usual, pod::canWork);
+      if (now() - shortage.atMillis < LARGER_NODE_WAIT_MILLIS
+          && largest.stream().allMatch(node -> needsReservation(input, node))) {
+        largest = largest(input, usual, node -> true);
+      }
       return largest.isEmpty() ? usual : largest;
     } else if (executorLosses.getOrDefault(input, 0) >= SUSPICIOUS_EXECUTOR_LOSSES) {
       long usualBytes = usual.stream().mapToLong(heaps::bytes).min().orElse(0);
       Stream<Integer> larger =
-          largest(input, usual, Long.MAX_VALUE).stream().filter(n -> heaps.bytes(n) > usualBytes);
+          largest(input, usual, pod::canWork).stream().filter(n -> heaps.bytes(n) > usualBytes);
       return Stream.concat(larger, usual.stream()).distinct().toList();
     }
     return usual;
   }
 
   /** Different inputs begin with different ones, unless one of them has the input's rows. */
-  private List<Integer> largest(int input, List<Integer> usual, long waitedMillis) {
+  private List<Integer> largest(int input, List<Integer> usual, Predicate<Integer> isEligible) {
     List<Integer> nodes = new ArrayList<>(pod.members().stream().map(Member::node).toList());
-    nodes.removeIf(
-        n -> !(waitedMillis < EXECUTOR_WAIT_MILLIS ? pod.isReachable(n) : pod.canWork(n)));
+    nodes.removeIf(isEligible.negate());
     long mostBytes = nodes.stream().mapToLong(heaps::bytes).max().orElse(0);
     nodes.removeIf(node -> heaps.bytes(node) < mostBytes);
     Collections.rotate(nodes, -input);

@@ -3,6 +3,7 @@ package carpool.shuffle.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import carpool.coding.Member;
+import carpool.link.UnreachableException;
 import carpool.shuffle.health.Pod;
 import carpool.shuffle.health.StageFailure;
 import carpool.shuffle.health.StageFailure.Blame;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -24,6 +26,7 @@ class MemoryTest {
   private static final List<Integer> LARGE = List.of(18, 19);
   private static final int CORES = 4;
 
+  private IntPredicate isCutOff = node -> false;
   private final Events events = new Events(0);
   private final Program loop = new Program(events, 0);
   private final Pod pod =
@@ -31,7 +34,7 @@ class MemoryTest {
           NODES.stream().map(n -> new Pod.Node(new Member(n, CORES), "n" + n, "h")).toList(),
           1,
           loop,
-          (node, request, meter) -> CompletableFuture.completedFuture(new byte[0]),
+          (node, request, meter) -> answerOf(node),
           events.random);
 
   /** The tasks of all stages that have started and not ended. */
@@ -42,6 +45,12 @@ class MemoryTest {
       pod.setHasExecutor(node, true);
       pod.heaps().setBytes(node, (long) gigabytesOf(node) << 30);
     }
+  }
+
+  private CompletableFuture<byte[]> answerOf(int node) {
+    return isCutOff.test(node)
+        ? CompletableFuture.failedFuture(new UnreachableException("it is cut off"))
+        : CompletableFuture.completedFuture(new byte[0]);
   }
 
   private static int gigabytesOf(int node) {
@@ -72,6 +81,22 @@ class MemoryTest {
     events.after(20_000, () -> pod.setHasExecutor(18, true));
 
     assertThat(outcomeOf(new Stage(1, input -> 4).start())).isEqualTo("complete");
+  }
+
+  @Test
+  void largeNodesThatAreCutOffForAWhileAreAwaited() {
+    isCutOff = LARGE::contains;
+    LARGE.forEach(pod::assumeDown);
+    events.after(15_000, () -> isCutOff = node -> false);
+
+    assertThat(outcomeOf(new Stage(1, input -> 4).start())).isEqualTo("complete");
+  }
+
+  @Test
+  void largeNodesThatStayAwayAreNotAwaitedForEver() {
+    LARGE.forEach(node -> pod.setHasExecutor(node, false));
+
+    assertThat(outcomeOf(new Stage(1, input -> 4).start())).contains("1024 MB", "that are up");
   }
 
   @Test
