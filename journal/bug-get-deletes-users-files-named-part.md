@@ -4,7 +4,7 @@
 
 **Cause.** Any name that began with `part-` was taken for an earlier output, and on a Hadoop file system so was a whole subfolder.
 
-**Fix.** Each `get` and `reference` lists its files in `.carpool-files` (`OutputList`), and the next deletes only those. Without a list only Carpool's exact names are replaced. Other files that look like parts are refused. So is text that Hadoop or an RDD saved as `part-00000`, unless the new output is a streaming job's: that has the same names, so its earlier output cannot be told from theirs.
+**Fix.** Each `get` and `reference` lists its files in `.carpool-files` (`OutputList`), and the next deletes only those. Without a list only Carpool's exact names are replaced. Other files that look like parts are refused. [A later fix](bug-get-replaces-hadoops-parts-in-an-unlisted-folder.md) also spares other tools' files that have those exact names.
 
 **Test.** `OutputFolderTest` and `RemoteFolderTest`.
 

@@ -1,11 +1,12 @@
-# Open: `get` of a streaming job deletes Hadoop's parts from a folder that it never wrote
+# `get` deleted another tool's parts from a folder that it never wrote
 
-**How it shows.** A folder has `part-00007` from an earlier Hadoop job. `get` of a streaming job with one part deletes it.
+**How it showed.** A folder had `part-00007` from a Hadoop job, and `get` of a streaming job deleted it. Any `get` deleted a `part-00007.parquet` that another tool had written.
 
-**Cause.** Without its hidden list, `get` takes files with exactly its own names for an earlier output, and Hadoop's text parts have the same names.
+**Cause.** Without [its hidden list](bug-get-deletes-users-files-named-part.md), `get` took files with exactly its own names for an earlier output.
 
-**State.** Open. [An earlier fix](bug-get-deletes-users-files-named-part.md) spares every other file, but not those with exactly Carpool's names.
+**Fix.** Without the list, a Parquet part is replaced only if its footer names Carpool as its writer (`OutputList.mayBeAnotherTools`). Nothing in a text part
+tells who wrote it, so `get` refuses the folder and changes nothing. A file that arrives while such a folder is being replaced is kept, whatever its name.
 
-**For users.** `get` of a streaming job, into a folder that no `get` has listed, replaces Hadoop's `part-00000` files there. Use a new folder.
+**Test.** `withoutAListAPartThatAnotherToolMayHaveWrittenIsRefused`, in `OutputFolderTest` and `RemoteFolderTest`.
 
-**Test.** `known-bugs/run get-replaces-hadoops-parts-in-an-unlisted-folder` is expected to fail. [Its folder](../known-bugs/get-replaces-hadoops-parts-in-an-unlisted-folder/README.md) has the full description.
+**Cost.** A folder into which an earlier release fetched a streaming job must be emptied by hand once.

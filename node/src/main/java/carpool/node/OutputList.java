@@ -1,6 +1,8 @@
 package carpool.node;
 
 import carpool.pool.ApplicationSpec;
+import java.io.IOException;
+import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.Collection;
 import java.util.Set;
@@ -19,12 +21,23 @@ public final class OutputList {
   /** Hadoop's mark of a complete output, which schedulers wait for. */
   public static final String SUCCESS = "_SUCCESS";
 
+  /** What the footer of each of an output's Parquet files gives as its writer. */
+  public static final String PARQUET_WRITER = "carpool version 1.0.0";
+
   /** For a folder without a list, as earlier releases left it. Only exact names count there. */
   public static final OutputList MISSING = new OutputList(null);
 
   private static final Pattern OUR_PART = Pattern.compile("part-[0-9]{5,}([.]parquet)?");
   private static final Pattern ANY_PART = Pattern.compile("part-([mr]-)?[0-9]+([-.].*)?");
   private static final Pattern CHECKSUM = Pattern.compile("(.*/)?[.]([^/]+)[.]crc");
+
+  /** After its writer's name, a footer has only three bytes for each column. */
+  private static final int FOOTER_END_BYTES = 64 << 10;
+
+  /** Opens a file of any file system. */
+  public interface Opener {
+    InputStream open() throws IOException;
+  }
 
   private final Set<String> paths;
 
@@ -55,13 +68,22 @@ public final class OutputList {
   }
 
   /**
-   * Whether the file may be the only copy of what Hadoop or an RDD saved, which has the names of a
-   * streaming job's output. Without a list, only another output of that kind may replace it.
-   *
-   * @param newPaths the files of the new output
+   * Whether a file that {@link #hasFile} accepts by its name alone may be the only copy of what
+   * another tool wrote. Carpool names itself in a Parquet footer. Nothing tells a streaming job's
+   * text from Hadoop's.
    */
-  public boolean isAnotherToolsText(String path, Collection<String> newPaths) {
-    return isMissing() && isText(path) && newPaths.stream().noneMatch(OutputList::isText);
+  public boolean mayBeAnotherTools(String path, long length, Opener file) throws IOException {
+    if (!isMissing() || !OUR_PART.matcher(nameOf(path)).matches()) {
+      return false;
+    }
+    if (!path.endsWith(".parquet")) {
+      return true;
+    }
+    try (InputStream in = file.open()) {
+      in.skipNBytes(Math.max(0, length - FOOTER_END_BYTES));
+      byte[] end = in.readNBytes(FOOTER_END_BYTES);
+      return !new String(end, StandardCharsets.ISO_8859_1).contains(PARQUET_WRITER);
+    }
   }
 
   /** Never true if the list is missing. */
@@ -81,10 +103,6 @@ public final class OutputList {
   public static String subjectOf(String path) {
     Matcher checksum = CHECKSUM.matcher(path);
     return checksum.matches() ? checksum.replaceFirst("$1$2") : path;
-  }
-
-  private static boolean isText(String path) {
-    return OUR_PART.matcher(nameOf(path)).matches() && !path.endsWith(".parquet");
   }
 
   private static String nameOf(String path) {

@@ -127,7 +127,7 @@ public final class FolderExchange {
             && (earlier.hasFolder(name.toString()) || replacement.folders().contains(name))) {
           folders.add(entry);
         } else if (!known.contains(name)
-            && !earlier.hasFile(subject)
+            && (earlier.isMissing() || !earlier.hasFile(subject))
             && !replacement.added().contains(Path.of(subject))) {
           Files.createDirectories(place.getParent());
           Files.move(entry, place, StandardCopyOption.ATOMIC_MOVE);

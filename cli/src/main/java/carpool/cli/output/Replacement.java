@@ -47,9 +47,10 @@ public record Replacement(
             new ArrayList<>(),
             new ArrayList<>());
     replacement.compare(Path.of(""));
-    List<String> newPaths = replacement.added.stream().map(Path::toString).toList();
     for (Path file : replacement.removed) {
-      if (replacement.earlier.isAnotherToolsText(file.toString(), newPaths)) {
+      Path existing = target.resolve(file);
+      if (replacement.earlier.mayBeAnotherTools(
+          file.toString(), existing.toFile().length(), () -> Files.newInputStream(existing))) {
         throw replacement.wouldBeMixedIn(file);
       }
     }

@@ -3,6 +3,7 @@ package carpool.cli.job;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import carpool.node.OutputList;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,17 +23,9 @@ import org.junit.jupiter.params.provider.CsvSource;
  */
 class KilledGetTest {
   private static final Map<String, String> OLD =
-      Map.of(
-          "part-00000",
-          "old 0",
-          "part-00001",
-          "old 1",
-          "w/part-00000",
-          "old w",
-          "gone/part-00000",
-          "old g");
+      output("old", "part-00000", "part-00001", "w/part-00000", "gone/part-00000");
   private static final Map<String, String> NEW =
-      Map.of("part-00000", "new 0", "part-00002", "new 2", "w/part-00000", "new w");
+      output("new", "part-00000", "part-00002", "w/part-00000");
 
   /** As regular expressions, since processors differ in which of their variants they have. */
   private static final List<String> CALLS =
@@ -61,7 +54,7 @@ class KilledGetTest {
       throws Exception {
     Map<String, String> old = new TreeMap<>(OLD);
     if (!isListed) {
-      old.remove("gone/part-00000");
+      old.remove("gone/part-00000.parquet");
     }
     List<Map<String, String>> seen = new ArrayList<>();
     for (int call = 0; call < CALLS.size(); call++) {
@@ -97,8 +90,22 @@ class KilledGetTest {
     String calls = Files.readString(dir.resolve("trace"));
     int rename = calls.indexOf(dir.resolve("out") + "\"");
     assertThat(calls.substring(0, rename))
-        .contains("/part-00000>", "/part-00002>", "/w/part-00000>", "/w>", "/new>");
+        .contains(
+            "/part-00000.parquet>",
+            "/part-00002.parquet>",
+            "/w/part-00000.parquet>",
+            "/w>",
+            "/new>");
     assertThat(calls.substring(rename)).contains("<" + dir + ">");
+  }
+
+  /** Each file has its own content, which names Carpool as a Parquet footer would. */
+  private static Map<String, String> output(String age, String... parts) {
+    Map<String, String> files = new TreeMap<>();
+    for (String part : parts) {
+      files.put(part + ".parquet", String.join(" ", age, part, OutputList.PARQUET_WRITER));
+    }
+    return files;
   }
 
   private int traced(Path out, String... options) throws IOException, InterruptedException {

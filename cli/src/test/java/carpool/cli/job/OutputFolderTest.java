@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import carpool.cli.host.Folders;
+import carpool.node.OutputList;
 import carpool.pool.UserError;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -72,6 +73,8 @@ class OutputFolderTest {
     Path out = Files.createDirectory(dir.resolve("out"));
     Files.setPosixFilePermissions(out, PosixFilePermissions.fromString("rwxr-x---"));
     Path precious = Files.writeString(dir.resolve("precious"), "precious");
+    get(out, "part-00000");
+    Files.delete(out.resolve("part-00000"));
     Files.createSymbolicLink(out.resolve("part-00000"), precious);
     Path named = Files.createSymbolicLink(dir.resolve("latest"), out);
     try (var folder = new OutputFolder(named)) {
@@ -108,13 +111,30 @@ class OutputFolderTest {
   @ValueSource(strings = {"notes", "keep/notes"})
   void withoutAListOnlyExactNamesAndTheirChecksumsAreReplaced(String usersFile) throws IOException {
     Path out = dir.resolve("out");
-    write(out, "part-00000", "part-00001", "_SUCCESS", usersFile);
-    write(out, ".part-00000.crc", ".part-00001.crc", "._SUCCESS.crc", ".notes.crc");
+    write(out, "_SUCCESS", "._SUCCESS.crc", ".notes.crc", usersFile);
+    for (String part : List.of("part-00000.parquet", "part-00001.parquet")) {
+      Files.writeString(out.resolve(part), "rows".repeat(50_000) + OutputList.PARQUET_WRITER);
+      write(out, "." + part + ".crc");
+    }
 
-    get(out, "part-00000", "_SUCCESS");
+    get(out, "part-00000.parquet", "_SUCCESS");
 
     assertThat(filesIn(out))
-        .containsExactlyInAnyOrder("part-00000", "_SUCCESS", ".notes.crc", usersFile);
+        .containsExactlyInAnyOrder("part-00000.parquet", "_SUCCESS", ".notes.crc", usersFile);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"part-00000", "part-00007", "part-00000.parquet", "part-00007.parquet"})
+  void withoutAListAPartThatAnotherToolMayHaveWrittenIsRefused(String file) throws IOException {
+    Path out = dir.resolve("out");
+    write(out, file);
+
+    for (String part : List.of("part-00000", "part-00000.parquet")) {
+      assertThatThrownBy(() -> get(out, part)).hasMessageContaining(file);
+    }
+
+    assertThat(filesIn(out)).containsExactly(file);
+    assertThat(out.resolve(file)).hasContent(file);
   }
 
   @ParameterizedTest

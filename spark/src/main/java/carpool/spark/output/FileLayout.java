@@ -1,5 +1,6 @@
 package carpool.spark.output;
 
+import carpool.node.OutputList;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -24,7 +25,7 @@ final class FileLayout implements Closeable {
    * Readers distrust the statistics of a writer whose name they cannot parse. The version is that
    * of this layout, not of the release, so that an upgrade does not by itself change the bytes.
    */
-  private static final String CREATED_BY = "carpool version 1.0.0";
+  private static final String CREATED_BY = OutputList.PARQUET_WRITER;
 
   private final PositionedOutput out;
   private final ColumnPages pages;

@@ -99,8 +99,11 @@ private final class RemoteFolder(folder: Path, names: Seq[String], conf: Configu
         val path = prefix + entry.getPath.getName
         val subject = OutputList.subjectOf(path)
         if (entry.isDirectory && isOurFolder(path)) othersIn(entry.getPath, s"$path/")
-        else if (earlier.isAnotherToolsText(path, names.asJava)) Some(path)
-        else Option.unless(entry.isFile && (earlier.hasFile(subject) || subject == SUCCESS))(path)
+        else {
+          val isOurs = entry.isFile && (earlier.hasFile(subject) || subject == SUCCESS) &&
+            !earlier.mayBeAnotherTools(path, entry.getLen, () => files.open(entry.getPath))
+          Option.unless(isOurs)(path)
+        }
       }
     othersIn(target, "").nextOption().foreach { other =>
       throw new UserError(

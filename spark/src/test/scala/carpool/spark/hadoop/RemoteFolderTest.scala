@@ -5,6 +5,7 @@ import java.nio.file.{Files, Path}
 
 import scala.util.Using
 
+import carpool.node.OutputList
 import carpool.pool.UserError
 import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.{Path => HadoopPath}
@@ -34,6 +35,14 @@ class RemoteFolderTest {
     assertTrue(Files.exists(lines))
   }
 
+  @Test def withoutAListAPartThatAnotherToolMayHaveWrittenIsRefused(@TempDir dir: Path): Unit =
+    for (ending <- Seq("", ".parquet")) {
+      val out = Files.createDirectory(dir.resolve(s"out$ending"))
+      val theirs = Files.writeString(out.resolve(s"part-00007$ending"), "the only copy")
+      assertThrows(classOf[UserError], () => get(out, Seq(s"part-00000$ending")))
+      assertTrue(Files.exists(theirs))
+    }
+
   @Test def theFoldersOfAnEarlierOutputGoWithIt(@TempDir dir: Path): Unit = {
     get(dir.resolve("out"), Parts)
     get(dir.resolve("out"), Seq("part-00000.parquet"))
@@ -42,9 +51,8 @@ class RemoteFolderTest {
 
   @Test def anOutputWithoutAListIsKnownByItsNames(@TempDir dir: Path): Unit = {
     val out = Files.createDirectory(dir.resolve("out"))
-    Seq("part-00007.parquet", "_stdout", "_SUCCESS").foreach(name =>
-      Files.createFile(out.resolve(name))
-    )
+    Seq("_stdout", "_SUCCESS").foreach(name => Files.createFile(out.resolve(name)))
+    Files.writeString(out.resolve("part-00007.parquet"), "rows" * 50000 + OutputList.PARQUET_WRITER)
     get(out, Seq("part-00000.parquet"))
     assertFalse(Files.exists(out.resolve("part-00007.parquet")))
   }
