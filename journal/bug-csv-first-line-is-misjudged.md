@@ -7,7 +7,7 @@ the row `1;7,25` was cut at its commas.
 
 **Fix.** `CsvSource` asks for `--option header` if the first line has numbers or dates wherever the rows have them. `CsvDialect` asks for `--option sep`
 if another separator fits the first twenty lines. Codes such as `02134` count as numbers here. A lone file of nothing but text needs the option if it has a name
-that Spark gives, or if a value of its first line comes again in its column. Otherwise nothing tells its first line from a header, which the guide says it is.
+that Spark gives, or if a value of its first line comes again in its column. [A later fix](bug-headerless-csv-of-text-loses-its-first-line.md) covers other files of text.
 A first line such as `sep=;` is refused.
 
 **Test.** `ExactLoadTest.aFirstLineThatMayBeARowOrHaveAnotherSeparatorNeedsAnOption` and `aFirstRowOfTextIsNotTakenForAHeader`.

@@ -1,11 +1,12 @@
-# Open: Folders whose values are equal as numbers become one partition
+# Folders whose values were equal as numbers became one partition
 
-**How it shows.** The folders `v=1.10` and `v=1.1` load as one value, 1.1.
+**How it showed.** The folders `v=1.10` and `v=1.1` loaded as one value, 1.1. So did `v=1` and `v=1.0`.
 
-**Cause.** A decimal with a trailing zero is inferred as a `DOUBLE`, since prices are written so.
+**Cause.** A decimal with a trailing zero was inferred as a `DOUBLE`, since prices are written so.
 
-**State.** Open. No fix has been tried yet, so none has failed or cost anything.
+**Fix.** A folder's column is a `STRING` if a value has a needless zero at its end, or if two folders of the source spell one number differently.
+Such a folder is not appended to a `DOUBLE` column unless `--schema` states that type. Inside a file, `12.50` is still a number.
 
-**For users.** The folders `v=1.10` and `v=1.1` become one `DOUBLE`. Give `--schema` with `STRING`.
+**Test.** `ExactLoadTest.foldersThatAreEqualAsNumbersStayApart`.
 
-**Test.** `known-bugs/run folders-that-are-equal-as-numbers-become-one` is expected to fail. [Its folder](../known-bugs/folders-that-are-equal-as-numbers-become-one/README.md) has the full description.
+**Cost.** Folders such as `price=12.50` need `--schema` to be numbers, also in an append to an existing table.

@@ -1,11 +1,16 @@
-# Open: A CSV file of text with no header loses its first line
+# A CSV file of text with no header lost its first line
 
-**How it shows.** A file with the lines `ann,oslo`, `bob,bergen` and `cat,tromso` loads as two rows, in columns named `ann` and `oslo`.
+**How it showed.** A file with the lines `ann,oslo`, `bob,bergen` and `cat,tromso` loaded as two rows, in columns named `ann` and `oslo`. So did several files
+that began with the same row, and a file whose first row had `NA` above numbers. With a `--schema` of strings that renamed every column, the header became a row.
 
-**Cause.** `load` asks for `--option header` only if something shows that the first line is a row. Distinct words look like names.
+**Cause.** The first line was the header unless [something showed](bug-csv-first-line-is-misjudged.md) that it was a row.
 
-**State.** Open. [An earlier fix](bug-csv-first-line-is-misjudged.md) asks for `--option header` where something shows that the first line is a row, which does not cover this case.
+**Fix.** It is now the other way round: `load` asks for `--option header` unless something shows a header. That is text above numbers or dates, other
+than a mark of a missing value, or a line made only of common names of columns (`ColumnNames`) that no row resembles. Asking for every file of text was
+rejected, because Excel's list of names would then need two options. So a file whose first row is literally `name,city` still needs `--option header=false`:
+it has the same bytes as a file with that header.
 
-**For users.** A lone CSV file of distinct text with no header loses its first line. Give `--option header=false`.
+**Test.** `ExactLoadTest.aFirstLineIsAHeaderOnlyIfSomethingShowsIt`.
 
-**Test.** `known-bugs/run headerless-csv-of-text-loses-its-first-line` is expected to fail. [Its folder](../known-bugs/headerless-csv-of-text-loses-its-first-line/README.md) has the full description.
+**Cost.** A file of only text with other headings needs `--option header=true` when it makes a table, and so needs two options if it is not UTF-8 either.
+Appends need none, since their headings are the table's columns.

@@ -1,11 +1,15 @@
-# Open: Durations inside a nested column are mixed in different units
+# Durations were mixed in different units
 
-**How it shows.** Two Parquet files each have a list with a duration of five seconds, one in seconds and one in microseconds. The table has 5 and 5,000,000.
+**How it showed.** Two Parquet files each had a list with a duration of five seconds, one in seconds and one in microseconds. The table had 5 and 5,000,000.
+So it was at any depth for files that pyarrow wrote without pandas, and for a table whose first load had noted no unit.
 
-**Cause.** `load` compares the units of durations only for columns at the top level.
+**Cause.** Only the note of pandas was read, which describes the top level. The unit was kept in the table's columns, which an append does not change.
 
-**State.** Open. No fix has been tried yet, so none has failed or cost anything.
+**Fix.** `DurationUnits` also reads the Arrow schema in the footer. The units are kept by path in the table's history (`FileConventions`), and are compared
+again when an append or a sharded load commits. For a table of an earlier release, units of durations and of times are compared with a file that it was loaded from,
+if [that is still there](bug-earlier-tables-know-little-of-their-files.md).
 
-**For users.** Units of durations are not compared inside nested columns, nor units of time against a table that an earlier build loaded. Write them in one unit.
+**Test.** `LoadedFilesTest.durationsHaveOneUnitAtAnyDepthAndInEveryAppend`, `nanosecondsAndPlainNumbersAreNotMixedInATableOfAnEarlierRelease`, and
+`ShardedLoadsTest.shardsAndAppendsMustAgreeOnHeadingsAndUnits`.
 
-**Test.** `known-bugs/run nested-durations-are-mixed-in-different-units` is expected to fail. [Its folder](../known-bugs/nested-durations-are-mixed-in-different-units/README.md) has the full description.
+**Cost.** An append to a table of an earlier release reads one more footer. A table's record has one more field.

@@ -1,11 +1,14 @@
-# Open: With a schema that renames every column, an append ignores the order of its header
+# With a schema that renamed every column, an append ignored the order of its header
 
-**How it shows.** A table is loaded from a file with the header `a,b`, under the names `sender` and `receiver`. A file with the header `b,a` is appended with the same `--schema`, and its values are swapped.
+**How it showed.** A table was loaded from a file with the header `a,b`, under the names `sender` and `receiver`. A file with the header `b,a` was appended with
+the same `--schema`, and its values were swapped. Shards could do the same.
 
-**Cause.** Headers are compared within one load, but the table does not remember the header of its earlier files.
+**Cause.** Headers were compared only within one process.
 
-**State.** Open. No fix has been tried yet, so none has failed or cost anything.
+**Fix.** The table's history now says which column each heading went to (`FileConventions`). The loader compares new files with it, and so does the
+transaction that commits an append or completes a sharded load. For a table of an earlier release, the loader reads the header of a file that it was loaded from,
+if [that is still there](bug-earlier-tables-know-little-of-their-files.md).
 
-**For users.** With a `--schema` that renames every column, an appended CSV file or a shard is read by position. Keep the columns in one order.
+**Test.** `LoadedFilesTest.anAppendKeepsEachHeadingWithItsColumn` and `ShardedLoadsTest.shardsAndAppendsMustAgreeOnHeadingsAndUnits`.
 
-**Test.** `known-bugs/run renamed-csv-columns-are-appended-by-position` is expected to fail. [Its folder](../known-bugs/renamed-csv-columns-are-appended-by-position/README.md) has the full description.
+**Cost.** A table's record has one more field, and old records still read. Shards that disagree are refused only when the last of them is stored.

@@ -1,11 +1,14 @@
-# Open: Some sound files cannot be loaded with any option
+# Some sound files could not be loaded with any option
 
-**How it shows.** DuckDB's Parquet files with a `UUID`, `TIME` or `INTERVAL` column are refused, unless `--schema` leaves the column out. So are UTF-16 JSON lines with a byte-order mark.
+**How it showed.** DuckDB's Parquet files with a `UUID`, `TIME` or `INTERVAL` column were refused, unless `--schema` left the column out. So were UTF-16 JSON lines
+with a byte-order mark, and the folder `key=` that DuckDB writes for an empty string.
 
-**Cause.** Spark's readers do not take these, and `load` does not convert them.
+**Cause.** Spark's readers do not take these, and `load` did not convert them.
 
-**State.** Open. No fix has been tried yet, so none has failed or cost anything.
+**Fix.** `ParquetAsText` turns the three types into strings, at any depth. `MarkedJsonFormat` decodes a file before it cuts the lines, under `--option encoding=UTF-16`.
+Cutting at the bytes of a line feed was rejected, since two letters can have those bytes between them. `EmptyValueIndex` takes `key=` for the empty string.
+CSV files of mixed encodings or escapes are still refused in one load: each kind loads by itself, and the message says to add the others with `--append`.
 
-**For users.** `load` refuses CSV files of mixed encodings or escapes in one load, UTF-16 JSON lines with a byte-order mark, a `key=` folder with no value, and Parquet's `UUID`, `TIME` and `INTERVAL`. Convert them first.
+**Test.** `ExactLoadTest.parquetTypesThatSparkLacksBecomeText`, `jsonLinesMayFollowAByteOrderMark` and `aFolderWithoutAValueHasTheEmptyString`.
 
-**Test.** `known-bugs/run some-sound-files-cannot-be-loaded` is expected to fail. [Its folder](../known-bugs/some-sound-files-cannot-be-loaded/README.md) has the full description.
+**Cost.** One thread reads each such JSON file. Its recorded plan has the reader option `carpool.json.marked-encoding`, which an earlier release does not know.

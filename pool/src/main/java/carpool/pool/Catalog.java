@@ -215,7 +215,11 @@ public final class Catalog {
     }
     List<Segment> segments = new ArrayList<>(table.withoutSegments(replaced.stored()).segments());
     segments.addAll(addition.segments());
-    LoadHistory history = table.history().withLoadsOf(table.segmentsIn(replaced.stored()));
+    LoadHistory history =
+        table
+            .history()
+            .withLoadsOf(table.segmentsIn(replaced.stored()))
+            .withConventionsOf(addition.history());
     Table after =
         table.withSegments(segments).withHistory(history).withSeen(addition.history().roots());
     return write(transaction, current, TableChange.partial(after, addition, replaced.all()));
@@ -347,7 +351,8 @@ public final class Catalog {
   private static Table succeeding(Document<Table> current, Table next, Kept kept) {
     LoadHistory history =
         current.optional().map(Table::historyWithAllLoads).orElse(LoadHistory.EMPTY);
-    return next.withHistory(history.keeping(kept)).withSeen(next.history().roots());
+    return next.withHistory(history.keeping(kept).withConventionsOf(next.history()))
+        .withSeen(next.history().roots());
   }
 
   private static String idOf(Document<Table> current) {

@@ -1,5 +1,6 @@
 package carpool.pool;
 
+import carpool.pool.catalog.FileConventions;
 import carpool.pool.catalog.LoadHistory;
 import carpool.pool.catalog.ReplacedSegments;
 import carpool.pool.catalog.ShardMerger;
@@ -83,11 +84,11 @@ public final class ShardedLoads {
   /**
    * Records a shard, in the place of any earlier run of it. Its chunks must be synced.
    *
-   * @param seen where the shard has found its files
+   * @param seen what the shard has found out about its files
    * @return false, with nothing changed, if the load has been completed or dropped meanwhile
    */
   public boolean store(
-      ShardedLoad load, int shard, Segment segment, List<LoadHistory.Root> seen, Lease lease) {
+      ShardedLoad load, int shard, Segment segment, LoadHistory seen, Lease lease) {
     return documents.transact(
         null,
         transaction -> {
@@ -124,7 +125,7 @@ public final class ShardedLoads {
    * Moves the load into its table, if every shard is stored. Any process may try at any time.
    *
    * @return the shards, if it was this call that moved them
-   * @throws UserError if they overlap, or the table can no longer take them
+   * @throws UserError if they overlap or disagree, or the table can no longer take them
    */
   public Optional<List<Segment>> complete(ShardedLoad load) {
     if (!missing(load).isEmpty()) {
@@ -139,8 +140,7 @@ public final class ShardedLoads {
             return Optional.empty();
           }
           List<Segment> shards = stored.stream().map(it -> it.value().segments().get(0)).toList();
-          List<LoadHistory.Root> seen =
-              stored.stream().flatMap(it -> it.value().history().roots().stream()).toList();
+          LoadHistory seen = merged(stored.stream().map(it -> it.value().history()).toList());
           Table table = tableOf(load, ShardMerger.merge(load, shards), seen);
           try {
             if (load.append()) {
@@ -214,9 +214,17 @@ public final class ShardedLoads {
     return documents.read(Paths.of(Paths.SHARDED_LOADS, Names.table(table)), OfTable.class);
   }
 
-  private static Table tableOf(ShardedLoad load, Segment segment, List<LoadHistory.Root> seen) {
+  private static LoadHistory merged(List<LoadHistory> shards) {
+    FileConventions conventions = FileConventions.NONE;
+    for (int shard = 0; shard < shards.size(); shard++) {
+      conventions = conventions.with(shards.get(shard).conventions(), "shard " + shard);
+    }
+    return LoadHistory.of(shards.stream().flatMap(it -> it.roots().stream()).toList(), conventions);
+  }
+
+  private static Table tableOf(ShardedLoad load, Segment segment, LoadHistory seen) {
     return new Table(load.table(), load.schemaJson(), load.definition(), List.of(segment))
-        .withHistory(LoadHistory.of(seen));
+        .withHistory(seen);
   }
 
   private static IntStream indexes(ShardedLoad load) {

@@ -4,6 +4,8 @@ import static carpool.pool.Samples.SCHEMA;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import carpool.pool.catalog.FileConventions;
+import carpool.pool.catalog.LoadHistory;
 import carpool.pool.catalog.LoadRecord;
 import carpool.pool.catalog.ShardFiles;
 import carpool.pool.catalog.ShardedLoad;
@@ -70,6 +72,37 @@ class ShardedLoadsTest extends OneKeeper {
   }
 
   @Test
+  void shardsAndAppendsMustAgreeOnHeadingsAndUnits() {
+    var usual = new FileConventions(Map.of("a", "sender"), Map.of("waits", "s"));
+    List<FileConventions> others =
+        List.of(
+            new FileConventions(Map.of("a", "receiver"), Map.of()),
+            new FileConventions(Map.of(), Map.of("waits", "us")));
+    ShardedLoads loads = pool.shardedLoads();
+    ShardedLoad load = loads.join(proposal("a", 2, false)).orElseThrow();
+    try (Lease lease = pool.catalog().lease()) {
+      loads.store(load, 0, shard(0, 1), LoadHistory.of(List.of(), usual), lease);
+      for (FileConventions other : others) {
+        loads.store(load, 1, shard(1, 1), LoadHistory.of(List.of(), other), lease);
+        assertThatThrownBy(() -> loads.complete(load)).hasMessageContaining("shard 1");
+      }
+      loads.store(load, 1, shard(1, 1), LoadHistory.EMPTY, lease);
+      assertThat(loads.complete(load)).isPresent();
+
+      pool.catalog().expireSegments("t", pool.catalog().table("t").orElseThrow().segmentIds());
+      for (FileConventions other : others) {
+        Table addition =
+            new Table("t", SCHEMA, List.of(shard(2, 1)))
+                .withHistory(LoadHistory.of(List.of(), other));
+        assertThatThrownBy(() -> pool.catalog().append(addition, lease))
+            .hasMessageContaining("earlier files");
+        pool.catalog().commit(addition, lease);
+        pool.catalog().commit(addition.withHistory(LoadHistory.of(List.of(), usual)), lease);
+      }
+    }
+  }
+
+  @Test
   void theShardsOfTwoLoadsNeverMix() {
     load(pool, proposal("monday", 2, true), 0, shard(0, 1));
     assertThat(load(pool, proposal("tuesday", 2, true), 1, shard(1, 1))).isFalse();
@@ -80,7 +113,8 @@ class ShardedLoadsTest extends OneKeeper {
     assertThat(pool.shardedLoads().drop("t", "monday")).isTrue();
     assertThat(load(pool, proposal("monday", 2, true), 1, shard(2, 1))).isFalse();
     try (Lease lease = pool.catalog().lease()) {
-      assertThat(pool.shardedLoads().store(dropped, 0, shard(0, 1), List.of(), lease)).isFalse();
+      assertThat(pool.shardedLoads().store(dropped, 0, shard(0, 1), LoadHistory.EMPTY, lease))
+          .isFalse();
     }
     assertThat(pool.catalog().tables()).isEmpty();
     assertThat(pool.holdings().inventory().files()).hasSize(2);
@@ -109,7 +143,7 @@ class ShardedLoadsTest extends OneKeeper {
     ShardedLoads loads = client.shardedLoads();
     ShardedLoad load = loads.join(proposal).orElseThrow();
     try (Lease lease = client.catalog().lease()) {
-      assertThat(loads.store(load, index, shard, List.of(), lease)).isTrue();
+      assertThat(loads.store(load, index, shard, LoadHistory.EMPTY, lease)).isTrue();
     }
     return loads.complete(load).isPresent();
   }

@@ -19,9 +19,13 @@ import java.util.stream.Stream;
  * @param roots where files with those stamps have been seen
  * @param expiredFolders those of the segments that {@code drop --before} has removed
  * @param finishedLoads the sharded loads whose own segments are gone
+ * @param conventions those of all the files that it has had
  */
 public record LoadHistory(
-    List<Root> roots, List<PartitionFolder> expiredFolders, List<FinishedLoad> finishedLoads) {
+    List<Root> roots,
+    List<PartitionFolder> expiredFolders,
+    List<FinishedLoad> finishedLoads,
+    FileConventions conventions) {
   public static final LoadHistory EMPTY = of(List.of());
 
   /**
@@ -64,10 +68,22 @@ public record LoadHistory(
     roots = List.copyOf(roots);
     expiredFolders = List.copyOf(expiredFolders);
     finishedLoads = List.copyOf(finishedLoads);
+    conventions = conventions == null ? FileConventions.NONE : conventions;
   }
 
   public static LoadHistory of(List<Root> roots) {
-    return new LoadHistory(roots, List.of(), List.of());
+    return of(roots, FileConventions.NONE);
+  }
+
+  /** What one load or shard has found out about its files. */
+  public static LoadHistory of(List<Root> roots, FileConventions conventions) {
+    return new LoadHistory(roots, List.of(), List.of(), conventions);
+  }
+
+  /** See {@link FileConventions#with}. */
+  public LoadHistory withConventionsOf(LoadHistory load) {
+    FileConventions all = conventions.with(load.conventions, "this load");
+    return new LoadHistory(roots, expiredFolders, finishedLoads, all);
   }
 
   /** By path, the files that have been seen in the root that has these names. */
@@ -92,14 +108,14 @@ public record LoadHistory(
     }
     List<Root> merged = new ArrayList<>();
     byRoot.forEach((names, files) -> merged.add(new Root(names, List.copyOf(files.values()))));
-    return new LoadHistory(merged, expiredFolders, finishedLoads);
+    return new LoadHistory(merged, expiredFolders, finishedLoads, conventions);
   }
 
   /** Remembers the files of segments that the table is losing. */
   public LoadHistory withFilesOf(List<Segment> removed) {
     List<PartitionFolder> folders =
         removed.stream().flatMap(segment -> segment.loadedFolders().stream()).toList();
-    return new LoadHistory(roots, concat(expiredFolders, folders), finishedLoads);
+    return new LoadHistory(roots, concat(expiredFolders, folders), finishedLoads, conventions);
   }
 
   /** Remembers the sharded loads that made these segments. */
@@ -109,13 +125,13 @@ public record LoadHistory(
             .filter(segment -> segment.load() != null && segment.load().shards() != null)
             .map(segment -> segment.load().shards().asFinished())
             .toList();
-    return new LoadHistory(roots, expiredFolders, concat(finishedLoads, loads));
+    return new LoadHistory(roots, expiredFolders, concat(finishedLoads, loads), conventions);
   }
 
   public LoadHistory keeping(Kept kept) {
     return switch (kept) {
       case EVERYTHING -> this;
-      case LOAD_IDS -> new LoadHistory(List.of(), List.of(), finishedLoads);
+      case LOAD_IDS -> new LoadHistory(List.of(), List.of(), finishedLoads, FileConventions.NONE);
       case NOTHING -> EMPTY;
     };
   }

@@ -46,7 +46,7 @@ private final class AdaptingParquetFormat extends ParquetFileFormat {
         val readable = found.readable(requiredSchema)
         val rows = readers.getOrElseUpdate(readable, readerOf(readable))(slice)
         val conversions =
-          requiredSchema.indices.flatMap(i => found.conversionTo(requiredSchema(i)).map(i -> _))
+          requiredSchema.indices.flatMap(i => found.readingOf(requiredSchema(i)).map(i -> _))
         if (conversions.isEmpty) rows
         else converted(rows, StructType(requiredSchema ++ partitionSchema), conversions)
       }

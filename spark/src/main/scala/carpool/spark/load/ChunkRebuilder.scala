@@ -12,7 +12,6 @@ import org.apache.spark.sql.catalyst.types.DataTypeUtils
 import org.apache.spark.sql.catalyst.util.CaseInsensitiveMap
 import org.apache.spark.sql.execution.datasources._
 import org.apache.spark.sql.execution.datasources.csv.CSVFileFormat
-import org.apache.spark.sql.execution.datasources.json.JsonFileFormat
 import org.apache.spark.sql.execution.datasources.text.TextFileFormat
 import org.apache.spark.sql.types.{DataType, StructType}
 
@@ -101,7 +100,7 @@ final class ChunkRebuilder(
     val format = recorded.format match {
       case "parquet" => new AdaptingParquetFormat
       case "csv" => new CSVFileFormat
-      case "json" => new JsonFileFormat
+      case "json" => new MarkedJsonFormat
       case "text" => new TextFileFormat
       case other => throw new UserError(s"table $table has the unknown format '$other'")
     }

@@ -2,17 +2,30 @@ package carpool.spark.load
 
 import java.util.Locale
 
+import scala.jdk.CollectionConverters._
+import scala.util.Try
+
+import org.apache.hadoop.conf.Configuration
+import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.types._
 
 import carpool.pool.UserError
+import carpool.pool.catalog.{FileConventions, SourceFiles}
 
 /**
  * The columns that a load is to have, as far as they are known before its files are read.
  *
  * @param schema those of `--schema`, which the user has chosen
  * @param table those of the table that the rows are to join
+ * @param conventions those that the table remembers of its files
+ * @param earlierLoads the table's loads by releases that noted no conventions, the latest first
  */
-private final case class Wanted(schema: Option[StructType], table: Option[StructType]) {
+private final case class Wanted(
+    schema: Option[StructType],
+    table: Option[StructType],
+    conventions: FileConventions,
+    earlierLoads: Seq[SourceFiles]
+) {
   def columns: Option[StructType] = schema.orElse(table)
 
   /** Whether the user has stated the types, and so has asked for `007` to be the number 7. */
@@ -29,8 +42,25 @@ private final case class Wanted(schema: Option[StructType], table: Option[Struct
   def without(folderColumns: StructType): Wanted = {
     def rest(all: StructType) =
       StructType(all.filter(column => Columns.named(folderColumns, column.name).isEmpty))
-    Wanted(schema.map(rest), table.map(rest))
+    copy(schema = schema.map(rest), table = table.map(rest))
   }
+
+  /** Looks into a file of an earlier load in this format, if one is still there to be read. */
+  def fromEarlierFile[T](format: String, conf: Configuration)(
+      look: (SourceFiles, Path, Configuration) => T
+  ): Option[T] = earlierLoads.iterator
+    .filter(_.format == format)
+    .flatMap(load => load.files.asScala.lastOption.map(load -> _))
+    .flatMap { case (load, file) =>
+      Try {
+        val (path, unconfined) = (new Path(file.path), new Configuration(conf))
+        // The cached file system opens nothing outside the source. No value of this file is loaded.
+        unconfined.setBoolean("fs.file.impl.disable.cache", true)
+        val isAsLoaded = path.getFileSystem(conf).getFileStatus(path).getLen == file.bytes
+        Option.when(isAsLoaded)(look(load, path, unconfined))
+      }.toOption.flatten
+    }
+    .nextOption()
 }
 
 /** A table's columns are named without regard to case. */

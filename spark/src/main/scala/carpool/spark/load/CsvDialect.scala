@@ -51,19 +51,8 @@ private final class CsvDialect(files: NewFiles, chosen: Map[String, String]) {
     ) ++ separator ++ lineEnding ++ chosen
 
   /** The first record of each file that has one. */
-  def firstRecords: Seq[(Path, Seq[String])] = files.paths
-    .zip(files.map { file =>
-      val settings = new CSVOptions(options + ("multiline" -> "true"), false, "UTC")
-      val parser = new CsvParser(settings.asParserSettings)
-      def isRecord(fields: Array[String]) =
-        isMultiLine || fields.length > 1 || fields.exists(f => f != null && f.trim.nonEmpty)
-      textOf(file).read { text =>
-        parser.beginParsing(text)
-        try Iterator.continually(parser.parseNext()).takeWhile(_ != null).find(isRecord)
-        finally parser.stopParsing()
-      }
-    })
-    .collect { case (file, Some(fields)) => file -> fields.toSeq.map(Option(_).getOrElse("")) }
+  def firstRecords: Seq[(Path, Seq[String])] =
+    files.map(file => firstRecord(textOf(file), options).map(file -> _)).flatten
 
   /** For files of one column, in which an empty line may be a row with a null. Spark drops it. */
   def requireNoEmptyLines(): Unit = if (isStrict) refuse(_.emptyLine) {
@@ -165,6 +154,21 @@ private object CsvDialect {
 
   /** Spark's escape. RFC 4180 and nearly all other programs write a quote inside quotes twice. */
   private val Backslash = "\\"
+
+  /** @param options all of the reader's, with keys in lower case */
+  def firstRecord(file: TextFile, options: Map[String, String]): Option[Seq[String]] = {
+    val settings = new CSVOptions(options + ("multiline" -> "true"), false, "UTC")
+    val isMultiLine = new CSVOptions(options, false, "UTC").multiLine
+    val parser = new CsvParser(settings.asParserSettings)
+    def isRecord(fields: Array[String]) =
+      isMultiLine || fields.length > 1 || fields.exists(f => f != null && f.trim.nonEmpty)
+    val first = file.read { text =>
+      parser.beginParsing(text)
+      try Iterator.continually(parser.parseNext()).takeWhile(_ != null).find(isRecord)
+      finally parser.stopParsing()
+    }
+    first.map(_.toSeq.map(Option(_).getOrElse("")))
+  }
 
   private def shown(file: Path) = ReadErrors.shown(file.toString)
 

@@ -1,7 +1,11 @@
 package carpool.spark.load
 
-import scala.collection.mutable
+import java.nio.charset.StandardCharsets.UTF_8
 
+import scala.collection.mutable
+import scala.jdk.CollectionConverters._
+
+import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.catalyst.csv.{CSVInferSchema, CSVOptions}
 import org.apache.spark.sql.execution.datasources.FileFormat
@@ -9,6 +13,7 @@ import org.apache.spark.sql.execution.datasources.csv.{CSVFileFormat, CSVUtils}
 import org.apache.spark.sql.types._
 
 import carpool.pool.UserError
+import carpool.pool.catalog.FileConventions
 import carpool.spark.load.Columns.{lower, named}
 
 /** `--format csv`. Spark reads its fields by position, whatever a file's header says. */
@@ -32,14 +37,16 @@ private object CsvSource extends SourceFormat {
         s"${shown(file)} begins with a line that names its separator, as some programs write for " +
           "Excel; delete that line, which would be taken for the header"
       )
+    val known = knownHeadings(wanted, files.conf)
     val options =
-      Map("header" -> hasHeader(firsts, chosen, wanted, files).toString) ++ dialect.options
+      Map("header" -> hasHeader(firsts, chosen, wanted, known, files).toString) ++ dialect.options
     val settings = new CSVOptions(options, false, "UTC")
     val header = firsts.headOption.filter(_ => settings.headerFlag)
     // With this option the user has said that the headers do not matter.
-    if (header.nonEmpty && !(chosen.contains("enforceschema") && settings.enforceSchema)) {
+    val checked = header.filterNot(_ => chosen.contains("enforceschema") && settings.enforceSchema)
+    for (first <- checked) {
       requireSameHeaders(firsts)
-      wanted.schema.foreach(schema => requireSameOrder(header.get, schema, files.folderColumns))
+      wanted.schema.foreach(schema => requireSameOrder(first, schema, files.folderColumns))
     }
     if (firsts.exists(_._2.size == 1)) dialect.requireNoEmptyLines()
 
@@ -47,56 +54,90 @@ private object CsvSource extends SourceFormat {
     else if (settings.singleVariantColumn.nonEmpty) Reading(options, files.inferColumns(options))
     else {
       val columns = columnsOf(firsts.head._2, settings, wanted, files.folderColumns)
+      val own = checked.fold(FileConventions.NONE)(first => conventionsOf(first._2, columns))
+      known.`with`(own, shown(firsts.head._1))
       val values = new Values(files, options, columns, header.map(_._2))
       values.requireFolderValues()
-      if (wanted.columns.nonEmpty) Reading(options, values.checked(wanted))
+      if (wanted.columns.nonEmpty) Reading(options, values.checked(wanted), own)
       else {
-        if (!chosen.contains("header")) requireNames(firsts, values, settings)
-        Reading(options, values.inferred)
+        if (!chosen.contains("header")) requireNames(firsts.head, values, settings)
+        Reading(options, values.inferred, own)
       }
     }
   }
 
+  private def conventionsOf(header: Seq[String], columns: StructType): FileConventions = {
+    val headings = header.map(plain)
+    val distinct = headings.zip(columns.names.map(lower)).filter { case (heading, _) =>
+      heading.nonEmpty && headings.count(_ == heading) == 1
+    }
+    new FileConventions(distinct.toMap.asJava, java.util.Map.of())
+  }
+
+  /** The headings that the table remembers, or else those of a file that an earlier release loaded. */
+  private def knownHeadings(wanted: Wanted, loadConf: Configuration): FileConventions =
+    if (!wanted.conventions.headings.isEmpty || !wanted.isChosen) wanted.conventions
+    else
+      wanted
+        .fromEarlierFile(name, loadConf) { (load, file, conf) =>
+          val options = load.options.asScala.map { case (key, value) => lower(key) -> value }.toMap
+          val columns = DataType.fromJson(load.fileSchemaJson).asInstanceOf[StructType]
+          val text = new TextFile(file, TextFile.charsetOf(options).getOrElse(UTF_8), conf)
+          val header =
+            CsvDialect.firstRecord(text, options).filter(_ => options("header").toBoolean)
+          conventionsOf(header.getOrElse(Nil), columns)
+        }
+        .getOrElse(FileConventions.NONE)
+
   /**
    * Without `--schema`, the first line is the header. With it, it is if at least half of its fields
-   * are the columns' names, and is a row if none is. A wrong guess would lose a row, or add one.
+   * are the columns' names. It is a row if it has none of them, no heading of an earlier file, and
+   * not just common names of columns. A wrong guess would lose a row, or add one.
    */
   private def hasHeader(
       firsts: Seq[(Path, Seq[String])],
       chosen: Map[String, String],
       wanted: Wanted,
+      known: FileConventions,
       files: NewFiles
   ): Boolean = chosen.contains("header") || wanted.schema.forall { schema =>
     def names(fields: Seq[String]) =
       fields.count(field => named(schema ++ files.folderColumns, field.trim).nonEmpty)
     val isHeader = firsts.exists { case (_, fields) => 2 * names(fields) >= fields.size }
-    for (first <- firsts if !isHeader && names(first._2) > 0) throw headerOrRow(first)
+    def mayBeHeader(fields: Seq[String]) = names(fields) > 0 || ColumnNames.areCommon(fields) ||
+      fields.exists(field => known.headings.containsKey(plain(field)))
+    for (first <- firsts if !isHeader && mayBeHeader(first._2)) throw headerOrRow(first)
     isHeader
   }
 
   /**
-   * Spark writes no header unless asked to. Such a file has numbers or dates above its own.
-   * If it has only text, the signs are its name, and a first line whose values the rows have too.
+   * Refuses a first line that nothing shows to be a header. Text above numbers or dates shows it.
+   * So do common names of columns, unless Spark named the file, or the rows have such words too.
    */
   private def requireNames(
-      firsts: Seq[(Path, Seq[String])],
+      first: (Path, Seq[String]),
       values: Values,
       settings: CSVOptions
   ): Unit = {
-    val (first @ (file, fields), inference) = (firsts.head, new CSVInferSchema(settings))
+    val ((file, fields), inference) = (first, new CSVInferSchema(settings))
     val aboveTypes = values.sparkTypes.map(_.dataType).zip(fields).collect {
-      case (kind, field) if kind != StringType && field.nonEmpty =>
+      case (kind, field) if kind != StringType && !MissingValue.matches(field.trim) =>
         inference.inferField(kind, field)
     }
-    def isText(field: String) = field.isEmpty || inference.inferField(NullType, field) == StringType
-    val mayBeRow =
-      if (aboveTypes.nonEmpty) !aboveTypes.contains(StringType)
-      // Several files that begin alike have a header.
+    val isHeader =
+      if (aboveTypes.nonEmpty) aboveTypes.contains(StringType)
       else
-        firsts.size == 1 &&
-        (SparkFile.matches(file.getName) || !fields.forall(isText) || values.repeatAnyOf(fields))
-    if (mayBeRow) throw headerOrRow(first)
+        ColumnNames.areCommon(fields) && !SparkFile.matches(file.getName) &&
+        !values.resemble(fields)
+    if (!isHeader) {
+      // A malformed row shows no types, and is the more useful thing to name.
+      values.requireWellFormed()
+      throw headerOrRow(first)
+    }
   }
+
+  /** How programs write a number that is missing. */
+  private val MissingValue = """(?i)|#?n/?a|nan|null|nil|none|unknown|\\N|[-?.]+""".r
 
   private val SeparatorLine = "(?i)sep=.".r
 
@@ -167,39 +208,42 @@ private object CsvSource extends SourceFormat {
     private val texts = Reading(options, StructType(columns.map(_.copy(dataType = StringType))))
     private val mode = if (SourceFormat.isStrict(options)) "DROPMALFORMED" else options("mode")
 
+    def requireWellFormed(): Unit = if (SourceFormat.isStrict(options))
+      files.mapSlices(texts, SliceReader.Refuse)((slice, reader) => reader.count(slice))
+
     def requireFolderValues(): Unit =
       if (columns.exists(column => named(files.folderColumns, column.name).nonEmpty)) {
         // The survey leaves this column out, and Spark then does not count a record's fields.
-        if (SourceFormat.isStrict(options))
-          files.mapSlices(texts, SliceReader.Refuse)((slice, reader) => reader.count(slice))
+        requireWellFormed()
         FolderValues.requireRepeated(files, texts, hasNulls = true)
       }
 
-    def repeatAnyOf(first: Seq[String]): Boolean =
-      bySlice((_, records) => records.exists(_.lazyZip(first).exists(_ == _))).contains(true)
+    /** Whether a row repeats a field of the first line, or could pass for a header as well. */
+    def resemble(first: Seq[String]): Boolean = bySlice { (_, records) =>
+      records.exists(row => row.lazyZip(first).exists(_ == _) || ColumnNames.areCommon(row.toSeq))
+    }.contains(true)
 
     /** The types that Spark infers, except that a column whose values one would change is text. */
-    def inferred: StructType = {
+    def inferred: StructType = if (!settings.inferSchemaFlag) columns
+    else {
       val changed = changesBy(sparkTypes, isChosen = false).map(_.column).toSet
       StructType(columns.indices.map(i => if (changed(i)) columns(i) else sparkTypes(i)))
     }
 
-    lazy val sparkTypes: Seq[StructField] =
-      if (!settings.inferSchemaFlag) columns
-      else {
-        val found = bySlice { (_, records) =>
-          // A header that comes again is not a value. The survey refuses it as malformed.
-          val rows = records.filterNot(fields => header.exists(_.sameElements(fields)))
-          rows.foldLeft(noTypes)(new CSVInferSchema(settings).inferRowType)
-        }
-        val inference = new CSVInferSchema(settings)
-        // Of two types that have nothing in common, Spark makes the type of no value at all.
-        def merge(one: Array[DataType], other: Array[DataType]) =
-          inference.mergeRowTypes(one, other).lazyZip(one).map { (merged, own) =>
-            if (merged == NullType && own != NullType) StringType else merged
-          }
-        inference.toStructFields(found.reduce(merge), columns.names).toSeq
+    lazy val sparkTypes: Seq[StructField] = {
+      val found = bySlice { (_, records) =>
+        // A header that comes again is not a value. The survey refuses it as malformed.
+        val rows = records.filterNot(fields => header.exists(_.sameElements(fields)))
+        rows.foldLeft(noTypes)(new CSVInferSchema(settings).inferRowType)
       }
+      val inference = new CSVInferSchema(settings)
+      // Of two types that have nothing in common, Spark makes the type of no value at all.
+      def merge(one: Array[DataType], other: Array[DataType]) =
+        inference.mergeRowTypes(one, other).lazyZip(one).map { (merged, own) =>
+          if (merged == NullType && own != NullType) StringType else merged
+        }
+      inference.toStructFields(found.reduce(merge), columns.names).toSeq
+    }
 
     def checked(wanted: Wanted): StructType = {
       for (Change(file, index, text) <- changesBy(columns, wanted.isChosen).headOption)

@@ -9,7 +9,7 @@ import org.apache.hadoop.fs.{LocalFileSystem, Path}
 import org.apache.spark.sql.execution.datasources.PartitionedFile
 
 import carpool.link.Digest
-import carpool.pool.{Table, UserError}
+import carpool.pool.{Segment, Table, UserError}
 import carpool.pool.catalog.SourceFiles
 
 /**
@@ -28,6 +28,11 @@ private final class EarlierLoads(table: Option[Table], loaded: Set[Long]) {
     load <- Option(segment.load).filterNot(_.hasDigests).toSeq
     entry <- Option(load.source).toSeq.flatMap(_.files.asScala)
   } yield Listed(segment.id, entry)
+
+  def sources: Seq[SourceFiles] = table.toSeq
+    .flatMap(_.segments.asScala)
+    .flatMap(segment => Option(segment.load).filterNot(_.hasDigests))
+    .flatMap(load => Option(load.source))
 
   private val byPath = listed.groupBy(_.path)
   private val byLook = listed
@@ -55,6 +60,39 @@ private final class EarlierLoads(table: Option[Table], loaded: Set[Long]) {
           "Name only the new folders, copy the source with its files' times, or give the file a " +
           "new name if its rows are new"
       )
+
+  /**
+   * By folder, the stamps of their files that no segment lists and that no append has seen. Nothing
+   * else is known about those files, not even their names.
+   */
+  private val unknown: Map[String, Set[Long]] = table.fold(Map.empty[String, Set[Long]]) { it =>
+    val listing = listed.map(_.segmentId).toSet
+    // That release also stamped the temporary files through which a program saved its rows.
+    def isAProgramsWrite(segment: Segment) =
+      Option(segment.load).exists(load => load.source == null && load.shards == null) &&
+        segment.folders.asScala.map(_.fileStamps.size).sum <= SourceFiles.MAX_FILES
+    val segments = it.segments.asScala.filter(one => listing(one.id) || isAProgramsWrite(one))
+    val known = segments.flatMap(_.folders.asScala).flatMap(_.fileStamps.asScala).toSet ++
+      it.history.roots.asScala.flatMap(_.files.asScala).map(file => Long.box(file.stamp))
+    it.loadedFolders.iterator.asScala.toSeq.groupMapReduce(_.path) { folder =>
+      folder.fileStamps.asScala.filterNot(known).map(_.longValue).toSet
+    }(_ ++ _)
+  }
+
+  /** Refuses a file that seems new, unless all such files of its folder are there beside it. */
+  def requireNoneUnknown(source: Source, files: Seq[(PartitionedFile, FileIdentity)]): Unit = {
+    val found = files.map(_._2.seen.stamp).toSet
+    for {
+      (file, identity) <- files if identity.isNew && !source.hasOption(EarlierLoads.AreNewKey)
+      folder = source.folderOf(file)
+      if unknown.get(folder).exists(!_.subsetOf(found))
+    } throw new UserError(
+      s"an earlier release loaded files of $folder into ${table.get.name}, and kept too little to " +
+        s"tell whether ${ReadErrors.shown(file.toPath.toString)} is one of them. Name only the " +
+        "new folders, or append those files once with the times that they had. If you know " +
+        s"that its rows are new, give --option ${EarlierLoads.AreNewKey}=true"
+    )
+  }
 
   def stampByTime(source: Source, file: PartitionedFile): Long =
     stampOf(source.folderOf(file), file.toPath, file.fileSize, file.modificationTime)
@@ -104,4 +142,10 @@ private final class EarlierLoads(table: Option[Table], loaded: Set[Long]) {
       s"and kept too little to tell whether ${ReadErrors.shown(file.toString)} now has the same " +
       s"rows. Name only the new folders, or ${LoadedFiles.howToReload(table.get, suspect.segmentId)}"
   )
+}
+
+private object EarlierLoads {
+
+  /** The user's word that the files which seem new are not those of an earlier release. */
+  private val AreNewKey = "carpool.files.are-new"
 }

@@ -9,7 +9,7 @@ import org.apache.spark.sql.types._
  *
  * @param from the type that Spark reads the column as
  */
-private sealed abstract class ExactConversion(val from: DataType) {
+private abstract class ExactConversion(val from: DataType) {
 
   /** The value at this place of the row, which is not null. */
   def apply(row: InternalRow, place: Int, column: String): Any

@@ -20,28 +20,47 @@ private object FolderValues {
   /** A month or an hour, which may join a column of numbers that began in October or at ten. */
   private val TwoDigits = """\d\d""".r
 
+  /** The version 1.10 is not 1.1, and no program writes the `DOUBLE` so. */
+  private val TrailingZero = """.*\.\d+0([eE].*)?""".r
+
   /** Refuses a folder whose value the wanted type of its column would change. */
-  def requireExact(columns: StructType, folders: Seq[PartitionDirectory], wanted: Wanted): Unit =
+  def requireExact(
+      columns: StructType,
+      folders: Seq[PartitionDirectory],
+      all: Seq[PartitionDirectory],
+      wanted: Wanted
+  ): Unit =
     for (column <- columns) {
       val isChosen = wanted.schema.exists(Columns.named(_, column.name).nonEmpty)
       def isPadded(text: String) = TwoDigits.matches(text) && Integers(column.dataType)
-      for ((file, text) <- changedBy(column, folders, isChosen) if !isPadded(text))
+      for ((file, text) <- changedBy(column, folders, all, isChosen) if !isPadded(text))
         throw new ExactValues(Map.empty, isChosen)
           .refusal(file.getParent.toString, column.name, text, column.dataType)
     }
 
-  /** The values that the column's type would change, each with a file that has it. */
+  /**
+   * The values that the column's type would change, each with a file that has it.
+   *
+   * @param all the source's folders, no two of which may become one
+   */
   def changedBy(
       column: StructField,
       folders: Seq[PartitionDirectory],
+      all: Seq[PartitionDirectory],
       isChosen: Boolean
   ): Seq[(Path, String)] = {
     val exact = new ExactValues(Map.empty, isChosen)
-    for {
-      file <- folders.flatMap(_.files.headOption).map(_.getPath)
+    def textsOf(some: Seq[PartitionDirectory]) = for {
+      file <- some.flatMap(_.files.headOption).map(_.getPath)
       text <- textOf(file, column.name)
-      if exact.changes(text, column.dataType) || exact.changesNumber(text, column.dataType)
     } yield file -> text
+    lazy val byNumber = textsOf(all).map(_._2).distinct.groupBy(_.toDoubleOption)
+    def losesSpelling(text: String) = !isChosen && Fractions(column.dataType) &&
+      (TrailingZero.matches(text) || byNumber.get(text.toDoubleOption).exists(_.size > 1))
+    textsOf(folders).filter { case (_, text) =>
+      exact.changes(text, column.dataType) || exact.changesNumber(text, column.dataType) ||
+      losesSpelling(text)
+    }
   }
 
   /**
@@ -73,6 +92,8 @@ private object FolderValues {
   }
 
   private val Integers = Set[DataType](ByteType, ShortType, IntegerType, LongType)
+
+  private val Fractions = Set[DataType](FloatType, DoubleType)
 
   private def isSame(inFile: Option[String], inFolder: Option[String], types: Seq[DataType]) =
     (inFile, inFolder) match {

@@ -29,7 +29,8 @@ private final class JsonRecords(
   private val reported = mutable.Set.empty[(Class[_], Seq[String])]
 
   /** Spark copies a number's own digits into a string only from a line of UTF-8. */
-  private val copiesDigits = options.encoding.isEmpty && !options.multiLine
+  private val copiesDigits = options.encoding.isEmpty && !options.multiLine &&
+    !options.parameters.contains(MarkedJsonFormat.Key)
   private val asDouble = new ExactValues(Map.empty, isChosen = false)
 
   /** The keys that name a column of the folders, as they are spelt. */

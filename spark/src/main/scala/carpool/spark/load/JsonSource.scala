@@ -1,10 +1,13 @@
 package carpool.spark.load
 
+import java.io.BufferedReader
 import java.nio.charset.StandardCharsets.UTF_8
 
 import scala.collection.mutable
-import scala.util.Using
+import scala.jdk.CollectionConverters._
+import scala.util.{Try, Using}
 
+import com.fasterxml.jackson.core.JsonFactory
 import org.apache.spark.sql.catalyst.json.{CreateJacksonParser, JSONOptions, JSONOptionsInRead}
 import org.apache.spark.sql.execution.datasources.{
   CodecStreams,
@@ -12,7 +15,6 @@ import org.apache.spark.sql.execution.datasources.{
   HadoopFileLinesReader,
   PartitionedFile
 }
-import org.apache.spark.sql.execution.datasources.json.JsonFileFormat
 import org.apache.spark.sql.types._
 
 import carpool.pool.UserError
@@ -22,7 +24,7 @@ import carpool.spark.load.JsonRecords._
 private object JsonSource extends SourceFormat {
   val name = "json"
 
-  def reader: FileFormat = new JsonFileFormat
+  def reader: FileFormat = new MarkedJsonFormat
 
   val defaults: Map[String, String] = Map("maxstringlen" -> Int.MaxValue.toString)
 
@@ -63,8 +65,24 @@ private object JsonSource extends SourceFormat {
     val needed = charset.filter(_ != UTF_8 && !isMultiLine).map { other =>
       if (JSONOptionsInRead.denyList.contains(other)) "multiline" -> "true" else "linesep" -> "\n"
     }
-    needed.toMap ++ chosen
+    charset.filter(JSONOptionsInRead.denyList.contains).filter { marked =>
+      !isMultiLine && !chosen.contains("linesep") &&
+      files.map(new TextFile(_, marked, files.conf).read(beginsWithRecord)).forall(identity)
+    } match {
+      case Some(marked) =>
+        chosen -- Seq("encoding", "charset") + (MarkedJsonFormat.Key -> marked.name)
+      case None => needed.toMap ++ chosen
+    }
   }
+
+  /** Whether the first line has a whole value, and is not the start of a document. */
+  private def beginsWithRecord(text: BufferedReader): Boolean =
+    text.lines.iterator.asScala.find(_.trim.nonEmpty).forall { line =>
+      Try(Using.resource(new JsonFactory().createParser(line)) { parser =>
+        parser.nextToken()
+        parser.skipChildren()
+      }).isSuccess
+    }
 
   private def asText(kind: DataType, path: Seq[String], fields: Set[Seq[String]]): DataType =
     kind match {
@@ -102,7 +120,7 @@ private object JsonSource extends SourceFormat {
           case Rest =>
             refuse(
               "malformed record, with more after its JSON value; put each record on one line of " +
-                "its own, in a file that is read without --option multiLine=true and is not UTF-16"
+                "its own, in a file that is read without --option multiLine=true"
             )
           case Repeated(_) => refuse(s"an object has the key '$key' twice; correct the line")
           case Changed(_, text, by) => throw exact.refusal(place, key, text, by)
@@ -132,6 +150,7 @@ private object JsonSource extends SourceFormat {
     private def walk(slice: PartitionedFile, reader: SliceReader): Result = {
       val options = new JSONOptionsInRead(reading.options, "UTC")
       val parsers = options.buildJsonFactory()
+      val marked = reading.options.get(MarkedJsonFormat.Key)
       val records = new JsonRecords(reading.columns, files.folderColumns, options, exact)
       val located = mutable.Buffer.empty[Located]
       def note(fault: Fault, line: () => Long): Unit =
@@ -142,6 +161,13 @@ private object JsonSource extends SourceFormat {
             CreateJacksonParser.inputStream(_, parsers, in)
           }
           records.check(parser).foreach(finding => note(finding.fault, () => finding.line))
+        }
+      else if (marked.nonEmpty)
+        Using.resource(MarkedJsonFormat.open(slice.toPath, marked.get, files.conf)) { text =>
+          for {
+            (line, index) <- text.lines.iterator.asScala.zipWithIndex
+            finding <- records.check(parsers.createParser(line))
+          } note(finding.fault, () => index + 1L)
         }
       else
         Using.resource(new HadoopFileLinesReader(slice, options.lineSeparatorInRead, files.conf)) {

@@ -83,6 +83,13 @@ private final class Listing(name: String, fileGlob: Option[String], conf: Config
     options + (DataSource.GLOB_PATHS_KEY -> "false")
   }
 
+  def hasEmptyFolderValue: Boolean =
+    named.iterator
+      .map(_.getPath.getParent)
+      .distinct
+      .flatMap(lineageOf)
+      .exists(EmptyValueIndex.hasEmptyValue)
+
   /** Spark silently skips a file that lies beside partition folders. */
   def requireNoneMissed(found: Seq[PartitionDirectory], table: Option[StructType]): Unit =
     if (found.exists(_.values.numFields > 0)) {

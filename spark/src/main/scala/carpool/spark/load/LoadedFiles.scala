@@ -12,7 +12,7 @@ import org.apache.spark.sql.execution.datasources.PartitionedFile
 
 import carpool.link.Digest
 import carpool.pool.{Table, UserError}
-import carpool.pool.catalog.LoadHistory
+import carpool.pool.catalog.{FileConventions, LoadHistory, SourceFiles}
 import carpool.pool.catalog.LoadHistory.SeenFile
 import carpool.spark.hadoop.FileSystems
 
@@ -52,6 +52,11 @@ final class LoadedFiles(table: Option[Table], shard: Option[Int], workers: Worke
   private val earlier = new EarlierLoads(table, loaded)
   private val digests = TrieMap.empty[(Path, Long), Digest]
 
+  def conventions: FileConventions = history.conventions
+
+  /** The loads by releases that noted no conventions, the latest first. */
+  def earlierLoads: Seq[SourceFiles] = earlier.sources.reverse
+
   /** The source's new files. It throws a `UserError` if a file has changed since it was loaded. */
   def newIn(source: Source): Source = {
     val placed = source.files.flatMap { file =>
@@ -72,6 +77,7 @@ final class LoadedFiles(table: Option[Table], shard: Option[Int], workers: Worke
         file.copy(seen = seen, isNew = !loaded(stamp))
       }
     }
+    earlier.requireNoneUnknown(source, placed.map(_._1).zip(identities))
     source.identified(placed.map(_._1.toPath).zip(identities).toMap)
   }
 

@@ -3,7 +3,6 @@ package carpool.spark.load
 import scala.jdk.CollectionConverters._
 import scala.util.Try
 
-import com.fasterxml.jackson.databind.ObjectMapper
 import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.Path
 import org.apache.parquet.column.ColumnDescriptor
@@ -33,7 +32,7 @@ import carpool.spark.load.Columns.{lower, named, zipLeaves}
  * may leave out one that Spark has no type for.
  *
  * @param writtenBySpark the columns as Spark noted them in the footer, if it did
- * @param durationUnits by the names in lower case of the columns that pandas wrote from durations
+ * @param durationUnits see [[DurationUnits]]
  * @param valueless the paths of the leaves that have nothing but nulls
  */
 private final case class ParquetColumns(
@@ -46,10 +45,10 @@ private final case class ParquetColumns(
 
   val names: Seq[String] = stored.getFields.asScala.map(_.getName).toSeq
 
-  def column(name: String): Option[StructField] = converted(name).map { case (field, _) =>
+  def column(name: String): Option[StructField] = converted(name).map { case (field, tree) =>
     // Only Spark's note tells an interval from an integer.
     val noted = writtenBySpark.flatMap(named(_, name)).filter(c => hasIntervals(c.dataType))
-    noted.getOrElse(field)
+    noted.getOrElse(field.copy(dataType = asText.typeOf(tree)))
   }
 
   /** The type of a column that the file has, with `VOID` for each leaf that has no value. */
@@ -65,9 +64,19 @@ private final case class ParquetColumns(
       ExactConversion.between(own.dataType, isNanoseconds, wanted.dataType)
     }
 
+  /** The same, or how its values of types that Spark lacks become text. */
+  def readingOf(wanted: StructField): Option[ExactConversion] = conversionTo(wanted).orElse {
+    converted(wanted.name).flatMap { case (_, tree) => asText.conversion(tree, wanted.dataType) }
+  }
+
+  /** Whether it has a type that Spark lacks, and that is loaded as text. */
+  def hasTextTypes: Boolean = asText.isNeeded
+
+  private lazy val asText = new ParquetAsText(stored, valueless)
+
   /** The wanted columns as Spark can read them from this file. A null is the same in any type. */
   def readable(wanted: StructType): StructType = StructType(wanted.map { field =>
-    val conversion = conversionTo(field)
+    val conversion = readingOf(field)
     if (conversion.nonEmpty) field.copy(dataType = conversion.get.from)
     else if (!valueless.exists(_.head.equalsIgnoreCase(field.name))) field
     else {
@@ -79,6 +88,23 @@ private final case class ParquetColumns(
       })
     }
   })
+
+  /** The units of the durations that are in a column, and that are not all null. */
+  def durationsIn(column: StructField): Map[String, String] = {
+    def leaves(path: String, kind: DataType): Seq[String] = kind match {
+      case struct: StructType => struct.flatMap(f => leaves(s"$path.${lower(f.name)}", f.dataType))
+      case array: ArrayType => leaves(path, array.elementType)
+      case map: MapType =>
+        leaves(s"$path.key", map.keyType) ++ leaves(s"$path.value", map.valueType)
+      case NullType => Nil
+      case _ => Seq(path)
+    }
+    if (durationUnits.isEmpty || !names.exists(_.equalsIgnoreCase(column.name))) Map.empty
+    else {
+      val paths = Seq(typeOfValues(column.name), column.dataType).map(leaves(lower(column.name), _))
+      durationUnits.filter { case (path, _) => paths.forall(_.contains(path)) }
+    }
+  }
 
   /** The paths of a column's `BIGINT` values, and whether each is a time in nanoseconds. */
   def bigints(name: String): Map[String, Boolean] = {
@@ -118,7 +144,7 @@ private final case class ParquetColumns(
   private def converted(name: String): Option[(StructField, ParquetColumn)] =
     stored.getFields.asScala.find(_.getName.equalsIgnoreCase(name)).map { field =>
       val alone = new ParquetToSparkSchemaConverter(SQLConf.get)
-        .convertParquetColumn(new MessageType(stored.getName, field))
+        .convertParquetColumn(new MessageType(stored.getName, ParquetAsText.plain(field)))
       alone.sparkType.asInstanceOf[StructType].head -> alone.children.head
     }
 
@@ -151,27 +177,9 @@ private object ParquetColumns {
     }
     val note = Option(footer.getKeyValueMetaData.get(ParquetReadSupport.SPARK_METADATA_KEY))
     val noted = note.flatMap(json => Try(DataType.fromJson(json).asInstanceOf[StructType]).toOption)
-    val units = Option(footer.getKeyValueMetaData.get("pandas")).flatMap(note =>
-      Try(durationUnitsIn(note)).toOption
-    )
-    ParquetColumns(footer.getSchema, noted, units.getOrElse(Map.empty), valueless.toSet)
+    val units = DurationUnits.in(footer.getKeyValueMetaData)
+    ParquetColumns(footer.getSchema, noted, units, valueless.toSet)
   }
-
-  private val Duration = """timedelta64\[(\w+)\]|duration\[(\w+)\]\[pyarrow\]""".r
-  private val mapper = new ObjectMapper
-
-  /** Parquet has no type for a duration, so only the writer's note has its unit. */
-  private def durationUnitsIn(pandasNote: String): Map[String, String] =
-    mapper
-      .readTree(pandasNote)
-      .path("columns")
-      .asScala
-      .flatMap { column =>
-        Some(column.path("numpy_type").asText).collect { case Duration(one, other) =>
-          lower(column.path("field_name").asText) -> Option(one).getOrElse(other)
-        }
-      }
-      .toMap
 
   private def hasOnlyNulls(chunk: ColumnChunkMetaData) = {
     val counts: Statistics[_] = chunk.getStatistics

@@ -1,6 +1,7 @@
 package carpool.spark.load
 
 import scala.collection.concurrent.TrieMap
+import scala.jdk.CollectionConverters._
 import scala.util.Try
 
 import org.apache.hadoop.fs.Path
@@ -10,7 +11,7 @@ import org.apache.spark.sql.execution.datasources.parquet.ParquetOptions
 import org.apache.spark.sql.types._
 
 import carpool.pool.UserError
-import carpool.pool.catalog.SourceFiles
+import carpool.pool.catalog.{FileConventions, SourceFiles}
 import carpool.spark.hadoop.LimitedCodec
 import carpool.spark.load.Columns.{isNested, lower, named, zipLeaves}
 
@@ -30,13 +31,8 @@ private object ParquetSource extends SourceFormat {
   /** In a column's metadata: the paths of its `BIGINT` values that are times in nanoseconds. */
   private val NanosecondsKey = "carpool.nanoseconds"
 
-  /** In a column's metadata: the unit of the durations that its numbers are. */
+  /** In a column's metadata: the unit of its durations. It goes with the column into other tables. */
   private val DurationUnitKey = "carpool.duration.unit"
-
-  def durationUnitOf(column: StructField): Option[String] =
-    Option.when(column.metadata.contains(DurationUnitKey))(
-      column.metadata.getString(DurationUnitKey)
-    )
 
   def nanosecondsOf(column: StructField): Set[String] =
     if (column.metadata.contains(NanosecondsKey))
@@ -82,19 +78,27 @@ private object ParquetSource extends SourceFormat {
       val inBoth = StructType(files.folderColumns.flatMap(column => found.column(column.name)))
       FolderValues.requireRepeated(
         files.only(paths.toSet),
-        Reading(options, inBoth),
+        Reading(options + (AdaptingParquetFormat.Key -> "true"), inBoth),
         hasNulls = true
       )
     }
+    val examples = kinds.map { case (found, paths) => found -> paths.head }
+    // An earlier release noted no units, but its files may still show them.
+    val earlier = wanted.fromEarlierFile(name, files.conf) { (_, file, conf) =>
+      ParquetColumns.of(file, conf) -> file
+    }
+    val durations = durationsOf(own, earlier.toSeq ++ examples, wanted)
     val described = columns.map { column =>
-      val holders = kinds.collect {
-        case (found, paths) if found.names.exists(_.equalsIgnoreCase(column.name)) =>
-          found -> paths.head
-      }
+      def has(example: (ParquetColumns, Path)) =
+        example._1.names.exists(_.equalsIgnoreCase(column.name))
+      val holders = examples.filter(has)
       if (repeated.contains(column)) column
       else {
         val limited = withLengthLimit(column, holders.map(_._1), wanted)
-        withDurationUnit(withNanoseconds(limited, holders, wanted), holders, wanted)
+        withDurationUnit(
+          withNanoseconds(limited, holders ++ earlier.filter(has), wanted),
+          durations
+        )
       }
     }
     val adapts = kinds.exists { case (found, _) =>
@@ -102,7 +106,8 @@ private object ParquetSource extends SourceFormat {
     }
     Reading(
       options ++ Option.when(adapts)(AdaptingParquetFormat.Key -> "true"),
-      StructType(described)
+      StructType(described),
+      durations
     )
   }
 
@@ -117,13 +122,16 @@ private object ParquetSource extends SourceFormat {
       isMerged: Boolean
   ): StructType = {
     val hasValueless = kinds.exists(_.valueless.nonEmpty)
+    def ofFooters(some: Seq[ParquetColumns]) = StructType(
+      some.flatMap(kind => kind.names.flatMap(kind.column)).distinctBy(c => lower(c.name))
+    )
     // Spark cannot merge two types, even if one has no values. Every file is compared afterwards.
-    val columns = Try(files.inferColumns(options)).recover {
-      case _ if isMerged && hasValueless =>
-        StructType(
-          kinds.flatMap(kind => kind.names.flatMap(kind.column)).distinctBy(c => lower(c.name))
-        )
-    }.get
+    val columns =
+      if (kinds.exists(_.hasTextTypes)) ofFooters(if (isMerged) kinds else kinds.take(1))
+      else
+        Try(files.inferColumns(options)).recover {
+          case _ if isMerged && hasValueless => ofFooters(kinds)
+        }.get
     StructType(columns.map { column =>
       val holders = kinds.filter(_.names.exists(_.equalsIgnoreCase(column.name)))
       if (!holders.headOption.exists(_.valueless.nonEmpty)) column
@@ -182,26 +190,29 @@ private object ParquetSource extends SourceFormat {
     }
   }
 
-  /** pandas writes a duration as a plain number of whichever unit the frame had. */
-  private def withDurationUnit(
-      column: StructField,
-      holders: Seq[(ParquetColumns, Path)],
-      wanted: Wanted
-  ): StructField = {
-    val inFiles = for {
-      (found, file) <- holders
-      unit <- found.durationUnits.get(lower(column.name))
-      if found.typeOfValues(column.name) != NullType
-    } yield unit -> ReadErrors.shown(file.toString)
-    val inTable = wanted.table.flatMap(named(_, column.name)).flatMap(durationUnitOf)
-    (inTable.map(_ -> "the table") ++ inFiles).headOption.fold(column) { case (unit, owner) =>
-      for ((other, file) <- inFiles if other != unit)
-        throw new UserError(
-          s"$file has the durations of ${column.name} in $other, and $owner has them in $unit; " +
-            s"write them in one unit, as astype('timedelta64[$unit]') does in pandas"
-        )
+  private def withDurationUnit(column: StructField, known: FileConventions): StructField =
+    Option(known.durationUnits.get(lower(column.name))).fold(column) { unit =>
       val metadata = new MetadataBuilder().withMetadata(column.metadata)
       column.copy(metadata = metadata.putString(DurationUnitKey, unit).build())
+    }
+
+  /** Refuses durations in several units, since each is stored as a plain number of its own unit. */
+  private def durationsOf(
+      columns: Seq[StructField],
+      holders: Seq[(ParquetColumns, Path)],
+      wanted: Wanted
+  ): FileConventions = {
+    def conventions(units: Seq[(String, String)]) =
+      new FileConventions(java.util.Map.of(), units.toMap.asJava)
+    val inTable = for {
+      column <- wanted.table.toSeq.flatten if column.metadata.contains(DurationUnitKey)
+    } yield lower(column.name) -> column.metadata.getString(DurationUnitKey)
+    val known = conventions(inTable ++ wanted.conventions.durationUnits.asScala)
+    holders.foldLeft(known) { case (earlier, (found, file)) =>
+      earlier.`with`(
+        conventions(columns.flatMap(found.durationsIn)),
+        ReadErrors.shown(file.toString)
+      )
     }
   }
 
@@ -276,7 +287,6 @@ private object ParquetSource extends SourceFormat {
     // Times without a zone are UTC.
     case (TimestampType | TimestampNTZType, TimestampType | TimestampNTZType) => true
     case (DateType, TimestampNTZType) => true
-    case (_: TimeType, _: TimeType) => true
     case (ByteType | ShortType | IntegerType | FloatType, DoubleType) => true
     case (own: DecimalType, other: DecimalType) =>
       other.scale >= own.scale && other.precision - other.scale >= own.precision - own.scale

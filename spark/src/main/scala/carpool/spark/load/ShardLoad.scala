@@ -51,7 +51,7 @@ final class ShardLoad(request: LoadRequest, shard: Shard, id: String, pool: Pool
           val lease = uploader.lease
           val segment = load.segmentOf(draft.copy(load = record), uploader, lease)
           ParentCommand.haltIfGone()
-          if (!loads.store(agreed, shard.index, segment, source.seenFiles.asJava, lease))
+          if (!loads.store(agreed, shard.index, segment, source.history, lease))
             alreadyComplete
           else {
             val stored = load.summary(draft, segment, uploader.wireBytes)
@@ -174,14 +174,6 @@ final class ShardLoad(request: LoadRequest, shard: Shard, id: String, pool: Pool
           s"have '${own.toDDL}'. Give every shard the same --schema; if the first was wrong, " +
           s"start afresh after ${agreed.dropCommand}"
       )
-    for {
-      (one, other) <- columns.zip(own)
-      first <- ParquetSource.durationUnitOf(one)
-      unit <- ParquetSource.durationUnitOf(other) if unit != first
-    } throw new UserError(
-      s"load $id was begun with the durations of ${one.name} in $first, but the files of shard " +
-        s"$shard have them in $unit; write all files in one unit"
-    )
     for (column <- inOtherUnits if !isTables && request.schema.isEmpty)
       throw new UserError(
         s"only some shards of load $id have times in nanoseconds in the column $column; write " +

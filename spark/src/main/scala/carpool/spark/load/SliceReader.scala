@@ -1,5 +1,6 @@
 package carpool.spark.load
 
+import scala.jdk.CollectionConverters._
 import scala.util.Using
 
 import org.apache.spark.carpool.InlineTask
@@ -131,10 +132,19 @@ final class SliceReader(relation: HadoopFsRelation, schema: StructType, mode: St
   private[load] def lineOf(record: String, slice: PartitionedFile): Long = {
     val firstLine = record.linesIterator.nextOption().getOrElse("")
     val wholeFile = slice.copy(start = 0, length = slice.fileSize)
-    Using.resource(new HadoopFileLinesReader(wholeFile, conf)) { lines =>
-      // A header that comes again is malformed only the second time.
-      val headers = if (relation.options.get("header").exists(_.toBoolean)) 1 else 0
-      lines.drop(headers).takeWhile(_.toString != firstLine).foldLeft(1L + headers)((n, _) => n + 1)
+    // A header that comes again is malformed only the second time.
+    val headers = if (relation.options.get("header").exists(_.toBoolean)) 1 else 0
+    def placeIn(lines: Iterator[String]) =
+      lines.drop(headers).takeWhile(_ != firstLine).foldLeft(1L + headers)((n, _) => n + 1)
+    relation.options.get(MarkedJsonFormat.Key) match {
+      case Some(charset) =>
+        Using.resource(MarkedJsonFormat.open(slice.toPath, charset, conf)) { text =>
+          placeIn(text.lines.iterator.asScala)
+        }
+      case None =>
+        Using.resource(new HadoopFileLinesReader(wholeFile, conf))(all =>
+          placeIn(all.map(_.toString))
+        )
     }
   }
 }

@@ -4,7 +4,7 @@ import java.nio.charset.StandardCharsets.UTF_8
 
 import scala.jdk.CollectionConverters._
 
-import carpool.pool.catalog.{LoadHistory, SourceFiles}
+import carpool.pool.catalog.{FileConventions, LoadHistory, SourceFiles}
 import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.Path
 import org.apache.spark.paths.SparkPath
@@ -37,7 +37,8 @@ final class Source private[load] (
     val schema: StructType,
     mode: Option[String] = None,
     private[load] val identities: Map[Path, FileIdentity] = Map.empty,
-    heldVersions: Option[FileVersions] = None
+    heldVersions: Option[FileVersions] = None,
+    conventions: FileConventions = FileConventions.NONE
 ) {
   val reader = new SliceReader(relation, schema, mode.getOrElse(SliceReader.Refuse))
 
@@ -72,6 +73,9 @@ final class Source private[load] (
 
   /** Whether a column that a file lacks is read as nulls, and not refused. */
   private[load] def isJson: Boolean = relation.fileFormat.isInstanceOf[JsonFileFormat]
+
+  private[load] def hasOption(key: String): Boolean =
+    relation.options.get(key).exists(_.equalsIgnoreCase("true"))
 
   /** Refuses a file that changes. A recorded plan's source lists none, as its chunks have digests. */
   def whileUnchanged[T](file: PartitionedFile)(read: => T): T =
@@ -137,7 +141,7 @@ final class Source private[load] (
     val left = folders.map { folder =>
       folder.copy(files = folder.files.filter(file => found.get(file.getPath).forall(_.isNew)))
     }
-    new Source(relation, left, schema, mode, found, Some(versions))
+    new Source(relation, left, schema, mode, found, Some(versions), conventions)
   }
 
   /** What the table does not yet know about where its files are. */
@@ -146,6 +150,9 @@ final class Source private[load] (
     .groupMap(_.rootNames)(_.seen)
     .map { case (names, seen) => new LoadHistory.Root(names.map(Long.box).asJava, seen.asJava) }
     .toSeq
+
+  /** What the table is to remember of these files. */
+  def history: LoadHistory = LoadHistory.of(seenFiles.asJava, conventions)
 
   /** The `key=value` folders of these slices, if they give no columns. Their files load once too. */
   def foldersWithoutColumns(slices: Seq[CountedSlice]): Seq[PartitionFolder] =

@@ -2,6 +2,7 @@ package carpool.spark.load
 
 import scala.util.Using
 
+import org.apache.hadoop.fs.Path
 import org.apache.spark.SparkThrowable
 import org.apache.spark.sql.catalyst.util.{CaseInsensitiveMap, CharVarcharUtils}
 import org.apache.spark.sql.classic.SparkSession
@@ -16,6 +17,7 @@ import org.apache.spark.sql.internal.SQLConf
 import org.apache.spark.sql.types.{Metadata, StringType, StructType}
 
 import carpool.pool.UserError
+import carpool.pool.catalog.FileConventions
 import carpool.spark.hadoop.LimitedCodec
 import carpool.spark.load.Columns.{lower, named}
 
@@ -55,7 +57,8 @@ final class SourceFinder(spark: SparkSession, origin: Origin) {
   def find(table: Option[StructType], loaded: Option[LoadedFiles] = None): Source =
     SQLConf.withExistingConf(spark.sessionState.conf) {
       val options = Defaults ++ format.defaults ++ listing.folderOptions(table) ++ chosen
-      val wanted = Wanted(schema, table)
+      val conventions = loaded.fold(FileConventions.NONE)(_.conventions)
+      val wanted = Wanted(schema, table, conventions, loaded.toSeq.flatMap(_.earlierLoads))
       val (listed, found) = list(options, wanted)
       if (!Seq("recursivefilelookup", "basepath").exists(chosen.contains))
         listing.requireAllColumns(found, listed.partitionSchema, table)
@@ -63,7 +66,7 @@ final class SourceFinder(spark: SparkSession, origin: Origin) {
       val fresh = loaded.fold(all)(_.newIn(all)).paths.toSet
       val unread =
         found.map(folder => folder.copy(files = folder.files.filter(f => fresh(f.getPath))))
-      FolderValues.requireExact(listed.partitionSchema, unread, wanted)
+      FolderValues.requireExact(listed.partitionSchema, unread, found, wanted)
 
       val reading = Using.resource(new Workers(spark.sparkContext.defaultParallelism)) { workers =>
         val files = new NewFiles(listed.copy(fileFormat = format.reader)(spark), unread, workers)
@@ -82,7 +85,8 @@ final class SourceFinder(spark: SparkSession, origin: Origin) {
       Columns.requireDistinct(reading.columns, path)
       blamingTheSource(DataSourceUtils.verifySchema(format.reader, reading.columns, true))
       val order = table.filter(sameNames(_, relation.schema)).orElse(schema)
-      new Source(relation, found, inOrder(relation.schema, order).toNullable, chosen.get("mode"))
+      val columns = inOrder(relation.schema, order).toNullable
+      new Source(relation, found, columns, chosen.get("mode"), conventions = reading.conventions)
     }
 
   /** A table may be replaced by files that are empty, but not because no file was found. */
@@ -99,11 +103,34 @@ final class SourceFinder(spark: SparkSession, origin: Origin) {
       wanted: Wanted
   ): (HadoopFsRelation, Seq[PartitionDirectory]) = {
     def listWith(types: StructType) = blamingTheSource {
-      val reader = spark.read.options(options - "singlevariantcolumn")
-      val frame =
-        reader.format("parquet").schema(types.add(NoColumn, StringType)).load(listing.roots: _*)
-      val scan = frame.queryExecution.analyzed.collectFirst { case scan: LogicalRelation => scan }
-      val relation = scan.get.relation.asInstanceOf[HadoopFsRelation]
+      val relation = options.get("basepath").filter(_ => listing.hasEmptyFolderValue) match {
+        case Some(name) =>
+          val (roots, base) = (listing.roots.map(new Path(_)), new Path(name))
+          val index = new EmptyValueIndex(
+            spark,
+            roots,
+            base.getFileSystem(conf).makeQualified(base),
+            options,
+            types
+          )
+          val noColumns = new StructType().add(NoColumn, StringType)
+          HadoopFsRelation(
+            index,
+            index.partitionSchema,
+            noColumns,
+            None,
+            new ParquetFileFormat,
+            CaseInsensitiveMap(options)
+          )(spark)
+        case None =>
+          val reader = spark.read.options(options - "singlevariantcolumn")
+          val frame =
+            reader.format("parquet").schema(types.add(NoColumn, StringType)).load(listing.roots: _*)
+          val scan = frame.queryExecution.analyzed.collectFirst { case scan: LogicalRelation =>
+            scan
+          }
+          scan.get.relation.asInstanceOf[HadoopFsRelation]
+      }
       (relation, relation.location.listFiles(Nil, Nil))
     }
     val stated = (wanted.schema ++ wanted.table).flatten.toSeq
@@ -113,7 +140,7 @@ final class SourceFinder(spark: SparkSession, origin: Origin) {
     val (relation, found) = listWith(known)
     listing.requireNoneMissed(found, wanted.table)
     val inferred = relation.partitionSchema.filter(column => named(known, column.name).isEmpty)
-    val codes = inferred.filter(FolderValues.changedBy(_, found, isChosen = false).nonEmpty)
+    val codes = inferred.filter(FolderValues.changedBy(_, found, found, isChosen = false).nonEmpty)
     if (codes.isEmpty) (relation, found)
     else listWith(StructType(known ++ codes.map(_.copy(dataType = StringType))))
   }

@@ -6,14 +6,20 @@ import org.apache.spark.sql.execution.datasources.{FileFormat, FileIndexOptions}
 import org.apache.spark.sql.types.StructType
 
 import carpool.pool.UserError
+import carpool.pool.catalog.FileConventions
 import carpool.spark.load.Columns.lower
 
 /**
  * How Spark's reader is to read a load's files.
  *
  * @param columns those of the files themselves, in their order there
+ * @param conventions those that the files show
  */
-private final case class Reading(options: Map[String, String], columns: StructType)
+private final case class Reading(
+    options: Map[String, String],
+    columns: StructType,
+    conventions: FileConventions = FileConventions.NONE
+)
 
 /** What `load` knows about one `--format`. The keys of all options are in lower case. */
 private trait SourceFormat {

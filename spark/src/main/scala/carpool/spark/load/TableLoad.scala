@@ -85,7 +85,7 @@ final class TableLoad(
    * @param remainders further segments for the same commit
    */
   def run(source: Source, remainders: Seq[Remainder] = Nil): String =
-    store(schemaOf(source), definitionOf(source), source.seenFiles) { uploader =>
+    store(schemaOf(source), definitionOf(source), source.history) { uploader =>
       val spared = remainders.map { case Remainder(rows, loadedAtMillis, folders) =>
         draft(rows, uploader).copy(
           inheritedFolders = folders,
@@ -97,13 +97,13 @@ final class TableLoad(
     }
 
   /** Makes a new table, in which [[Splits.of]] finds each split again. */
-  def run(splits: Splits): String = store(splits.schema.json, TableDefinition.PLAIN, Nil) {
-    uploader =>
+  def run(splits: Splits): String =
+    store(splits.schema.json, TableDefinition.PLAIN, LoadHistory.EMPTY) { uploader =>
       val (layouts, later) = place(rooms(uploader.stores), splits.bytes.sum)
       val cuts = inAll(layouts, Chunking.place(layouts.head, splits.bytes.toArray, seed), seed)
       val uploaded = upload(uploader, layouts, _ => ())(splits.cut(cuts, workers))
       Seq(Draft(layouts, later, uploaded, Nil))
-  }
+    }
 
   private def draft(source: Source, uploader: Uploader): Draft = {
     val survey = surveyOf(source)
@@ -142,7 +142,7 @@ final class TableLoad(
   }
 
   /** Commits all the drafts in one step, and sums up the last. */
-  private def store(schemaJson: String, definition: TableDefinition, seen: Seq[LoadHistory.Root])(
+  private def store(schemaJson: String, definition: TableDefinition, seen: LoadHistory)(
       uploadWith: Uploader => Seq[Draft]
   ): String =
     Committing { use =>
@@ -157,7 +157,7 @@ final class TableLoad(
         s"$done ${request.table}: ${summary(drafts.last, segments.last, uploader.wireBytes)}"
       ParentCommand.haltIfGone()
       val table = new Table(request.table, schemaJson, definition, segments.asJava)
-        .withHistory(LoadHistory.of(seen.asJava))
+        .withHistory(seen)
       request.overwrite match {
         case _ if request.append =>
           appending(catalog.append(table, request.replaced, request.condition, lease))

@@ -12,7 +12,9 @@ private[spark] object FolderPaths {
     .zip(values.toSeq(columns))
     .map { case (column, value) =>
       val text = Option(cast(Literal(value, column.dataType), StringType)).map(_.toString)
-      getPartitionPathString(column.name, text.orNull)
+      // Spark would give an empty string the folder of nulls.
+      if (text.contains("")) s"${escapePathName(column.name)}="
+      else getPartitionPathString(column.name, text.orNull)
     }
     .mkString("/")
 

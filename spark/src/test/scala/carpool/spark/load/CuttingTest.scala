@@ -110,7 +110,7 @@ class CuttingTest {
     def rows(file: Path, options: (String, String)*) =
       load(find(Origin(file.toString, options = options.toMap))).rows
     val quoted = Seq(Row(1, "a \"b\", c"))
-    assertEquals(quoted, rows(write(dir, "rfc.csv", ",s", "1,\"a \"\"b\"\", c\"")))
+    assertEquals(quoted, rows(write(dir, "rfc.csv", ",note", "1,\"a \"\"b\"\", c\"")))
     assertEquals(quoted, rows(write(dir, "spark.csv", "n,s", "1,\"a \\\"b\\\", c\"")))
     assertEquals(Seq(Row(1, "a,b")), rows(write(dir, "a.tsv", "n\ts", "1\ta,b")))
     assertEquals(
@@ -141,15 +141,15 @@ class CuttingTest {
   }
 
   @Test def quotesAreJudgedByAllOfEveryFile(@TempDir dir: Path): Unit = {
-    write(dir, "a.csv", "\uFEFFs,t\r", "plain,x\r")
-    write(dir, "b.csv", "s,t", "ann,\"hello", "bob,\\\"there\\\"\"")
+    write(dir, "a.csv", "\uFEFFname,text\r", "plain,x\r")
+    write(dir, "b.csv", "name,text", "ann,\"hello", "bob,\\\"there\\\"\"")
     val loaded = load(dir, "csv")
-    assertEquals(Seq("s", "t"), loaded.schema.names.toSeq)
+    assertEquals(Seq("name", "text"), loaded.schema.names.toSeq)
     assertEquals(Seq(Row("plain", "x"), Row("ann", "hello\nbob,\"there\"")), loaded.rows)
 
-    val short = write(dir, "c.csv", "s,t", "\"a", "b\",c", "alone", "d,e")
+    val short = write(dir, "c.csv", "name,text", "\"a", "b\",c", "alone", "d,e")
     assertThat(refusal(dir, "csv")).contains(s"$short, line 4")
-    val open = write(dir, "c.csv", "s,t", "a,b", "c,\"open", "d,\"closed\"")
+    val open = write(dir, "c.csv", "name,text", "a,b", "c,\"open", "d,\"closed\"")
     assertThat(refusal(dir, "csv")).contains(s"$open, line 3", "not closed")
     assertEquals(3, load(find(Origin(s"$open", options = Map("quote" -> "")))).rows.size)
   }

@@ -16,6 +16,7 @@ import org.apache.parquet.hadoop.example.ExampleParquetWriter
 import org.apache.parquet.io.LocalOutputFile
 import org.apache.parquet.schema.MessageTypeParser
 import org.apache.spark.SparkException
+import org.apache.spark.sql.catalyst.types.DataTypeUtils
 import org.apache.spark.sql.types.StructType
 import org.assertj.core.api.Assertions.assertThat
 import org.junit.jupiter.api.{AfterAll, BeforeEach, Test, TestInstance}
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.io.TempDir
 
 import carpool.pool.UserError
 import carpool.pool.catalog.SourceFiles
+import carpool.spark.plan.FolderPaths
 
 /** Every value of every file arrives, or the load is refused. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -320,7 +322,75 @@ class ExactLoadTest {
     durations("ns", "us").isRefused("1.parquet", "in us", "in ns")
     val table = Some(durations("s", "s").run().columns)
     durations("s").copy(table = table).gives("5")
-    durations("us").copy(table = table).isRefused("0.parquet", "the table")
+    durations("us").copy(table = table).isRefused("0.parquet", "earlier files")
+  }
+
+  @Test def parquetTypesThatSparkLacksBecomeText(): Unit = {
+    val id = "1b4e28ba-2fa1-41d2-883f-0016d3cca427"
+    val values = Seq(
+      s"'$id'::UUID" -> id,
+      "TIME '08:30:00'" -> "08:30:00",
+      "TIME '17:45:01.000123'" -> "17:45:01.000123",
+      "TIME '24:00:00'" -> "24:00:00",
+      "INTERVAL '14 months 3 days 4.5 seconds'" -> "P14M3DT4.5S"
+    )
+    for ((value, text) <- values) {
+      parquet(s"1 n, $value v", "2 n, 'x' v").gives(s"1|$text", "2|x")
+      parquet(s"[{'a': $value, 'b': 1}, NULL] l, MAP {'k': $value} m")
+        .gives(s"[{$text, 1}, null]|{k -> $text}")
+      parquet(s"unnest([$value, NULL]) v FROM range(2)")
+        .onto("v STRING")
+        .gives(text, "null", text, "null")
+      parquet(s"$value v").onto("v BIGINT").isRefused("0.parquet", "STRING")
+    }
+    parquet("1 n, NULL::UUID v").onto("n INT, v DATE").gives("1|null")
+    parquet(s"{'a': '$id'::UUID, 'b': 1} v").schema("v STRUCT<b: BIGINT>").gives("{1}")
+    parquet("1 n", s"2 n, '$id'::UUID v").option("mergeSchema=true").gives("1|null", s"2|$id")
+  }
+
+  @Test def jsonLinesMayFollowAByteOrderMark(): Unit = {
+    // In UTF-16, these letters have the bytes of a line feed between them.
+    val letters = "\u0a95\u4e00\u0a95"
+    val lines = s"\ufeff{\"n\": 1, \"s\": \"$letters\"}\r\n\n{\"n\": 2, \"s\": {\"a\":1}}\n"
+    for (order <- Seq("UTF-16LE", "UTF-16BE")) {
+      def file(text: String) = folderOf("a.json" -> text.getBytes(order))
+      file(lines).isRefused("--option encoding=UTF-16")
+      file(lines).option("encoding=UTF-16").gives(s"1|$letters", "2|{\"a\":1}")
+      file(lines + "{\"n\": \n").option("encoding=UTF-16").isRefused("a.json, line 4")
+      file(lines + "{}{}").option("encoding=UTF-16").isRefused("a.json, line 4")
+      file("\ufeff[\n{\"n\": 1}\n]").option("encoding=UTF-16").gives("1")
+    }
+  }
+
+  @Test def aFolderWithoutAValueHasTheEmptyString(): Unit = {
+    val names = Seq("k=/at=10:30", "k=7/at=", "k=__HIVE_DEFAULT_PARTITION__/at=x")
+    val load = folder(names.map(name => s"$name/a.csv" -> "n\n1"): _*)
+    load.gives("1|null|x", "1||10:30", "1|7|")
+    load
+      .copy(origin = Origin(s"${load.dir}/k="))
+      .onto("n INT, k STRING, at STRING")
+      .gives("1||10:30")
+    load.onto("n INT, k INT, at STRING").isRefused("EMPTY_STRING")
+
+    // Jobs prune by the folder's recorded path.
+    val source = new SourceFinder(loads.spark, load.origin).find(None)
+    val columns = DataTypeUtils.toAttributes(source.folderColumns)
+    for (file <- source.files)
+      assertEquals(
+        file.partitionValues.toSeq(source.folderColumns).toList,
+        FolderPaths.values(source.folderOf(file), columns).toList
+      )
+  }
+
+  @Test def foldersThatAreEqualAsNumbersStayApart(): Unit = {
+    def versions(all: String*) = folder(all.map(version => s"v=$version/a.csv" -> "n\n1"): _*)
+    versions("1.1", "1.10").gives("1|1.1", "1|1.10")
+    versions("1", "1.0").gives("1|1", "1|1.0")
+    versions("1.10").gives("1|1.10")
+    versions("1.0", "2", "2.5").gives("1|1.0", "1|2.0", "1|2.5")
+    val appended = versions("1.10").onto("n INT, v DOUBLE")
+    appended.isRefused("'1.10'", "--schema")
+    appended.schema("n INT, v DOUBLE").gives("1|1.1")
   }
 
   @Test def aFileThatWouldBeMisreadOrPassedOverIsNamed(): Unit = {
@@ -360,6 +430,21 @@ class ExactLoadTest {
     }
     folder("a.csv" -> "name,city\nAda,Oslo").gives("Ada|Oslo")
     folder(bySpark -> "id,city\n1,Oslo").gives("1|Oslo")
+  }
+
+  @Test def aFirstLineIsAHeaderOnlyIfSomethingShowsIt(): Unit = {
+    val people = "ann,oslo\nbob,bergen\ncat,tromso"
+    for (
+      text <- Seq(people, "ann", "ann,NA\nbob,5", "name,text\ncity,code", "oslo,city\nvoss,town")
+    )
+      folder("a.csv" -> text).isRefused("--option header=false")
+    folder("day=1/a.csv" -> people, "day=2/a.csv" -> people).isRefused("--option header=false")
+    folder("a.csv" -> people).option("header=true").gives("bob|bergen", "cat|tromso")
+    folder("a.csv" -> "firstName,Country Code\nAda,NO").gives("Ada|NO")
+    folder("a.csv" -> "who,kg\nAda,5").option("inferSchema=false").gives("Ada|5")
+    folder("a.csv" -> "name,city\nAda,Oslo")
+      .schema("who STRING, place STRING")
+      .isRefused("--option header=true")
   }
 
   @Test def nanosecondsAreNotAppendedToPlainNumbers(): Unit = {

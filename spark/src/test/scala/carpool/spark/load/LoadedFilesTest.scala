@@ -3,12 +3,16 @@ package carpool.spark.load
 import java.nio.charset.StandardCharsets.UTF_8
 import java.nio.file.{Files, Path}
 import java.nio.file.attribute.FileTime
+import java.util.Base64
 
 import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 import scala.util.{Random, Try}
 
-import org.apache.spark.sql.types.{DataType, StructType}
+import org.apache.arrow.vector.types.TimeUnit
+import org.apache.arrow.vector.types.pojo.{ArrowType, Field, FieldType, Schema}
+import org.apache.hadoop.fs.FileSystem
+import org.apache.spark.sql.types.{DataType, StructField, StructType}
 import org.assertj.core.api.Assertions.assertThat
 import org.junit.jupiter.api.{AfterAll, BeforeEach, Test, TestInstance}
 import org.junit.jupiter.api.Assertions.{assertEquals, assertThrows}
@@ -16,7 +20,8 @@ import org.junit.jupiter.api.io.TempDir
 
 import carpool.link.Digest
 import carpool.pool.{PartitionFolder, Segment, Table, UserError}
-import carpool.pool.catalog.{LoadRecord, TableDefinition}
+import carpool.pool.catalog.{LoadHistory, LoadRecord, TableDefinition}
+import carpool.spark.hadoop.LocalFiles
 
 /** Which files a load takes, and that an append takes each of them once. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -168,6 +173,76 @@ class LoadedFilesTest {
         .hasMessageContaining("an earlier release")
   }
 
+  @Test def aFileThatAnEarlierReleaseMayHaveLoadedUnlistedIsRefused(): Unit = {
+    val file = write("t/day=1/a.txt", "one")
+    append("t")
+    val stamp = Digest.of(s"day=1/a.txt 4 ${noon.toMillis}".getBytes(UTF_8)).low
+    val folders = Seq(new PartitionFolder("day=1", 1, Seq(Long.box(stamp)).asJava))
+    val (tooMany, overwritten) = (segmentOf(folders, null, Nil), segmentOf(Nil, null, folders))
+    val empty = table.get.withSegments(java.util.List.of()).withHistory(LoadHistory.EMPTY)
+    val olds = Seq(tooMany, overwritten).map(it => empty.withSegments(Seq(it).asJava)) :+
+      empty.withHistory(LoadHistory.EMPTY.withFilesOf(Seq(tooMany).asJava))
+    write("t/day=1/late.txt", "late")
+    write("t/day=2/a.txt", "two")
+    for (old <- olds) {
+      table = Some(old)
+      Files.setLastModifiedTime(file, FileTime.fromMillis(5000))
+      assertThat(refusal("t")).contains("an earlier release", "day=1/a.txt")
+      val vouched =
+        Origin(s"$dir/t/day=1/late.txt", options = Map("carpool.files.are-new" -> "true"))
+      assertEquals(Seq("late|1"), lines(fresh(vouched)))
+      assertEquals(Seq("two|2"), append("t/day=2"))
+      Files.setLastModifiedTime(file, noon)
+      assertEquals(Seq("late|1"), append("t"))
+    }
+    val saved = segmentOf(folders, new LoadRecord(1, null, null, false), Nil)
+    table = Some(empty.withSegments(Seq(saved).asJava))
+    assertEquals(Seq("late|1"), append("t/day=1/late.txt"), "a program saved those rows")
+  }
+
+  @Test def anAppendKeepsEachHeadingWithItsColumn(): Unit = {
+    val (usual, swapped) = ("sender STRING, receiver STRING", "receiver STRING, sender STRING")
+    def mail(text: String, schema: String, options: (String, String)*) =
+      fresh(Origin(s"${write(s"${ids.next()}.csv", text)}", None, Some(schema), options.toMap))
+    def refusalOf(load: => Source) = assertThrows(classOf[UserError], () => load).getMessage
+    val header = "header" -> "true"
+    store(mail("a,b\nann,bob", usual, header))
+    for (known <- Seq(table, table.map(asLoadedEarlier))) {
+      table = known
+      assertThat(refusalOf(mail("b,a\nbob,ann", usual, header))).contains("'a'", "--schema")
+      assertThat(refusalOf(mail("a,b\nann,bob", usual))).contains("--option header=true")
+      assertEquals(Seq("ann|bob"), lines(mail("b,a\nbob,ann", swapped, header)))
+      assertEquals(Seq("ann|bob"), lines(mail("x,y\nann,bob", usual, header)))
+      val byPosition = mail("b,a\nann,bob", usual, header, "enforceSchema" -> "true")
+      assertEquals(Seq("ann|bob"), store(byPosition))
+    }
+  }
+
+  @Test def durationsHaveOneUnitAtAnyDepthAndInEveryAppend(): Unit =
+    for (shape <- Seq("plain", "list", "struct", "map")) {
+      val files = Seq(TimeUnit.SECOND, TimeUnit.MICROSECOND).map(durations(shape, _))
+      table = None
+      assertThat(refusal(shape)).contains("durations of v", "in s", "in us")
+      append(files(0))
+      for (known <- Seq(table, table.map(asLoadedEarlier))) {
+        table = known
+        assertThat(refusal(files(1))).contains(files(1), "in us", "in s;")
+        assertEquals(1, append(files(0)).size)
+      }
+    }
+
+  @Test def nanosecondsAndPlainNumbersAreNotMixedInATableOfAnEarlierRelease(): Unit = {
+    loads.exported(dir.resolve("times.parquet"), "SELECT '2026-03-01'::TIMESTAMP_NS v")
+    loads.exported(dir.resolve("plain.parquet"), "SELECT 5::BIGINT v")
+    for (Seq(first, next) <- Seq("times.parquet", "plain.parquet").permutations) {
+      table = None
+      append(first)
+      table = table.map(asLoadedEarlier)
+      assertThat(refusal(next)).contains("plain.parquet has plain numbers")
+      assertEquals(1, append(first).size)
+    }
+  }
+
   @Test def aShardKnowsAFileThroughALinkAndAfterATouch(): Unit = {
     val files = Seq(write("t/day=1/a.txt", "a"), write("plain/a.txt", "b"))
     Files.createSymbolicLink(dir.resolve("link"), dir)
@@ -230,6 +305,43 @@ class LoadedFilesTest {
     assertThat(had.size).isGreaterThan(10)
   }
 
+  /** The table without what only this release notes. */
+  private def asLoadedEarlier(table: Table): Table = {
+    val columns = DataType.fromJson(table.schemaJson).asInstanceOf[StructType]
+    val plain = StructType(columns.map(column => StructField(column.name, column.dataType)))
+    val segments =
+      table.segments.asScala.map(it => it.withLoad(new LoadRecord(1, it.load.source, null, false)))
+    new Table("t", plain.json, table.definition, segments.asJava)
+  }
+
+  /** Writes a file as pyarrow would, whose column `v` has one duration. Returns its name. */
+  private def durations(shape: String, unit: TimeUnit): String = {
+    def field(name: String, kind: ArrowType, inside: Field*) =
+      new Field(name, FieldType.nullable(kind), inside.asJava)
+    def duration(name: String) = field(name, new ArrowType.Duration(unit))
+    val (value, column) = shape match {
+      case "plain" => "5::BIGINT" -> duration("v")
+      case "list" => "[5::BIGINT]" -> field("v", new ArrowType.List, duration("element"))
+      case "struct" => "{'W': 5::BIGINT}" -> field("v", new ArrowType.Struct, duration("W"))
+      case _ =>
+        val pair = field(
+          "entries",
+          new ArrowType.Struct,
+          field("key", new ArrowType.Utf8),
+          duration("value")
+        )
+        "MAP {'k': 5::BIGINT}" -> field("v", new ArrowType.Map(false), pair)
+    }
+    val note = Base64.getEncoder.encodeToString(new Schema(Seq(column).asJava).serializeAsMessage)
+    val name = s"$shape/$unit.parquet"
+    loads.exported(
+      dir.resolve(name),
+      s"SELECT $value v",
+      s"(KV_METADATA {'ARROW:schema': '$note'})"
+    )
+    name
+  }
+
   private def write(name: String, line: String): Path =
     Files.setLastModifiedTime(loads.write(dir.resolve(name), s"$line\n".getBytes(UTF_8)), noon)
 
@@ -239,7 +351,14 @@ class LoadedFilesTest {
     val loaded = new LoadedFiles(table, None, workers)
     val columns = table.map(it => DataType.fromJson(it.schemaJson).asInstanceOf[StructType])
     val finder = new SourceFinder(loads.spark, origin)
-    loaded.newIn(finder.find(columns, Some(loaded)))
+    // As in the command, nothing outside the source can be opened in the usual way.
+    val conf = loads.spark.sessionState.newHadoopConf()
+    SourceLinks.confineTo(origin.path, conf)
+    try loaded.newIn(finder.find(columns, Some(loaded)))
+    finally
+      Some(FileSystem.getLocal(conf)).collect { case files: LocalFiles =>
+        files.confineTo(dir.getRoot)
+      }
   }
 
   private def lines(source: Source): Seq[String] = loads.rowsOf(source).map(_.mkString("|"))
@@ -264,7 +383,11 @@ class LoadedFilesTest {
     }
     val after = before.withSegments((before.segments.asScala ++ added).asJava)
     table = Some(
-      after.withHistory(after.history.withSeen(source.seenFiles.asJava, after.loadedStamps))
+      after.withHistory(
+        after.history
+          .withSeen(source.seenFiles.asJava, after.loadedStamps)
+          .withConventionsOf(source.history)
+      )
     )
     lines(source)
   }

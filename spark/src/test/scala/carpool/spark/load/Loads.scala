@@ -52,9 +52,9 @@ final class Loads extends AutoCloseable {
   }
 
   /** Has DuckDB write a query's rows, in the format that the file's name ends in. */
-  def exported(file: Path, query: String): Path = {
+  def exported(file: Path, query: String, options: String = ""): Path = {
     Files.createDirectories(file.getParent)
-    Using.resource(duckDb.createStatement())(_.execute(s"COPY ($query) TO '$file'"))
+    Using.resource(duckDb.createStatement())(_.execute(s"COPY ($query) TO '$file' $options"))
     file
   }
 
