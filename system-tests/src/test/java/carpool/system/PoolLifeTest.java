@@ -127,8 +127,11 @@ class PoolLifeTest {
   }
 
   @Test
-  void getReplacesEarlierPartsAndNothingElse() {
-    Path stale = pool.folder().write("get/kept/part-99999.parquet", "from an earlier run");
+  void getReplacesEarlierPartsAndNothingElse() throws IOException {
+    // As an earlier release left it: with a part more, and without a list.
+    FileTree earlier = pool.get("kept");
+    Path stale = Files.copy(earlier.files().get(0), earlier.root().resolve("part-99999.parquet"));
+    Files.delete(earlier.root().resolve(".carpool-files"));
     Path notes = pool.folder().write("get/kept/notes.txt", "the analyst's own");
 
     pool.get("kept");
