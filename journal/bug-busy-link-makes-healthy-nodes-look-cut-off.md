@@ -1,11 +1,13 @@
-# Open: When the link gets busier, healthy nodes are taken for cut off, and shuffles are sent again uncoded
+# When the link got busier, healthy nodes were taken for cut off
 
-**How it shows.** Forty nodes start on 1,000 Mbit/s, which then falls to 40, as when others use it. A night has three shuffles, and two extracts whose outputs are copied. The driver takes 38 nodes for cut off, and one job reports 30.7 MB shuffled, 24.9 of them pulls, for a computed 3.3. Its true load is 12.2. After a restart, on the same slow link and equally loaded machine, it sends 14.6 MB and nobody is suspected. A fall from 97 to 25 Mbit/s gave 2.2x.
+**How it showed.** Forty nodes started on 1,000 Mbit/s, which fell to 40. The driver took 38 of them for cut off, and one job sent 30.7 MB for a computed 3.3.
 
-**Cause.** `LinkRate` (spark/src/main/scala/carpool/spark/driver/LinkRate.scala) measures once, and at most again when a later, large night is planned. `TransferLimiter.setLink` (core/shuffle/src/main/java/carpool/shuffle/health/) allows TCP flows by that rate, so copies overflow the queue, and connections fall silent for 4 s. Each complaint makes `Reachability.examine` send full-size probes to 15 peers, which fail too. `RoundCoordinator` then drops the nodes for the whole round, and their rows are pulled uncoded. A dropped sender's computed load is never reported.
+**Cause.** The number of TCP flows was limited by the rate that had been measured at the start. Copies of outputs then overflowed the link's queue, connections fell silent, and rounds went on without their nodes.
 
-**State.** Open. No fix has been tried yet, so none has failed or cost anything.
+**Fix.** The measured rate is now only a ceiling (`TransferLimiter`). Copies start four at a time, become more while each is fast, and are halved when one is slow. After a slow copy, or a complaint about a node that proves sound, each node pulls from one source at a time for a minute.
 
-**For users.** When the link becomes much slower, healthy nodes are taken for cut off, and rows are sent again. Restarting the pool ends it.
+**What was tried or rejected.** Holding back exclusions when many nodes fail together would also delay those of a rack that is really cut off.
 
-**Test.** `known-bugs/run busy-link-makes-healthy-nodes-look-cut-off` is expected to fail. [Its folder](../known-bugs/busy-link-makes-healthy-nodes-look-cut-off/README.md) has the full description.
+**Test.** `TransferLimiterTest.copiesAreLimitedByWhatTheLinkCarriesNowAndNotByWhatItWasMeasuredAt`, and the test after it.
+
+**Cost.** A burst of copies takes a few rounds to reach its full width. Copies that are under way when the link slows are not stopped.

@@ -1,11 +1,13 @@
-# Open: After a driver is lost, the report drops the bytes already sent, and claims a gain of thousands
+# After a driver was lost, the report dropped the bytes already sent
 
-**How it shows.** On four nodes a job at r=2 reports 13.9 MB shuffled and a gain of 3.0. Run it again, and kill the driver once 10 MB have crossed the link. The job completes with the right rows, and the kernel counts 19 MB. The report says 41.0 MB uncoded, 354 B computed, 17.8 kB shuffled and a gain of 2299.53x. Nothing says that its figures are partial. They go into the night's total and its history.
+**How it showed.** A job whose driver was killed late in its shuffle reported 17.8 kB shuffled, and a gain of 2,299. The kernel counted 19 MB.
 
-**Cause.** `ShuffleMetrics` lives only in the driver's memory, and `Submission.finish` (spark/src/main/scala/carpool/spark/driver/Submission.scala) writes it to the journal when a try ends. The next driver starts at zero. `StageRecovery.finish` (core/shuffle/src/main/java/carpool/shuffle/coordinator/StageRecovery.java) lets the old rounds end, but ignores what they sent. `LoadForecast.add` still counts the reused outputs' uncoded bytes in full.
+**Cause.** A stage's counts were only in the driver's memory. The next driver began at zero, but counted the uncoded load of every reused output.
 
-**State.** Open. No fix has been tried yet, so none has failed or cost anything.
+**Fix.** Each daemon counts what it sends and fetches for a stage, by the driver's epoch (`StageCosts`). A new driver adds those counts when it lists the stage. Where rows are reused whose bytes nobody remembers, or for which a failed run was charged, the uncoded load shrinks to the part that was counted, so the gain stays true.
 
-**For users.** After a driver is lost, the report omits the bytes sent before, and overstates the gain. Ignore that job's figures.
+**What was tried or rejected.** Journalling the figures every few seconds would miss the rounds that nodes finish after their driver has died.
 
-**Test.** `known-bugs/run report-forgets-bytes-after-a-new-driver` is expected to fail. [Its folder](../known-bugs/report-forgets-bytes-after-a-new-driver/README.md) has the full description.
+**Test.** `ResumedFiguresTest` loses the driver, or every node, at each moment of a simulated job.
+
+**Cost.** Two more fields in the listing of a stage. The counts are not kept on disk, and a job that moves to another pod is charged only for what it sends there.

@@ -1,11 +1,11 @@
-# Open: The report leaves out most of the bytes that a broadcast join puts on the link
+# The report left out most of a broadcast join's bytes
 
-**How it shows.** On six nodes with their own executors, join 3M rows to a table of 200,000. As a merge join, the kernel counts 9.3 MB and the report 8.6. As a broadcast join the kernel counts 22.8 MB and the report 2.8. So the report shows the dearer plan as three times cheaper. The missing bytes are the table's rows, sent once to every executor, so they grow with the pod: 4 MB become 2.4 GB on 600 nodes. Spark chooses such joins without a hint.
+**How it showed.** On six nodes a broadcast join put 22.8 MB on the link, and the report said 2.8.
 
-**Cause.** The stage "to 1 partition(s)" is metered only as far as the driver. `RowsBroadcast` (spark/src/main/scala/carpool/spark/task/RowsBroadcast.scala) then hands the rows to Spark's own broadcast, which `ShuffleMetrics.measuredBytes` and `Accounts.of` (spark/src/main/scala/carpool/spark/driver/Accounts.scala) never see.
+**Cause.** The broadcast's stage was metered only as far as the driver. Spark's own broadcast then took the rows to every executor, unseen.
 
-**State.** Open. No fix has been tried yet, so none has failed or cost anything.
+**Fix.** A stage is charged each broadcast's compressed size once for every executor across the link that has run one of its tasks (`BroadcastCost`). That covers joins of every kind and programs' own broadcasts. No code makes these bytes fewer, so they are in the measured, computed and uncoded figures alike.
 
-**For users.** The report leaves out a broadcast's bytes. Go by the link's bytes in `carpool status`.
+**Test.** `LinkBytesTest.theKernelAgreesWithTheReportOfABroadcastJoin`.
 
-**Test.** `known-bugs/run report-leaves-out-broadcasts` is expected to fail. [Its folder](../known-bugs/report-leaves-out-broadcasts/README.md) has the full description.
+**Cost.** Jobs that broadcast report more bytes and a smaller gain than before. The figure is worked out and not metered, so it misses a fetch that is repeated, and counts a value that a task never opens.

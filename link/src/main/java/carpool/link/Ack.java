@@ -9,6 +9,7 @@ package carpool.link;
  * @param missed bit i is set if turn - i was not heard
  * @param heldMicros how long the acker waited after hearing that turn
  * @param busy whether frames arrive faster than the acker can handle them
+ * @param fillingUp whether the acker will soon have to drop frames: see {@link Backpressure}
  * @param pauseMillis the acker's own {@link BurstPause}, or {@link #NOT_SENDING}
  */
 record Ack(
@@ -18,6 +19,7 @@ record Ack(
     long missed,
     int heldMicros,
     boolean busy,
+    boolean fillingUp,
     int pauseMillis) {
   static final int NOT_SENDING = -1;
 
@@ -34,6 +36,7 @@ record Ack(
             in.varint(),
             in.varint32(),
             in.bool(),
+            in.bool(),
             in.varint32() - 1);
     in.end();
     return ack;
@@ -47,6 +50,7 @@ record Ack(
         .varint(missed)
         .varint(heldMicros)
         .bool(busy)
+        .bool(fillingUp)
         .varint(pauseMillis + 1L)
         .toBytes();
   }

@@ -29,11 +29,13 @@ final class AckLog {
   private long heard;
   private long highestAtNanos;
   private boolean busy;
+  private boolean fillingUp;
   private int untoldFrames;
   private int untoldBytes;
   private long untoldSinceNanos;
 
-  void record(long turn, int bytes, boolean busyNow, long nowNanos) {
+  void record(long turn, int bytes, boolean busyNow, boolean fillingUpNow, long nowNanos) {
+    fillingUp = fillingUpNow;
     busy = busyNow || busy && hasNews();
     heldBack.putIfAbsent(turn, new Arrival(turn, bytes, nowNanos, ticks));
   }
@@ -86,6 +88,13 @@ final class AckLog {
     long turnsThatExist = Long.MAX_VALUE >>> Math.max(0, Ack.HISTORY - 1 - highestTurn);
     int heldMicros = (int) Math.min(Integer.MAX_VALUE, (nowNanos - highestAtNanos) / 1000);
     return new Ack(
-        session, self, highestTurn, ~heard & turnsThatExist, heldMicros, busy, pauseMillis);
+        session,
+        self,
+        highestTurn,
+        ~heard & turnsThatExist,
+        heldMicros,
+        busy,
+        fillingUp,
+        pauseMillis);
   }
 }

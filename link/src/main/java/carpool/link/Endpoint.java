@@ -102,13 +102,15 @@ final class Endpoint {
       }
       return;
     }
-    // Acknowledged even if the inbox is full: a repair would cost the link as much as a pull.
+    // Senders wait before an inbox is full, unless this node alone is behind. Its dropped frames
+    // are acknowledged even so, because a repair would cost the link as much as a pull.
     if (body.length > 0) {
       inbox.offer(body, nowNanos);
     }
     if (header.acker() == self) {
       owedAnAck.put(peer.session, peer);
-      peer.log.record(header.turn(), length, crowded || inbox.isBusy(nowNanos), nowNanos);
+      boolean isBusy = crowded || inbox.isBusy(nowNanos);
+      peer.log.record(header.turn(), length, isBusy, inbox.isFillingUp(), nowNanos);
       sendDueAcks(peer, nowNanos);
     }
   }

@@ -13,6 +13,7 @@ import org.slf4j.LoggerFactory;
 final class Inbox {
   static final int CAPACITY_BYTES = 32 << 20;
   static final int BUSY_BYTES = 4 << 20;
+  private static final int FILLING_BYTES = 8 << 20;
 
   private static final Logger LOG = LoggerFactory.getLogger(Inbox.class);
   private static final long HOPELESS_LAG_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -50,9 +51,14 @@ final class Inbox {
     }
   }
 
+  /** Whether frames will soon be dropped, unless the senders stop. */
+  synchronized boolean isFillingUp() {
+    return bytes > FILLING_BYTES;
+  }
+
   /**
-   * Whether senders should slow down. A node that is far behind does not ask them to: it had better
-   * miss frames and pull than set everyone's pace.
+   * Whether senders should slow down. A node that is far behind does not ask them to, for it must
+   * not set the pace by itself. It says that it {@link #isFillingUp}, and the senders decide.
    */
   synchronized boolean isBusy(long nowNanos) {
     return bytes > BUSY_BYTES && nowNanos - entries.element().arrivalNanos < HOPELESS_LAG_NANOS;

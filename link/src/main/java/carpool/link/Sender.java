@@ -38,6 +38,7 @@ final class Sender {
   private final Ackers ackers = new Ackers();
 
   private final MulticastReach reach;
+  private final Backpressure backpressure;
 
   /** The few ackers that owe an answer, so that a tick need not visit every node of the pod. */
   private final Set<Acker> awaited = new LinkedHashSet<>();
@@ -57,6 +58,7 @@ final class Sender {
     this.wire = wire;
     window = new CongestionWindow(frameBytes, ackers::count, nowNanos);
     reach = new MulticastReach(nowNanos);
+    backpressure = new Backpressure(nowNanos);
     lastTickNanos = nowNanos;
   }
 
@@ -72,7 +74,7 @@ final class Sender {
 
   /** Sends or gives up one frame. Returns false if there is none, or no room for it. */
   boolean sendNext(long nowNanos) {
-    if (!window.hasRoom(nowNanos)) {
+    if (!window.hasRoom(nowNanos) || backpressure.pauseLeftNanos(nowNanos) > 0) {
       return false;
     }
     Frame frame = repairs.isEmpty() ? newFrames.get() : repairs.remove();
@@ -99,9 +101,9 @@ final class Sender {
     return true;
   }
 
-  /** How long until a pause between bursts ends; 0 if there is none. */
+  /** How long until a pause between bursts, or for the receivers, ends; 0 if there is none. */
   long pauseLeftNanos(long nowNanos) {
-    return window.pauseLeftNanos(nowNanos);
+    return Math.max(window.pauseLeftNanos(nowNanos), backpressure.pauseLeftNanos(nowNanos));
   }
 
   /** The value of {@link Ack#pauseMillis} for this node's acks. */
@@ -285,7 +287,7 @@ final class Sender {
     if (ack.pauseMillis() != Ack.NOT_SENDING) {
       window.onPeersPause(ack.pauseMillis());
     }
-    if (ack.busy()) {
+    if (backpressure.onAck(ack, nowNanos) || ack.busy()) {
       window.cut(flight.sentNanos(), nowNanos);
     }
   }

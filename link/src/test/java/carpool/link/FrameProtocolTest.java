@@ -100,6 +100,23 @@ class FrameProtocolTest {
     assertThat(pod.nodes).allMatch(node -> node.missed() == 0);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1,1", "2,1", "3,1", "3,3"})
+  void sendersWaitForReceiversWhoseDisksAreFarSlowerThanTheLink(int slowReceivers, int senders) {
+    SimulatedPod pod = new SimulatedPod(secret, 1000, 9000);
+    List<Integer> receivers = slowReceivers == 1 ? List.of(1) : List.of(1, 2, 3);
+    pod.nodes.subList(1, 1 + slowReceivers).forEach(node -> node.handledBytesPerSecond = 3e6);
+    for (int sender = 4; sender < 4 + senders; sender++) {
+      pod.send(sender, receivers, 7_500 / senders);
+    }
+
+    double tookSeconds = pod.run();
+
+    assertThat(pod.nodes).allMatch(node -> node.missed() == 0);
+    assertThat(pod.costPerPayloadByte()).isLessThan(1.05);
+    assertThat(tookSeconds).isLessThan(7_500 * 9000 / 3e6);
+  }
+
   @Test
   void aFarSlowerReceiverMissesFramesInsteadOfSettingThePace() {
     SimulatedPod pod = new SimulatedPod(secret, 1000, 9000);

@@ -109,7 +109,7 @@ class FuzzTest {
   void authenticHeadersAndAcks() {
     Endpoint endpoint = busyEndpoint();
     DatagramCipher cipher = new DatagramCipher(secret, 7);
-    byte[] ack = new Ack(SESSION, 1, 3, 0b10, 500, true, 20).toBytes();
+    byte[] ack = new Ack(SESSION, 1, 3, 0b10, 500, true, false, 20).toBytes();
     Fuzzer.fuzz(
         List.of(
             new Header(RECEIVERS, 7, 0, 0, 1000).toBytes(),

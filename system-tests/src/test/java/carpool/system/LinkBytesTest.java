@@ -71,6 +71,16 @@ class LinkBytesTest {
     assertThat((double) (uncoded - output) / (coded - output)).isGreaterThan(2.3);
   }
 
+  @Test
+  void theKernelAgreesWithTheReportOfABroadcastJoin() {
+    assumeTrue(Host.SHAPES_LINKS);
+    Path job = pool.job("broadcast", Parcels.broadcastJoin("even"));
+
+    long sent = pool.linkBytesOf(() -> pool.carpool("run", job).succeeds());
+
+    assertThat((double) sent / pool.report().figure("shuffle_bytes")).isBetween(0.9, 1.25);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 4})
   void loadingSendsATableOnceHoweverManyHoldIt(int coding) {

@@ -55,6 +55,16 @@ class SharesTest {
   }
 
   @Test
+  void aSharedDriverGetsTheRowsOfABroadcastWithoutSendingThemAgain() {
+    String sql = Parcels.broadcastJoin("parcels");
+
+    Report night = pool.run(1, pool.job("broadcast", sql));
+
+    pool.oracle().assertAnswers(pool.get("broadcast"), sql);
+    assertThat(night.ratio("shuffle_bytes", "computed_shuffle_bytes")).isLessThan(1.2);
+  }
+
+  @Test
   void manyPartitionsCostLittleMoreThanFewAndDoNotRaiseTheUncodedFigure() {
     String sql = "SELECT *, row_number() OVER (PARTITION BY parcel ORDER BY id) AS n FROM parcels";
 

@@ -10,6 +10,8 @@ import carpool.spark.plan.Stage
 private object Accounts {
 
   /**
+   * @param broadcastBytes what its tasks' executors fetched. No code makes that smaller, so it is
+   *   part of the measured, computed and uncoded loads alike.
    * @param inLargeBlocks the part of its bytes that the stage's rows would take in large blocks.
    *   The uncoded figure is that of the best uncoded shuffle, which would have such blocks.
    */
@@ -17,26 +19,27 @@ private object Accounts {
       tally: ShuffleMetrics,
       stage: Stage,
       nodes: Seq[NodeSpec],
+      broadcastBytes: Long,
       inLargeBlocks: Double = 1
   ): Figures = {
     val nobody = java.util.Set.of[Integer]()
     new Figures(
-      tally.measuredBytes,
-      tally.computedBytes,
-      tally.theoryBytes.round,
-      (tally.uncodedBytes * inLargeBlocks).round,
+      tally.total(_.measuredBytes) + broadcastBytes,
+      tally.total(_.computedBytes) + broadcastBytes,
+      (tally.theoryBytes * tally.countedPart).round + broadcastBytes,
+      (tally.uncodedBytes * tally.countedPart * inLargeBlocks).round + broadcastBytes,
       tally.copyBytes,
-      tally.frameBytes,
-      tally.frameHeaderBytes,
-      tally.pullBytes,
-      tally.pulls,
-      tally.repairPulls,
+      tally.total(_.frameBytes),
+      tally.total(_.frameHeaderBytes),
+      tally.total(_.pullBytes),
+      tally.total(_.pulls),
+      tally.total(_.repairPulls),
       if (stage.countsAsMaps) tally.mapsRun else 0,
       if (stage.countsAsMaps) tally.mapsReused else 0,
       if (stage.scans.nonEmpty) millisByClass(tally, nodes) else java.util.Map.of(),
       if (stage.scans.nonEmpty) tally.ranOn else nobody,
       if (stage.inputs.nonEmpty) tally.ranOn else nobody,
-      new UnicastCopies(tally.extraCopyBytes, tally.computedExtraCopyBytes)
+      new UnicastCopies(tally.total(_.extraCopyBytes), tally.total(_.computedExtraCopyBytes))
     )
   }
 

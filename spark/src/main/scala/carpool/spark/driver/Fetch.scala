@@ -12,6 +12,7 @@ import carpool.spark.task.LocalNode
 /**
  * Brings the driver a stage of one partition. Its own node is tried first, because that spares the
  * link; but a job must not depend on that node's disk or daemon, so the others follow in turn.
+ * A crew's driver is on the host of all its nodes, and reads their files as its executor does.
  *
  * @param most so many bytes from `offset` on: whole windows of a read
  */
@@ -43,7 +44,7 @@ private final class Fetch(
   private def through(node: Int): Future[Array[Byte]] =
     from.deliver(node, java.util.List.of(0)).asScala.flatMap { _ =>
       val partition = from.handle(0)
-      if (!home.contains(node)) from.read(node, 0, offset, most).asScala
+      if (home.exists(_ != node)) from.read(node, 0, offset, most).asScala
       else
         cluster.background(
           Using.resource(LocalNode.of(node).exchange.open(partition)) { in =>

@@ -87,7 +87,8 @@ private final class JobRun(
     val (reports, released) = runs.release(earlier, keepData)
     unused = released
     reports ++ publication.map { written =>
-      val figures = Accounts.of(written.tally, last, cluster.nodes)
+      val figures =
+        Accounts.of(written.tally, last, cluster.nodes, writing.fold(0L)(_.broadcastBytes))
       val why = "it writes the output"
       new StageReport(last.id.hex, s"$last", 1, why, 1, figures, seconds, size.orNull)
     }

@@ -47,6 +47,8 @@ private final class SparkWork[W, R](
   /** From the tasks that have finished. */
   def blockSizes: BlockSizeSample = sampledBlocks
 
+  def broadcastBytes: Long = stage.broadcastBytes
+
   /** The part of the runs of inputs, on all their nodes, that has ended. */
   def done: Double = inputsEnded.toDouble / math.max(1, inputsLaunched)
 
@@ -179,6 +181,7 @@ private final class SparkWork[W, R](
 
   private def report(task: Task[R], outcome: Outcome[R]): Unit = outcome.failure match {
     case None =>
+      stage.noteTaskOn(task.node)
       cpuNanos += outcome.cpuNanos
       sampledBlocks = sampledBlocks.plus(outcome.blockSizes)
       inputsTimed += outcome.results.size

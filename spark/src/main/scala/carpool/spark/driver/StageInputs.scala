@@ -3,7 +3,7 @@ package carpool.spark.driver
 import scala.jdk.CollectionConverters._
 
 import carpool.coding.{Layout, Member, Ownership}
-import carpool.pool.{Segment, StoredFile, Table}
+import carpool.pool.{DriverAddress, Segment, StoredFile, Table}
 import carpool.shuffle.tasks.Reruns
 import carpool.spark.columnar.Shares
 import carpool.spark.columnar.codebook.Codebook
@@ -70,6 +70,23 @@ private final class StageInputs(
     bound.rows.partitions.indices.map(BlockPartition.sourcesOf(bound.rows, _))
 
   val printout = new Printout(describe)
+
+  private var fetchedBytes = 0L
+
+  /** What executors have fetched of its broadcasts. */
+  def broadcastBytes: Long = fetchedBytes
+
+  /**
+   * A crew has one executor for all its nodes. The one on the driver's own machine fetches nothing
+   * across the link, except in a pool on one host, whose link is the loopback device.
+   */
+  def noteTaskOn(node: Int): Unit = {
+    val home = cluster.driver.home
+    if (!home.exists(own => own.id == node && !own.isOnLoopback)) {
+      val executor = if (home.isEmpty) DriverAddress.CREW else node
+      fetchedBytes += bound.broadcasts.map(_.ofTaskIn(executor)).sum
+    }
+  }
 
   def count: Int = reads.size
 

@@ -126,7 +126,13 @@ private final class StageRun(
   /** One job's share of what no job has been charged yet, so that a night's jobs add up. */
   def charge(payers: Int, sharers: Int): Option[StageReport] = shuffle.map { started =>
     val inLargeBlocks = mapping.fold(1.0)(_.blockSizes.ratio)
-    val total = Accounts.of(started.tally, stage, cluster.nodes, inLargeBlocks)
+    val total = Accounts.of(
+      started.tally,
+      stage,
+      cluster.nodes,
+      mapping.fold(0L)(_.broadcastBytes),
+      inLargeBlocks
+    )
     val share = Accounts.share(total, charged, payers)
     charged = charged.plus(share)
     val reason = coding.uncodedReason.orNull

@@ -7,6 +7,7 @@ import carpool.spark.Settings
 import carpool.spark.stream.PipeExec
 import carpool.spark.task._
 import carpool.spark.window.CompiledWindows
+import org.apache.spark.carpool.Internals
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.{
@@ -116,6 +117,7 @@ class Stage(
     val withValues = Subqueries.withJoinKeysInBroadcasts(plan.transformUp { case operator =>
       operator.transformExpressionsUp(values)
     })
+    val broadcasts = Seq.newBuilder[BroadcastCost]
     val bound = withValues.transformUp {
       case ChunkScan(snapshot, columns, output) =>
         val chunks = snapshot.chunks.map(binder.chunk)
@@ -128,6 +130,7 @@ class Stage(
         BlockScanExec(output, stage.schema, columns, partitions)
       case StageBroadcast(stage, mode, output) =>
         val blocks = plan.session.sparkContext.broadcast(binder.fetch(stage))
+        broadcasts += new BroadcastCost(Internals.sentBytes(blocks))
         RowsBroadcastExec(output, new RowsBroadcast(blocks, stage.schema, mode))
       case pipe @ PipeExec(script, _, _) =>
         pipe.copy(script = script.copy(files = script.files.from(binder.chunk)))
@@ -141,7 +144,7 @@ class Stage(
     }
     val keys = partitioning.map(Subqueries.inKeys(_)(values))
     val route = router(keys, sample.map(rowsOf))
-    Stage.Bound(Stage.withAnInput(settings.around(rows)), route, hotKeys)
+    Stage.Bound(Stage.withAnInput(settings.around(rows)), route, hotKeys, broadcasts.result())
   }
 
   private def router(keys: Option[Partitioning], samples: Option[Array[InternalRow]]): Router =
@@ -164,7 +167,12 @@ object Stage {
    *
    * @param hotKeys for each of its [[SkewedJoins]], the hashes of the keys that are split
    */
-  final case class Bound(rows: RDD[InternalRow], router: Router, hotKeys: Seq[Seq[Int]] = Nil)
+  final case class Bound(
+      rows: RDD[InternalRow],
+      router: Router,
+      hotKeys: Seq[Seq[Int]] = Nil,
+      broadcasts: Seq[BroadcastCost] = Nil
+  )
 
   /** A stage needs one, if only to write its empty output. */
   def withAnInput(rows: RDD[InternalRow]): RDD[InternalRow] =

@@ -11,11 +11,13 @@ import scala.jdk.CollectionConverters._
 import carpool.link.Digest
 import carpool.pool._
 import carpool.pool.security.Redactor
+import carpool.spark.plan.BroadcastCost
 import carpool.spark.plan.Snapshot
 import carpool.spark.shipped.Request._
 import carpool.spark.stream.ShippedFiles
 import carpool.spark.task.BlockSource
 import com.google.common.cache.CacheBuilder
+import org.apache.spark.carpool.Internals
 import org.apache.spark.carpool.PackedValue
 import org.apache.spark.sql.SparkSession
 
@@ -37,6 +39,7 @@ final class Desk(
   private val stages = new ConcurrentHashMap[Long, ShippedStage]
   private val localData = new LocalData(Desk.MostHeldBytes)
   private val stowed = TrieMap.empty[Digest, BlockSource]
+  private val stowedSizes = TrieMap.empty[Digest, Long]
   private val written = mutable.SortedMap.empty[String, (ShippedStage, Seq[StoredFile])]
   private val said = mutable.LinkedHashSet.empty[String]
   private val read = mutable.Map.empty[String, Seq[String]]
@@ -56,7 +59,10 @@ final class Desk(
       host.claim(stage)
     case Run(number) => done(stages.get(number))(host.run(_, cancelled))
     case Stretch(number, from) => host.stretch(stages.get(number), from)
-    case Stow(bytes) => stowed(Digest.of(bytes)) = host.stow(bytes)
+    case Stow(bytes) =>
+      val digest = Digest.of(bytes)
+      stowedSizes(digest) = bytes.length
+      stowed(digest) = host.stow(bytes)
     case Publish(number, name) =>
       val stage = stages.get(number)
       val published = done(stage)(host.publish(_, cancelled))
@@ -111,6 +117,13 @@ final class Desk(
       case Value.Enclosed(bytes) => once("value", bytes)(sc.broadcast(PackedValue.enclosing(bytes)))
       case Value.Stowed(all) => once(s"$all")(sc.broadcast(new PackedValue(all.map(stowed))))
     }
+    val costs = spec.broadcasts.zip(values).map { case (value, broadcast) =>
+      val stowedBytes = value match {
+        case Value.Stowed(all) => all.map(stowedSizes).sum
+        case _ => 0L
+      }
+      once(s"cost ${broadcast.id}")(new BroadcastCost(Internals.sentBytes(broadcast) + stowedBytes))
+    }
     val listing = spec.addedFiles.toSeq.sortBy(_._1).flatMap { case (name, value) =>
       (name +: value.digests.map(_.hex)).map(_.getBytes)
     }
@@ -134,7 +147,16 @@ final class Desk(
       addedFiles = Map.empty
     )
     session.withActive(
-      new ShippedStage(sc, rest, packed, tables, earlier, Cargo(workspace, values), saltOf(spec))
+      new ShippedStage(
+        sc,
+        rest,
+        packed,
+        tables,
+        earlier,
+        Cargo(workspace, values),
+        costs,
+        saltOf(spec)
+      )
     )
   }
 

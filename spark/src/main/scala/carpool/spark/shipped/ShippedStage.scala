@@ -27,6 +27,7 @@ final class ShippedStage(
     tables: Seq[Snapshot],
     earlier: Map[Long, Stage],
     cargo: Cargo,
+    broadcasts: Seq[BroadcastCost],
     salt: String
 ) extends Stage(
       ShippedStage.outline(spec, tables, spec.earlier.map(earlier)),
@@ -70,7 +71,11 @@ final class ShippedStage(
     val (packedRouter, needed) = (packed.router, cargo)
     val router =
       Router.Deferred(partitions, () => needed.unpacker(Map.empty)[Router](packedRouter.get))
-    Stage.Bound(new ShippedRDD(sc, packed.code, spec.labels, cargo, reported, inputs), router)
+    Stage.Bound(
+      new ShippedRDD(sc, packed.code, spec.labels, cargo, reported, inputs),
+      router,
+      broadcasts = broadcasts
+    )
   }
 
   /**

@@ -123,6 +123,53 @@ class TransportGuardTest {
       assertThat(heard.get).isZero
     }
 
+  @Test
+  def anAnswerThatTricklesInIsAwaitedAndOneThatStopsIsNot(): Unit =
+    Using.resource(serve(new AuthServerBootstrap(conf, keys))) { server =>
+      val impatient = new TransportConf(
+        "rpc",
+        new MapConfigProvider(
+          (carpool.spark.Settings.Local + ("spark.rpc.io.connectionTimeout" -> "3s")).asJava
+        )
+      )
+      def callThrough(relayAnswer: (Array[Byte], Socket) => Unit) = Using.Manager { use =>
+        val port = use(new ServerSocket(0, 1, InetAddress.getLoopbackAddress))
+        val bootstrap: TransportClientBootstrap = new AuthClientBootstrap(conf, "application", keys)
+        val clients = use(
+          new TransportContext(impatient, new NoOpRpcHandler)
+            .createClientFactory(java.util.List.of(bootstrap))
+        )
+        val member = use(new Socket("127.0.0.1", server.getPort))
+        new Thread(() =>
+          Try {
+            val caller = port.accept()
+            new Thread(() => Try(caller.getInputStream.transferTo(member.getOutputStream))).start()
+            caller.getOutputStream.write(readFrame(member))
+            val length = member.getInputStream.readNBytes(8)
+            relayAnswer(
+              length ++ member.getInputStream.readNBytes(ByteBuffer.wrap(length).getLong.toInt - 8),
+              caller
+            )
+          }
+        ).start()
+        clients
+          .createClient("127.0.0.1", port.getLocalPort)
+          .sendRpcSync(ByteBuffer.allocate(7), 100000)
+          .getInt
+      }
+
+      val trickled = callThrough { (answer, caller) =>
+        answer.foreach { byte =>
+          Thread.sleep(7000 / answer.length)
+          caller.getOutputStream.write(byte)
+        }
+      }
+      val stopped = callThrough((answer, caller) => caller.getOutputStream.write(answer.init))
+
+      assertThat(trickled.get).isEqualTo(7)
+      assertThat(stopped.failed.get).hasStackTraceContaining("closed")
+    }
+
   private def whenDialled(stranger: Socket => Unit): Unit =
     Using.resource(new ServerSocket(0, 1, InetAddress.getLoopbackAddress)) { port =>
       val called = CompletableFuture.supplyAsync(() => Try(call(port.getLocalPort, 1)))

@@ -25,4 +25,12 @@ public final class Parcels {
         GROUP BY 1"""
         .formatted(table);
   }
+
+  /** It broadcasts about 3 MB, and shuffles next to nothing else. */
+  public static String broadcastJoin(String table) {
+    return """
+        SELECT /*+ BROADCAST(few) */ count(*) AS scans, max(few.seal - many.seal) AS gap
+        FROM %1$s many JOIN (SELECT * FROM %1$s WHERE id %% 3 = 0 AND id < 1200000) few ON many.id = few.id + 1"""
+        .formatted(table);
+  }
 }

@@ -206,7 +206,8 @@ public final class OutputCommitter implements TaskScheduler.Listener<Part> {
     pairs.add(held.holders.get(0), target, held.part.bytes());
     List<Integer> ends = List.of(target, held.holders.get(0));
     pod.transferLimiter()
-        .copy(() -> pod.await(ends, copier.copy(target, held.part, held.holders)))
+        .copy(
+            held.part.bytes(), () -> pod.await(ends, copier.copy(target, held.part, held.holders)))
         .handle(
             (wireBytes, failure) -> {
               if (failure == null) {

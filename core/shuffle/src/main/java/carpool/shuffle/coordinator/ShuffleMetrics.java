@@ -3,10 +3,12 @@ package carpool.shuffle.coordinator;
 import carpool.link.Meter;
 import carpool.shuffle.protocol.FetchResult;
 import carpool.shuffle.protocol.FrameCounts;
+import carpool.shuffle.protocol.StageCost;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.ToLongFunction;
 
 /** What a stage has cost so far, in the figures of the design. Read it on the loop. */
 public final class ShuffleMetrics {
@@ -39,6 +41,21 @@ public final class ShuffleMetrics {
   /** The part of {@link #computedBytes} that multicast would have saved. */
   public long computedExtraCopyBytes;
 
+  private ShuffleMetrics earlier;
+
+  /** What the nodes say that they sent for earlier drivers. The other figures are this driver's. */
+  public ShuffleMetrics earlier() {
+    if (earlier == null) {
+      earlier = new ShuffleMetrics();
+    }
+    return earlier;
+  }
+
+  /** A figure for this driver and the earlier ones together. */
+  public long total(ToLongFunction<ShuffleMetrics> figure) {
+    return figure.applyAsLong(this) + figure.applyAsLong(earlier());
+  }
+
   void add(FrameCounts sent) {
     frameBytes += sent.getWireBytes();
     frameHeaderBytes += sent.getHeaderBytes();
@@ -49,6 +66,24 @@ public final class ShuffleMetrics {
     pullBytes += fetched.getWireBytes();
     pulls += fetched.getPulls();
     repairPulls += fetched.getRepairs();
+  }
+
+  void add(StageCost cost, boolean hasMulticast) {
+    add(cost.getSent());
+    add(cost.getFetched());
+    long computed = hasMulticast ? cost.getComputedBytes() : cost.getComputedUnicastBytes();
+    computedBytes += computed;
+    computedExtraCopyBytes += computed - cost.getComputedBytes();
+  }
+
+  /**
+   * The part of the stage whose bytes are in these figures. It is less than 1 if rows were reused
+   * that an earlier run was charged for, or whose senders have been restarted since. A gain is true
+   * only if it compares the same part of the uncoded load.
+   */
+  public double countedPart() {
+    long countedOnce = total(it -> it.computedBytes - it.computedExtraCopyBytes);
+    return mapsReused == 0 || theoryBytes == 0 ? 1 : Math.min(1, countedOnce / theoryBytes);
   }
 
   public long measuredBytes() {

@@ -8,10 +8,11 @@ import carpool.shuffle.protocol.FinishRound;
 import carpool.shuffle.protocol.ListStage;
 import carpool.shuffle.protocol.MapReport;
 import carpool.shuffle.protocol.Messages;
-import carpool.shuffle.protocol.RoundFinished;
 import carpool.shuffle.protocol.SendRound;
 import carpool.shuffle.protocol.ShuffleRequest;
+import carpool.shuffle.protocol.StageCost;
 import carpool.shuffle.protocol.StageListing;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
@@ -25,6 +26,7 @@ import java.util.function.IntFunction;
 /**
  * Asks the nodes what earlier attempts left of a stage. Nodes go on sending a round after its
  * driver has died, so such a round is first seen to its end. Its rows then need not be sent again.
+ * The nodes also say what they sent for earlier drivers, which is added to the stage's figures.
  */
 final class StageRecovery {
   private static final int LARGE_PAGE_BYTES = 32 << 10;
@@ -35,6 +37,7 @@ final class StageRecovery {
   private final BiConsumer<Integer, MapReport> onOutput;
   private final Set<Long> unfinishedRounds = new TreeSet<>();
   private final SortedMap<Integer, Eviction> evictions = new TreeMap<>();
+  private final List<StageCost> earlierCosts = new ArrayList<>();
   private EarlierDeliveries deliveries;
   private CompletableFuture<Void> lastTurn = CompletableFuture.completedFuture(null);
 
@@ -58,7 +61,11 @@ final class StageRecovery {
                     ? CompletableFuture.completedFuture(null)
                     : all(unfinishedRounds.stream().map(this::finish).toList())
                         .thenCompose(finished -> listAll()))
-        .thenApply(ignored -> deliveries);
+        .thenApply(
+            ignored -> {
+              earlierCosts.forEach(cost -> metrics.earlier().add(cost, pod.hasMulticast()));
+              return deliveries;
+            });
   }
 
   /** By node. For after {@link #run}. */
@@ -68,12 +75,16 @@ final class StageRecovery {
 
   private CompletableFuture<Void> listAll() {
     deliveries = new EarlierDeliveries();
+    earlierCosts.clear();
     return onEveryNode(node -> list(node, 0));
   }
 
   private CompletableFuture<Void> list(int node, int firstInput) {
     ListStage.Builder list =
-        ListStage.newBuilder().setStage(Messages.bytes(stage)).setFirstInput(firstInput);
+        ListStage.newBuilder()
+            .setStage(Messages.bytes(stage))
+            .setFirstInput(firstInput)
+            .setEpoch(pod.epoch());
     return call(node, Messages.request().setListStage(list))
         .thenCompose(this::inItsTurn)
         .thenCompose(
@@ -84,6 +95,7 @@ final class StageRecovery {
               if (page.hasEviction()) {
                 evictions.put(node, page.getEviction());
               }
+              earlierCosts.addAll(page.getEarlierCostsList());
               unfinishedRounds.addAll(page.getUnfinishedRoundsList());
               return page.getNextInput() > firstInput
                   ? list(node, page.getNextInput())
@@ -108,12 +120,7 @@ final class StageRecovery {
         FinishRound.newBuilder().setRound(round).setUnitBytes(Long.MAX_VALUE);
     return onEveryNode(node -> call(node, await))
         .thenCompose(
-            sent ->
-                onEveryNode(
-                    node ->
-                        call(node, Messages.request().setFinishRound(finish))
-                            .thenApply(answer -> Messages.parse(RoundFinished.parser(), answer))
-                            .thenAccept(finished -> metrics.add(finished.getRepairs()))));
+            sent -> onEveryNode(node -> call(node, Messages.request().setFinishRound(finish))));
   }
 
   private CompletableFuture<byte[]> call(int node, ShuffleRequest.Builder request) {

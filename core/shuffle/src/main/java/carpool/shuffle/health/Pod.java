@@ -86,7 +86,7 @@ public final class Pod {
   private final ExecutorHeaps heaps = new ExecutorHeaps();
   private final CoreUse cores = new CoreUse(this);
   private final PassQueue passQueue = new PassQueue();
-  private final TransferLimiter transferLimiter = new TransferLimiter();
+  private final TransferLimiter transferLimiter = new TransferLimiter(() -> loop().nowMillis());
   private final PendingTransfers transfers = new PendingTransfers();
   private final SlowNodeDetector slowNodes = new SlowNodeDetector(this, transfers);
   private List<Integer> excludedMembers = List.of();
@@ -213,6 +213,10 @@ public final class Pod {
     return loop;
   }
 
+  public long epoch() {
+    return epoch;
+  }
+
   public long newId() {
     return random.nextLong();
   }
@@ -335,9 +339,15 @@ public final class Pod {
       return CompletableFuture.completedFuture(null);
     }
     return CompletableFuture.allOf(
-        Stream.concat(Stream.of(complainant), suspects.stream())
-            .map(node -> states.get(node).reachability.examine())
-            .toArray(CompletableFuture<?>[]::new));
+            Stream.concat(Stream.of(complainant), suspects.stream())
+                .map(node -> states.get(node).reachability.examine())
+                .toArray(CompletableFuture<?>[]::new))
+        .thenRun(
+            () -> {
+              if (suspects.stream().allMatch(this::isReachable)) {
+                transferLimiter.noteCongestion();
+              }
+            });
   }
 
   /**

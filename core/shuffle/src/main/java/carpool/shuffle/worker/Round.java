@@ -30,6 +30,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,6 +62,7 @@ final class Round {
   private final int node;
   private final OpenRound spec;
   private final StageStore store;
+  private final StageCosts.Tally costs;
   private final Executor shortlyAfter;
   private final OpenFiles files = new OpenFiles();
   private final List<RoundMember> members = new ArrayList<>();
@@ -81,11 +84,13 @@ final class Round {
       PassBuffers buffers,
       Frames link,
       Meter traffic,
+      StageCosts.Tally costs,
       Executor shortlyAfter)
       throws IOException {
     this.node = node;
     this.spec = spec;
     this.store = store;
+    this.costs = costs;
     this.shortlyAfter = shortlyAfter;
     this.buffers = buffers;
     this.passes = new Passes(spec.getParticipantsList(), files);
@@ -114,6 +119,7 @@ final class Round {
       opening =
           sender
               .sendSizes()
+              .whenComplete(onSuccess(opened -> costs.add(opened.getSent())))
               .thenApply(
                   opened ->
                       opened.toBuilder()
@@ -151,6 +157,7 @@ final class Round {
                       () -> owner().map(RoundMember::listedBytes).orElse(0L),
                       request.getListedBytes())
                   .thenCompose(ignored -> sender.sendSpans(each, pass))
+                  .whenComplete(onSuccess(costs::add))
                   .whenComplete((sent, failure) -> files.close()));
     }
     if (request.getSendersCount() > 0) {
@@ -223,7 +230,12 @@ final class Round {
                         ignored ->
                             new UnitRepairer(node, spec, owner().get(), store, pulls)
                                 .run(pass, excluded))
+                    .whenComplete(onSuccess(finished -> costs.add(finished.getRepairs(), 0)))
                     .whenComplete((finished, failure) -> files.close()));
+  }
+
+  private static <T> BiConsumer<T, Throwable> onSuccess(Consumer<T> action) {
+    return (result, failure) -> Optional.ofNullable(result).ifPresent(action);
   }
 
   /** Whether frames of it may have been sent whose bundles the inbox does not list yet. */

@@ -43,6 +43,7 @@ import carpool.shuffle.protocol.RoundOpened;
 import carpool.shuffle.protocol.ShuffleRequest;
 import carpool.shuffle.protocol.StageListing;
 import carpool.shuffle.protocol.SweepStages;
+import carpool.shuffle.protocol.WantedBundle;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import java.io.Closeable;
@@ -281,13 +282,20 @@ public final class ShuffleWorker implements CallHandler, FrameHandler, Closeable
             .toList();
     return StageLister.page(store, Messages.unsigned(request.getFirstInput()))
         .addAllUnfinishedRounds(unfinished)
+        .addAllEarlierCosts(
+            request.getFirstInput() == 0 ? store.costs().before(request.getEpoch()) : List.of())
         .build();
   }
 
   private CompletableFuture<RoundOpened> open(OpenRound request) throws IOException {
     Meter meter = request.getForReplicaWriters() ? traffic.twinFrames : traffic.frames;
     StageStore store = stage(request.getStage());
-    Round round = new Round(self, request, store, buffers, frames, meter, shortlyAfter);
+    // An output's second copy is no part of the shuffle.
+    StageCosts.Tally costs =
+        request.getForReplicaWriters()
+            ? new StageCosts.Tally()
+            : store.costs().of(latestEpoch.get());
+    Round round = new Round(self, request, store, buffers, frames, meter, costs, shortlyAfter);
     return rounds.add(request.getRound(), round).open();
   }
 
@@ -320,7 +328,18 @@ public final class ShuffleWorker implements CallHandler, FrameHandler, Closeable
     BooleanSupplier isSuperseded = () -> epoch > 0 && latestEpoch.get() > epoch;
     StageStore store = stage(request.getStage());
     store.inbox().recreateIfDeleted();
-    return new BundleFetcher(request, store, pulls, isSuperseded).run();
+    long dueBytes =
+        request.getWantedList().stream()
+            .filter(bundle -> !bundle.getWasPushed())
+            .mapToLong(WantedBundle::getLength)
+            .sum();
+    return new BundleFetcher(request, store, pulls, isSuperseded)
+        .run()
+        .thenApply(
+            fetched -> {
+              store.costs().of(epoch).add(fetched, Math.min(dueBytes, fetched.getWireBytes()));
+              return fetched;
+            });
   }
 
   /** Reads as this node's own tasks do, so every byte is verified. */

@@ -34,6 +34,7 @@ final class StageStore implements Closeable {
   private final DiskBudget budget;
   private final PieceBudget.Account heap;
   private final Inbox inbox;
+  private final StageCosts costs = new StageCosts();
 
   /** By input, newest first. There is more than one only if the map is not deterministic. */
   private final Map<Integer, List<MapOutput>> outputs = new TreeMap<>();
@@ -80,6 +81,10 @@ final class StageStore implements Closeable {
 
   Path folder() {
     return folder;
+  }
+
+  StageCosts costs() {
+    return costs;
   }
 
   Inbox inbox() {

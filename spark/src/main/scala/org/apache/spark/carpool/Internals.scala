@@ -8,11 +8,13 @@ import scala.reflect.ClassTag
 
 import carpool.spark.shipped.Update
 import org.apache.commons.lang3.reflect.FieldUtils
+import org.apache.spark.broadcast.Broadcast
 import org.apache.spark.internal.config.MAX_RESULT_SIZE
 import org.apache.spark.partial.{ApproximateEvaluator, PartialResult}
 import org.apache.spark.rdd.{EmptyRDD, ParallelCollectionRDD, RDD}
 import org.apache.spark.scheduler.JobWaiter
 import org.apache.spark.scheduler.carpool.CancellingScheduler
+import org.apache.spark.storage.BroadcastBlockId
 import org.apache.spark.storage.{RDDBlockId, StorageLevel}
 import org.apache.spark.util.{AccumulatorContext, AccumulatorV2, CallSite, Utils}
 import org.apache.spark.{SparkConf, SparkContext, SparkEnv, TaskContext}
@@ -80,6 +82,17 @@ object Internals {
     Some(sc.conf.get(MAX_RESULT_SIZE)).filter(_ > 0).getOrElse(Long.MaxValue)
 
   def classTagOf[T](rdd: RDD[T]): ClassTag[T] = rdd.elementClassTag
+
+  /** What an executor fetches of a broadcast that this process has made, as it is compressed. */
+  def sentBytes(broadcast: Broadcast[_]): Long = Iterator
+    .from(0)
+    .map(piece =>
+      SparkEnv.get.blockManager.getStatus(BroadcastBlockId(broadcast.id, s"piece$piece"))
+    )
+    .takeWhile(_.nonEmpty)
+    .flatten
+    .map(status => status.memSize.max(status.diskSize))
+    .sum
 
   /**
    * For work that a later attempt, or the reference, may leave out. The RDDs and broadcasts after it

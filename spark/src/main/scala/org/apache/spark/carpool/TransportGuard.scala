@@ -181,6 +181,7 @@ object TransportGuard {
       context.write(message, done)
       if (firstWhenAnswered.exists(_ ne context.pipeline.first)) {
         context.pipeline.addFirst(new FirstCiphertext)
+        context.pipeline.addFirst(new SignsOfLife)
         context.pipeline.remove(this)
       }
     }
