@@ -1,11 +1,15 @@
-# Open: A job that coalesces its partitions sends nine times its computed load, with no failure
+# A job that coalesced its partitions sent nine times its computed load
 
-**How it shows.** On 40 nodes at r=4, a `GROUP BY` sends 5.9 MB. Add `/*+ COALESCE(4) */`, to get fewer files. The computed load is still 5.6 MB, but 52.2 MB are shuffled, and the kernel counts 56. Of those, 46.3 MB are pulls, four times all the stage's rows. Headers, acknowledgements and calls are under 1 MB, and nothing is repaired. `auto` does the same. On four nodes, `COALESCE(1)` at r=3 gives 3.3x. The machine's load plays no part.
+**How it showed.** On 40 nodes at r=4, a `GROUP BY` with `/*+ COALESCE(4) */` shuffled 52.2 MB for a computed load of 5.6.
 
-**Cause.** `PartitionAssignment.choose` (core/shuffle/src/main/java/carpool/shuffle/coordinator/PartitionAssignment.java) deals partitions to all nodes, whoever will read them. Each coalesced task then runs on one node, and `SparkWork.supply` (spark/src/main/scala/carpool/spark/driver/SparkWork.scala) pulls its partitions again, uncoded. It pulls whole shares, and a share's partitions belong to all four tasks, so each fetches nearly everything. `Deliveries.deliver` adds nothing to the computed load.
+**Cause.** Partitions were dealt to all nodes, whoever would read them. Each coalesced task then pulled its partitions again, uncoded and in whole shares.
 
-**State.** Open. No fix has been tried yet, so none has failed or cost anything.
+**Fix.** Before a stage starts, `StageReaders` collects the stages that will read it, in all jobs, and the stages that those read with it. `Destinations` gives the partitions that one task reads the same owner, and shares are cut to match. An SQL plan's reads are foreseen (`PartitionsRead`), and a program's are known exactly. A wrong forecast could cost only bytes. The same job now shuffles 8.0 MB for a computed 7.7.
 
-**For users.** `COALESCE` after a shuffle sends its rows again, up to nine times the load. Set the number of partitions instead.
+A cartesian product cannot send each row once unless one node does all the work. Its tasks now all run where its larger side is, and the computed load has one copy of the smaller side for each node that needs it. The same is counted where a program coalesces partitions that an earlier action has placed. Rows that merely come along in a share are not counted, so [that case can still break P6](bug-coalesce-after-an-action-fetches-shares-again.md).
 
-**Test.** `known-bugs/run coalesce-sends-the-shuffle-again` is expected to fail. [Its folder](../known-bugs/coalesce-sends-the-shuffle-again/README.md) has the full description.
+**Test.** `SharesTest.coalescedPartitionsAreSentOnceAlthoughAnotherJobReadsThemOneByOne` and `aCartesianProductCopiesOnlyItsSmallerSideAndCountsThatInItsLoad`; `DestinationsTest`.
+
+**Failed attempts.** None.
+
+**Cost.** Few owners code less well than many: the load above rose from 5.6 to 7.7 MB. A job that coalesces no longer shares a scan. Another job that has exactly the same stage runs its reducers on the same few nodes, and if it is rerun alone it may map again, because its shares are then cut otherwise. A cache of up to 2,048 partitions has no merged shares.

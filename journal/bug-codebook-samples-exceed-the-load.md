@@ -1,11 +1,13 @@
-# Open: A codebook's sample doubles the bytes of a middling shuffle, and the report leaves it out
+# A codebook's sample doubled the bytes of a middling shuffle, and the report left it out
 
-**How it shows.** Six nodes have been paired by any mirrored load. A window over 1.1M rows at r=3 sends about its computed load. Over 1.3M rows the computed load is 2.9 MB and the report says 3.0. But the kernel counts 5.4 MB, after 0.8 MB is taken off for Spark and ZooKeeper. The excess is rows that executors send to the driver's port, uncoded. The driver then logs "has no codebook", so they bought nothing.
+**How it showed.** On six paired nodes, a window over 1.3M rows had a computed load of 2.9 MB, and the report said 3.0. The kernel counted 5.4 MB.
 
-**Cause.** `Codebooks.train` (spark/src/main/scala/carpool/spark/driver/Codebooks.scala) takes 256 kB from each of 16 inputs as task results, whenever `BlockSizes.codebookPays` sees pairs and 200,000 rows a node. That test counts rows before most filters, and ignores r and the stage's bytes. Neither the computed nor the measured figure has the sample. It is bounded by 4 MB, so large shuffles keep P6.
+**Cause.** `Codebooks.train` brought the driver up to 4 MB of blocks whenever the table had 200,000 rows for each node. That test ignored most filters, the rows' size and what coding saves. Nothing counted the sample or the codebook's copies.
 
-**State.** Open. No fix has been tried yet, so none has failed or cost anything.
+**Fix.** The sampled inputs first report only how large their first blocks are. From that `CodebookBudget` estimates the load at the table's highest r, leaving out the largest input. The sample is taken only if it is at most a tenth of that load, and the codebook is kept only if eight copies for each node are at most a fifth. Neither the run's r nor the nodes that are up play a part, so maps are still reused. The sample and every copy of the codebook are now in the measured bytes. The samples of a sort and of `SKEW` are stages of their own, and were measured already. The kernel now counts 2.7 MB for the same job.
 
-**For users.** A codebook's sample can double a shuffle of a few MB, and is not in the report. It matters little for large shuffles.
+**Test.** `LinkBytesTest.aMiddlingShuffleOnAPodWithPairsSendsNoSampleForACodebook`, and `CodebookBudgetTest`. `CodebookTest`'s table is too small to afford a codebook, so its driver is started with `-Dcarpool.codebook.unbudgeted=true`.
 
-**Test.** `known-bugs/run codebook-samples-exceed-the-load` is expected to fail. [Its folder](../known-bugs/codebook-samples-exceed-the-load/README.md) has the full description.
+**Failed attempts.** None.
+
+**Cost.** Sixteen inputs are begun once more before such a stage starts. A stage whose load is under about 40 MB has no codebook, and so up to a quarter more bytes of rows. `carpool plan` still assumes one from 200,000 rows a node.

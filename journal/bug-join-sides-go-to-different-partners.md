@@ -1,11 +1,13 @@
-# Open: At r=2 the two sides of a join go to different partners, so one side is sent again uncoded
+# At r=2 the two sides of a join went to different partners, so one side was sent again
 
-**How it shows.** Join two mirrored tables on eight nodes. At r=4 the job sends 12.0 MB. At r=2 its computed load is the same 11.8 MB, but it sends 34.2, by the report and by the kernel. Of those, 22.2 MB are pulls: the whole smaller side. Headers and calls are 0.2 MB, and nothing is repaired. With a table of three copies on one side it sends 2.0x. `auto` chooses r=2 too: on 51 nodes the night's job 12 then sent 1.85x. The machine's load plays no part.
+**How it showed.** A join of two mirrored tables on eight nodes sent 34.2 MB at r=2, for a computed load of 11.8. With a table of three copies on one side it sent twice its load.
 
-**Cause.** At r=2 only one partner of each pair receives. `MapperChoice.chooseRestingPartners` (core/shuffle/src/main/java/carpool/shuffle/coordinator/) picks it by the parity of the stage's priority, and says that this gives a job's stages the same nodes. But `NightPlan.priorities` (spark/src/main/scala/carpool/spark/driver/NightPlan.scala) numbers stages consecutively, so a join's sides get opposite partners. For a table that is not mirrored, `Pushes.sharesByHolder` leaves half the partitions on the resting partners. `SparkWork.supply` then pulls them, outside the computed load.
+**Cause.** At r=2 only one partner of each pair receives, and `MapperChoice` chose it by the parity of the stage's priority, which differs between a join's sides. A table that is not mirrored sent half its partitions to the other partner.
 
-**State.** Open. No fix has been tried yet, so none has failed or cost anything.
+**Fix.** Stages that a task reads together, in any job, share one `JoinedStages`. Where only one partner receives, it is the first that is live, for all of them. A joined stage whose partners cannot both listen sends all of a pair's partitions to that partner too, which also covers two such stages whose shares differ in size. A node that was away when the first side was dealt gets nothing of the second. One that is lost between the two still has its partitions fetched again, as after any failure. The two joins now send 1.01 times their load.
 
-**For users.** At r=2 a join of mirrored tables sends one side again. Give `--coding 4`.
+**Test.** `SharesTest.theSidesOfAJoinGoToTheSamePartners`. `OwnersTest` runs such stages under simulated faults.
 
-**Test.** `known-bugs/run join-sides-go-to-different-partners` is expected to fail. [Its folder](../known-bugs/join-sides-go-to-different-partners/README.md) has the full description.
+**Failed attempts.** None.
+
+**Cost.** On a pod with pairs, a join is reduced by half of the nodes unless both sides reach both partners, as mirrored tables at r=4 and uncoded stages do. All such joins use the same half. A table that is not mirrored then codes less well.

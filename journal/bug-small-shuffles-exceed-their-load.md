@@ -1,11 +1,31 @@
-# Open: Small shuffles send twice their computed load or more, and the documents exempt them
+# Open: Small shuffles send more than 1.5 times their computed load
 
-**How it shows.** On 40 nodes, a `GROUP BY` of 24 groups computes 109 kB and sends 223: headers 21, acknowledgements 13, and the driver's calls and map reports 80. At r=4, 600 groups compute 274 kB and send 595: headers and size lists 167, acknowledgements 49, calls 104. Nothing is repaired or pulled, padding is in the computed load, and the kernel agrees on the frames. The night's job 40 gives 4.8x, and 3.0x on four nodes. Load on the machine plays no part.
+**How it showed.** On 40 nodes, a `GROUP BY` of 24 groups computed 109 kB and sent 223. At r=4, 600 groups computed 274 kB and sent 595.
 
-**Cause.** Every stage, even an empty one, calls every node to list, open, send, finish, confirm and close (`StageRecovery.run` and `RoundCoordinator.run`, in core/shuffle/src/main/java/carpool/shuffle/coordinator). Every mapper sends every owner something. `CodingRules.cheapest` never tests r=1 against P6.
+**Cause.** Every stage called every node to list, open, send, finish, confirm and close, and every mapper sent every owner something.
 
-**State.** Open. No fix has been tried yet, so none has failed or cost anything.
+**What was done.** A stage chooses no owners while it is still small. If it ends small, one node fetches all of it, with no round. `FixedCosts.maxGatheredBytes` allows that only where the usual way would break P6 and would send more bytes in all, so the computed load never grows by waste.
 
-**For users.** Shuffles under 1 MB can send several times their load. There is no way to avoid it.
+The first attempt sent 197 kB for the 24 groups, of which 113 were handshakes: pods of 34 to 48 nodes opened a connection between every two nodes, and then closed them as too many. A daemon now keeps 48.
 
-**Test.** `known-bugs/run small-shuffles-exceed-their-load` is expected to fail. [Its folder](../known-bugs/small-shuffles-exceed-their-load/README.md) has the full description.
+| On 40 nodes | Computed | Sent | Ratio | Sent before |
+|---|--:|--:|--:|--:|
+| 24 groups | 59 kB | 96 kB | 1.6 | 223 kB |
+| 100 groups | 145 kB | 183 kB | 1.3 | |
+| 600 groups at r=4 | 489 kB | 562 kB | 1.1 | 595 kB |
+
+**What is left.** The floor is about 0.9 kB for each node: a call that lists what earlier attempts left, a call that fetches the rows, and the maps' reports. That was 37 kB on 40 nodes, so P6 holds there from a load of about 75 kB. On 10 nodes it was 5 kB. A pod of over 48 nodes also pays 2.9 kB a node for handshakes. No design can meet a ratio for every size, since a map must at least report that it has no rows, but rows that rode in the tasks' results would lower the floor further. That was not built.
+
+These stages are not gathered, and keep the old fixed costs:
+
+- the sides of a join, neither of which knows how large the other will be;
+- `REPARTITION`, RDDs and streaming jobs, which may spread few rows because each takes long;
+- shared scans, and stages of over 2,048 inputs;
+- all stages in a pod of up to eight nodes, where the fixed costs are some tens of kilobytes;
+- a stage at a forced r that breaks P6 but still sends less than it would uncoded. Its report warns if it sent over 1 MB.
+
+**Cost.** A small stage sends nothing until all its maps are done, and one node reduces it. Daemons keep up to 16 more idle connections.
+
+**For users.** A shuffle of under 2 kB a node, or a join or repartition of under about 1 MB, can send several times its load.
+
+**Test.** `OwnersTest` and `FixedCostsTest` cover what was fixed. `known-bugs/run small-shuffles-exceed-their-load` is expected to fail. [Its folder](../known-bugs/small-shuffles-exceed-their-load/README.md) has the description.

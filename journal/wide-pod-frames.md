@@ -113,5 +113,5 @@ Receive offload was not tried. It joins datagrams that have the same addresses, 
 
 ## Connections
 
-A daemon keeps at most 32 idle connections. Once it has had more, it closes each after 20 idle seconds (`Connections`). Closing them in every pod would make each small stage of a small pod pay for new handshakes.
+A daemon keeps at most 48 idle connections. Once it has had more, it closes each after 20 idle seconds (`Connections`). Closing them in every pod would make each small stage of a small pod pay for new handshakes.
 Connections with calls outstanding are not counted: the callers bound those.

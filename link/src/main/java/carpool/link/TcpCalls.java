@@ -14,8 +14,11 @@ import java.util.function.IntFunction;
 
 /** Calls across the link, to the {@link CallServer#tcp} of any node. */
 public final class TcpCalls implements Calls, Closeable {
-  /** Enough for every node of a small pod, which then keeps all its connections. */
-  private static final Connections.Limits BETWEEN_NODES = new Connections.Limits(32, 20_000);
+  /** A pod of up to so many nodes keeps a connection between every two. */
+  public static final int MAX_MESHED_NODES = 48;
+
+  private static final Connections.Limits BETWEEN_NODES =
+      new Connections.Limits(MAX_MESHED_NODES, 20_000);
 
   private final SslContext tls;
   private final InetSocketAddress local;

@@ -36,6 +36,8 @@ class CodebookTest {
     // The reducers of the larger shares read them after they are divided, and the others as they
     // are.
     pool.export("CARPOOL_EXECUTOR_OPTS", "-Dcarpool.share.bytes=500000");
+    // A table that could afford a codebook's sample would take too long to make and to check.
+    pool.export("CARPOOL_DRIVER_OPTS", "-Dcarpool.codebook.unbudgeted=true");
     pool.up("--nodes", "2,4,0");
     Path table = pool.oracle().makeTable("scans", SCANS);
     pool.carpool("load", "--code", "mirrored", "scans", table).succeeds();

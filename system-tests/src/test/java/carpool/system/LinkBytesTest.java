@@ -11,11 +11,15 @@ import carpool.system.harness.TestPool;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** P6, and what coding saves: by the report, and by the kernel's meter. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class LinkBytesTest {
   private static final int ROWS = 8_000_000;
 
@@ -79,6 +83,22 @@ class LinkBytesTest {
     long sent = pool.linkBytesOf(() -> pool.carpool("run", job).succeeds());
 
     assertThat((double) sent / pool.report().figure("shuffle_bytes")).isBetween(0.9, 1.25);
+  }
+
+  /** It runs last, because a mirrored table makes the pod deal all its partitions to pairs. */
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void aMiddlingShuffleOnAPodWithPairsSendsNoSampleForACodebook() {
+    assumeTrue(Host.SHAPES_LINKS);
+    Path tiny = Parcels.table(pool.oracle(), "tiny", 80, 0);
+    pool.carpool("load", "--code", "mirrored", "tiny", tiny).succeeds();
+    Path job = pool.job("middling", Parcels.job("(SELECT * FROM even WHERE id % 4 < 1)"));
+
+    long sent = pool.linkBytesOf(() -> pool.carpool("run", "--coding", 4, job).succeeds());
+
+    long forTasksAndZooKeeper = 1_500_000;
+    assertThat((double) sent - forTasksAndZooKeeper)
+        .isLessThan(1.5 * pool.report().figure("computed_shuffle_bytes"));
   }
 
   @ParameterizedTest

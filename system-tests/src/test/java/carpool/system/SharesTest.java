@@ -13,6 +13,8 @@ import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Jobs whose partitions are so many that each owner's are encoded together. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -20,6 +22,7 @@ class SharesTest {
   private static final String MANY_PARTITIONS = "SET spark.sql.shuffle.partitions = 200;\n";
 
   private final TestPool pool = new TestPool("shares");
+  private Path mirrored;
 
   @BeforeAll
   void start() {
@@ -77,12 +80,30 @@ class SharesTest {
     }
   }
 
-  /** It runs last, because a mirrored table makes the pod deal all its partitions to pairs. */
+  @Test
+  void coalescedPartitionsAreSentOnceAlthoughAnotherJobReadsThemOneByOne() {
+    String sql =
+        "SELECT %s *, row_number() OVER (PARTITION BY parcel ORDER BY id) AS n FROM parcels WHERE id < 400000";
+    String fewer = sql.formatted("/*+ COALESCE(3) */");
+
+    Report night =
+        pool.run(
+            2,
+            pool.job("apart", MANY_PARTITIONS + sql.formatted("")),
+            pool.job("coalesced", MANY_PARTITIONS + fewer));
+
+    pool.oracle().assertAnswers(pool.get("coalesced"), fewer);
+    assertSentOnce(night);
+  }
+
+  /**
+   * It and the tests after it run last, because a mirrored table makes the pod deal all its
+   * partitions to pairs.
+   */
   @Test
   @Order(Integer.MAX_VALUE)
   void aSortOnMirroredPairsGivesTheBytesOfTheReferenceAtAnyR() {
-    Path table = Parcels.table(pool.oracle(), "mirrored", 200_000, 0);
-    pool.carpool("load", "--code", "mirrored", "mirrored", table).succeeds();
+    loadMirrored();
     // The keys have ties, whose order is that of the table.
     Path job = pool.job("sorted", MANY_PARTITIONS + "SELECT * FROM mirrored ORDER BY parcel");
 
@@ -91,5 +112,52 @@ class SharesTest {
     pool.get("sorted").assertIdenticalTo(reference);
     pool.carpool("run", "--again", "--coding", 2, job).succeeds();
     pool.get("sorted").assertIdenticalTo(reference);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"mirrored", "parcels"})
+  @Order(Integer.MAX_VALUE)
+  void theSidesOfAJoinGoToTheSamePartners(String other) {
+    loadMirrored();
+    String sql =
+        """
+        SELECT /*+ MERGE(b) */ count(*) AS n, sum(a.seal %% 1000003 + b.seal %% 999983) AS checksum
+        FROM mirrored a JOIN (SELECT * FROM %s WHERE id < 190000) b ON a.id = b.id + 7"""
+            .formatted(other);
+
+    Report report = pool.run(2, pool.job("with_" + other, sql));
+
+    pool.oracle().assertAnswers(pool.get("with_" + other), sql);
+    assertSentOnce(report);
+  }
+
+  @Test
+  void aCartesianProductCopiesOnlyItsSmallerSideAndCountsThatInItsLoad() {
+    // Each row takes about a kilobyte.
+    String side =
+        """
+        (SELECT /*+ REPARTITION(6) */ id, transform(sequence(1, 120), i -> xxhash64(seal, i)) AS noise
+        FROM parcels WHERE id < %d)""";
+    String sql =
+        "SELECT /*+ SHUFFLE_REPLICATE_NL(b) */ count(*) AS n FROM %s a JOIN %s b ON a.noise <> b.noise"
+            .formatted(side.formatted(1200), side.formatted(400));
+
+    Report report = pool.run(1, pool.job("product", sql));
+
+    pool.oracle().assertAnswers(pool.get("product"), "SELECT (1200 * 400 - 400)::BIGINT AS n");
+    assertThat(report.ratio("shuffle_bytes", "computed_shuffle_bytes")).isLessThan(1.5);
+    assertThat(report.figure("computed_shuffle_bytes")).isLessThan((1200 + 6 * 400) * 1100);
+  }
+
+  private void loadMirrored() {
+    if (mirrored == null) {
+      mirrored = Parcels.table(pool.oracle(), "mirrored", 200_000, 0);
+      pool.carpool("load", "--code", "mirrored", "mirrored", mirrored).succeeds();
+    }
+  }
+
+  private static void assertSentOnce(Report report) {
+    assertThat(report.ratio("shuffle_bytes", "computed_shuffle_bytes")).isLessThan(1.5);
+    assertThat(report.ratio("computed_shuffle_bytes", "uncoded_shuffle_bytes")).isLessThan(1.2);
   }
 }

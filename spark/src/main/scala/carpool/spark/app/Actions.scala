@@ -121,7 +121,8 @@ private final class Actions(application: Application) extends Internals.Elsewher
     bind(stage),
     stage.schema,
     stage.isDeterministic,
-    holdsFunctions = UserFunctions.areIn(stage)
+    holdsFunctions = UserFunctions.areIn(stage),
+    isSpreadOnPurpose = stage.isSpreadOnPurpose
   )
 
   /** The host holds only a stretch of them at a time. */

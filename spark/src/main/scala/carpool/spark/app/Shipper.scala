@@ -70,7 +70,8 @@ private final class Shipper(host: HostLine, job: Job, textOf: RDD[_] => Option[S
       isDeterministic: Boolean = true,
       salt: String = "",
       reruns: Reruns = Reruns.FREELY,
-      holdsFunctions: Boolean = true
+      holdsFunctions: Boolean = true,
+      isSpreadOnPurpose: Boolean = true
   ): Shipped = {
     dropUnpersisted()
     val lineage = new Lineage(bound.rows, shuffle, cache, textOf)
@@ -128,7 +129,9 @@ private final class Shipper(host: HostLine, job: Job, textOf: RDD[_] => Option[S
       pack.accumulators,
       added.toMap,
       bound.rows.context.applicationId,
-      properties.labels
+      properties.labels,
+      isSpreadOnPurpose,
+      keepsPartitions = bound.router == Router.ByExpression(inputs.size, SparkPartitionID())
     )
     host(Request.Define(shipped.number, spec))
     shipped

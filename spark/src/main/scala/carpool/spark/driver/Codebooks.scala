@@ -8,7 +8,7 @@ import carpool.planner.BlockSizes
 import carpool.spark.columnar.CodebookSample
 import carpool.spark.columnar.codebook.Codebook
 import carpool.spark.plan.Stage
-import carpool.spark.task.BlockSampleWriter
+import carpool.spark.task.{BlockSampleWriter, FirstBytesWriter, InputWriter}
 import org.slf4j.LoggerFactory
 
 /**
@@ -19,6 +19,9 @@ import org.slf4j.LoggerFactory
 private object Codebooks {
   private val log = LoggerFactory.getLogger(getClass)
   private val SampledInputs = 16
+
+  /** For tests, whose tables are too small to afford a codebook. */
+  private val IgnoresBudget = java.lang.Boolean.getBoolean("carpool.codebook.unbudgeted")
 
   /** None if the stage is better off with ordinary blocks. */
   def train(
@@ -34,20 +37,27 @@ private object Codebooks {
     if (!pays || !suits(stage)) Future.successful(None)
     else {
       val startMillis = cluster.loop.nowMillis
-      val writer = BlockSampleWriter(stage.schema, inputs.bound.router, inputs.shares)
-      val work = new SparkWork(
-        cluster,
-        s"sample of $label",
-        -1,
-        inputs,
-        writer,
-        (_: Seq[Array[Byte]]).asJava
-      )
+      val sampler = BlockSampleWriter(stage.schema, inputs.bound.router, inputs.shares)
+
+      def onSampledInputs[R](writer: InputWriter[R]): Future[Seq[R]] = {
+        val work = new SparkWork[R, R](cluster, s"sample of $label", -1, inputs, writer, identity)
+        sampling.run(work, inputs.spread(SampledInputs)).map(_.values.asScala.toSeq)
+      }
+
+      def trainWithin(budget: CodebookBudget): Future[Option[Codebook]] =
+        if (!budget.allowsSample && !IgnoresBudget) Future.successful(None)
+        else
+          onSampledInputs(sampler).flatMap { samples =>
+            sampling.meter.add(samples.flatten.map(_.length.toLong).sum)
+            val nodes = cluster.nodes.size
+            cluster
+              .background(CodebookSample.train(stage.schema, samples.map(_.asJava).asJava).toScala)
+              .map(_.filter(it => budget.allowsCopies(it.bytes, nodes) || IgnoresBudget))
+          }
+
       for {
-        samples <- sampling.run(work, inputs.spread(SampledInputs))
-        trained <- cluster.background(
-          CodebookSample.train(stage.schema, samples.values.stream.toList).toScala
-        )
+        firstBytes <- onSampledInputs(FirstBytesWriter(sampler))
+        trained <- trainWithin(CodebookBudget(firstBytes, inputs.count, leastLoad(cluster, inputs)))
       } yield {
         val result =
           trained.fold("no codebook")(codebook => s"a codebook of ${codebook.bytes} bytes")
@@ -56,6 +66,12 @@ private object Codebooks {
       }
     }
   }
+
+  /** The part of the stage's bytes that would cross the link at the highest r of its tables. */
+  private def leastLoad(cluster: Cluster, inputs: StageInputs): Double =
+    inputs.layouts.values.maxByOption(_.r).fold(1 - 2.0 / cluster.nodes.size) { layout =>
+      layout.theoryLoad(layout.r, new CodingRules(cluster.nodes).keyShares)
+    }
 
   private def suits(stage: Stage) =
     stage.partitions > 1 && stage.inputs.isEmpty && stage.mayBeSampled &&

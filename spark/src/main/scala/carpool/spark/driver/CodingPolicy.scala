@@ -47,7 +47,15 @@ private final class CodingPolicy(cluster: Cluster) {
     val tried = (0 until Trials).map(i => chunks((2 * i + 1) * chunks.size / (2 * Trials)))
     val writer = SampleWriter(stage.schema, inputs.bound.router, inputs.shares, codebook)
     val work =
-      new SparkWork[Sample, Sample](cluster, s"trial of $label", -1, inputs, writer, identity)
+      new SparkWork[Sample, Sample](
+        cluster,
+        s"trial of $label",
+        -1,
+        inputs,
+        writer,
+        identity,
+        sampling.meter
+      )
     val (layout, rulesNow) = (inputs.layouts.values.maxBy(_.r), rules)
     val load = cluster.background(rulesNow.load(stage, layout))
     sampling.run(work, tried).zip(load).map { case (samples, loadAt) =>

@@ -156,7 +156,7 @@ private final class JobRun(
     }
 
     override def supply(twins: java.util.List[Integer]): CompletableFuture[java.lang.Long] = {
-      val offers = shuffles.get.map { case Shuffled(exchange, shares, _, _) =>
+      val offers = shuffles.get.map { case Shuffled(exchange, shares, _, _, _) =>
         val byShare = (0 until shares.count).map(share => twins.get(shares.firstPartition(share)))
         exchange.sendAgain(new PartitionAssignment(byShare.asJava))
       }

@@ -55,6 +55,12 @@ private final class NightPlan(
     .flatMap(_.inputs.map(_.id))
     .toSet
 
+  private val readers = lastStages
+    .flatMap(_._2.lineage)
+    .distinctBy(_.id)
+    .flatMap(reader => reader.inputs.map(_.id -> reader))
+    .groupMap(_._1)(_._2)
+
   private val onCores = priorities(order.onCores)
   private val onLink = priorities(order.onLink)
 
@@ -75,7 +81,8 @@ private final class NightPlan(
       users(stage.id).exists(night.isNeeded),
       users(stage.id).flatMap { job =>
         ExpectedOutput.of(stage, lastStageOf(job), earlierOutputs.get(job))
-      }
+      },
+      readers.getOrElse(stage.id, Nil)
     )
 }
 

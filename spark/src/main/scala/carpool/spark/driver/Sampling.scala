@@ -4,10 +4,15 @@ import scala.concurrent.Future
 import scala.jdk.CollectionConverters._
 import scala.jdk.FutureConverters._
 
+import carpool.link.Meter
 import carpool.shuffle.tasks.{SamplingRun, Work}
 
-/** Starts the sampling runs of a stage, and stops them if the stage fails or is cancelled. */
-private final class Sampling(cluster: Cluster, stage: Future[_]) {
+/**
+ * Starts the sampling runs of a stage, and stops them if the stage fails or is cancelled.
+ *
+ * @param meter counts the rows and codebooks that they send
+ */
+private final class Sampling(cluster: Cluster, stage: Future[_], val meter: Meter) {
   import cluster.onLoop
 
   def run[R](work: Work[R], inputs: Seq[Int]): Future[java.util.Map[Integer, R]] = {

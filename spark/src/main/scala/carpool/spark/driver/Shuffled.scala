@@ -1,5 +1,6 @@
 package carpool.spark.driver
 
+import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 
 import carpool.shuffle.coordinator.Shuffle
@@ -17,8 +18,21 @@ private final case class Shuffled(
     exchange: Shuffle,
     shares: Shares,
     codebook: Option[Codebook],
-    jobs: Int
+    jobs: Int,
+    destinations: Destinations
 ) {
+  private val receivers = mutable.Set.empty[(Int, Int)]
+
+  val totalBytes: Long = (0 until shares.count).map(exchange.bytes).sum
+
+  /**
+   * The node needs the partition whoever owns it, so one copy for it is part of the computed load.
+   * Other partitions of its share, which come along, are not.
+   */
+  def addReceiver(node: Int, partition: Int): Unit =
+    if (!holders(partition).contains(node) && receivers.add(node -> partition))
+      exchange.addReceiver(node, bytes(partition))
+
   def source(partition: Int): PartitionSource = {
     val share = shares.shareOf(partition)
     val slot = shares.slotToRead(partition)

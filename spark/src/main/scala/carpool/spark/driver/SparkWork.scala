@@ -7,6 +7,7 @@ import scala.jdk.CollectionConverters._
 import scala.jdk.FutureConverters._
 import scala.util.Failure
 
+import carpool.link.Meter
 import carpool.pool.StageSize
 import carpool.shuffle.health.StageFailure
 import carpool.shuffle.health.StageFailure.Blame
@@ -26,6 +27,7 @@ import org.slf4j.LoggerFactory
  * tells every executor when a job's code can be deleted.
  *
  * @param read turns what `writer` sends back into the result, on any thread
+ * @param meter counts the copies of the writer's codebook
  */
 private final class SparkWork[W, R](
     cluster: Cluster,
@@ -33,7 +35,8 @@ private final class SparkWork[W, R](
     urgency: Int,
     stage: StageInputs,
     writer: InputWriter[W],
-    read: W => R
+    read: W => R,
+    meter: Meter = new Meter
 ) extends Work[R] {
   import SparkWork.log
   import cluster.onLoop
@@ -71,6 +74,7 @@ private final class SparkWork[W, R](
     tasks.forEach(follow)
     val all = tasks.asScala.toIndexedSeq
     val byNode = all.groupBy(_.node)
+    countCodebooks(byNode.size)
     val supplies = byNode.map { case (node, mine) => node -> supply(mine) }
     def isSupplied(node: Int) = supplies(node).isDone && !supplies(node).isCompletedExceptionally
     val submitted = submit(all, isSupplied)
@@ -87,6 +91,13 @@ private final class SparkWork[W, R](
     for ((task, index) <- all.zipWithIndex; _ <- task.outcome.asScala.failed if task.hasStarted) {
       submitted.foreach(job => cluster.background(job.kill(index)))
     }
+  }
+
+  /** Codebooks travel in a Spark job's code, of which each of its nodes gets one copy. */
+  private def countCodebooks(nodes: Int): Unit = {
+    writer.codebook.foreach(codebook => meter.add(codebook.bytes.toLong * nodes))
+    for (from <- stage.shufflesRead; codebook <- from.codebook)
+      from.exchange.tally.control.add(codebook.bytes.toLong * nodes)
   }
 
   /** Succeeds once all these tasks have ended, if one was withdrawn or has failed. */
@@ -122,6 +133,11 @@ private final class SparkWork[W, R](
     if (stage.readsPartitions) task.inputs.asScala.flatMap(stage.partitionsOf(_)) else Nil
 
   private def supply(tasks: Seq[Task[R]]): CompletableFuture[Void] = {
+    for {
+      task <- tasks
+      input <- task.inputs.asScala if stage.needsSecondReceivers(input)
+      (from, partition) <- stage.partitionsOf(input)
+    } from.addReceiver(task.node, partition)
     val deliveries =
       tasks.flatMap(partitionsOf).groupMap(_._1)(_._2).map { case (from, partitions) =>
         val shares = partitions.map(from.shares.shareOf).distinct

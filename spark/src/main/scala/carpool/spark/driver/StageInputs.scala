@@ -18,7 +18,8 @@ private final class StageInputs(
     cluster: Cluster,
     stage: Stage,
     earlier: Map[Stage, Shuffled],
-    fetched: Map[Stage, Array[Byte]]
+    fetched: Map[Stage, Array[Byte]],
+    val destinations: Destinations
 ) {
   import StageInputs._
 
@@ -94,7 +95,9 @@ private final class StageInputs(
   def spread(wanted: Int): Seq[Int] =
     (0L until wanted).map(i => ((2 * i + 1) * count / (2 * wanted)).toInt).distinct
 
-  def codebooksRead: Seq[Codebook] = stage.inputs.flatMap(earlier(_).codebook).toList
+  def shufflesRead: Seq[Shuffled] = stage.inputs.distinctBy(_.id).map(earlier)
+
+  def codebooksRead: Seq[Codebook] = shufflesRead.flatMap(_.codebook).toList
 
   def tables: Seq[String] = stage.scans.map(_.snapshot.table.name).distinct
 
@@ -118,6 +121,21 @@ private final class StageInputs(
 
   def partitionsOf(input: Int): Seq[(Shuffled, Int)] = reads(input).collect {
     case read: PartitionSource => shuffles(read.share.stage) -> read.partition
+  }
+
+  /**
+   * Whether an input reads what no choice of owners could have brought together. That is so in a
+   * cartesian product, and where a program regroups partitions that an earlier action has placed.
+   */
+  val needsSecondReceivers: Int => Boolean = {
+    lazy val hasRepeatedReads = {
+      val all = reads.indices.flatMap(partitionsOf).map { case (from, p) => from.exchange.id -> p }
+      all.distinct.size < all.size
+    }
+    reads.indices.filter { input =>
+      val turns = partitionsOf(input).map { case (from, p) => from.destinations.turns(p) }.distinct
+      turns.size > 1 || turns.nonEmpty && chunksOf(input).nonEmpty && hasRepeatedReads
+    }.toSet
   }
 
   /** The shuffles that it reads, if each input is the same partition of all and nothing else. */
@@ -157,7 +175,7 @@ private final class StageInputs(
       val bytes = (0 until from.partitions).map(earlier(from).bytes).sum
       bytes.toDouble / (BytesPerValue * math.max(1, from.schema.size))
     }
-    ShareRules.of(cluster).choose(stage, count, chunkRows + shuffledRows.sum)
+    ShareRules.of(cluster).choose(stage, count, chunkRows + shuffledRows.sum, destinations)
   }
 
   /** A chunk is read where it is stored. A partition is best read where it was sent. */
@@ -167,7 +185,10 @@ private final class StageInputs(
       val (before, after) = holders.splitAt(input % holders.size)
       after ++ before
     case None =>
-      val largest = partitionsOf(input).maxByOption { case (shuffle, p) => shuffle.bytes(p) }
+      // All tasks of a cartesian product go to its larger side, so that only the smaller is copied.
+      val largest = partitionsOf(input).maxByOption { case (from, p) =>
+        (if (needsSecondReceivers(input)) from.totalBytes else 0L, from.bytes(p))
+      }
       val holders = largest.toSeq.flatMap { case (from, p) => from.holders(p) }
       // A holder of every partition that the input reads has nothing to fetch.
       val (complete, others) = holders.partition { node =>

@@ -5,11 +5,12 @@ import java.util.Optional
 import scala.concurrent.{Future, Promise}
 import scala.jdk.CollectionConverters._
 import scala.jdk.FutureConverters._
+import scala.jdk.OptionConverters._
 
 import carpool.link.{Digest, WireReader, WireWriter}
 import carpool.planner.BlockSizes
 import carpool.pool.{Figures, StageReport, StageSize}
-import carpool.shuffle.coordinator.{AcceptedChecksums, Shuffle}
+import carpool.shuffle.coordinator.{AcceptedChecksums, Shuffle, ShuffleMetrics}
 import carpool.shuffle.health.StageFailure
 import carpool.shuffle.health.StageFailure.Blame
 import carpool.shuffle.protocol.MapReport
@@ -29,6 +30,7 @@ private final class StageRun(
   import StageRun.{SampledInputs, log}
   import cluster.onLoop
 
+  private val metrics = new ShuffleMetrics
   private var shuffle = Option.empty[Shuffle]
   private var mapping = Option.empty[SparkWork[_, _]]
   private var coding = Coding(1, None)
@@ -41,7 +43,7 @@ private final class StageRun(
   /** Completes when later stages can read it. */
   val ready: Future[Shuffled] = result.future
 
-  private val sampling = new Sampling(cluster, ready)
+  private val sampling = new Sampling(cluster, ready, metrics.control)
 
   result.completeWith(for {
     (name, inputs) <- prepared
@@ -60,7 +62,7 @@ private final class StageRun(
     if (ready.isCompleted) throw StageRun.cancellation
     coding = chosen
     val layouts = inputs.layouts.map { case (input, layout) => Int.box(input) -> layout }.asJava
-    val shares = inputs.shares
+    val (shares, to) = (inputs.shares, inputs.destinations)
     val plan =
       new Shuffle.Plan(
         id,
@@ -68,15 +70,27 @@ private final class StageRun(
         coding.r,
         tactics.linkPriority,
         // Shares differ in size by design, since each is cut for its owner.
-        tactics.seatsBySize && !shares.isMerged,
+        tactics.seatsBySize && !shares.isMerged && to.isUsual && to.joined.isEmpty,
         layouts,
-        (0 until shares.count).map(share => Int.box(shares.firstPartition(share))).asJava
+        (0 until shares.count).map(share => Int.box(to.turns(shares.firstPartition(share)))).asJava,
+        stage.partitions == 1 && to.joined.isEmpty,
+        to.joined.toJava,
+        maxGatheredBytes(inputs)
       )
     val sampled = inputs.spread(SampledInputs).toSet
     val writer = PieceWriter(id, stage.schema, inputs.bound.router, shares, codebook, sampled)
     val label = StageLabel(tactics.jobs, id, stage)
-    val work = new SparkWork(cluster, label, tactics.priority, inputs, writer, MapReport.decode)
-    val started = new Shuffle(cluster.pod, plan, work, new StageRun.JournalledRoots(cluster, id))
+    val work = new SparkWork(
+      cluster,
+      label,
+      tactics.priority,
+      inputs,
+      writer,
+      MapReport.decode,
+      metrics.control
+    )
+    val started =
+      new Shuffle(cluster.pod, plan, work, new StageRun.JournalledRoots(cluster, id), metrics)
     val startMillis = cluster.loop.nowMillis
     shuffle = Some(started)
     mapping = Some(work)
@@ -89,9 +103,20 @@ private final class StageRun(
       // The planner starts from what ordinary blocks take, and allows for a codebook itself.
       val shrunk = if (codebook.isEmpty) 1 else BlockSizes.CODEBOOK_RELATIVE_BYTES
       size = Some(work.size(((0 until shares.count).map(started.bytes).sum / shrunk).round))
-      Shuffled(started, shares, codebook, tactics.jobs.size)
+      Shuffled(started, shares, codebook, tactics.jobs.size, to)
     }
   }
+
+  /** The sides of a join cannot be gathered, because neither knows how large the other will be. */
+  private def maxGatheredBytes(inputs: StageInputs): Long =
+    if (stage.isSpreadOnPurpose || stage.partitions == 1 || inputs.destinations.joined.nonEmpty) 0
+    else {
+      val load = inputs.layouts.values.maxByOption(_.r).filter(_ => coding.r > 1).fold(1.0) {
+        _.theoryLoad(coding.r, new CodingRules(cluster.nodes).keyShares)
+      }
+      FixedCosts(cluster.nodes.size, inputs.count, inputs.shares.count)
+        .maxGatheredBytes(coding.r, load)
+    }
 
   /** The blocks of a stage of one partition. */
   lazy val blocks: Future[Array[Byte]] = ready.flatMap { done =>

@@ -19,6 +19,7 @@ private final class StageRuns(cluster: Cluster) {
   }
 
   private val policy = new CodingPolicy(cluster)
+  private val readers = new StageReaders(cluster)
   private val entries = mutable.Map.empty[Digest, Entry]
 
   /** By stage, how many actions of programs are waiting for it or for a stage that reads it. */
@@ -30,6 +31,7 @@ private final class StageRuns(cluster: Cluster) {
   /** A job says what it will need, which may be long before it starts. */
   def claim(stages: Seq[Stage], tactics: Stage => Tactics): Unit = stages.foreach { stage =>
     val entry = entries.getOrElseUpdate(stage.id, new Entry(tactics(stage)))
+    readers.add(stage, tactics(stage).readers)
     entry.users += 1
     entry.mostUsers = math.max(entry.mostUsers, entry.users)
   }
@@ -46,6 +48,7 @@ private final class StageRuns(cluster: Cluster) {
       entry.keepsData ||= keepData
     }
     entries.filterInPlace((_, entry) => entry.users > 0)
+    readers.retain(entries.contains)
     val unused = mine.filter(_.users == 0)
     unused.flatMap(_.run).foreach(_.cancel())
     if (unused.exists(_.keepsData)) unusedStages.sweepSoon()
@@ -79,17 +82,18 @@ private final class StageRuns(cluster: Cluster) {
    * that were made from different rows. The name covers its shares too.
    */
   def prepare(stage: Stage): Future[(Digest, StageInputs)] = {
+    val chosen = readers.destinationsOf(stage)
     val needed = stage.fetched ++ stage.inputs
     val runs = needed.map(from => from -> run(from)).toMap
     val blocks = stage.fetched.map(runs(_).blocks)
-    StageRuns.all(needed.map(runs(_).ready)).zip(StageRuns.all(blocks)).flatMap {
-      case (shuffles, bytes) =>
+    StageRuns.all(needed.map(runs(_).ready)).zip(StageRuns.all(blocks)).zip(chosen).flatMap {
+      case ((shuffles, bytes), destinations) =>
         val name = Digest.hasher().putDigest(stage.id)
         shuffles.foreach(_.exchange.acceptedChecksums.forEach(name.putDigest(_)))
         val (earlier, fetched) = (needed.zip(shuffles).toMap, stage.fetched.zip(bytes).toMap)
         cluster.background {
           cluster.pairs.refresh()
-          val inputs = new StageInputs(cluster, stage, earlier, fetched)
+          val inputs = new StageInputs(cluster, stage, earlier, fetched, destinations)
           inputs.shares.qualify(name.finish()) -> inputs
         }
     }

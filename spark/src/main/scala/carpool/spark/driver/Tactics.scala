@@ -1,6 +1,7 @@
 package carpool.spark.driver
 
 import carpool.planner.Prices
+import carpool.spark.plan.Stage
 
 /**
  * How a stage is run. None of it can change the stage's bytes.
@@ -11,6 +12,7 @@ import carpool.planner.Prices
  * @param jobs those that need it, for the logs
  * @param isNeeded whether another job will read the output, if it writes one
  * @param outputs those that its jobs write straight from its rows
+ * @param readers the stages that read its partitions, if they were planned with it
  */
 private final case class Tactics(
     priority: Int,
@@ -20,7 +22,8 @@ private final case class Tactics(
     prices: Prices,
     jobs: Seq[String],
     isNeeded: Boolean = false,
-    outputs: Seq[ExpectedOutput] = Seq(ExpectedOutput.Unknown)
+    outputs: Seq[ExpectedOutput] = Seq(ExpectedOutput.Unknown),
+    readers: Seq[Stage] = Nil
 )
 
 /** The r that a stage runs at, and why if that is 1. */

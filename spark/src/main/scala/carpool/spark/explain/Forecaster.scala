@@ -10,7 +10,14 @@ import carpool.planner.Prices
 import carpool.pool.{Decisions, Forecast, Job, NodeSpec, Pool, UserError}
 import carpool.spark.{Failures, OneProcess}
 import carpool.spark.columnar.Shares
-import carpool.spark.driver.{CodingRules, ExpectedOutput, FixedCosts, PartCopies, ShareRules}
+import carpool.spark.driver.{
+  CodingRules,
+  Destinations,
+  ExpectedOutput,
+  FixedCosts,
+  PartCopies,
+  ShareRules
+}
 import carpool.spark.plan.{JobPlan, Snapshot, Stage}
 
 /**
@@ -59,7 +66,13 @@ private final class Forecaster(pool: Pool, process: OneProcess, forced: Int) {
       pairs.map(_.members.asScala.toSeq.map(_.node))
     )
     if (chunks.isEmpty) Shares.unmerged(stage.partitions)
-    else rules.choose(stage, chunks.size, chunks.map(_.rows).sum.toDouble)
+    else
+      rules.choose(
+        stage,
+        chunks.size,
+        chunks.map(_.rows).sum.toDouble,
+        Destinations.usual(stage.partitions)
+      )
   }
 
   private def decide(tables: Seq[Snapshot]) =

@@ -36,12 +36,15 @@ trait Binder {
  *
  * @param partitioning of its output, or none for a job's last stage, which writes files
  * @param sample of its keys, if it is partitioned by range
+ * @param isSpreadOnPurpose false if its rows are shuffled only to bring equal or near keys together,
+ *   and not because the user asked for them to be spread over the nodes
  */
 class Stage(
     val plan: SparkPlan,
     val partitioning: Option[Partitioning],
     val sample: Option[Stage],
-    val salt: String
+    val salt: String,
+    val isSpreadOnPurpose: Boolean = true
 ) {
   val schema: StructType = plan.schema
 
@@ -73,6 +76,9 @@ class Stage(
   /** Whether a report has its tasks among the maps that were run or reused. */
   def countsAsMaps: Boolean = true
 
+  /** Whether each input's rows all go to the partition of the same number, as a cache's do. */
+  def keepsPartitions: Boolean = false
+
   def reruns: Reruns = Reruns.FREELY
 
   /** Whether all its tasks may run again, if a result was lost and then came out differently. */
@@ -85,6 +91,9 @@ class Stage(
 
   /** The stages whose partitions its tasks read. */
   val inputs: Seq[Stage] = plan.collect { case scan: StageScan => scan.stage }
+
+  /** For each of its tasks' inputs, the partitions that it reads, each with the id of its stage. */
+  def partitionsRead: Seq[Seq[(Digest, Int)]] = plan.session.withActive(PartitionsRead.by(plan))
 
   /** The stages whose rows the driver needs before this one can start. */
   val fetched: Seq[Stage] =

@@ -57,14 +57,21 @@ private final class StageCutter(salt: String, shortcut: ShuffleExchangeExec => O
 
   private def shuffle(exchange: ShuffleExchangeExec): Stage = {
     val plan = cut(exchange.child)
+    val isAsked = exchange.shuffleOrigin != ENSURE_REQUIREMENTS
     Subqueries.inKeys(exchange.outputPartitioning)(cutSubquery) match {
       case range: RangePartitioning =>
-        val isCountOurs = exchange.shuffleOrigin == ENSURE_REQUIREMENTS &&
+        val isCountOurs = !isAsked &&
           !JobSettings.hasChosen(exchange.session, range.numPartitions)
         // Spark plans no exchange above a single range, since it knows that one task has all rows.
         val ranges = if (isCountOurs && range.numPartitions > 1) narrowed(range, plan) else range
-        new Stage(plan, Some(ranges), Some(gather(RangeSample.plan(ranges, plan, gather))), salt)
-      case other => new Stage(plan, Some(other), None, salt)
+        new Stage(
+          plan,
+          Some(ranges),
+          Some(gather(RangeSample.plan(ranges, plan, gather))),
+          salt,
+          isAsked
+        )
+      case other => new Stage(plan, Some(other), None, salt, isAsked)
     }
   }
 }

@@ -94,6 +94,8 @@ final case class Launch(
  * @param addedFiles by name, those that the program added while it ran
  * @param context names the Spark context, for each numbers its broadcasts from zero
  * @param labels local properties for its tasks that are not part of its id
+ * @param isSpreadOnPurpose see [[carpool.spark.plan.Stage]]
+ * @param keepsPartitions whether each input's rows all go to the partition of the same number
  */
 final case class StageSpec(
     id: Digest,
@@ -114,7 +116,9 @@ final case class StageSpec(
     accumulators: IndexedSeq[Long],
     addedFiles: Map[String, Value],
     context: String,
-    labels: Map[String, String]
+    labels: Map[String, String],
+    isSpreadOnPurpose: Boolean,
+    keepsPartitions: Boolean
 )
 
 /** A packed broadcast value, or the contents of an added file. */

@@ -33,7 +33,8 @@ final class ShippedStage(
       ShippedStage.outline(spec, tables, spec.earlier.map(earlier)),
       Option.when(spec.partitions > 0)(UnknownPartitioning(spec.partitions)),
       None,
-      salt
+      salt,
+      spec.isSpreadOnPurpose
     ) {
   private val reported = sc.collectionAccumulator[(Int, Array[Byte])]
   private var isCounted = false
@@ -56,6 +57,12 @@ final class ShippedStage(
   override def mayRunAnew: Boolean = spec.reruns == Reruns.FREELY
 
   override def isReusable: Boolean = !spec.isAction
+
+  override def keepsPartitions: Boolean = spec.keepsPartitions
+
+  override def partitionsRead: Seq[Seq[(Digest, Int)]] = spec.inputs.map {
+    _.reads.values.toSeq.collect { case Read.Partition(stage, p) => earlier(stage).id -> p }
+  }
 
   override def toString: String = spec.title
 

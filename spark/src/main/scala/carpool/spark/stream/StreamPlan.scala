@@ -9,7 +9,7 @@ import org.apache.spark.sql.catalyst.expressions.objects.StaticInvoke
 import org.apache.spark.sql.catalyst.plans.physical.HashPartitioning
 import org.apache.spark.sql.catalyst.types.DataTypeUtils
 import org.apache.spark.sql.execution._
-import org.apache.spark.sql.execution.exchange.ShuffleExchangeExec
+import org.apache.spark.sql.execution.exchange.{REPARTITION_BY_NUM, ShuffleExchangeExec}
 import org.apache.spark.sql.internal.SQLConf
 import org.apache.spark.sql.types.StringType
 
@@ -34,8 +34,10 @@ final class StreamPlan(job: Job) {
         sorted(pipe("combiner", command, lines))
       }
       val byKey = HashPartitioning(combined.output.take(1), reducers)
-      Option(spec.reducer).foldLeft(sorted(ShuffleExchangeExec(byKey, combined))) {
-        (lines, command) => pipe("reducer", command, lines)
+      Option(spec.reducer).foldLeft(
+        sorted(ShuffleExchangeExec(byKey, combined, REPARTITION_BY_NUM))
+      ) { (lines, command) =>
+        pipe("reducer", command, lines)
       }
     }
   }

@@ -29,6 +29,9 @@ trait InputWriter[R] extends Serializable {
 
   /** How often each input is run. The last result counts. */
   def passes: Int = 1
+
+  /** The one that it writes blocks with, and so brings to every node that runs it. */
+  def codebook: Option[Codebook] = None
 }
 
 object InputWriter {
@@ -93,7 +96,7 @@ final case class PieceWriter(
     schema: StructType,
     router: Router,
     shares: Shares,
-    codebook: Option[Codebook],
+    override val codebook: Option[Codebook],
     sampled: Set[Int]
 ) extends InputWriter[Array[Byte]] {
 
@@ -131,7 +134,7 @@ final case class SampleWriter(
     schema: StructType,
     router: Router,
     shares: Shares,
-    codebook: Option[Codebook]
+    override val codebook: Option[Codebook]
 ) extends InputWriter[Sample] {
   override def passes: Int = 3
 
@@ -157,14 +160,23 @@ final case class SampleWriter(
 final case class BlockSampleWriter(schema: StructType, router: Router, shares: Shares)
     extends InputWriter[Seq[Array[Byte]]] {
 
-  override def open(node: LocalNode): InputWriter.Open[Seq[Array[Byte]]] = { (input, rows) =>
+  override def open(node: LocalNode): InputWriter.Open[Seq[Array[Byte]]] =
+    (input, rows) => CodebookSample.thin(firstBlocks(input, rows)).asScala.toVector
+
+  def firstBlocks(input: Int, rows: Iterator[InternalRow]): java.util.List[Array[Byte]] = {
     val blocks = new java.util.ArrayList[Array[Byte]]
     val sink: BlockSink = (_, bytes, offset, length) =>
       blocks.add(bytes.slice(offset, offset + length))
     val firstFlush = rows.takeWhile(_ => blocks.isEmpty)
     Using.resource(new RoutedEncoder(schema, router, shares, sink))(_.encode(input, firstFlush))
-    CodebookSample.thin(blocks).asScala.toVector
+    blocks
   }
+}
+
+/** Gives only the size of all the blocks from which `sampler` would take its sample. */
+final case class FirstBytesWriter(sampler: BlockSampleWriter) extends InputWriter[Long] {
+  override def open(node: LocalNode): InputWriter.Open[Long] =
+    (input, rows) => sampler.firstBlocks(input, rows).asScala.map(_.length.toLong).sum
 }
 
 /** An input's output file, and the counters that came with its rows. */

@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -40,21 +41,25 @@ final class MapperChoice {
 
   /**
    * A partner can cancel only what it has mapped, so at r=2 the same partner maps all of a pair's
-   * batches. It is the one that has more outputs already, or else it goes by the stage's priority,
-   * which gives a job's stages the same nodes and other jobs the others.
+   * batches. It is the one that has more outputs already. Otherwise stages that are joined all take
+   * the same one, and other stages take turns by their priorities.
    */
   private void chooseRestingPartners() {
     Map<Integer, Integer> reusedByNode = new HashMap<>();
     for (int input = 0; input < work.inputs(); input++) {
       outputs.of(input).nodes().forEach(node -> reusedByNode.merge(node, 1, Integer::sum));
     }
+    Optional<Set<Integer>> liveForJoin = plan.joined().map(stages -> stages.live(pod));
     for (List<Integer> pair : pod.pairs()) {
-      int byPriority = pair.get(Math.floorMod(plan.priority(), 2));
+      int preferred =
+          liveForJoin
+              .map(live -> JoinedStages.workingPartner(pair, live))
+              .orElse(pair.get(Math.floorMod(plan.priority(), 2)));
       pair.stream()
           .min(
               Comparator.comparing(pod::isAvailable)
                   .thenComparing(node -> reusedByNode.getOrDefault(node, 0))
-                  .thenComparing(node -> node == byPriority))
+                  .thenComparing(node -> node == preferred))
           .ifPresent(resting::add);
     }
   }

@@ -6,6 +6,8 @@ import carpool.shuffle.health.Pod;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,18 +32,29 @@ public record PartitionAssignment(List<Integer> owners) {
    * partitions in the same way, so that matching ones meet.
    */
   static PartitionAssignment choose(Pod pod, Shuffle.Plan plan, long[] sampledBytes) {
-    if (sampledBytes.length == 1 && pod.home().isPresent()) {
+    if (plan.prefersHome() && pod.home().isPresent()) {
       return new PartitionAssignment(List.of(pod.home().get()));
     }
     List<Member> available = pod.availableMembers();
     List<Member> live = available.isEmpty() ? pod.members() : available;
-    Set<Integer> liveNodes = live.stream().map(Member::node).collect(Collectors.toSet());
+    Set<Integer> liveNodes =
+        plan.joined()
+            .map(stages -> stages.live(pod))
+            .orElseGet(() -> live.stream().map(Member::node).collect(Collectors.toSet()));
     double mean = Arrays.stream(sampledBytes).average().orElse(0);
     int[] owners =
         plan.assignsBySize() && Arrays.stream(sampledBytes).anyMatch(bytes -> bytes > HOT * mean)
             ? Ownership.bySize(sampledBytes, live)
             : deal(pod, plan, liveNodes);
     return new PartitionAssignment(Arrays.stream(owners).boxed().toList());
+  }
+
+  /** Gives all partitions to the largest node that is available. */
+  static PartitionAssignment toOneNode(Pod pod, Shuffle.Plan plan) {
+    List<Member> available = pod.availableMembers();
+    List<Member> live = available.isEmpty() ? pod.members() : available;
+    int node = Collections.max(live, Comparator.comparingDouble(Member::capacity)).node();
+    return new PartitionAssignment(Collections.nCopies(plan.partitions(), node));
   }
 
   /**
@@ -73,7 +86,16 @@ public record PartitionAssignment(List<Integer> owners) {
   private static int[] deal(Pod pod, Shuffle.Plan plan, Set<Integer> live) {
     int partitions = Collections.max(plan.dealtAs()) + 1;
     int[] dealt = Ownership.dealToPairs(partitions, pod.members(), pod.pairs(), live);
-    return plan.dealtAs().stream().mapToInt(partition -> dealt[partition]).toArray();
+    // The other side of a join may reach only one partner, or have its shares cut otherwise.
+    Map<Integer, Integer> receivers = new HashMap<>();
+    if (plan.joined().isPresent() && !plan.partnersListen(pod)) {
+      for (List<Integer> pair : pod.pairs()) {
+        pair.forEach(node -> receivers.put(node, JoinedStages.workingPartner(pair, live)));
+      }
+    }
+    return plan.dealtAs().stream()
+        .mapToInt(partition -> receivers.getOrDefault(dealt[partition], dealt[partition]))
+        .toArray();
   }
 
   /** Each node's partitions, ascending. */

@@ -54,6 +54,7 @@ final class Pushes {
   private final BitSet pushed = new BitSet();
   private final Map<Integer, BitSet> receivedByNode = new HashMap<>();
   private final Map<Integer, Integer> roundsByNode = new HashMap<>();
+  private boolean isFetchOnly;
 
   /** By partition. It is known once the rounds have shown which partners listened. */
   private final Map<Integer, List<Integer>> holders = new HashMap<>();
@@ -82,17 +83,23 @@ final class Pushes {
     }
   }
 
+  /** Holds no round, whose calls and frames would outweigh a few rows. Call it before any add. */
+  void fetchOnly() {
+    isFetchOnly = true;
+  }
+
   /** Call it once for each input, when its output has been accepted. */
   void add(int input) {
     AcceptedOutput output = stage.outputs.of(input).accepted();
     List<Integer> mappers = stage.outputs.of(input).nodes();
-    Layout layout = stage.plan.layout(input).filter(any -> mappers.size() > 1).orElse(null);
+    Layout layout =
+        stage.plan.layout(input).filter(any -> mappers.size() > 1 && !isFetchOnly).orElse(null);
     MapReport report = output.report().orElse(null);
     if (report != null) {
       forecast.add(report, layout, mappers);
     }
     PendingRound round = roundsByInput[input];
-    if (layout != null || pushesUncoded || report == null) {
+    if (layout != null || pushesUncoded && !isFetchOnly || report == null) {
       round.pushed.set(input);
       output.forgetSizes();
     } else {

@@ -16,6 +16,7 @@ import carpool.shuffle.protocol.ReadPartition;
 import carpool.shuffle.tasks.Work;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +47,9 @@ public final class Shuffle {
    * @param assignsBySize whether owners may be chosen by the partitions' sizes
    * @param layouts by input, for those that are chunks of a table, or parts of an output
    * @param dealtAs for each partition, the number of the reduce partition whose owner it gets
+   * @param prefersHome whether its only partition should go to the driver's node
+   * @param joined present if tasks will read its partitions together with another stage's
+   * @param maxGatheredBytes if the stage turns out smaller than this, one node fetches all of it
    */
   public record Plan(
       Digest id,
@@ -54,7 +58,32 @@ public final class Shuffle {
       int priority,
       boolean assignsBySize,
       Map<Integer, Layout> layouts,
-      List<Integer> dealtAs) {
+      List<Integer> dealtAs,
+      boolean prefersHome,
+      Optional<JoinedStages> joined,
+      long maxGatheredBytes) {
+    /** For a stage that is read by itself. */
+    public Plan(
+        Digest id,
+        int partitions,
+        int r,
+        int priority,
+        boolean assignsBySize,
+        Map<Integer, Layout> layouts,
+        List<Integer> dealtAs) {
+      this(
+          id,
+          partitions,
+          r,
+          priority,
+          assignsBySize,
+          layouts,
+          dealtAs,
+          partitions == 1,
+          Optional.empty(),
+          0);
+    }
+
     /** For a stage whose partitions are the reduce partitions themselves. */
     public Plan(
         Digest id,
@@ -76,6 +105,17 @@ public final class Shuffle {
     Optional<Layout> layout(int input) {
       return Optional.ofNullable(layouts.get(input));
     }
+
+    /**
+     * Do the pod's pairs take part as pairs? They must for a mirrored table's code, and cannot for
+     * another's. Uncoded rows go to both partners where multicast makes that free.
+     */
+    boolean partnersListen(Pod pod) {
+      return partitions > 1
+          && (r > 1 && !layouts.isEmpty()
+              ? layouts.values().stream().anyMatch(it -> it.family() == Family.MIRRORED)
+              : pod.hasMulticast());
+    }
   }
 
   private final Pod pod;
@@ -83,7 +123,7 @@ public final class Shuffle {
   private final Work<MapReport> work;
   private final AcceptedChecksums journal;
   private final List<Integer> inputs;
-  private final ShuffleMetrics metrics = new ShuffleMetrics();
+  private final ShuffleMetrics metrics;
   private final MapOutputTracker outputs;
   private final Deliveries deliveries;
   private final CompletableFuture<Void> ready = new CompletableFuture<>();
@@ -98,8 +138,18 @@ public final class Shuffle {
   private Map<Integer, Eviction> evictions = Map.of();
   private EarlierDeliveries earlier;
   private Pushes pushes;
+  private Map<Integer, BitSet> mappedByNode;
 
   public Shuffle(Pod pod, Plan plan, Work<MapReport> work, AcceptedChecksums journal) {
+    this(pod, plan, work, journal, new ShuffleMetrics());
+  }
+
+  /**
+   * @param metrics what preparing the stage has cost, to which the shuffle adds its own costs
+   */
+  public Shuffle(
+      Pod pod, Plan plan, Work<MapReport> work, AcceptedChecksums journal, ShuffleMetrics metrics) {
+    this.metrics = metrics;
     this.pod = pod;
     this.plan = plan;
     this.work = work;
@@ -200,13 +250,18 @@ public final class Shuffle {
     }
     if (pushes != null) {
       pushes.add(input);
-    } else if (accepted.size() * SAMPLE_ONE_IN >= inputs.size()
+    } else if (accepted.size() == inputs.size() && isSmallSoFar()) {
+      pushes = pushesTo(PartitionAssignment.toOneNode(pod, plan), List.of(), deliveries, metrics);
+      pushes.fetchOnly();
+      accepted.forEach(pushes::add);
+    } else if (accepted.size() * SAMPLE_ONE_IN >= inputs.size() && !isSmallSoFar()
         || accepted.size() == MAX_SAMPLE_INPUTS) {
       PartitionAssignment assignment =
           PartitionAssignment.choose(pod, plan, partitionBytes)
               .orResumed(pod, plan, earlier, inputs.size());
       pushes =
-          pushesTo(assignment, partnersListen() ? pod.pairs() : List.of(), deliveries, metrics);
+          pushesTo(
+              assignment, plan.partnersListen(pod) ? pod.pairs() : List.of(), deliveries, metrics);
       accepted.forEach(pushes::add);
     }
     if (accepted.size() == inputs.size()) {
@@ -214,15 +269,9 @@ public final class Shuffle {
     }
   }
 
-  /**
-   * Do the pod's pairs take part as pairs? They must for a mirrored table's code, and cannot for
-   * another's. Uncoded rows go to both partners where multicast makes that free.
-   */
-  private boolean partnersListen() {
-    return plan.partitions() > 1
-        && (plan.r() > 1 && !plan.layouts().isEmpty()
-            ? plan.layouts().values().stream().anyMatch(it -> it.family() == Family.MIRRORED)
-            : pod.hasMulticast());
+  /** Owners are not chosen while this holds, because the last inputs may have nearly all rows. */
+  private boolean isSmallSoFar() {
+    return Arrays.stream(partitionBytes).sum() < plan.maxGatheredBytes();
   }
 
   private Pushes pushesTo(
@@ -327,6 +376,21 @@ public final class Shuffle {
   public PartitionHandle handle(int partition) {
     Digest checksum = partitionChecksums.get(partition).value();
     return new PartitionHandle(plan.id(), deliveries.session(), partition, checksum);
+  }
+
+  /**
+   * Adds to the computed load rows that this node needs as well as their owner. What the node has
+   * mapped itself is left out, taking all inputs to be alike.
+   */
+  public void addReceiver(int node, long bytes) {
+    if (mappedByNode == null) {
+      mappedByNode = outputs.inputsByNode();
+    }
+    int lacked = inputs.size() - mappedByNode.getOrDefault(node, new BitSet()).cardinality();
+    double dueBytes = (double) bytes * lacked / inputs.size();
+    metrics.computedBytes += Math.round(dueBytes);
+    metrics.theoryBytes += dueBytes;
+    metrics.uncodedBytes += dueBytes;
   }
 
   /** Completes when the node has verified every piece of these partitions. */

@@ -12,7 +12,7 @@ import java.util.function.ToLongFunction;
 
 /** What a stage has cost so far, in the figures of the design. Read it on the loop. */
 public final class ShuffleMetrics {
-  /** The driver's own calls, and the reports in task results. */
+  /** The driver's own calls, the reports in task results, and a codebook with its sample. */
   public final Meter control = new Meter();
 
   public final Set<Integer> ranOn = new TreeSet<>();

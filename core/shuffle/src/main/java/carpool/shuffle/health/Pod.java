@@ -4,6 +4,7 @@ import carpool.coding.Member;
 import carpool.link.Calls;
 import carpool.link.Digest;
 import carpool.link.Meter;
+import carpool.link.TcpCalls;
 import carpool.shuffle.protocol.DropStages;
 import carpool.shuffle.protocol.KeptStages;
 import carpool.shuffle.protocol.Messages;
@@ -45,8 +46,6 @@ public final class Pod {
 
   /** A little longer than it takes a driver that is cut off to give up. */
   private static final long MAX_DOUBT_MILLIS = 8_000;
-
-  private static final int MAX_MESHED_NODES = 48;
 
   private static final long TICK_MILLIS = 250;
 
@@ -366,7 +365,7 @@ public final class Pod {
 
   /** Are there too many nodes for each to keep a connection to every other? From any thread. */
   public boolean isWide() {
-    return members().size() > MAX_MESHED_NODES;
+    return members().size() > TcpCalls.MAX_MESHED_NODES;
   }
 
   /** Says where the driver runs. Rows that go to one node go there, for it may be their reader. */

@@ -3,6 +3,7 @@ package carpool.shuffle.sim;
 import carpool.coding.Layout;
 import carpool.link.Digest;
 import carpool.shuffle.coordinator.AcceptedChecksums;
+import carpool.shuffle.coordinator.JoinedStages;
 import carpool.shuffle.coordinator.OutputCommitter;
 import carpool.shuffle.coordinator.Part;
 import carpool.shuffle.coordinator.PartitionAssignment;
@@ -47,6 +48,7 @@ final class Driver {
 
   OutputCommitter committer;
 
+  private final JoinedStages joined = new JoinedStages();
   private final World world;
   private final Scenario scenario;
   private final Job job;
@@ -150,7 +152,18 @@ final class Driver {
             (input, node) ->
                 world.promises.onMapLaunched(
                     this, mappedBefore, id, input, node, earlier.isEmpty() ? scenario.r() : 1));
-    Shuffle.Plan plan = new Shuffle.Plan(id, partitions, scenario.r(), 0, job.skewed(), layouts);
+    Shuffle.Plan plan =
+        new Shuffle.Plan(
+            id,
+            partitions,
+            scenario.r(),
+            0,
+            job.skewed() && !world.joinsStages,
+            layouts,
+            IntStream.range(0, partitions).boxed().toList(),
+            partitions == 1,
+            Optional.of(joined).filter(any -> world.joinsStages),
+            world.maxGatheredBytes);
     Shuffle shuffle = new Shuffle(pod, plan, engine, rootsOf(id));
     shuffles.add(shuffle.tally());
     CompletableFuture<?> ready = shuffle.start();

@@ -37,6 +37,12 @@ final class World {
 
   int shortagesOfMemory;
 
+  /** A stage that is smaller than this is sent to one node. */
+  long maxGatheredBytes;
+
+  /** Whether the stages choose their nodes as the sides of a join do. */
+  boolean joinsStages;
+
   private long driverHeardAtMillis;
 
   private World(Scenario scenario, FileSystem disks) {

@@ -1,0 +1,31 @@
+package carpool.spark.plan
+
+import carpool.link.Digest
+import org.apache.spark.sql.execution.{CoalesceExec, LeafExecNode, SparkPlan, UnionExec}
+import org.apache.spark.sql.execution.joins.CartesianProductExec
+
+/**
+ * Foresees how Spark will divide earlier stages' partitions among a stage's inputs. Only where those
+ * partitions are sent first depends on it, and never which rows a task reads.
+ */
+private object PartitionsRead {
+  def by(plan: SparkPlan): IndexedSeq[Seq[(Digest, Int)]] = plan match {
+    case StageScan(stage, _, _) => (0 until stage.partitions).map(p => Seq(stage.id -> p))
+    case scan: ChunkScan => Vector.fill(scan.snapshot.chunks.size)(Nil)
+    case _: StageBroadcast => Vector.empty
+    case localRows: LeafExecNode => Vector.fill(localRows.execute().getNumPartitions)(Nil)
+    case UnionExec(children) => children.toVector.flatMap(by)
+    case CoalesceExec(most, child) =>
+      val all = by(child)
+      val count = math.min(most, all.size).max(1)
+      def start(group: Int) = (group.toLong * all.size / count).toInt
+      (0 until count).map(group => all.slice(start(group), start(group + 1)).flatten)
+    case CartesianProductExec(left, right, _) =>
+      val others = by(right)
+      by(left).flatMap(one => others.map(one ++ _))
+    case _ =>
+      plan.children.map(by).foldLeft(IndexedSeq.empty[Seq[(Digest, Int)]]) { (some, more) =>
+        some.zipAll(more, Nil, Nil).map { case (one, other) => one ++ other }
+      }
+  }
+}
