@@ -1,11 +1,13 @@
-# Open: `cache()` on an RDD silently zeroes its objects' transient and inherited fields
+# `cache()` on an RDD zeroed its objects' transient and inherited fields
 
-**How it shows.** A jar maps numbers to objects of a serialisable class. One field is `transient`, and one is inherited from a class that is not serialisable. The two fields add up to 1,000 and 500. After `cache()` both add up to 0, and the job is complete. Stock Spark gives the same sums with and without `cache()`, on a cluster too, since that level never serialises.
+**How it showed.** A `transient` field, and one from a parent class that is not serialisable, were 0 after `cache()`, and the job was complete.
 
-**Cause.** `CachedRDD.Packing.pack` in spark/src/main/scala/carpool/spark/app/CachedRDD.scala writes every cached object with the program's serialiser if that does not throw. It never checks that the object comes back whole.
+**Cause.** Spark keeps the very objects at that level. `CachedRDD` wrote them with the program's serializer.
 
-**State.** Open. No fix has been tried yet, so none has failed or cost anything.
+**Fix.** At a level that keeps objects, `WholeObjects` writes them. It is Java's serialisation, except that an object which that would refuse, or of which it could lose a field, is copied field by field. Cycles and hash tables survive. A Scala `@transient lazy val` is left out and computed again. An object that belongs to its process, such as a thread, a lambda that is not serialisable or most such classes of the JDK's, is refused with advice. Other levels use the program's serializer, as in Spark.
 
-**For users.** A cached RDD's objects lose their `transient` fields, and those of a parent class that is not serialisable. Cache only objects that serialise whole.
+**Options not taken.** Kryo with transient fields cannot write records, and loses the fields of a collection's subclass. Setting the lost fields after Java has read an object comes too late for the key of a hash table. Computing the RDD again would not give every reader the same rows.
 
-**Test.** `known-bugs/run cached-rdd-loses-fields-of-its-objects` is expected to fail. [Its folder](../known-bugs/cached-rdd-loses-fields-of-its-objects/README.md) has the full description.
+**Test.** `StockProgramsTest`, with `ProgramsWorld.java` and `Unportable.java`.
+
+**Cost.** Such a cache is no longer written with Kryo, so it is larger and slower for a program that chose Kryo. A transient field that holds something which cannot be copied used to be dropped, and now fails the job.

@@ -1,11 +1,11 @@
-# Open: With Kryo chosen, `collect` and broadcasts still use Java's serialisation, which silently zeroes fields
+# With Kryo chosen, `collect` and broadcasts still used Java's serialisation
 
-**How it shows.** A jar runs with `spark.serializer` set to Kryo. Its class `Parcel` is serialisable, and inherits its weight from a library's class that is not. After a shuffle, 100 parcels weigh 500 g. After `collect()` they weigh 0, and so does a parcel that was broadcast. The job is complete. If the class is not serialisable at all, which is the usual reason to choose Kryo, both fail with `NotSerializableException`. Stock Spark gives the right answer in every case.
+**How it showed.** A field that a class inherited from one that is not serialisable was 0 after `collect()` or in a broadcast, and the job was complete. A broadcast inside another gave someone else's bytes.
 
-**Cause.** `ResultRDD.compute` in spark/src/main/scala/carpool/spark/app/ResultRDD.scala calls `Internals.serialise`, and `Packer.pack` in spark/src/main/scala/org/apache/spark/carpool/Packer.scala calls `Utils.serialize`. Both are always Java's.
+**Cause.** `ResultRDD` and `Packer` always used Java's serialisation. Spark's own operators, such as `foldByKey` and `sortByKey`, and the spills of `StableOperators` took the executor's serializer, which was the pool's.
 
-**State.** Open. No fix has been tried yet, so none has failed or cost anything.
+**Fix.** In a program's tasks `SparkEnv.get.serializer` is now [the program's own](bug-own-settings-are-missing-in-a-jars-tasks.md). `ValueCodec` uses it for results, broadcasts and the records of `parallelize`, and writes a broadcast that it meets inside them together with its value. A serializer that is neither Java's nor Kryo cannot be told to do that, so such a broadcast is then refused.
 
-**For users.** Results and broadcasts use Java's serialisation even if you chose Kryo, so objects can lose fields. Use classes that Java serialises whole, and put no broadcast inside another.
+**Test.** `StockProgramsTest`, with `ProgramsWorld.java`.
 
-**Test.** `known-bugs/run kryo-is-not-used-for-results-and-broadcasts` is expected to fail. [Its folder](../known-bugs/kryo-is-not-used-for-results-and-broadcasts/README.md) has the full description.
+**Cost.** A broadcast inside another is sent once for each that holds it. A result is now refused if the program's serializer cannot write it, as in Spark.

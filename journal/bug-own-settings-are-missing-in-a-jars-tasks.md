@@ -1,11 +1,11 @@
-# Open: A jar's tasks do not see the job's own settings, and silently use their defaults
+# A jar's tasks did not see the job's own settings
 
-**How it shows.** A jar is run with `--conf spark.larkspur.rate=7`. A method reads it with `SparkEnv.get().conf().getInt("spark.larkspur.rate", 1)`, the usual way for code that also runs in tasks. In `main` it gives 7. In a task of an RDD or a Dataset it gives the default, 1, and the job is complete with no warning. Under `spark-submit` it gives 7 everywhere.
+**How it showed.** `SparkEnv.get().conf().getInt("spark.larkspur.rate", 1)` gave 7 in `main` and 1 in a task, and the job was complete. `Encoders.kryo` lacked the program's registrators for the same reason.
 
-**Cause.** Tasks run in the pool's shared executors, whose `SparkConf` is the pool's. `Shipper.ship` in spark/src/main/scala/carpool/spark/app/Shipper.scala sends settings only as local properties, which `ShippedRDD.compute` in spark/src/main/scala/carpool/spark/shipped/ShippedRDD.scala puts in the task's context.
+**Cause.** Programs share the pool's executors, whose `SparkConf` is the pool's.
 
-**State.** Open. No fix has been tried yet, so none has failed or cost anything.
+**Fix.** Each stage brings its context's settings, and they are part of its id if it holds the program's functions. Executors and the reference now run with the Java agent that programs' own processes had. With it `ProgramEnvironment` answers `SparkEnv.conf` and `SparkEnv.serializer` for a program's task. A thread that is not a task's may serve several programs, as the common pool's do, so there the class loader of the calling code decides. The pool's own broadcasts are still read with the pool's serializer.
 
-**For users.** In a jar's tasks, `SparkEnv.get.conf` lacks the program's settings. Read them in `main`, and pass the values on.
+**Test.** `StockProgramsTest`, with `ProgramsWorld.java`.
 
-**Test.** `known-bugs/run own-settings-are-missing-in-a-jars-tasks` is expected to fail. [Its folder](../known-bugs/own-settings-are-missing-in-a-jars-tasks/README.md) has the full description.
+**Cost.** An executor changes three classes as it starts, which is not measured. `spark.app.name` and `spark.sql.warehouse.dir` are visible but not part of a stage's id, since they often differ between tries. Map outputs that an earlier build left of a program's functions are not reused.

@@ -1,11 +1,11 @@
-# Open: A program's printed output is cut at 16 MB, and the job is still marked complete
+# A program's printed output was cut at 16 MB
 
-**How it shows.** A script prints 100,000 lines of CSV, 20 MB in all, as in `carpool run export.py > export.csv`. The command exits 0. Its standard output and the `_stdout` that `get` fetches both hold 83,886 whole lines. They end with half a line and a notice, which a later step reads as data. Neither the standard error nor the report mentions the loss. `spark-submit` prints every line.
+**How it showed.** `carpool run export.py > export.csv` exited with 0, and gave 83,886 of 100,000 lines. So did `_stdout` and the reference.
 
-**Cause.** `Transcript.printed` in spark/src/main/scala/carpool/spark/shipped/Transcript.scala drops whatever exceeds `MostOutputBytes`. `ApplicationRun.work` then stores the rest as a good output. The reference uses the same class, so it agrees.
+**Cause.** `Transcript` kept the output in memory, and dropped what did not fit.
 
-**State.** Open. No fix has been tried yet, so none has failed or cost anything.
+**Fix.** `OutputSpool` keeps it in a temporary file, which is uploaded without taking heap. The digest of what was stored must be that of what was printed. The nodes take no upload much over 512 MB, so a program that prints more fails and says why. Two other losses are mended: what a jar's shutdown hook printed, and a script's last lines if its host took over 10 s to accept them.
 
-**For users.** Only the first 16 MB that a program prints are kept, and the job is complete. Write large results with `df.write`.
+**Test.** `StockProgramsTest.allThatAProgramPrintsIsKept`, `TranscriptTest`, and the shutdown hook of `ProgramsWorld.java`. The slow host has no test.
 
-**Test.** `known-bugs/run printed-output-is-cut-at-16-mb` is expected to fail. [Its folder](../known-bugs/printed-output-is-cut-at-16-mb/README.md) has the full description.
+**Cost.** The output takes room on the disk of the driver's node while the program runs. A notebook server's output goes only to its log.

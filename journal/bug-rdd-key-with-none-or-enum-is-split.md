@@ -1,11 +1,13 @@
-# Open: An RDD key that holds `None` or a Java enum goes to several partitions, so one key gives several groups
+# An RDD key that held `None` or a Java enum went to several partitions
 
-**How it shows.** `reduceByKey` counts 7,000 records under 7 keys on four nodes. With tuples as keys it gives 7 totals of 1,000. It gives about 20 partial totals, with exit status 0, when the key is a frozen dataclass that holds `None` (Python 3.11), a frozenset that holds `None`, or a Java record that holds an enum. Stock PySpark in local mode gives 7. Joins and `distinct` route keys in the same way.
+**How it showed.** `reduceByKey` gave about 20 totals for 7 keys, when the key was a record that held an enum, or a frozen dataclass or a frozenset that held `None`.
 
-**Cause.** These hashes come from addresses, which differ between processes. `Keys.portable` in spark/src/main/scala/org/apache/spark/carpool/Keys.scala looks only into Scala tuples. PySpark's `portable_hash`, which spark/src/main/resources/carpool/spark/shipped/carpool_daemon.py leaves in place, looks only into tuples too.
+**Cause.** Those hashes come from addresses, which differ between processes. Only tuples were looked into.
 
-**State.** Open. No fix has been tried yet, so none has failed or cost anything.
+**Fix.** In the JVM, `PortableEnums` makes `Enum.hashCode` hash the constant's name, in every process that runs a program's code. So any key that holds an enum hashes alike, whoever wrote its `hashCode`. Of the JDK's own enums it changes only those of `java.time` and `java.math`, and `TimeUnit`. In Python, `carpool_keys.py` looks into tuples and frozensets, and runs a class's own `__hash__` with a `hash` that does the same. Other keys keep the partitions that Spark gives them.
 
-**For users.** An RDD's key is split over several partitions if it is a record that holds an enum, or a frozen dataclass or set that holds `None`. Use tuples as keys.
+For what is left, such as a hash of a `Class` or of `id()`, each reducer checks that its keys hash to its partition, and fails the job if one that equals its own copy does not. The check cannot see a key whose every part happens to be reduced by the process that mapped it.
 
-**Test.** `known-bugs/run rdd-key-with-none-or-enum-is-split` is expected to fail. [Its folder](../known-bugs/rdd-key-with-none-or-enum-is-split/README.md) has the full description.
+**Test.** `StockProgramsTest`, with `ProgramsWorld.java`, `keys.py`, `Unportable.java` and `unportable.py`.
+
+**Cost.** Reducers hash each key once more. In Python that is one more step after `partitionBy`, and each hash takes one more call. Neither is measured.

@@ -1,11 +1,11 @@
-# Open: `lookup` on an RDD whose keys are enums finds nothing
+# `lookup` on an RDD whose keys were enums found nothing
 
-**How it shows.** A jar totals 600 records by an enum of six constants, with `reduceByKey`, and calls `lookup` for each. It gets an empty list each time, unless a key falls in the right partition by chance, and the job is complete. Stock Spark in local mode gives `[100]` for each. With the constants' names as keys, so does Carpool.
+**How it showed.** After `reduceByKey` by an enum, `lookup` gave an empty list for each constant.
 
-**Cause.** `Keys.partition` in spark/src/main/scala/org/apache/spark/carpool/Keys.scala routes an enum by its name. The RDD still claims Spark's `HashPartitioner`, which `lookup` asks with the enum itself, so it reads another partition.
+**Cause.** The shuffle routed an enum by its name, but `lookup` asked Spark's `HashPartitioner`, which used the enum's own hash code.
 
-**State.** Open. No fix has been tried yet, so none has failed or cost anything.
+**Fix.** [That hash code is now the name's](bug-rdd-key-with-none-or-enum-is-split.md), in the program's process too. The shuffle asks the partitioner like everyone else.
 
-**For users.** `lookup` of an enum key finds nothing. Use the constant's name as the key.
+**Test.** `StockProgramsTest`, with `ProgramsWorld.java`.
 
-**Test.** `known-bugs/run rdd-lookup-of-an-enum-key-finds-nothing` is expected to fail. [Its folder](../known-bugs/rdd-lookup-of-an-enum-key-finds-nothing/README.md) has the full description.
+**Cost.** None beyond that page's.

@@ -36,7 +36,6 @@ A jar ran `reduceByKey` of doubles, `groupByKey`, `cogroup` and `sortByKey` over
 operator spilled 21 to 29 MB on each small node and nothing on the large ones. The digests of the sequences were those of
 `carpool reference`. `StableRecordsTest` compares 3 MB with ample memory, and `ProgramsTest` has Python spill at 1 MB.
 
-## Not covered
+## Keys
 
-A key of the program's own class whose hash comes from an address: a Java record that holds an enum, or before Python 3.12 a frozen
-dataclass that holds `None`. Such keys are split between partitions on any Spark cluster.
+A key's hash must be the same in every process. [Another page](bug-rdd-key-with-none-or-enum-is-split.md) has the keys whose hashes come from addresses.

@@ -1,4 +1,7 @@
-"""CARPOOL POOLDIR FOLDER: two sessions add modules of one name, and a third adds none."""
+"""FOLDER SERVER...: two sessions add modules of one name, and a third adds none.
+
+The server is `carpool connect`, or stock Spark's `spark-submit`. Either is given a file to ship.
+"""
 
 import os
 import pathlib
@@ -8,9 +11,10 @@ import sys
 import traceback
 import zipfile
 
+from pyspark import SparkFiles
 from pyspark.sql import SparkSession, functions as F
 
-folder = pathlib.Path(sys.argv[3])
+folder = pathlib.Path(sys.argv[1])
 
 
 def written(name, text):
@@ -27,10 +31,18 @@ def rate(_):
 
 with socket.create_server(("127.0.0.1", 0)) as free:
     port = str(free.getsockname()[1])
-command = [sys.argv[1], "connect", "--dir", sys.argv[2], "--port", port, "--python", sys.executable]
+is_stock = sys.argv[2].endswith("spark-submit")
+command = [*sys.argv[2:], "--files", written("shipped/rates.txt", "5")]
+if is_stock:
+    server = "org.apache.spark.sql.connect.service.SparkConnectServer"
+    binding = "spark.connect.grpc.binding"
+    command += ["--conf", f"{binding}.address=127.0.0.1", "--conf", f"{binding}.port={port}"]
+    command += ["--class", server, "spark-internal"]
+else:
+    command += ["--port", port, "--python", sys.executable]
 with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as connect:
     try:
-        address = connect.stdout.readline().strip()
+        address = f"sc://127.0.0.1:{port}" if is_stock else connect.stdout.readline().strip()
         sessions = [SparkSession.builder.remote(address).create() for _ in range(3)]
         for number in (0, 1):
             sessions[number].addArtifacts(written(f"{number}/rules.py", f"RATE = {number}"), pyfile=True)
@@ -46,6 +58,12 @@ with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as connect:
                 library.writestr("tariff.py", f"NAME = '{name}'")
             sessions[0].addArtifacts(str(folder / f"{name}.zip"), pyfile=True)
         print(sessions[0].range(1).select(F.udf(lambda _: __import__("tariff").NAME)("id")).first()[0])
+        # A session's own file takes the place of the one that was shipped.
+        sessions[1].addArtifacts(written("own/rates.txt", "7"), file=True)
+        own = F.udf(lambda _: open(SparkFiles.get("rates.txt")).read())
+        print(sessions[1].range(1).select(own("id")).first()[0], sessions[1].read.csv(depots).count())
+        if not is_stock:
+            assert sessions[2].range(1).select(own("id")).first()[0] == "5"
         for session in sessions:
             session.stop()
     except Exception:

@@ -2,6 +2,7 @@ package carpool.cli;
 
 import carpool.cli.host.LocalPool;
 import carpool.cli.job.OutputFolder;
+import carpool.node.Jvm;
 import carpool.node.PackedText;
 import carpool.pool.Pool;
 import carpool.pool.UserError;
@@ -33,7 +34,7 @@ import picocli.CommandLine.Parameters;
       "  carpool reference --plan hub_dwell.plan.json --moved /data=/archive 01_hub_dwell expected"
     })
 final class ReferenceCommand extends PoolCommand {
-  private static final String MAIN = "carpool.spark.ReferenceMain";
+  private static final String MAIN = Jvm.REFERENCE_MAIN;
   private static final String UNCONFINED =
       "If it is safe to repeat all that its own code writes and deletes, give --run-code.";
 

@@ -8,6 +8,7 @@ import carpool.pool.UserError;
 import carpool.pool.Variable;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
@@ -26,6 +27,8 @@ import java.util.stream.Stream;
  * behind ours are in journal/jvm-and-warm-up.md.
  */
 public final class Jvm {
+  public static final String REFERENCE_MAIN = "carpool.spark.ReferenceMain";
+
   /**
    * Stock Spark has 1 MB, and our walks of a plan take several times the stack of Spark's own. A
    * thread uses memory only for the part that it reaches.
@@ -154,6 +157,7 @@ public final class Jvm {
             site instanceof Crew crew
                 ? crew.executorHeapBytes()
                 : executorHeapBytes((NodeSpec) site, driverUrl));
+    flags.add(agent());
     flags.add("-XX:ActiveProcessorCount=" + Math.max(2, site.cores()));
     // It must be able to deserialize any plan that a driver was able to serialize.
     flags.add("-Xss" + 2 * STACK_MEGABYTES + "m");
@@ -182,6 +186,7 @@ public final class Jvm {
     List<String> flags = sparkFlags(heapBytes);
     Collections.addAll(
         flags,
+        agent(),
         "-XX:+ExitOnOutOfMemoryError",
         "-XX:ParallelGCThreads=2",
         "-XX:TieredStopAtLevel=1",
@@ -204,6 +209,9 @@ public final class Jvm {
       throws IOException {
     List<String> flags = sparkFlags(heapBytes);
     flags.add("-Djava.io.tmpdir=" + temp);
+    if (mainClass.equals(REFERENCE_MAIN)) {
+      flags.add(agent());
+    }
     flags.add("-Dcarpool.main=" + mainClass); // For whoever looks for it with ps.
     // Java's launcher expands such a file only up to the main class, so that is in it too.
     List<String> lines = new ArrayList<>(List.of(mainClass));
@@ -252,6 +260,15 @@ public final class Jvm {
         flags, "-XX:InlineSmallCode=500", "-XX:FreqInlineSize=150", "-XX:MaxInlineLevel=9");
     flags.addAll(classArchive("spark.jsa"));
     return flags;
+  }
+
+  /** For a process that runs a program's code. The spark module's jar is also a Java agent. */
+  private String agent() {
+    try (var jars = Files.newDirectoryStream(sparkLib(), "carpool-spark-*.jar")) {
+      return "-javaagent:" + jars.iterator().next();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** The JVM passes over an archive of other jars or of another JVM, and needn't say so. */

@@ -4,6 +4,7 @@ import carpool.link.Digest;
 import carpool.link.Frames;
 import carpool.link.Transmission;
 import carpool.link.WireWriter;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -19,7 +20,7 @@ final class OutgoingBlob {
   /** The service, the upload and the longest index. */
   private static final int FRAME_HEADER_BYTES = 1 + 8 + 5;
 
-  private final byte[] bytes;
+  private final ByteBuffer bytes;
   private final Offer offer;
   private final Map<Integer, BitSet> lacking = new TreeMap<>();
   private final List<Integer> stored = new ArrayList<>();
@@ -28,10 +29,10 @@ final class OutgoingBlob {
   /**
    * @param audience the most nodes that one frame will name
    */
-  OutgoingBlob(byte[] bytes, Frames frames, List<Integer> audience) {
-    this.bytes = bytes;
+  OutgoingBlob(ByteBuffer bytes, Frames frames, List<Integer> audience) {
+    this.bytes = bytes.slice();
     int frameBytes = frames.maxPayloadBytes(audience) - FRAME_HEADER_BYTES;
-    this.offer = new Offer(Digest.of(bytes), bytes.length, frameBytes);
+    this.offer = new Offer(digestOf(this.bytes), bytes.remaining(), frameBytes);
   }
 
   Offer offer() {
@@ -151,7 +152,23 @@ final class OutgoingBlob {
 
   private byte[] withFrames(WireWriter header, int first, int count) {
     int offset = first * offer.frameBytes();
-    int length = Math.min(count * offer.frameBytes(), bytes.length - offset);
-    return header.int64(offer.upload()).varint(first).raw(bytes, offset, length).toBytes();
+    int length = Math.min(count * offer.frameBytes(), bytes.limit() - offset);
+    byte[] frames = new byte[length];
+    bytes.get(offset, frames);
+    return header.int64(offer.upload()).varint(first).raw(frames, 0, length).toBytes();
+  }
+
+  private static Digest digestOf(ByteBuffer bytes) {
+    if (bytes.hasArray()) {
+      return Digest.of(bytes.array(), bytes.arrayOffset(), bytes.limit());
+    }
+    Digest.Hasher hasher = Digest.hasher();
+    byte[] block = new byte[1 << 16];
+    for (int offset = 0; offset < bytes.limit(); offset += block.length) {
+      int length = Math.min(block.length, bytes.limit() - offset);
+      bytes.get(offset, block, 0, length);
+      hasher.put(block, 0, length);
+    }
+    return hasher.finish();
   }
 }

@@ -18,6 +18,7 @@ import carpool.shuffle.protocol.DiskBudget;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -68,7 +69,12 @@ public final class Uploader implements Closeable {
    *     blob's safety.
    */
   public record Upload(
-      String name, byte[] bytes, long rows, List<Integer> holders, List<Integer> alwaysListed) {
+      String name, ByteBuffer bytes, long rows, List<Integer> holders, List<Integer> alwaysListed) {
+    public Upload(
+        String name, byte[] bytes, long rows, List<Integer> holders, List<Integer> alwaysListed) {
+      this(name, ByteBuffer.wrap(bytes), rows, holders, alwaysListed);
+    }
+
     public Upload(String name, byte[] bytes, long rows, List<Integer> holders) {
       this(name, bytes, rows, holders, List.of());
     }
@@ -147,8 +153,9 @@ public final class Uploader implements Closeable {
    * {@link #upload}, for an unfinished job to commit. That commit names no lease, so the holders
    * claim the blob as they would a part, and keep it for as long as the job is unfinished.
    */
-  public StoredFile uploadForJob(String name, byte[] bytes) {
-    return reclaim(upload(name, bytes, 0, List.of()), placement());
+  public StoredFile uploadForJob(String name, ByteBuffer bytes) {
+    Upload upload = new Upload(name, bytes, 0, List.of(), List.of());
+    return reclaim(uploadAll(List.of(upload)).get(0), placement());
   }
 
   /**

@@ -18,6 +18,7 @@ import carpool.pool.StoredFile;
 import carpool.pool.Table;
 import carpool.pool.UserError;
 import carpool.shuffle.worker.Folders;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -194,7 +195,7 @@ class DurabilityTest {
     StoredFile printed;
     StoredFile abandoned;
     try (Uploader uploader = new Uploader(pool)) {
-      printed = uploader.uploadForJob("printed", TestStore.randomBytes(1000, 0));
+      printed = uploader.uploadForJob("printed", ByteBuffer.wrap(TestStore.randomBytes(1000, 0)));
       abandoned = uploader.upload("c", TestStore.randomBytes(1000, 1), 1, printed.holders());
     }
 

@@ -23,6 +23,7 @@ import carpool.shuffle.protocol.DiskBudget;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -340,7 +341,7 @@ class StoreTest {
             return CompletableFuture.completedFuture(null);
           }
         };
-    OutgoingBlob blob = new OutgoingBlob(BYTES, frames, List.of(0, 1, 2));
+    OutgoingBlob blob = new OutgoingBlob(ByteBuffer.wrap(BYTES), frames, List.of(0, 1, 2));
     List.of(0, 1, 2).forEach(blob::sendTo);
     new Shipment(calls, frames, meter, List.of(blob)).send();
     return blob.failures();

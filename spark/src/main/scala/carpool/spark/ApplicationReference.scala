@@ -16,6 +16,7 @@ import carpool.spark.output.ParquetPart
 import carpool.spark.plan.Stage
 import carpool.spark.shipped.{ApplicationProcess, Desk, Host, Launch, Request}
 import carpool.spark.task.{BlockSource, PartFormat}
+import org.apache.spark.carpool.ProgramEnvironment
 import org.apache.spark.sql.SparkSession
 
 /** Runs an application again, with the [[Reference]] for its host. */
@@ -39,16 +40,18 @@ private final class ApplicationReference(record: JobRecord, reference: Reference
         Some(pins),
         None
       )
+    ProgramEnvironment.install()
     val desk = new Desk(session, this, job, launch, decisions.salt, functionSalt = "")
-    try new ApplicationProcess(job, desk).await()
-    catch { case failure: UserError => throw reference.outage.getOrElse(failure) }
+    Using.resource(desk.transcript) { transcript =>
+      try new ApplicationProcess(job, desk).await()
+      catch { case failure: UserError => throw reference.outage.getOrElse(failure) }
+      transcript.standardOutput.foreach(_.copyTo(folder.resolve(ApplicationSpec.PRINTED)))
+    }
     desk.output.files.forEach { file =>
       val target = folder.resolve(file.name)
       Files.createDirectories(target.getParent)
       Files.copy(scratch.resolve(s"written-${file.digest}"), target)
     }
-    val printed = desk.transcript.standardOutput
-    if (printed.nonEmpty) Files.write(folder.resolve(ApplicationSpec.PRINTED), printed)
   }
 
   override def view(table: Table): Table = table

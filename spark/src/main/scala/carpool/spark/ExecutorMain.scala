@@ -4,14 +4,18 @@ import java.nio.file.Path
 
 import carpool.link.PoolSecret
 import carpool.pool.{Crew, PoolSpec, SparkSite}
+import carpool.spark.programs.PortableEnums
 import carpool.spark.security.PrivateSockets
 import carpool.spark.task.LocalNode
+import org.apache.spark.carpool.ProgramEnvironment
 import org.apache.spark.scheduler.carpool.Tasks
 
 /** `POOLDIR NODEID|CREW DRIVERURL`: the Spark executor of a node or a crew, started by its daemon. */
 object ExecutorMain {
   def main(args: Array[String]): Unit = {
+    PortableEnums.install()
     Supervised.begin()
+    ProgramEnvironment.install()
     val poolDir = Path.of(args(0))
     // Read afresh, because a crew's executor also serves nodes that are added later.
     def specOf(node: Int) = PoolSpec.read(poolDir).node(node)

@@ -13,6 +13,7 @@ import carpool.planner.Limits.ENOUGH_PARTITIONS
 import carpool.pool.{Job, JobRecord, Pool, StoredFile, UnavailableException, UserError}
 import carpool.spark.columnar.{BlockDecoder, BlockSink, Shares}
 import carpool.spark.plan.{Binder, JobPlan, Stage}
+import carpool.spark.programs.PortableEnums
 import carpool.spark.stream.Counters
 import carpool.spark.task._
 import org.apache.spark.{Partition, TaskContext}
@@ -25,6 +26,7 @@ import org.apache.spark.sql.catalyst.InternalRow
  */
 object ReferenceMain {
   def main(args: Array[String]): Unit = CommandMain.run {
+    PortableEnums.install()
     Using.resource(Pool.connect(Path.of(args(0)))) { pool =>
       val record = pool.journal.job(args(1)).toScala.getOrElse {
         throw new UserError(s"no job is named '${args(1)}': submit it with `carpool run` first")

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -22,11 +23,27 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Programs give what stock Spark gives, on machines that are not in UTC. To compare another script,
- * add it to the folder programs/stock. Its argument is an empty folder.
+ * or a Java class as a jar, add it to the folder programs/stock. Its argument is an empty folder.
  */
 class StockProgramsTest {
   private static final Path PROGRAMS =
       Host.ROOT.resolve("system-tests/src/test/resources/programs");
+
+  private static final String OWN_SETTING = "spark.larkspur.depot=oslo";
+  private static final Path SPARK_HOME = Python.sparkHome();
+  private static final Map<String, String> STOCK_VARIABLES =
+      Map.of(
+          "TZ",
+          "UTC",
+          "SPARK_HOME",
+          SPARK_HOME.toString(),
+          "SPARK_LOCAL_IP",
+          "127.0.0.1",
+          "PYSPARK_PYTHON",
+          Python.COMMAND,
+          // A script can tell by this that it runs on stock Spark.
+          "PYSPARK_SUBMIT_ARGS",
+          "pyspark-shell");
 
   private final TestPool pool = new TestPool("stock-programs");
 
@@ -41,20 +58,51 @@ class StockProgramsTest {
     pool.close();
   }
 
-  static List<Path> scripts() {
+  static List<Path> programs() {
     return new FileTree(PROGRAMS.resolve("stock")).files();
   }
 
   @ParameterizedTest
-  @MethodSource("scripts")
-  void aScriptPrintsWhatItPrintsUnderStockSpark(Path script) throws IOException {
+  @MethodSource("programs")
+  void aProgramPrintsWhatItPrintsUnderStockSpark(Path source) throws IOException {
+    Path program = source.toString().endsWith(".java") ? Jars.build(source, pool.folder()) : source;
     Path theirs = emptyFolder();
-    var stock = CompletableFuture.supplyAsync(() -> runOnStockSpark(script, theirs));
+    List<String> command = sparkSubmit(theirs, "--conf", OWN_SETTING, program, theirs);
+    var stock = CompletableFuture.supplyAsync(() -> Outcome.of(command, STOCK_VARIABLES));
 
-    Outcome ours = pool.carpool("run", script, "--", emptyFolder());
+    Outcome ours = pool.carpool("run", "--conf", OWN_SETTING, program, "--", emptyFolder());
 
     String expected = stock.join().succeeds().out();
     assertThat(ours.succeeds().out()).isNotEmpty().isEqualTo(expected);
+  }
+
+  @Test
+  void aJarFailsRatherThanSplitAKeyOrCacheHalfAnObject() {
+    Path jar = Jars.build(PROGRAMS.resolve("Unportable.java"), pool.folder());
+
+    assertThat(pool.carpool("run", jar).succeeds().out())
+        .contains("another hash code on each node", "Thread, which cannot be copied");
+  }
+
+  @Test
+  void aScriptFailsRatherThanSplitAKeyOrShipADamagedFile() throws IOException {
+    Outcome run = pool.carpool("run", PROGRAMS.resolve("unportable.py"), "--", emptyFolder());
+
+    assertThat(run.succeeds().out())
+        .contains("has another hash on each node", "rates.txt is not as it was added");
+  }
+
+  @Test
+  void allThatAProgramPrintsIsKept() throws IOException {
+    String script = "for n in range(20_000): print(f'{n:01000}')";
+
+    Outcome run = pool.carpool("run", pool.folder().write("export.py", script));
+
+    assertThat(run.succeeds().out().length()).isEqualTo(20_020_000);
+    Path kept = pool.get("export").root().resolve("_stdout");
+    assertThat(Files.readString(kept).equals(run.out())).isTrue();
+    assertThat(Files.mismatch(kept, pool.reference("export").root().resolve("_stdout")))
+        .isEqualTo(-1);
   }
 
   @Test
@@ -94,15 +142,26 @@ class StockProgramsTest {
   }
 
   @Test
-  void eachNotebookHasItsOwnModules() throws IOException {
+  void eachNotebookHasItsOwnModulesAndFiles() throws IOException {
+    Path script = PROGRAMS.resolve("two_notebooks.py");
+    Path theirs = emptyFolder();
+    Object[] arguments =
+        Stream.concat(Stream.of(script, theirs), sparkSubmit(theirs).stream()).toArray();
+    var stock = CompletableFuture.supplyAsync(() -> Python.runWith(STOCK_VARIABLES, arguments));
+
     Outcome notebooks =
         Python.run(
-            PROGRAMS.resolve("two_notebooks.py"),
+            script,
+            emptyFolder(),
             Host.ROOT.resolve("carpool"),
-            pool.folder().root().resolve("pool"),
-            emptyFolder());
+            "connect",
+            "--dir",
+            pool.folder().root().resolve("pool"));
 
-    assertThat(notebooks.succeeds().out()).isEqualTo("0\n1\n[2, 2, 2]\npatch\n");
+    String expected = stock.join().succeeds().out();
+    assertThat(notebooks.succeeds().out())
+        .isEqualTo("0\n1\n[2, 2, 2]\npatch\n7 3\n")
+        .isEqualTo(expected);
   }
 
   @Test
@@ -156,23 +215,15 @@ class StockProgramsTest {
     return Files.createTempDirectory(pool.folder().root(), "files");
   }
 
-  private static Outcome runOnStockSpark(Path script, Path folder) {
+  private static List<String> sparkSubmit(Path folder, Object... more) {
     String options =
         "--master local[2] --conf spark.ui.enabled=false --conf spark.sql.adaptive.enabled=false"
             + " --conf spark.sql.warehouse.dir="
-            + folder.resolve("warehouse")
-            + " pyspark-shell";
-    return Python.runWith(
-        Map.of(
-            "TZ",
-            "UTC",
-            "SPARK_LOCAL_IP",
-            "127.0.0.1",
-            "PYSPARK_PYTHON",
-            Python.COMMAND,
-            "PYSPARK_SUBMIT_ARGS",
-            options),
-        script,
-        folder);
+            + folder.resolve("warehouse");
+    return Stream.of(
+            new Object[] {SPARK_HOME.resolve("bin/spark-submit")}, options.split(" "), more)
+        .flatMap(Stream::of)
+        .map(Object::toString)
+        .toList();
   }
 }

@@ -13,6 +13,7 @@ import types
 
 import carpool_checks
 import carpool_classes
+import carpool_keys
 from pyspark import SparkContext
 from pyspark.sql import SparkSession
 from pyspark.sql.conf import RuntimeConfig
@@ -106,6 +107,7 @@ follow_session_zone(RuntimeConfig, "set")
 follow_session_zone(RuntimeConfig, "unset")
 carpool_checks.install()
 carpool_classes.install_in_script()
+carpool_keys.install()
 for lease_file in sys.argv[3:]:
     guard_effects(lease_file)
 with open(sys.argv[2], encoding="utf-8", newline="") as arguments:

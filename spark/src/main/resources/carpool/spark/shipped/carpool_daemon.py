@@ -10,6 +10,7 @@ import sys
 
 import carpool_checks
 import carpool_classes
+import carpool_keys
 import carpool_spills
 from pyspark import SparkFiles, daemon, worker_util
 
@@ -42,6 +43,7 @@ def add_path(path, stock=worker_util.add_path):
 os.chdir(FOLDER)
 carpool_checks.install()
 carpool_classes.install_in_worker()
+carpool_keys.install()
 daemon.worker_main = run_task
 worker_util.add_path = add_path
 SparkFiles.getRootDirectory = classmethod(lambda _: FOLDER)

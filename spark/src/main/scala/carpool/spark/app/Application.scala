@@ -26,7 +26,8 @@ private final class Application {
   val workspace =
     new Workspace(
       ShippedFiles(job.files.asScala.toSeq, download),
-      Map.empty,
+      added = Map.empty,
+      settings = Nil,
       spec.python,
       Redactor.of(job)
     )

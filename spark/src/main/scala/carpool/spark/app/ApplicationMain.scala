@@ -13,6 +13,7 @@ import carpool.pool.security.Redactor
 import carpool.spark.programs.{
   HadoopWrites,
   MapReduceRefusal,
+  PortableEnums,
   ProgramThreads,
   TryLease,
   WriteRecorder
@@ -20,11 +21,12 @@ import carpool.spark.programs.{
 import carpool.spark.security.ProgramSecurity
 import carpool.spark.shipped.NodeFault
 import carpool.spark.{Settings, ZstdLibrary}
-import org.apache.spark.carpool.TransportGuard
+import org.apache.spark.carpool.{AddedFiles, TransportGuard}
 
 /** Runs one application, and exits with its status. Its host says which. */
 object ApplicationMain {
   def main(args: Array[String]): Unit = {
+    PortableEnums.install()
     // The warnings of the program and of Spark belong in the job's log. Ours would only be noise.
     sys.props ++= Seq("carpool.log" -> "error", "carpool.log.noisy" -> "error")
     Settings.neutraliseJvm()
@@ -52,6 +54,7 @@ object ApplicationMain {
     sys.props ++= application.initialSettings
     MapReduceRefusal.install()
     SaveAsTable.install()
+    AddedFiles.install()
     ProgramSecurity.enforce()
     val lease = watchWrites(application)
     CachedFrames.install()
@@ -63,6 +66,7 @@ object ApplicationMain {
       case Form.CONNECT => ConnectServer.serve(application); 0
     }
     workspace.verify()
+    AddedFiles.verifyAll()
     if (status == 0) application.fileTables.dropUnused()
     status
   }

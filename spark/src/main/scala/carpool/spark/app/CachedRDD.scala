@@ -1,15 +1,15 @@
 package carpool.spark.app
 
-import java.io.{ByteArrayInputStream, ByteArrayOutputStream, NotSerializableException}
+import java.io.{ByteArrayInputStream, ByteArrayOutputStream}
 
 import scala.reflect.ClassTag
 
+import carpool.spark.programs.WholeObjects
 import carpool.spark.shipped.Records
 import carpool.spark.task.BlockSource
 import org.apache.spark.{Partition, Partitioner, SparkContext, SparkEnv, TaskContext}
 import org.apache.spark.carpool.Internals
 import org.apache.spark.rdd.RDD
-import org.apache.spark.serializer.{KryoSerializer, Serializer}
 import org.apache.spark.sql.catalyst.InternalRow
 
 /**
@@ -28,8 +28,8 @@ private final class CachedRDD[T: ClassTag] private (
     throw new IllegalStateException("its partitions are those of the RDD that it stands for")
 
   override def compute(split: Partition, task: TaskContext): Iterator[T] =
-    Records.batches(sources(split.index), task).flatMap { case (how, batch) =>
-      packing.unpack(how, batch).asInstanceOf[Iterator[T]]
+    Records.batches(sources(split.index), task).flatMap { case (_, batch) =>
+      packing.unpack(batch).asInstanceOf[Iterator[T]]
     }
 }
 
@@ -39,7 +39,7 @@ private object CachedRDD {
   /** @param keep makes a stage of rows of `Records.Schema`, each in the partition that it came from */
   def of[T](rdd: RDD[T])(keep: RDD[InternalRow] => Shipped): CachedRDD[T] = {
     val sc = rdd.context
-    val packing = new Packing(Vector(SparkEnv.get.serializer, new KryoSerializer(sc.getConf)))
+    val packing = new Packing(rdd.getStorageLevel.deserialized)
     val stage = keep(rdd.mapPartitions(packing.pack))
     val sources = (0 until stage.partitions).map(Wanted.partition(stage, _))
     val isUnpersisted = Internals.watchForUnpersist(rdd)
@@ -48,28 +48,25 @@ private object CachedRDD {
     )
   }
 
-  /**
-   * Spark caches objects that the program's serialiser can't write, so Kryo stands by for those. Each
-   * batch comes with the number of the serialiser that wrote it.
-   */
-  private final class Packing(serializers: Vector[Serializer]) extends Serializable {
-    def pack(all: Iterator[Any]): Iterator[InternalRow] = {
-      val records = all.buffered
-      lazy val how = if (isSerialisable(records.head)) 0 else 1
+  /** @param keepsObjects whether Spark would keep the very objects, and never serialise them */
+  private final class Packing(keepsObjects: Boolean) extends Serializable {
+    def pack(records: Iterator[Any]): Iterator[InternalRow] =
       Iterator.continually(()).takeWhile(_ => records.hasNext).map { _ =>
         val bytes = new ByteArrayOutputStream
-        val stream = serializers(how).newInstance().serializeStream(bytes)
+        val stream =
+          if (keepsObjects) WholeObjects.writer(bytes)
+          else SparkEnv.get.serializer.newInstance().serializeStream(bytes)
         while (records.hasNext && bytes.size < BatchBytes) stream.writeObject(records.next())
         stream.close()
-        InternalRow(how, bytes.toByteArray)
+        InternalRow(0, bytes.toByteArray)
       }
+
+    def unpack(batch: Array[Byte]): Iterator[Any] = {
+      val bytes = new ByteArrayInputStream(batch)
+      val stream =
+        if (keepsObjects) WholeObjects.reader(bytes)
+        else SparkEnv.get.serializer.newInstance().deserializeStream(bytes)
+      stream.asIterator
     }
-
-    def unpack(how: Int, batch: Array[Byte]): Iterator[Any] =
-      serializers(how).newInstance().deserializeStream(new ByteArrayInputStream(batch)).asIterator
-
-    private def isSerialisable(record: Any): Boolean =
-      try serializers.head.newInstance().serialize(record).hasRemaining
-      catch { case _: NotSerializableException => false }
   }
 }

@@ -77,9 +77,21 @@ private final class HostLine {
       override def write(bytes: Array[Byte], from: Int, length: Int): Unit =
         bytes.slice(from, from + length).grouped(1 << 20).foreach(b => apply(Request.Print(b)))
     }
-    val out = new PrintStream(new BufferedOutputStream(toHost, 1 << 16), false, UTF_8)
+    @volatile var isExiting = false
+    // The program's own shutdown hooks run beside ours, and may print after it.
+    val buffer = new BufferedOutputStream(toHost, 1 << 16) {
+      override def write(byte: Int): Unit = write(Array(byte.toByte))
+      override def write(bytes: Array[Byte], from: Int, length: Int): Unit = {
+        super.write(bytes, from, length)
+        if (isExiting) flush()
+      }
+    }
+    val out = new PrintStream(buffer, false, UTF_8)
     threads.scheduleWithFixedDelay(() => out.flush(), 1, 1, TimeUnit.SECONDS)
-    sys.addShutdownHook(out.flush())
+    sys.addShutdownHook {
+      isExiting = true
+      out.flush()
+    }
     out
   }
 }

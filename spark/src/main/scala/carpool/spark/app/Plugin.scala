@@ -16,7 +16,7 @@ import carpool.spark.security.ProgramSecurity
 import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.{FileSystem, Path => HadoopPath}
 import org.apache.spark.api.plugin.{DriverPlugin, ExecutorPlugin, PluginContext, SparkPlugin}
-import org.apache.spark.carpool.Internals
+import org.apache.spark.carpool.{AddedFiles, Internals}
 import org.apache.spark.sql.internal.SQLConf
 import org.apache.spark.{SparkContext, SparkFiles}
 
@@ -49,14 +49,8 @@ final class Plugin extends SparkPlugin {
 private object Plugin {
   private val ExtensionsKey = "spark.sql.extensions"
 
-  /** Makes the job's files appear in one of Spark's folders of added files. */
-  def linkShippedFiles(folder: Path): Unit = synchronized {
-    Folders.list(Application.current.workspace.folder).forEach { file =>
-      // Spark has already copied those that spark.files names.
-      val link = Files.createDirectories(folder).resolve(file.getFileName)
-      if (!Files.exists(link)) Files.createSymbolicLink(link, file)
-    }
-  }
+  def linkShippedFiles(folder: Path): Unit =
+    AddedFiles.link(Folders.list(Application.current.workspace.folder).asScala.toSeq, folder)
 
   /** The settings that a program cannot change. Each session of a notebook has its own artifacts. */
   def fixedFor(job: Job): Map[String, String] =

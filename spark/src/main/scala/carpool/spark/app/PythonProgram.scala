@@ -38,8 +38,13 @@ private final class PythonProgram(workspace: Workspace) {
     val printing = new Thread(() => process.getInputStream.transferTo(System.out))
     printing.start()
     process.waitFor()
-    // A process that the script left behind may hold the pipe open for ever.
-    printing.join(PythonProgram.LastWordsMillis)
+    // A process that the script left behind may hold the pipe open for ever. But time in which the
+    // thread waits for the host does not count, or a slow host would lose the script's last lines.
+    var millisLeft = PythonProgram.LastWordsMillis
+    while (printing.isAlive && millisLeft > 0) {
+      printing.join(PythonProgram.StepMillis)
+      if (printing.getState == Thread.State.RUNNABLE) millisLeft -= PythonProgram.StepMillis
+    }
     process.exitValue
   }
 
@@ -70,6 +75,7 @@ private final class PythonProgram(workspace: Workspace) {
 
 private object PythonProgram {
   private val LastWordsMillis = 10000L
+  private val StepMillis = 100L
 
   private val Launcher =
     Using.resource(Source.fromURL(getClass.getResource("run_script.py")))(_.mkString)

@@ -8,7 +8,7 @@ import scala.util.Using
 
 import carpool.spark.shipped.Records
 import org.apache.spark.{NarrowDependency, Partition, SparkException, TaskContext}
-import org.apache.spark.carpool.Internals
+import org.apache.spark.carpool.ValueCodec
 import org.apache.spark.rdd.RDD
 import org.apache.spark.scheduler.carpool.Tasks
 import org.apache.spark.sql.catalyst.InternalRow
@@ -29,7 +29,7 @@ private final class ResultRDD[T, U](
   override def compute(split: Partition, task: TaskContext): Iterator[InternalRow] = {
     val part = split.asInstanceOf[ResultRDD.Part].of
     val result = Tasks.asPartition(task, part.index, partitionsOfSource, () => ()) { own =>
-      Internals.serialise(function(own, source.iterator(part, own)))
+      new ValueCodec().write(function(own, source.iterator(part, own)))
     }
     Iterator.range(0, result.length, ResultRDD.RowBytes).map { from =>
       InternalRow(split.index, result.slice(from, from + ResultRDD.RowBytes))
@@ -55,9 +55,10 @@ private object ResultRDD {
         }
         results(index) = results.getOrElse(index, Vector.empty) :+ new ByteArrayInputStream(bytes)
       }
+      val codec = new ValueCodec
       // Each one's bytes are garbage as soon as it is opened.
       results.keys.toList.iterator.map { index =>
-        Internals.deserialise[U](
+        codec.read[U](
           new SequenceInputStream(results.remove(index).get.iterator.asJavaEnumeration)
             .readAllBytes()
         )

@@ -7,13 +7,12 @@ import java.util.concurrent.atomic.AtomicLong
 
 import scala.collection.mutable
 import scala.jdk.CollectionConverters._
-import scala.util.Using
 
 import carpool.link.Digest
 import carpool.pool.{ApplicationSpec, Job, Json}
 import carpool.shuffle.tasks.Reruns
 import carpool.spark.plan.Stage
-import carpool.spark.programs.LocalProperties
+import carpool.spark.programs.{LocalProperties, ProgramSettings}
 import carpool.spark.shipped._
 import carpool.spark.task.Router
 import org.apache.spark.{ShuffleDependency, SparkContext}
@@ -94,6 +93,7 @@ private final class Shipper(host: HostLine, job: Job, textOf: RDD[_] => Option[S
     val properties = LocalProperties.of(bound.rows.context)
     val code = pack(Code(bound.rows, settings.toSeq.flatMap(Shipper.settingsOf) ++ properties.own))
     val router = pack(bound.router)
+    val contextSettings = ProgramSettings.forTasks(bound.rows.context.getConf.getAll.toSeq)
     val added = handFiles(AddedFiles.of(bound.rows.context))
 
     val id = Digest.hasher().putDigest(pack.digest).putString(salt).putString(schema.json)
@@ -102,6 +102,10 @@ private final class Shipper(host: HostLine, job: Job, textOf: RDD[_] => Option[S
     earlier.foreach(stage => id.putDigest(stage.id))
     job.files.forEach(file => id.putString(file.name).putDigest(file.digest))
     added.foreach { case (name, value) => value.digests.foreach(id.putString(name).putDigest) }
+    if (holdsFunctions || pack.holdsUserCode) {
+      for ((key, value) <- contextSettings if !ProgramSettings.Labels(key))
+        id.putString(key).putString(value)
+    }
     // Outside data may have changed.
     if (lineage.outsideSources.nonEmpty) id.putString(s"${UUID.randomUUID}")
     lineage.outsideSources.foreach { kind =>
@@ -128,6 +132,7 @@ private final class Shipper(host: HostLine, job: Job, textOf: RDD[_] => Option[S
       pack.broadcasts.map(hand),
       pack.accumulators,
       added.toMap,
+      contextSettings,
       bound.rows.context.applicationId,
       properties.labels,
       isSpreadOnPurpose,
@@ -194,7 +199,7 @@ private final class Shipper(host: HostLine, job: Job, textOf: RDD[_] => Option[S
       case (folder, _) if folder.endsWith("/") => folder -> Value.Enclosed(Array.emptyByteArray)
       case (name, file) =>
         room -= Files.size(file)
-        name -> Using.resource(Files.newInputStream(file)) { in =>
+        name -> AddedFiles.read(file) { in =>
           val stretches = Iterator.continually(in.readNBytes(Request.StretchBytes))
           if (room >= 0) Value.Enclosed(in.readAllBytes())
           else Value.Stowed(stretches.takeWhile(_.nonEmpty).map(stow).toVector)

@@ -13,7 +13,7 @@ import carpool.pool.jobs.WriteLog
 import carpool.shuffle.health.StageFailure
 import carpool.shuffle.health.StageFailure.Blame
 import carpool.spark.Failures
-import carpool.spark.shipped.{ApplicationProcess, Desk, Interpreter, Launch, NodeFault}
+import carpool.spark.shipped.{ApplicationProcess, Desk, Interpreter, Launch, NodeFault, OutputSpool}
 import org.apache.spark.scheduler.carpool.PinnedCluster
 
 /** One try at an application: from the start of its process to an output that is fit to commit. */
@@ -90,6 +90,7 @@ private final class ApplicationRun(
       requireWanted()
       obstacle = Some(reason)
     }
+    var printed = Option.empty[StoredFile]
     try {
       cluster.driver.programPlaces.run(
         ApplicationSpec.isServer(record.job),
@@ -98,7 +99,10 @@ private final class ApplicationRun(
       ) {
         requireWanted() // It may have been cancelled while it waited.
         obstacle = None
-        runProcess()
+        Using.resource(desk.transcript) { transcript =>
+          runProcess()
+          printed = transcript.standardOutput.map(store)
+        }
       }
     } catch {
       case fault @ (_: NodeFault | _: IOException) if !output.isCompleted =>
@@ -108,7 +112,7 @@ private final class ApplicationRun(
         )
     }
     val written = desk.output
-    written.withFiles((written.files.asScala ++ store(desk.transcript.standardOutput)).asJava)
+    written.withFiles((written.files.asScala ++ printed).asJava)
   }
 
   private def runProcess(): Unit = {
@@ -128,7 +132,8 @@ private final class ApplicationRun(
     new Canvass(cluster).mayAny(() => Interpreter.hasPySpark(python))
   }
 
-  private def store(printed: Array[Byte]): Option[StoredFile] = Option.when(printed.nonEmpty) {
-    Using.resource(new Uploader(cluster.pool))(_.uploadForJob(ApplicationSpec.PRINTED, printed))
-  }
+  private def store(printed: OutputSpool): StoredFile =
+    Using.resource(new Uploader(cluster.pool)) { uploader =>
+      printed.storeWith(uploader.uploadForJob(ApplicationSpec.PRINTED, _))(_.digest)
+    }
 }

@@ -1,5 +1,7 @@
 package carpool.spark.driver
 
+import java.nio.ByteBuffer
+
 import scala.collection.mutable
 import scala.concurrent.{Await, Future}
 import scala.concurrent.duration.Duration
@@ -91,7 +93,11 @@ private final class PodHost(
     })
 
   override def stow(bytes: Array[Byte]): BlockSource =
-    ChunkSource(Using.resource(new Uploader(cluster.pool))(_.uploadForJob("a broadcast", bytes)))
+    ChunkSource(
+      Using.resource(new Uploader(cluster.pool))(
+        _.uploadForJob("a broadcast", ByteBuffer.wrap(bytes))
+      )
+    )
 
   override def publish(stage: Stage, cancelled: Future[Unit]): Seq[StoredFile] =
     await(action(stage, cancelled)(write(stage))).files.asScala.toSeq

@@ -4,10 +4,8 @@ import java.io.ByteArrayInputStream
 import java.lang.instrument.{ClassFileTransformer, Instrumentation}
 import java.lang.invoke.{MethodHandle, MethodHandles, MethodType}
 import java.lang.reflect.Method
-import java.nio.file.{Files, Path}
 import java.security.ProtectionDomain
 import java.util.concurrent.CopyOnWriteArrayList
-import java.util.jar.{JarOutputStream, Manifest}
 
 import scala.util.{Failure, Try}
 
@@ -15,8 +13,9 @@ import javassist.{ClassPool, CtClass, LoaderClassPath}
 
 /**
  * A Java agent that lets us see calls for which Hadoop and Spark have no hook. It changes methods
- * in the memory of a program's own process, and nowhere else. It works on classes that are already
- * loaded, since an agent that looked at each new class would slow every program's start.
+ * in the memory of the processes that run a program's code: its own, executors and the reference.
+ * It works on classes that are already loaded, since an agent that looked at each new class would
+ * slow every program's start.
  */
 object Interception {
 
@@ -37,16 +36,6 @@ object Interception {
   private val handlers = new CopyOnWriteArrayList[(AnyRef, Array[AnyRef]) => AnyRef]
   private val isProceeding = ThreadLocal.withInitial[Boolean](() => false)
   @volatile private var instrumentation: Instrumentation = _
-
-  /** Gives the option that starts a JVM with this agent. It needs a small jar in `folder`. */
-  def jvmOption(folder: Path): String = {
-    val manifest = new Manifest
-    Seq("Manifest-Version" -> "1.0", "Premain-Class" -> Self, "Can-Retransform-Classes" -> "true")
-      .foreach { case (key, value) => manifest.getMainAttributes.putValue(key, value) }
-    val jar = folder.resolve("agent.jar")
-    new JarOutputStream(Files.newOutputStream(jar), manifest).close()
-    s"-javaagent:$jar"
-  }
 
   /** The JVM calls this before `main`. */
   def premain(options: String, jvm: Instrumentation): Unit = instrumentation = jvm
@@ -92,6 +81,8 @@ object Interception {
     outcome.get
   }
 
+  def loadedClasses: Seq[Class[_]] = instrumentation.getAllLoadedClasses.toSeq
+
   /** For intercepted methods. False if the method was called by [[Call.proceed]]. */
   def isNewCall(): Boolean =
     try !isProceeding.get
@@ -108,7 +99,7 @@ object Interception {
 
   private def edited(bytes: Array[Byte], loader: ClassLoader, edit: CtClass => Unit) = {
     val classes = new ClassPool(false)
-    classes.appendClassPath(new LoaderClassPath(loader))
+    classes.appendClassPath(new LoaderClassPath(Option(loader).getOrElse(getClass.getClassLoader)))
     val code = classes.makeClass(new ByteArrayInputStream(bytes))
     edit(code)
     code.toBytecode

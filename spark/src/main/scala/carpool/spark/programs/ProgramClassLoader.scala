@@ -5,11 +5,16 @@ import java.nio.charset.StandardCharsets.ISO_8859_1
 
 import scala.util.Using
 
-import org.apache.spark.carpool.SettingsRegistry
+import org.apache.spark.carpool.{ProgramEnvironment, SettingsRegistry}
 
 /** Loads one program's classes, and notices those that declare Spark settings: see [[SettingsTurns]]. */
-final class ProgramClassLoader(path: Seq[URL], parent: ClassLoader)
-    extends URLClassLoader(path.toArray, parent) {
+final class ProgramClassLoader(
+    path: Seq[URL],
+    parent: ClassLoader,
+    taskSettings: Seq[(String, String)]
+) extends URLClassLoader(path.toArray, parent) {
+
+  val environment = new ProgramEnvironment(taskSettings, this)
 
   /**
    * None until it loads such a class, and then the settings that were taken out of the registry when

@@ -87,6 +87,16 @@ object ProgramSettings {
   val SessionKeys: Seq[String] =
     (Settings.Sql.keySet -- Settings.Free - "spark.sql.runSQLOnFiles").toSeq.sorted
 
+  /** Tasks see these, but they differ in each try, so they are not part of a stage's id. */
+  val Labels: Set[String] = Set("spark.app.name", "spark.sql.warehouse.dir")
+
+  /** Of a context's settings, those that take effect. For the others its tasks see the pool's. */
+  def forTasks(settings: Seq[(String, String)]): Seq[(String, String)] = settings.sorted.filter {
+    case (key, _) if !key.startsWith("spark.") => true
+    case (key, _) if key.startsWith("spark.connect.") => false
+    case (key, _) => !Set(Scope.CLUSTER, Scope.UNSUPPORTED)(SparkSettings.ruleFor(key).scope)
+  }
+
   /** With another value of these, the program would mean other tables than the pool's. */
   private val Indispensable = Set("spark.sql.defaultCatalog", "spark.sql.catalog.carpool")
 

@@ -15,7 +15,7 @@ import carpool.node.{ExitStatus, Jvm}
 import carpool.pool.{ApplicationSpec, Job, UserError}
 import carpool.shuffle.worker.Folders
 import carpool.spark.Failures
-import carpool.spark.programs.{Interception, ProcessTreeGuard, SubstituteFolder}
+import carpool.spark.programs.{ProcessTreeGuard, SubstituteFolder}
 import org.apache.spark.network.util.JavaUtils
 
 /**
@@ -46,8 +46,7 @@ final class ApplicationProcess(job: Job, desk: Desk) {
         .filter(Files.isDirectory(_))
         .getOrElse(substitute.create(spec.folder))
       val java = Jvm.installed.application(heapBytes, scratch).asScala
-      val withAgent = java.toSeq.patch(1, Seq(Interception.jvmOption(scratch)), 0)
-      val command = guard.guarded(MoveChannelAside ++ withAgent)
+      val command = guard.guarded(MoveChannelAside ++ java)
       new ProcessBuilder(command.asJava).directory(folder.toFile).start()
     } catch {
       case failure: IOException =>
@@ -68,12 +67,14 @@ final class ApplicationProcess(job: Job, desk: Desk) {
       var diskWasFull = isDiskFull
       while (!process.waitFor(LogMillis, TimeUnit.MILLISECONDS)) {
         desk.transcript.flushLog()
+        desk.transcript.requireWhole()
         diskWasFull = isDiskFull
       }
       guard.close() // What the program left behind would hold the pipes open.
       requests.get()
       Try(errors.get(LogMillis, TimeUnit.MILLISECONDS))
       desk.transcript.flushLog()
+      desk.transcript.requireWhole()
       if (process.exitValue != 0) throw failure(diskWasFull || isDiskFull)
       if (!desk.isForReference) substitute.requireNothingLeft(spec.folder)
     } finally {

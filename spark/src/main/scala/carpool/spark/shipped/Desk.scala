@@ -49,7 +49,7 @@ final class Desk(
 
   private val redactor = Redactor.of(job)
 
-  val transcript = new Transcript(host.log, redactor)
+  val transcript = new Transcript(host.log, redactor, keepsOutput = !ApplicationSpec.isServer(job))
 
   def answer(request: Request[_], cancelled: Future[Unit]): Any = request match {
     case Begin => launch
@@ -127,13 +127,16 @@ final class Desk(
     val listing = spec.addedFiles.toSeq.sortBy(_._1).flatMap { case (name, value) =>
       (name +: value.digests.map(_.hex)).map(_.getBytes)
     }
-    val workspace = once(spec.context, listing: _*) {
+    val settings = spec.settings.flatMap { case (key, value) => Seq(key, value).map(_.getBytes) }
+    val workspace = once(spec.context, listing ++ settings: _*) {
       val added = spec.addedFiles.transform {
         case (_, Value.Enclosed(bytes)) => Seq(Desk.sourceOf(bytes))
         case (_, Value.Stowed(all)) => all.map(stowed)
       }
       val files = ShippedFiles(job.files.asScala.toSeq, host.source)
-      sc.broadcast(new Workspace(files, added, ApplicationSpec.of(job).python, redactor))
+      sc.broadcast(
+        new Workspace(files, added, spec.settings, ApplicationSpec.of(job).python, redactor)
+      )
     }
     val earlier = spec.earlier.map(number => number -> stages.get(number)).toMap
     val held = localData.hold(spec.id, Vector(spec.code, spec.router) ++ spec.inputs.map(_.split))
@@ -144,7 +147,8 @@ final class Desk(
       inputs = spec.inputs.map(_.copy(split = Array.emptyByteArray)),
       tables = Nil,
       broadcasts = Nil,
-      addedFiles = Map.empty
+      addedFiles = Map.empty,
+      settings = Nil
     )
     session.withActive(
       new ShippedStage(

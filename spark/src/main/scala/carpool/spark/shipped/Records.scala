@@ -8,7 +8,7 @@ import scala.jdk.CollectionConverters._
 import carpool.spark.columnar.BlockDecoder
 import carpool.spark.task.{BlockSource, Router}
 import org.apache.spark.{Aggregator, Partitioner, ShuffleDependency, TaskContext}
-import org.apache.spark.carpool.{Keys, Totals}
+import org.apache.spark.carpool.Totals
 import org.apache.spark.rdd.RDD
 import org.apache.spark.serializer.Serializer
 import org.apache.spark.sql.catalyst.InternalRow
@@ -78,7 +78,7 @@ object Records {
     var total = 0L
     while (records.hasNext && total < MostBatchedBytes) {
       val record = records.next()
-      val batch = open.getOrElseUpdate(Keys.partition(record._1, partitioner), new Batch)
+      val batch = open.getOrElseUpdate(partitioner.getPartition(record._1), new Batch)
       total -= batch.bytes.size
       batch.stream.writeKey(record._1).writeValue(record._2)
       total += batch.bytes.size

@@ -92,6 +92,7 @@ final case class Launch(
  * @param broadcasts the values that its packed objects refer to
  * @param accumulators the program's ids of those that it may add to
  * @param addedFiles by name, those that the program added while it ran
+ * @param settings those of the Spark context that its tasks see
  * @param context names the Spark context, for each numbers its broadcasts from zero
  * @param labels local properties for its tasks that are not part of its id
  * @param isSpreadOnPurpose see [[carpool.spark.plan.Stage]]
@@ -115,6 +116,7 @@ final case class StageSpec(
     broadcasts: Seq[Value],
     accumulators: IndexedSeq[Long],
     addedFiles: Map[String, Value],
+    settings: Seq[(String, String)],
     context: String,
     labels: Map[String, String],
     isSpreadOnPurpose: Boolean,

@@ -57,6 +57,7 @@ private final class ShippedRDD(
     val (thread, before) = (Thread.currentThread, Thread.currentThread.getContextClassLoader)
     task.addTaskCompletionListener[Unit](_ => thread.setContextClassLoader(before))
     thread.setContextClassLoader(cargo.current.classLoader)
+    cargo.current.classLoader.environment.enter(task)
     AddedFiles.lookIn(cargo.current.folder, task)
     RedactedConsole.hide(cargo.current.redactor)
     def blamingTheJob[T](step: => T): T = ShippedRDD.blamingTheJob(cargo.current)(step)

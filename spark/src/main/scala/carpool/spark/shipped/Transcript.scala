@@ -1,25 +1,60 @@
 package carpool.spark.shipped
 
-import java.io.ByteArrayOutputStream
+import java.io.IOException
 import java.nio.charset.StandardCharsets.UTF_8
 
+import carpool.pool.UserError
 import carpool.pool.security.Redactor
 
-/** What an application prints, in bounded memory however much that is. Thread-safe. */
-final class Transcript(log: String => Unit, redactor: Redactor) {
+/**
+ * What an application prints, in bounded memory however much that is. Thread-safe.
+ *
+ * @param keepsOutput whether its standard output is a result, and not only for the log
+ */
+final class Transcript(
+    log: String => Unit,
+    redactor: Redactor,
+    keepsOutput: Boolean,
+    maxOutputBytes: Long = Transcript.MaxOutputBytes
+) extends AutoCloseable {
   import Transcript._
 
-  private val output = new ByteArrayOutputStream
+  private var output = Option.empty[OutputSpool]
+  private var loss = Option.empty[Exception]
   private val errors = new StringBuilder
   private val unlogged = new StringBuilder
-  private var isCut = false
 
   def printed(bytes: Array[Byte]): Unit = synchronized {
-    val room = MostOutputBytes - output.size
-    isCut ||= bytes.length > room
-    output.write(bytes, 0, bytes.length.min(room))
+    if (keepsOutput && loss.isEmpty && bytes.nonEmpty) keep(bytes)
     keepEnd(unlogged, new String(bytes, UTF_8))
   }
+
+  /** Throws if some of the standard output could not be kept. The program may not have noticed. */
+  def requireWhole(): Unit = synchronized(loss).foreach(throw _)
+
+  /** None if it printed nothing. */
+  def standardOutput: Option[OutputSpool] = {
+    requireWhole()
+    synchronized(output)
+  }
+
+  override def close(): Unit = synchronized {
+    loss = loss.orElse(Some(new IllegalStateException("the transcript is closed")))
+    output.foreach(_.close())
+    output = None
+  }
+
+  private def keep(bytes: Array[Byte]): Unit =
+    if (output.fold(0L)(_.size) + bytes.length > maxOutputBytes) {
+      val advice = "write large results with df.write"
+      loss = Some(new UserError(s"a program may print ${maxOutputBytes >> 20} MB at most: $advice"))
+    } else
+      try {
+        if (output.isEmpty) output = Some(new OutputSpool)
+        output.get.append(bytes)
+      } catch {
+        case e: IOException => loss = Some(new NodeFault(s"what it printed could not be kept: $e"))
+      }
 
   def complained(text: String): Unit = synchronized {
     keepEnd(errors, text)
@@ -32,11 +67,6 @@ final class Transcript(log: String => Unit, redactor: Redactor) {
       finally unlogged.clear()
     }
     if (lines.nonEmpty) log(redactor.redact(lines))
-  }
-
-  def standardOutput: Array[Byte] = synchronized {
-    val cut = s"\n[carpool: only the first ${MostOutputBytes >> 20} MB were kept]\n"
-    output.toByteArray ++ (if (isCut) cut.getBytes(UTF_8) else Array.empty[Byte])
   }
 
   /** The end of its standard error, without the frames of Spark's own classes. */
@@ -61,7 +91,9 @@ final class Transcript(log: String => Unit, redactor: Redactor) {
 }
 
 private object Transcript {
-  private val MostOutputBytes = 16 << 20
+
+  /** The output is one file, and the nodes take no upload that is much larger. */
+  private val MaxOutputBytes = 512L << 20
   private val TailChars = 32 << 10
   private val LastLines = 40
   private val Frame =

@@ -18,18 +18,20 @@ import carpool.spark.task.BlockSource
  * process lets go of this object.
  *
  * @param added by name, those that the program added while it ran. A folder's ends in a slash.
+ * @param settings those that its tasks see in place of the pool's
  * @param python the interpreter for its Python functions
  * @param redactor knows the job's passwords
  */
 final class Workspace(
     files: ShippedFiles,
     added: Map[String, Seq[BlockSource]],
+    settings: Seq[(String, String)],
     val python: String,
     val redactor: Redactor
 ) extends Serializable {
   @transient private var unpacked: UnpackedFiles = _
   @transient private var damage: DamagedFileException = _
-  @transient private lazy val replacement = new Workspace(files, added, python, redactor)
+  @transient private lazy val replacement = new Workspace(files, added, settings, python, redactor)
 
   @transient lazy val folder: Path = {
     val made = Files.createTempDirectory("application")
@@ -72,7 +74,7 @@ final class Workspace(
   private def latest: Workspace = if (synchronized(damage) == null) this else replacement.latest
 
   @transient lazy val classLoader: ProgramClassLoader =
-    new ProgramClassLoader(searchPath(".jar").map(_.toUri.toURL), getClass.getClassLoader)
+    new ProgramClassLoader(searchPath(".jar").map(_.toUri.toURL), getClass.getClassLoader, settings)
 
   def pythonPath: String =
     (searchPath(".zip", ".egg", ".whl") ++ sys.env.get("PYTHONPATH")).mkString(File.pathSeparator)
@@ -88,9 +90,9 @@ object Workspace {
 
   /** Spark starts the first in place of PySpark's own daemon: see `Settings.Applications`. */
   private val Modules =
-    Seq("carpool_daemon.py", "carpool_checks.py", "carpool_spills.py", "carpool_classes.py").map {
-      name =>
-        name -> Using.resource(getClass.getResourceAsStream(name))(_.readAllBytes())
+    Seq("daemon", "checks", "spills", "classes", "keys").map { module =>
+      val name = s"carpool_$module.py"
+      name -> Using.resource(getClass.getResourceAsStream(name))(_.readAllBytes())
     }
 
   private def joined(stretches: Seq[BlockSource]): () => Array[Byte] = () =>

@@ -1,12 +1,10 @@
 package carpool.spark.shipped
 
-import java.time.DayOfWeek
-
 import scala.util.Using
 
 import carpool.spark.plan.{LocalSpark, SpillCounter}
 import org.apache.spark.{HashPartitioner, Partition, TaskContext}
-import org.apache.spark.carpool.{Internals, Keys, Packer}
+import org.apache.spark.carpool.{Internals, Packer}
 import org.apache.spark.rdd.RDD
 import org.assertj.core.api.Assertions.assertThat
 import org.junit.jupiter.api.Test
@@ -22,16 +20,6 @@ class StableRecordsTest {
     assertThat(those(name => ample(name).spilled || !cramped(name).spilled)).isEmpty()
     assertThat(those(name => cramped(name).records != ample(name).records)).isEmpty()
     assertThat(those(name => ample(name).records.sorted != ample(name).stock.sorted)).isEmpty()
-  }
-
-  @Test
-  def anEnumIsRoutedByItsNameAndOtherKeysAsSparkRoutesThem(): Unit = {
-    val by = new HashPartitioner(1000003)
-
-    assertThat(Keys.partition(DayOfWeek.MONDAY, by)).isEqualTo(by.getPartition("MONDAY"))
-    assertThat(Keys.partition((1, DayOfWeek.MONDAY), by))
-      .isEqualTo(by.getPartition(List[Any](1, "MONDAY")))
-    assertThat(Keys.partition((1, "a"), by)).isEqualTo(by.getPartition((1, "a")))
   }
 }
 

@@ -18,7 +18,7 @@ public record Outcome(List<String> command, int status, String out, String err) 
   /** Only a hang takes this long, even on two busy cores. */
   private static final long HANG_MINUTES = 30;
 
-  static Outcome of(List<String> command, Map<String, String> environment) {
+  public static Outcome of(List<String> command, Map<String, String> environment) {
     return Unchecked.call(
         () -> {
           Path out = Files.createTempFile("carpool-test", ".out");

@@ -23,8 +23,13 @@ public final class Python {
 
   /** One of the examples that come with PySpark. */
   public static Path example(String name) {
-    String home = run("-c", "import pyspark; print(pyspark.__path__[0])").succeeds().out().strip();
-    return Path.of(home, "examples/src/main/python", name);
+    return sparkHome().resolve("examples/src/main/python").resolve(name);
+  }
+
+  /** PySpark comes with the whole of stock Spark. */
+  public static Path sparkHome() {
+    return Path.of(
+        run("-c", "import pyspark; print(pyspark.__path__[0])").succeeds().out().strip());
   }
 
   public static Outcome run(Object... arguments) {

@@ -1,11 +1,19 @@
 package org.apache.spark.carpool
 
+import java.io.{File, InputStream, OutputStream}
 import java.net.URI
 import java.nio.file.{FileVisitOption, Files, Path}
+import java.nio.file.LinkOption.NOFOLLOW_LINKS
 
+import scala.collection.concurrent.TrieMap
 import scala.jdk.CollectionConverters._
 import scala.util.Using
+import scala.util.chaining._
 
+import carpool.link.Digest
+import carpool.shuffle.worker.Folders
+import carpool.spark.programs.Interception
+import carpool.spark.scratch.DamagedFileException
 import org.apache.commons.lang3.reflect.FieldUtils
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.{JobArtifactSet, JobArtifactState, SparkContext, SparkFiles, TaskContext}
@@ -17,14 +25,89 @@ object AddedFiles {
   /** Spark keeps each session's artifacts in a folder that is named by its UUID. */
   private val SessionFolder = "[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}".r
 
+  /** Of the copies that Spark has made, as they were then. */
+  private val digests = TrieMap.empty[Path, Digest]
+
+  /** Watches how Spark copies and unpacks what is added. For the program's own process. */
+  def install(): Unit = {
+    val methods = Utils.getClass.getDeclaredMethods.toSeq
+    val copiers = methods.filter(method => Set("fetchFile", "unpack")(method.getName))
+    Interception.around(Utils.getClass, copiers) { call =>
+      val place = call.arguments(1).asInstanceOf[File].toPath.toAbsolutePath.normalize
+      if (!place.startsWith(root)) call.proceed()
+      else if (call.method.getName == "fetchFile") {
+        val name = Utils.decodeFileNameInURI(new URI(s"${call.arguments.head}"))
+        fetching(place.resolve(name))(call.proceed())
+      } else {
+        digests.filterInPlace((file, _) => !file.startsWith(place))
+        call.proceed().tap(_ => remember(place))
+      }
+    }
+  }
+
+  /** Gives `body` one of the files that [[of]] listed, and throws if what it read was damaged. */
+  def read[T](file: Path)(body: InputStream => T): T = {
+    val hasher = Digest.hasher()
+    val result = Using.resource(Files.newInputStream(file)) { in =>
+      body(new InputStream {
+        override def read(): Int = readNBytes(1).headOption.fold(-1)(_ & 0xff)
+        override def read(bytes: Array[Byte], from: Int, most: Int): Int =
+          in.read(bytes, from, most).tap(length => if (length > 0) hasher.put(bytes, from, length))
+      })
+    }
+    if (digests.get(file.toAbsolutePath.normalize).exists(_ != hasher.finish()))
+      throw new DamagedFileException(
+        s"${file.getFileName} is not as it was added. If the job changes it, let it work on a copy"
+      )
+    result
+  }
+
+  /** The main program may have read them too. */
+  def verifyAll(): Unit = digests.keys.filter(Files.isRegularFile(_)).foreach {
+    read(_)(_.transferTo(OutputStream.nullOutputStream))
+  }
+
+  /** Makes the job's files appear in one of Spark's folders of added files. */
+  def link(shipped: Seq[Path], folder: Path): Unit = synchronized {
+    shipped.foreach { file =>
+      // Spark has already copied those that spark.files names.
+      val link = Files.createDirectories(folder).resolve(file.getFileName)
+      if (!Files.exists(link)) Files.createSymbolicLink(link, file)
+    }
+  }
+
+  private def root = Path.of(SparkFiles.getRootDirectory()).toAbsolutePath.normalize
+
+  private def fetching(copy: Path)(fetch: => AnyRef): AnyRef = synchronized {
+    if (yieldsToSession(copy)) Files.delete(copy)
+    def neighbours =
+      if (Files.isDirectory(copy.getParent)) Folders.list(copy.getParent).asScala.toSet
+      else Set.empty[Path]
+    // Spark also unpacks a tar file, beside its copy.
+    val (isTar, before) = (Seq(".tar", ".tar.gz", ".tgz").exists(s"$copy".endsWith), neighbours)
+    fetch.tap(_ => (neighbours.filter(it => isTar && !before(it)) + copy).foreach(remember))
+  }
+
+  /** A session's own artifact takes the place of the job's file of that name, for that session. */
+  private def yieldsToSession(copy: Path): Boolean =
+    Files.isSymbolicLink(copy) && SessionFolder.matches(s"${copy.getParent.getFileName}")
+
+  private def remember(made: Path): Unit = Using.resource(Files.walk(made)) {
+    _.iterator.asScala
+      .filter(file => Files.isRegularFile(file, NOFOLLOW_LINKS) && !isCompiled(file))
+      .foreach(file => digests.getOrElseUpdate(file, Digest.of(file)))
+  }
+
+  private def isCompiled(file: Path) = Seq(file, file.getParent).exists(_.endsWith("__pycache__"))
+
   /** Those of the whole program and of the calling thread's session, by their relative paths. */
   def of(sc: SparkContext): Seq[(String, Path)] = {
-    val root = Path.of(SparkFiles.getRootDirectory())
     val artifacts = JobArtifactSet.getActiveOrDefault(sc)
     val own = artifacts.state.fold(root)(state => Files.createDirectories(root.resolve(state.uuid)))
     // Spark fetches a jar only for a task of its own.
     for ((address, time) <- artifacts.jars) synchronized {
-      if (Files.notExists(own.resolve(Utils.decodeFileNameInURI(new URI(address)))))
+      val copy = own.resolve(Utils.decodeFileNameInURI(new URI(address)))
+      if (Files.notExists(copy) || yieldsToSession(copy))
         Utils.fetchFile(
           address,
           own.toFile,
@@ -49,7 +132,7 @@ object AddedFiles {
     .filterNot(Files.isSymbolicLink)
     .filterNot(top => Files.isDirectory(top) && SessionFolder.matches(s"${top.getFileName}"))
     .flatMap(top => Using.resource(Files.walk(top, FileVisitOption.FOLLOW_LINKS))(_.toList.asScala))
-    .filterNot(file => Seq(file, file.getParent).exists(_.endsWith("__pycache__")))
+    .filterNot(isCompiled)
     .collect {
       case file if Files.isRegularFile(file) => s"${folder.relativize(file)}" -> file
       case file if Files.isDirectory(file) => s"${folder.relativize(file)}/" -> file

@@ -133,8 +133,9 @@ object Internals {
    */
   def watchForUnpersist(rdd: RDD[_]): () => Boolean = {
     val (blocks, token) = (SparkEnv.get.blockManager, RDDBlockId(rdd.id, rdd.getNumPartitions))
+    val context = rdd.context
     blocks.master.updateBlockInfo(blocks.blockManagerId, token, StorageLevel.DISK_ONLY, 0, 0)
-    () => !blocks.master.contains(token)
+    () => context.isStopped || !blocks.master.contains(token)
   }
 
   /** Adds an input's [[Unpacker.updates]] to the program's accumulators. */
@@ -144,8 +145,6 @@ object Internals {
         total.synchronized(total.asInstanceOf[AccumulatorV2[Any, Any]].merge(update))
       }
     }
-
-  def serialise(value: Any): Array[Byte] = Utils.serialize(value)
 
   def deserialise[T](bytes: Array[Byte]): T =
     Utils.deserialize[T](bytes, Utils.getContextOrSparkClassLoader)

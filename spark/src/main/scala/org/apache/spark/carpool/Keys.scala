@@ -1,25 +1,27 @@
 package org.apache.spark.carpool
 
+import carpool.pool.UserError
 import org.apache.spark.{HashPartitioner, Partitioner}
+import org.apache.spark.serializer.Serializer
 
-/** A Java enum's hash code differs from one JVM to the next, so its name is hashed instead. */
+/** Notices keys whose hash codes differ between processes, and which so reach several partitions. */
 object Keys {
-  def hash(key: Any): Int = java.util.Objects.hashCode(portable(key))
 
-  def partition(key: Any, by: Partitioner): Int =
-    by.getPartition(if (by.getClass == classOf[HashPartitioner]) portable(key) else key)
-
-  /** Only tuples are looked into: another class may have its own idea of equality. */
-  private def portable(key: Any): Any = key match {
-    case constant: Enum[_] => constant.name
-    case tuple: Product if holdsEnum(tuple) => tuple.productIterator.map(portable).toList
-    case _ => key
-  }
-
-  private def holdsEnum(part: Any): Boolean = part match {
-    case _: Enum[_] => true
-    case tuple: Product if tuple.getClass.getName.startsWith("scala.Tuple") =>
-      tuple.productIterator.exists(holdsEnum)
-    case _ => false
-  }
+  /** Gives a check for each key that a reducer finds in that partition. */
+  def check(by: Partitioner, partition: Int, serializer: Serializer): Any => Unit =
+    if (by.getClass != classOf[HashPartitioner]) _ => ()
+    else {
+      lazy val copier = serializer.newInstance()
+      def equalsItsCopy(key: Any) = {
+        val copy = copier.deserialize[Any](copier.serialize[Any](key))
+        key.hashCode == copy.hashCode && java.util.Objects.equals(key, copy)
+      }
+      // A key that equals no other is a group of its own in any partition.
+      key =>
+        if (by.getPartition(key) != partition && equalsItsCopy(key))
+          throw new UserError(
+            s"a key of ${key.getClass} has another hash code on each node, so equal keys would " +
+              "not meet. Compute hashCode from values alone, and not from a Class or another singleton"
+          )
+    }
 }

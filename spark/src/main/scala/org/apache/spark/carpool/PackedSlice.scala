@@ -1,37 +1,23 @@
 package org.apache.spark.carpool
 
-import java.nio.ByteBuffer
-
 import org.apache.spark.SparkEnv
-import org.apache.spark.network.util.JavaUtils
 import org.apache.spark.rdd.ParallelCollectionPartition
-import org.apache.spark.serializer.{JavaSerializer, Serializer}
+import org.apache.spark.serializer.JavaSerializer
 
 /**
- * A partition of `parallelize` or `range`, together with the serializer that wrote its values. Spark
- * would read them with the executor's own, which is not the program's if that has set
- * `spark.serializer`.
+ * A partition of `parallelize` or `range` in a program that has set `spark.serializer`. Left to
+ * itself it would write its records where a [[Packer]] cannot see the broadcasts among them.
  */
-private final class PackedSlice(rdd: Long, slice: Int, serializer: Serializer, values: Array[Byte])
-    extends Serializable {
+private final class PackedSlice(rdd: Long, slice: Int, values: Array[Byte]) extends Serializable {
 
   /** Called by Java's serialisation, in the task. */
-  protected def readResolve(): AnyRef = {
-    val loader = Thread.currentThread.getContextClassLoader
-    val all = serializer.newInstance().deserialize[Seq[Any]](ByteBuffer.wrap(values), loader)
-    new ParallelCollectionPartition[Any](rdd, slice, all)
-  }
+  protected def readResolve(): AnyRef =
+    new ParallelCollectionPartition[Any](rdd, slice, new ValueCodec().read[Seq[Any]](values))
 }
 
 private object PackedSlice {
+  def isNeeded: Boolean = !SparkEnv.get.serializer.isInstanceOf[JavaSerializer]
 
-  /** Matches a partition that needs one, and gives it. */
-  def unapply(part: AnyRef): Option[PackedSlice] = part match {
-    case p: ParallelCollectionPartition[_]
-        if !SparkEnv.get.serializer.isInstanceOf[JavaSerializer] =>
-      val serializer = SparkEnv.get.serializer
-      val values = JavaUtils.bufferToArray(serializer.newInstance().serialize[Seq[Any]](p.values))
-      Some(new PackedSlice(p.rddId, p.slice, serializer, values))
-    case _ => None
-  }
+  def of(part: ParallelCollectionPartition[_], codec: ValueCodec): PackedSlice =
+    new PackedSlice(part.rddId, part.slice, codec.writeLocal(part.values))
 }

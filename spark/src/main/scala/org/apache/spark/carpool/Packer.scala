@@ -22,13 +22,13 @@ import org.apache.commons.lang3.reflect.FieldUtils
 import org.apache.spark.QueryContext
 import org.apache.spark.api.python._
 import org.apache.spark.broadcast.TorrentBroadcast
-import org.apache.spark.rdd.RDD
+import org.apache.spark.rdd.{ParallelCollectionPartition, RDD}
 import org.apache.spark.sql.catalyst.expressions.ExprId
 import org.apache.spark.sql.catalyst.expressions.codegen.CodeAndComment
 import org.apache.spark.sql.execution.{SparkPlan, SQLExecutionRDD}
 import org.apache.spark.sql.execution.metric.SQLMetric
 import org.apache.spark.storage.StorageLevel
-import org.apache.spark.util.{AccumulatorMetadata, Utils}
+import org.apache.spark.util.AccumulatorMetadata
 
 /**
  * Serialises the objects of one stage for executors of another Spark context, where this one's
@@ -41,6 +41,8 @@ final class Packer(standIn: RDD[_] => Option[RDD[_]] = _ => None, pythonZone: St
   private val values = mutable.LinkedHashMap.empty[Long, Seq[Array[Byte]]]
   private val hasher = Digest.hasher()
   private val places = mutable.LinkedHashMap.empty[Long, Long]
+
+  private lazy val codec = new ValueCodec
 
   private var hasMetUserCode = false
 
@@ -83,6 +85,8 @@ final class Packer(standIn: RDD[_] => Option[RDD[_]] = _ => None, pythonZone: St
       case python: PythonAccumulatorV2 => Long.box(placeOf(python.id))
       case accumulator: AccumulatorMetadata => Long.box(placeOf(accumulator.id))
       case _: QueryContext | _: SQLMetric | _: StorageLevel => null
+      case slice: ParallelCollectionPartition[_] if PackedSlice.isNeeded =>
+        PackedSlice.of(slice, codec)
       case broadcast: TorrentBroadcast[_] => Int.box(indexOf(broadcast))
     }))
     serialise(value) {
@@ -91,7 +95,8 @@ final class Packer(standIn: RDD[_] => Option[RDD[_]] = _ => None, pythonZone: St
       case accumulator: AccumulatorMetadata if places.contains(accumulator.id) =>
         accumulator.copy(id = places(accumulator.id))
       case StableOperators.Replacement(stable) => stable
-      case PackedSlice(packed) => packed
+      case slice: ParallelCollectionPartition[_] if PackedSlice.isNeeded =>
+        PackedSlice.of(slice, codec)
       case function: SimplePythonFunction =>
         val environment = new java.util.HashMap(function.envVars)
         environment.putIfAbsent("TZ", pythonZone)
@@ -114,7 +119,7 @@ final class Packer(standIn: RDD[_] => Option[RDD[_]] = _ => None, pythonZone: St
       Packer.requireIntact(stretches)
       stretches
     case other =>
-      PackedValue.cut(PackedValue.Serialised, new ByteArrayInputStream(Utils.serialize(other)))
+      PackedValue.cut(PackedValue.Serialised, new ByteArrayInputStream(codec.writeLocal(other)))
   }
 
   private def serialise(value: AnyRef)(replace: PartialFunction[AnyRef, AnyRef]): Array[Byte] = {

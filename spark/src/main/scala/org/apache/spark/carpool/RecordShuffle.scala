@@ -38,11 +38,15 @@ object RecordShuffle {
     def read(partitions: Range, task: TaskContext): Iterator[Product2[Any, Any]] = {
       val shuffle = stock.dependency.asInstanceOf[ShuffleDependency[Any, Any, Any]]
       val serializer = shuffle.serializer.newInstance()
-      val records = partitions.iterator
-        .flatMap(partition => Records.batches(sources(key(shuffleId, partition)), task))
-        .flatMap(b =>
-          serializer.deserializeStream(new ByteArrayInputStream(b._2)).asKeyValueIterator
-        )
+      val records = partitions.iterator.flatMap { partition =>
+        val check = Keys.check(shuffle.partitioner, partition, shuffle.serializer)
+        Records
+          .batches(sources(key(shuffleId, partition)), task)
+          .flatMap(b =>
+            serializer.deserializeStream(new ByteArrayInputStream(b._2)).asKeyValueIterator
+          )
+          .tapEach(record => check(record._1))
+      }
       val stably = new StableRecords(task, shuffle.serializer)
       val combined = shuffle.aggregator.fold(records) { aggregator =>
         if (shuffle.mapSideCombine) stably.combineCombiners(records, aggregator)

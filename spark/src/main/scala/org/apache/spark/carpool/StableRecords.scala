@@ -33,7 +33,8 @@ final class StableRecords(task: TaskContext, serializer: Serializer) {
 
   /** Folds each key's values in their order of arrival. Only the result for a key must fit. */
   def fold[C](records: Records)(first: Any => C, next: (C, Any) => C): Iterator[(Any, C)] = {
-    val hashed = records.map(record => (Keys.hash(record._1), (record._1, record._2)))
+    val hashed =
+      records.map(record => (java.util.Objects.hashCode(record._1), (record._1, record._2)))
     val sorted = sort(hashed, Ordering.Int.asInstanceOf[Ordering[Any]]).buffered
     Iterator.continually(()).takeWhile(_ => sorted.hasNext).flatMap { _ =>
       val (hash, totals) = (sorted.head._1, new Totals(first, next))

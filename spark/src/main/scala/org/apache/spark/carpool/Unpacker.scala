@@ -8,6 +8,7 @@ import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 import scala.util.Using
 
+import carpool.pool.UserError
 import carpool.spark.shipped.{Request, Workspace}
 import carpool.spark.task.{BlockSource, RowsBroadcast}
 import org.apache.spark.TaskContext
@@ -32,7 +33,10 @@ final class Unpacker(
     // Accumulators enrol with the thread's task, and the driver would take their ids for its own.
     val task = TaskContext.get()
     TaskContext.unset()
-    try new Objects(new ByteArrayInputStream(packed)).readObject().asInstanceOf[T]
+    try
+      workspace.classLoader.environment.within {
+        new Objects(new ByteArrayInputStream(packed)).readObject().asInstanceOf[T]
+      }
     finally TaskContext.setTaskContext(task)
   }
 
@@ -103,7 +107,7 @@ final class PackedValue(stretches: Seq[BlockSource]) extends Serializable {
       new PythonBroadcast(file.toString)
     } else {
       RowsBroadcast.requireSmall((stretches.size - 1L) * Request.StretchBytes)
-      Utils.deserialize[Any](in.readAllBytes(), workspace.classLoader)
+      workspace.classLoader.environment.within(new ValueCodec().read[Any](in.readAllBytes()))
     }
 }
 
@@ -124,7 +128,13 @@ object PackedValue {
 
 private final class AttachedBroadcast(id: Long, val index: Int) extends Broadcast[Any](id) {
   @transient var fetch: () => Any = _
-  @transient private lazy val fetched = fetch()
+  @transient private lazy val fetched =
+    if (fetch != null) fetch()
+    else
+      throw new UserError(
+        "a broadcast cannot be read from a record that was shuffled, cached or collected: " +
+          "let the function hold the broadcast, or the record its value"
+      )
 
   override protected def getValue(): Any = fetched
   override protected def doUnpersist(blocking: Boolean): Unit = ()

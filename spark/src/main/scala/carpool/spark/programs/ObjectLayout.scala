@@ -1,0 +1,123 @@
+package carpool.spark.programs
+
+import java.io.{Externalizable, ObjectOutputStream}
+import java.lang.reflect.{Array => Arrays, Field, Modifier}
+import java.nio.Buffer
+
+import scala.util.Try
+
+import carpool.pool.UserError
+import org.objenesis.ObjenesisStd
+
+/** The fields of one class, and whether Java's serialisation keeps them all. Thread-safe. */
+private final class ObjectLayout(kind: Class[_]) {
+  import ObjectLayout._
+
+  private val levels =
+    Iterator.iterate[Class[_]](kind)(_.getSuperclass).takeWhile(_ != null).toVector
+
+  private lazy val fields: Seq[Field] =
+    if (kind.isRecord) kind.getRecordComponents.toSeq.map(c => kind.getDeclaredField(c.getName))
+    else levels.flatMap(fieldsOf).filterNot(isComputedAgain)
+
+  /** The classes of Java, Scala and Spark look after their own transient fields. */
+  private val ownLevels = levels.filterNot(level => SystemLoaders(level.getClassLoader))
+
+  private val transients =
+    ownLevels.flatMap(fieldsOf).filter(isTransient).filterNot(isComputedAgain).map { field =>
+      field.setAccessible(true)
+      field -> Arrays.get(Arrays.newInstance(field.getType, 1), 0)
+    }
+
+  private val isAlwaysCopied = !isSerializable(kind) || ownLevels.nonEmpty && (
+    classOf[Externalizable].isAssignableFrom(kind) ||
+      ownLevels.exists(declares(_, "writeObject", classOf[ObjectOutputStream])) ||
+      levels.exists(level => !isSerializable(level) && fieldsOf(level).nonEmpty && !isJdk(level))
+  )
+
+  private val isConstant = classOf[Enum[_]].isAssignableFrom(kind)
+
+  /** A Scala `object`. */
+  lazy val singleton: Option[AnyRef] = Try(kind.getField("MODULE$").get(null)).toOption
+
+  def needsCopying(value: AnyRef): Boolean = !isConstant && (
+    isAlwaysCopied || transients.exists { case (field, zero) =>
+      !java.util.Objects.equals(zero, field.get(value))
+    }
+  )
+
+  /** Throws if the object means nothing outside this process. */
+  def valuesOf(value: AnyRef): Seq[AnyRef] = value match {
+    case buffer: Buffer if buffer.isDirect => throw refusal
+    case _ => opened.map(_.get(value))
+  }
+
+  /** Makes an object of the values that [[valuesOf]] gave. `announce` gets it before its fields do. */
+  def make(next: () => AnyRef, announce: AnyRef => Unit): AnyRef =
+    if (kind.isRecord) {
+      val constructor = kind.getDeclaredConstructor(fields.map(_.getType): _*)
+      constructor.setAccessible(true)
+      constructor.newInstance(fields.map(_ => next()): _*).asInstanceOf[AnyRef]
+    } else {
+      val made = instantiator.newInstance().asInstanceOf[AnyRef]
+      announce(made)
+      opened.foreach(_.set(made, next()))
+      resolver.fold(made)(_.invoke(made))
+    }
+
+  private lazy val instantiator = new ObjenesisStd(false).getInstantiatorOf(kind)
+
+  /** It may give the one instance that the program compares with. */
+  private lazy val resolver = Try(kind.getDeclaredMethod("readResolve")).toOption
+    .filter(method => isSerializable(kind) && method.trySetAccessible())
+
+  private lazy val opened: Seq[Field] = {
+    val isOfTheProcess = kind.isHidden || levels.exists { level =>
+      isJdk(level) && fieldsOf(level).nonEmpty && !PlainJdkClass.matches(level.getName)
+    }
+    if (isOfTheProcess || !fields.forall(_.trySetAccessible())) throw refusal
+    fields
+  }
+
+  private def refusal = new UserError(
+    s"the RDD cannot be cached, since its objects hold a ${kind.getName}, which cannot be copied " +
+      "to a disk. Keep that in a static field, or persist the RDD at a level that serialises " +
+      "and so leaves out transient fields, such as MEMORY_ONLY_SER"
+  )
+}
+
+private object ObjectLayout {
+  def of(kind: Class[_]): ObjectLayout = layouts.get(kind)
+
+  private val layouts = new ClassValue[ObjectLayout] {
+    override def computeValue(kind: Class[_]) = new ObjectLayout(kind)
+  }
+
+  private val SystemLoaders: Set[ClassLoader] =
+    Iterator.iterate(getClass.getClassLoader)(_.getParent).takeWhile(_ != null).toSet + null
+
+  /** The JDK's other classes may stand for threads, files, or memory outside the heap. */
+  private val PlainJdkClass =
+    """java\.util\.(?!Timer|Scanner|ServiceLoader)[^.]+|java\.nio\.(Heap)?[A-Za-z]*BufferR?""".r
+
+  private def isJdk(level: Class[_]) = level.getModule.isNamed
+
+  private def isSerializable(level: Class[_]) = classOf[Serializable].isAssignableFrom(level)
+
+  private def isTransient(field: Field) = Modifier.isTransient(field.getModifiers)
+
+  private def fieldsOf(level: Class[_]): Seq[Field] =
+    level.getDeclaredFields.toSeq
+      .filterNot(f => Modifier.isStatic(f.getModifiers))
+      .sortBy(_.getName)
+
+  private def declares(level: Class[_], method: String, parameters: Class[_]*) =
+    Try(level.getDeclaredMethod(method, parameters: _*)).isSuccess
+
+  /** Scala's `@transient lazy val`, and the flags that say whether it has been computed. */
+  private def isComputedAgain(field: Field) = isTransient(field) && (
+    field.getName.startsWith("bitmap$trans$") ||
+      declares(field.getDeclaringClass, field.getName.split("\\$\\$").last + "$lzycompute") ||
+      declares(field.getDeclaringClass, field.getName + "$lzycompute")
+  )
+}

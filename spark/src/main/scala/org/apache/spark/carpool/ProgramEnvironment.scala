@@ -1,0 +1,88 @@
+package org.apache.spark.carpool
+
+import scala.jdk.OptionConverters._
+
+import carpool.spark.programs.{Interception, ProgramClassLoader}
+import org.apache.spark.broadcast.TorrentBroadcast
+import org.apache.spark.internal.config.SERIALIZER
+import org.apache.spark.serializer.Serializer
+import org.apache.spark.util.Utils
+import org.apache.spark.{SparkConf, SparkEnv, TaskContext}
+
+/**
+ * What one program's code gets from `SparkEnv.get.conf` and `SparkEnv.get.serializer`, in an executor
+ * that it shares with others. Spark's own operators ask there too, as `sortByKey` and `foldByKey` do.
+ *
+ * @param settings those of the program that prevail over the pool's
+ */
+final class ProgramEnvironment(settings: Seq[(String, String)], loader: ClassLoader) {
+  import ProgramEnvironment._
+
+  private lazy val conf: SparkConf = choosing(None)(SparkEnv.get.conf).clone.setAll(settings)
+
+  private lazy val serializer: Serializer = Utils.withContextClassLoader(loader) {
+    Utils
+      .instantiateSerializerFromConf[Serializer](SERIALIZER, conf, isDriver = false)
+      .setDefaultClassLoader(loader)
+  }
+
+  def within[T](body: => T): T = choosing(Some(this))(Utils.withContextClassLoader(loader)(body))
+
+  /** This thread is the program's until the task ends. */
+  def enter(task: TaskContext): Unit = {
+    val before = chosen.get
+    task.addTaskCompletionListener[Unit](_ => chosen.set(before))
+    chosen.set(Some(this))
+    hasHadProgram = true
+  }
+}
+
+object ProgramEnvironment {
+
+  /** None for the pool's own, and null if nobody has said whose work the thread is doing. */
+  private val chosen = new ThreadLocal[Option[ProgramEnvironment]]
+  @volatile private var hasHadProgram = false
+
+  private val Stack = StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE)
+
+  /** For a process that runs tasks. */
+  def install(): Unit = {
+    Interception.change(classOf[SparkEnv]) { code =>
+      for (name <- Seq("conf", "serializer")) {
+        val own = s"${classOf[ProgramEnvironment].getName}.${name}OrNull()"
+        code
+          .getDeclaredMethod(name)
+          .insertBefore(s"{ Object own = $own; if (own != null) return ($$r) own; }")
+      }
+    }
+    // Those of Spark's broadcasts that reach an executor were written by the pool's driver.
+    val broadcast = classOf[TorrentBroadcast[_]]
+    Interception.around(broadcast, Seq(broadcast.getDeclaredMethod("readBroadcastBlock"))) { call =>
+      choosing(None)(call.proceed())
+    }
+  }
+
+  /** For the intercepted methods. */
+  def confOrNull(): AnyRef = current.map(_.conf).orNull
+  def serializerOrNull(): AnyRef = current.map(_.serializer).orNull
+
+  /** A thread that is not a task's may serve several programs, so there the calling code decides. */
+  private def current: Option[ProgramEnvironment] = Option(chosen.get).getOrElse {
+    if (!hasHadProgram || TaskContext.get() != null) None
+    else
+      Stack.walk[Option[ProgramEnvironment]] {
+        _.map[ClassLoader](_.getDeclaringClass.getClassLoader)
+          .filter(_.isInstanceOf[ProgramClassLoader])
+          .findFirst()
+          .toScala
+          .map(_.asInstanceOf[ProgramClassLoader].environment)
+      }
+  }
+
+  private def choosing[T](environment: Option[ProgramEnvironment])(body: => T): T = {
+    val before = chosen.get
+    chosen.set(environment)
+    try body
+    finally chosen.set(before)
+  }
+}

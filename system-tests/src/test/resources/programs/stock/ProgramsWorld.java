@@ -1,0 +1,201 @@
+import com.esotericsoftware.kryo.Kryo;
+import java.io.Serializable;
+import java.time.DayOfWeek;
+import java.util.*;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.apache.spark.*;
+import org.apache.spark.api.java.*;
+import org.apache.spark.api.java.function.Function;
+import org.apache.spark.broadcast.Broadcast;
+import org.apache.spark.deploy.SparkHadoopUtil;
+import org.apache.spark.serializer.*;
+import org.apache.spark.sql.*;
+import org.apache.spark.storage.StorageLevel;
+import scala.Tuple2;
+
+/** Tasks see the program's settings, and its objects arrive whole, with either serializer. */
+public class ProgramsWorld {
+  /** As from a library. Kryo writes its fields, and Java's serialisation does not. */
+  public static class Item {
+    int grams;
+  }
+
+  public static class Parcel extends Item implements Serializable {
+    transient int cents;
+
+    Parcel(int weight) {
+      grams = weight;
+      cents = 2 * weight;
+    }
+
+    Parcel plus(Parcel other) {
+      return new Parcel(grams + other.grams);
+    }
+
+    @Override
+    public int hashCode() {
+      return grams;
+    }
+
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Parcel parcel && parcel.grams == grams;
+    }
+  }
+
+  /** It is not serialisable, is among its own neighbours, and has keys that would lose fields. */
+  public static class Depot {
+    final List<Depot> neighbours = new ArrayList<>(List.of(this));
+    final Map<Parcel, Optional<Shelf>> shelves = new HashMap<>();
+  }
+
+  record Shelf(int number) {}
+
+  /** Only the registrator's serializer keeps its value. */
+  public static class Seal {
+    transient int number;
+  }
+
+  public static class Registrator implements KryoRegistrator {
+    @Override
+    public void registerClasses(Kryo kryo) {
+      kryo.register(
+          Seal.class,
+          new com.esotericsoftware.kryo.Serializer<Seal>() {
+            public void write(Kryo k, com.esotericsoftware.kryo.io.Output out, Seal seal) {
+              out.writeInt(seal.number);
+            }
+
+            public Seal read(Kryo k, com.esotericsoftware.kryo.io.Input in, Class<Seal> kind) {
+              return seal(in.readInt());
+            }
+          });
+    }
+  }
+
+  enum Mode {
+    ROAD,
+    RAIL,
+    AIR {}
+  }
+
+  record Lane(int depot, Mode mode, DayOfWeek day) implements Serializable {}
+
+  public static void main(String[] arguments) {
+    try (var context = new JavaSparkContext(conf("5"))) {
+      var numbers = context.parallelize(IntStream.range(0, 60).boxed().toList(), 6);
+      settings(context);
+      caches(numbers);
+      nestedBroadcast(context);
+      keys(numbers);
+    }
+    SparkConf kryo =
+        conf("7")
+            .set("spark.serializer", KryoSerializer.class.getName())
+            .set("spark.kryo.registrator", Registrator.class.getName());
+    try (var context = new JavaSparkContext(kryo)) {
+      settings(context);
+      nestedBroadcast(context);
+      kryo(context);
+    }
+    Runtime.getRuntime().addShutdownHook(new Thread(ProgramsWorld::lastWords));
+  }
+
+  static SparkConf conf(String rate) {
+    return new SparkConf().set("spark.larkspur.rate", rate).set("spark.hadoop.larkspur.zone", rate);
+  }
+
+  static String seenSettings() {
+    SparkConf conf = SparkEnv.get().conf();
+    String zone = SparkHadoopUtil.get().newConfiguration(conf).get("larkspur.zone");
+    return List.of(conf.get("spark.larkspur.rate", "1"), conf.get("spark.larkspur.depot", ""))
+        + zone;
+  }
+
+  static void settings(JavaSparkContext context) {
+    Function<Integer, String> seen =
+        n -> seenSettings() + CompletableFuture.supplyAsync(ProgramsWorld::seenSettings).join();
+    System.out.println(context.parallelize(new ArrayList<>(List.of(0)), 1).map(seen).collect());
+  }
+
+  static void caches(JavaRDD<Integer> numbers) {
+    for (var level : List.of(StorageLevel.MEMORY_ONLY(), StorageLevel.MEMORY_ONLY_SER())) {
+      var parcels = numbers.map(Parcel::new).persist(level);
+      parcels.count();
+      System.out.println(parcels.map(it -> it.grams + 1000L * it.cents).reduce(Long::sum));
+    }
+    var depots =
+        numbers.map(
+            n -> {
+              Depot depot = new Depot();
+              depot.shelves.put(new Parcel(n), Optional.of(new Shelf(n)));
+              depot.shelves.put(new Parcel(100), Optional.of(new Shelf(1)));
+              return depot;
+            });
+    System.out.println(
+        depots
+            .cache()
+            .filter(depot -> depot.neighbours.get(0) == depot)
+            .map(depot -> depot.shelves.get(new Parcel(100)).get().number() + depot.shelves.size())
+            .reduce(Integer::sum));
+  }
+
+  static void nestedBroadcast(JavaSparkContext context) {
+    Broadcast<String> inner = context.broadcast("inner");
+    var outer = context.broadcast(new ArrayList<>(List.of(inner)));
+    var holders = context.parallelize(new ArrayList<>(List.of(inner)), 1);
+    System.out.println(holders.map(it -> it.value() + outer.value().get(0).value()).collect());
+  }
+
+  static void keys(JavaRDD<Integer> numbers) {
+    var lanes = numbers.mapToPair(n -> new Tuple2<>(lane(n % 6), 1)).reduceByKey(Integer::sum, 8);
+    var modes = numbers.mapToPair(n -> new Tuple2<>(Mode.values()[n % 3], 1)).groupByKey(8);
+    System.out.println(lanes.values().collect() + " " + lanes.lookup(lane(4)));
+    for (Mode mode : Mode.values()) {
+      System.out.println(modes.mapValues(all -> all.iterator().next()).lookup(mode));
+    }
+  }
+
+  static Lane lane(int n) {
+    return new Lane(n, Mode.values()[n % 3], DayOfWeek.of(n + 1));
+  }
+
+  static Seal seal(int number) {
+    Seal seal = new Seal();
+    seal.number = number;
+    return seal;
+  }
+
+  static void kryo(JavaSparkContext context) {
+    var numbers = context.parallelize(new ArrayList<>(List.of(3, 1, 2, 6, 5, 4)), 2);
+    var parcels = numbers.map(Parcel::new);
+    var box = context.broadcast(new Tuple2<>(new Parcel(5), seal(9)));
+    System.out.println(parcels.collect().stream().map(it -> it.grams).toList());
+    System.out.println(parcels.reduce(Parcel::plus).grams);
+    System.out.println(numbers.map(ProgramsWorld::seal).first().number);
+    System.out.println(numbers.map(n -> box.value()._1.grams + box.value()._2.number).first());
+    var pairs = parcels.mapToPair(it -> new Tuple2<>(it.grams % 3, it));
+    var totals = pairs.foldByKey(new Parcel(0), Parcel::plus).mapValues(it -> it.grams);
+    System.out.println(totals.sortByKey(true, 2).collect());
+
+    var spark = SparkSession.builder().getOrCreate();
+    var seals =
+        spark
+            .range(4)
+            .map(
+                (org.apache.spark.api.java.function.MapFunction<Long, Seal>)
+                    n -> seal(n.intValue() + SparkEnv.get().conf().getInt("spark.larkspur.rate", 1)),
+                Encoders.kryo(Seal.class));
+    System.out.println(seals.collectAsList().stream().map(it -> it.number).toList());
+    var counts = spark.range(40).selectExpr("id % 4 AS id").groupBy("id").count();
+    System.out.println(counts.join(spark.range(2).hint("broadcast"), "id").sort("id").collectAsList());
+  }
+
+  /** By now the other shutdown hooks have most likely ended. */
+  static void lastWords() {
+    java.util.concurrent.locks.LockSupport.parkNanos(50_000_000);
+    System.out.println("the end");
+  }
+}
