@@ -10,14 +10,21 @@ import carpool.pool.catalog.LoadRecord;
 import carpool.pool.catalog.ShardFiles;
 import carpool.pool.catalog.ShardedLoad;
 import carpool.pool.catalog.TableDefinition;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ShardedLoadsTest extends OneKeeper {
@@ -139,6 +146,89 @@ class ShardedLoadsTest extends OneKeeper {
   }
 
   /** Returns whether this shard completed the load. */
+  /**
+   * Shards run in any order and any number of times, and may be killed after each of their steps.
+   * tools/load-sequences does the like with real files and processes.
+   */
+  @Test
+  void inRandomSequencesWithKillsEachShardsRowsAreThereOnce() {
+    var random = new Random(7);
+    ShardedLoads loads = pool.shardedLoads();
+    Map<Integer, Set<Integer>> stored = new HashMap<>();
+    Set<Integer> finished = new HashSet<>();
+    List<Integer> inTable = new ArrayList<>();
+    int completions = 0;
+    for (int step = 0; step < 600; step++) {
+      int number = step / 40 + random.nextInt(3);
+      String id = "load" + number;
+      Optional<String> segment =
+          pool.catalog().table("t").stream()
+              .flatMap(table -> table.segments().stream())
+              .filter(it -> it.load().shards().loadId().equals(id))
+              .map(Segment::id)
+              .findAny();
+      switch (random.nextInt(25)) {
+        case 0 -> {
+          assertThat(loads.drop("t", id)).isEqualTo(stored.remove(number) != null);
+        }
+        case 1 -> {
+          segment.ifPresent(it -> pool.catalog().expireSegments("t", Set.of(it)));
+          inTable.remove(Integer.valueOf(number));
+        }
+        case 2 -> {
+          pool.catalog()
+              .changeSegments(
+                  "t",
+                  all -> all.stream().filter(it -> !it.id().equals(segment.orElse(""))).toList());
+          if (inTable.remove(Integer.valueOf(number))) {
+            finished.remove(number);
+          }
+        }
+        case 3 -> {
+          pool.catalog().commit(new Table("t", SCHEMA, List.of()));
+          inTable.clear();
+        }
+        default -> {
+          int index = random.nextInt(3);
+          int stepsBeforeKill = 1 + random.nextInt(4);
+          Optional<ShardedLoad> load = loads.join(proposal(id, 3, true));
+          assertThat(load.isEmpty()).as("step %d", step).isEqualTo(finished.contains(number));
+          if (load.isPresent()) {
+            Set<Integer> shards = stored.computeIfAbsent(number, it -> new HashSet<>());
+            if (stepsBeforeKill > 1) {
+              try (Lease lease = pool.catalog().lease()) {
+                loads.store(
+                    load.get(), index, shardOfLoad(number, index), LoadHistory.EMPTY, lease);
+              }
+              shards.add(index);
+            }
+            if (stepsBeforeKill > 2) {
+              assertThat(loads.complete(load.get()).isPresent()).isEqualTo(shards.size() == 3);
+            }
+            if (stepsBeforeKill > 2 && shards.size() == 3) {
+              stored.remove(number);
+              finished.add(number);
+              inTable.add(number);
+              completions++;
+            }
+          }
+        }
+      }
+      Stream<Segment> expected =
+          inTable.stream().flatMap(it -> Stream.of(0, 1, 2).map(index -> shardOfLoad(it, index)));
+      assertThat(pool.catalog().table("t").map(Table::chunks).orElse(List.of()))
+          .as("step %d", step)
+          .map(StoredFile::digest)
+          .containsExactlyElementsOf(expected.map(it -> it.chunks().get(0).digest()).toList());
+    }
+    assertThat(completions).isGreaterThan(10);
+  }
+
+  private static Segment shardOfLoad(int number, int index) {
+    long file = 3L * number + index;
+    return shardOf(file, file);
+  }
+
   private static boolean load(Pool client, ShardedLoad proposal, int index, Segment shard) {
     ShardedLoads loads = client.shardedLoads();
     ShardedLoad load = loads.join(proposal).orElseThrow();
