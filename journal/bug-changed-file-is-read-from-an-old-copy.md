@@ -1,11 +1,13 @@
-# Open: A file that is replaced with the same size and time is read from Carpool's old copy, even with `--again`
+# A file that was replaced with the same size and time was read from Carpool's old copy
 
-**How it shows.** A job sums `rates.csv`. A corrected file with other digits then arrives with the same size and time, as happens when archives or builds fix the time, or with `touch -r`. The next run is complete with the old sum, 40 for 60, through both `spark.read.csv` and `sc.textFile`. So is a run with `--again`. Stock PySpark gives 60.
+**How it showed.** A corrected `rates.csv` arrived with the size and time of the old one. The next run was complete with the old sum, through `spark.read` and `textFile`, even with `--again`. Within one program a new time did not help either.
 
-**Cause.** `FileTables.tableOf` in spark/src/main/scala/carpool/spark/app/FileTables.scala names the `_files_` table after paths, sizes and times, and `load` takes any table of that name. The job's salt is not in the name. `TextSplits.identity` has the same gap. The listing is the one from when the frame was made, and `texts` remembers each RDD's table.
+**Cause.** `FileTables` named its copy after the files' paths, sizes and times, as they were listed when the frame was made. A frame or an RDD then kept that copy for good.
 
-**State.** Open. No fix has been tried yet, so none has failed or cost anything.
+**Fix.** The copy is named after the files' paths and digests (`FileContents`), and a load is refused if a file changes after its digest was taken. Each query and each stage looks at the files again. It reads one again unless its inode, file id or ETag shows that it cannot have changed. Spark's own readers take over where a file is gone or has another size than its frame listed, and where a query that is already planned finds other contents (`ChangedFiles`). As in Spark, a cache or a shuffle that exists already is not computed again.
 
-**For users.** `spark.read` and `textFile` give a file's old rows if it was rewritten with the same size and time, or during the program. Give a new file a new name.
+**Test.** `StockProgramsTest`: `theNextRunReadsAFileThatWasReplacedWithTheSameSizeAndTime`, and the script `files.py`.
 
-**Test.** `known-bugs/run changed-file-is-read-from-an-old-copy` is expected to fail. [Its folder](../known-bugs/changed-file-is-read-from-an-old-copy/README.md) has the full description.
+**Options that we rejected.** Loading again for each submission would leave a restart and the later actions of one program with the same gap.
+
+**Cost.** Every run reads its input files once more, on the driver's node. Every action asks for the status of each file. Copies that earlier releases made are loaded once more. A file that changes under a planned query must be within reach of every node.

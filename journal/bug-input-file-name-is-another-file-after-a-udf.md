@@ -1,11 +1,11 @@
-# Open: `input_file_name()` names the wrong file when the query also has a Python UDF
+# `input_file_name()` named the wrong file when the query also had a Python UDF
 
-**How it shows.** A script reads the files `bergen` and `oslo`, of 300 lines each, and selects a Python UDF beside `input_file_name()`. All 300 lines of `bergen` are said to come from `oslo`, and the job is complete. A pandas UDF, or a UDF in a filter, does the same. On a frame that is made from `sc.textFile`, every name is empty. Stock PySpark names the right file in each case. Scripts often take a row's date or depot from this name.
+**How it showed.** All the lines of `bergen` were said to come from `oslo`. On a frame that was made from `textFile`, every name was empty.
 
-**Cause.** `FileTables.tellingPaths` in spark/src/main/scala/carpool/spark/app/FileTables.scala keeps the path in a thread's variable, through `EnterFile`. A chunk holds rows of several files, and Python's operators read many rows ahead, so the variable has moved on by the time it is read. `TextSplits.Reader.compute` in spark/src/main/scala/org/apache/spark/carpool/TextSplits.scala never sets it.
+**Cause.** As in Spark, the name is a thread's variable. A chunk held rows of several files, and Python's operators read many rows ahead. The reader that stands in for `textFile` never set the variable.
 
-**State.** Open. No fix has been tried yet, so none has failed or cost anything.
+**Fix.** In a table that is loaded for `input_file_name()`, no chunk has rows of two files (`SourceSplits`). That holds for every operator that reads ahead, whereas rewriting the call into a column would have to pass through each of them. The text reader sets its split's file, start and length.
 
-**For users.** `input_file_name()` beside a Python UDF can name another file, and is empty after `textFile`. Use `_metadata.file_path`.
+**Test.** `StockProgramsTest`, with the script `files.py`.
 
-**Test.** `known-bugs/run input-file-name-is-another-file-after-a-udf` is expected to fail. [Its folder](../known-bugs/input-file-name-is-another-file-after-a-udf/README.md) has the full description.
+**Cost.** Such a query has at least one input, and so one output file, for each file that it reads. Over 50,000 files are left to Spark's own readers.

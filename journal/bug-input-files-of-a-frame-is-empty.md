@@ -1,11 +1,13 @@
-# Open: `DataFrame.inputFiles()` is empty for a frame that reads files
+# `DataFrame.inputFiles()` was empty for a frame that reads files
 
-**How it shows.** A script reads a folder of two CSV files and counts both rows. `inputFiles()` then gives an empty list, with no warning. Stock PySpark lists both files. A nightly ingest that archives or records the files that it has read does neither, and so reads them again the next night. One that skips its work when the list is empty does nothing, and is complete.
+**How it showed.** A script counted the rows of two CSV files, and `inputFiles()` then gave an empty list.
 
-**Cause.** Spark collects the file relations of the optimised plan. By then `FileTables.substitute` in spark/src/main/scala/carpool/spark/app/FileTables.scala has replaced each with a `StoredTable`, which Spark does not know. Asking for the list also loads all the files as a table.
+**Cause.** Spark looks for the files in the optimised plan, where `FileTables` had put a table in their place.
 
-**State.** Open. No fix has been tried yet, so none has failed or cost anything.
+**Fix.** `InputFiles` answers the call from a plan that is optimised without our rules, so asking loads nothing. As in Spark, a frame that is read from a cache lists no files.
 
-**For users.** `inputFiles()` gives an empty list. List the folder yourself.
+**Test.** `StockProgramsTest`, with the script `files.py`.
 
-**Test.** `known-bugs/run input-files-of-a-frame-is-empty` is expected to fail. [Its folder](../known-bugs/input-files-of-a-frame-is-empty/README.md) has the full description.
+**Options that we rejected.** Putting the table in only when the plan becomes physical would change the sizes by which joins are chosen, and so the files of existing jobs.
+
+**Cost.** None.

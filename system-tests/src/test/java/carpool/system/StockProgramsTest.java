@@ -11,6 +11,7 @@ import carpool.system.harness.TestPool;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -103,6 +104,26 @@ class StockProgramsTest {
     assertThat(Files.readString(kept).equals(run.out())).isTrue();
     assertThat(Files.mismatch(kept, pool.reference("export").root().resolve("_stdout")))
         .isEqualTo(-1);
+  }
+
+  @Test
+  void theNextRunReadsAFileThatWasReplacedWithTheSameSizeAndTime() throws IOException {
+    String script =
+        """
+        import sys
+        from pyspark.sql import SparkSession
+        spark = SparkSession.builder.getOrCreate()
+        print(spark.read.text(sys.argv[1]).first()[0], spark.sparkContext.textFile(sys.argv[1]).first())
+        """;
+    Path program = pool.folder().write("tariff.py", script);
+    for (String rate : List.of("10", "20")) {
+      Path file = pool.folder().write("tariff.txt", rate);
+      Files.setLastModifiedTime(file, FileTime.fromMillis(1000));
+
+      Outcome run = pool.carpool("run", program, "--", file);
+
+      assertThat(run.succeeds().out()).isEqualTo(rate + " " + rate + "\n");
+    }
   }
 
   @Test

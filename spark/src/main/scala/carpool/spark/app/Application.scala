@@ -34,7 +34,7 @@ private final class Application {
 
   val tables = new Tables(pool, job, launch)
   val fileTables = new FileTables(this)
-  val shipper = new Shipper(host, job, fileTables.storedText)
+  val shipper = new Shipper(host, job, () => fileTables.standIns())
   val actions = new Actions(this)
   val writes = new Writes(this)
   val settings = new ProgramSettings(Plugin.fixedFor(job), tell)

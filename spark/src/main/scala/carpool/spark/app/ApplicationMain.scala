@@ -55,6 +55,7 @@ object ApplicationMain {
     MapReduceRefusal.install()
     SaveAsTable.install()
     AddedFiles.install()
+    InputFiles.install()
     ProgramSecurity.enforce()
     val lease = watchWrites(application)
     CachedFrames.install()

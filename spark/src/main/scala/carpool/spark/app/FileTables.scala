@@ -1,12 +1,19 @@
 package carpool.spark.app
 
 import scala.collection.mutable
+import scala.util.Using
 
 import carpool.link.Digest
 import carpool.pool.{Names, UserError}
-import carpool.spark.load.{Source, TableLoad}
+import carpool.spark.hadoop.FileContents
+import carpool.spark.hadoop.FileContents.Content
+import carpool.spark.load.{Source, SourceSplits, TableLoad, Workers}
 import carpool.spark.plan.{Snapshot, StoredTable}
 import carpool.spark.shipped.Request
+import carpool.spark.task.{BlockPartition, BlockRDD}
+import com.google.common.cache.CacheBuilder
+import org.apache.hadoop.conf.Configuration
+import org.apache.hadoop.fs.{FileStatus, Path}
 import org.apache.spark.SparkContext
 import org.apache.spark.carpool.{EnterFile, Internals, TextSplits}
 import org.apache.spark.rdd.RDD
@@ -14,25 +21,30 @@ import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical.{Filter, LogicalPlan, Project}
 import org.apache.spark.sql.catalyst.types.DataTypeUtils
 import org.apache.spark.sql.catalyst.util.CaseInsensitiveMap
+import org.apache.spark.sql.classic
+import org.apache.spark.sql.execution.{QueryExecution, RowToColumnarExec}
 import org.apache.spark.sql.execution.datasources._
 import org.apache.spark.sql.execution.datasources.csv.CSVFileFormat
 import org.apache.spark.sql.execution.datasources.json.JsonFileFormat
 import org.apache.spark.sql.execution.datasources.orc.OrcFileFormat
 import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat
 import org.apache.spark.sql.execution.datasources.text.TextFileFormat
+import org.apache.spark.sql.vectorized.ColumnarBatch
 
 /**
  * Loads the files that a query or an RDD reads as a table, so that its first shuffle can be coded and no node
- * needs to reach them. The table is named after the job and the files' names, sizes and times. So
- * a restart, the reference and the job's next run find the same chunks.
+ * needs to reach them. The table is named after the job and the files' names and contents. So a
+ * restart and the job's next run find the same chunks, unless a file has changed.
  */
 private final class FileTables(application: Application) extends PredicateHelper {
   import FileTables._
   import application.{host, pool}
 
   private val jobPrefix = s"$Prefix${Digest.of(application.job.name.getBytes).hex.take(12)}_"
+  private val contents = new FileContents
   private val used = mutable.Map.empty[String, Option[Snapshot]]
-  private val texts = mutable.WeakHashMap.empty[RDD[_], Option[StoredText]]
+  private val origins = mutable.Map.empty[String, Origin]
+  private val texts = CacheBuilder.newBuilder.weakKeys.build[RDD[_], (Snapshot, StoredText)]()
 
   /** Files that are left as they are, each task reads for itself. */
   def substitute(plan: LogicalPlan): LogicalPlan = {
@@ -47,15 +59,17 @@ private final class FileTables(application: Application) extends PredicateHelper
       }
   }
 
-  /** None if this RDD is not one of text files, or if each task must read them for itself. */
-  def storedText(rdd: RDD[_]): Option[StoredText] = synchronized {
-    texts.getOrElseUpdate(
-      rdd,
-      for {
-        splits <- TextSplits.of(rdd)
-        table <- tableOf(splits.identity, rdd.context)(_.run(splits))
-      } yield new StoredText(table, new TextSplits.Reader(rdd.context, table.table.name))
-    )
+  /** For one stage, which must read the files as they are now. It looks at each RDD's only once. */
+  def standIns(): RDD[_] => Option[StandIn] = {
+    val found = mutable.Map.empty[RDD[_], Option[StandIn]]
+    rdd =>
+      found.getOrElseUpdate(
+        rdd,
+        rdd match {
+          case scan: BlockRDD => changedFiles(scan)
+          case _ => storedText(rdd)
+        }
+      )
   }
 
   /** Drops what earlier runs of the job loaded and this one did not need. */
@@ -65,6 +79,29 @@ private final class FileTables(application: Application) extends PredicateHelper
       .filter(name => name.startsWith(jobPrefix) && !used.contains(name))
       .foreach(application.tables.drop)
   }
+
+  /** None if this RDD is not one of text files, or if each task must read them for itself. */
+  private def storedText(rdd: RDD[_]): Option[StoredText] = synchronized {
+    for {
+      splits <- TextSplits.of(rdd)
+      files <- contentsOf(splits.files, splits.settings)
+      name = nameOf(splits.reading ++ files.map(_.identity))
+      table <- tableNamed(name, rdd.context)(_.run(splits.heldTo(files)))
+    } yield Option(texts.getIfPresent(rdd)).filter(_._1 eq table).map(_._2).getOrElse {
+      val text = new StoredText(table, new TextSplits.Reader(rdd.context, name))
+      texts.put(rdd, table -> text)
+      text
+    }
+  }
+
+  /** A DataFrame keeps its plan, and so do the RDDs that are made from it. */
+  private def changedFiles(scan: BlockRDD): Option[ChangedFiles] = for {
+    table <- scan.partitions.headOption.collect { case BlockPartition(_, chunk: Wanted.Chunk) =>
+      chunk.table
+    }
+    origin <- synchronized(origins.get(table.table.name))
+    if !contentsOf(origin.paths, origin.conf).exists(_.map(_.digest) == origin.digests)
+  } yield new ChangedFiles(origin.read(scan.columns.toSeq), scan.getNumPartitions)
 
   private def stored(
       scan: LogicalRelation,
@@ -80,40 +117,62 @@ private final class FileTables(application: Application) extends PredicateHelper
           condition.deterministic && condition.references.subsetOf(folderColumns) &&
           !condition.exists(e => e.isInstanceOf[PlanExpression[_]] || e.isInstanceOf[PythonUDF])
         }
-        tableOf(files, files.location.listFiles(onFolders, Nil), withPaths)
-          .fold[LogicalPlan](scan) { table =>
-            if (withPaths) tellingPaths(table, scan.output) else StoredTable(table, scan.output)
-          }
+        tableOf(scan, files, onFolders, withPaths).fold[LogicalPlan](scan) { table =>
+          if (withPaths) tellingPaths(table, scan.output) else StoredTable(table, scan.output)
+        }
       case _ => scan
     }
 
   private def tableOf(
+      scan: LogicalRelation,
       files: HadoopFsRelation,
-      folders: Seq[PartitionDirectory],
+      onFolders: Seq[Expression],
       withPaths: Boolean
   ): Option[Snapshot] = {
-    val listing =
-      folders.flatMap(_.files).map(f => s"${f.getPath} ${f.getLen} ${f.getModificationTime}")
-    val source = Source.of(files, folders, withPaths)
-    val reading = Seq(files.fileFormat, source.schema.json, files.options.toSeq.sorted) ++
-      Shipper.settingsOf(files.sparkSession)
-    if (listing.isEmpty) None
-    else tableOf(reading ++ listing.sorted, files.sparkSession.sparkContext)(_.run(source))
+    val session = files.sparkSession
+    val conf = session.sessionState.newHadoopConfWithOptions(files.options)
+    val folders = files.location.listFiles(onFolders, Nil)
+    val listed = folders.flatMap(_.files).sortBy(_.getPath.toString)
+    for {
+      now <- contentsOf(listed.map(_.getPath), conf)
+      // Spark reads a file as far as it went when the frame was made. That is left to Spark.
+      if now.nonEmpty && now.map(_.status.getLen) == listed.map(_.getLen)
+      source = Source.of(files, withTimesOf(now, folders), withPaths)
+      if !withPaths || source.slices.size <= TextSplits.MostSplits
+      reading = Seq(files.fileFormat, source.schema.json, files.options.toSeq.sorted)
+      name = nameOf(reading ++ Shipper.settingsOf(session) ++ now.map(_.identity))
+      table <- tableNamed(name, session.sparkContext) { load =>
+        // The source holds each file to the version that it sees first, which must be this one.
+        source.slices.foreach(source.whileUnchanged(_)(()))
+        now.foreach(_.requireUnchanged(conf))
+        if (withPaths) load.run(new SourceSplits(source)) else load.run(source)
+      }
+    } yield {
+      synchronized(origins(name) = Origin(scan, onFolders, now.map(_.path), now.map(_.digest), conf))
+      table
+    }
   }
 
-  private def tableOf(identity: Seq[Any], sc: SparkContext)(
-      run: TableLoad => Unit
-  ): Option[Snapshot] = synchronized {
-    val name = jobPrefix + Digest.of(identity.mkString("\n").getBytes).hex
-    used.getOrElseUpdate(name, Internals.withSpareIds(sc)(load(name, run)))
-  }
+  private def contentsOf(paths: Seq[Path], conf: Configuration): Option[Seq[Content]] =
+    unlessRefused {
+      Using.resource(new Workers(ReadThreads))(_.map(paths.toIndexedSeq)(contents.of(_, conf)))
+    }
 
-  private def load(name: String, run: TableLoad => Unit) =
-    try {
-      if (pool.catalog.table(name).isEmpty) application.tables.load(name)(run)
-      application.tables.find(name).map(new Snapshot(_))
-    } catch {
-      // Loading refuses malformed records, which the program may have asked Spark to bear with.
+  private def nameOf(identity: Seq[Any]): String =
+    jobPrefix + Digest.of(identity.mkString("\n").getBytes).hex
+
+  private def tableNamed(name: String, sc: SparkContext)(run: TableLoad => Unit): Option[Snapshot] =
+    synchronized(used.getOrElseUpdate(name, Internals.withSpareIds(sc)(load(name, run))))
+
+  private def load(name: String, run: TableLoad => Unit): Option[Snapshot] = unlessRefused {
+    if (pool.catalog.table(name).isEmpty) application.tables.load(name)(run)
+    application.tables.find(name).map(new Snapshot(_))
+  }.flatten
+
+  /** The program may have asked Spark to bear with malformed records, or with missing files. */
+  private def unlessRefused[T](step: => T): Option[T] =
+    try Some(step)
+    catch {
       case refusal: UserError =>
         host(Request.Note(s"files could not be stored in the pool: ${refusal.getMessage}"))
         None
@@ -122,6 +181,27 @@ private final class FileTables(application: Application) extends PredicateHelper
 
 private object FileTables {
   private val Prefix = Names.CACHED_FILES_PREFIX
+  private val ReadThreads = 3
+
+  /** The scan that a table stands for, and its files as they were loaded. */
+  private final case class Origin(
+      scan: LogicalRelation,
+      onFolders: Seq[Expression],
+      paths: Seq[Path],
+      digests: Seq[Digest],
+      conf: Configuration
+  ) {
+
+    /** Those of the table's columns, from Spark's own readers. */
+    def read(columns: Seq[Int]): RDD[ColumnarBatch] = {
+      val session = scan.relation.sqlContext.sparkSession.asInstanceOf[classic.SparkSession]
+      val all = scan.output :+ Alias(InputFileName(), Source.PathColumn.name)()
+      val rows = Project(columns.map(all), onFolders.foldRight[LogicalPlan](scan)(Filter(_, _)))
+      Locally(session.withActive {
+        RowToColumnarExec(QueryExecution.prepareExecutedPlan(session, rows)).executeColumnar()
+      })
+    }
+  }
 
   /**
    * Exactly these classes. A table format such as Delta Lake extends one of them, and hides rows
@@ -152,6 +232,15 @@ private object FileTables {
     isParsed && files.dataSchema.names.exists(_.equalsIgnoreCase(name))
   }
 
+  /** Loading refuses a file whose time is not the one in its listing. */
+  private def withTimesOf(now: Seq[Content], folders: Seq[PartitionDirectory]) = {
+    val times = now.map(file => file.path -> file.status.getModificationTime).toMap
+    def current(file: FileStatusWithMetadata) =
+      file.copy(new FileStatus(file.getLen, false, 0, 0, times(file.getPath), file.getPath))
+    folders.map(folder => folder.copy(files = folder.files.map(current)))
+  }
+
+  /** Python's operators read many rows ahead, so each of the table's chunks must be from one file. */
   private def tellingPaths(table: Snapshot, columns: Seq[Attribute]): LogicalPlan = {
     val path = DataTypeUtils.toAttribute(Source.PathColumn)
     Project(columns, Filter(EnterFile(path), StoredTable(table, columns :+ path)))

@@ -30,7 +30,7 @@ private final class Lineage(
     rows: RDD[_],
     stageOf: ShuffleDependency[_, _, _] => Shipped,
     cacheOf: RDD[_] => Option[CachedRDD[_]],
-    textOf: RDD[_] => Option[StoredText]
+    standInOf: RDD[_] => Option[StandIn]
 ) {
   private val strangers = mutable.LinkedHashSet.empty[String]
 
@@ -56,12 +56,13 @@ private final class Lineage(
           Seq(new Wanted.Partition(key, stageOf(shuffle), index))
       }
 
-  private def leaf(rdd: RDD[_], index: Int): Seq[Wanted] = rdd.partitions(index) match {
-    case BlockPartition(_, wanted: Wanted) => Seq(wanted)
-    case _ =>
-      textOf(rdd).map(_.reads(index)).getOrElse {
-        if (!Internals.isLiteral(rdd)) strangers += rdd.getClass.getSimpleName
+  private def leaf(rdd: RDD[_], index: Int): Seq[Wanted] =
+    (standInOf(rdd), rdd.partitions(index)) match {
+      case (Some(text: StoredText), _) => text.reads(index)
+      case (None, BlockPartition(_, wanted: Wanted)) => Seq(wanted)
+      case (standIn, _) =>
+        if (standIn.nonEmpty) strangers += "changed files"
+        else if (!Internals.isLiteral(rdd)) strangers += rdd.getClass.getSimpleName
         Nil
-      }
-  }
+    }
 }

@@ -45,7 +45,7 @@ private object Shipped {
 }
 
 /** Packs stages and hands them to the host, after all those that they read. Thread-safe. */
-private final class Shipper(host: HostLine, job: Job, textOf: RDD[_] => Option[StoredText]) {
+private final class Shipper(host: HostLine, job: Job, standIns: () => RDD[_] => Option[StandIn]) {
   private val numbers = new AtomicLong
   private val shuffles = new java.util.WeakHashMap[ShuffleDependency[_, _, _], Shipped]
   private val stowed = mutable.Set.empty[Digest]
@@ -73,12 +73,13 @@ private final class Shipper(host: HostLine, job: Job, textOf: RDD[_] => Option[S
       isSpreadOnPurpose: Boolean = true
   ): Shipped = {
     dropUnpersisted()
-    val lineage = new Lineage(bound.rows, shuffle, cache, textOf)
+    val standIn = standIns()
+    val lineage = new Lineage(bound.rows, shuffle, cache, standIn)
     val wanted = lineage.reads.flatten
     val tables = wanted.collect { case chunk: Wanted.Chunk => chunk.table }.distinct
     val earlier = wanted.collect { case partition: Wanted.Partition => partition.stage }.distinct
     val pack = new Packer(
-      rdd => cache(rdd).orElse(textOf(rdd).map(_.reader)),
+      rdd => cache(rdd).orElse(standIn(rdd).map(_.reader)),
       PythonZone.current(bound.rows.context)
     )
     val inputs = bound.rows.partitions.toIndexedSeq.lazyZip(lineage.reads).map { (split, reads) =>

@@ -1,19 +1,16 @@
 package carpool.spark.load
 
 import java.io.FileNotFoundException
-import java.nio.file.{Files, NoSuchFileException}
+import java.nio.file.NoSuchFileException
 import java.util.concurrent.ConcurrentHashMap
 
-import scala.jdk.CollectionConverters._
-
 import org.apache.hadoop.conf.Configuration
-import org.apache.hadoop.fs.{EtagSource, FileStatus, LocalFileSystem, Path}
+import org.apache.hadoop.fs.{FileStatus, Path}
 import org.apache.hadoop.hdfs.protocol.HdfsFileStatus
 import org.apache.spark.sql.execution.datasources.PartitionedFile
 
-import carpool.link.Digest
 import carpool.pool.UserError
-import carpool.spark.hadoop.FileSystems
+import carpool.spark.hadoop.{FileSystems, FileVersion}
 
 /**
  * Holds each file of a source to one version. A load opens a file by its name many times, and would
@@ -34,16 +31,7 @@ private final class FileVersions(conf: Configuration, hasListedTimes: Boolean) {
     val files = path.getFileSystem(conf)
     try {
       val status = files.getFileStatus(path)
-      val more = (files, status) match {
-        // The time of the last change to the inode is one that no tool can set back.
-        case (local: LocalFileSystem, _) =>
-          val facts = Files.readAttributes(local.pathToFile(path).toPath, "unix:ino,ctime")
-          facts.asScala.toSeq.sortBy(_._1).map(_._2).mkString(" ")
-        case (_, stored: EtagSource) => String.valueOf(stored.getEtag)
-        case _ => FileVersions.idOf(status).mkString
-      }
-      val hasher = Digest.hasher.putLong(status.getLen).putLong(status.getModificationTime)
-      val version = hasher.putString(more).finish.low
+      val version = FileVersion.of(files, status).hash
       val isAsListed = status.getLen == file.fileSize &&
         (!hasListedTimes || status.getModificationTime == file.modificationTime)
       if (!isAsListed || first.computeIfAbsent(path, _ => version) != version) throw changed(path)

@@ -119,10 +119,10 @@ object BlockPartition {
   }
 }
 
-private final class BlockRDD(
+private[spark] final class BlockRDD(
     sc: SparkContext,
     stored: StructType,
-    columns: Array[Int],
+    val columns: Array[Int],
     @transient private val sources: IndexedSeq[BlockSource]
 ) extends RDD[ColumnarBatch](sc, Nil) {
 

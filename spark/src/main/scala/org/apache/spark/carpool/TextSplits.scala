@@ -4,6 +4,7 @@ import java.io.IOException
 
 import scala.jdk.CollectionConverters._
 
+import carpool.spark.hadoop.FileContents.Content
 import carpool.spark.load.Splits
 import org.apache.commons.lang3.reflect.FieldUtils
 import org.apache.hadoop.{mapred, mapreduce}
@@ -22,27 +23,33 @@ import org.apache.spark.sql.types.{BinaryType, LongType, StructType}
  * The partitions of `textFile` and its kin, read on the caller's threads by the RDD itself. So their
  * records, and which partition has which, are Spark's own.
  */
-final class TextSplits private (rdd: RDD[_], format: Class[_], settings: Configuration)
-    extends Splits {
+final class TextSplits private (rdd: RDD[_], format: Class[_], val settings: Configuration) {
   import TextSplits._
 
   private val stretches: IndexedSeq[Seq[Stretch]] = rdd.partitions.toIndexedSeq.map(stretchesOf)
 
-  override def schema: StructType = Schema
+  def files: Seq[Path] = stretches.flatten.map(_.file).distinct
 
-  override val bytes: IndexedSeq[Long] = stretches.map(_.map(_.length).sum)
-
-  /** Equal only for the same records, if a file that changes gets another size or time. */
-  def identity: Seq[String] = {
-    val files = stretches.flatten.map(_.file).distinct.map { file =>
-      val status = file.getFileSystem(settings).getFileStatus(file)
-      s"$file ${status.getLen} ${status.getModificationTime}"
-    }
-    val reading = settings.getValByRegex(ReadersSettings).asScala.toSeq.sorted
-    Seq(format.getName, reading.mkString) ++ files ++ stretches.map(_.mkString)
+  /** All that decides its records, besides the contents of its files. */
+  def reading: Seq[String] = {
+    val chosen = settings.getValByRegex(ReadersSettings).asScala.toSeq.sorted
+    Seq(format.getName, chosen.mkString) ++ stretches.map(_.mkString)
   }
 
-  override def foreachRow(split: Int)(visit: InternalRow => Unit): Unit = InlineTask.run {
+  /** Its records. Reading them is refused if a file no longer has that content. */
+  def heldTo(contents: Seq[Content]): Splits = new Splits {
+    private val byPath = contents.map(content => content.path -> content).toMap
+
+    override def schema: StructType = Schema
+
+    override val bytes: IndexedSeq[Long] = stretches.map(_.map(_.length).sum)
+
+    override def foreachRow(split: Int)(visit: InternalRow => Unit): Unit =
+      try read(split)(visit)
+      finally stretches(split).foreach(stretch => byPath(stretch.file).requireUnchanged(settings))
+  }
+
+  private def read(split: Int)(visit: InternalRow => Unit): Unit = InlineTask.run {
     val records = rdd.compute(rdd.partitions(split), TaskContext.get())
     if (!records.hasNext) visit(NoRecord)
     else
@@ -80,7 +87,7 @@ object TextSplits {
   private val ReadersSettings = "^(textinputformat|mapreduce\\.input|io\\.compression)\\."
 
   /** Each is a chunk, and the table's list of them is one document. */
-  private val MostSplits = 50000
+  val MostSplits = 50000
   private val MostRecordBytes = 32L << 20
 
   private val LeastSplitBytes = 4L << 20
@@ -124,10 +131,12 @@ object TextSplits {
     FieldUtils.readField(field.get, rdd, true).asInstanceOf[Class[_]]
   }
 
-  private def stretchesOf(partition: Partition): Seq[Stretch] = (partition match {
+  private def splitOf(partition: Partition): AnyRef = partition match {
     case old: HadoopPartition => old.inputSplit.value
     case newer => newer.asInstanceOf[NewHadoopPartition].serializableHadoopSplit.value
-  }) match {
+  }
+
+  private def stretchesOf(partition: Partition): Seq[Stretch] = splitOf(partition) match {
     case one: mapred.FileSplit => Seq(Stretch(one.getPath, one.getStart, one.getLength))
     case one: FileSplit => Seq(Stretch(one.getPath, one.getStart, one.getLength))
     case other =>
@@ -146,7 +155,14 @@ object TextSplits {
 
     override protected def getPartitions: Array[Partition] = Array.empty
 
-    override def compute(split: Partition, task: TaskContext): Iterator[(Any, Text)] = Iterator
+    override def compute(split: Partition, task: TaskContext): Iterator[(Any, Text)] = {
+      // For `input_file_name()` and its kin. Spark names no file for a split that may have several.
+      if (splitOf(split).isInstanceOf[CombineFileSplit]) EnterFile.reset()
+      else stretchesOf(split).foreach(s => InputFileBlockHolder.set(s"${s.file}", s.start, s.length))
+      records(split, task)
+    }
+
+    private def records(split: Partition, task: TaskContext): Iterator[(Any, Text)] = Iterator
       .unfold(0)(n => sources.byKey.get(key(split.index, n)).map(_ -> (n + 1)))
       .flatMap(_.rows(Schema, task))
       .filterNot(_.isNullAt(2))

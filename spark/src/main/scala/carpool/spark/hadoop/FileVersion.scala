@@ -1,0 +1,38 @@
+package carpool.spark.hadoop
+
+import java.nio.file.Files
+import java.nio.file.attribute.FileTime
+
+import org.apache.hadoop.fs.{EtagSource, FileStatus, FileSystem, LocalFileSystem}
+import org.apache.hadoop.hdfs.protocol.HdfsFileStatus
+
+import carpool.link.Digest
+
+/**
+ * All that a file system says of a file's content without reading it.
+ *
+ * @param isReliable whether any later change to the content will give another hash. A size and a
+ *   time alone do not promise that, and nor does a clock that may not have ticked since the last change.
+ */
+private[spark] final case class FileVersion(hash: Long, isReliable: Boolean)
+
+private[spark] object FileVersion {
+
+  /** Some file systems keep times in whole seconds. */
+  private val TickMillis = 2000
+
+  def of(files: FileSystem, status: FileStatus): FileVersion = {
+    val (mark, isReliable) = (files, status) match {
+      // The time of the last change to the inode is one that no tool can set back.
+      case (local: LocalFileSystem, _) =>
+        val facts = Files.readAttributes(local.pathToFile(status.getPath).toPath, "unix:ino,ctime")
+        val changed = facts.get("ctime").asInstanceOf[FileTime]
+        s"$changed ${facts.get("ino")}" -> (System.currentTimeMillis - changed.toMillis > TickMillis)
+      case (_, stored: EtagSource) => String.valueOf(stored.getEtag) -> (stored.getEtag != null)
+      case (_, hdfs: HdfsFileStatus) => hdfs.getFileId.toString -> true
+      case _ => "" -> false
+    }
+    val hasher = Digest.hasher.putLong(status.getLen).putLong(status.getModificationTime)
+    FileVersion(hasher.putString(mark).finish.low, isReliable)
+  }
+}

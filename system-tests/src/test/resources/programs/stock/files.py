@@ -1,0 +1,49 @@
+"""FOLDER: files are read as they are now, and a frame knows which files its rows are from."""
+
+import collections
+import os
+import pathlib
+import sys
+
+from pyspark.sql import SparkSession, functions as F
+
+folder = pathlib.Path(sys.argv[1])
+spark = SparkSession.builder.getOrCreate()
+sc = spark.sparkContext
+rates = folder / "rates.csv"
+
+
+def deliver(rate, seconds):
+    rates.write_text(f"oslo,{rate}\nbergen,{rate}\n")
+    os.utime(rates, (seconds, seconds))
+
+
+def read():
+    return spark.read.csv(str(rates), "depot STRING, rate INT")
+
+
+deliver(10, 1000)
+frame, lines, cached = read(), sc.textFile(str(rates), 1), read().select("depot", "rate").limit(9).cache()
+rows, doubled = frame.rdd, frame.selectExpr("rate * 2")
+for rate, seconds in [(10, 1000), (20, 1000), (30, 2000), (4, 2000)]:
+    deliver(rate, seconds)
+    print(read().first(), frame.agg(F.sum("rate")).first(), doubled.collect(), cached.collect())
+    print(lines.collect(), rows.map(tuple).collect())
+
+scans = folder / "scans"
+for day, depot in enumerate(["bergen", "oslo", "tromso"]):
+    (scans / f"day={day}").mkdir(parents=True)
+    (scans / f"day={day}" / depot).write_text(f"{depot}\n" * 300)
+spark.conf.set("spark.sql.files.minPartitionNum", 9)
+text, trim = spark.read.text(str(scans)), F.udf(str.strip)
+file = F.regexp_extract(F.input_file_name(), "[^/]*$", 0)
+from_rdd = sc.textFile(f"{scans}/*", 1).map(lambda line: (line,)).toDF("value STRING")
+for named in [
+    text.select(trim("value"), file),
+    text.where(trim("value") != "oslo").select("value", file),
+    from_rdd.select("value", file, F.input_file_block_length()),
+]:
+    print(sorted(collections.Counter(map(tuple, named.collect())).items()))
+
+for listed in [text, text.where("day = 1").join(frame, F.lit(True)), text.limit(0), cached, spark.range(1)]:
+    print(sorted(map(os.path.basename, listed.inputFiles())))
