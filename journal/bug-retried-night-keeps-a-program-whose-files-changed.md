@@ -1,11 +1,15 @@
-# Open: A retry of a night keeps a complete program although the files that it read have changed
+# A retry of a night kept a complete program although the files that it read had changed
 
-**How it shows.** A night has a program that sums a CSV file, and a query whose table has not arrived. The program completes and the query fails. Someone corrects the file and loads the table, and runs the same command within 20 hours. It exits with 0, and the program's result is still that of the old file. `run` only notes that the program was not run again. The same goes for a database, and for a schedule that runs a program with the same arguments several times a day, after a run that failed or was late.
+**How it showed.** A program summed a CSV file, and another job of its night failed. Someone corrected the file and ran the night again. It exited with 0, and the sum was the old one.
 
-**Cause.** `Resubmission.judge` (pool/src/main/java/carpool/pool/jobs/Resubmission.java) takes the submission for a retry unless `SinceCompletion` finds a change, and that compares only the pool's tables. The journal does not know which paths a program read, and the client may not be able to reach them.
+**Cause.** `Resubmission` compared only the pool's tables. The journal did not know what else a program had read.
 
-**State.** Open. No fix has been tried yet, so none has failed or cost anything.
+**Fix.** Before Spark lists a path or a glob for a program, `InputRecorder` puts a digest of its files' names and versions in the journal (`OutsideInputs`). At the program's end it takes in the files that have gone, and the paths that the program has saved to. A client that may be submitting a retry lists the same paths again. The program is kept only if all the digests are equal. Otherwise it is refused, and never run again unasked, so no append is repeated. A program that read a database through Spark is refused too, since nothing tells whether that has changed.
 
-**For users.** A retry of a night within 20 hours keeps a complete program although files or databases that it read have changed. Give `--again`, or pass the input's date as an argument.
+**Test.** `ResubmissionTest.aProgramIsKeptOnlyWhileWhatItReadOutsideThePoolIsKnownToBeUnchanged` and `StockProgramsTest.aRetryOfANightKeepsOnlyTheProgramsWhoseInputsAreUnchanged`.
 
-**Test.** `known-bugs/run retried-night-keeps-a-program-whose-files-changed` is expected to fail. [Its folder](../known-bugs/retried-night-keeps-a-program-whose-files-changed/README.md) has the full description.
+**Options that we rejected.** Refusing every program that has read a file would leave most nights without a safe retry.
+
+**Limits.** Carpool does not see what a program's own code reads, such as Python's `open()`, just as it does not see such writes.
+
+**Cost.** A program lists each input path twice more, and makes a transaction for it. A retry starts one more JVM on the client. It refuses a program that read a database, or whose files were only touched, or are out of the client's reach. The job's record has a new field.

@@ -1,11 +1,13 @@
-# Open: A retry of a night keeps a complete program whose input table has been dropped
+# A retry of a night kept a complete program whose input table had been dropped
 
-**How it shows.** A program copies a table, and another job of its night fails. The table is dropped, and the night is run again. It exits with 0, and the program's output still has the dropped rows.
+**How it showed.** A program copied a table, and another job of its night failed. The table was dropped, and the retry exited with 0. The program's output still had the dropped rows.
 
-**Cause.** `SinceCompletion` compares the rows of the tables that the program read, and takes a missing table for one that the program dropped itself.
+**Cause.** `SinceCompletion` took a missing table for one that the program had dropped itself.
 
-**State.** Open. No fix has been tried yet, so none has failed or cost anything.
+**Fix.** A missing table is excused only if a program of that night has dropped or renamed it. Otherwise the program is refused.
 
-**For users.** If you drop rows or a table between a failed night and its retry, a kept program's output may still hold them. Retry with `--again`.
+**A sibling.** The journal did not know of a table in which a program had wanted no chunk, as when tonight's partition had not arrived. The program was then kept after the partition had been loaded. Such a reading is now recorded too (`Request.ReadNothing`).
 
-**Test.** `known-bugs/run retried-night-keeps-a-program-whose-table-was-dropped` is expected to fail. [Its folder](../known-bugs/retried-night-keeps-a-program-whose-table-was-dropped/README.md) has the full description.
+**Test.** `ResubmissionTest.aProgramIsNotKeptOnceOthersHaveRemovedWhatItReadOrSaved` and `StockProgramsTest.aRetryOfANightKeepsOnlyTheProgramsWhoseInputsAreUnchanged`.
+
+**Cost.** None, besides those refusals.

@@ -169,9 +169,10 @@ final class Submitting {
                 order.deadlineMillis(),
                 order.priorities(),
                 detach);
+        var restarts = order.restarts().withListings(RetriedInputs.listingsFor(night, pool.journal()));
         Subscription claim = pool.journal().claim(night.id());
         List<String> joined = unfinishedWithOtherOptions(pool, night);
-        if (shipping.submit(night, replace, order.restarts())) {
+        if (shipping.submit(night, replace, restarts)) {
           if (!joined.isEmpty()) {
             System.err.printf(
                 "Joining %s, under way since an earlier run. That run's --coding, --no-share and --again stay in force; to change them, use `carpool cancel` first.%n",

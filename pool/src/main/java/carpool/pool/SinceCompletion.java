@@ -70,8 +70,14 @@ record SinceCompletion(
   public boolean tablesHaveLostRows() {
     WriteLog writes = program.program().writes();
     String own = program.output().fingerprint() + "-";
+    Stream<String> withRowsThatWereRead =
+        withNeeds(program)
+            .flatMap(this::tablesReadBy)
+            .filter(read -> !read.getValue().isEmpty())
+            .map(Map.Entry::getKey);
     Stream<String> gone =
-        targets(writes, CREATE, APPEND, OVERWRITE).filter(table -> segmentsOf(table).isEmpty());
+        Stream.concat(targets(writes, CREATE, APPEND, OVERWRITE), withRowsThatWereRead)
+            .filter(table -> segmentsOf(table).isEmpty());
     Stream<String> withoutItsAppend =
         targets(writes, APPEND)
             .filter(

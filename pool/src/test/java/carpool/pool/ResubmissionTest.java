@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import carpool.pool.JobRecord.State;
 import carpool.pool.jobs.DeposedException;
+import carpool.pool.jobs.OutsideInputs;
 import carpool.pool.jobs.ProgramState;
 import carpool.pool.jobs.RestartOptions;
 import carpool.pool.jobs.WriteLog;
@@ -255,6 +256,7 @@ class ResubmissionTest extends OneKeeper {
     List<Runnable> removals =
         List.of(
             () -> pool.catalog().drop("saved"),
+            () -> pool.catalog().drop("read"),
             () -> pool.catalog().changeSegments("saved", all -> all.subList(0, 1)),
             () -> pool.catalog().changeSegments("read", all -> List.of()));
     for (Runnable removal : removals) {
@@ -271,6 +273,23 @@ class ResubmissionTest extends OneKeeper {
 
       assertThat(stateAfter(RestartOptions.NONE, monday)).isEqualTo(State.FAILED);
     }
+  }
+
+  @Test
+  void aProgramIsKeptOnlyWhileWhatItReadOutsideThePoolIsKnownToBeUnchanged() {
+    Map<String, String> asRead = Map.of("file:/rates", "old");
+    RestartOptions unchanged = RestartOptions.NONE.withListings(asRead);
+    for (var now : List.of(Map.of("file:/rates", "new"), Map.<String, String>of())) {
+      completeAfterReading(new OutsideInputs(asRead, null));
+      assertThat(stateAfter(unchanged, monday)).isEqualTo(State.COMPLETE);
+
+      submit(RestartOptions.NONE.withListings(now), monday);
+
+      assertThat(record().error()).contains("It read file:/rates, which has changed");
+      assertThat(stateAfter(RestartOptions.NONE, monday)).isEqualTo(State.FAILED);
+    }
+    completeAfterReading(new OutsideInputs(Map.of(), "its JDBCRDD"));
+    assertThat(stateAfter(unchanged, monday)).isEqualTo(State.FAILED);
   }
 
   @Test
@@ -331,6 +350,11 @@ class ResubmissionTest extends OneKeeper {
   private State stateAfter(RestartOptions options, Job job) {
     submit(options, job);
     return record().state();
+  }
+
+  private void completeAfterReading(OutsideInputs inputs) {
+    pool.journal().under(start(FORGET, monday, other)).update(state -> state.withInputs(inputs));
+    complete();
   }
 
   /** It has read the table `arrived`, while that had no rows. */

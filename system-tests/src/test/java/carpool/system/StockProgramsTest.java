@@ -127,6 +127,43 @@ class StockProgramsTest {
   }
 
   @Test
+  void aRetryOfANightKeepsOnlyTheProgramsWhoseInputsAreUnchanged() {
+    FileTree retry = pool.folder().resolve("retry");
+    String start =
+        "import os\nfrom pyspark.sql import SparkSession\nspark = SparkSession.builder.getOrCreate()\n";
+    Path archived = retry.write("inbox/a.txt", "1");
+    Path corrected = retry.write("rates.txt", "1");
+    retry.write("days/day=1/a.csv", "n\n1\n");
+    pool.carpool("load", "days", retry.root().resolve("days")).succeeds();
+    retry.write(
+        "ingest.py",
+        start + "spark.read.text('%s').count()\nos.remove('%s')".formatted(archived.getParent(), archived));
+    retry.write("rates.py", start + "spark.sparkContext.textFile('%s').count()".formatted(corrected));
+    retry.write("today.py", start + "spark.table('days').where('day = 2').count()");
+    Path night =
+        retry.write(
+            "night.toml",
+            """
+            jobs.ingest.file = "ingest.py"
+            jobs.rates.file = "rates.py"
+            jobs.today.file = "today.py"
+            jobs.broken.sql = "SELECT * FROM never_loaded"
+            """);
+    pool.carpool("run", night).failsSaying("never_loaded");
+
+    retry.write("rates.txt", "2");
+    retry.write("days/day=2/a.csv", "n\n2\n");
+    pool.carpool("load", "--append", "days", retry.root().resolve("days")).succeeds();
+    pool.carpool("run", night).failsSaying("rates.txt, which has changed");
+
+    List<String> states =
+        pool.carpool("report", "--json").printedJson().required("jobs").valueStream()
+            .map(job -> job.required("name").asText() + " " + job.required("state").asText())
+            .toList();
+    assertThat(states).contains("ingest complete", "rates failed", "today failed");
+  }
+
+  @Test
   void aJarsTaskFindsAnAddedFile() {
     Path jar = Jars.build(PROGRAMS.resolve("AddedFile.java"), pool.folder());
 

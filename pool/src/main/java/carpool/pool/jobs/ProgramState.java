@@ -61,8 +61,14 @@ public record ProgramState(
    *
    * @param parameters see {@link RestartOptions#parameters}
    * @param awaited whether a client waited for the night
+   * @param inputs null in what an earlier release wrote
    */
-  public record Origin(String parameters, long submittedAtMillis, boolean awaited) {}
+  public record Origin(
+      String parameters, long submittedAtMillis, boolean awaited, OutsideInputs inputs) {
+    public Origin {
+      inputs = Objects.requireNonNullElse(inputs, OutsideInputs.NONE);
+    }
+  }
 
   public ProgramState {
     // Older releases recorded neither. Any try of theirs may have reached the program's code.
@@ -135,12 +141,16 @@ public record ProgramState(
     return edited(draft -> draft.stagingFolders = folders);
   }
 
+  public ProgramState withInputs(OutsideInputs value) {
+    return withOrigin(it -> new Origin(it.parameters(), it.submittedAtMillis(), it.awaited(), value));
+  }
+
   ProgramState withAwaited(boolean value) {
-    return origin == null
-        ? this
-        : edited(
-            draft ->
-                draft.origin = new Origin(origin.parameters(), origin.submittedAtMillis(), value));
+    return withOrigin(it -> new Origin(it.parameters(), it.submittedAtMillis(), value, it.inputs()));
+  }
+
+  private ProgramState withOrigin(UnaryOperator<Origin> change) {
+    return origin == null ? this : edited(draft -> draft.origin = change.apply(origin));
   }
 
   ProgramState withRestartable(boolean value) {

@@ -1,5 +1,6 @@
 package carpool.pool.jobs;
 
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -9,15 +10,27 @@ import java.util.Set;
  * @param forgetWrites whether the user has dealt with what earlier runs of these jobs wrote, so
  *     that they start as if they were new
  * @param parameters a digest of the night's name and its parameters, or empty without a night file
+ * @param listings of the paths that those programs have read, as they are now: see {@link
+ *     OutsideInputs}
  */
-public record RestartOptions(Set<String> restartable, boolean forgetWrites, String parameters) {
+public record RestartOptions(
+    Set<String> restartable, boolean forgetWrites, String parameters, Map<String, String> listings) {
   public static final RestartOptions NONE = new RestartOptions(Set.of(), false);
 
   public RestartOptions {
     restartable = Set.copyOf(restartable);
+    listings = Map.copyOf(listings);
+  }
+
+  public RestartOptions(Set<String> restartable, boolean forgetWrites, String parameters) {
+    this(restartable, forgetWrites, parameters, Map.of());
   }
 
   public RestartOptions(Set<String> restartable, boolean forgetWrites) {
     this(restartable, forgetWrites, "");
+  }
+
+  public RestartOptions withListings(Map<String, String> now) {
+    return new RestartOptions(restartable, forgetWrites, parameters, now);
   }
 }

@@ -141,7 +141,7 @@ public final class Resubmission {
             resumes || !job.isProgram() ? before.functionSalt() : night.id(),
             // A notebook's server is never a retry: each one that is asked for must start.
             job.isProgram() && !ApplicationSpec.isServer(job)
-                ? new Origin(options.parameters(), night.submittedAtMillis(), !night.detached())
+                ? new Origin(options.parameters(), night.submittedAtMillis(), !night.detached(), OutsideInputs.NONE)
                 : null);
     if (!refused) {
       return queued.withProgram(state);
@@ -152,12 +152,32 @@ public final class Resubmission {
               "nothing was submitted, because this would stop the running job %s and repeat writes."
                   .formatted(job.name())));
     }
+    String doubt =
+        inputsToCompare(earlier, night)
+            .flatMap(inputs -> inputs.doubt(options.listings()))
+            .map(" "::concat)
+            .orElse("");
     return queued
         .withProgram(state)
         .withState(JobRecord.State.FAILED)
-        .withError(state.explain(repeatsComplete ? REFUSED_AS_COMPLETE : REFUSED))
+        .withError(state.explain(repeatsComplete ? REFUSED_AS_COMPLETE + doubt : REFUSED))
         .withPosting(earlier.posting())
         .withStartedAtMillis(earlier.startedAtMillis());
+  }
+
+  /** What a program has read, if it is complete and that night may be a retry which keeps it. */
+  public static Optional<OutsideInputs> inputsToCompare(JobRecord earlier, Night night) {
+    boolean mayBeKept =
+        earlier.state() == JobRecord.State.COMPLETE
+            && night.jobs().contains(earlier.job())
+            && !night.again();
+    return Optional.ofNullable(earlier.program().origin())
+        .filter(origin -> mayBeKept && isRecent(origin, night))
+        .map(Origin::inputs);
+  }
+
+  private static boolean isRecent(Origin origin, Night night) {
+    return night.submittedAtMillis() - origin.submittedAtMillis() < RETRY_WINDOW.toMillis();
   }
 
   /**
@@ -190,13 +210,13 @@ public final class Resubmission {
       boolean isNewWork = earlier.program().writes().isEmpty() || !since.nightIsIncomplete();
       return isNewWork ? Verdict.RUN_ANEW : Verdict.REFUSE;
     }
-    if (origin.parameters().equals(options.parameters())
-        && night.submittedAtMillis() - origin.submittedAtMillis() < RETRY_WINDOW.toMillis()) {
+    if (origin.parameters().equals(options.parameters()) && isRecent(origin, night)) {
       boolean isStale =
           since.needsAreReplaced()
               || since.neededProgramRunsAgain()
               || since.tablesHaveNewRows()
-              || since.tablesHaveLostRows();
+              || since.tablesHaveLostRows()
+              || origin.inputs().doubt(options.listings()).isPresent();
       return isStale ? Verdict.REFUSE : Verdict.KEEP;
     }
     boolean isNewNight = since.needsAreReplaced() || !since.nightIsIncomplete();

@@ -84,6 +84,10 @@ private final class Actions(application: Application) extends Internals.Elsewher
     private val tables =
       stage.scans.flatMap(s => s.snapshot.chunks.map(_ -> s.snapshot)).toMap
 
+    // The host knows of the other tables from their chunks.
+    for (snapshot <- stage.scans.map(_.snapshot) if snapshot.chunks.isEmpty)
+      host(Request.ReadNothing(snapshot.table.name, snapshot.segmentIds.toList))
+
     override def chunk(file: StoredFile): BlockSource =
       new Wanted.Chunk(s"chunk ${file.digest}", tables(file), file)
 

@@ -12,6 +12,7 @@ import carpool.pool.{UnavailableException, UserError}
 import carpool.pool.security.Redactor
 import carpool.spark.programs.{
   HadoopWrites,
+  InputRecorder,
   MapReduceRefusal,
   PortableEnums,
   ProgramThreads,
@@ -68,7 +69,10 @@ object ApplicationMain {
     }
     workspace.verify()
     AddedFiles.verifyAll()
-    if (status == 0) application.fileTables.dropUnused()
+    if (status == 0) {
+      InputRecorder.current.foreach(_.finish())
+      application.fileTables.dropUnused()
+    }
     status
   }
 
@@ -88,6 +92,9 @@ object ApplicationMain {
         () => lease.requireFresh()
       )
       WriteRecorder.current = Some(recorder)
+      InputRecorder.current = Option.when(application.spec.form != Form.CONNECT)(
+        new InputRecorder(change => journal.update(change(_)))
+      )
       lease
     }
     HadoopWrites.install()

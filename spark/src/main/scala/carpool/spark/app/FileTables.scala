@@ -9,6 +9,7 @@ import carpool.spark.hadoop.FileContents
 import carpool.spark.hadoop.FileContents.Content
 import carpool.spark.load.{Source, SourceSplits, TableLoad, Workers}
 import carpool.spark.plan.{Snapshot, StoredTable}
+import carpool.spark.programs.InputRecorder
 import carpool.spark.shipped.Request
 import carpool.spark.task.{BlockPartition, BlockRDD}
 import com.google.common.cache.CacheBuilder
@@ -50,6 +51,12 @@ private final class FileTables(application: Application) extends PredicateHelper
   def substitute(plan: LogicalPlan): LogicalPlan = {
     def uses(kind: Class[_]) = plan.exists(_.expressions.exists(_.exists(kind.isInstance)))
     val withPaths = uses(classOf[InputFileName])
+    plan.foreach {
+      // A table format finds its files by itself, where the recorder does not see it.
+      case LogicalRelation(files: HadoopFsRelation, _, _, _, _) if !Indexes(files.location.getClass) =>
+        InputRecorder.current.foreach(_.notePaths(files.location.rootPaths, hadoopConfOf(files)))
+      case _ =>
+    }
     if (uses(classOf[InputFileBlockStart]) || uses(classOf[InputFileBlockLength])) plan
     else
       plan.transformDown {
@@ -130,7 +137,7 @@ private final class FileTables(application: Application) extends PredicateHelper
       withPaths: Boolean
   ): Option[Snapshot] = {
     val session = files.sparkSession
-    val conf = session.sessionState.newHadoopConfWithOptions(files.options)
+    val conf = hadoopConfOf(files)
     val folders = files.location.listFiles(onFolders, Nil)
     val listed = folders.flatMap(_.files).sortBy(_.getPath.toString)
     for {
@@ -217,6 +224,9 @@ private object FileTables {
   private val Indexes = Set[Class[_]](classOf[InMemoryFileIndex])
 
   def owns(table: String): Boolean = table.startsWith(Prefix)
+
+  private def hadoopConfOf(files: HadoopFsRelation): Configuration =
+    files.sparkSession.sessionState.newHadoopConfWithOptions(files.options)
 
   private def isLoadable(files: HadoopFsRelation): Boolean =
     Formats(files.fileFormat.getClass) && Indexes(files.location.getClass) &&

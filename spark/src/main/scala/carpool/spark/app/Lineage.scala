@@ -6,7 +6,7 @@ import carpool.pool.StoredFile
 import carpool.spark.plan.Snapshot
 import carpool.spark.task.BlockPartition
 import org.apache.spark.{NarrowDependency, ShuffleDependency}
-import org.apache.spark.carpool.{Internals, NamedSource, RecordShuffle}
+import org.apache.spark.carpool.{Internals, NamedSource, RecordShuffle, TextSplits}
 import org.apache.spark.rdd.RDD
 
 /** Blocks that a task reads. Only the key travels with its code. */
@@ -33,12 +33,16 @@ private final class Lineage(
     standInOf: RDD[_] => Option[StandIn]
 ) {
   private val strangers = mutable.LinkedHashSet.empty[String]
+  private val fileless = mutable.LinkedHashSet.empty[String]
 
   val reads: IndexedSeq[Seq[Wanted]] =
     rows.partitions.indices.map(readsOf(rows, _, mutable.Set.empty))
 
   /** The kinds of RDD in it that read from outside the pool. */
   def outsideSources: Seq[String] = strangers.toSeq
+
+  /** Those of them that read something other than files, such as a database. */
+  def sourcesWithoutFiles: Seq[String] = fileless.toSeq
 
   private def readsOf(rdd: RDD[_], index: Int, seen: mutable.Set[(Int, Int)]): Seq[Wanted] =
     if (!seen.add(rdd.id -> index)) Nil
@@ -62,7 +66,10 @@ private final class Lineage(
       case (None, BlockPartition(_, wanted: Wanted)) => Seq(wanted)
       case (standIn, _) =>
         if (standIn.nonEmpty) strangers += "changed files"
-        else if (!Internals.isLiteral(rdd)) strangers += rdd.getClass.getSimpleName
+        else if (!Internals.isLiteral(rdd)) {
+          strangers += rdd.getClass.getSimpleName
+          if (!TextSplits.readsFiles(rdd)) fileless += rdd.getClass.getSimpleName
+        }
         Nil
     }
 }

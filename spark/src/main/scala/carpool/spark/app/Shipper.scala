@@ -12,7 +12,7 @@ import carpool.link.Digest
 import carpool.pool.{ApplicationSpec, Job, Json}
 import carpool.shuffle.tasks.Reruns
 import carpool.spark.plan.Stage
-import carpool.spark.programs.{LocalProperties, ProgramSettings}
+import carpool.spark.programs.{InputRecorder, LocalProperties, ProgramSettings}
 import carpool.spark.shipped._
 import carpool.spark.task.Router
 import org.apache.spark.{ShuffleDependency, SparkContext}
@@ -107,6 +107,7 @@ private final class Shipper(host: HostLine, job: Job, standIns: () => RDD[_] => 
       for ((key, value) <- contextSettings if !ProgramSettings.Labels(key))
         id.putString(key).putString(value)
     }
+    InputRecorder.current.foreach(recorder => lineage.sourcesWithoutFiles.foreach(recorder.noteOther))
     // Outside data may have changed.
     if (lineage.outsideSources.nonEmpty) id.putString(s"${UUID.randomUUID}")
     lineage.outsideSources.foreach { kind =>

@@ -150,7 +150,7 @@ object HadoopWrites {
     }
   }
 
-  private def isPrivate(path: Path): Boolean = path.toString.startsWith(scratch) ||
+  private[programs] def isPrivate(path: Path): Boolean = path.toString.startsWith(scratch) ||
     WriteRecorder.current.exists(recorder => path.toString.contains(recorder.stagingPrefix))
 
   /** With `spark.eventLog.enabled`, Spark keeps a file of its own for each try. */

@@ -22,7 +22,7 @@ import org.apache.spark.sql.execution.datasources.DataSource
  */
 object UnfinishedSaves {
 
-  /** Makes a program's DataFrames and RDDs settle them before they list their files. */
+  /** Makes a program's DataFrames and RDDs settle them, and note their paths, before they list files. */
   def install(): Unit = {
     val sources = DataSource.getClass
     val expand = sources.getDeclaredMethods.toSeq.filter(_.getName == "checkAndGlobPathIfNecessary")
@@ -73,6 +73,7 @@ object UnfinishedSaves {
       for (some <- paths.groupBy(path => (path.toUri.getScheme, path.toUri.getAuthority)).values) {
         settle(some.head.getFileSystem(conf), some, recorder.stagingPrefix)
       }
+      InputRecorder.current.foreach(_.notePaths(paths, conf))
     }
     call.proceed()
   }

@@ -75,6 +75,7 @@ final class Desk(
         host.release(stage)
         localData.release(stage.shippedId)
       }
+    case ReadNothing(table, segmentIds) => noteRead(table, segmentIds)
     case Note(text) => synchronized(if (said.size < Desk.MostNotes) said += text)
     case Print(bytes) => transcript.printed(bytes)
   }
@@ -111,8 +112,7 @@ final class Desk(
     val tables = spec.tables.map { json =>
       once("table", json)(new Snapshot(host.view(Json.fromBytes(json, classOf[Table]))))
     }
-    val others = tables.map(t => t.table.name -> t.segmentIds.filterNot(launch.owns))
-    synchronized(read ++= others.filter(_._2.nonEmpty))
+    tables.foreach(snapshot => noteRead(snapshot.table.name, snapshot.segmentIds))
     val values = spec.broadcasts.map {
       case Value.Enclosed(bytes) => once("value", bytes)(sc.broadcast(PackedValue.enclosing(bytes)))
       case Value.Stowed(all) => once(s"$all")(sc.broadcast(new PackedValue(all.map(stowed))))
@@ -162,6 +162,11 @@ final class Desk(
         saltOf(spec)
       )
     )
+  }
+
+  private def noteRead(table: String, segmentIds: Seq[String]): Unit = synchronized {
+    val others = segmentIds.filterNot(launch.owns)
+    if (others.nonEmpty) read(table) = others
   }
 
   /** An action's tasks may write, and each try of the program needs all of those writes. */

@@ -38,6 +38,9 @@ object Request {
   /** No later stage will read this one. */
   final case class Forget(number: Long) extends Request[Unit]
 
+  /** A query has read a table with these segments, and found no chunk that it wants. */
+  final case class ReadNothing(table: String, segmentIds: Seq[String]) extends Request[Unit]
+
   /** Something that the job's report should say. */
   final case class Note(text: String) extends Request[Unit]
 

@@ -11,12 +11,13 @@ import org.apache.hadoop.{mapred, mapreduce}
 import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.Path
 import org.apache.hadoop.io.{LongWritable, Text}
-import org.apache.hadoop.mapreduce.lib.input.{CombineFileSplit, FileSplit}
+import org.apache.hadoop.mapreduce.lib.input.{CombineFileSplit, FileInputFormat, FileSplit}
 import org.apache.spark.{Partition, SparkContext, TaskContext}
 import org.apache.spark.api.java.JavaSparkContext
 import org.apache.spark.input.WholeTextFileInputFormat
 import org.apache.spark.rdd._
 import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.execution.datasources.FileScanRDD
 import org.apache.spark.sql.types.{BinaryType, LongType, StructType}
 
 /**
@@ -106,6 +107,13 @@ object TextSplits {
         case (format, settings) if Formats(format) => new TextSplits(rdd, format, settings)
       }
       .filter(_.fitsATable)
+  }
+
+  /** Whether it is one of Spark's own RDDs that read files, of text or not. */
+  def readsFiles(rdd: RDD[_]): Boolean = rdd match {
+    case _: HadoopRDD[_, _] => classOf[mapred.FileInputFormat[_, _]].isAssignableFrom(formatOf(rdd))
+    case _: NewHadoopRDD[_, _] => classOf[FileInputFormat[_, _]].isAssignableFrom(formatOf(rdd))
+    case _ => rdd.isInstanceOf[FileScanRDD]
   }
 
   /**

@@ -1,0 +1,36 @@
+package carpool.pool.jobs;
+
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * What a program has read through Spark from outside the pool.
+ *
+ * @param listings for each path or glob, a digest of the names and versions of its files
+ * @param incomparable something that it read and that has no such digest, such as a database; or
+ *     null
+ */
+public record OutsideInputs(Map<String, String> listings, String incomparable) {
+  public static final OutsideInputs NONE = new OutsideInputs(Map.of(), null);
+
+  public OutsideInputs {
+    listings = Map.copyOf(listings);
+  }
+
+  /**
+   * Says why the program might read something else now. Empty if it would not.
+   *
+   * @param listingsNow of the paths that could be listed
+   */
+  Optional<String> doubt(Map<String, String> listingsNow) {
+    if (incomparable != null) {
+      return Optional.of("Nothing tells whether what it read has changed: " + incomparable + ".");
+    }
+    return new TreeMap<>(listings)
+        .keySet().stream()
+            .filter(path -> !listings.get(path).equals(listingsNow.get(path)))
+            .findFirst()
+            .map("It read %s, which has changed or is out of this machine's reach."::formatted);
+  }
+}
