@@ -1,11 +1,15 @@
-# Open: `carpool reference` gives other rows, or fails, for a program that reads a table which it also writes
+# `carpool reference` gave other rows, or failed, for a program that reads a table which it also writes
 
-**How it shows.** One program appends 10 rows, saves the table's count, and appends 10 more. The job counts 10. Its reference exits with 0 and has other files, since it sees both appends at once. Another program saves a work table, reads it and drops it. Its reference fails: the table is not found. By hand, the reference also differed for a program that overwrites a table twice, overwrites a partition, or appends to a path that it reads. It was refused for a program that rewrites a table from itself, with advice to run the job again, which cannot help. The jobs' own outputs are right, so the check of P1 raises false alarms.
+**How it showed.** A program appended to a table, counted it and appended again. Its reference saw both appends at once, and exited with 0. The reference of a program that dropped its work table did not find that table.
 
-**Cause.** The reference makes no writes. `Tables.replay` and `isVisible` in spark/src/main/scala/carpool/spark/app/Tables.scala show it all that the job left in the pool at its end. `Desk.tableSegments` keeps only each table's last reading.
+**Cause.** The reference makes no writes, and was shown all that the job had left in the pool at its end.
 
-**State.** Open. No fix has been tried yet, so none has failed or cost anything.
+**Fix.** A job records each table that it changes, before the first change and after each one, and which copy it had for each reading of files (`ProgramReads`). The reference counts its own changes, and sees the same versions (`Replay`). A segment that the job saved, read and removed is cut again from the reference's own rows, and is used only if its chunks have the recorded digests. If the program reads older rows that are gone, the reference says so. In the end the command compares its part files with the job's, and exits with 1 if they differ.
 
-**For users.** `carpool reference` differs, or fails, for a program that reads a table which it also writes. The job's own result is not affected.
+**Test.** `StockProgramsTest`: `theReferenceSeesTablesAndPathsAsTheProgramSawThemAtEachStep` and `aReferenceThatDiffersFromItsJobSaysSo`.
 
-**Test.** `known-bugs/run reference-differs-for-programs-that-use-their-tables` is expected to fail. [Its folder](../known-bugs/reference-differs-for-programs-that-use-their-tables/README.md) has the full description.
+**Options that we rejected.** Loading private tables anew would cut other chunks, and so give other bytes. Keeping every chunk that a job has read would mean that dropping a table frees no space, and removes no rows.
+
+**Limits.** These end with status 1, and never with other files and status 0: a program that rewrites an older table from itself, reads a path that it has since deleted, or reads changed files as an RDD; a job of an earlier release; and a job whose record would take over 256 kB.
+
+**Cost.** The job's record has a new field. Each change to a table reads the catalog once more. The reference of a program that is not deterministic now exits with 1.

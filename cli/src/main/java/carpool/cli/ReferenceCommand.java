@@ -3,8 +3,13 @@ package carpool.cli;
 import carpool.cli.host.LocalPool;
 import carpool.cli.job.OutputFolder;
 import carpool.node.Jvm;
+import carpool.link.Digest;
 import carpool.node.PackedText;
+import carpool.pool.ApplicationSpec;
+import carpool.pool.JobRecord;
+import carpool.pool.Output;
 import carpool.pool.Pool;
+import carpool.pool.StoredFile;
 import carpool.pool.UserError;
 import carpool.pool.jobs.RecordedPlan;
 import carpool.pool.jobs.RecordedPlan.RecordedJob;
@@ -14,7 +19,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
@@ -106,12 +114,12 @@ final class ReferenceCommand extends PoolCommand {
   @Override
   int run(LocalPool local) throws IOException, InterruptedException {
     List<InetSocketAddress> servers;
-    boolean isConfined;
+    Optional<JobRecord> program;
     try (Pool pool = connect(local)) {
       servers = pool.servers();
-      isConfined =
-          !runCode && pool.journal().job(job).filter(it -> it.job().isProgram()).isPresent();
+      program = pool.journal().job(job).filter(it -> it.job().isProgram());
     }
+    boolean isConfined = !runCode && program.isPresent();
     try (var folder = new OutputFolder(target)) {
       Path draft = Files.createDirectories(folder.draft());
       String programs = isConfined || runCode ? "programs-too" : "no-programs";
@@ -119,10 +127,37 @@ final class ReferenceCommand extends PoolCommand {
       int status =
           isConfined ? runConfined(arguments, servers, draft) : Child.runSpark(MAIN, arguments);
       if (status == ExitCode.OK) {
+        SortedSet<String> differing = new TreeSet<>();
+        if (program.map(JobRecord::output).isPresent()) {
+          differing = filesThatDiffer(program.get().output(), draft);
+        }
         folder.publish();
+        // A program may well print the time, or where it ran.
+        if (differing.remove(ApplicationSpec.PRINTED)) {
+          System.err.println("The program printed something other than the job did.");
+        }
+        if (!differing.isEmpty()) {
+          throw new UserError(
+              "the reference is in %s, but %d of its files, such as %s, differ from the job's. Either the program is not deterministic, or it did not find its inputs as the job found them."
+                  .formatted(target, differing.size(), differing.first()));
+        }
       }
       return status;
     }
+  }
+
+  private static SortedSet<String> filesThatDiffer(Output output, Path folder) throws IOException {
+    SortedSet<String> differing = new TreeSet<>();
+    try (Stream<Path> all = Files.walk(folder)) {
+      all.filter(Files::isRegularFile).forEach(it -> differing.add(folder.relativize(it).toString()));
+    }
+    for (StoredFile file : output.files()) {
+      if (!differing.remove(file.name())
+          || !Digest.of(folder.resolve(file.name())).equals(file.digest())) {
+        differing.add(file.name());
+      }
+    }
+    return differing;
   }
 
   private int runConfined(List<String> arguments, List<InetSocketAddress> servers, Path draft)

@@ -1,5 +1,7 @@
 package carpool.pool;
 
+import carpool.pool.jobs.ProgramReads;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -8,9 +10,11 @@ import java.util.Map;
  *
  * @param tableSegments for each table that the job reads, the ids of its segments
  * @param clock null if the job is to read the real one
+ * @param programReads null unless it is a complete program. Also null if they were too many to
+ *     keep, and in what an earlier release wrote.
  */
 public record Decisions(
-    int partitions, String salt, Map<String, List<String>> tableSegments, Clock clock) {
+    int partitions, String salt, Map<String, List<String>> tableSegments, Clock clock, ProgramReads programReads) {
   /** The time that the job's query sees in every attempt of this night, since the epoch. */
   public record Clock(String night, long micros) {}
 
@@ -20,5 +24,19 @@ public record Decisions(
 
   public Decisions(int partitions, String salt, Map<String, List<String>> tableSegments) {
     this(partitions, salt, tableSegments, null);
+  }
+
+  public Decisions(
+      int partitions, String salt, Map<String, List<String>> tableSegments, Clock clock) {
+    this(partitions, salt, tableSegments, clock, null);
+  }
+
+  /** Without the tables that the program changed, whose {@link #programReads} say more. */
+  public Decisions ofUnchangedTables() {
+    Map<String, List<String>> unchanged = new HashMap<>(tableSegments);
+    if (programReads != null) {
+      unchanged.keySet().removeAll(programReads.tables().keySet());
+    }
+    return new Decisions(partitions, salt, unchanged, clock, programReads);
   }
 }

@@ -11,17 +11,24 @@ import scala.util.Using
 
 import carpool.link.Digest
 import carpool.pool._
+import carpool.pool.jobs.ProgramReads
 import carpool.shuffle.worker.Folders
 import carpool.spark.output.ParquetPart
 import carpool.spark.plan.Stage
-import carpool.spark.shipped.{ApplicationProcess, Desk, Host, Launch, Request}
+import carpool.spark.shipped.{ApplicationProcess, Desk, Host, Launch, ReplayInputs, Request}
 import carpool.spark.task.{BlockSource, PartFormat}
 import org.apache.spark.carpool.ProgramEnvironment
+import org.apache.parquet.hadoop.ParquetFileReader
+import org.apache.parquet.io.LocalInputFile
 import org.apache.spark.sql.SparkSession
 
 /** Runs an application again, with the [[Reference]] for its host. */
 private final class ApplicationReference(record: JobRecord, reference: Reference, scratch: Path)
     extends Host {
+  private val replay = ReplayInputs(
+    Json.toBytes(Option(record.decisions.programReads).getOrElse(ProgramReads.NONE)),
+    s"$scratch"
+  )
 
   def write(session: SparkSession, poolDir: Path, folder: Path): Unit = {
     val (job, decisions) = (record.job, record.decisions)
@@ -38,7 +45,8 @@ private final class ApplicationReference(record: JobRecord, reference: Reference
         run,
         null,
         Some(pins),
-        None
+        None,
+        Some(replay)
       )
     ProgramEnvironment.install()
     val desk = new Desk(session, this, job, launch, decisions.salt, functionSalt = "")
@@ -50,7 +58,7 @@ private final class ApplicationReference(record: JobRecord, reference: Reference
     desk.output.files.forEach { file =>
       val target = folder.resolve(file.name)
       Files.createDirectories(target.getParent)
-      Files.copy(scratch.resolve(s"written-${file.digest}"), target)
+      Files.copy(replay.writtenFile(file.digest), target)
     }
   }
 
@@ -93,10 +101,10 @@ private final class ApplicationReference(record: JobRecord, reference: Reference
         s"${part.getFileName}",
         Digest.of(part),
         Files.size(part),
-        0,
+        Using.resource(ParquetFileReader.open(new LocalInputFile(part)))(_.getRecordCount),
         java.util.List.of()
       )
-      Files.move(part, scratch.resolve(s"written-${file.digest}"), REPLACE_EXISTING)
+      Files.move(part, replay.writtenFile(file.digest), REPLACE_EXISTING)
       file
     }
   }

@@ -39,8 +39,9 @@ object ReferenceMain {
       }
       Using.resource(new OneProcess(pool)) { process =>
         import process.{scratch, session}
+        val pinned = record.withDecisions(decisions.ofUnchangedTables)
         val tables =
-          pool.journal.tablesAsDecided(record, pool.snapshots.read.tablesFor(record)).asScala.toSeq
+          pool.journal.tablesAsDecided(pinned, pool.snapshots.read.tablesFor(record)).asScala.toSeq
         val reference = new Reference(process.store.downloadForCommand, scratch)
         val folder = Files.createDirectories(Path.of(args(2)))
         if (record.job.kind == Job.APPLICATION) {

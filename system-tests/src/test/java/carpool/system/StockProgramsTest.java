@@ -164,6 +164,28 @@ class StockProgramsTest {
   }
 
   @Test
+  void theReferenceSeesTablesAndPathsAsTheProgramSawThemAtEachStep() throws IOException {
+    pool.carpool("run", PROGRAMS.resolve("own_tables.py"), "--", emptyFolder()).succeeds();
+
+    pool.get("own_tables").assertIdenticalTo(pool.reference("own_tables"));
+  }
+
+  @Test
+  void aReferenceThatDiffersFromItsJobSaysSo() {
+    String script =
+        """
+        import time
+        from pyspark.sql import SparkSession
+        spark = SparkSession.builder.getOrCreate()
+        spark.sql(f"SELECT {time.time_ns()} AS now").write.saveAsTable("clock")
+        """;
+    pool.carpool("run", pool.folder().write("clock.py", script)).succeeds();
+
+    pool.carpool("reference", "clock", pool.folder().root().resolve("clock"))
+        .failsSaying("differ from the job's");
+  }
+
+  @Test
   void aJarsTaskFindsAnAddedFile() {
     Path jar = Jars.build(PROGRAMS.resolve("AddedFile.java"), pool.folder());
 

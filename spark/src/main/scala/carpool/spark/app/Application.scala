@@ -32,7 +32,11 @@ private final class Application {
       Redactor.of(job)
     )
 
-  val tables = new Tables(pool, job, launch)
+  /** Only a job has a reference, for which this records what it needs. */
+  val reads: Option[ReadsRecorder] =
+    Option.unless(launch.isReference || ApplicationSpec.isServer(job))(new ReadsRecorder(host, launch))
+
+  val tables = new Tables(pool, job, launch, reads)
   val fileTables = new FileTables(this)
   val shipper = new Shipper(host, job, () => fileTables.standIns())
   val actions = new Actions(this)
@@ -50,6 +54,12 @@ private final class Application {
   /** Meanwhile the nodes keep what it reads and stores. For any but a server they do so anyway. */
   def holdingFiles[T](body: => T): T =
     if (ApplicationSpec.isServer(job)) Using.resource(pool.catalog.lease())(_ => body) else body
+
+  /** Copies one of the part files that it has published. */
+  def downloadPart(file: StoredFile, copy: Path): Unit = launch.replay match {
+    case Some(replay) => Files.copy(replay.writtenFile(file.digest), copy)
+    case None => store.download(file, copy)
+  }
 
   /** In its log at once, and in its report when it is complete. */
   private def tell(note: String): Unit = {

@@ -124,11 +124,25 @@ private final class FileTables(application: Application) extends PredicateHelper
           condition.deterministic && condition.references.subsetOf(folderColumns) &&
           !condition.exists(e => e.isInstanceOf[PlanExpression[_]] || e.isInstanceOf[PythonUDF])
         }
-        tableOf(scan, files, onFolders, withPaths).fold[LogicalPlan](scan) { table =>
+        asInTheJob(files, onFolders, withPaths)(tableOf(scan, files, onFolders, withPaths)).fold[LogicalPlan](scan) { table =>
           if (withPaths) tellingPaths(table, scan.output) else StoredTable(table, scan.output)
         }
       case _ => scan
     }
+
+  /** The reference reads the copy that the job read, since the job may have saved other files there. */
+  private def asInTheJob(files: HadoopFsRelation, onFolders: Seq[Expression], withPaths: Boolean)(
+      load: => Option[Snapshot]
+  ): Option[Snapshot] = {
+    val paths = files.options.getOrElse("path", files.location.rootPaths)
+    val how = Seq(files.fileFormat, files.schema.json, files.options.toSeq.sorted, withPaths)
+    val reading = Digest.of((paths +: how :++ onFolders.map(_.sql)).mkString("\n").getBytes).hex
+    val table = application.tables.replay.flatMap(_.nextCopy(reading)).fold(load) { name =>
+      tableNamed(name, files.sparkSession.sparkContext)(_ => ())
+    }
+    application.reads.foreach(_.noteCopy(reading, table.map(_.table.name)))
+    table
+  }
 
   private def tableOf(
       scan: LogicalRelation,

@@ -10,6 +10,7 @@ import carpool.pool.catalog.{AppendCondition, Overwrite}
 import carpool.pool.catalog.LoadHistory.Kept
 import carpool.spark.plan.{FolderPaths, KnownDeterministic, Snapshot, StoredTable}
 import carpool.spark.tables.TableShape
+import org.apache.spark.carpool.Internals
 import org.apache.spark.sql.{Encoders, SaveMode}
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions._
@@ -97,7 +98,10 @@ private final class PartitionOverwrite(session: SparkSession, table: PoolTable.S
 
   /** @param columns the table's, as the condition knows them */
   def where(columns: Seq[Attribute], condition: Expression, query: LogicalPlan): Unit = {
-    val rewrite = rewriteOf(columns, condition, query)
+    val rewrite = Internals.withSpareIds(session.sparkContext) {
+      if (Application.current.tables.needsRewrite(shape.name)) rewriteOf(columns, condition, query)
+      else Rewrite.Nothing
+    }
     write(query)(_ => rewrite)
   }
 

@@ -1,10 +1,9 @@
 package carpool.spark.app
 
-import java.nio.file.Files
+import java.nio.file.{Files, Path}
 
 import scala.collection.mutable
 
-import carpool.node.StoreClient
 import carpool.pool.StoredFile
 import carpool.shuffle.worker.Folders
 import carpool.spark.load.Source
@@ -33,7 +32,7 @@ private final class Parts(
     columns: Seq[Attribute],
     written: StructType,
     files: Seq[StoredFile],
-    store: StoreClient
+    download: (StoredFile, Path) => Unit
 ) extends AutoCloseable {
   private val schema = Parts.withoutMetadata(written).asInstanceOf[StructType]
   private val folder = Files.createTempDirectory("written")
@@ -50,7 +49,7 @@ private final class Parts(
 
   private lazy val filled = {
     for (file <- files) {
-      store.download(file, folder.resolve(file.name))
+      download(file, folder.resolve(file.name))
       copies += VerifiedCopy.adopt(folder.resolve(file.name), file.digest)
     }
     folder

@@ -7,8 +7,9 @@ import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
 import scala.util.Using
 
-import carpool.pool.{ApplicationSpec, Job, PartitionFolder, Pool, Segment, Table, UserError}
+import carpool.pool.{ApplicationSpec, Job, Json, PartitionFolder, Pool, Segment, Table, UserError}
 import carpool.pool.catalog.{AppendCondition, LoadHistory, ReplacedSegments}
+import carpool.pool.jobs.ProgramReads
 import carpool.spark.load.{LoadRequest, Progress, Source, TableLoad, Workers}
 import carpool.spark.load.TableLoad.Remainder
 import carpool.spark.plan.{Snapshot, StoredTable}
@@ -22,7 +23,7 @@ import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
  * The pool's tables as a program sees them: as they were when its night was submitted, with its own
  * writes and those of the jobs that it needs. A notebook sees the latest. Thread-safe.
  */
-private final class Tables(pool: Pool, job: Job, launch: Launch) {
+private final class Tables(pool: Pool, job: Job, launch: Launch, recorder: Option[ReadsRecorder]) {
   private val catalog = launch.mandate.fold(pool.catalog)(pool.catalog.under)
   private val snapshots = CacheBuilder.newBuilder.weakValues.build[Tables.Content, Snapshot]()
   private val lastSeen = CacheBuilder.newBuilder.weakKeys.build[Table, Table]()
@@ -30,19 +31,25 @@ private final class Tables(pool: Pool, job: Job, launch: Launch) {
   private val changed = ConcurrentHashMap.newKeySet[String]()
   private val replayed = ConcurrentHashMap.newKeySet[String]()
 
+  val replay: Option[Replay] = launch.replay.map { inputs =>
+    val reads = Json.fromBytes(inputs.reads, classOf[ProgramReads])
+    new Replay(reads, Path.of(inputs.folder), () => stored)
+  }
+
   /** The program goes on reading these, even if a later night runs the jobs that it needs again. */
   private val outputs =
     (if (launch.isReference) pool.journal.outputsFor(job)
      else pool.journal.outputsAtStart(job)).asScala.toSeq
 
   def all: Seq[Table] = {
-    val loaded = pool.snapshots.read.tablesFor(pool.journal.job(job.name).get).asScala.toSeq
+    val loaded = stored
     // While an output is unchanged, the journal knows best which nodes have it.
     val latest = pool.journal.outputsFor(job).asScala
     val needed = outputs.map { first =>
       latest.find(it => it.name == first.name && it.segmentIds == first.segmentIds).getOrElse(first)
     }
-    (needed ++ loaded).distinctBy(_.name).sortBy(_.name).flatMap(visible)
+    val others = (needed ++ loaded).distinctBy(_.name).filterNot(it => isReplayed(it.name))
+    (others.flatMap(visible) ++ replay.toSeq.flatMap(_.tables(loaded))).sortBy(_.name)
   }
 
   def find(name: String): Option[Table] = all.find(_.name.equalsIgnoreCase(name))
@@ -58,12 +65,14 @@ private final class Tables(pool: Pool, job: Job, launch: Launch) {
   }
 
   /** The snapshot's table, with the holders that its chunks had when it was last looked up. */
-  def located(snapshot: Snapshot): Table =
+  def located(snapshot: Snapshot): Table = {
+    if (launch.isReference) Replay.requireRowsOf(snapshot)
     Option(lastSeen.getIfPresent(snapshot.table)).getOrElse(snapshot.table)
+  }
 
   /** The same table as the program reads it now. */
   def current(seen: Snapshot): Snapshot =
-    if (launch.isReference) seen
+    if (launch.isReference && !isReplayed(seen.table.name)) seen
     else snapshotOf(seen.table.requireSameAs(find(seen.table.name).toJava))
 
   /** What an overwrite of some partitions applies to: the table with everyone's changes. */
@@ -79,27 +88,33 @@ private final class Tables(pool: Pool, job: Job, launch: Launch) {
         .earlierVersionsBehind(pool.journal.job(job.name).get, seen.table.name)
         .asScala
         .filter(_.schemaJson == seen.table.schemaJson)
-      val stored = latest.table.segmentIds
+      val kept = latest.table.segmentIds
       (seen.table +: earlier.toSeq)
         .flatMap(_.segments.asScala)
         .distinctBy(_.id)
-        .filterNot(it => stored.contains(it.id))
+        .filterNot(it => kept.contains(it.id))
     }
 
-  def drop(name: String): Boolean = launch.isReference || changing(name)(catalog.drop(name))
+  /** Whether a write must find out what it replaces. The reference seldom does. */
+  def needsRewrite(name: String): Boolean = replay.forall(_.needsSparedRows(name))
+
+  def drop(name: String): Boolean =
+    if (launch.isReference) { replayChange(name, Nil); true }
+    else changing(name)(catalog.drop(name))
 
   def rename(from: String, to: String): Unit =
-    if (launch.isReference) replay(to) else changing(from)(changing(to)(catalog.rename(from, to)))
+    if (launch.isReference) Seq(from, to).foreach(replayChange(_, Nil)) else changing(from)(changing(to)(catalog.rename(from, to)))
 
   /** The properties of each database but the default one, by its name. */
   def databases: Map[String, java.util.Map[String, String]] = catalog.databases.asScala.toMap
 
   def createDatabase(name: String, properties: java.util.Map[String, String]): Unit =
-    if (!launch.isReference) changing(name + ".*")(catalog.createDatabase(name, properties))
+    if (!launch.isReference) catalog.createDatabase(name, properties)
 
-  def dropDatabase(name: String, cascade: Boolean): Unit = if (!launch.isReference) {
-    all.map(_.name).filter(_.startsWith(s"$name.")).foreach(changed.add)
-    changing(name + ".*")(catalog.dropDatabase(name, cascade))
+  def dropDatabase(name: String, cascade: Boolean): Unit = {
+    val inside = all.map(_.name).filter(_.startsWith(s"$name."))
+    if (launch.isReference) inside.foreach(replayChange(_, Nil))
+    else changingAll(inside)(catalog.dropDatabase(name, cascade))
   }
 
   /** Replaces the whole table, provided that it is still as the program saw it. */
@@ -142,10 +157,23 @@ private final class Tables(pool: Pool, job: Job, launch: Launch) {
     case StoredTable(old, _) if isFollowed(old) && successorOf(old).isEmpty => old.table.name
   }.headOption
 
-  /** Stands for a write in the reference, which from then on sees what the job saved there. */
-  def replay(name: String): Unit = replayed.add(name.toLowerCase)
+  /**
+   * Stands for a change in the reference. Of a table that [[replay]] does not cover, it sees from then
+   * on all that the job saved there.
+   */
+  def replayChange(name: String, sources: => Seq[Source]): Unit =
+    if (!isReplayed(name)) replayed.add(name.toLowerCase)
+    else {
+      changed.add(name)
+      Using.resource(new Workers(Tables.LoadThreads))(replay.get.change(name, sources, _))
+    }
 
   def load(name: String)(run: TableLoad => Unit): Unit = load(request(name))(run)
+
+  private def stored: Seq[Table] =
+    pool.snapshots.read.tablesFor(pool.journal.job(job.name).get).asScala.toSeq
+
+  private def isReplayed(name: String): Boolean = replay.exists(_.covers(name))
 
   private def isFollowed(old: Snapshot): Boolean =
     (isServer || changed.contains(old.table.name)) &&
@@ -167,8 +195,16 @@ private final class Tables(pool: Pool, job: Job, launch: Launch) {
 
   private def changing[T](name: String)(change: => T): T = {
     if (outputs.exists(_.name == name)) throw new UserError(s"table $name is another job's output")
-    changed.add(name)
-    change
+    changingAll(Seq(name))(change)
+  }
+
+  private def changingAll[T](names: Seq[String])(change: => T): T = {
+    val recorded = names.filterNot(FileTables.owns)
+    names.foreach(changed.add)
+    for (reads <- recorder; name <- recorded) reads.beforeChange(name, find(name))
+    val result = change
+    for (reads <- recorder; name <- recorded) reads.afterChange(name, find(name))
+    result
   }
 
   private def request(name: String) = LoadRequest(Path.of(launch.poolDir), name, "")

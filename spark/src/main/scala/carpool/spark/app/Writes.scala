@@ -41,7 +41,7 @@ private final class Writes(application: Application) {
         case Nil => save(table, mode, replaced, done)(parts.source(table.stored))
       }
     Internals.withSpareIds(session.sparkContext) {
-      val replaced = if (launch.isReference) Rewrite.Nothing else rewrite(parts)
+      val replaced = if (tables.needsRewrite(table.name)) rewrite(parts) else Rewrite.Nothing
       saveWith(replaced, replaced.spared, Nil)
     }
   })
@@ -66,16 +66,16 @@ private final class Writes(application: Application) {
 
   private def save(table: TableShape, mode: SaveMode, rewrite: Rewrite, spared: Seq[Remainder])(
       source: => Source
-  ): Unit =
-    if (launch.isReference) tables.replay(table.name)
-    else {
+  ): Unit = {
+    if (launch.isReference) tables.replayChange(table.name, spared.map(_.rows) :+ source)
+    else
       mode match {
         case SaveMode.Overwrite => tables.overwrite(table, source, rewrite)
         case SaveMode.Append => tables.append(table, source, rewrite, spared)
         case SaveMode.ErrorIfExists | SaveMode.Ignore => tables.create(table, source)
       }
-      CacheRenewal(SparkSession.active, tables)
-    }
+    CacheRenewal(SparkSession.active, tables)
+  }
 
   private def deliver(session: classic.SparkSession, write: InsertIntoHadoopFsRelationCommand) = {
     StagedCommitProtocol.putInForce(session.sessionState.conf)
@@ -115,7 +115,7 @@ private final class Writes(application: Application) {
         last -> application.actions.publish(last, name)
       }
       val written = ParquetPart.withDistinctNames(stage.schema)
-      Using.resource(new Parts(session, query.output, written, files, application.store))(deliver)
+      Using.resource(new Parts(session, query.output, written, files, application.downloadPart))(deliver)
       stays = isOutput
     } finally
       if (!stays) {

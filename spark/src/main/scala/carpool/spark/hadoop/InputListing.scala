@@ -38,7 +38,8 @@ object InputListing {
 object InputListingMain {
   def main(args: Array[String]): Unit = CommandMain.run {
     val (file, conf) = (java.nio.file.Path.of(args(0)), new Configuration)
-    FileSystems.Settings.foreach { case (key, value) => conf.set(key, value) }
+    // Local files must be listed as a program lists them.
+    (FileSystems.Settings - "fs.file.impl").foreach { case (key, value) => conf.set(key, value) }
     val digests = Json.fromBytes(Files.readAllBytes(file), classOf[Array[String]]).flatMap { path =>
       Try(path -> InputListing.of(new Path(path), conf).digest).toOption
     }

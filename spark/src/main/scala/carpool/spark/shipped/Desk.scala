@@ -10,6 +10,7 @@ import scala.jdk.CollectionConverters._
 
 import carpool.link.Digest
 import carpool.pool._
+import carpool.pool.jobs.ProgramReads
 import carpool.pool.security.Redactor
 import carpool.spark.plan.BroadcastCost
 import carpool.spark.plan.Snapshot
@@ -43,6 +44,9 @@ final class Desk(
   private val written = mutable.SortedMap.empty[String, (ShippedStage, Seq[StoredFile])]
   private val said = mutable.LinkedHashSet.empty[String]
   private val read = mutable.Map.empty[String, Seq[String]]
+  private val ownSegmentsRead = mutable.Set.empty[String]
+  private var seen = Option(ProgramReads.NONE)
+  private var seenBytes = 0L
 
   /** Every request brings all that it needs. What several stages share is kept, and sent, once. */
   private val shared = CacheBuilder.newBuilder.weakValues.build[Digest, AnyRef]()
@@ -76,6 +80,13 @@ final class Desk(
         localData.release(stage.shippedId)
       }
     case ReadNothing(table, segmentIds) => noteRead(table, segmentIds)
+    case Saw(json) =>
+      synchronized {
+        seenBytes += json.length
+        seen = seen
+          .filter(_ => seenBytes <= Desk.MostSeenBytes)
+          .map(_.plus(Json.fromBytes(json, classOf[ProgramReads])))
+      }
     case Note(text) => synchronized(if (said.size < Desk.MostNotes) said += text)
     case Print(bytes) => transcript.printed(bytes)
   }
@@ -87,6 +98,13 @@ final class Desk(
   /** The segments of each table, as it was last read, but for those that it saved itself. */
   def tableSegments: java.util.Map[String, java.util.List[String]] =
     synchronized(read.view.mapValues(_.asJava).toMap.asJava)
+
+  /** None if they are too large for the job's record. */
+  def programReads: Option[ProgramReads] = synchronized {
+    seen
+      .map(_.withSegmentsThat(segment => segment.chunks.isEmpty || ownSegmentsRead(segment.id)))
+      .filter(Json.toBytes(_).length <= Desk.MostRecordedBytes)
+  }
 
   /** Its files have their final names: if it wrote more than once, each write has a folder. */
   def output: Output = synchronized {
@@ -165,7 +183,8 @@ final class Desk(
   }
 
   private def noteRead(table: String, segmentIds: Seq[String]): Unit = synchronized {
-    val others = segmentIds.filterNot(launch.owns)
+    val (own, others) = segmentIds.partition(launch.owns)
+    if (!ApplicationSpec.isServer(job)) ownSegmentsRead ++= own
     if (others.nonEmpty) read(table) = others
   }
 
@@ -184,6 +203,8 @@ final class Desk(
 
 private object Desk {
   private val MostNotes = 20
+  private val MostSeenBytes = 16 << 20
+  private val MostRecordedBytes = 256 << 10
   private val MostHeldBytes = Runtime.getRuntime.maxMemory / 8
 
   private def sourceOf(bytes: Array[Byte]): BlockSource = () => new ByteArrayInputStream(bytes)

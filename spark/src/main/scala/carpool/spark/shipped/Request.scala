@@ -1,6 +1,7 @@
 package carpool.spark.shipped
 
 import java.net.InetSocketAddress
+import java.nio.file.Path
 
 import carpool.link.Digest
 import carpool.pool.{Mandate, StoredFile}
@@ -41,6 +42,9 @@ object Request {
   /** A query has read a table with these segments, and found no chunk that it wants. */
   final case class ReadNothing(table: String, segmentIds: Seq[String]) extends Request[Unit]
 
+  /** The next of its `ProgramReads`, as JSON. */
+  final case class Saw(reads: Array[Byte]) extends Request[Unit]
+
   /** Something that the job's report should say. */
   final case class Note(text: String) extends Request[Unit]
 
@@ -60,6 +64,7 @@ final case class Update(ids: IndexedSeq[Long], values: Array[Byte])
  * @param connectAddress where it should listen, if it is a Spark Connect server
  * @param pins for the reference alone: the segments of each table that the job read
  * @param mandate for all but the reference
+ * @param replay for the reference alone
  */
 final case class Launch(
     poolDir: String,
@@ -68,7 +73,8 @@ final case class Launch(
     run: String,
     connectAddress: InetSocketAddress,
     pins: Option[Map[String, Seq[String]]],
-    mandate: Option[Mandate]
+    mandate: Option[Mandate],
+    replay: Option[ReplayInputs] = None
 ) {
 
   /** Begins the id of each segment that this try saves. The reference knows them by it. */
@@ -79,6 +85,14 @@ final case class Launch(
 
   /** The reference changes no table and no file. */
   def isReference: Boolean = pins.nonEmpty
+}
+
+/**
+ * @param reads the job's `ProgramReads`, as JSON
+ * @param folder where the host keeps chunks, and the part files that it has written
+ */
+final case class ReplayInputs(reads: Array[Byte], folder: String) {
+  def writtenFile(digest: Digest): Path = Path.of(folder, s"written-$digest")
 }
 
 /**

@@ -1,0 +1,49 @@
+package carpool.pool.jobs;
+
+import carpool.pool.Segment;
+import carpool.pool.Table;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * What a program saw of the tables and files that changed while it ran. Its reference must see the
+ * same at each step, and the pool has only what was left at the end.
+ *
+ * @param tables for each name that it changed, the table before its first change and after each one
+ * @param segments of those tables: some that it saved itself, and those that have no rows
+ * @param copies for each way in which it read files, the table that they were loaded as each time,
+ *     or an empty string
+ */
+public record ProgramReads(
+    Map<String, List<Version>> tables, List<Segment> segments, Map<String, List<String>> copies) {
+  public static final ProgramReads NONE = new ProgramReads(Map.of(), List.of(), Map.of());
+
+  /**
+   * @param outline the table without its segments, or null if no table had that name
+   */
+  public record Version(Table outline, List<String> segmentIds) {}
+
+  /** Those of this, followed by the later ones. */
+  public ProgramReads plus(ProgramReads later) {
+    return new ProgramReads(
+        joined(tables, later.tables), joined(segments, later.segments), joined(copies, later.copies));
+  }
+
+  public ProgramReads withSegmentsThat(Predicate<Segment> areKept) {
+    return new ProgramReads(tables, segments.stream().filter(areKept).toList(), copies);
+  }
+
+  private static <T> Map<String, List<T>> joined(
+      Map<String, List<T>> earlier, Map<String, List<T>> later) {
+    Map<String, List<T>> all = new HashMap<>(earlier);
+    later.forEach((key, values) -> all.merge(key, values, ProgramReads::joined));
+    return all;
+  }
+
+  private static <T> List<T> joined(List<T> earlier, List<T> later) {
+    return Stream.concat(earlier.stream(), later.stream()).toList();
+  }
+}
