@@ -6,7 +6,7 @@
 
 **Fix.** The copy is named after the files' paths and digests (`FileContents`), and a load is refused if a file changes after its digest was taken. Each query and each stage looks at the files again. It reads one again unless its inode, file id or ETag shows that it cannot have changed. Spark's own readers take over where a file is gone or has another size than its frame listed, and where a query that is already planned finds other contents (`ChangedFiles`). As in Spark, a cache or a shuffle that exists already is not computed again.
 
-**Test.** `StockProgramsTest`: `theNextRunReadsAFileThatWasReplacedWithTheSameSizeAndTime`, and the script `files.py`.
+**Test.** `StockProgramsTest`: `aRunReadsAReplacedFileOfTheSameSizeAndTimeAndAReferenceThatDiffersSaysSo`, and the script `files.py`.
 
 **Options that we rejected.** Loading again for each submission would leave a restart and the later actions of one program with the same gap.
 

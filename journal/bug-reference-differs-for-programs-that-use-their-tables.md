@@ -6,7 +6,7 @@
 
 **Fix.** A job records each table that it changes, before the first change and after each one, and which copy it had for each reading of files (`ProgramReads`). The reference counts its own changes, and sees the same versions (`Replay`). A segment that the job saved, read and removed is cut again from the reference's own rows, and is used only if its chunks have the recorded digests. If the program reads older rows that are gone, the reference says so. In the end the command compares its part files with the job's, and exits with 1 if they differ.
 
-**Test.** `StockProgramsTest`: `theReferenceSeesTablesAndPathsAsTheProgramSawThemAtEachStep` and `aReferenceThatDiffersFromItsJobSaysSo`.
+**Test.** `StockProgramsTest`: `theReferenceSeesTablesAndPathsAsTheProgramSawThemAtEachStep` and `aRunReadsAReplacedFileOfTheSameSizeAndTimeAndAReferenceThatDiffersSaysSo`.
 
 **Options that we rejected.** Loading private tables anew would cut other chunks, and so give other bytes. Keeping every chunk that a job has read would mean that dropping a table frees no space, and removes no rows.
 

@@ -2,8 +2,8 @@ package carpool.cli;
 
 import carpool.cli.host.LocalPool;
 import carpool.cli.job.OutputFolder;
-import carpool.node.Jvm;
 import carpool.link.Digest;
+import carpool.node.Jvm;
 import carpool.node.PackedText;
 import carpool.pool.ApplicationSpec;
 import carpool.pool.JobRecord;
@@ -149,7 +149,8 @@ final class ReferenceCommand extends PoolCommand {
   private static SortedSet<String> filesThatDiffer(Output output, Path folder) throws IOException {
     SortedSet<String> differing = new TreeSet<>();
     try (Stream<Path> all = Files.walk(folder)) {
-      all.filter(Files::isRegularFile).forEach(it -> differing.add(folder.relativize(it).toString()));
+      all.filter(Files::isRegularFile)
+          .forEach(it -> differing.add(folder.relativize(it).toString()));
     }
     for (StoredFile file : output.files()) {
       if (!differing.remove(file.name())

@@ -1,6 +1,7 @@
 package carpool.cli;
 
 import carpool.pool.Job;
+import carpool.pool.JobRecord;
 import carpool.pool.Journal;
 import carpool.pool.Json;
 import carpool.pool.Night;
@@ -27,7 +28,11 @@ final class RetriedInputs {
         night.jobs().stream()
             .filter(Job::isProgram)
             .flatMap(job -> journal.job(job.name()).stream())
-            .flatMap(earlier -> Resubmission.inputsToCompare(earlier, night).stream())
+            .flatMap(
+                earlier ->
+                    Resubmission.inputsToCompare(earlier, night)
+                        .filter(inputs -> awaitsARetry(earlier, journal))
+                        .stream())
             .flatMap(inputs -> inputs.listings().keySet().stream())
             .distinct()
             .toList();
@@ -46,5 +51,14 @@ final class RetriedInputs {
     } finally {
       Files.delete(file);
     }
+  }
+
+  /** A detached night that has succeeded does not, though no client has recorded that. */
+  private static boolean awaitsARetry(JobRecord program, Journal journal) {
+    return program.program().origin().awaited()
+        || journal.night(program.night()).stream()
+            .flatMap(night -> night.jobs().stream())
+            .flatMap(job -> journal.job(job.name()).stream())
+            .anyMatch(record -> record.state() != JobRecord.State.COMPLETE);
   }
 }

@@ -169,7 +169,8 @@ final class Submitting {
                 order.deadlineMillis(),
                 order.priorities(),
                 detach);
-        var restarts = order.restarts().withListings(RetriedInputs.listingsFor(night, pool.journal()));
+        var restarts =
+            order.restarts().withListings(RetriedInputs.listingsFor(night, pool.journal()));
         Subscription claim = pool.journal().claim(night.id());
         List<String> joined = unfinishedWithOtherOptions(pool, night);
         if (shipping.submit(night, replace, restarts)) {

@@ -14,7 +14,11 @@ import java.util.Map;
  *     keep, and in what an earlier release wrote.
  */
 public record Decisions(
-    int partitions, String salt, Map<String, List<String>> tableSegments, Clock clock, ProgramReads programReads) {
+    int partitions,
+    String salt,
+    Map<String, List<String>> tableSegments,
+    Clock clock,
+    ProgramReads programReads) {
   /** The time that the job's query sees in every attempt of this night, since the epoch. */
   public record Clock(String night, long micros) {}
 

@@ -107,13 +107,16 @@ class StockProgramsTest {
   }
 
   @Test
-  void theNextRunReadsAFileThatWasReplacedWithTheSameSizeAndTime() throws IOException {
+  void aRunReadsAReplacedFileOfTheSameSizeAndTimeAndAReferenceThatDiffersSaysSo()
+      throws IOException {
     String script =
         """
         import sys
         from pyspark.sql import SparkSession
         spark = SparkSession.builder.getOrCreate()
-        print(spark.read.text(sys.argv[1]).first()[0], spark.sparkContext.textFile(sys.argv[1]).first())
+        rate = spark.sparkContext.textFile(sys.argv[1]).first()
+        print(spark.read.text(sys.argv[1]).first()[0], rate)
+        spark.sql(f"SELECT {rate} AS rate").write.option("carpool.deliver", "false").parquet("rate")
         """;
     Path program = pool.folder().write("tariff.py", script);
     for (String rate : List.of("10", "20")) {
@@ -124,6 +127,10 @@ class StockProgramsTest {
 
       assertThat(run.succeeds().out()).isEqualTo(rate + " " + rate + "\n");
     }
+
+    pool.folder().write("tariff.txt", "30");
+    pool.carpool("reference", "tariff", pool.folder().root().resolve("tariff"))
+        .failsSaying("differ from the job's");
   }
 
   @Test
@@ -137,8 +144,11 @@ class StockProgramsTest {
     pool.carpool("load", "days", retry.root().resolve("days")).succeeds();
     retry.write(
         "ingest.py",
-        start + "spark.read.text('%s').count()\nos.remove('%s')".formatted(archived.getParent(), archived));
-    retry.write("rates.py", start + "spark.sparkContext.textFile('%s').count()".formatted(corrected));
+        start
+            + "spark.read.text('%s').count()\nos.remove('%s')"
+                .formatted(archived.getParent(), archived));
+    retry.write(
+        "rates.py", start + "spark.sparkContext.textFile('%s').count()".formatted(corrected));
     retry.write("today.py", start + "spark.table('days').where('day = 2').count()");
     Path night =
         retry.write(
@@ -157,7 +167,10 @@ class StockProgramsTest {
     pool.carpool("run", night).failsSaying("rates.txt, which has changed");
 
     List<String> states =
-        pool.carpool("report", "--json").printedJson().required("jobs").valueStream()
+        pool.carpool("report", "--json")
+            .printedJson()
+            .required("jobs")
+            .valueStream()
             .map(job -> job.required("name").asText() + " " + job.required("state").asText())
             .toList();
     assertThat(states).contains("ingest complete", "rates failed", "today failed");
@@ -168,21 +181,6 @@ class StockProgramsTest {
     pool.carpool("run", PROGRAMS.resolve("own_tables.py"), "--", emptyFolder()).succeeds();
 
     pool.get("own_tables").assertIdenticalTo(pool.reference("own_tables"));
-  }
-
-  @Test
-  void aReferenceThatDiffersFromItsJobSaysSo() {
-    String script =
-        """
-        import time
-        from pyspark.sql import SparkSession
-        spark = SparkSession.builder.getOrCreate()
-        spark.sql(f"SELECT {time.time_ns()} AS now").write.saveAsTable("clock")
-        """;
-    pool.carpool("run", pool.folder().write("clock.py", script)).succeeds();
-
-    pool.carpool("reference", "clock", pool.folder().root().resolve("clock"))
-        .failsSaying("differ from the job's");
   }
 
   @Test

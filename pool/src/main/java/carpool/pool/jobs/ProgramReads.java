@@ -29,7 +29,9 @@ public record ProgramReads(
   /** Those of this, followed by the later ones. */
   public ProgramReads plus(ProgramReads later) {
     return new ProgramReads(
-        joined(tables, later.tables), joined(segments, later.segments), joined(copies, later.copies));
+        joined(tables, later.tables),
+        joined(segments, later.segments),
+        joined(copies, later.copies));
   }
 
   public ProgramReads withSegmentsThat(Predicate<Segment> areKept) {

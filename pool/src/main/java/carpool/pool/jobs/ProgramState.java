@@ -142,11 +142,13 @@ public record ProgramState(
   }
 
   public ProgramState withInputs(OutsideInputs value) {
-    return withOrigin(it -> new Origin(it.parameters(), it.submittedAtMillis(), it.awaited(), value));
+    return withOrigin(
+        it -> new Origin(it.parameters(), it.submittedAtMillis(), it.awaited(), value));
   }
 
   ProgramState withAwaited(boolean value) {
-    return withOrigin(it -> new Origin(it.parameters(), it.submittedAtMillis(), value, it.inputs()));
+    return withOrigin(
+        it -> new Origin(it.parameters(), it.submittedAtMillis(), value, it.inputs()));
   }
 
   private ProgramState withOrigin(UnaryOperator<Origin> change) {

@@ -14,7 +14,10 @@ import java.util.Set;
  *     OutsideInputs}
  */
 public record RestartOptions(
-    Set<String> restartable, boolean forgetWrites, String parameters, Map<String, String> listings) {
+    Set<String> restartable,
+    boolean forgetWrites,
+    String parameters,
+    Map<String, String> listings) {
   public static final RestartOptions NONE = new RestartOptions(Set.of(), false);
 
   public RestartOptions {

@@ -141,7 +141,11 @@ public final class Resubmission {
             resumes || !job.isProgram() ? before.functionSalt() : night.id(),
             // A notebook's server is never a retry: each one that is asked for must start.
             job.isProgram() && !ApplicationSpec.isServer(job)
-                ? new Origin(options.parameters(), night.submittedAtMillis(), !night.detached(), OutsideInputs.NONE)
+                ? new Origin(
+                    options.parameters(),
+                    night.submittedAtMillis(),
+                    !night.detached(),
+                    OutsideInputs.NONE)
                 : null);
     if (!refused) {
       return queued.withProgram(state);

@@ -34,7 +34,9 @@ private final class Application {
 
   /** Only a job has a reference, for which this records what it needs. */
   val reads: Option[ReadsRecorder] =
-    Option.unless(launch.isReference || ApplicationSpec.isServer(job))(new ReadsRecorder(host, launch))
+    Option.unless(launch.isReference || ApplicationSpec.isServer(job))(
+      new ReadsRecorder(host, launch)
+    )
 
   val tables = new Tables(pool, job, launch, reads)
   val fileTables = new FileTables(this)

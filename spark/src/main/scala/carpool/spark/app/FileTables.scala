@@ -53,7 +53,8 @@ private final class FileTables(application: Application) extends PredicateHelper
     val withPaths = uses(classOf[InputFileName])
     plan.foreach {
       // A table format finds its files by itself, where the recorder does not see it.
-      case LogicalRelation(files: HadoopFsRelation, _, _, _, _) if !Indexes(files.location.getClass) =>
+      case LogicalRelation(files: HadoopFsRelation, _, _, _, _)
+          if !Indexes(files.location.getClass) =>
         InputRecorder.current.foreach(_.notePaths(files.location.rootPaths, hadoopConfOf(files)))
       case _ =>
     }
@@ -124,9 +125,10 @@ private final class FileTables(application: Application) extends PredicateHelper
           condition.deterministic && condition.references.subsetOf(folderColumns) &&
           !condition.exists(e => e.isInstanceOf[PlanExpression[_]] || e.isInstanceOf[PythonUDF])
         }
-        asInTheJob(files, onFolders, withPaths)(tableOf(scan, files, onFolders, withPaths)).fold[LogicalPlan](scan) { table =>
-          if (withPaths) tellingPaths(table, scan.output) else StoredTable(table, scan.output)
-        }
+        asInTheJob(files, onFolders, withPaths)(tableOf(scan, files, onFolders, withPaths))
+          .fold[LogicalPlan](scan) { table =>
+            if (withPaths) tellingPaths(table, scan.output) else StoredTable(table, scan.output)
+          }
       case _ => scan
     }
 
@@ -169,7 +171,9 @@ private final class FileTables(application: Application) extends PredicateHelper
         if (withPaths) load.run(new SourceSplits(source)) else load.run(source)
       }
     } yield {
-      synchronized(origins(name) = Origin(scan, onFolders, now.map(_.path), now.map(_.digest), conf))
+      synchronized(origins(name) =
+        Origin(scan, onFolders, now.map(_.path), now.map(_.digest), conf)
+      )
       table
     }
   }

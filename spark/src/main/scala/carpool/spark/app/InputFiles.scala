@@ -23,7 +23,9 @@ private object InputFiles {
           case LogicalRelation(files: FileRelation, _, _, _, _) => files.inputFiles
           case files: FileRelation => files.inputFiles
           case scan: DataSourceV2ScanRelation =>
-            Array(scan.relation.table).collect { case t: FileTable => t.fileIndex.inputFiles }.flatten
+            Array(scan.relation.table).collect { case t: FileTable =>
+              t.fileIndex.inputFiles
+            }.flatten
         }
         .flatten
         .distinct

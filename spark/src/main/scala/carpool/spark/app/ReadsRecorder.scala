@@ -20,7 +20,9 @@ private final class ReadsRecorder(host: HostLine, launch: Launch) {
     synchronized(if (!names(name)) note(name, table))
 
   /** It never throws, since the change has been made. */
-  def afterChange(name: String, table: => Option[Table]): Unit = synchronized(Try(note(name, table)))
+  def afterChange(name: String, table: => Option[Table]): Unit = synchronized(
+    Try(note(name, table))
+  )
 
   def noteCopy(reading: String, table: Option[String]): Unit =
     send(new ProgramReads(JMap.of(), JList.of(), JMap.of(reading, JList.of(table.getOrElse("")))))

@@ -31,9 +31,10 @@ private final class Replay(reads: ProgramReads, folder: Path, stored: () => Seq[
   /** Those that it covers, and that exist at this point of the program. */
   def tables(now: Seq[Table]): Seq[Table] = synchronized {
     val known = segmentsIn(now)
-    reads.tables.keySet.asScala.toSeq.map(versionOf(_, 0)).filter(_.outline != null).map { version =>
-      val segments = version.segmentIds.asScala.map(id => known.getOrElse(id, Replay.gone(id)))
-      version.outline.withSegments(segments.asJava)
+    reads.tables.keySet.asScala.toSeq.map(versionOf(_, 0)).filter(_.outline != null).map {
+      version =>
+        val segments = version.segmentIds.asScala.map(id => known.getOrElse(id, Replay.gone(id)))
+        version.outline.withSegments(segments.asJava)
     }
   }
 

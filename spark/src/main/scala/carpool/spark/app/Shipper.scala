@@ -107,7 +107,9 @@ private final class Shipper(host: HostLine, job: Job, standIns: () => RDD[_] => 
       for ((key, value) <- contextSettings if !ProgramSettings.Labels(key))
         id.putString(key).putString(value)
     }
-    InputRecorder.current.foreach(recorder => lineage.sourcesWithoutFiles.foreach(recorder.noteOther))
+    InputRecorder.current.foreach(recorder =>
+      lineage.sourcesWithoutFiles.foreach(recorder.noteOther)
+    )
     // Outside data may have changed.
     if (lineage.outsideSources.nonEmpty) id.putString(s"${UUID.randomUUID}")
     lineage.outsideSources.foreach { kind =>

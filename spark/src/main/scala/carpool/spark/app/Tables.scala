@@ -103,7 +103,8 @@ private final class Tables(pool: Pool, job: Job, launch: Launch, recorder: Optio
     else changing(name)(catalog.drop(name))
 
   def rename(from: String, to: String): Unit =
-    if (launch.isReference) Seq(from, to).foreach(replayChange(_, Nil)) else changing(from)(changing(to)(catalog.rename(from, to)))
+    if (launch.isReference) Seq(from, to).foreach(replayChange(_, Nil))
+    else changing(from)(changing(to)(catalog.rename(from, to)))
 
   /** The properties of each database but the default one, by its name. */
   def databases: Map[String, java.util.Map[String, String]] = catalog.databases.asScala.toMap

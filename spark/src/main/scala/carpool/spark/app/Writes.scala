@@ -115,7 +115,9 @@ private final class Writes(application: Application) {
         last -> application.actions.publish(last, name)
       }
       val written = ParquetPart.withDistinctNames(stage.schema)
-      Using.resource(new Parts(session, query.output, written, files, application.downloadPart))(deliver)
+      Using.resource(new Parts(session, query.output, written, files, application.downloadPart))(
+        deliver
+      )
       stays = isOutput
     } finally
       if (!stays) {

@@ -70,7 +70,14 @@ private final class ApplicationRun(
   /** The tables that it reads are known only at its end, and only the reference needs them. */
   override def decisions: Decisions =
     if (!output.value.exists(_.isSuccess)) decided
-    else new Decisions(decided.partitions, decided.salt, desk.tableSegments, null, desk.programReads.orNull)
+    else
+      new Decisions(
+        decided.partitions,
+        decided.salt,
+        desk.tableSegments,
+        null,
+        desk.programReads.orNull
+      )
 
   override def progress: String = obstacle.getOrElse(host.progress)
 

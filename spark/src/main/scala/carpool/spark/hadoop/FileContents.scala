@@ -34,7 +34,8 @@ object FileContents {
     def identity: String = s"$path $digest"
 
     def requireUnchanged(conf: Configuration): Unit =
-      if (look(path, conf)._2.hash != version) throw new UserError(s"$path changed while it was read")
+      if (look(path, conf)._2.hash != version)
+        throw new UserError(s"$path changed while it was read")
   }
 
   private def look(path: Path, conf: Configuration) = FileSystems.explaining("open", s"$path") {

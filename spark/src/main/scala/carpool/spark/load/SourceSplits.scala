@@ -12,5 +12,9 @@ final class SourceSplits(source: Source) extends Splits {
   override val bytes: IndexedSeq[Long] = slices.map(_.length)
 
   override def foreachRow(split: Int)(visit: InternalRow => Unit): Unit =
-    source.whileUnchanged(slices(split))(source.reader.read(slices(split))(_.foreach(visit)))
+    source.whileUnchanged(slices(split)) {
+      // As in any load, counting is what refuses malformed records.
+      source.reader.count(slices(split))
+      source.reader.read(slices(split))(_.foreach(visit))
+    }
 }

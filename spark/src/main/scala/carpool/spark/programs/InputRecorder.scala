@@ -23,19 +23,20 @@ final class InputRecorder(journal: (ProgramState => ProgramState) => ProgramStat
   private var recorded = OutsideInputs.NONE
 
   /** For paths and globs that Spark is about to list. */
-  def notePaths(paths: Seq[Path], conf: => Configuration): Unit = recording {
-    lazy val settings = conf
-    val outside = paths
-      .map(path => path.getFileSystem(settings).makeQualified(path))
-      .filterNot(path => seen.contains(path) || HadoopWrites.isPrivate(path))
-    // The job's record must stay small, so the folders that many paths are in stand for them.
-    val fit = seen.size + outside.size <= MaxPaths / 2
-    val fresh =
-      if (fit) outside
-      else outside.map(p => Option(p.getParent).getOrElse(p)).distinct.filterNot(seen.contains)
-    if (seen.size + fresh.size > MaxPaths) incomparable = Some(s"over $MaxPaths paths")
-    else fresh.foreach(path => seen(path) = InputListing.of(path, settings) -> settings)
-  }
+  def notePaths(paths: Seq[Path], conf: => Configuration): Unit = if (!isInferringSchema)
+    recording {
+      lazy val settings = conf
+      val outside = paths
+        .map(path => path.getFileSystem(settings).makeQualified(path))
+        .filterNot(path => seen.contains(path) || HadoopWrites.isPrivate(path))
+      // The job's record must stay small, so the folders that many paths are in stand for them.
+      val fit = seen.size + outside.size <= MaxPaths / 2
+      val fresh =
+        if (fit) outside
+        else outside.map(p => Option(p.getParent).getOrElse(p)).distinct.filterNot(seen.contains)
+      if (seen.size + fresh.size > MaxPaths) incomparable = Some(s"over $MaxPaths paths")
+      else fresh.foreach(path => seen(path) = InputListing.of(path, settings) -> settings)
+    }
 
   /** For a source that has no files. */
   def noteOther(kind: String): Unit = recording { incomparable = Some(s"its $kind") }
@@ -69,6 +70,12 @@ object InputRecorder {
 
   /** That of the program that this process runs. A notebook's server and the reference have none. */
   @volatile var current: Option[InputRecorder] = None
+
+  /** For that, Spark lists each file again that it has just found. */
+  private def isInferringSchema: Boolean =
+    StackWalker.getInstance.walk(_.anyMatch { frame =>
+      frame.getMethodName == "inferSchema" && frame.getClassName.startsWith("org.apache.spark.")
+    })
 
   private def mayTouch(writes: WriteLog, path: Path): Boolean = {
     val fixed = s"$path".takeWhile(!"*?[{".contains(_))

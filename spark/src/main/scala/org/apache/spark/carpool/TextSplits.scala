@@ -166,7 +166,8 @@ object TextSplits {
     override def compute(split: Partition, task: TaskContext): Iterator[(Any, Text)] = {
       // For `input_file_name()` and its kin. Spark names no file for a split that may have several.
       if (splitOf(split).isInstanceOf[CombineFileSplit]) EnterFile.reset()
-      else stretchesOf(split).foreach(s => InputFileBlockHolder.set(s"${s.file}", s.start, s.length))
+      else
+        stretchesOf(split).foreach(s => InputFileBlockHolder.set(s"${s.file}", s.start, s.length))
       records(split, task)
     }
 
