@@ -79,8 +79,20 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 
 One page for each bug. [The README](../README.md#known-issues) also lists some open ones that have no page or script yet.
 
+### Open
+
+- [A program that coalesces a shuffle after an action has read it fetches its rows more than once](bug-coalesce-after-an-action-fetches-shares-again.md)
+- [A table that an earlier release loaded knows little of its files](bug-earlier-tables-know-little-of-their-files.md)
+- [A file in Hadoop's LZ4 or Snappy format that is cut between two blocks loads as a shorter file](bug-hadoop-file-cut-between-blocks-looks-whole.md)
+- [A CSV file of one column with NULLs cannot be loaded whole](bug-one-column-csv-with-nulls-cannot-be-loaded.md)
+- [A recent backup of every keeper's folder passes for the present catalog](bug-recent-backup-of-the-catalog-passes-for-the-present.md)
+- [A record that was shuffled, cached or collected cannot read a broadcast that it holds](bug-record-cannot-read-its-broadcast.md)
+- [A restarted program maps a finished stage again if it calls `rand()`, has a malformed JSON line or fills an accumulator](bug-restarted-program-maps-again-with-bad-lines-or-rand.md)
+- [Small shuffles send more than 1.5 times their computed load](bug-small-shuffles-exceed-their-load.md)
+
 ### Fixed
 
+- [A file from `addFile` was not verified on the program's own node](bug-added-file-is-not-verified.md)
 - [An added folder did not reach the tasks](bug-added-folder-does-not-reach-the-tasks.md)
 - [An append added a file's rows again after it had grown or been touched](bug-append-adds-a-changed-file-twice.md)
 - [An append beside an overwrite kept a part of its rows](bug-append-beside-an-overwrite-keeps-part-of-its-rows.md)
@@ -91,10 +103,21 @@ One page for each bug. [The README](../README.md#known-issues) also lists some o
 - [An append that had committed said that it was safe to try again](bug-append-says-try-again-after-it-has-committed.md)
 - [A save to a path that the nodes do not share lived on one disk](bug-appends-to-a-local-path-stay-on-one-node.md)
 - [Approximate actions ran outside the pool](bug-approximate-actions-run-outside-the-pool.md)
+- [A notebook's artifact with the name of a shipped file broke its session](bug-artifact-with-a-shipped-files-name-breaks-its-session.md)
+- [On a congested link a broadcast was cut off every 4 s and begun again](bug-broadcast-join-never-ends-on-a-slow-link.md)
+- [When the link got busier, healthy nodes were taken for cut off](bug-busy-link-makes-healthy-nodes-look-cut-off.md)
 - [A cached encrypted column changed at each read](bug-cached-encrypted-column-changes-at-each-read.md)
 - [Cached files were read again after a setting changed](bug-cached-files-are-read-again-after-a-setting.md)
 - [A cached frame was computed again when a chunk of its table moved](bug-cached-frame-changes-when-chunks-move.md)
+- [A cached RDD broke the program's next Spark context](bug-cached-rdd-breaks-the-next-context.md)
+- [`cache()` on an RDD zeroed its objects' transient and inherited fields](bug-cached-rdd-loses-fields-of-its-objects.md)
 - [A cached frame changed when its parent was uncached](bug-cached-rows-differ-between-readers.md)
+- [`cancelJobGroup` did nothing](bug-cancelled-job-group-runs-on-and-writes.md)
+- [A cancelled job's trial maps went on running](bug-cancelled-job-keeps-its-trial-running.md)
+- [A cancelled query kept computing, and later jobs waited behind it](bug-cancelled-query-holds-its-cores.md)
+- [A file that was replaced with the same size and time was read from Carpool's old copy](bug-changed-file-is-read-from-an-old-copy.md)
+- [A job that coalesced its partitions sent nine times its computed load](bug-coalesce-sends-the-shuffle-again.md)
+- [A codebook's sample doubled the bytes of a middling shuffle, and the report left it out](bug-codebook-samples-exceed-the-load.md)
 - [Columns whose names differ only in case were read with one value](bug-columns-that-differ-in-case-get-one-value.md)
 - [A copy of a pool's folder ran on the original's data](bug-copied-pool-folder-works-on-the-original.md)
 - [Copies on a failed disk were never replaced](bug-copies-on-a-failed-disk-are-never-replaced.md)
@@ -108,12 +131,16 @@ One page for each bug. [The README](../README.md#known-issues) also lists some o
 - [A load changed values that did not fit their type](bug-csv-values-are-changed-silently.md)
 - [A CTE with a nondeterministic Python UDF did not equal itself](bug-cte-with-python-udf-is-drawn-twice.md)
 - [A stranger whom Spark dialled could have it deserialise any object](bug-dialled-spark-connections-are-not-guarded.md)
+- [Draining the driver's node killed the programs that had started meanwhile](bug-drain-kills-a-program-that-started-meanwhile.md)
 - [A drain put both copies of a file on one host](bug-drain-puts-both-copies-on-one-host.md)
 - [A dynamic overwrite kept the old rows of some partitions](bug-dynamic-overwrite-keeps-old-rows-of-odd-partitions.md)
 - [Keepers that had run without their disks replaced the catalog with an empty one](bug-empty-keepers-outrank-the-catalog.md)
+- [A job that failed on full disks kept them full](bug-failed-job-keeps-the-disks-full.md)
 - [A refused `up` deleted a running pool's catalog](bug-failed-up-deletes-a-running-pools-catalog.md)
 - [A file that was replaced during a load gave rows of both versions](bug-file-replaced-during-a-load-is-mixed.md)
+- [A loop of small queries on local data failed, because finished queries still counted against the limit](bug-finished-queries-use-up-the-local-data-limit.md)
 - [A folder's name replaced the values of a file's own column](bug-folder-name-overwrites-a-files-own-column.md)
+- [Folders whose values were equal as numbers became one partition](bug-folders-that-are-equal-as-numbers-become-one.md)
 - [`--force-quorum` could start an empty catalog, and then delete the damaged one](bug-force-quorum-starts-empty-over-damaged-data.md)
 - [`foreachPartition` sent rows twice in a notebook, and in a script with threads](bug-foreach-sends-rows-twice-from-threads-and-notebooks.md)
 - [A frame of a dropped table read a new table of the same name](bug-frame-of-a-dropped-table-reads-its-namesake.md)
@@ -121,10 +148,17 @@ One page for each bug. [The README](../README.md#known-issues) also lists some o
 - [`get` exited with 1 when the pool stopped under it](bug-get-exits-1-when-the-pool-stops-under-it.md)
 - [`get` left checksums that made the output unreadable](bug-get-leaves-checksums-that-make-the-output-unreadable.md)
 - [`get` left the folders of an earlier output](bug-get-leaves-folders-of-the-earlier-output.md)
+- [`get` deleted another tool's parts from a folder that it never wrote](bug-get-replaces-hadoops-parts-in-an-unlisted-folder.md)
 - [A glob loaded the files in hidden folders](bug-glob-loads-hidden-folders.md)
+- [A CSV file of text with no header lost its first line](bug-headerless-csv-of-text-loses-its-first-line.md)
 - [`history` showed a failed night as complete](bug-history-shows-a-failed-night-as-complete.md)
 - [An overwrite deleted the other partitions of some Hive tables](bug-hive-style-tables-lose-their-other-partitions.md)
+- [`input_file_name()` named the wrong file when the query also had a Python UDF](bug-input-file-name-is-another-file-after-a-udf.md)
+- [`DataFrame.inputFiles()` was empty for a frame that reads files](bug-input-files-of-a-frame-is-empty.md)
 - [An INSERT made a renamed or dropped table again](bug-insert-makes-a-renamed-table-again.md)
+- [A notebook's interrupted query went on running](bug-interrupted-notebook-query-holds-its-cores.md)
+- [Jobs that ran out of memory killed executors until a sound job beside them failed](bug-job-out-of-memory-fails-its-neighbours.md)
+- [At r=2 the two sides of a join went to different partners, so one side was sent again](bug-join-sides-go-to-different-partners.md)
 - [JSON values whose key was spelt in another case became NULL](bug-json-keys-in-another-case-become-null.md)
 - [With an encoding, a JSON load kept only the first record of a file or line](bug-json-with-an-encoding-keeps-only-the-first-record.md)
 - [A keeper that crashed during a handover stopped the pool for good](bug-keeper-crash-during-handover-stops-pool-for-good.md)
@@ -132,41 +166,65 @@ One page for each bug. [The README](../README.md#known-issues) also lists some o
 - [The keepers stayed on one host as the pool grew](bug-keepers-stay-on-one-host-as-the-pool-grows.md)
 - [A killed `load` went on, and committed later](bug-killed-load-goes-on-and-appends.md)
 - [A killed overwrite lost a partition's old and new files](bug-killed-overwrite-loses-old-and-new-files.md)
+- [With Kryo chosen, `collect` and broadcasts still used Java's serialisation](bug-kryo-is-not-used-for-results-and-broadcasts.md)
 - [A library's class shadowed the program's own](bug-library-jar-shadows-the-programs-own-classes.md)
 - [A load confirmed chunks that no node had](bug-load-confirms-chunks-that-no-node-has.md)
 - [A load from a pipe replaced the table with no rows](bug-load-from-a-pipe-empties-the-table.md)
+- [A lone keeper whose log had lost its end served without the latest writes](bug-lone-keeper-loses-the-end-of-its-log.md)
+- [A sum of 300 columns failed with a bare StackOverflowError, although Spark runs it](bug-long-expression-overflows-the-stack.md)
+- [One job with many partitions ran every daemon out of memory](bug-many-partitions-wreck-every-daemon.md)
 - [A flipped bit in a map's spill gave wrong rows](bug-map-spill-is-not-verified.md)
 - [A misspelt mode turned off every check](bug-misspelt-mode-fills-bad-records-with-nulls.md)
 - [A pool that was pointed at an empty ZooKeeper deleted its data](bug-moving-to-another-zookeeper-deletes-all-data.md)
 - [A statement with several INSERTs lost the rows that it moved](bug-multi-insert-loses-the-rows-it-moves.md)
 - [A file whose name starts with `_` loaded no rows](bug-named-hidden-file-loads-no-rows.md)
 - [A needed program hid the table that it had appended to](bug-needed-program-hides-the-table-it-appends-to.md)
+- [Durations were mixed in different units](bug-nested-durations-are-mixed-in-different-units.md)
 - [A program's second Spark context got the first one's shuffles](bug-new-spark-context-gets-the-old-ones-shuffle.md)
 - [A night file's numbers were changed](bug-night-file-changes-the-numbers-in-parameters.md)
 - [A night's name matched the id of another night](bug-night-name-matches-another-nights-id.md)
 - [A night read later rows through a job that was run again](bug-night-reads-rows-appended-after-its-submission.md)
+- [While a notebook server ran, the stage files of failed jobs were never deleted](bug-notebook-server-stops-stage-sweep.md)
 - [Notebooks shared their modules](bug-notebook-sessions-share-their-modules.md)
 - [observe() counted no rows in a dynamic overwrite](bug-observe-counts-no-rows-in-a-dynamic-overwrite.md)
+- [One bad disk kept `up` from starting any node](bug-one-bad-disk-keeps-up-from-starting-any-node.md)
+- [One job's long task stopped every other job of the pod](bug-one-hot-key-stalls-every-other-job.md)
+- [One notebook's oversized query ended the shared server and every `carpool connect`](bug-one-notebooks-large-query-ends-everyones-connect.md)
 - [One flipped bit in one keeper's log made the nodes delete a table](bug-one-rotten-bit-in-a-keeper-log-deletes-tables.md)
 - [An overwrite brought back rows that had been dropped](bug-overwrite-brings-back-dropped-rows.md)
 - [An overwrite ignored its own partitionOverwriteMode](bug-overwrite-ignores-its-dynamic-option.md)
 - [An overwrite deleted what a later run of a needed job had appended](bug-overwrite-loses-rows-of-a-needed-job-run-again.md)
+- [A jar's tasks did not see the job's own settings](bug-own-settings-are-missing-in-a-jars-tasks.md)
 - [Parquet files in different units were read as if all had the first one's](bug-parquet-files-are-mixed-in-different-units.md)
 - [An overwrite of a partition put other rows in the job's output](bug-partition-overwrite-puts-other-rows-in-the-output.md)
 - [A try that woke from a pause deleted its successor's files](bug-paused-try-wakes-and-deletes-its-successors-files.md)
 - [A pool that began with two nodes died with one of them](bug-pool-begun-with-two-nodes-dies-with-one.md)
+- [A program's printed output was cut at 16 MB](bug-printed-output-is-cut-at-16-mb.md)
 - [A flipped bit in a Python broadcast gave a wrong answer](bug-python-broadcast-file-is-not-verified.md)
 - [Python's times shifted with the machines' zone](bug-python-times-shift-with-the-nodes-time-zone.md)
 - [A queued program overwrote a table from its need's old output](bug-queued-program-overwrites-from-a-stale-output.md)
+- [SQL that sampled, read the clock by a literal or drew its own random numbers was reported as repeatable](bug-random-sql-is-reported-as-repeatable.md)
+- [An RDD key that held `None` or a Java enum went to several partitions](bug-rdd-key-with-none-or-enum-is-split.md)
+- [`lookup` on an RDD whose keys were enums found nothing](bug-rdd-lookup-of-an-enum-key-finds-nothing.md)
 - [A recorded plan lost rows of folders that two shards had](bug-recorded-plan-loses-rows-of-sharded-folders.md)
 - [A disk from another pool replaced this pool's catalog](bug-recycled-disk-replaces-the-pools-catalog.md)
 - [`carpool reference` deleted the files that a job had saved](bug-reference-deletes-what-the-job-saved.md)
+- [`carpool reference` gave other rows, or failed, for a program that reads a table which it also writes](bug-reference-differs-for-programs-that-use-their-tables.md)
 - [A renamed column took another column's name](bug-renamed-column-takes-anothers-name.md)
+- [With a schema that renamed every column, an append ignored the order of its header](bug-renamed-csv-columns-are-appended-by-position.md)
 - [A repeated query got the first query's random ids](bug-repeated-query-gets-the-first-querys-random-ids.md)
+- [After a driver was lost, the report dropped the bytes already sent](bug-report-forgets-bytes-after-a-new-driver.md)
+- [The report left out most of a broadcast join's bytes](bug-report-leaves-out-broadcasts.md)
+- [A failed job that needed another was rerun in any pod](bug-rerun-in-another-pod-maps-again.md)
+- [One unrelated query deleted a failed job's finished maps](bug-rerun-maps-again-after-another-night.md)
 - [A failed program that was run again reused what its functions had computed from old data](bug-rerun-of-a-failed-program-uses-old-rates.md)
 - [A retry of a night repeated the appends of its complete programs](bug-rerun-of-a-night-repeats-finished-appends.md)
+- [A restarted SQL job mapped again after a sample, or after reading the clock through a variable or a literal](bug-restart-maps-again-with-samples-and-clocks.md)
 - [A program that was not restartable was started again after writing to its own database](bug-restart-repeats-writes-that-carpool-cannot-see.md)
+- [A restarted program mapped its earlier steps again](bug-restarted-program-maps-its-earlier-steps-again.md)
 - [A restarted program skipped the write tasks that its lost try had finished](bug-restarted-program-skips-finished-write-tasks.md)
+- [A retry of a night kept a complete program although the files that it read had changed](bug-retried-night-keeps-a-program-whose-files-changed.md)
+- [A retry of a night kept a complete program whose input table had been dropped](bug-retried-night-keeps-a-program-whose-table-was-dropped.md)
 - [A node that had been away brought a complete run's map outputs into the next run](bug-returning-node-brings-rows-of-a-finished-run.md)
 - [Saved files were confirmed before they were on disk](bug-saved-files-are-not-synced.md)
 - [A save mixed up columns whose names differ in case](bug-saves-mix-up-columns-whose-names-differ-in-case.md)
@@ -175,8 +233,12 @@ One page for each bug. [The README](../README.md#known-issues) also lists some o
 - [A second `carpool connect` waited for ever](bug-second-notebook-server-never-starts.md)
 - [Two shards loaded one file twice through a link](bug-shards-load-one-file-twice-through-a-link.md)
 - [Shards that were run again after an overwrite added their rows again](bug-shards-run-again-after-an-overwrite-add-their-rows-twice.md)
+- [With a shared driver, a broadcast's rows crossed the link twice](bug-shared-driver-reads-broadcast-rows-again.md)
 - [A shipped script lost to a system command of its name](bug-shipped-script-loses-to-a-system-command.md)
 - [`show` printed times in UTC without saying so](bug-show-ignores-the-jobs-time-zone.md)
+- [The SKEW hint made a correct job fail, on rows that the job had already filtered out](bug-skew-hint-fails-on-filtered-rows.md)
+- [With disks slower than the link, frames were dropped and sent again](bug-slow-disks-drop-acknowledged-frames.md)
+- [Some sound files could not be loaded with any option](bug-some-sound-files-cannot-be-loaded.md)
 - [A sort into one partition was split](bug-sort-in-one-partition-is-split.md)
 - [A flipped bit in one of Spark's spills gave wrong rows](bug-spark-spills-are-not-verified.md)
 - [Two readers of a cached table saw other rows](bug-sql-cached-table-does-not-equal-itself.md)
@@ -185,66 +247,14 @@ One page for each bug. [The README](../README.md#known-issues) also lists some o
 - [SQL's xpath functions opened files and URLs](bug-sql-xpath-opens-files-and-urls.md)
 - [A streaming aggregate forgot earlier batches](bug-streaming-aggregate-forgets-earlier-batches.md)
 - [A blank combiner or reducer dropped every line](bug-streaming-blank-command-drops-every-line.md)
+- [A streaming job never ended if its script left a detached child](bug-streaming-job-hangs-on-a-detached-child.md)
 - [A row with a line break reached a mapper as two lines](bug-streaming-row-with-a-line-break-is-two-lines.md)
 - [A struct with a repeated field gave a corrupt file](bug-struct-with-repeated-field-gives-corrupt-file.md)
+- [A stuck task of a small stage was awaited for ever](bug-stuck-task-of-a-small-stage-is-awaited-for-ever.md)
 - [A table of many chunks could not be read](bug-table-of-many-chunks-cannot-be-read.md)
+- [A task that was too large for a small node was retried on small nodes only](bug-task-short-of-memory-never-reaches-a-large-node.md)
 - [Two saves of one new table both added their rows](bug-two-saves-of-a-new-table-both-add-rows.md)
 - [Two saves to one new path both succeeded](bug-two-saves-to-a-new-path-both-succeed.md)
 - [Some compressed files were loaded as no rows, or as part of their rows](bug-unreadable-compressed-files-load-as-no-rows.md)
+- [`up` on a full disk left a daemon that `down` missed](bug-up-on-a-full-disk-leaves-a-daemon-that-down-misses.md)
 - [A flipped bit in a window's overflow file gave wrong rows](bug-window-spill-is-not-verified.md)
-
-### Open
-
-- [On a congested link a broadcast is cut off every 4 s and begun again, so its job makes no progress](bug-broadcast-join-never-ends-on-a-slow-link.md)
-- [When the link gets busier, healthy nodes are taken for cut off, and shuffles are sent again uncoded](bug-busy-link-makes-healthy-nodes-look-cut-off.md)
-- [`cache()` on an RDD silently zeroes its objects' transient and inherited fields](bug-cached-rdd-loses-fields-of-its-objects.md)
-- [`cancelJobGroup` does nothing, so a cancelled write runs to its end and saves its files](bug-cancelled-job-group-runs-on-and-writes.md)
-- [A cancelled job's trial maps go on running, and later jobs wait behind them](bug-cancelled-job-keeps-its-trial-running.md)
-- [A cancelled query keeps computing, and every later job waits behind it](bug-cancelled-query-holds-its-cores.md)
-- [A file that is replaced with the same size and time is read from Carpool's old copy, even with `--again`](bug-changed-file-is-read-from-an-old-copy.md)
-- [A job that coalesces its partitions sends nine times its computed load, with no failure](bug-coalesce-sends-the-shuffle-again.md)
-- [A codebook's sample doubles the bytes of a middling shuffle, and the report leaves it out](bug-codebook-samples-exceed-the-load.md)
-- [Draining the driver's node kills the programs that started during the drain, half way through their writes](bug-drain-kills-a-program-that-started-meanwhile.md)
-- [A job that fails on full disks keeps them full, so the next load is refused even when no table is left](bug-failed-job-keeps-the-disks-full.md)
-- [A loop of small queries on local data fails, because finished queries still count against the limit](bug-finished-queries-use-up-the-local-data-limit.md)
-- [Folders whose values are equal as numbers become one partition](bug-folders-that-are-equal-as-numbers-become-one.md)
-- [`get` of a streaming job deletes Hadoop's parts from a folder that it never wrote](bug-get-replaces-hadoops-parts-in-an-unlisted-folder.md)
-- [A CSV file of text with no header loses its first line](bug-headerless-csv-of-text-loses-its-first-line.md)
-- [`input_file_name()` names the wrong file when the query also has a Python UDF](bug-input-file-name-is-another-file-after-a-udf.md)
-- [`DataFrame.inputFiles()` is empty for a frame that reads files](bug-input-files-of-a-frame-is-empty.md)
-- [A notebook's interrupted query goes on running, and the night's jobs wait behind it](bug-interrupted-notebook-query-holds-its-cores.md)
-- [Jobs that run out of memory kill executors again and again, until a sound job beside them fails](bug-job-out-of-memory-fails-its-neighbours.md)
-- [At r=2 the two sides of a join go to different partners, so one side is sent again uncoded](bug-join-sides-go-to-different-partners.md)
-- [With Kryo chosen, `collect` and broadcasts still use Java's serialisation, which silently zeroes fields](bug-kryo-is-not-used-for-results-and-broadcasts.md)
-- [A sum of 300 columns fails with a bare StackOverflowError, although Spark runs it](bug-long-expression-overflows-the-stack.md)
-- [One job with many partitions runs every daemon out of memory, and takes ZooKeeper and the pool down](bug-many-partitions-wreck-every-daemon.md)
-- [Durations inside a nested column are mixed in different units](bug-nested-durations-are-mixed-in-different-units.md)
-- [While a notebook server runs, the stage files of failed jobs are never deleted](bug-notebook-server-stops-stage-sweep.md)
-- [If one node cannot start, `up` stops all the others again, so one bad disk keeps the whole pool down](bug-one-bad-disk-keeps-up-from-starting-any-node.md)
-- [One job's long task stops every other job of the pod, while the other nodes stand idle](bug-one-hot-key-stalls-every-other-job.md)
-- [One notebook's oversized query ends the shared server and every `carpool connect`, and nothing starts it again](bug-one-notebooks-large-query-ends-everyones-connect.md)
-- [A jar's tasks do not see the job's own settings, and silently use their defaults](bug-own-settings-are-missing-in-a-jars-tasks.md)
-- [A program's printed output is cut at 16 MB, and the job is still marked complete](bug-printed-output-is-cut-at-16-mb.md)
-- [SQL that samples, reads the clock by a literal or draws its own random numbers differs from its reference, and the report says nothing](bug-random-sql-is-reported-as-repeatable.md)
-- [An RDD key that holds `None` or a Java enum goes to several partitions, so one key gives several groups](bug-rdd-key-with-none-or-enum-is-split.md)
-- [`lookup` on an RDD whose keys are enums finds nothing](bug-rdd-lookup-of-an-enum-key-finds-nothing.md)
-- [`carpool reference` gives other rows, or fails, for a program that reads a table which it also writes](bug-reference-differs-for-programs-that-use-their-tables.md)
-- [With a schema that renames every column, an append ignores the order of its header](bug-renamed-csv-columns-are-appended-by-position.md)
-- [After a driver is lost, the report drops the bytes already sent, and claims a gain of thousands](bug-report-forgets-bytes-after-a-new-driver.md)
-- [The report leaves out most of the bytes that a broadcast join puts on the link](bug-report-leaves-out-broadcasts.md)
-- [A failed job that needs another job is rerun in any pod, and so maps everything again](bug-rerun-in-another-pod-maps-again.md)
-- [One unrelated query deletes a failed job's finished maps, so its rerun maps everything again](bug-rerun-maps-again-after-another-night.md)
-- [A restarted SQL job maps everything again if it samples a table, or reads the clock through a variable or a literal](bug-restart-maps-again-with-samples-and-clocks.md)
-- [A restarted program maps a finished stage again if it calls `rand()`, has a malformed JSON line or fills an accumulator](bug-restarted-program-maps-again-with-bad-lines-or-rand.md)
-- [A restarted program maps its earlier steps again, because their outputs were deleted with their variables](bug-restarted-program-maps-its-earlier-steps-again.md)
-- [A retry of a night keeps a complete program although the files that it read have changed](bug-retried-night-keeps-a-program-whose-files-changed.md)
-- [A retry of a night keeps a complete program whose input table has been dropped](bug-retried-night-keeps-a-program-whose-table-was-dropped.md)
-- [With a shared driver, a broadcast join's shuffle sends over twice its computed load, however large it is](bug-shared-driver-reads-broadcast-rows-again.md)
-- [The SKEW hint makes a correct job fail, on rows that the job has already filtered out](bug-skew-hint-fails-on-filtered-rows.md)
-- [When disks are slower than the link, nodes acknowledge frames and drop them, and the rows are sent again](bug-slow-disks-drop-acknowledged-frames.md)
-- [Small shuffles send twice their computed load or more, and the documents exempt them](bug-small-shuffles-exceed-their-load.md)
-- [Some sound files cannot be loaded with any option](bug-some-sound-files-cannot-be-loaded.md)
-- [A streaming job never ends if its script leaves a child with a session and an environment of its own](bug-streaming-job-hangs-on-a-detached-child.md)
-- [One sick node hangs a job for ever if it gets a trial map, or a task of any small stage](bug-stuck-task-of-a-small-stage-is-awaited-for-ever.md)
-- [A task that is too large for a small node is retried on small nodes only, and its job fails](bug-task-short-of-memory-never-reaches-a-large-node.md)
-- [`up` on a full disk leaves a daemon that `down` cannot stop, and the pool then never starts](bug-up-on-a-full-disk-leaves-a-daemon-that-down-misses.md)
