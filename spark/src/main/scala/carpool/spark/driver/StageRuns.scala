@@ -2,6 +2,7 @@ package carpool.spark.driver
 
 import scala.collection.mutable
 import scala.concurrent.{Future, Promise}
+import scala.util.Try
 
 import carpool.link.Digest
 import carpool.pool.StageReport
@@ -65,7 +66,7 @@ private final class StageRuns(cluster: Cluster) {
   def forAction[T](last: Stage)(action: => Future[T]): Future[T] = {
     val lineage = last.lineage
     lineage.foreach(stage => waiters.updateWith(stage.id)(count => Some(count.getOrElse(0) + 1)))
-    Future.delegate(action).andThen { _ =>
+    Future.fromTry(Try(action)).flatten.andThen { _ =>
       for (stage <- lineage if waiters.updateWith(stage.id)(_.map(_ - 1).filter(_ > 0)).isEmpty) {
         started(stage).filterNot(_.ready.isCompleted).foreach(_.cancel())
       }

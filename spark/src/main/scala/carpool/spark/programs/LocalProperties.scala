@@ -17,7 +17,7 @@ import org.apache.spark.carpool.Internals
 final case class LocalProperties(own: Seq[(String, String)], labels: Map[String, String])
 
 object LocalProperties {
-  private val Labels = Set(
+  val Labels: Set[String] = Set(
     "spark.jobGroup.id",
     "spark.job.description",
     "spark.job.interruptOnCancel",

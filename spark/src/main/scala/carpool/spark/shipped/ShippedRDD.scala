@@ -6,7 +6,7 @@ import carpool.shuffle.health.StageFailure
 import carpool.shuffle.health.StageFailure.Blame
 import carpool.shuffle.worker.MissingPieceException
 import carpool.spark.Failures
-import carpool.spark.programs.SettingsTurns
+import carpool.spark.programs.{LocalProperties, SettingsTurns}
 import carpool.spark.scratch.DamagedFileException
 import carpool.spark.task.{BlockSource, OutOfHeap, RowsWithMemo, TaskNotes}
 import org.apache.spark.{Partition, SparkContext, TaskContext, TaskKilledException}
@@ -67,6 +67,8 @@ private final class ShippedRDD(
     val startNanos = ShippedRDD.idleNanos
     val rows = blamingTheJob {
       val opened = unpack[Code](code.get)
+      // The reference runs its tasks in a job group of its own, which the program must not see.
+      LocalProperties.Labels.foreach(Internals.propertiesOf(task).remove)
       Internals.propertiesOf(task).putAll((labels ++ opened.settings).asJava)
       opened.rows.iterator(unpack[Partition](input.split.get), task)
     }
