@@ -6,10 +6,12 @@
 
 **Fix.** Before a stage starts, `StageReaders` collects the stages that will read it, in all jobs, and the stages that those read with it. `Destinations` gives the partitions that one task reads the same owner, and shares are cut to match. An SQL plan's reads are foreseen (`PartitionsRead`), and a program's are known exactly. A wrong forecast could cost only bytes. The same job now shuffles 8.0 MB for a computed 7.7.
 
+Coalesced tasks are few and long, so each would get [a speculative copy](bug-stuck-task-of-a-small-stage-is-awaited-for-ever.md) after 20 s, which would fetch its rows again. Such a copy now also waits 2 s for each MB that it must fetch.
+
 A cartesian product cannot send each row once unless one node does all the work. Its tasks now all run where its larger side is, and the computed load has one copy of the smaller side for each node that needs it. The same is counted where a program coalesces partitions that an earlier action has placed. Rows that merely come along in a share are not counted, so [that case can still break P6](bug-coalesce-after-an-action-fetches-shares-again.md).
 
-**Test.** `SharesTest.coalescedPartitionsAreSentOnceAlthoughAnotherJobReadsThemOneByOne` and `aCartesianProductCopiesOnlyItsSmallerSideAndCountsThatInItsLoad`; `DestinationsTest`.
+**Test.** `SharesTest.coalescedPartitionsAreSentOnceAlthoughAnotherJobReadsThemOneByOne` and `aCartesianProductCopiesOnlyItsSmallerSideAndCountsThatInItsLoad`; `DestinationsTest`; `LongTaskTest.aTaskWithManyRowsIsCopiedOnlyOnceItIsTooSlowForThem`.
 
 **Failed attempts.** None.
 
-**Cost.** Few owners code less well than many: the load above rose from 5.6 to 7.7 MB. A job that coalesces no longer shares a scan. Another job that has exactly the same stage runs its reducers on the same few nodes, and if it is rerun alone it may map again, because its shares are then cut otherwise. A cache of up to 2,048 partitions has no merged shares.
+**Cost.** Few owners code less well than many: the load above rose from 5.6 to 7.7 MB. A job that coalesces no longer shares a scan. Another job that has exactly the same stage runs its reducers on the same few nodes, and if it is rerun alone it may map again, because its shares are then cut otherwise. A cache of up to 2,048 partitions has no merged shares. A stuck reducer of a small stage is noticed later if its rows are many, and one that is sound but slower than 0.5 MB/s still gets a copy.

@@ -65,6 +65,10 @@ private final class SparkWork[W, R](
 
   override def inputs(): Int = stage.count
   override def bytes(input: Int): Long = stage.bytes(input)
+  override def bytesToFetch(input: Int, node: Int): Long = stage
+    .partitionsOf(input)
+    .collect { case (from, p) if !from.holders(p).contains(node) => from.bytes(p) }
+    .sum
   override def describe(input: Int): String = stage.describe(input)
   override def reruns(): Reruns = stage.reruns
   override def candidates(input: Int): java.util.List[Integer] =

@@ -58,6 +58,12 @@ public final class TaskScheduler<R> {
   /** If none of more tasks than this has finished, they are all long, and none is copied. */
   private static final int MAX_TASKS_OF_A_SMALL_STAGE = 64;
 
+  /**
+   * A copy that must fetch its rows sends them a second time, which P6 does not allow for. So it
+   * waits until even a task this slow would have finished.
+   */
+  private static final long SLOW_BYTES_PER_MILLI = 500;
+
   /** How long a speculative copy keeps a core that is wanted. It doubles each time. */
   private static final long FIRST_COPY_TURN_MILLIS = 30_000;
 
@@ -286,7 +292,7 @@ public final class TaskScheduler<R> {
   private Optional<Integer> place(int index) {
     InputState<R> input = inputs.get(index);
     if (input.copiesYielded > 0 && !input.running.isEmpty()) {
-      return freeCoreForCopy(index);
+      return freeCoreForCopy(index, Long.MAX_VALUE);
     }
     Optional<Integer> best = input.bestOf(memory.candidates(index), pod);
     long now = pod.loop().nowMillis();
@@ -576,7 +582,7 @@ public final class TaskScheduler<R> {
     for (int index : task.inputs()) {
       InputState<R> input = inputs.get(index);
       if (!input.hasResult && input.running.stream().allMatch(Task::hasStarted)) {
-        freeCoreForCopy(index)
+        freeCoreForCopy(index, SLOW_BYTES_PER_MILLI * task.runningMillis())
             .ifPresent(
                 node -> {
                   inputsByNode.computeIfAbsent(node, key -> new ArrayList<>()).add(index);
@@ -590,7 +596,7 @@ public final class TaskScheduler<R> {
     }
   }
 
-  private Optional<Integer> freeCoreForCopy(int index) {
+  private Optional<Integer> freeCoreForCopy(int index, long maxFetchedBytes) {
     InputState<R> input = inputs.get(index);
     if (input.running.size() >= MAX_AT_ONCE_FOR_AN_INPUT
         || pod.loop().nowMillis() < input.nextCopyAtMillis) {
@@ -598,6 +604,7 @@ public final class TaskScheduler<R> {
     }
     return memory.candidates(index).stream()
         .filter(node -> cores.hasFreeCore(node) && mayAlsoTry(index, node))
+        .filter(node -> work.bytesToFetch(index, node) <= maxFetchedBytes)
         .findFirst();
   }
 

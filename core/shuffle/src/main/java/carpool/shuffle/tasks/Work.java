@@ -12,6 +12,11 @@ public interface Work<R> {
   /** The nodes that can run it, best first, whether or not they are up. */
   List<Integer> candidates(int input);
 
+  /** About how many bytes of shuffled rows the node would have to fetch to run it. */
+  default long bytesToFetch(int input, int node) {
+    return 0;
+  }
+
   /** For messages, such as "chunk 7 of table scans". */
   String describe(int input);
 

@@ -101,6 +101,20 @@ class LongTaskTest {
   }
 
   @Test
+  void aTaskWithManyRowsIsCopiedOnlyOnceItIsTooSlowForThem() {
+    inPod(
+        pod -> {
+          Stage stage = pod.stage(Reruns.FREELY, HOLDERS, STUCK_ON_NODE_0);
+          stage.bytesToFetch = 100_000_000;
+          stage.start(1, List.of(0));
+          pod.runFor(190_000);
+          assertThat(stage.starts).hasSize(1);
+          pod.runFor(20_000);
+          stage.assertDone();
+        });
+  }
+
+  @Test
   void aStuckCopyIsCopiedToo() {
     inPod(
         pod -> {
@@ -239,6 +253,7 @@ class LongTaskTest {
     int inputs;
     int results;
     boolean ignoresKill;
+    long bytesToFetch;
     TaskScheduler<Integer> scheduler;
 
     private final SharedPod pod;
@@ -289,6 +304,11 @@ class LongTaskTest {
     @Override
     public List<Integer> candidates(int input) {
       return candidates;
+    }
+
+    @Override
+    public long bytesToFetch(int input, int node) {
+      return bytesToFetch;
     }
 
     @Override
