@@ -8,4 +8,6 @@
 
 **Test.** `KeeperTest.aLoneKeeperWhoseLogHasLostItsEndDoesNotServeUnasked`.
 
-**Cost.** One small write, not synced, for each commit of a lone keeper. After a power loss the note may be a few seconds behind, and protects only the writes up to there.
+**What was tried or rejected.** At first the note was not synced, so a power loss could leave it behind. `PowerLossTest` objected.
+
+**Cost.** A second sync for each commit of a lone keeper. Pools of two nodes or more pay nothing.

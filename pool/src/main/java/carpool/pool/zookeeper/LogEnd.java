@@ -1,5 +1,6 @@
 package carpool.pool.zookeeper;
 
+import carpool.pool.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -9,8 +10,8 @@ import java.nio.file.StandardOpenOption;
 
 /**
  * Notes, beside a lone keeper's log, how far that log goes. A log that has lost its end looks like
- * a shorter one, and a lone keeper has nobody to ask. The note is written after each sync of the
- * log, and is not synced itself: after a power loss it may be behind, but never ahead.
+ * a shorter one, and a lone keeper has nobody to ask. The note is synced after the log, so it is
+ * never ahead of it.
  */
 public record LogEnd(Path file) {
   /** The zxid, and its complement as a check. */
@@ -19,6 +20,7 @@ public record LogEnd(Path file) {
   public void write(long zxid) throws IOException {
     byte[] bytes = ByteBuffer.allocate(BYTES).putLong(zxid).putLong(~zxid).array();
     Files.write(file, bytes, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    DurableFiles.sync(file);
   }
 
   /**
