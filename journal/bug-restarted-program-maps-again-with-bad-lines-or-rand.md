@@ -1,11 +1,15 @@
-# Open: A restarted program maps a finished stage again if it calls `rand()`, has a malformed JSON line or fills an accumulator
+# A restarted program mapped again after `rand()`, a malformed JSON line or a large accumulator
 
-**How it shows.** A restartable script finishes four aggregations. Its process is killed, and the pool starts it again. The plain one is reused. Three are mapped again: one with a `rand()` column, one whose input added 2 MB to an accumulator, and one whose JSON file has a single malformed line.
+**How it showed.** A restartable script was killed after four aggregations. Its next try reused only the plain one.
 
-**Cause.** `SeedsAndClock` in spark/src/main/scala/carpool/spark/plan/SeedsAndClock.scala fixes seeds only for SQL jobs. A large accumulator's update is not kept with its map output. Files that `FileTables.load` cannot store are read by the nodes, and `Shipper.ship` in spark/src/main/scala/carpool/spark/app/Shipper.scala then puts a random UUID in the stage's id.
+**Cause.** Each try drew new seeds. A stage that read files outside the pool had a random name. Accumulator updates of over 1 MB did not fit a listing's page.
 
-**State.** Open. No fix has been tried yet, so none has failed or cost anything.
+**Fix.** `ProgramSeeds` and `run_script.py` draw Spark's seeds from one that a restart keeps. `OutsideFiles` names such a stage after its files' versions, and it is reused only after a fault.
+The driver reads long updates apart from the listing, a window at a time. Loading files uses up as many expression ids as finding them loaded, since an aggregate's name has one in it.
 
-**For users.** A restarted program maps again after `rand()`, a malformed JSON line or a large accumulator. Give seeds, and load the files first.
+`uuid()` and `randstr()` are left out on purpose, and a try after a recorded write gets new seeds. A program that skips its finished steps would otherwise give the next
+step's rows the same identifiers. [The guarantees](../docs/guarantees.md#p5-a-restarted-job-reuses-finished-map-outputs) list what is still mapped again, and why.
 
-**Test.** `known-bugs/run restarted-program-maps-again-with-bad-lines-or-rand` is expected to fail. [Its folder](../known-bugs/restarted-program-maps-again-with-bad-lines-or-rand/README.md) has the full description.
+**Test.** `UnusedStagesTest.aRestartedProgramFindsTheMapsOfItsEarlierStepsButDrawsNewIdentifiers`.
+
+**Cost.** One request to the file system for each such file and stage. The protocol has a new request, `ReadUpdates`. A program that skips steps after writes that Carpool cannot see draws the same `rand()` values for the next step.

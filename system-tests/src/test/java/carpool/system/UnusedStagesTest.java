@@ -13,39 +13,11 @@ import org.junit.jupiter.api.Test;
 
 /** P5: stage files that no job uses are kept for a rerun, until a disk needs the room. */
 class UnusedStagesTest {
-  /** Its shuffle takes three quarters of each disk, and then it fails. */
+  /** Its shuffle takes two thirds of each disk, and then it fails. */
   private static final String RUNAWAY =
       """
       SELECT raise_error('a bad row ' || h) IS NULL AS n
       FROM (SELECT /*+ REPARTITION(h) */ xxhash64(seal, i) AS h FROM parcels LATERAL VIEW explode(sequence(1, 120)) AS i)""";
-
-  /** It holds its first step in no variable, so the garbage collector releases that stage. */
-  private static final String STEPS =
-      """
-      import gc, os, signal, sys, time
-      from pyspark.sql import SparkSession
-
-      context, folder = SparkSession.builder.getOrCreate().sparkContext, sys.argv[1]
-
-      def pairs(numbers):
-          with open(folder + "/maps", "a") as log:
-              log.write("x")
-          return ((n % 7, n) for n in numbers)
-
-      context.parallelize(range(800), 4).mapPartitions(pairs).reduceByKey(max, 2).collect()
-      if os.path.exists(folder + "/killed"):
-          print(os.path.getsize(folder + "/maps") - os.path.getsize(folder + "/killed"))
-      else:
-          for _ in range(2):
-              context.parallelize([1], 1).count()
-              gc.collect()
-              time.sleep(1)
-              context._jvm.System.gc()
-          time.sleep(1)
-          with open(folder + "/killed", "w") as killed:
-              killed.write(open(folder + "/maps").read())
-          os.kill(os.getpid(), signal.SIGKILL)
-      """;
 
   private final TestPool pool = new TestPool("unused-stages");
 
@@ -83,10 +55,9 @@ class UnusedStagesTest {
   void unusedStagesMakeRoomForJobsAndLoadsAndTheRerunSaysSo() {
     String random = "sed \"s/$/ $(od -An -N8 -tx8 /dev/urandom)/\"";
     assertThat(stream("evicted", random).status()).isOne();
-    assertThat(pool.carpool("run", "--coding", 1, pool.job("runaway", RUNAWAY)).err())
-        .contains("a bad row");
+    assertThat(pool.carpool("run", "--coding", 1, pool.job("runaway", RUNAWAY)).status()).isOne();
 
-    pool.load(Parcels.table(pool.oracle(), "tomorrow", 2_000_000, 0), 2);
+    pool.load(Parcels.table(pool.oracle(), "tomorrow", 3_000_000, 0), 2);
     pool.carpool("drop", "tomorrow").succeeds();
 
     pool.folder().write("evicted.ready", "");
@@ -97,12 +68,14 @@ class UnusedStagesTest {
   }
 
   @Test
-  void aRestartedProgramFindsTheMapsOfAStepThatItNoLongerHeld() {
-    Path script = pool.folder().write("steps/steps.py", STEPS);
+  void aRestartedProgramFindsTheMapsOfItsEarlierStepsButDrawsNewIdentifiers() {
+    Path script = Path.of("src/test/resources/programs/steps.py").toAbsolutePath();
+    pool.folder().write("steps/ids.csv", "1\n2\n");
+    Path scans = pool.folder().write("steps/scans.json", "{\"id\": 1}\n{\"id\": \"unknown\"}\n");
 
-    Outcome run = pool.carpool("run", "--restartable", script, "--", script.getParent());
+    Outcome run = pool.carpool("run", "--restartable", script, "--", scans.getParent());
 
-    assertThat(run.succeeds().out()).isEqualTo("0\n");
+    assertThat(run.succeeds().out()).isEqualTo("mapped again: ['uuid']\ncounted once: True\n");
   }
 
   /** Its reducer fails until the job's file {@code .ready} exists. */

@@ -33,6 +33,7 @@ private final class Lineage(
     standInOf: RDD[_] => Option[StandIn]
 ) {
   private val strangers = mutable.LinkedHashSet.empty[String]
+  private val outside = mutable.LinkedHashSet.empty[RDD[_]]
   private val fileless = mutable.LinkedHashSet.empty[String]
 
   val reads: IndexedSeq[Seq[Wanted]] =
@@ -41,7 +42,10 @@ private final class Lineage(
   /** The kinds of RDD in it that read from outside the pool. */
   def outsideSources: Seq[String] = strangers.toSeq
 
-  /** Those of them that read something other than files, such as a database. */
+  /** The RDDs of those kinds. */
+  def outsideRdds: Seq[RDD[_]] = outside.toSeq
+
+  /** The kinds that read something other than files, such as a database. */
   def sourcesWithoutFiles: Seq[String] = fileless.toSeq
 
   private def readsOf(rdd: RDD[_], index: Int, seen: mutable.Set[(Int, Int)]): Seq[Wanted] =
@@ -65,6 +69,7 @@ private final class Lineage(
       case (Some(text: StoredText), _) => text.reads(index)
       case (None, BlockPartition(_, wanted: Wanted)) => Seq(wanted)
       case (standIn, _) =>
+        if (standIn.nonEmpty || !Internals.isLiteral(rdd)) outside += rdd
         if (standIn.nonEmpty) strangers += "changed files"
         else if (!Internals.isLiteral(rdd)) {
           strangers += rdd.getClass.getSimpleName

@@ -97,6 +97,7 @@ private final class Shipper(host: HostLine, job: Job, standIns: () => RDD[_] => 
     val contextSettings = ProgramSettings.forTasks(bound.rows.context.getConf.getAll.toSeq)
     val added = handFiles(AddedFiles.of(bound.rows.context))
 
+    val isAction = bound.rows.isInstanceOf[ResultRDD[_, _]]
     val id = Digest.hasher().putDigest(pack.digest).putString(salt).putString(schema.json)
     // Only their RDDs' ids tell two shuffles of the same code apart, and each context counts anew.
     id.putLong(numberOf(bound.rows.context).toLong)
@@ -110,8 +111,13 @@ private final class Shipper(host: HostLine, job: Job, standIns: () => RDD[_] => 
     InputRecorder.current.foreach(recorder =>
       lineage.sourcesWithoutFiles.foreach(recorder.noteOther)
     )
-    // Outside data may have changed.
-    if (lineage.outsideSources.nonEmpty) id.putString(s"${UUID.randomUUID}")
+    // Outside data may have changed, unless its versions say otherwise.
+    lineage.outsideRdds.foreach { rdd =>
+      val mayBeReused =
+        Application.current.launch.mandate.nonEmpty && !isAction && !ApplicationSpec.isServer(job)
+      val version = Option.when(mayBeReused)(OutsideFiles.versionOf(rdd)).flatten
+      id.putString(version.fold(s"${UUID.randomUUID}")(_.hex))
+    }
     lineage.outsideSources.foreach { kind =>
       host(Request.Note(s"the nodes read its $kind from outside the pool, so that was not coded"))
     }
@@ -124,8 +130,8 @@ private final class Shipper(host: HostLine, job: Job, standIns: () => RDD[_] => 
       schema.json,
       bound.router.partitions,
       isDeterministic,
-      isAction = bound.rows.isInstanceOf[ResultRDD[_, _]],
-      holdsFunctions,
+      isAction,
+      holdsFunctions || lineage.outsideRdds.nonEmpty,
       pack.holdsUserCode,
       reruns,
       code,

@@ -7,6 +7,7 @@ import scala.concurrent.Promise
 import scala.jdk.CollectionConverters._
 import scala.util.Using
 
+import carpool.link.Digest
 import carpool.node.Uploader
 import carpool.pool._
 import carpool.pool.jobs.WriteLog
@@ -50,7 +51,8 @@ private final class ApplicationRun(
     tryId,
     DriverAddress.connectAddress(PinnedCluster.driverUrl(cluster.session.sparkContext)),
     pins = None,
-    Some(mandate)
+    Some(mandate),
+    seed = seed
   )
   private lazy val desk =
     new Desk(cluster.session, host, job, launch, s"${decided.salt} $name", functionSalt)
@@ -58,6 +60,11 @@ private final class ApplicationRun(
   /** A server that starts again resumes nothing: its queries are new ones. */
   private def functionSalt =
     if (ApplicationSpec.isServer(record.job)) tryId else record.program.functionSalt
+
+  /** A try after a write may skip the steps that are done, and must not draw their numbers again. */
+  private def seed = Option.when(earlierWrites.isEmpty && !ApplicationSpec.isServer(record.job)) {
+    Digest.hasher().putString(s"${decided.salt} $name $functionSalt").finish().low
+  }
 
   /** What it is waiting for, until it has a process. */
   @volatile private var obstacle =

@@ -7,11 +7,16 @@ import carpool.shuffle.protocol.Eviction;
 import carpool.shuffle.protocol.FinishRound;
 import carpool.shuffle.protocol.ListStage;
 import carpool.shuffle.protocol.MapReport;
+import carpool.shuffle.protocol.MapStatus;
 import carpool.shuffle.protocol.Messages;
+import carpool.shuffle.protocol.ReadUpdates;
 import carpool.shuffle.protocol.SendRound;
 import carpool.shuffle.protocol.ShuffleRequest;
 import carpool.shuffle.protocol.StageCost;
 import carpool.shuffle.protocol.StageListing;
+import carpool.shuffle.protocol.StoredUpdates;
+import com.google.protobuf.ByteString;
+import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -97,9 +102,41 @@ final class StageRecovery {
               }
               earlierCosts.addAll(page.getEarlierCostsList());
               unfinishedRounds.addAll(page.getUnfinishedRoundsList());
+              CompletableFuture<Void> read = CompletableFuture.completedFuture(null);
+              for (MapStatus output : page.getOutputsWithLongUpdatesList()) {
+                read =
+                    read.thenCompose(
+                        done -> readUpdates(node, output, new ByteArrayOutputStream()));
+              }
               return page.getNextInput() > firstInput
-                  ? list(node, page.getNextInput())
-                  : CompletableFuture.completedFuture(null);
+                  ? read.thenCompose(done -> list(node, page.getNextInput()))
+                  : read;
+            });
+  }
+
+  /** An output counts as found only with its accumulator updates intact. */
+  private CompletableFuture<Void> readUpdates(
+      int node, MapStatus output, ByteArrayOutputStream stored) {
+    ReadUpdates.Builder read =
+        ReadUpdates.newBuilder()
+            .setStage(Messages.bytes(stage))
+            .setInput(output.getInput())
+            .setChecksum(output.getChecksum())
+            .setOffset(stored.size());
+    return call(node, Messages.request().setReadUpdates(read))
+        .thenCompose(
+            window -> {
+              stored.writeBytes(window);
+              if (window.length == Messages.READ_WINDOW_BYTES) {
+                return readUpdates(node, output, stored);
+              }
+              StoredUpdates.decode(stored.toByteArray())
+                  .filter(updates -> updates.length > 0)
+                  .map(
+                      updates ->
+                          output.toBuilder().setAccumulatorUpdates(ByteString.copyFrom(updates)))
+                  .ifPresent(whole -> onOutput.accept(node, MapReport.of(whole.build())));
+              return CompletableFuture.completedFuture(null);
             });
   }
 

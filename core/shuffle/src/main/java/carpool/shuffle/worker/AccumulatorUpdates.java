@@ -1,9 +1,7 @@
 package carpool.shuffle.worker;
 
-import carpool.link.Digest;
 import carpool.link.MalformedException;
-import carpool.link.WireReader;
-import carpool.link.WireWriter;
+import carpool.shuffle.protocol.StoredUpdates;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -18,31 +16,34 @@ import java.util.Optional;
 record AccumulatorUpdates(long offset, long length) {
   static final byte[] NONE = {};
 
-  /** A listing's page must fit a message. An output with longer updates is mapped again. */
-  static final int MAX_REUSED_BYTES = 1 << 20;
+  /** A listing's page must fit a message. Longer updates are read apart from it. */
+  static final int MAX_LISTED_BYTES = 1 << 20;
 
-  static byte[] encode(byte[] updates) {
-    return updates.length == 0
-        ? NONE
-        : new WireWriter().digest(Digest.of(updates)).bytes(updates).toBytes();
+  boolean isLong() {
+    return length > MAX_LISTED_BYTES;
   }
 
-  /** Empty if it is damaged, or too long. */
+  /** Empty if they are damaged, or too long. */
   Optional<byte[]> read(Path file) {
     if (length == 0) {
       return Optional.of(NONE);
     }
-    if (length > MAX_REUSED_BYTES) {
+    try {
+      return isLong() ? Optional.empty() : StoredUpdates.decode(read(file, 0, MAX_LISTED_BYTES));
+    } catch (IOException e) {
       return Optional.empty();
     }
+  }
+
+  /** A part of their stored form, which is not verified. */
+  byte[] read(Path file, long from, int maxBytes) throws IOException {
+    if (from < 0 || from > length) {
+      throw new MalformedException("a read beyond a map output's accumulator updates");
+    }
     try (OpenFiles files = new OpenFiles()) {
-      byte[] stored = new byte[(int) length];
-      files.read(file, offset, stored, 0, stored.length);
-      WireReader in = new WireReader(stored);
-      Digest digest = in.digest();
-      return Optional.of(in.bytes()).filter(updates -> Digest.of(updates).equals(digest));
-    } catch (IOException | MalformedException e) {
-      return Optional.empty();
+      byte[] stored = new byte[(int) Math.min(maxBytes, length - from)];
+      files.read(file, offset + from, stored, 0, stored.length);
+      return stored;
     }
   }
 }

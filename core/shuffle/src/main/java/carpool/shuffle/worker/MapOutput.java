@@ -83,12 +83,14 @@ record MapOutput(
     return fileName(input, checksum);
   }
 
-  /** Empty if it can't be reused, because its accumulator updates are lost. */
+  /** Empty if its accumulator updates are lost, or too long to be listed. */
   public Optional<MapReport> report(Path folder) {
+    return updates.read(folder.resolve(fileName())).map(this::reportWith);
+  }
+
+  MapReport reportWith(byte[] accumulatorUpdates) {
     PieceSizes sizes = new PieceSizes(pieces.stream().mapToLong(Piece::length).toArray());
-    return updates
-        .read(folder.resolve(fileName()))
-        .map(read -> new MapReport(input, checksum, sizes, read));
+    return new MapReport(input, checksum, sizes, accumulatorUpdates);
   }
 
   long bundleBytes(List<Integer> partitions) {

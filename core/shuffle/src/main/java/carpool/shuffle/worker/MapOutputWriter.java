@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import carpool.link.Digest;
 import carpool.shuffle.protocol.MapReport;
 import carpool.shuffle.protocol.PieceSizes;
+import carpool.shuffle.protocol.StoredUpdates;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.DataOutputStream;
@@ -120,7 +121,7 @@ public final class MapOutputWriter implements Closeable {
         digests[partition] = hasher.finish();
       }
       byte[] footer = MapOutput.footer(sizes, digests);
-      out.write(AccumulatorUpdates.encode(memo));
+      out.write(StoredUpdates.encode(memo));
       out.write(footer);
       out.writeInt(footer.length);
       return new MapReport(input, Digest.of(footer), new PieceSizes(sizes), memo);

@@ -38,6 +38,7 @@ import carpool.shuffle.protocol.ProbeResult;
 import carpool.shuffle.protocol.ReadBundles;
 import carpool.shuffle.protocol.ReadPartition;
 import carpool.shuffle.protocol.ReadUnits;
+import carpool.shuffle.protocol.ReadUpdates;
 import carpool.shuffle.protocol.RoundFinished;
 import carpool.shuffle.protocol.RoundOpened;
 import carpool.shuffle.protocol.ShuffleRequest;
@@ -221,6 +222,7 @@ public final class ShuffleWorker implements CallHandler, FrameHandler, Closeable
       case READ_PARTITION -> now(read(request.getReadPartition()));
       case DROP_STAGES -> run(() -> drop(request.getDropStages()));
       case SWEEP_STAGES -> now(sweep(request.getSweepStages()));
+      case READ_UPDATES -> now(read(request.getReadUpdates()));
       case READ_UNITS -> {
         ReadUnits read = request.getReadUnits();
         yield now(ReadService.read(read, rounds.get(read.getRound())));
@@ -355,6 +357,19 @@ public final class ShuffleWorker implements CallHandler, FrameHandler, Closeable
       in.skipNBytes(request.getOffset());
       return in.readNBytes(Messages.READ_WINDOW_BYTES);
     }
+  }
+
+  /** Nothing, if the output has gone since it was listed. */
+  private byte[] read(ReadUpdates request) throws IOException {
+    int input = Messages.unsigned(request.getInput());
+    Optional<StageStore> store = known(request.getStage());
+    Optional<MapOutput> output =
+        store.flatMap(it -> it.output(input, Messages.digest(request.getChecksum())));
+    if (output.isEmpty()) {
+      return NOTHING;
+    }
+    Path file = store.get().folder().resolve(output.get().fileName());
+    return output.get().updates().read(file, request.getOffset(), Messages.READ_WINDOW_BYTES);
   }
 
   private void adopt(AdoptOutput request) throws IOException {

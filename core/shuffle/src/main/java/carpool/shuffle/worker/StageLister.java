@@ -35,10 +35,16 @@ final class StageLister {
       pieces += input.getValue();
     }
     long end = page.getNextInput() == 0 ? Long.MAX_VALUE : page.getNextInput();
-    outputs.stream()
-        .filter(output -> output.input() >= firstInput && output.input() < end)
-        .flatMap(output -> output.report(store.folder()).stream())
-        .forEach(report -> page.addOutputs(report.toStatus()));
+    for (MapOutput output : outputs) {
+      if (output.input() < firstInput || output.input() >= end) {
+        continue;
+      }
+      if (output.updates().isLong()) {
+        page.addOutputsWithLongUpdates(output.reportWith(AccumulatorUpdates.NONE).toStatus());
+      } else {
+        output.report(store.folder()).ifPresent(report -> page.addOutputs(report.toStatus()));
+      }
+    }
     Map<List<Integer>, ReceivedBundles.Builder> byPartitions = new LinkedHashMap<>();
     for (Inbox.Received bundle : received) {
       if (bundle.input() >= firstInput && bundle.input() < end) {
@@ -54,7 +60,7 @@ final class StageLister {
   }
 
   private static int piecesOf(MapOutput output) {
-    long updateBytes = Math.min(output.updates().length(), AccumulatorUpdates.MAX_REUSED_BYTES);
+    long updateBytes = output.updates().isLong() ? 0 : output.updates().length();
     return ENTRY_PIECES + output.pieces().size() + (int) updateBytes;
   }
 }

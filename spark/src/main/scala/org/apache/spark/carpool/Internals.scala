@@ -14,6 +14,7 @@ import org.apache.spark.partial.{ApproximateEvaluator, PartialResult}
 import org.apache.spark.rdd.{EmptyRDD, ParallelCollectionRDD, RDD}
 import org.apache.spark.scheduler.JobWaiter
 import org.apache.spark.scheduler.carpool.CancellingScheduler
+import org.apache.spark.sql.catalyst.expressions.NamedExpression
 import org.apache.spark.storage.BroadcastBlockId
 import org.apache.spark.storage.{RDDBlockId, StorageLevel}
 import org.apache.spark.util.{AccumulatorContext, AccumulatorV2, CallSite, Utils}
@@ -104,11 +105,15 @@ object Internals {
       FieldUtils
         .readField(sc.env.broadcastManager, "nextBroadcastId", true)
         .asInstanceOf[AtomicLong]
-    val (rdd, broadcast) = (rdds.get, broadcasts.get)
+    // An aggregate's name has its argument's id in it.
+    val expressions =
+      FieldUtils.readField(NamedExpression: AnyRef, "curId", true).asInstanceOf[AtomicLong]
+    val (rdd, broadcast, expression) = (rdds.get, broadcasts.get, expressions.get)
     try body
     finally {
       rdds.accumulateAndGet(rdd + SpareIds, _ max _)
       broadcasts.accumulateAndGet(broadcast + SpareIds, _ max _)
+      expressions.accumulateAndGet(expression + SpareIds, _ max _)
     }
   }
 

@@ -19,7 +19,7 @@ import scala.util.matching.Regex
 import carpool.link.Digest
 import carpool.spark.scratch.DamagedFileException
 import org.apache.commons.lang3.reflect.FieldUtils
-import org.apache.spark.QueryContext
+import org.apache.spark.{QueryContext, SparkEnv}
 import org.apache.spark.api.python._
 import org.apache.spark.broadcast.TorrentBroadcast
 import org.apache.spark.rdd.{ParallelCollectionPartition, RDD}
@@ -28,7 +28,7 @@ import org.apache.spark.sql.catalyst.expressions.codegen.CodeAndComment
 import org.apache.spark.sql.execution.{SparkPlan, SQLExecutionRDD}
 import org.apache.spark.sql.execution.metric.SQLMetric
 import org.apache.spark.storage.StorageLevel
-import org.apache.spark.util.AccumulatorMetadata
+import org.apache.spark.util.{AccumulatorMetadata, SerializableConfiguration}
 
 /**
  * Serialises the objects of one stage for executors of another Spark context, where this one's
@@ -39,6 +39,7 @@ import org.apache.spark.util.AccumulatorMetadata
  */
 final class Packer(standIn: RDD[_] => Option[RDD[_]] = _ => None, pythonZone: String = "UTC") {
   private val values = mutable.LinkedHashMap.empty[Long, Seq[Array[Byte]]]
+  private val hadoopSettings = mutable.Map.empty[Long, Digest]
   private val hasher = Digest.hasher()
   private val places = mutable.LinkedHashMap.empty[Long, Long]
 
@@ -60,7 +61,9 @@ final class Packer(standIn: RDD[_] => Option[RDD[_]] = _ => None, pythonZone: St
 
   /** Of all that was packed, but for what differs between two runs and changes no row. */
   def digest: Digest = {
-    broadcasts.flatten.foreach(stretch => hasher.putDigest(Digest.of(stretch)))
+    values.foreach { case (id, stretches) =>
+      hadoopSettings.get(id).fold(stretches.map(Digest.of(_)))(Seq(_)).foreach(hasher.putDigest)
+    }
     hasher.putString(pythonZone).finish()
   }
 
@@ -108,6 +111,9 @@ final class Packer(standIn: RDD[_] => Option[RDD[_]] = _ => None, pythonZone: St
 
   private def indexOf(broadcast: TorrentBroadcast[_]): Int = {
     values.getOrElseUpdate(broadcast.id, pack(broadcast.value))
+    Some(broadcast.value).collect { case settings: SerializableConfiguration =>
+      hadoopSettings.getOrElseUpdate(broadcast.id, Packer.digestOf(settings))
+    }
     values.keysIterator.indexOf(broadcast.id)
   }
 
@@ -156,6 +162,20 @@ private object Packer {
     val trailer = ByteBuffer.allocate(TrailerBytes).putLong(length).putInt(checksum.getValue.toInt)
     if (!in.readAllBytes().sameElements(trailer.array))
       throw new DamagedFileException("the value of a broadcast has changed")
+  }
+
+  /** Spark copies its context's settings into Hadoop's, ports and start times among them. It adds the try's own warehouse folder. */
+  private def digestOf(settings: SerializableConfiguration): Digest = {
+    val ofTheContext = SparkEnv.get.conf.getAll.toSet
+    val own = settings.value.asScala
+      .map(entry => entry.getKey -> entry.getValue)
+      .filterNot(ofTheContext)
+      .filterNot(_._1 == "hive.metastore.warehouse.dir")
+    own.toSeq.sorted
+      .foldLeft(Digest.hasher()) { case (hasher, (key, value)) =>
+        hasher.putString(key).putString(value)
+      }
+      .finish()
   }
 
   private val OwnClassLoaders = Iterator
