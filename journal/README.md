@@ -87,7 +87,6 @@ One page for each bug. [The README](../README.md#known-issues) also lists some o
 - [A CSV file of one column with NULLs cannot be loaded whole](bug-one-column-csv-with-nulls-cannot-be-loaded.md)
 - [A recent backup of every keeper's folder passes for the present catalog](bug-recent-backup-of-the-catalog-passes-for-the-present.md)
 - [A record that was shuffled, cached or collected cannot read a broadcast that it holds](bug-record-cannot-read-its-broadcast.md)
-- [A restarted program maps a finished stage again if it calls `rand()`, has a malformed JSON line or fills an accumulator](bug-restarted-program-maps-again-with-bad-lines-or-rand.md)
 - [Small shuffles send more than 1.5 times their computed load](bug-small-shuffles-exceed-their-load.md)
 
 ### Fixed
@@ -221,6 +220,7 @@ One page for each bug. [The README](../README.md#known-issues) also lists some o
 - [A retry of a night repeated the appends of its complete programs](bug-rerun-of-a-night-repeats-finished-appends.md)
 - [A restarted SQL job mapped again after a sample, or after reading the clock through a variable or a literal](bug-restart-maps-again-with-samples-and-clocks.md)
 - [A program that was not restartable was started again after writing to its own database](bug-restart-repeats-writes-that-carpool-cannot-see.md)
+- [A restarted program mapped again after `rand()`, a malformed JSON line or a large accumulator](bug-restarted-program-maps-again-with-bad-lines-or-rand.md)
 - [A restarted program mapped its earlier steps again](bug-restarted-program-maps-its-earlier-steps-again.md)
 - [A restarted program skipped the write tasks that its lost try had finished](bug-restarted-program-skips-finished-write-tasks.md)
 - [A retry of a night kept a complete program although the files that it read had changed](bug-retried-night-keeps-a-program-whose-files-changed.md)
