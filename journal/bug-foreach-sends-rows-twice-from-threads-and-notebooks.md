@@ -8,4 +8,4 @@
 
 **Test.** `ProgramWritesTest.aTaskThatWritesToASinkIsNotRepeatedUnlessItsUserSaysSo`, which now also sends through `mapPartitions(...).count()`.
 
-**Cost.** A slow node holds up such an action, as in Spark, and its small partitions no longer share tasks. One case remains: if a node loses a task's result, and the task then returns something else, all the tasks of the action run again.
+**Cost.** A slow node holds up such an action, as in Spark, and its small partitions no longer share tasks.

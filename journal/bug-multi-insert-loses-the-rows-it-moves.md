@@ -6,7 +6,7 @@
 
 **Fix.** `MultiInsert` refuses, before anything is written, a statement that overwrites a table which a later INSERT reads. After an append, later
 INSERTs read the table as it was at the start. Two INSERTs into one table no longer take each other for another job. Letting the overwrite through
-with fixed scans was rejected: the INSERTs commit separately, so a failure of the second would still lose the rows.
+with fixed scans was rejected: an INSERT outside the pool commits separately, so a failure of the second would still lose the rows.
 
 **Test.** `TableChangesTest.aWriteChangesTheTableThatItNamedAsSparkWould`.
 

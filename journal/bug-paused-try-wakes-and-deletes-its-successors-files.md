@@ -8,4 +8,4 @@
 
 **Test.** `ProgramWritesTest.aTryThatWakesFromAPauseLeavesItsSuccessorsFilesAlone`, whose first try now has a thread that deletes the output when it wakes.
 
-**Cost.** Each such call reads two small files, and waits during a long outage of ZooKeeper. A dead node never confirms that its processes have ended, so [some writes of a replaced try](../docs/python.md#a-try-that-has-been-replaced) still cannot be stopped.
+**Cost.** Each such call reads two small files, and waits during a long outage of ZooKeeper. A dead node never confirms that its processes have ended, so [some writes of a replaced try](bug-paused-task-writes-after-it-wakes.md) still cannot be stopped.

@@ -29,6 +29,5 @@ Hadoop's generic calls. Three kinds of save were also killed and overtaken at ea
 
 ## What is left
 
-- Between a kill and the undo, another tool can find a part of the save. So can a program that asks whether a path exists, uses `open()`, or reads a folder or glob that lies well above the target (`UnfinishedSaves`).
-- HDFS confirms a file when its replicas have it, and syncs them only with `dfs.datanode.synconclose`.
-- Files that a sink's own tasks write, such as Delta Lake's data files, are neither synced nor checked for a shared file system.
+- Between a kill and the undo, another tool can find a part of the save. So can a program that asks whether a path exists or uses `open()`: see [that bug](bug-other-tools-see-half-of-a-killed-save.md).
+- A sink that does not commit through Hadoop is not checked for a shared file system.

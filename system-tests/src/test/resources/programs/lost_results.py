@@ -10,6 +10,8 @@ pool, marker = map(pathlib.Path, sys.argv[1:])
 
 
 def result(number):
+    with open(f"{marker}-runs", "a") as runs:
+        print(number, file=runs)
     if number == 7 and not marker.exists():
         time.sleep(3)
         results = list(pool.glob("**/stages/*/map-*"))
@@ -24,3 +26,5 @@ sc = SparkContext.getOrCreate()
 sc.parallelize([0], 1).saveAsTextFile(f"{marker}-saved")
 results = sc.parallelize(range(8), 8).map(result).collect()
 print([number for number, _ in results], "after a loss" if marker.read_text() != "0" else "with no loss")
+last_runs = pathlib.Path(f"{marker}-runs").read_text().split().count("7")
+assert last_runs == 1, f"the task whose result was not lost ran {last_runs} times"

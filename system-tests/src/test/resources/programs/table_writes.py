@@ -45,6 +45,15 @@ def several_inserts():
     show("append first", "open", "archive")
     sql("FROM archive INSERT OVERWRITE open PARTITION (day = 1) SELECT 7 INSERT OVERWRITE open PARTITION (day = 5) SELECT 8")
     show("two partitions", "open")
+    earlier = "INSERT INTO archive SELECT 3, 3 INSERT OVERWRITE open PARTITION (day = 1) SELECT 3"
+    failing = "INSERT INTO open SELECT int(raise_error(concat('no row ', id))), 3"
+    show(f"last fails, {outcome(lambda: sql(f'FROM range(1) {earlier} {failing}'), 'no row 0')}", "open", "archive")
+    days("split")
+    sql(
+        "FROM range(1) INSERT OVERWRITE split PARTITION (day = 1) SELECT 7 INSERT INTO split SELECT 8, 2 "
+        "INSERT OVERWRITE split PARTITION (day = 2) SELECT 9"
+    )
+    show("one segment twice", "split")
 
 
 def overwrite_modes():

@@ -60,4 +60,6 @@ spark.dataSource.register(Mail)
 rows.write.format("Mail").mode("append").save()
 
 if os.path.exists(fate):
+    spark.sql("CREATE TABLE spark_catalog.default.outbox (n INT) USING Mail")
+    spark.sql("FROM two_rows" + " INSERT INTO spark_catalog.default.outbox SELECT n" * 2)
     rows.write.jdbc("jdbc:none://host?password=hunter2", "invoices")

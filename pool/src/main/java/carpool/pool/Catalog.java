@@ -29,6 +29,9 @@ public final class Catalog {
   private final JobStore jobs;
   private final Mandate mandate;
 
+  /** Null unless appends and overwrites wait for a batch's commit. */
+  private final CatalogBatch batch;
+
   /**
    * @param mandate null for a client's catalog
    */
@@ -39,7 +42,9 @@ public final class Catalog {
       Folder<Table> tables,
       TableSnapshots snapshots,
       JobStore jobs,
-      Mandate mandate) {
+      Mandate mandate,
+      CatalogBatch batch) {
+    this.batch = batch;
     this.session = session;
     this.documents = documents;
     this.watches = watches;
@@ -56,7 +61,11 @@ public final class Catalog {
    * the night's submission, unless this job or one that it needs added them.
    */
   public Catalog under(Mandate mandate) {
-    return new Catalog(session, documents, watches, tables, snapshots, jobs, mandate);
+    return new Catalog(session, documents, watches, tables, snapshots, jobs, mandate, null);
+  }
+
+  Catalog writingTo(CatalogBatch batch) {
+    return new Catalog(session, documents, watches, tables, snapshots, jobs, mandate, batch);
   }
 
   /** Empty also for a name that no table can have. */
@@ -65,7 +74,7 @@ public final class Catalog {
       return Optional.empty();
     }
     session.barrier();
-    return read(name).optional();
+    return read(name).optional().map(table -> batch == null ? table : batch.withWrites(table));
   }
 
   /** By name. Each table is at least as new as this call. */
@@ -118,15 +127,36 @@ public final class Catalog {
    * @throws UserError if the table is no longer as the writer saw it
    */
   public void commit(Table table, Overwrite overwrite, Lease lease) {
+    commitOrDefer(
+        table.name(),
+        current -> {
+          overwrite.require(current.optional(), table);
+          String id = overwrite.makesNewTable() ? newId(current) : idOf(current);
+          return TableChange.whole(succeeding(current, table.withId(id), overwrite.kept()));
+        },
+        lease::guard);
+  }
+
+  private void commitOrDefer(String name, CatalogBatch.Step step, Consumer<Transaction> guard) {
+    if (batch == null) {
+      commit(Map.of(name, step), guard);
+    } else {
+      session.barrier();
+      batch.add(read(name), step);
+    }
+  }
+
+  void commit(Map<String, CatalogBatch.Step> stepsByTable, Consumer<Transaction> guard) {
     session.barrier();
     transact(
         transaction -> {
-          lease.guard(transaction);
-          Document<Table> current = read(table.name());
-          overwrite.require(current.optional(), table);
-          String id = overwrite.makesNewTable() ? newId(current) : idOf(current);
-          return replace(
-              transaction, current, succeeding(current, table.withId(id), overwrite.kept()));
+          guard.accept(transaction);
+          stepsByTable.forEach(
+              (name, step) -> {
+                Document<Table> current = read(name);
+                write(transaction, current, step.apply(current));
+              });
+          return null;
         });
   }
 
@@ -174,22 +204,22 @@ public final class Catalog {
       ReplacedSegments replaced,
       AppendCondition condition,
       Consumer<Transaction> guard) {
-    session.barrier();
-    transact(
-        transaction -> {
-          guard.accept(transaction);
-          Document<Table> current = read(addition.name());
+    commitOrDefer(
+        addition.name(),
+        current -> {
           condition.require(current.optional());
-          return append(transaction, current, addition, replaced);
-        });
+          return appended(current, addition, replaced);
+        },
+        guard);
   }
 
   int append(Transaction transaction, Table addition, ReplacedSegments replaced) {
-    return append(transaction, read(addition.name()), addition, replaced);
+    Document<Table> current = read(addition.name());
+    return write(transaction, current, appended(current, addition, replaced));
   }
 
-  private int append(
-      Transaction transaction, Document<Table> current, Table addition, ReplacedSegments replaced) {
+  private static TableChange appended(
+      Document<Table> current, Table addition, ReplacedSegments replaced) {
     Table table =
         current
             .optional()
@@ -222,7 +252,7 @@ public final class Catalog {
             .withConventionsOf(addition.history());
     Table after =
         table.withSegments(segments).withHistory(history).withSeen(addition.history().roots());
-    return write(transaction, current, TableChange.partial(after, addition, replaced.all()));
+    return TableChange.partial(after, addition, replaced.all());
   }
 
   /** Two loads that overlap have both found that the table lacks a file, in any version of it. */
@@ -376,7 +406,11 @@ public final class Catalog {
     if (nextOrNull == null) {
       return transaction.remove(current);
     }
+    // An earlier table of a batch has written that document. A batch creates no table.
+    boolean hasDatabases =
+        transaction.written().stream().anyMatch(it -> it.path().equals(Paths.DATABASES));
     Names.databaseOf(nextOrNull.name())
+        .filter(database -> !hasDatabases)
         .ifPresent(database -> changeDatabases(transaction, all -> all.with(database, Map.of())));
     return transaction.put(current, nextOrNull);
   }

@@ -23,6 +23,10 @@ record Document<T>(
     return Optional.ofNullable(value);
   }
 
+  Document<T> withValue(T other) {
+    return new Document<>(path, other, version, parts, pages);
+  }
+
   <U> Document<U> as(Class<U> type) {
     return new Document<>(path, type.cast(value), version, parts, pages);
   }

@@ -60,7 +60,7 @@ public final class Pool implements Closeable {
     JobStore store = new JobStore(documents);
     Folder<Table> tables = new Folder<>(session, documents, Paths.TABLES, Table.class);
     snapshots = new TableSnapshots(session, documents, store, tables);
-    catalog = new Catalog(session, documents, watches, tables, snapshots, store, null);
+    catalog = new Catalog(session, documents, watches, tables, snapshots, store, null, null);
     shardedLoads = new ShardedLoads(session, documents, catalog);
     journal = new Journal(session, documents, watches, store);
     membership = new Membership(session, documents, watches);

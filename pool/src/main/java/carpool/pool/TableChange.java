@@ -1,6 +1,9 @@
 package carpool.pool;
 
 import carpool.pool.catalog.LoadHistory;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -32,5 +35,26 @@ record TableChange(
   static TableChange partial(Table after, Table added, Set<String> removed) {
     Table written = after.withSegments(added.segments()).withHistory(LoadHistory.EMPTY);
     return new TableChange(after, true, written, removed, false);
+  }
+
+  /** Both as one change. Neither may be a drop or a rename. */
+  TableChange followedBy(TableChange next) {
+    if (!isPartial || !next.isPartial) {
+      return whole(next.after);
+    }
+    Set<String> gone = new HashSet<>(removed);
+    gone.addAll(next.removed);
+    gone.removeAll(written.segmentIds());
+    return partial(next.after, next.applyTo(written), gone);
+  }
+
+  /** What it makes of another version of the table. */
+  Table applyTo(Table table) {
+    if (!isPartial) {
+      return written;
+    }
+    List<Segment> segments = new ArrayList<>(table.withoutSegments(removed).segments());
+    segments.addAll(written.segments());
+    return table.withSegments(segments);
   }
 }

@@ -45,6 +45,40 @@ class CatalogTest extends OneKeeper {
   }
 
   @Test
+  void theWritesOfABatchAreMadeTogetherOrNotAtAll() {
+    Catalog catalog = pool.catalog();
+    catalog.append("db.t", SCHEMA, segment("old", 1));
+    catalog.append("db.u", SCHEMA, segment("other", 1));
+
+    try (CatalogBatch batch = new CatalogBatch(catalog);
+        Lease lease = catalog.lease()) {
+      Catalog waiting = batch.catalog();
+      Runnable write =
+          () -> {
+            waiting.append(new Table("db.t", SCHEMA, List.of(segment("first", 1))), lease);
+            waiting.append(new Table("db.t", SCHEMA, List.of(segment("second", 1))), lease);
+            waiting.commit(
+                new Table("db.u", SCHEMA, List.of(segment("new", 1))),
+                new Overwrite(waiting.table("db.u"), false),
+                lease);
+          };
+      write.run();
+      assertThat(waiting.table("db.t").orElseThrow().segments()).hasSize(3);
+      catalog.append("db.u", SCHEMA, segment("unseen", 1));
+      assertThatThrownBy(batch::commit).hasMessageContaining("would lose them");
+      assertThat(catalog.table("db.t").orElseThrow().segmentIds()).containsExactly("old");
+
+      write.run();
+      batch.commit();
+    }
+
+    assertThat(catalog.table("db.t").orElseThrow().segments())
+        .extracting(Segment::id)
+        .containsExactly("old", "first", "second");
+    assertThat(catalog.table("db.u").orElseThrow().segmentIds()).containsExactly("new");
+  }
+
+  @Test
   void anOverwriteNeitherBringsBackRowsNorATableThatWereDropped() {
     Catalog catalog = pool.catalog();
     catalog.append("t", SCHEMA, segment("good", 1));

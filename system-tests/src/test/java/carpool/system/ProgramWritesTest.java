@@ -208,13 +208,14 @@ class ProgramWritesTest {
     Outcome outcome;
     try {
       outcome = run.join();
+      // Its open files and its native code could not be held back once it had woken.
+      awaitEndOf(deposed);
     } finally {
       open("overtaken");
       paused.resume();
     }
 
     assertThat(outcome.succeeds().err()).contains("begun, not confirmed: write files to");
-    awaitEndOf(deposed);
     for (String folder : List.of("frame", "rdd")) {
       assertThat(linesIn(out.resolve(folder))).hasSize(1000).containsOnly("second");
       assertThat(out.root().resolve(folder + "/_SUCCESS")).exists();
@@ -246,6 +247,8 @@ class ProgramWritesTest {
             "confirmed: delete /final",
             "begun, not confirmed: create file /open",
             "confirmed: AppendData Mail",
+            "confirmed: CreateTable spark_catalog.default.outbox",
+            "confirmed: AppendData spark_catalog.default.outbox (2 times)",
             "begun, not confirmed: write to jdbc invoices");
     assertThat(out.files().toString()).doesNotContain("staging", "_temporary");
 

@@ -2,10 +2,13 @@ package carpool.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import carpool.system.harness.ExecutorSyncs;
+import carpool.system.harness.FileTree;
 import carpool.system.harness.Outcome;
 import carpool.system.harness.Python;
 import carpool.system.harness.TestPool;
 import carpool.system.harness.Unchecked;
+import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -107,6 +110,8 @@ class TableChangesTest {
             "overwrite last: 1:1 | 2:2",
             "append first: 1:1 5:5 | 1:1",
             "two partitions: 7:1 8:5",
+            "last fails, refused: 7:1 8:5 | 1:1",
+            "one segment twice: 7:1 9:2",
             "hive: 1:1 9:2 | 1:1 9:2",
             "dynamic option, replaceWhere refused: 1:1 9:2",
             "static option: 9:2",
@@ -241,7 +246,8 @@ class TableChangesTest {
   }
 
   @Test
-  void programsWriteDeltaTablesSideBySideAndDoNotReadDeletedRows() {
+  void programsWriteDeltaTablesSideBySideAndDoNotReadDeletedRows() throws IOException {
+    var syncs = new ExecutorSyncs(pool);
     List<Outcome> runs =
         Stream.of("first", "second")
             .map(
@@ -253,6 +259,11 @@ class TableChangesTest {
             .map(CompletableFuture::join)
             .toList();
     assertThat(runs).allSatisfy(run -> assertThat(run.succeeds().out()).isEqualTo("90\n"));
+    FileTree table = pool.folder().resolve("first");
+    List<Path> dataFiles =
+        table.files().stream().filter(file -> file.getParent().equals(table.root())).toList();
+    assertThat(dataFiles).isNotEmpty();
+    assertThat(syncs.stop()).containsAll(dataFiles).contains(table.root());
 
     pool.carpool("load", "lake", pool.folder().resolve("first").root()).failsSaying("Delta Lake");
     assertThat(pool.tables()).doesNotContain("lake");

@@ -116,6 +116,26 @@ class TablesTest {
   }
 
   @Test
+  void everyBlockThatAProgramOrItsTasksOrAGetWritesToHdfsIsSynced() throws IOException {
+    String script =
+        """
+        from pyspark.sql import SparkSession
+        spark = SparkSession.builder.getOrCreate()
+        rows = spark.range(100_000, numPartitions=1).selectExpr("sha2(string(id), 256)")
+        rows.write.option("dfs.blocksize", 1 << 20).text("hdfs://lake/synced/frame")
+        spark.sparkContext.range(6, numSlices=6).saveAsTextFile("hdfs://lake/synced/rdd")
+        """;
+
+    long before = hdfs.syncs();
+    pool.carpool("run", pool.folder().write("synced.py", script)).succeeds();
+    assertThat(hdfs.syncs() - before).isGreaterThanOrEqualTo(hdfs.blocksIn("/synced"));
+
+    before = hdfs.syncs();
+    pool.carpool("get", "synced", "hdfs://lake/fetched").succeeds();
+    assertThat(hdfs.syncs() - before).isGreaterThanOrEqualTo(hdfs.blocksIn("/fetched"));
+  }
+
+  @Test
   void nestedJsonWithAHugeValueIsDescribedAndShuffled() {
     String huge = "x".repeat(6_000_000);
     pool.folder().write("events/empty.json", "");

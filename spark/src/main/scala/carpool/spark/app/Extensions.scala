@@ -40,7 +40,11 @@ final class Extensions extends (SparkSessionExtensions => Unit) {
       new ColumnarRule {
         override def preColumnarTransitions: Rule[SparkPlan] = new Rule[SparkPlan] {
           override def apply(plan: SparkPlan) =
-            if (Locally.isOn) plan else RecordedCommandExec.around(PoolExec.around(plan), isOurs)
+            if (Locally.isOn) plan
+            else
+              MultiInsertExec.around(plan)(it =>
+                RecordedCommandExec.around(PoolExec.around(it), isOurs)
+              )
         }
       }
     }

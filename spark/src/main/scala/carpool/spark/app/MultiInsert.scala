@@ -36,7 +36,7 @@ private object MultiInsert {
           atStart.transform { case StoredTable(now, columns) =>
             StoredTable(new Snapshot(now.table), columns)
           }
-        // If the later INSERT failed, the rows that it should have kept would be gone already.
+        // If that INSERT went outside the pool and failed, the rows that it should keep would be gone.
         case _ =>
           throw new UserError(
             s"this statement overwrites $table before another of its INSERTs has read it: put " +

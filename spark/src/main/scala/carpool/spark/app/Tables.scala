@@ -7,7 +7,18 @@ import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
 import scala.util.Using
 
-import carpool.pool.{ApplicationSpec, Job, Json, PartitionFolder, Pool, Segment, Table, UserError}
+import carpool.pool.{
+  ApplicationSpec,
+  Catalog,
+  CatalogBatch,
+  Job,
+  Json,
+  PartitionFolder,
+  Pool,
+  Segment,
+  Table,
+  UserError
+}
 import carpool.pool.catalog.{AppendCondition, LoadHistory, ReplacedSegments}
 import carpool.pool.jobs.ProgramReads
 import carpool.spark.load.{LoadRequest, Progress, Source, TableLoad, Workers}
@@ -34,6 +45,11 @@ private final class Tables(pool: Pool, job: Job, launch: Launch, recorder: Optio
   val replay: Option[Replay] = launch.replay.map { inputs =>
     val reads = Json.fromBytes(inputs.reads, classOf[ProgramReads])
     new Replay(reads, Path.of(inputs.folder), () => stored)
+  }
+
+  /** Where this thread's writes wait, within [[together]]. */
+  private val batch = new ThreadLocal[Option[CatalogBatch]] {
+    override def initialValue(): Option[CatalogBatch] = None
   }
 
   /** The program goes on reading these, even if a later night runs the jobs that it needs again. */
@@ -73,12 +89,22 @@ private final class Tables(pool: Pool, job: Job, launch: Launch, recorder: Optio
   /** The same table as the program reads it now. */
   def current(seen: Snapshot): Snapshot =
     if (launch.isReference && !isReplayed(seen.table.name)) seen
-    else snapshotOf(seen.table.requireSameAs(find(seen.table.name).toJava))
+    else {
+      val committed = seen.table.requireSameAs(find(seen.table.name).toJava)
+      batch.get.fold(snapshotOf(committed))(waiting => new Snapshot(waiting.withWrites(committed)))
+    }
+
+  /** The appends and overwrites that `body` makes on this thread wait for the batch's commit. */
+  def together[T](body: CatalogBatch => T): T = Using.resource(new CatalogBatch(catalog)) { fresh =>
+    batch.set(Some(fresh))
+    try body(fresh)
+    finally batch.remove()
+  }
 
   /** What an overwrite of some partitions applies to: the table with everyone's changes. */
   def latest(seen: Snapshot): Snapshot =
     if (launch.isReference) seen
-    else new Snapshot(seen.table.requireSameAs(catalog.table(seen.table.name)))
+    else new Snapshot(seen.table.requireSameAs(forWrites.table(seen.table.name)))
 
   /** The segments of `seen` that are gone from `latest`, but that this program or its needs read. */
   def droppedSince(seen: Snapshot, latest: Snapshot): Seq[Segment] =
@@ -121,7 +147,7 @@ private final class Tables(pool: Pool, job: Job, launch: Launch, recorder: Optio
   /** Replaces the whole table, provided that it is still as the program saw it. */
   def overwrite(table: TableShape, source: Source, rewrite: Rewrite): Unit = {
     val wish = writing(table, rewrite.folders).copy(overwrite = rewrite.whole)
-    changing(table.name)(load(wish)(_.run(source)))
+    changing(table.name)(load(wish, forWrites)(_.run(source)))
   }
 
   /** Throws [[TableAlreadyExistsException]] if someone else has created the table first. */
@@ -134,14 +160,14 @@ private final class Tables(pool: Pool, job: Job, launch: Launch, recorder: Optio
   /** In the same step it removes the rewritten segments, and adds their `spared` rows again. */
   def append(table: TableShape, source: Source, rewrite: Rewrite, spared: Seq[Remainder]): Unit = {
     // Loading would otherwise begin by comparing the columns with those of another table.
-    rewrite.condition.require(catalog.table(table.name))
+    rewrite.condition.require(forWrites.table(table.name))
     val replaced = new ReplacedSegments(rewrite.segmentIds.asJava, rewrite.droppedIds.asJava)
     val wish = writing(table, rewrite.folders).copy(
       append = true,
       replaced = replaced,
       condition = rewrite.condition
     )
-    changing(table.name)(load(wish)(_.run(source, spared)))
+    changing(table.name)(load(wish, forWrites)(_.run(source, spared)))
   }
 
   /**
@@ -169,7 +195,7 @@ private final class Tables(pool: Pool, job: Job, launch: Launch, recorder: Optio
       Using.resource(new Workers(Tables.LoadThreads))(replay.get.change(name, sources, _))
     }
 
-  def load(name: String)(run: TableLoad => Unit): Unit = load(request(name))(run)
+  def load(name: String)(run: TableLoad => Unit): Unit = load(request(name), catalog)(run)
 
   private def stored: Seq[Table] =
     pool.snapshots.read.tablesFor(pool.journal.job(job.name).get).asScala.toSeq
@@ -210,9 +236,11 @@ private final class Tables(pool: Pool, job: Job, launch: Launch, recorder: Optio
 
   private def request(name: String) = LoadRequest(Path.of(launch.poolDir), name, "")
 
-  private def load(request: LoadRequest)(run: TableLoad => Unit): Unit =
+  private def forWrites: Catalog = batch.get.fold(catalog)(_.catalog)
+
+  private def load(request: LoadRequest, into: Catalog)(run: TableLoad => Unit): Unit =
     Using.resource(new Workers(Tables.LoadThreads)) { workers =>
-      run(new TableLoad(request, pool, catalog, workers, new Progress(None)))
+      run(new TableLoad(request, pool, into, workers, new Progress(None)))
     }
 
   private def visible(table: Table): Option[Table] = {

@@ -3,7 +3,7 @@ package carpool.spark.app
 import scala.collection.mutable
 import scala.util.Using
 
-import carpool.pool.ApplicationSpec
+import carpool.pool.{ApplicationSpec, CatalogBatch, UnavailableException, UserError}
 import carpool.spark.load.Source
 import carpool.spark.load.TableLoad.Remainder
 import carpool.spark.output.ParquetPart
@@ -26,25 +26,69 @@ private final class Writes(application: Application) {
 
   private val names = mutable.Set.empty[String]
 
+  /** The statement with several `INSERT`s that this thread is running. */
+  private val statement = ThreadLocal.withInitial[Option[Statement]](() => None)
+
+  private final class Statement(session: classic.SparkSession, batch: CatalogBatch) {
+
+    /** The names in the job's output of the writes that are not committed yet. */
+    var waiting = List.empty[String]
+
+    def commit(): Unit = {
+      try Internals.withSpareIds(session.sparkContext)(batch.commit())
+      catch {
+        case e: UnavailableException =>
+          throw new UserError(
+            s"it is not known whether the INSERTs were made: ${e.getMessage}. Before you repeat " +
+              "the statement, look at one of its tables.",
+            e
+          )
+      }
+      waiting = Nil
+      CacheRenewal(session, tables)
+    }
+  }
+
+  /** The writes to the pool's tables that `body` makes are committed in one step, at its end. */
+  def asOneStatement(session: classic.SparkSession)(body: => Unit): Unit =
+    if (launch.isReference) body
+    else
+      tables.together { batch =>
+        val running = new Statement(session, batch)
+        statement.set(Some(running))
+        try {
+          body
+          running.commit()
+        } finally {
+          statement.remove()
+          running.waiting.foreach(withdraw)
+        }
+      }
+
+  /** Call it before a write outside the pool, which may remove the rows that those have copied. */
+  def commitEarlierInserts(): Unit = statement.get.foreach(_.commit())
+
   /** @param rewrite says what the write replaces, once its rows are known */
   def toTable(session: classic.SparkSession, query: LogicalPlan, table: TableShape, mode: SaveMode)(
       rewrite: Parts => Rewrite
-  ): Unit = unlessIgnored(mode)(published(session, table.asSaved(query), table.name) { parts =>
-    // Each source lasts only while its parts are open.
-    def saveWith(replaced: Rewrite, todo: List[SparedRows], done: Seq[Remainder]): Unit =
-      todo match {
-        case SparedRows(rows, loadedAtMillis, folders) :: rest =>
-          published(session, rows, Writes.SparedName, isOutput = false) { kept =>
-            val remainder = Remainder(kept.source(table.stored), loadedAtMillis, folders)
-            saveWith(replaced, rest, done :+ remainder)
-          }
-        case Nil => save(table, mode, replaced, done)(parts.source(table.stored))
+  ): Unit = unlessIgnored(mode)(
+    published(session, table.asSaved(query), table.name, statement.get) { parts =>
+      // Each source lasts only while its parts are open.
+      def saveWith(replaced: Rewrite, todo: List[SparedRows], done: Seq[Remainder]): Unit =
+        todo match {
+          case SparedRows(rows, loadedAtMillis, folders) :: rest =>
+            published(session, rows, Writes.SparedName, isOutput = false) { kept =>
+              val remainder = Remainder(kept.source(table.stored), loadedAtMillis, folders)
+              saveWith(replaced, rest, done :+ remainder)
+            }
+          case Nil => save(table, mode, replaced, done)(parts.source(table.stored))
+        }
+      Internals.withSpareIds(session.sparkContext) {
+        val replaced = if (tables.needsRewrite(table.name)) rewrite(parts) else Rewrite.Nothing
+        saveWith(replaced, replaced.spared, Nil)
       }
-    Internals.withSpareIds(session.sparkContext) {
-      val replaced = if (tables.needsRewrite(table.name)) rewrite(parts) else Rewrite.Nothing
-      saveWith(replaced, replaced.spared, Nil)
     }
-  })
+  )
 
   /** It adds nothing to the job's output. */
   def withoutRows(table: TableShape, mode: SaveMode, rewrite: Rewrite): Unit =
@@ -54,6 +98,7 @@ private final class Writes(application: Application) {
 
   def toFiles(session: classic.SparkSession, write: InsertIntoHadoopFsRelationCommand): Unit =
     Internals.withSpareIds(session.sparkContext) {
+      commitEarlierInserts()
       if (launch.isReference || isForTheOutputAlone(write)) {
         published(session, write.query, write.outputPath.getName)(_ => ())
       } else deliver(session, write)
@@ -103,6 +148,7 @@ private final class Writes(application: Application) {
       session: classic.SparkSession,
       query: LogicalPlan,
       target: String,
+      awaited: Option[Statement] = None,
       isOutput: Boolean = true
   )(deliver: Parts => Unit): Unit = holdingFiles {
     ParquetPart.check(query.schema)
@@ -119,11 +165,13 @@ private final class Writes(application: Application) {
         deliver
       )
       stays = isOutput
-    } finally
-      if (!stays) {
-        application.host(Request.Withdraw(name))
-        synchronized(names -= name)
-      }
+      awaited.foreach(_.waiting ::= name)
+    } finally if (!stays) withdraw(name)
+  }
+
+  private def withdraw(name: String): Unit = {
+    application.host(Request.Withdraw(name))
+    synchronized(names -= name)
   }
 
   private def freshName(wish: String): String = synchronized {

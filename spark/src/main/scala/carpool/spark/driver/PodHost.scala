@@ -13,6 +13,7 @@ import carpool.node.Uploader
 import carpool.pool._
 import carpool.shuffle.health.StageFailure
 import carpool.shuffle.health.StageFailure.Blame
+import carpool.shuffle.tasks.Reruns
 import carpool.spark.plan.{JobPlan, Stage}
 import carpool.spark.shipped.{Host, Request}
 import carpool.spark.task.{BlockSource, ChunkSource}
@@ -68,7 +69,22 @@ private final class PodHost(
   }
 
   override def run(stage: Stage, cancelled: Future[Unit]): Long =
-    await(action(stage, cancelled)(ready(stage, runs.run(stage), tries = 1).map(_.bytes(0))))
+    await(action(stage, cancelled)(ready(stage, runs.run(stage), tries = 1).flatMap(finalBytes)))
+
+  /** Until results have been read, they may still turn out lost, and come out differently. */
+  private def finalBytes(done: Shuffled): Future[Long] = {
+    def readFrom(offset: Long): Future[Unit] =
+      if (offset >= done.bytes(0)) Future.unit
+      else
+        new Fetch(cluster, done.exchange, offset, Request.StretchBytes)
+          .blocks()
+          .flatMap(_ => readFrom(offset + Request.StretchBytes))
+    val gathered = if (done.exchange.outputsMayChange) readFrom(0) else Future.unit
+    gathered.map { _ =>
+      done.exchange.freezeOutputs()
+      done.bytes(0)
+    }
+  }
 
   private def action[T](last: Stage, cancelled: Future[Unit])(start: => Future[T]): Future[T] = {
     val failure = cancelled.map(_ => throw new UserError("the action was cancelled"))
@@ -78,11 +94,13 @@ private final class PodHost(
   /**
    * An action's results often differ from run to run: a write's name the files of one attempt. If
    * some are lost before the program has seen any, all can be made again, as far as that is harmless.
+   * It is not once tasks with side effects have begun. Their shuffle replaces only the lost results.
    */
   private def ready(stage: Stage, run: StageRun, tries: Int): Future[Shuffled] =
     run.ready.recoverWith {
       case lost: StageFailure
           if lost.blame == Blame.IRREPRODUCIBLE && stage.mayRunAnew &&
+            (stage.reruns == Reruns.FREELY || run.storedAs.isEmpty) &&
             tries < PodHost.MaxTries && claimed(stage) =>
         ready(stage, runs.runAnew(stage), tries + 1)
     }

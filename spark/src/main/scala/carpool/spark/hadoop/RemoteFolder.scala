@@ -2,14 +2,15 @@ package carpool.spark.hadoop
 
 import java.io.{ByteArrayInputStream, InputStream, IOException, OutputStream}
 import java.security.{DigestInputStream, MessageDigest}
-import java.util.UUID
+import java.util.{EnumSet, UUID}
 import java.util.concurrent.TimeUnit
 
 import scala.jdk.CollectionConverters._
 import scala.util.Using
 
 import org.apache.hadoop.conf.Configuration
-import org.apache.hadoop.fs.Path
+import org.apache.hadoop.fs.{CreateFlag, Path}
+import org.apache.hadoop.fs.permission.FsPermission
 
 import carpool.node.OutputList
 import carpool.node.OutputList.SUCCESS
@@ -42,7 +43,7 @@ private final class RemoteFolder(folder: Path, names: Seq[String], conf: Configu
   /** Returns once the file has been read back and found to be the same. */
   def write(name: String, content: InputStream): Unit = {
     val file = new Path(draft, name)
-    val written = Using.resource(files.create(file, false))(copy(content, _))
+    val written = Using.resource(create(file))(copy(content, _))
     val read = Using.resource(files.open(file))(copy(_, OutputStream.nullOutputStream))
     ensure(MessageDigest.isEqual(written, read), s"$name was read back with other bytes")
   }
@@ -71,6 +72,17 @@ private final class RemoteFolder(folder: Path, names: Seq[String], conf: Configu
   }
 
   override def close(): Unit = files.delete(draft, true)
+
+  /** Without that flag, HDFS confirms a file that is only in its data nodes' memory. */
+  private def create(file: Path) = files.create(
+    file,
+    FsPermission.getFileDefault.applyUMask(FsPermission.getUMask(conf)),
+    EnumSet.of(CreateFlag.CREATE, CreateFlag.SYNC_BLOCK),
+    conf.getInt("io.file.buffer.size", 4096),
+    files.getDefaultReplication(file),
+    files.getDefaultBlockSize(file),
+    null
+  )
 
   private def hiddenSibling() = new Path(target.getParent, hiddenPrefix + UUID.randomUUID)
 

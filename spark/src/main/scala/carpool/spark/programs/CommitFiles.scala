@@ -1,9 +1,13 @@
 package carpool.spark.programs
 
 import java.io.{FileNotFoundException, IOException}
-import java.nio.file.attribute.BasicFileAttributes
+import java.nio.channels.Channels
+import java.nio.file.attribute.{BasicFileAttributes, PosixFilePermissions}
 import java.nio.file.{Files, NoSuchFileException, NotDirectoryException, Path => LocalPath}
+import java.nio.file.{OpenOption, SecureDirectoryStream}
+import java.nio.file.LinkOption.NOFOLLOW_LINKS
 import java.nio.file.StandardCopyOption.ATOMIC_MOVE
+import java.nio.file.StandardOpenOption.{CREATE, TRUNCATE_EXISTING, WRITE}
 
 import scala.jdk.CollectionConverters._
 import scala.util.Using
@@ -24,7 +28,7 @@ private final class CommitFiles(fileSystem: FileSystem) {
   }
 
   def exists(path: Path): Boolean = local(path).fold(fs.exists(path)) { file =>
-    try { Files.getLastModifiedTime(file, java.nio.file.LinkOption.NOFOLLOW_LINKS); true }
+    try { Files.getLastModifiedTime(file, NOFOLLOW_LINKS); true }
     catch { case e: IOException if isMissing(e, file) => false }
   }
 
@@ -59,6 +63,29 @@ private final class CommitFiles(fileSystem: FileSystem) {
     try local(path).fold(fs.getFileStatus(path).isDirectory)(Files.isDirectory(_))
     catch { case _: FileNotFoundException => false }
 
+  def isLink(path: Path): Boolean = local(path).exists(Files.isSymbolicLink)
+
+  /** A symbolic link among the folders that lead from `base` to `path`. */
+  def linkBetween(base: Path, path: Path): Option[Path] =
+    Iterator.iterate(path.getParent)(_.getParent).takeWhile(_.depth > base.depth).find(isLink)
+
+  /** The same for all the paths that lead to one folder. */
+  def identityOf(folder: Path): AnyRef = local(folder).fold[AnyRef](folder)(_.toRealPath())
+
+  /** A mount or an object store may give our files another owner, so in doubt it makes a file to see. */
+  def isAnotherUsers(path: Path): Boolean =
+    try {
+      val owner = ownerOf(path)
+      val probe = below(path.getParent, s"${HiddenPrefix}probe-${CommitLock.randomId()}")
+      def ownerOfANewFile =
+        try { write(probe, Array.emptyByteArray); ownerOf(probe) }
+        finally delete(probe)
+      owner != UserGroupInformation.getCurrentUser.getShortUserName && owner != ownerOfANewFile
+    } catch { case _: FileNotFoundException | _: NoSuchFileException => false }
+
+  private def ownerOf(path: Path): String =
+    local(path).fold(fs.getFileStatus(path).getOwner)(Files.getOwner(_, NOFOLLOW_LINKS).getName)
+
   /** A common folder is one with the sticky bit, in which nobody can remove another's files. */
   def isAnotherUsersInACommonFolder(path: Path): Boolean =
     try
@@ -75,12 +102,19 @@ private final class CommitFiles(fileSystem: FileSystem) {
   def makeFolder(folder: Path): Unit =
     if (!fs.mkdirs(folder)) throw new IOException(s"could not make $folder")
 
-  /** Makes any folders above it too. */
-  def write(file: Path, content: Array[Byte]): Unit =
-    Using.resource(fs.create(file, true)) { out =>
-      out.write(content)
-      if (content.nonEmpty && out.hasCapability(StreamCapabilities.HSYNC)) out.hsync()
-    }
+  /** Makes any folders above it too. It throws if the file is a symbolic link. */
+  def write(file: Path, content: Array[Byte]): Unit = local(file) match {
+    case Some(target) =>
+      fs.mkdirs(file.getParent)
+      val options = Set[OpenOption](CREATE, TRUNCATE_EXISTING, WRITE, NOFOLLOW_LINKS)
+      val channel = Files.newByteChannel(target, options.asJava, OnlyWeMayWrite)
+      Using.resource(Channels.newOutputStream(channel))(_.write(content))
+    case None =>
+      Using.resource(fs.create(file, true)) { out =>
+        out.write(content)
+        if (content.nonEmpty && out.hasCapability(StreamCapabilities.HSYNC)) out.hsync()
+      }
+  }
 
   def read(file: Path): Array[Byte] = Using.resource(fs.open(file))(_.readAllBytes)
 
@@ -91,6 +125,24 @@ private final class CommitFiles(fileSystem: FileSystem) {
   def move(from: Path, to: Path): Unit = (local(from), local(to)) match {
     case (Some(source), Some(destination)) => Files.move(source, destination, ATOMIC_MOVE)
     case _ => FileUtil.rename(fs, from, to, Options.Rename.NONE)
+  }
+
+  /**
+   * A [[move]] that follows no symbolic link below `base`, not even one that appears while it runs.
+   * It opens each folder from the one above, and renames between the open folders.
+   */
+  def moveWithin(base: Path, from: Path, to: Path): Unit = (local(from), local(to)) match {
+    case (Some(source), Some(destination)) =>
+      Using.Manager { use =>
+        val top = LocalPath.of(base.toUri.getPath)
+        val opened = use(Files.newDirectoryStream(top)).asInstanceOf[OpenFolder]
+        def folderOf(file: LocalPath) =
+          top.relativize(file).asScala.toSeq.init.foldLeft(opened) { (folder, name) =>
+            use(folder.newDirectoryStream(name, NOFOLLOW_LINKS))
+          }
+        folderOf(source).move(source.getFileName, folderOf(destination), destination.getFileName)
+      }.get
+    case _ => move(from, to)
   }
 
   def delete(path: Path): Unit =
@@ -113,7 +165,11 @@ private object CommitFiles {
   /** Begins the name of every folder that a write needs for itself. */
   val HiddenPrefix = ".carpool-"
 
+  private type OpenFolder = SecureDirectoryStream[LocalPath]
+
   private val StickyBit = 1 << 9
+  private val OnlyWeMayWrite =
+    PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-r--r--"))
 
   final case class Entry(name: String, isFile: Boolean)
 

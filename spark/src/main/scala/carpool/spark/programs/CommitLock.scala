@@ -32,10 +32,16 @@ private final class CommitLock(
 ) {
   import CommitLock._
 
-  def holders: Seq[String] = files.list(path).filterNot(_.isFile).map(_.name)
+  /** A symbolic link is neither a lock nor a holder: settling it would empty the folder behind it. */
+  def holders: Seq[String] = {
+    val folders = files.list(path).filterNot(_.isFile).map(_.name)
+    folders.filterNot(name => files.isLink(path) || files.isLink(below(path, name)))
+  }
 
   /** Of two that try at once, at least one sees the other and gives way. */
   def tryAcquire(): Option[Hold] = {
+    if (files.isLink(path))
+      throw new IOException(s"Carpool did not make the link $path. Remove it.")
     val hold = new Hold
     // The last holder may remove the lock's folder at this very moment.
     Try(files.makeFolder(hold.folder)).getOrElse(files.makeFolder(hold.folder))
@@ -58,10 +64,13 @@ private final class CommitLock(
 
   /** Stops that holder's commit and settles it, unless it has ended or someone else does so. */
   def takeOver(holder: String): Unit = {
-    if (isAnotherUsers) throw new IOException(s"$path belongs to another user, who must remove it")
     val (hold, theirs) = (new Hold, below(path, holder))
+    // We would follow that user's plan with our rights.
+    if (isAnotherUsers || files.isAnotherUsers(theirs)) {
+      throw new IOException(s"$theirs belongs to another user, who must save again or remove it")
+    }
     val isTaken =
-      try { files.move(theirs, hold.folder); true }
+      try { files.moveWithin(path.getParent, theirs, hold.folder); true }
       catch { case _: IOException if !files.exists(theirs) => false }
     if (isTaken) {
       files.delete(beatOf(holder))

@@ -40,6 +40,13 @@ private final class CommitPlan(
     files.syncUpwards(folder)
   }
 
+  /** A symbolic link through which one of the renames would have to go. */
+  def linkOnTheWay: Option[Path] = (moves ++ markerMoves).iterator
+    .flatMap(move => Seq(visible(move), held(move)))
+    .distinctBy(_.getParent)
+    .flatMap(files.linkBetween(base, _))
+    .nextOption()
+
   /** If this returns, the write has happened. */
   def carryOut(): Unit = moves.foreach(make)
 
@@ -68,7 +75,7 @@ private final class CommitPlan(
 
   private def takeBack(move: Move): Unit = {
     val (ours, others) = files.filesIn(visible(move)).toSeq.partition(move.contents.toSet)
-    if (others.isEmpty) files.move(visible(move), held(move))
+    if (others.isEmpty) rename(visible(move), held(move))
     // Another tool has added to the folder. If that replaced an old one, it stays as it is.
     else if (moves.count(_.visible == move.visible) == 1) {
       ours.map(below(visible(move), _)).foreach(discard)
@@ -77,21 +84,24 @@ private final class CommitPlan(
   }
 
   private def discard(path: Path): Unit =
-    files.move(path, below(folder, s"discarded-${UUID.randomUUID}"))
+    rename(path, below(folder, s"discarded-${UUID.randomUUID}"))
+
+  /** Whoever may write in the target could put a link there that leads to our other files. */
+  private def rename(from: Path, to: Path): Unit = files.moveWithin(base, from, to)
 
   private def held(move: Move) = below(folder, move.held)
   private def visible(move: Move) = below(base, move.visible)
   private def isMade(move: Move) = files.exists(held(move)) != move.isAddition
 
   private def make(move: Move): Unit =
-    if (move.isAddition) putInPlace(move) else files.move(visible(move), held(move))
+    if (move.isAddition) putInPlace(move) else rename(visible(move), held(move))
 
   /** Another write's tasks make their staging folder again, and with it the folders above it. */
   private def isVacant(path: Path) =
     !files.exists(path) || files.isFolder(path) && files.filesIn(path).isEmpty
 
   private def putInPlace(move: Move, tries: Int = 5): Unit =
-    try files.move(held(move), visible(move))
+    try rename(held(move), visible(move))
     catch {
       case _: IOException if tries > 1 && files.exists(visible(move)) && isVacant(visible(move)) =>
         discard(visible(move))
@@ -135,6 +145,12 @@ private object CommitPlan {
       for (name <- names.find(name => name.startsWith("/") || name.split('/').contains(".."))) {
         throw new IOException(s"Carpool did not make $folder, since it names '$name'. Remove it.")
       }
-      new CommitPlan(files, folder, lists(0), lists(1))
+      val plan = new CommitPlan(files, folder, lists(0), lists(1))
+      for (link <- plan.linkOnTheWay) {
+        throw new IOException(
+          s"Carpool did not make $folder, or not while $link was a symbolic link. Remove either."
+        )
+      }
+      plan
     }
 }

@@ -33,7 +33,14 @@ private final class CommitPlanner(
     }
     if (removed(target) || !files.exists(target)) add(NewFiles, target, moves)
     else merge(NewFiles, target)
-    new CommitPlan(files, folder, moves.toSeq, markerMoves.toSeq)
+    val plan = new CommitPlan(files, folder, moves.toSeq, markerMoves.toSeq)
+    for (link <- plan.linkOnTheWay) {
+      throw new IOException(
+        s"nothing was saved to $target, because $link is a symbolic link, and a save changes no " +
+          "files outside its folder. Save to the folder that it leads to."
+      )
+    }
+    plan
   }
 
   private def merge(from: String, to: Path): Unit = {

@@ -33,6 +33,9 @@ object HadoopWrites {
     "delete" -> "delete"
   )
 
+  /** Delta Lake's own API commits there outside any command that we record. */
+  private val DeltaLog = "/_delta_log/"
+
   private val Self = getClass.getName.stripSuffix("$")
   private val isObserved = ThreadLocal.withInitial[Boolean](() => true)
   private val intercepted = mutable.Set[Class[_]](classOf[FileSystem])
@@ -60,6 +63,7 @@ object HadoopWrites {
     Interception.change(Class.forName(s"${stream.getName}$$PositionCache")) {
       _.getDeclaredMethods("write").foreach(_.insertBefore(s"$Self.beforeBytes();"))
     }
+    SyncOnClose.onHdfs
     RddSaves.install()
     UnfinishedSaves.install()
   }
@@ -109,7 +113,16 @@ object HadoopWrites {
     recorder.revokeEarlierTries(fileSystem, paths.head)
     // Or a later undo would bring back files that this call was meant to take away.
     if (Set("delete", "rename")(call.method.getName)) {
-      Try(fileSystem).foreach(UnfinishedSaves.settle(_, paths, recorder.stagingPrefix))
+      Try(fileSystem).foreach(
+        UnfinishedSaves.settle(_, paths, recorder.stagingPrefix, looksBelow = false)
+      )
+    }
+    if (recorder.isWithinAWrite || paths.last.toString.contains(DeltaLog)) {
+      for (saves <- LocalSaves.current if Operations(call.method.getName) == Operations("create")) {
+        LocalSync
+          .fileOf(fileSystem, paths.last)
+          .foreach(saves.checkCommitFile(_, recorder.stagingPrefix))
+      }
     }
     val target = paths.mkString(" to ")
     val pending = recorder.begin(new Write(Operations(call.method.getName), target))

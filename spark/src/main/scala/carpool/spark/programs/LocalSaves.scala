@@ -1,6 +1,7 @@
 package carpool.spark.programs
 
-import java.nio.file.Path
+import java.nio.file.{Files, Path}
+import java.util.concurrent.ConcurrentHashMap
 
 import carpool.pool.UserError
 import org.apache.hadoop.fs.{FileSystem, Path => HadoopPath}
@@ -20,6 +21,7 @@ final class LocalSaves(
     tell: String => Unit
 ) {
   private val substitute = new SubstituteFolder(temp)
+  private val sharedFolders = ConcurrentHashMap.newKeySet[Path]()
 
   /**
    * @param isInOutput whether the job's output has all the rows that the target will have. That is
@@ -44,6 +46,25 @@ final class LocalSaves(
       tell(s"what it saved to $shown lasts only in the job's output, for `carpool get`: $why")
     }
   }
+
+  /**
+   * For a file by which a sink such as Delta Lake commits what its tasks have written. On a disk
+   * that is not shared, each task's files would stay on that task's machine.
+   */
+  def checkCommitFile(file: Path, stagingPrefix: String): Unit =
+    if (!file.startsWith(temp) && !sharedFolders.contains(file.getParent)) {
+      val probe = file.resolveSibling(stagingPrefix + CommitLock.randomId())
+      Files.createDirectories(probe)
+      try
+        if (!isShared(probe)) {
+          throw new UserError(
+            s"cannot commit $file: that path is on one machine's disk, and the tasks that write " +
+              "the rows run on others too. Save to a file system that all nodes share, or use saveAsTable."
+          )
+        }
+      finally Files.deleteIfExists(probe)
+      sharedFolders.add(file.getParent)
+    }
 }
 
 object LocalSaves {

@@ -2,6 +2,12 @@ package carpool.spark.programs
 
 import java.lang.ProcessBuilder.Redirect
 import java.security.SecureRandom
+import java.util.concurrent.TimeUnit
+
+import scala.concurrent.duration.FiniteDuration
+import scala.util.Try
+
+import carpool.link.Threads
 
 /**
  * Kills a program and every process that it has started, when this is closed or when the process
@@ -25,6 +31,30 @@ final class ProcessTreeGuard extends AutoCloseable {
   /** A command line that runs `command` as the root of the guarded tree, with the same pid. */
   def guarded(command: Seq[String]): Seq[String] = Seq("/bin/sh", "-c", Tag, tag) ++ command
 
+  /**
+   * From now on they are also killed if this process does not run for that long. A paused program
+   * cannot stop itself, and would write on when it woke, perhaps over its successor's files. The
+   * watchdog has a session of its own, so that it is not paused with the node's process group.
+   */
+  def killIfWeStallFor(limit: FiniteDuration): Unit = {
+    val watchdog =
+      new ProcessBuilder("setsid", "/bin/sh", "-c", KillAfterSilence, tag, s"${limit.toSeconds}")
+        .redirectOutput(Redirect.DISCARD)
+        .redirectError(Redirect.DISCARD)
+        .start()
+    val beats = watchdog.getOutputStream
+    def keepBeating(): Unit = {
+      Try {
+        while (!guard.waitFor(limit.toMillis / 10, TimeUnit.MILLISECONDS)) {
+          beats.write('.')
+          beats.flush()
+        }
+      }
+      Try(beats.close())
+    }
+    Threads.start("program-watchdog", () => keepBeating())
+  }
+
   /** Returns when each of them has been sent SIGKILL. From any thread, any number of times. */
   override def close(): Unit = {
     guard.getOutputStream.close()
@@ -38,9 +68,8 @@ private object ProcessTreeGuard {
   private val Tag = """{ ulimit -S -x "$0" || ulimit -S -w "$0"; } 2>/dev/null; exec "$@""""
 
   /** Looks again until it finds no new process, since one may have forked before it was killed. */
-  private val KillAtEndOfInput =
-    """read _
-      |killed=' '
+  private val Kill =
+    """killed=' '
       |while :; do
       |  before=$killed
       |  for file in $(grep -ls "^Max file locks  *$0 " /proc/[0-9]*/limits); do
@@ -51,8 +80,16 @@ private object ProcessTreeGuard {
       |done
       |""".stripMargin
 
+  private val KillAtEndOfInput = s"read _\n$Kill"
+
+  /** `timeout` exits with 124 when the time is up. At the end of the input, the others do the job. */
+  private val KillAfterSilence =
+    """while beat=$(timeout "$1" head -c 1); status=$?; [ -n "$beat" ]; do :; done
+      |[ "$status" = 124 ] || exit 0
+      |""".stripMargin + Kill
+
   /**
-   * Runs that script twice. One copy is our child, which `close` can wait for. The other has no
+   * Runs `KillAtEndOfInput` twice. One copy is our child, which `close` can wait for. The other has no
    * parent and a session of its own, so it survives a kill of our descendants or of our group.
    */
   private val Start =

@@ -78,9 +78,9 @@ final class TryLease(journal: ProgramTry, job: String) {
 object TryLease {
 
   /** Longer than ZooKeeper takes to replace a server, or that would stop healthy programs. */
-  private val Length = 20.seconds
+  val Length: FiniteDuration = 20.seconds
 
-  /** So long after a try was deposed, it has stopped, unless it is paused. */
+  /** So long after a try was deposed, it has stopped, unless its whole machine is paused. */
   val StoppedAfter: FiniteDuration = Length + 2.seconds
 
   private val RenewalInterval = 1.second

@@ -2,12 +2,13 @@ package carpool.spark.programs
 
 import java.io.IOException
 
+import scala.collection.mutable
 import scala.concurrent.duration.FiniteDuration
 import scala.util.Try
 
 import carpool.spark.programs.CommitFiles.below
 import org.apache.hadoop.conf.Configuration
-import org.apache.hadoop.fs.{FileSystem, Path}
+import org.apache.hadoop.fs.{FileSystem, GlobPattern, Path}
 import org.apache.hadoop.mapred.{FileInputFormat => OldFileInputFormat, JobConf}
 import org.apache.hadoop.mapreduce.JobContext
 import org.apache.hadoop.mapreduce.lib.input.FileInputFormat
@@ -17,8 +18,7 @@ import org.apache.spark.sql.execution.datasources.DataSource
  * Keeps readers from a folder in which a commit has made only some of its renames. A program that
  * read such a folder and saved the result over it would lose the files that had been moved aside.
  *
- * It finds the commits to a path, to the folders above it, and those that replace a folder directly
- * in it. For a glob, the path is what comes before the first wildcard.
+ * It finds the commits to a path or a glob's matches, and to any folder above or below those.
  */
 object UnfinishedSaves {
 
@@ -42,20 +42,26 @@ object UnfinishedSaves {
   /** The lock of one such commit, for a reader that must change nothing. */
   def lockAt(fs: FileSystem, path: Path): Option[Path] = {
     val files = new CommitFiles(fs)
-    locksAround(files, Seq(fs.makeQualified(path))).find(isHalfDone(files, _))
+    locksAround(files, Seq(fs.makeQualified(path)), looksBelow = true).find(isHalfDone(files, _))
   }
 
-  /** Waits for those that are under way, and undoes those that were killed. */
+  /**
+   * Waits for those that are under way, and undoes those that were killed.
+   *
+   * @param looksBelow false if the folders below are only moved or deleted, with their locks
+   */
   private[programs] def settle(
       fs: FileSystem,
       paths: Seq[Path],
       owner: String,
-      patience: FiniteDuration = CommitLock.Patience
+      patience: FiniteDuration = CommitLock.Patience,
+      looksBelow: Boolean = true
   ): Unit = HadoopWrites.unobserved {
     val files = new CommitFiles(fs)
     // If the file system is down, each look would wait as long as the caller's own call will.
     val answers = Try(files.exists(paths.head)).isSuccess
-    val locks = if (answers) locksAround(files, paths.map(fs.makeQualified)) else Iterator.empty
+    val locks =
+      if (answers) locksAround(files, paths.map(fs.makeQualified), looksBelow) else Iterator.empty
     for (lock <- locks if isHalfDone(files, lock)) {
       try new CommitLock(files, lock, owner, patience).awaitFree()
       catch {
@@ -79,13 +85,40 @@ object UnfinishedSaves {
   }
 
   /** Outermost first, and lazily, since an undo may bring back a folder with a lock in it. */
-  private def locksAround(files: CommitFiles, paths: Seq[Path]): Iterator[Path] =
+  private def locksAround(files: CommitFiles, paths: Seq[Path], looksBelow: Boolean) = {
+    val visited = mutable.Set.empty[(AnyRef, List[String])]
+
+    /** @param glob what the names on the next levels must match */
+    def locksFrom(folder: Path, glob: List[String]): Iterator[Path] = {
+      def entries = Try(files.list(folder)).getOrElse(Nil)
+      val found = entries
+      val locks = found.map(_.name).filter(_.startsWith(CommitLock.Name)).map(below(folder, _))
+      def subfolders = (if (locks.isEmpty) found else entries)
+        .filterNot(entry => entry.isFile || entry.name.startsWith(CommitFiles.HiddenPrefix))
+        .filter(entry => glob.headOption.fold(!isHidden(entry.name))(matches(_, entry.name)))
+        .map(entry => below(folder, entry.name))
+        // Symbolic links may lead in a circle.
+        .filter(it => Try(visited.add(files.identityOf(it) -> glob.drop(1))).getOrElse(false))
+      locks.iterator ++ (if (looksBelow) subfolders else Nil).iterator
+        .flatMap(locksFrom(_, glob.drop(1)))
+    }
+
     paths.iterator.flatMap { path =>
-      val lineage = Iterator.iterate(path)(_.getParent).takeWhile(_ != null).toSeq.reverse
-      val fixed = lineage.takeWhile(!_.getName.exists("*?[{".contains(_))).last
-      CommitLock.above(fixed, CommitLock.inside(fixed)).iterator ++
-        Try(CommitLock.in(files, fixed)).getOrElse(Nil)
+      val lineage = Iterator.iterate(path)(_.getParent).takeWhile(_ != null).toList.reverse
+      val (fixed, glob) = lineage.span(!_.getName.exists("*?[{".contains(_)))
+      // One alternative in braces may have several levels, so from there on any name may match.
+      val levels = glob.map(_.getName).takeWhile(name => Try(new GlobPattern(name)).isSuccess)
+      CommitLock.above(fixed.last, CommitLock.inside(fixed.last)).iterator ++
+        locksFrom(fixed.last, levels)
     }.distinct
+  }
+
+  private def matches(glob: String, name: String) =
+    glob == name || new GlobPattern(glob).matches(name)
+
+  /** Spark does not look in these. */
+  private def isHidden(name: String) =
+    name.startsWith(".") || name.startsWith("_") && !name.contains("=")
 
   /** A reader needs no right to look at the folders above its own, and some cannot be listed. */
   private def isHalfDone(files: CommitFiles, path: Path): Boolean = Try {

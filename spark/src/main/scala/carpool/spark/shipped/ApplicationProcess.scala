@@ -15,7 +15,7 @@ import carpool.node.{ExitStatus, Jvm}
 import carpool.pool.{ApplicationSpec, Job, UserError}
 import carpool.shuffle.worker.Folders
 import carpool.spark.Failures
-import carpool.spark.programs.{ProcessTreeGuard, SubstituteFolder}
+import carpool.spark.programs.{ProcessTreeGuard, SubstituteFolder, TryLease}
 import org.apache.spark.network.util.JavaUtils
 
 /**
@@ -39,6 +39,7 @@ final class ApplicationProcess(job: Job, desk: Desk) {
   private val cancellations = TrieMap.empty[Long, Promise[Unit]]
 
   private val guard = new ProcessTreeGuard
+  if (!desk.isForReference) guard.killIfWeStallFor(TryLease.Length)
 
   private val process =
     try {

@@ -6,7 +6,7 @@ import carpool.shuffle.health.StageFailure
 import carpool.shuffle.health.StageFailure.Blame
 import carpool.shuffle.worker.MissingPieceException
 import carpool.spark.Failures
-import carpool.spark.programs.{LocalProperties, SettingsTurns}
+import carpool.spark.programs.{LocalProperties, SettingsTurns, SyncOnClose}
 import carpool.spark.scratch.DamagedFileException
 import carpool.spark.task.{BlockSource, OutOfHeap, RowsWithMemo, TaskNotes}
 import org.apache.spark.{Partition, SparkContext, TaskContext, TaskKilledException}
@@ -53,6 +53,7 @@ private final class ShippedRDD(
   override def compute(split: Partition, task: TaskContext): Iterator[InternalRow] = {
     val input = split.asInstanceOf[ShippedInput]
     CheckedRowQueues.install()
+    SyncOnClose.inTasks
     val unpack = cargo.unpacker(input.sources)
     val (thread, before) = (Thread.currentThread, Thread.currentThread.getContextClassLoader)
     task.addTaskCompletionListener[Unit](_ => thread.setContextClassLoader(before))

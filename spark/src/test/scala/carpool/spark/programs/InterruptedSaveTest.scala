@@ -39,6 +39,22 @@ class InterruptedSaveTest {
         wasKilled
       }
 
+  @Test def soDoesAReaderOfAFolderOrAGlobFarAbove(@TempDir dir: LocalPath): Unit =
+    for (save <- Seq(Overwrite, Dynamic); read <- Seq("", "*/a/o?t", "{lake/a,b}/out")) {
+      val reader = new SavedFolder(dir, Map.empty)
+      val steps = Iterator.from(1).takeWhile { at =>
+        Folders.empty(dir)
+        val folder = new SavedFolder(dir.resolve("out/lake/a"), Marked)
+        Files.createSymbolicLink(dir.resolve("out/lake/circle"), dir.resolve("out"))
+        val wasKilled = isKilled(at)(new folder.Job().write(save, "first", _))
+        val expected = save.after(Old, "first").filter(_ == folder.visible).getOrElse(Old)
+        reader.prepareToRead(read)
+        assertEquals(expected, folder.visible, s"$save, reading '$read', step $at")
+        wasKilled
+      }
+      assertTrue(steps.size > 10)
+    }
+
   @Test def anOldFileThatCannotBeDeletedStopsNoLaterSave(@TempDir dir: LocalPath): Unit = {
     val folder = new SavedFolder(dir, Old)
     folder.undeletable = Some("part-old")

@@ -1,6 +1,6 @@
 package carpool.spark.programs
 
-import java.nio.file.Path
+import java.nio.file.{Files, Path}
 import java.time.Duration
 
 import scala.collection.mutable
@@ -54,6 +54,17 @@ class LocalSavesTest {
     assertRefused("one machine's disk")(save("/home/ann/history", isInOutput = false))
     save("/home/ann/bands", isInOutput = true)
     assertEquals(1, notes.size)
+  }
+
+  @Test def soIsASinksCommitThere(@TempDir dir: Path): Unit = {
+    val saves = new LocalSaves(Files.createDirectory(dir.resolve("temp")), dir, _.startsWith(s"$dir/shared"), notes += _)
+    def commit(table: String) =
+      saves.checkCommitFile(dir.resolve(s"$table/_delta_log/0.json"), ".p")
+
+    commit("shared")
+    commit("temp")
+    assertRefused("one machine's disk")(commit("local"))
+    assertEquals(0, dir.resolve("shared/_delta_log").toFile.list.length)
   }
 
   @Test def filesAndFoldersAreSyncedBeforeAWriteIsConfirmed(@TempDir dir: Path): Unit = {

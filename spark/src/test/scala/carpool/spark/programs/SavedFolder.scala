@@ -42,6 +42,9 @@ private final class SavedFolder(
   /** A folder with a file of this name cannot be deleted. */
   var undeletable: Option[String] = None
 
+  /** On a remote file system, another user owns the folder of this name. */
+  var anotherUsers: Option[String] = None
+
   /** `step` runs before each use of a path, and before and after each use of the journal. */
   final class Job {
     private var state = ProgramState.NONE
@@ -108,7 +111,9 @@ private final class SavedFolder(
       override def getFileLinkStatus(path: Path): FileStatus = getFileStatus(path)
       override def getFileStatus(path: Path): FileStatus = {
         val plain = super.getFileStatus(path) // It would run `ls` for the permissions.
-        new FileStatus(plain.getLen, plain.isDirectory, 1, 1, plain.getModificationTime, path)
+        new FileStatus(plain.getLen, plain.isDirectory, 1, 1, plain.getModificationTime, path) {
+          override def getOwner: String = if (anotherUsers.contains(path.getName)) "eve" else "ann"
+        }
       }
     }
     fs.initialize(fs.getUri, Settings)

@@ -8,6 +8,7 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hdfs.MiniDFSCluster;
+import org.apache.hadoop.metrics2.lib.MutableCounterLong;
 
 /** A real name node and data node, in this JVM. */
 public final class Hdfs implements AutoCloseable {
@@ -26,6 +27,25 @@ public final class Hdfs implements AutoCloseable {
 
   public FileSystem files() throws IOException {
     return cluster.getFileSystem();
+  }
+
+  /** How many times the data node has synced a block to its disk. */
+  public long syncs() {
+    return Unchecked.call(
+        () -> {
+          var metrics = cluster.getDataNodes().get(0).getMetrics();
+          var counter = metrics.getClass().getDeclaredField("fsyncCount");
+          counter.setAccessible(true);
+          return ((MutableCounterLong) counter.get(metrics)).value();
+        });
+  }
+
+  public long blocksIn(String folder) throws IOException {
+    long blocks = 0;
+    for (var all = files().listFiles(new Path(folder), true); all.hasNext(); ) {
+      blocks += all.next().getBlockLocations().length;
+    }
+    return blocks;
   }
 
   public void put(java.nio.file.Path local, String path) throws IOException {

@@ -34,6 +34,9 @@ final class MapOutputTracker implements TaskScheduler.Listener<MapReport> {
   private final ChecksumSum acceptedSum = new ChecksumSum();
   private StageFailure failure;
 
+  /** Null while a lost output must come out the same. */
+  private IntConsumer onChanged;
+
   MapOutputTracker(
       Pod pod,
       Work<MapReport> work,
@@ -49,6 +52,15 @@ final class MapOutputTracker implements TaskScheduler.Listener<MapReport> {
     for (int input = 0; input < work.inputs(); input++) {
       replicas.add(new Replicas());
     }
+  }
+
+  /** From now on a lost output may come out differently. The listener is told of its input. */
+  void allowChanges(IntConsumer listener) {
+    onChanged = listener;
+  }
+
+  void forbidChanges() {
+    onChanged = null;
   }
 
   Replicas of(int input) {
@@ -133,10 +145,14 @@ final class MapOutputTracker implements TaskScheduler.Listener<MapReport> {
   public void onSettled(int input) {
     if (!of(input).accept()) {
       if (beingReplaced.containsKey(input)) {
-        // The job starts afresh, and must not count on the same nodes to keep its rows.
+        // Whatever runs next must not count on the same nodes to keep its rows.
         beingReplaced.get(input).nodes.stream()
             .filter(pod::isReachable)
             .forEach(node -> pod.bench(node, "it lost rows that can't be made again"));
+      }
+      if (beingReplaced.containsKey(input) && change(input)) {
+        beingReplaced.remove(input).replaced.complete(null);
+        return;
       }
       String message = "the output of %s was lost, and mapping it again gave other rows";
       onFailure(new StageFailure(Blame.IRREPRODUCIBLE, message.formatted(work.describe(input))));
@@ -146,6 +162,17 @@ final class MapOutputTracker implements TaskScheduler.Listener<MapReport> {
       acceptedSum.addOutput(of(input).accepted().key);
       onAccepted.accept(input);
     }
+  }
+
+  private boolean change(int input) {
+    Digest lost = of(input).accepted().key;
+    if (onChanged == null || !of(input).acceptAnother()) {
+      return false;
+    }
+    acceptedSum.removeOutput(lost);
+    acceptedSum.addOutput(of(input).accepted().key);
+    onChanged.accept(input);
+    return true;
   }
 
   @Override

@@ -75,6 +75,17 @@ final class Replicas {
     return !nodes().isEmpty();
   }
 
+  /** Gives up the accepted output for one that was reported since. False if there is none. */
+  boolean acceptAnother() {
+    Version newest = versions.get(versions.size() - 1);
+    if (newest == accepted || newest.report == null) {
+      return false;
+    }
+    accepted = null;
+    acceptedChecksum = newest.checksum;
+    return accept();
+  }
+
   boolean differ() {
     return versions.size() > 1;
   }

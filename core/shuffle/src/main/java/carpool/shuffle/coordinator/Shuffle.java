@@ -13,6 +13,7 @@ import carpool.shuffle.protocol.Messages;
 import carpool.shuffle.protocol.PartitionHandle;
 import carpool.shuffle.protocol.PieceSizes;
 import carpool.shuffle.protocol.ReadPartition;
+import carpool.shuffle.tasks.Reruns;
 import carpool.shuffle.tasks.Work;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
@@ -130,7 +131,10 @@ public final class Shuffle {
   private final SortedMap<Integer, List<Integer>> mappersByInput = new TreeMap<>();
   private final List<Integer> accepted = new ArrayList<>();
   private final long[] partitionBytes;
-  private final List<ChecksumSum> partitionChecksums;
+  private List<ChecksumSum> partitionChecksums;
+
+  /** By input. They are kept only where an accepted output may change, which is in an action. */
+  private final Map<Integer, PieceSizes> changeableSizes = new TreeMap<>();
 
   /** Whether an earlier attempt got as far as making the accepted checksums durable. */
   private boolean wasMapped;
@@ -160,6 +164,17 @@ public final class Shuffle {
     this.deliveries = new Deliveries(pod, plan.id(), pod.newId(), outputs, metrics);
     this.partitionBytes = new long[plan.partitions()];
     this.partitionChecksums = Stream.generate(ChecksumSum::new).limit(plan.partitions()).toList();
+    if (outputsMayChange()) {
+      outputs.allowChanges(this::onChanged);
+    }
+  }
+
+  /**
+   * Tasks with side effects are not all repeated because one gave another result. Nobody uses
+   * their results before {@link #freezeOutputs}, and no later attempt is bound by this one's results.
+   */
+  public boolean outputsMayChange() {
+    return work.reruns() == Reruns.IF_LOST;
   }
 
   /**
@@ -241,12 +256,10 @@ public final class Shuffle {
 
   private void onAccepted(int input) {
     accepted.add(input);
-    AcceptedOutput output = outputs.of(input).accepted();
-    PieceSizes pieceBytes = output.report().orElseThrow().pieceBytes();
-    for (int partition = 0; partition < partitionBytes.length; partition++) {
-      long bytes = pieceBytes.get(partition);
-      partitionBytes[partition] += bytes;
-      partitionChecksums.get(partition).addPiece(output.key, partition, bytes);
+    PieceSizes pieceBytes = sizesOf(input);
+    addToPartitions(input, pieceBytes);
+    if (outputsMayChange()) {
+      changeableSizes.put(input, pieceBytes);
     }
     if (pushes != null) {
       pushes.add(input);
@@ -265,7 +278,34 @@ public final class Shuffle {
       accepted.forEach(pushes::add);
     }
     if (accepted.size() == inputs.size()) {
-      orFail(CompletableFuture.allOf(makeDurable(), pushes.finish()).thenAccept(ready::complete));
+      CompletableFuture<Void> durable =
+          outputsMayChange() ? CompletableFuture.completedFuture(null) : makeDurable();
+      orFail(CompletableFuture.allOf(durable, pushes.finish()).thenAccept(ready::complete));
+    }
+  }
+
+  /** From now on a lost output must come out the same. */
+  public void freezeOutputs() {
+    outputs.forbidChanges();
+  }
+
+  private void onChanged(int input) {
+    changeableSizes.put(input, sizesOf(input));
+    Arrays.fill(partitionBytes, 0);
+    partitionChecksums = Stream.generate(ChecksumSum::new).limit(plan.partitions()).toList();
+    changeableSizes.forEach(this::addToPartitions);
+  }
+
+  private PieceSizes sizesOf(int input) {
+    return outputs.of(input).accepted().report().orElseThrow().pieceBytes();
+  }
+
+  private void addToPartitions(int input, PieceSizes pieceBytes) {
+    Digest key = outputs.of(input).accepted().key;
+    for (int partition = 0; partition < partitionBytes.length; partition++) {
+      long bytes = pieceBytes.get(partition);
+      partitionBytes[partition] += bytes;
+      partitionChecksums.get(partition).addPiece(key, partition, bytes);
     }
   }
 

@@ -8,7 +8,10 @@ package carpool.shuffle.tasks;
 public enum Reruns {
   /** Its tasks have no side effects that matter, so a late one gets a speculative copy. */
   FREELY,
-  /** Only if the task or its result is lost with its node, as in Spark without speculation. */
+  /**
+   * Only if the task or its result is lost with its node, as in Spark without speculation. Until
+   * the results are read, the new result may differ from the lost one.
+   */
   IF_LOST,
   /** The stage fails instead, because the lost task may have written its rows. */
   NEVER

@@ -1,0 +1,11 @@
+# Open: other tools can see half of a killed save
+
+**How it shows.** A save that adds to several partitions is killed in its commit. Until Carpool next reads or saves there, another tool finds the new files in only some of them.
+
+**Cause.** Such a commit takes a rename for each partition, and the tool does not know Carpool's lock. Stock Spark's commit has the same window, and never undoes it.
+
+**Attempts.** Carpool's own readers [now find the lock from anywhere above it](bug-read-of-a-folder-above-sees-half-of-a-killed-save.md). For others no fix keeps the folder as it is: a file system changes one name at a time, and
+the machine can stop between any two changes. Building a whole new folder and swapping it in needs hard links and an atomic exchange, which HDFS lacks, and would lose what another tool wrote meanwhile.
+With two plain renames the folder is missing in between, which a reader also takes for an answer. Only a table format with a log, such as Delta Lake or the pool's own tables, closes the window.
+
+**Script.** `known-bugs/other-tools-see-half-of-a-killed-save`.
