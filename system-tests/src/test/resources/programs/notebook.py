@@ -4,8 +4,20 @@ import os
 import socket
 import subprocess
 import sys
+import uuid
 
 from pyspark.sql import SparkSession, functions as F
+from pyspark.sql.connect.proto import ReattachExecuteRequest
+
+
+def answer_after_a_restart(client):
+    """Asks after the first statement of a session that the server does not know. Spark's answer would have it sent again."""
+    request = ReattachExecuteRequest(session_id=str(uuid.uuid4()), operation_id=str(uuid.uuid4()))
+    try:
+        return str(next(client._stub.ReattachExecute(request, metadata=client._builder.metadata())))
+    except Exception as refusal:
+        return str(refusal)
+
 
 with socket.create_server(("127.0.0.1", 0)) as free:
     port = str(free.getsockname()[1])
@@ -16,6 +28,7 @@ with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as connect:
         spark = SparkSession.builder.remote(address).getOrCreate()
         odd = F.udf(lambda row: row % 2 == 1, "boolean")
         print(len(spark.table("parcels").where(odd("id")).toPandas()), "odd rows")
+        assert "may or may not have run" in answer_after_a_restart(spark.client)
         spark.stop()
         try:
             SparkSession.builder.remote(address.split(";")[0]).create().range(1).count()

@@ -57,7 +57,12 @@ class LocalSavesTest {
   }
 
   @Test def soIsASinksCommitThere(@TempDir dir: Path): Unit = {
-    val saves = new LocalSaves(Files.createDirectory(dir.resolve("temp")), dir, _.startsWith(s"$dir/shared"), notes += _)
+    val saves = new LocalSaves(
+      Files.createDirectory(dir.resolve("temp")),
+      dir,
+      _.startsWith(s"$dir/shared"),
+      notes += _
+    )
     def commit(table: String) =
       saves.checkCommitFile(dir.resolve(s"$table/_delta_log/0.json"), ".p")
 

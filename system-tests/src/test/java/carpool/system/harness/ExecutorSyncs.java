@@ -23,7 +23,13 @@ public final class ExecutorSyncs {
     }
     String event = "+jdk.FileForce#";
     for (String pid : pids) {
-      jcmd(pid, "JFR.start", "name=syncs", "settings=none", event + "enabled=true", event + "threshold=0ms");
+      jcmd(
+          pid,
+          "JFR.start",
+          "name=syncs",
+          "settings=none",
+          event + "enabled=true",
+          event + "threshold=0ms");
     }
   }
 

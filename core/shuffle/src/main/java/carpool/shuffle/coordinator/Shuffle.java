@@ -170,8 +170,8 @@ public final class Shuffle {
   }
 
   /**
-   * Tasks with side effects are not all repeated because one gave another result. Nobody uses
-   * their results before {@link #freezeOutputs}, and no later attempt is bound by this one's results.
+   * Tasks with side effects are not all repeated because one gave another result. Nobody uses their
+   * results before {@link #freezeOutputs}, and no later attempt is bound by this one's results.
    */
   public boolean outputsMayChange() {
     return work.reruns() == Reruns.IF_LOST;

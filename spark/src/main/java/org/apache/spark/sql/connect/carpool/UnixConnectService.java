@@ -10,12 +10,17 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.apache.commons.lang3.reflect.MethodUtils;
 import org.apache.spark.SparkContext;
+import org.apache.spark.connect.proto.ExecutePlanResponse;
+import org.apache.spark.connect.proto.ReattachExecuteRequest;
 import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.connect.config.Connect;
+import org.apache.spark.sql.connect.service.SessionKey;
 import org.apache.spark.sql.connect.service.SparkConnectInterceptorRegistry;
 import org.apache.spark.sql.connect.service.SparkConnectService;
 import org.apache.spark.sql.connect.service.SparkConnectService$;
+import org.sparkproject.connect.grpc.Status;
 import org.sparkproject.connect.grpc.netty.NettyServerBuilder;
+import org.sparkproject.connect.grpc.stub.StreamObserver;
 
 /**
  * Starts Spark's Connect service on a Unix socket. Spark's own start offers only TCP. This is Java
@@ -44,9 +49,35 @@ public final class UnixConnectService {
             .bossEventLoopGroup(loops)
             .workerEventLoopGroup(loops)
             .maxInboundMessageSize(maxMessageBytes.intValue())
-            .addService(new SparkConnectService(false));
+            .addService(new WithoutRepeats());
     SparkConnectInterceptorRegistry.chainInterceptors(server);
     service.server_$eq(server.build().start());
     service.started_$eq(true);
+  }
+
+  /**
+   * A client that is told that its session is unknown sends its statement again. Spark refuses that
+   * if the statement names the server that the client knew, but a session's first one names none.
+   */
+  private static final class WithoutRepeats extends SparkConnectService {
+    WithoutRepeats() {
+      super(false);
+    }
+
+    @Override
+    public void reattachExecute(
+        ReattachExecuteRequest request, StreamObserver<ExecutePlanResponse> responses) {
+      var key = new SessionKey(request.getUserContext().getUserId(), request.getSessionId());
+      var sessions = SparkConnectService$.MODULE$.sessionManager();
+      if (request.hasClientObservedServerSideSessionId()
+          || sessions.getIsolatedSessionIfPresent(key).isDefined()) {
+        super.reattachExecute(request, responses);
+      } else {
+        String message =
+            "the server was started again, and this statement may or may not have run. Make a new"
+                + " session, and look at what it writes before you repeat it.";
+        responses.onError(Status.FAILED_PRECONDITION.withDescription(message).asRuntimeException());
+      }
+    }
   }
 }
