@@ -77,14 +77,17 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 
 ## Bugs
 
-One page for each bug. [The README](../README.md#known-issues) also lists some open ones that have no page or script yet.
+One page for each bug. [The README](../README.md#known-issues) says how to avoid the open ones.
 
 ### Open
 
 - [A program that coalesces a shuffle after an action has read it fetches its rows more than once](bug-coalesce-after-an-action-fetches-shares-again.md)
 - [A table that an earlier release loaded knows little of its files](bug-earlier-tables-know-little-of-their-files.md)
 - [A file in Hadoop's LZ4 or Snappy format that is cut between two blocks loads as a shorter file](bug-hadoop-file-cut-between-blocks-looks-whole.md)
+- [an INSERT outside the pool commits apart from the rest of its statement](bug-insert-outside-the-pool-commits-by-itself.md)
 - [A CSV file of one column with NULLs cannot be loaded whole](bug-one-column-csv-with-nulls-cannot-be-loaded.md)
+- [other tools can see half of a killed save](bug-other-tools-see-half-of-a-killed-save.md)
+- [a task on a paused node can write after it wakes](bug-paused-task-writes-after-it-wakes.md)
 - [A recent backup of every keeper's folder passes for the present catalog](bug-recent-backup-of-the-catalog-passes-for-the-present.md)
 - [A record that was shuffled, cached or collected cannot read a broadcast that it holds](bug-record-cannot-read-its-broadcast.md)
 - [Small shuffles send more than 1.5 times their computed load](bug-small-shuffles-exceed-their-load.md)
@@ -129,6 +132,7 @@ One page for each bug. [The README](../README.md#known-issues) also lists some o
 - [A CSV file that was not UTF-8 lost its letters](bug-csv-that-is-not-utf8-loses-its-letters.md)
 - [A load changed values that did not fit their type](bug-csv-values-are-changed-silently.md)
 - [A CTE with a nondeterministic Python UDF did not equal itself](bug-cte-with-python-udf-is-drawn-twice.md)
+- [A Delta table on a disk that the machines did not share was scattered over them](bug-delta-table-on-a-local-disk-is-scattered.md)
 - [A stranger whom Spark dialled could have it deserialise any object](bug-dialled-spark-connections-are-not-guarded.md)
 - [Draining the driver's node killed the programs that had started meanwhile](bug-drain-kills-a-program-that-started-meanwhile.md)
 - [A drain put both copies of a file on one host](bug-drain-puts-both-copies-on-one-host.md)
@@ -155,6 +159,7 @@ One page for each bug. [The README](../README.md#known-issues) also lists some o
 - [`input_file_name()` named the wrong file when the query also had a Python UDF](bug-input-file-name-is-another-file-after-a-udf.md)
 - [`DataFrame.inputFiles()` was empty for a frame that reads files](bug-input-files-of-a-frame-is-empty.md)
 - [An INSERT made a renamed or dropped table again](bug-insert-makes-a-renamed-table-again.md)
+- [The INSERTs of one statement committed separately](bug-inserts-of-one-statement-commit-separately.md)
 - [A notebook's interrupted query went on running](bug-interrupted-notebook-query-holds-its-cores.md)
 - [Jobs that ran out of memory killed executors until a sound job beside them failed](bug-job-out-of-memory-fails-its-neighbours.md)
 - [At r=2 the two sides of a join went to different partners, so one side was sent again](bug-join-sides-go-to-different-partners.md)
@@ -171,6 +176,7 @@ One page for each bug. [The README](../README.md#known-issues) also lists some o
 - [A load from a pipe replaced the table with no rows](bug-load-from-a-pipe-empties-the-table.md)
 - [A lone keeper whose log had lost its end served without the latest writes](bug-lone-keeper-loses-the-end-of-its-log.md)
 - [A sum of 300 columns failed with a bare StackOverflowError, although Spark runs it](bug-long-expression-overflows-the-stack.md)
+- [One lost result repeated all the tasks of an action](bug-lost-result-repeats-all-tasks-of-an-action.md)
 - [One job with many partitions ran every daemon out of memory](bug-many-partitions-wreck-every-daemon.md)
 - [A flipped bit in a map's spill gave wrong rows](bug-map-spill-is-not-verified.md)
 - [A misspelt mode turned off every check](bug-misspelt-mode-fills-bad-records-with-nulls.md)
@@ -183,6 +189,7 @@ One page for each bug. [The README](../README.md#known-issues) also lists some o
 - [A night file's numbers were changed](bug-night-file-changes-the-numbers-in-parameters.md)
 - [A night's name matched the id of another night](bug-night-name-matches-another-nights-id.md)
 - [A night read later rows through a job that was run again](bug-night-reads-rows-appended-after-its-submission.md)
+- [A notebook could repeat its first statement on a server that had started again](bug-notebook-repeats-its-first-statement.md)
 - [While a notebook server ran, the stage files of failed jobs were never deleted](bug-notebook-server-stops-stage-sweep.md)
 - [Notebooks shared their modules](bug-notebook-sessions-share-their-modules.md)
 - [observe() counted no rows in a dynamic overwrite](bug-observe-counts-no-rows-in-a-dynamic-overwrite.md)
@@ -197,6 +204,7 @@ One page for each bug. [The README](../README.md#known-issues) also lists some o
 - [Parquet files in different units were read as if all had the first one's](bug-parquet-files-are-mixed-in-different-units.md)
 - [An overwrite of a partition put other rows in the job's output](bug-partition-overwrite-puts-other-rows-in-the-output.md)
 - [A try that woke from a pause deleted its successor's files](bug-paused-try-wakes-and-deletes-its-successors-files.md)
+- [A planted link made a save delete other files](bug-planted-link-makes-a-save-delete-other-files.md)
 - [A pool that began with two nodes died with one of them](bug-pool-begun-with-two-nodes-dies-with-one.md)
 - [A program's printed output was cut at 16 MB](bug-printed-output-is-cut-at-16-mb.md)
 - [A flipped bit in a Python broadcast gave a wrong answer](bug-python-broadcast-file-is-not-verified.md)
@@ -205,6 +213,7 @@ One page for each bug. [The README](../README.md#known-issues) also lists some o
 - [SQL that sampled, read the clock by a literal or drew its own random numbers was reported as repeatable](bug-random-sql-is-reported-as-repeatable.md)
 - [An RDD key that held `None` or a Java enum went to several partitions](bug-rdd-key-with-none-or-enum-is-split.md)
 - [`lookup` on an RDD whose keys were enums found nothing](bug-rdd-lookup-of-an-enum-key-finds-nothing.md)
+- [A read of a folder far above a killed save saw half of it](bug-read-of-a-folder-above-sees-half-of-a-killed-save.md)
 - [A recorded plan lost rows of folders that two shards had](bug-recorded-plan-loses-rows-of-sharded-folders.md)
 - [A disk from another pool replaced this pool's catalog](bug-recycled-disk-replaces-the-pools-catalog.md)
 - [`carpool reference` deleted the files that a job had saved](bug-reference-deletes-what-the-job-saved.md)
@@ -229,6 +238,7 @@ One page for each bug. [The README](../README.md#known-issues) also lists some o
 - [Saved files were confirmed before they were on disk](bug-saved-files-are-not-synced.md)
 - [A save mixed up columns whose names differ in case](bug-saves-mix-up-columns-whose-names-differ-in-case.md)
 - [A save to a relative path vanished with the program](bug-saves-to-a-relative-path-vanish-with-the-program.md)
+- [Files on HDFS, and Delta Lake's data files, were confirmed before they were on disk](bug-saves-to-hdfs-and-delta-lake-are-not-synced.md)
 - [A flipped bit in a streaming script's lines gave wrong output](bug-script-output-spool-is-not-verified.md)
 - [A second `carpool connect` waited for ever](bug-second-notebook-server-never-starts.md)
 - [Two shards loaded one file twice through a link](bug-shards-load-one-file-twice-through-a-link.md)
