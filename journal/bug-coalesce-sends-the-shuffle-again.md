@@ -12,6 +12,8 @@ A cartesian product cannot send each row once unless one node does all the work.
 
 **Test.** `SharesTest.coalescedPartitionsAreSentOnceAlthoughAnotherJobReadsThemOneByOne` and `aCartesianProductCopiesOnlyItsSmallerSideAndCountsThatInItsLoad`; `DestinationsTest`; `LongTaskTest.aTaskWithManyRowsIsCopiedOnlyOnceItIsTooSlowForThem`.
 
+**Holes in the first fix.** Another job with exactly the same stage had its shares cut for the coalescing one, so it mapped everything again when it was rerun alone (`SharesTest.aJobThatRanBesideACoalescingOneReusesItsMapsWhenItIsRunAlone`). And what retries and speculative copies of a product's tasks fetched was added to the computed load; now only an input's first task counts (`whatARepeatedTaskOfAProductFetchesIsNoPartOfTheComputedLoad`). [A coalesced task that also reads a table](bug-coalesce-of-a-table-and-a-shuffle-fetches-rows-again.md) still fetches its partitions again.
+
 **Failed attempts.** None.
 
-**Cost.** Few owners code less well than many: the load above rose from 5.6 to 7.7 MB. A job that coalesces no longer shares a scan. Another job that has exactly the same stage runs its reducers on the same few nodes, and if it is rerun alone it may map again, because its shares are then cut otherwise. A cache of up to 2,048 partitions has no merged shares. A stuck reducer of a small stage is noticed later if its rows are many, and one that is sound but slower than 0.5 MB/s still gets a copy.
+**Cost.** Few owners code less well than many: the load above rose from 5.6 to 7.7 MB. An SQL job that coalesces a shuffle, or takes its cartesian product, shares no stage with other jobs. Two programs that run at once still share an identical stage, and if one of them coalesces it, the other may map it again when it is rerun alone. A cache of up to 2,048 partitions has no merged shares. A stuck reducer of a small stage is noticed later if its rows are many, and one that is sound but slower than 0.5 MB/s still gets a copy.

@@ -8,4 +8,6 @@
 
 **Test.** `FrameProtocolTest.sendersWaitForReceiversWhoseDisksAreFarSlowerThanTheLink`. The test of a lone slow receiver is unchanged.
 
-**Cost.** An ack is one byte longer, so all nodes must run the same build. Two slow disks in a small pod now set its pace. A lone straggler still pulls what it has dropped.
+**A hole in the first fix.** Receivers whose disks had all but stopped kept a sender at about 100 kB/s for as long as it had frames for them, and its frames for sound nodes waited too: 100 MB took 14 minutes. A receiver that is 30 s behind no longer asks anyone to wait (`receiversWhoseDisksHaveAllButStoppedDoNotHoldUpTheSender`).
+
+**Cost.** An ack is one byte longer, so all nodes must run the same build. Two slow disks in a small pod now set its pace. A lone straggler, or a disk slower than about 0.3 MB/s, still pulls what it has dropped.

@@ -110,7 +110,7 @@ final class Endpoint {
     if (header.acker() == self) {
       owedAnAck.put(peer.session, peer);
       boolean isBusy = crowded || inbox.isBusy(nowNanos);
-      peer.log.record(header.turn(), length, isBusy, inbox.isFillingUp(), nowNanos);
+      peer.log.record(header.turn(), length, isBusy, inbox.isFillingUp(nowNanos), nowNanos);
       sendDueAcks(peer, nowNanos);
     }
   }

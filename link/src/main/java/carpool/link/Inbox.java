@@ -17,6 +17,7 @@ final class Inbox {
 
   private static final Logger LOG = LoggerFactory.getLogger(Inbox.class);
   private static final long HOPELESS_LAG_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long STUCK_LAG_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final int ENTRY_OVERHEAD_BYTES = 64;
 
   private record Entry(byte[] payload, long arrivalNanos) {
@@ -51,9 +52,12 @@ final class Inbox {
     }
   }
 
-  /** Whether frames will soon be dropped, unless the senders stop. */
-  synchronized boolean isFillingUp() {
-    return bytes > FILLING_BYTES;
+  /**
+   * Whether frames will soon be dropped, unless the senders stop. A node whose disk has all but
+   * stopped does not say so, because their frames for sound nodes would wait behind its own.
+   */
+  synchronized boolean isFillingUp(long nowNanos) {
+    return bytes > FILLING_BYTES && nowNanos - entries.element().arrivalNanos < STUCK_LAG_NANOS;
   }
 
   /**

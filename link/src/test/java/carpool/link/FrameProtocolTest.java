@@ -117,6 +117,18 @@ class FrameProtocolTest {
     assertThat(tookSeconds).isLessThan(7_500 * 9000 / 3e6);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1,1", "1,20000", "2,1", "2,20000"})
+  void receiversWhoseDisksHaveAllButStoppedDoNotHoldUpTheSender(int stuck, double bytesPerSecond) {
+    SimulatedPod pod = new SimulatedPod(secret, 1000, 9000);
+    pod.nodes.subList(1, 1 + stuck).forEach(node -> node.handledBytesPerSecond = bytesPerSecond);
+    pod.send(0, stuck == 1 ? List.of(1) : List.of(1, 2, 3), 10_000);
+    pod.send(0, List.of(4), 1_000);
+
+    assertThat(pod.run()).isLessThan(40);
+    assertThat(pod.nodes.subList(3, 5)).allMatch(node -> node.missed() == 0);
+  }
+
   @Test
   void aFarSlowerReceiverMissesFramesInsteadOfSettingThePace() {
     SimulatedPod pod = new SimulatedPod(secret, 1000, 9000);

@@ -21,6 +21,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SharesTest {
   private static final String MANY_PARTITIONS = "SET spark.sql.shuffle.partitions = 200;\n";
 
+  private static final String KILOBYTE_ROWS =
+      """
+      (SELECT /*+ REPARTITION(6) */ id, transform(sequence(1, 120), i -> xxhash64(seal, i)) AS noise
+      FROM parcels WHERE id < %d)""";
+
   private final TestPool pool = new TestPool("shares");
   private Path mirrored;
 
@@ -96,6 +101,24 @@ class SharesTest {
     assertSentOnce(night);
   }
 
+  @Test
+  void aJobThatRanBesideACoalescingOneReusesItsMapsWhenItIsRunAlone() {
+    String sql =
+        """
+        SELECT %s id, %s AS checked
+        FROM (SELECT *, row_number() OVER (PARTITION BY parcel ORDER BY id) AS n FROM parcels WHERE id < 300000)""";
+    Path failing =
+        pool.job(
+            "failing", MANY_PARTITIONS + sql.formatted("", "raise_error('bad ' || n) IS NULL"));
+    Path fewer = pool.job("fewer", MANY_PARTITIONS + sql.formatted("/*+ COALESCE(3) */", "n"));
+    pool.carpool("run", "--coding", 2, failing, fewer).failsSaying("bad");
+
+    pool.carpool("run", "--coding", 2, failing).failsSaying("bad");
+
+    assertThat(pool.report().figure("maps_run")).isZero();
+    assertThat(pool.report().figure("maps_reused")).isPositive();
+  }
+
   /**
    * It and the tests after it run last, because a mirrored table makes the pod deal all its
    * partitions to pairs.
@@ -133,20 +156,28 @@ class SharesTest {
 
   @Test
   void aCartesianProductCopiesOnlyItsSmallerSideAndCountsThatInItsLoad() {
-    // Each row takes about a kilobyte.
-    String side =
-        """
-        (SELECT /*+ REPARTITION(6) */ id, transform(sequence(1, 120), i -> xxhash64(seal, i)) AS noise
-        FROM parcels WHERE id < %d)""";
     String sql =
         "SELECT /*+ SHUFFLE_REPLICATE_NL(b) */ count(*) AS n FROM %s a JOIN %s b ON a.noise <> b.noise"
-            .formatted(side.formatted(1200), side.formatted(400));
+            .formatted(KILOBYTE_ROWS.formatted(1200), KILOBYTE_ROWS.formatted(400));
 
     Report report = pool.run(1, pool.job("product", sql));
 
     pool.oracle().assertAnswers(pool.get("product"), "SELECT (1200 * 400 - 400)::BIGINT AS n");
     assertThat(report.ratio("shuffle_bytes", "computed_shuffle_bytes")).isLessThan(1.5);
     assertThat(report.figure("computed_shuffle_bytes")).isLessThan((1200 + 6 * 400) * 1100);
+  }
+
+  @Test
+  void whatARepeatedTaskOfAProductFetchesIsNoPartOfTheComputedLoad() {
+    String sql =
+        """
+        SELECT /*+ SHUFFLE_REPLICATE_NL(b) */ count(raise_error('bad ' || a.id || b.id)) AS n
+        FROM %s a JOIN %s b ON a.noise <> b.noise"""
+            .formatted(KILOBYTE_ROWS.formatted(1100), KILOBYTE_ROWS.formatted(12));
+
+    pool.carpool("run", "--coding", 1, pool.job("repeated", sql)).failsSaying("bad");
+
+    assertThat(pool.report().figure("computed_shuffle_bytes")).isLessThan((1100 + 6 * 12) * 1100);
   }
 
   private void loadMirrored() {

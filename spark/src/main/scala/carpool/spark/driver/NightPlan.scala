@@ -29,7 +29,9 @@ private final class NightPlan(
     }
 
   private val lastStageOf = jobs.map { case (name, plan) =>
-    name -> shared.fold(plan.cut(s"${plan.decisions.salt} $name", _ => None))(_.stagesOf(plan))
+    name -> shared
+      .filterNot(_ => plan.regroupsPartitions)
+      .fold(plan.cut(s"${plan.decisions.salt} $name", _ => None))(_.stagesOf(plan))
   }.toMap
 
   private val order = new NightOrder(jobs.map { case (name, plan) =>

@@ -2,6 +2,7 @@ package carpool.spark.driver
 
 import java.util.concurrent.CompletableFuture
 
+import scala.collection.mutable
 import scala.concurrent.Future
 import scala.jdk.CollectionConverters._
 import scala.jdk.FutureConverters._
@@ -44,6 +45,7 @@ private final class SparkWork[W, R](
   private var cpuNanos = 0L
   private var inputsTimed = 0
   private var inputsLaunched = 0
+  private val supplied = mutable.BitSet.empty
   private var inputsEnded = 0
   private var sampledBlocks = BlockSizeSample.NONE
 
@@ -137,9 +139,10 @@ private final class SparkWork[W, R](
     if (stage.readsPartitions) task.inputs.asScala.flatMap(stage.partitionsOf(_)) else Nil
 
   private def supply(tasks: Seq[Task[R]]): CompletableFuture[Void] = {
+    // Only an input's first task is due its rows. What a retry or a copy fetches is waste.
     for {
       task <- tasks
-      input <- task.inputs.asScala if stage.needsSecondReceivers(input)
+      input <- task.inputs.asScala if stage.needsSecondReceivers(input) && supplied.add(input)
       (from, partition) <- stage.partitionsOf(input)
     } from.addReceiver(task.node, partition)
     val deliveries =

@@ -17,6 +17,7 @@ import org.apache.spark.sql.catalyst.trees.TreePattern.{CURRENT_LIKE, EXPRESSION
 import org.apache.spark.sql.catalyst.util.DateTimeUtils
 import org.apache.spark.sql.execution._
 import org.apache.spark.sql.execution.exchange.ShuffleExchangeExec
+import org.apache.spark.sql.execution.joins.CartesianProductExec
 import org.apache.spark.sql.internal.SQLConf
 
 /**
@@ -39,6 +40,14 @@ final class JobPlan private (
 
   /** Whether [[stages]] can't be run as they are, and say nothing of what the recursion reads. */
   val isRecursive: Boolean = Recursion.isIn(physical)
+
+  /**
+   * Whether a task reads shuffled partitions of different numbers. They are sent to the few nodes that
+   * read them, in shares that are cut to match, so no other job can use the same map outputs.
+   */
+  val regroupsPartitions: Boolean = physical
+    .collectWithSubqueries { case step @ (_: CoalesceExec | _: CartesianProductExec) => step }
+    .exists(_.exists(_.isInstanceOf[ShuffleExchangeExec]))
 
   /**
    * Blocks. The last stage, once its recursions have been run: see [[Recursion]].

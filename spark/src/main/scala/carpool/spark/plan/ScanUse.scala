@@ -4,7 +4,7 @@ import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.physical.HashPartitioning
 import org.apache.spark.sql.execution._
 import org.apache.spark.sql.execution.aggregate.HashAggregateExec
-import org.apache.spark.sql.execution.exchange.{ENSURE_REQUIREMENTS, Exchange, ShuffleExchangeExec}
+import org.apache.spark.sql.execution.exchange.{ENSURE_REQUIREMENTS, ShuffleExchangeExec}
 import org.apache.spark.sql.execution.window.{Partial, WindowGroupLimitExec}
 
 /**
@@ -36,16 +36,7 @@ private object ScanUse extends PredicateHelper {
   def in(plan: SparkPlan): Seq[ScanUse] = {
     val exchanges = plan.collect { case exchange: ShuffleExchangeExec => exchange }
     val regrouped = exchanges.flatMap(partialAggregateUnder).flatMap(top => onlyRegroups(top.child))
-    val coalesced = plan.collect { case CoalesceExec(_, child) => nearestExchanges(child) }.flatten
-    // Coalesced partitions are sent to the few nodes that read them, where no other job should run.
-    exchanges
-      .filterNot(exchange => coalesced.exists(_ eq exchange))
-      .flatMap(exchange => of(exchange, regrouped.exists(_ eq exchange)))
-  }
-
-  private def nearestExchanges(plan: SparkPlan): Seq[Exchange] = plan match {
-    case exchange: Exchange => Seq(exchange)
-    case _ => plan.children.flatMap(nearestExchanges)
+    exchanges.flatMap(exchange => of(exchange, regrouped.exists(_ eq exchange)))
   }
 
   private def of(exchange: ShuffleExchangeExec, isRegrouped: Boolean): Option[ScanUse] = {

@@ -17,6 +17,7 @@ final class SharedScans(jobs: Seq[JobPlan]) {
   private val shortcuts = new java.util.IdentityHashMap[ShuffleExchangeExec, (ScanUse, Ride)]
 
   jobs
+    .filterNot(_.regroupsPartitions)
     .flatMap(job => ScanUse.in(job.physical).map(job.decisions.salt -> _))
     .groupMap { case (salt, use) =>
       val table = (use.scan.snapshot.table.name, use.scan.snapshot.segmentIds)
