@@ -8,6 +8,8 @@
 
 **What was tried or rejected.** Moving the driver as soon as the drain begins would end notebooks' running queries. Holding programs back until the node has left would stop them for as long as its data takes to move.
 
-**Test.** `DrainedDriverTest` drains the driver's node, the last of its rack, between the starts of two programs. `SupervisorTest.aDrainingNodeKeepsItsDriverButStartsNoOther`.
+**A hole in the first fix.** A `drain` that was waiting for a program did not notice `drain --cancel`. If a second program then started and the node was drained again, the first command took the node out as soon as its own program had ended, and so killed the second. A waiting drain now ends when it is called off. After any other change to the pool's nodes it looks afresh for the jobs that it must wait for, and so may wait longer.
+
+**Test.** `CancelledDrainTest`. `DrainedDriverTest` drains the driver's node, the last of its rack, between the starts of two programs. `SupervisorTest.aDrainingNodeKeepsItsDriverButStartsNoOther`.
 
 **Cost.** During such a drain the pod's new programs wait for its running ones, and then for a new driver. A pod whose other nodes are all down gets no new driver until the drain is called off. Each program's start reads the list of nodes from ZooKeeper.

@@ -119,7 +119,7 @@ final class UpCommand extends PoolCommand {
             .filter(id -> local.isHere(spec.node(id)))
             .forEach(id -> allowColdStart(spec, id, progress));
       }
-      try (var permission = acceptCatalog ? local.acceptCatalog() : null) {
+      try (var permission = acceptCatalog ? local.acceptCatalog(progress::print) : null) {
         Startup startup =
             isNew
                 ? Startup.ofNewNodes(local, spec.nodes(), progress)

@@ -8,6 +8,7 @@ import carpool.pool.Holding;
 import carpool.pool.JobRecord;
 import carpool.pool.NodeSpec;
 import carpool.pool.Pool;
+import carpool.pool.PoolSpec;
 import carpool.pool.UserError;
 import java.util.HashSet;
 import java.util.List;
@@ -51,9 +52,7 @@ final class Drain {
   /** A pass falls short where a node refuses, or a repair or a commit crosses it. */
   private void vacate() throws InterruptedException {
     for (int pass = 0; pass < MOST_PASSES; pass++) {
-      if (pool.spec().takesWork(node.id())) {
-        throw new UserError("the drain of " + node.name() + " was called off.");
-      }
+      requireDraining(pool.spec());
       if (resettlement.vacate(node) && resettlement.heldBy(node.id()).isEmpty()) {
         return;
       }
@@ -76,12 +75,26 @@ final class Drain {
    * to commit. Those that start later know better, and no program starts on a draining node.
    */
   private void awaitWriters() throws InterruptedException {
+    int changes = requireDraining(pool.lineup().fresh()).changes().count();
     Set<String> writers = writers();
     while (!writers.isEmpty() && pool.membership().live().contains(node.id())) {
       progress.update("waiting for jobs and loads that began earlier: " + writers.size() + " left");
       Thread.sleep(POLL_MILLIS);
       writers.retainAll(writers());
+      int changesNow = requireDraining(pool.lineup().fresh()).changes().count();
+      if (changesNow != changes) {
+        // The drain may have been called off and begun again, and the node given work in between.
+        writers = writers();
+        changes = changesNow;
+      }
     }
+  }
+
+  private PoolSpec requireDraining(PoolSpec spec) {
+    if (spec.takesWork(node.id())) {
+      throw new UserError("the drain of " + node.name() + " was called off.");
+    }
+    return spec;
   }
 
   /** In a pod of few hosts, other pods' jobs keep outputs here too. */

@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -173,18 +174,26 @@ public final class LocalPool {
     }
   }
 
-  /** Until the result is closed, this host's nodes join whatever catalog ZooKeeper has. */
-  public Closeable acceptCatalog() throws IOException {
+  /**
+   * Until the result is closed, this host's nodes join whatever catalog ZooKeeper has.
+   *
+   * @param warn is told of each node that is left out because its folder cannot be written
+   */
+  public Closeable acceptCatalog(Consumer<String> warn) throws IOException {
+    PoolSpec spec = spec();
+    List<NodeSpec> nodes = nodesHere(spec);
+    nodes.forEach(node -> new NodeFolder(node).requireOwn(spec));
     List<Path> permissions = new ArrayList<>();
-    for (NodeSpec node : nodesHere(spec())) {
-      NodeFolder folder = new NodeFolder(node);
-      folder.requireOwn(spec());
-      if (Files.isDirectory(Path.of(node.dir()))) {
-        permissions.add(folder.acceptCatalogFile());
+    for (NodeSpec node : nodes) {
+      try {
+        if (Files.isDirectory(Path.of(node.dir()))) {
+          permissions.add(Files.write(new NodeFolder(node).acceptCatalogFile(), new byte[0]));
+        }
+      } catch (IOException e) {
+        warn.accept(
+            "--accept-catalog leaves out %s, whose folder cannot be written (%s)."
+                .formatted(node.name(), e.getMessage()));
       }
-    }
-    for (Path permission : permissions) {
-      Files.write(permission, new byte[0]);
     }
     CatalogIdentity.forget(dir);
     return () -> {

@@ -11,6 +11,7 @@ import carpool.pool.UserError;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -132,11 +133,28 @@ class LocalPoolTest {
     PoolSpec spec = pool("pool").create(spec(dir.resolve("disks")));
     pretendToRun(spec, 0, "pool");
     Path permission = new NodeFolder(spec.node(0)).acceptCatalogFile();
-    pool("pool").acceptCatalog();
+    pool("pool").acceptCatalog(warning -> {});
     assertThat(permission).exists();
 
     pool("pool").lock().close();
 
+    assertThat(permission).doesNotExist();
+  }
+
+  @Test
+  void aFolderThatCannotBeWrittenDoesNotKeepTheOthersFromAcceptingACatalog() throws IOException {
+    PoolSpec spec = pool("pool").create(spec(dir.resolve("disks")));
+    pretendToRun(spec, 0, "pool");
+    pretendToRun(spec, 1, "pool");
+    Files.createDirectory(new NodeFolder(spec.node(0)).acceptCatalogFile());
+    Path permission = new NodeFolder(spec.node(1)).acceptCatalogFile();
+    List<String> warnings = new ArrayList<>();
+
+    var permissions = pool("pool").acceptCatalog(warnings::add);
+
+    assertThat(permission).exists();
+    assertThat(warnings).singleElement().asString().contains("leaves out " + spec.node(0).name());
+    permissions.close();
     assertThat(permission).doesNotExist();
   }
 
