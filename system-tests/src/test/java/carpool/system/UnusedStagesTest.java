@@ -78,6 +78,15 @@ class UnusedStagesTest {
     assertThat(run.succeeds().out()).isEqualTo("mapped again: ['uuid']\ncounted once: True\n");
   }
 
+  @Test
+  void aTryThatSkipsAStepWhichIsWrittenDrawsOtherNumbersForTheNext() {
+    Path script = Path.of("src/test/resources/programs/skipping.py").toAbsolutePath();
+
+    Outcome run = pool.carpool("run", "--restartable", script, "--", pool.folder().root());
+
+    assertThat(run.succeeds().out()).isEqualTo("drawn twice: []\n");
+  }
+
   /** Its reducer fails until the job's file {@code .ready} exists. */
   private Outcome stream(String name, String mapper) {
     Path ready = pool.folder().root().resolve(name + ".ready");

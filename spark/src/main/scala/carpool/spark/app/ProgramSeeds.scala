@@ -19,6 +19,7 @@ import org.apache.spark.sql.catalyst.trees.{CurrentOrigin, Origin}
  */
 private object ProgramSeeds {
   private val Replayed = Seq("rand", "random", "randn", "uniform", "shuffle")
+  private val SeedOrVariable = """(?i)repeatable|[$][{]""".r
 
   /** The analyser copies a sample where it inlines a query. The copies have one origin. */
   private val sampleSeeds = CacheBuilder.newBuilder.weakKeys.build[Origin, java.lang.Long]()
@@ -42,10 +43,17 @@ private object ProgramSeeds {
 
   /** For `TABLESAMPLE` in a query's text. Without its origin, a sample is not seeded again. */
   def seedSamples(plan: LogicalPlan): LogicalPlan = plan.resolveOperators {
-    case sample: Sample if SeedsAndClock.lacksASeed(sample) =>
+    case sample: Sample if SeedsAndClock.lacksASeed(sample) && !mayHideASeed(sample) =>
       val seed = sampleSeeds.get(sample.origin, () => Long.box(draw()))
       CurrentOrigin.withOrigin(Origin())(sample.copy(seed = seed))
   }
+
+  /**
+   * An origin has the text as it was written, but its places are those after Spark has filled in
+   * variables and parameters. So they may miss the clause that gives the seed.
+   */
+  private def mayHideASeed(sample: Sample): Boolean =
+    sample.origin.sqlText.exists(SeedOrVariable.findFirstIn(_).nonEmpty)
 
   private def draw(): Long = DefaultSeeds.ofDataFrames.nextLong()
 }

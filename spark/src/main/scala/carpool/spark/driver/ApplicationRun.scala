@@ -5,12 +5,13 @@ import java.util.UUID
 
 import scala.concurrent.Promise
 import scala.jdk.CollectionConverters._
+import scala.jdk.OptionConverters._
 import scala.util.Using
 
 import carpool.link.Digest
 import carpool.node.Uploader
 import carpool.pool._
-import carpool.pool.jobs.WriteLog
+import carpool.pool.jobs.ProgramState
 import carpool.shuffle.health.StageFailure
 import carpool.shuffle.health.StageFailure.Blame
 import carpool.spark.Failures
@@ -39,7 +40,9 @@ private final class ApplicationRun(
   private val tryId = UUID.randomUUID.toString.replace("-", "")
   private val mandate = cluster.attempt.mandate(name, tryId)
   private val ended = Promise[Unit]()
-  @volatile private var earlierWrites = WriteLog.EMPTY
+
+  /** As this try found it. Until it has begun, nothing may ask for [[desk]] or [[launch]]. */
+  @volatile private var found = ProgramState.NONE
 
   /** With its files where they are when its process starts. From then on a drain waits for it. */
   private lazy val job =
@@ -61,9 +64,8 @@ private final class ApplicationRun(
   private def functionSalt =
     if (ApplicationSpec.isServer(record.job)) tryId else record.program.functionSalt
 
-  /** A try after a write may skip the steps that are done, and must not draw their numbers again. */
-  private def seed = Option.when(earlierWrites.isEmpty && !ApplicationSpec.isServer(record.job)) {
-    Digest.hasher().putString(s"${decided.salt} $name $functionSalt").finish().low
+  private def seed = found.seedSalt.toScala.map { salt =>
+    Digest.hasher().putString(s"${decided.salt} $name $salt").finish().low
   }
 
   /** What it is waiting for, until it has a process. */
@@ -88,8 +90,8 @@ private final class ApplicationRun(
 
   override def progress: String = obstacle.getOrElse(host.progress)
 
-  override def notes: Seq[String] = desk.notes ++ Option.unless(earlierWrites.isEmpty) {
-    s"it was started again, as it is restartable, after it had written:\n${earlierWrites.describe}"
+  override def notes: Seq[String] = desk.notes ++ Option.unless(found.writes.isEmpty) {
+    s"it was started again, as it is restartable, after it had written:\n${found.writes.describe}"
   }
 
   /** It is called once the journal has the outcome. Until then the driver must stay. */
@@ -113,10 +115,10 @@ private final class ApplicationRun(
       ) {
         requireWanted() // It may have been cancelled while it waited.
         obstacle = None
-        Using.resource(desk.transcript) { transcript =>
-          runProcess()
-          printed = transcript.standardOutput.map(store)
-        }
+        Using.Manager { closeLater =>
+          runProcess(closeLater)
+          printed = desk.transcript.standardOutput.map(store)
+        }.get
       }
     } catch {
       case fault @ (_: NodeFault | _: IOException) if !output.isCompleted =>
@@ -129,9 +131,10 @@ private final class ApplicationRun(
     written.withFiles((written.files.asScala ++ printed).asJava)
   }
 
-  private def runProcess(): Unit = {
-    earlierWrites = tries.begin(record.job, tryId).writes
+  private def runProcess(closeLater: Using.Manager): Unit = {
+    found = tries.begin(record.job, tryId)
     try {
+      closeLater.acquire(desk.transcript)
       val process = new ApplicationProcess(job, desk)
       output.failed.foreach(_ => cluster.background(process.kill()))
       process.await()
