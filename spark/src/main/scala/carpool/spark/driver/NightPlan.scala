@@ -21,7 +21,7 @@ private final class NightPlan(
     earlierOutputs: Map[String, Output]
 ) {
   private val shared =
-    try Option.when(mayShare)(new SharedScans(jobs.map(_._2)))
+    try Option.when(mayShare)(new SharedScans(jobs.map(_._2).filter(_.mayShareStages)))
     catch {
       case NonFatal(e) =>
         LoggerFactory.getLogger(getClass).error("Sharing failed, so every job runs by itself", e)
@@ -30,7 +30,7 @@ private final class NightPlan(
 
   private val lastStageOf = jobs.map { case (name, plan) =>
     name -> shared
-      .filterNot(_ => plan.regroupsPartitions)
+      .filter(_ => plan.mayShareStages && !plan.regroupsPartitions)
       .fold(plan.cut(s"${plan.decisions.salt} $name", _ => None))(_.stagesOf(plan))
   }.toMap
 

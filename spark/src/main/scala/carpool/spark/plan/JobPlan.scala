@@ -8,7 +8,7 @@ import scala.util.Random
 
 import carpool.pool.{Decisions, Job, Table, UserError}
 import carpool.spark.output.ParquetPart
-import carpool.spark.stream.StreamPlan
+import carpool.spark.stream.{PipeExec, StreamPlan}
 import carpool.spark.task.PartFormat
 import org.apache.spark.sql.{classic, AnalysisException, SparkSession}
 import org.apache.spark.sql.catalyst.expressions.Alias
@@ -37,6 +37,13 @@ final class JobPlan private (
 
   /** The number of partitions of its shuffles: the job's own choice, or else the pool's. */
   def partitions: Int = JobPlan.partitions(physical.session, decisions)
+
+  /**
+   * False if a script or a function may give other rows tomorrow. Another job must then not take the
+   * map outputs that a failed run of this one has left.
+   */
+  def mayShareStages: Boolean =
+    !physical.exists(_.isInstanceOf[PipeExec]) && !HiddenRandomness.isIn(physical)
 
   /** Whether [[stages]] can't be run as they are, and say nothing of what the recursion reads. */
   val isRecursive: Boolean = Recursion.isIn(physical)
