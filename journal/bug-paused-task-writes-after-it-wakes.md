@@ -5,7 +5,7 @@
 **Cause.** A paused process cannot stop itself, and runs for a moment before it learns that it was replaced.
 
 **What was fixed.** The program's own processes now have a watchdog in another session (`ProcessTreeGuard`). It kills them if their driver does not run for 20 s, and a successor waits longer than that.
-`ProgramWritesTest.aTryThatWakesFromAPauseLeavesItsSuccessorsFilesAlone` demands that they have ended before the node wakes. The cost is that a pause of 20 s ends a program even if ZooKeeper was paused too.
+`ProgramWritesTest.aTryThatWakesFromAPauseLeavesItsSuccessorsFilesAlone` pauses two programs. One must have ended before the node wakes. The other has lost its watchdog, so it wakes, and its lease must hold it back. The cost is that a pause of 20 s ends a program even if ZooKeeper was paused too.
 
 **What is left.** A task is run again within seconds of its node's silence, so a watchdog would have to kill executors on every brief stall, or every failover would have to wait for it.
 And no watchdog helps where a whole machine is paused, since it wakes together with the writer. A check before each write only moves the gap to between the check and the write. Only the store that is written to can refuse a stale writer,

@@ -203,19 +203,28 @@ class ProgramWritesTest {
     var run = heldAtTheGate("overtaken", "--restartable", command("overtaken", out.root()));
     TestNode paused = driver();
     List<Long> deposed = programsOn(paused);
+    // This one wakes, as it would if its watchdog had been paused with the whole machine.
+    killWatchdogOf(deposed.get(0));
+    var watchedRun = heldAtTheGate("watched", "--restartable", command("watched"));
+    List<Long> watched = new ArrayList<>(programsOn(paused));
+    watched.removeAll(deposed);
+    assertThat(watched).isNotEmpty();
 
     paused.pause();
     Outcome outcome;
     try {
+      open("watched");
       outcome = run.join();
+      watchedRun.join().succeeds();
       // Its open files and its native code could not be held back once it had woken.
-      awaitEndOf(deposed);
+      awaitEndOf(watched);
     } finally {
       open("overtaken");
       paused.resume();
     }
 
     assertThat(outcome.succeeds().err()).contains("begun, not confirmed: write files to");
+    awaitEndOf(deposed);
     for (String folder : List.of("frame", "rdd")) {
       assertThat(linesIn(out.resolve(folder))).hasSize(1000).containsOnly("second");
       assertThat(out.root().resolve(folder + "/_SUCCESS")).exists();
@@ -373,6 +382,15 @@ class ProgramWritesTest {
   private static List<Long> programsOn(TestNode node) {
     String command = "pgrep -g %d -f 'Application[M]ain'".formatted(node.pgid());
     return Outcome.ofShell(command).succeeds().out().lines().map(Long::valueOf).toList();
+  }
+
+  /** The program must be the only one that its driver runs. */
+  private static void killWatchdogOf(long program) {
+    long driver = ProcessHandle.of(program).flatMap(ProcessHandle::parent).orElseThrow().pid();
+    String command = "pgrep -P %d -f 'while beat='".formatted(driver);
+    List<Long> pids = Outcome.ofShell(command).succeeds().out().lines().map(Long::valueOf).toList();
+    pids.forEach(pid -> ProcessHandle.of(pid).ifPresent(ProcessHandle::destroyForcibly));
+    awaitEndOf(pids);
   }
 
   /** Zombies do not count: a container may have no process that reaps them. */

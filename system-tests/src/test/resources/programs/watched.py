@@ -1,0 +1,7 @@
+"""GATE: only waits there."""
+
+import sys
+
+import gate
+
+gate.wait(sys.argv[1])
