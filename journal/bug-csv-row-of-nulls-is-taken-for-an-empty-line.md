@@ -6,7 +6,7 @@ NULL there.
 **Cause.** Spark drops every line of white space, unless it reads with `multiLine`.
 
 **Fix.** A line of separators turns `multiLine` on. An empty line between the rows of a file of one column is refused, since it may or may not be a
-row. Empty lines at a file's end are still passed over.
+row. [A later fix](bug-one-column-csv-with-nulls-cannot-be-loaded.md) can keep such lines, and covers those at a file's end.
 
 **Test.** `ExactLoadTest.aRowOfNullsIsNotTakenForAnEmptyLine`.
 

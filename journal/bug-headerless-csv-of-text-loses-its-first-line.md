@@ -10,7 +10,11 @@ than a mark of a missing value, or a line made only of common names of columns (
 rejected, because Excel's list of names would then need two options. So a file whose first row is literally `name,city` still needs `--option header=false`:
 it has the same bytes as a file with that header.
 
-**Test.** `ExactLoadTest.aFirstLineIsAHeaderOnlyIfSomethingShowsIt`.
+That first fix still lost a first row with one odd value, such as `inf`, `NaT` or `#DIV/0!` above numbers, or `A17` beside a number and a date that fit their columns.
+Those now need the option. So does a line that begins each of several files under a `--schema` of strings, which was loaded as a row.
+In a lone file, such a header with uncommon names has the same bytes as a row, and is still taken for one.
+
+**Test.** `ExactLoadTest.aFirstLineIsAHeaderOnlyIfSomethingShowsIt`, `oneOddValueDoesNotMakeARowAHeader` and `aLineThatBeginsEveryFileIsNotTakenForARow`.
 
 **Cost.** A file of only text with other headings needs `--option header=true` when it makes a table, and so needs two options if it is not UTF-8 either.
 Appends need none, since their headings are the table's columns.

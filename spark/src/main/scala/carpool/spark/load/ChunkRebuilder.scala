@@ -11,7 +11,6 @@ import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.types.DataTypeUtils
 import org.apache.spark.sql.catalyst.util.CaseInsensitiveMap
 import org.apache.spark.sql.execution.datasources._
-import org.apache.spark.sql.execution.datasources.csv.CSVFileFormat
 import org.apache.spark.sql.execution.datasources.text.TextFileFormat
 import org.apache.spark.sql.types.{DataType, StructType}
 
@@ -99,7 +98,7 @@ final class ChunkRebuilder(
   private def source: Source = {
     val format = recorded.format match {
       case "parquet" => new AdaptingParquetFormat
-      case "csv" => new CSVFileFormat
+      case "csv" => new OneColumnCsvFormat
       case "json" => new MarkedJsonFormat
       case "text" => new TextFileFormat
       case other => throw new UserError(s"table $table has the unknown format '$other'")

@@ -21,6 +21,7 @@ private final class CsvDialect(files: NewFiles, chosen: Map[String, String]) {
 
   private val charset = TextFile.charsetOf(chosen).getOrElse(UTF_8)
   private val isStrict = SourceFormat.isStrict(chosen)
+  private val keepsEmptyLines = OneColumnCsvFormat.keepsEmptyLines(chosen)
 
   files.map { file =>
     textOf(file).requireUnpacked()
@@ -39,7 +40,7 @@ private final class CsvDialect(files: NewFiles, chosen: Map[String, String]) {
     // Spark drops a line of white space, unless it reads with multiLine.
     val isNeeded = TextFile.isWide(charset) && !chosen.contains("linesep") ||
       scans.exists(scan => scan.spanningLine.nonEmpty || scan.hasBlankRecord)
-    if (chosen.contains("multiline")) dialect(escape).multiLine else isNeeded
+    if (chosen.contains("multiline")) dialect(escape).multiLine else isNeeded || keepsEmptyLines
   }
   requireSoundQuotes()
 
@@ -55,10 +56,17 @@ private final class CsvDialect(files: NewFiles, chosen: Map[String, String]) {
     files.map(file => firstRecord(textOf(file), options).map(file -> _)).flatten
 
   /** For files of one column, in which an empty line may be a row with a null. Spark drops it. */
-  def requireNoEmptyLines(): Unit = if (isStrict) refuse(_.emptyLine) {
-    "it is empty, and in a file of one column that may be a row; write \"\" for a NULL, or give " +
-      "--option mode=DROPMALFORMED to leave such lines out"
-  }
+  def requireNoEmptyLines(hasHeader: Boolean): Unit =
+    if (isStrict && !chosen.contains(OneColumnCsvFormat.Key))
+      refuse(scan => scan.leadingEmptyLine.filterNot(_ => hasHeader).orElse(scan.emptyLine)) {
+        "it is empty, and in a file of one column that may be a row; give --option " +
+          s"${OneColumnCsvFormat.Key}=true to load each such line as a NULL, or =false to leave " +
+          "them out, as --option mode=DROPMALFORMED does too"
+      }
+
+  /** A reader that keeps empty lines would take the first for the header. */
+  def requireHeaderOnFirstLine(): Unit =
+    refuse(_.leadingEmptyLine)("it is empty, and comes before the header; delete it")
 
   /** Reads all of the files, since one quote anywhere can decide. */
   private def chooseEscape(): (String, Seq[CsvQuoting]) = {
@@ -101,13 +109,15 @@ private final class CsvDialect(files: NewFiles, chosen: Map[String, String]) {
       refuse(_.brokenLine)(s"malformed record, with a quote that is not escaped; $otherwise")
     if (isStrict && !isMultiLine)
       refuse(_.spanningLine)("a quoted value has a line break; leave out --option multiLine=false")
+    if (!isMultiLine && keepsEmptyLines)
+      throw new UserError("empty lines cannot be kept with --option multiLine=false")
     if (!isMultiLine && TextFile.isWide(charset) && !chosen.contains("linesep"))
       throw new UserError(s"a file in ${charset.name} cannot be read with --option multiLine=false")
   }
 
-  /** With `multiLine`, Spark ends records at line feeds, and at whatever ends a file's first line. */
+  /** With `multiLine`, Spark reliably ends records only at whatever ends a file's first line. */
   private def lineEnding: Option[(String, String)] = {
-    def isMisread(scan: CsvQuoting) = !scan.recordEnds.subsetOf(scan.firstBreak.toSet + "\n")
+    def isMisread(scan: CsvQuoting) = !scan.recordEnds.subsetOf(scan.firstBreak.toSet)
     val misread = scans.indexWhere(isMisread)
     Option.when(isMultiLine && misread >= 0 && !chosen.contains("linesep")) {
       val endings = scans.flatMap(_.recordEnds).toSet

@@ -18,7 +18,8 @@ import org.apache.spark.sql.catalyst.csv.CSVOptions
  * @param firstBreak the file's first line ending, which may be inside a value
  * @param recordEnds the line endings that are outside values
  * @param hasBlankRecord whether a line has nothing but separators and white space, as `\t\t` has
- * @param emptyLine the first line between two records that has nothing but white space
+ * @param leadingEmptyLine the first line before any record that has nothing but white space
+ * @param emptyLine the first line after a record that has nothing but white space
  */
 private final case class CsvQuoting(
     spanningLine: Option[Long],
@@ -30,6 +31,7 @@ private final case class CsvQuoting(
     firstBreak: Option[String],
     recordEnds: Set[String],
     hasBlankRecord: Boolean,
+    leadingEmptyLine: Option[Long],
     emptyLine: Option[Long]
 ) {
   def isReadable: Boolean = brokenLine.isEmpty && unclosedLine.isEmpty
@@ -55,9 +57,9 @@ private object CsvQuoting {
     private var line = 1L
     private var isBlank = true
     private var hasRecords = false
-    private var lastEmptyLine = Option.empty[Long]
 
-    private var spanningLine, brokenLine, unclosedLine, emptyLine = Option.empty[Long]
+    private var spanningLine, brokenLine, unclosedLine, leadingEmptyLine, emptyLine =
+      Option.empty[Long]
     private var hasLooseQuotes, hasEscapes, hasLoneBackslash, hasBlankRecord = false
     private var firstBreak = Option.empty[String]
     private var recordEnds = Set.empty[String]
@@ -79,6 +81,7 @@ private object CsvQuoting {
         firstBreak,
         recordEnds,
         hasBlankRecord,
+        leadingEmptyLine,
         emptyLine
       )
     }
@@ -92,11 +95,11 @@ private object CsvQuoting {
         value()
       }
       if (isBlank && !hasSeparator) {
-        if (hasRecords && lastEmptyLine.isEmpty) lastEmptyLine = Some(line)
+        if (hasRecords) emptyLine = emptyLine.orElse(Some(line))
+        else leadingEmptyLine = leadingEmptyLine.orElse(Some(line))
       } else {
         hasRecords = true
         hasBlankRecord ||= isBlank
-        emptyLine = lastEmptyLine
       }
     }
 

@@ -9,7 +9,7 @@ import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.catalyst.csv.{CSVInferSchema, CSVOptions}
 import org.apache.spark.sql.execution.datasources.FileFormat
-import org.apache.spark.sql.execution.datasources.csv.{CSVFileFormat, CSVUtils}
+import org.apache.spark.sql.execution.datasources.csv.CSVUtils
 import org.apache.spark.sql.types._
 
 import carpool.pool.UserError
@@ -20,7 +20,7 @@ import carpool.spark.load.Columns.{lower, named}
 private object CsvSource extends SourceFormat {
   val name = "csv"
 
-  def reader: FileFormat = new CSVFileFormat
+  def reader: FileFormat = new OneColumnCsvFormat
 
   val defaults: Map[String, String] = Map("inferschema" -> "true")
 
@@ -48,7 +48,10 @@ private object CsvSource extends SourceFormat {
       requireSameHeaders(firsts)
       wanted.schema.foreach(schema => requireSameOrder(first, schema, files.folderColumns))
     }
-    if (firsts.exists(_._2.size == 1)) dialect.requireNoEmptyLines()
+    if (OneColumnCsvFormat.keepsEmptyLines(chosen)) {
+      requireOneColumn(firsts, wanted)
+      if (settings.headerFlag) dialect.requireHeaderOnFirstLine()
+    } else if (firsts.exists(_._2.size == 1)) dialect.requireNoEmptyLines(settings.headerFlag)
 
     if (firsts.isEmpty) Reading(options, wanted.types.getOrElse(new StructType))
     else if (settings.singleVariantColumn.nonEmpty) Reading(options, files.inferColumns(options))
@@ -92,7 +95,7 @@ private object CsvSource extends SourceFormat {
   /**
    * Without `--schema`, the first line is the header. With it, it is if at least half of its fields
    * are the columns' names. It is a row if it has none of them, no heading of an earlier file, and
-   * not just common names of columns. A wrong guess would lose a row, or add one.
+   * not just common names of columns, and if the files do not all begin with it. A wrong guess would lose a row, or add one.
    */
   private def hasHeader(
       firsts: Seq[(Path, Seq[String])],
@@ -106,12 +109,17 @@ private object CsvSource extends SourceFormat {
     val isHeader = firsts.exists { case (_, fields) => 2 * names(fields) >= fields.size }
     def mayBeHeader(fields: Seq[String]) = names(fields) > 0 || ColumnNames.areCommon(fields) ||
       fields.exists(field => known.headings.containsKey(plain(field)))
-    for (first <- firsts if !isHeader && mayBeHeader(first._2)) throw headerOrRow(first)
+    // Above a column of another type, a heading is refused as malformed.
+    val beginAlike = firsts.size > 1 && firsts.forall(_._2 == firsts.head._2) &&
+      schema.forall(_.dataType == StringType)
+    for (first <- firsts if !isHeader && (beginAlike || mayBeHeader(first._2)))
+      throw headerOrRow(first)
     isHeader
   }
 
   /**
-   * Refuses a first line that nothing shows to be a header. Text above numbers or dates shows it.
+   * Refuses a first line that nothing shows to be a header. Text above numbers or dates shows it,
+   * unless other fields, apart from years, fit the numbers or dates below them.
    * So do common names of columns, unless Spark named the file, or the rows have such words too.
    */
   private def requireNames(
@@ -122,10 +130,12 @@ private object CsvSource extends SourceFormat {
     val ((file, fields), inference) = (first, new CSVInferSchema(settings))
     val aboveTypes = values.sparkTypes.map(_.dataType).zip(fields).collect {
       case (kind, field) if kind != StringType && !MissingValue.matches(field.trim) =>
-        inference.inferField(kind, field)
+        field -> (inference.inferField(kind, field) == StringType)
     }
     val isHeader =
-      if (aboveTypes.nonEmpty) aboveTypes.contains(StringType)
+      if (aboveTypes.nonEmpty)
+        aboveTypes.exists(_._2) &&
+        aboveTypes.forall { case (field, isText) => isText || Year.matches(field) }
       else
         ColumnNames.areCommon(fields) && !SparkFile.matches(file.getName) &&
         !values.resemble(fields)
@@ -136,8 +146,11 @@ private object CsvSource extends SourceFormat {
     }
   }
 
-  /** How programs write a number that is missing. */
-  private val MissingValue = """(?i)|#?n/?a|nan|null|nil|none|unknown|\\N|[-?.]+""".r
+  /** How programs write a number or a date that is missing, or that could not be computed. */
+  private val MissingValue =
+    """(?i)|[#<]?n/?a>?|na[nt]|null|nil|none|unknown|\\N|[-?.]+|[-+]?inf|#[\w/]+[!?]""".r
+
+  private val Year = """(19|20)\d\d""".r
 
   private val SeparatorLine = "(?i)sep=.".r
 
@@ -147,6 +160,13 @@ private object CsvSource extends SourceFormat {
     s"${shown(first._1)} begins with '${listed(first._2)}', which may be a header or a row; give " +
       "--option header=true or --option header=false"
   )
+
+  private def requireOneColumn(firsts: Seq[(Path, Seq[String])], wanted: Wanted): Unit =
+    if (firsts.exists(_._2.size > 1) || wanted.columns.exists(_.size > 1))
+      throw new UserError(
+        "an empty line can be a row only in files of one column; leave out --option " +
+          OneColumnCsvFormat.Key
+      )
 
   private def requireSameHeaders(firsts: Seq[(Path, Seq[String])]): Unit = {
     val (firstFile, first) = firsts.head
@@ -215,7 +235,7 @@ private object CsvSource extends SourceFormat {
       if (columns.exists(column => named(files.folderColumns, column.name).nonEmpty)) {
         // The survey leaves this column out, and Spark then does not count a record's fields.
         requireWellFormed()
-        FolderValues.requireRepeated(files, texts, hasNulls = true)
+        FolderValues.requireRepeated(files, texts, hasNulls = true, hasEmptyStrings = false)
       }
 
     /** Whether a row repeats a field of the first line, or could pass for a header as well. */

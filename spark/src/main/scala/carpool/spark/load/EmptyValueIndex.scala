@@ -33,6 +33,7 @@ private final class EmptyValueIndex(
     super.listFiles(ofFolders, ofRows).map { folder =>
       val values = folder.values.toSeq(partitionSchema).map {
         case text: UTF8String if text.toString == Placeholder => UTF8String.EMPTY_UTF8
+        case bytes: Array[Byte] if bytes.sameElements(Placeholder.getBytes) => Array.emptyByteArray
         case other => other
       }
       folder.copy(values = InternalRow.fromSeq(values))

@@ -68,8 +68,14 @@ private object FolderValues {
    * unless that is the value which they have.
    *
    * @param hasNulls whether a null is a value, and not just the absence of the column
+   * @param hasEmptyStrings false if the reader gives a null for an empty string
    */
-  def requireRepeated(files: NewFiles, reading: Reading, hasNulls: Boolean): Unit = {
+  def requireRepeated(
+      files: NewFiles,
+      reading: Reading,
+      hasNulls: Boolean,
+      hasEmptyStrings: Boolean = true
+  ): Unit = {
     val repeated = for {
       (own, index) <- reading.columns.zipWithIndex
       column <- Columns.named(files.folderColumns, own.name)
@@ -81,7 +87,9 @@ private object FolderValues {
           val value = if (row.isNullAt(index)) null else row.get(index, own.dataType)
           if (value != agreed(index) && (hasNulls || value != null)) {
             val inFile = Option(cast(Literal(value, own.dataType), StringType)).map(_.toString)
-            val inFolder = textOf(slice.toPath, column.name)
+            val inFolder = textOf(slice.toPath, column.name).filter(
+              _.nonEmpty || hasEmptyStrings || inFile.nonEmpty
+            )
             if (!isSame(inFile, inFolder, Seq(column.dataType, own.dataType)))
               throw overwritten(slice.toPath, own.name, inFile, inFolder)
             agreed(index) = InternalRow.copyValue(value)

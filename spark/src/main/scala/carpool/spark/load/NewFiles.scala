@@ -41,8 +41,9 @@ private final class NewFiles(
 
   /** The columns that Spark finds in these files. */
   def inferColumns(options: Map[String, String]): StructType =
+    // Given the base, Spark would look at the folders again, and refuse one named `key=`.
     listed.fileFormat
-      .inferSchema(spark, CaseInsensitiveMap(options), statuses)
+      .inferSchema(spark, CaseInsensitiveMap(options - "basepath"), statuses)
       .getOrElse(new StructType)
 
   /** Works on several files at once, and gives the results in the order of [[paths]]. */

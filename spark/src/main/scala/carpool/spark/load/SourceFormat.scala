@@ -54,6 +54,8 @@ private trait SourceFormat {
         throw new UserError(
           s"unknown --option mode=$value; use one of ${SourceFormat.Modes.mkString(", ")}"
         )
+      case OneColumnCsvFormat.Key if value.toBooleanOption.isEmpty =>
+        throw new UserError(s"unknown --option $key=$value; use true or false")
       case "locale" if !SourceFormat.isLocale(value) =>
         throw new UserError(s"unknown --option locale=$value; write it like de or de-CH")
       case _ =>

@@ -371,6 +371,10 @@ class ExactLoadTest {
       .onto("n INT, k STRING, at STRING")
       .gives("1||10:30")
     load.onto("n INT, k INT, at STRING").isRefused("EMPTY_STRING")
+    folder("k=/a.csv" -> "n\n1").schema("n INT, k BINARY").gives("1|")
+    folder("k=/a.json" -> """{"n": 1}""", "k=x/a.json" -> """{"n": 2}""").gives("1|", "2|x")
+    folder("k=/a.csv" -> "n,k\n1,\"\"\n").gives("1|")
+    folder("k=/a.csv" -> "n,k\n1,x\n").isRefused("'x'")
 
     // Jobs prune by the folder's recorded path.
     val source = new SourceFinder(loads.spark, load.origin).find(None)
@@ -447,6 +451,20 @@ class ExactLoadTest {
       .isRefused("--option header=true")
   }
 
+  @Test def oneOddValueDoesNotMakeARowAHeader(): Unit = {
+    val odd = Seq("inf", "<NA>", "#DIV/0!").map(value => s"ann,$value\nbob,2.5") ++
+      Seq("ann,NaT\nbob,2026-03-08", "1,2026-03-08,A17\n2,2026-03-09,18")
+    for (text <- odd) folder("a.csv" -> text).isRefused("--option header=false")
+    folder("a.csv" -> "id,2025,2026\n1,5,6").gives("1|5|6")
+  }
+
+  @Test def aLineThatBeginsEveryFileIsNotTakenForARow(): Unit = {
+    val mail = folder("a.csv" -> "from,to\nann,bob", "b.csv" -> "from,to\ncat,dan")
+      .schema("sender STRING, receiver STRING")
+    mail.isRefused("--option header=true")
+    mail.option("header=true").gives("ann|bob", "cat|dan")
+  }
+
   @Test def nanosecondsAreNotAppendedToPlainNumbers(): Unit = {
     def recordOf(load: Load) = {
       val source = new SourceFinder(loads.spark, load.origin).find(None)
@@ -487,6 +505,40 @@ class ExactLoadTest {
     val single = folder("a.csv" -> "a\n1\n\n2\n\n")
     single.isRefused("a.csv, line 3", "mode=DROPMALFORMED")
     single.option("mode=DROPMALFORMED").gives("1", "2")
+  }
+
+  @Test def emptyLinesMayBeTheNullsOfOneColumn(): Unit = {
+    val keep = "carpool.csv.empty-lines-are-nulls=true"
+    for (text <- Seq("grams\n5\n\n7\n", "grams\n5\n7\n\n", "\n5\n7\n")) {
+      val file = folder("a.csv" -> text).schema("grams INT")
+      file.isRefused(s"--option $keep")
+      file.option(keep.replace("true", "false")).gives("5", "7")
+    }
+    val random = new Random(1)
+    for (ending <- Seq("\n", "\r\n"); header <- Seq(Seq("grams"), Nil); size <- 1 to 6) {
+      val lines = Seq.fill(size)(if (random.nextBoolean()) "" else "5")
+      val file = folder("a.csv" -> (header ++ lines).map(_ + ending).mkString)
+      val load = file.option(keep).option(s"header=${header.nonEmpty}").schema("grams INT")
+      load.gives(lines.map(line => if (line.isEmpty) "null" else line): _*)
+    }
+    val days = folder("day=1/a.csv" -> "grams\n\n5\n\n", "day=2/a.csv" -> "grams\n\n7").option(keep)
+    days.gives("null|1", "5|1", "null|1", "null|2", "7|2")
+    assertEquals("grams INT,day INT", days.run().columns.toDDL)
+    folder("a.csv" -> "note\n\"a\n\nb\"\n\n \nNA\n")
+      .option(keep)
+      .option("nullValue=NA")
+      .gives("a\n\nb", "null", " ", "null")
+    folder("a.csv" -> "a\n1\n\nx\n").option(keep).onto("a INT").isRefused("line 4")
+    folder("a.csv" -> "\na\n1\n").option(keep).isRefused("a.csv, line 1")
+    folder("a.csv" -> "a,b\n\n1,2\n").option(keep).isRefused("one column")
+    days.option("multiLine=false").isRefused("multiLine=false")
+  }
+
+  @Test def rowsAreNotJoinedWhereLineEndingsChange(): Unit = {
+    val rows = "note\r\none\ntwo\r\n"
+    folder("a.csv" -> rows).gives("one", "two")
+    folder("a.csv" -> s"$rows\"three\nlines\"\r\n").isRefused("a.csv", "line endings")
+    folder("a.csv" -> "\"a\r\nb\"\none\ntwo\n").option("header=false").gives("a\r\nb", "one", "two")
   }
 
   @Test def aDecimalCommaNeedsItsLocale(): Unit = {
