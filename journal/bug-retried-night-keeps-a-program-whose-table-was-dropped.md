@@ -6,7 +6,7 @@
 
 **Fix.** A missing table is excused only if a program of that night has dropped or renamed it. Otherwise the program is refused.
 
-**A sibling.** The journal did not know of a table in which a program had wanted no chunk, as when tonight's partition had not arrived. The program was then kept after the partition had been loaded. Such a reading is now recorded too (`Request.ReadNothing`).
+**A sibling.** The journal did not know of a table in which a program had wanted no chunk, as when tonight's partition had not arrived. The program was then kept after the partition had been loaded. Such a reading is now recorded too (`Request.ReadNothing`). So is a table that it looked for and did not find, unless it went on to create it.
 
 **Test.** `ResubmissionTest.aProgramIsNotKeptOnceOthersHaveRemovedWhatItReadOrSaved` and `StockProgramsTest.aRetryOfANightKeepsOnlyTheProgramsWhoseInputsAreUnchanged`.
 

@@ -26,3 +26,4 @@ print(spark.catalog.tableExists("spent"))
 for _ in range(2):
     rows.write.mode("append").parquet(sys.argv[1])
     print(spark.read.parquet(sys.argv[1]).count())
+rows.write.mode("ignore").parquet(sys.argv[1])

@@ -337,26 +337,29 @@ public final class Journal {
   public List<Table> tablesAsDecided(JobRecord record, List<Table> loaded) {
     List<Table> now = tablesOf(record.job(), loaded);
     List<Table> decided = new ArrayList<>();
-    new TreeMap<>(record.decisions().tableSegments())
-        .forEach(
-            (name, ids) ->
-                decided.add(
-                    now.stream()
-                        .filter(table -> table.name().equals(name))
-                        .map(
-                            table ->
-                                table.withSegments(
-                                    table.segments().stream()
-                                        .filter(s -> ids.contains(s.id()))
-                                        .toList()))
-                        .filter(table -> table.segments().size() == ids.size())
-                        .findAny()
-                        .orElseThrow(
-                            () ->
-                                new UserError(
-                                    "table '"
-                                        + name
-                                        + "' was replaced after the job ran: run the job again"))));
+    Map<String, List<String>> read = new TreeMap<>(record.decisions().tableSegments());
+    if (record.job().isProgram()) {
+      read.values().removeIf(List::isEmpty); // It may have looked for a table that did not exist.
+    }
+    read.forEach(
+        (name, ids) ->
+            decided.add(
+                now.stream()
+                    .filter(table -> table.name().equals(name))
+                    .map(
+                        table ->
+                            table.withSegments(
+                                table.segments().stream()
+                                    .filter(s -> ids.contains(s.id()))
+                                    .toList()))
+                    .filter(table -> table.segments().size() == ids.size())
+                    .findAny()
+                    .orElseThrow(
+                        () ->
+                            new UserError(
+                                "table '"
+                                    + name
+                                    + "' was replaced after the job ran: run the job again"))));
     return decided;
   }
 

@@ -310,6 +310,13 @@ class ResubmissionTest extends OneKeeper {
   }
 
   @Test
+  void aProgramIsNotKeptIfTheReleaseThatRanItRecordedNoInputs() {
+    completeAfterReading(null);
+
+    assertThat(stateAfter(RestartOptions.NONE, monday)).isEqualTo(State.FAILED);
+  }
+
+  @Test
   void aNightAwaitsARetryOnlyIfAClientHasWaitedForIt() {
     submitDetached(monday);
     start(monday);

@@ -150,6 +150,7 @@ class StockProgramsTest {
     retry.write(
         "rates.py", start + "spark.sparkContext.textFile('%s').count()".formatted(corrected));
     retry.write("today.py", start + "spark.table('days').where('day = 2').count()");
+    retry.write("late.py", start + "print(spark.catalog.tableExists('late_days'))");
     Path night =
         retry.write(
             "night.toml",
@@ -157,6 +158,7 @@ class StockProgramsTest {
             jobs.ingest.file = "ingest.py"
             jobs.rates.file = "rates.py"
             jobs.today.file = "today.py"
+            jobs.late.file = "late.py"
             jobs.broken.sql = "SELECT * FROM never_loaded"
             """);
     pool.carpool("run", night).failsSaying("never_loaded");
@@ -164,6 +166,7 @@ class StockProgramsTest {
     retry.write("rates.txt", "2");
     retry.write("days/day=2/a.csv", "n\n2\n");
     pool.carpool("load", "--append", "days", retry.root().resolve("days")).succeeds();
+    pool.carpool("load", "late_days", retry.root().resolve("days")).succeeds();
     pool.carpool("run", night).failsSaying("rates.txt, which has changed");
 
     List<String> states =
@@ -173,7 +176,7 @@ class StockProgramsTest {
             .valueStream()
             .map(job -> job.required("name").asText() + " " + job.required("state").asText())
             .toList();
-    assertThat(states).contains("ingest complete", "rates failed", "today failed");
+    assertThat(states).contains("ingest complete", "rates failed", "today failed", "late failed");
   }
 
   @Test

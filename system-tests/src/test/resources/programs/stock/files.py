@@ -30,6 +30,27 @@ for rate, seconds in [(10, 1000), (20, 1000), (30, 2000), (4, 2000)]:
     print(read().first(), frame.agg(F.sum("rate")).first(), doubled.collect(), cached.collect())
     print(lines.collect(), rows.map(tuple).collect())
 
+
+def total():
+    return read().agg(F.sum("rate"))
+
+
+def planned(query):
+    query._jdf.queryExecution().executedPlan()
+    return query
+
+
+deliver(50, 3000)
+early, twin, shuffled = planned(total()), planned(total()), total().rdd
+lowest, one = read().orderBy("depot").limit(1), read().limit(1)
+print(lowest.collect(), one.collect())
+deliver(60, 3000)
+print(early.collect(), shuffled.collect(), lowest.collect(), one.collect())
+deliver(70, 3000)
+print(twin.collect())
+deliver(50, 3000)
+print(total().collect())
+
 scans = folder / "scans"
 for day, depot in enumerate(["bergen", "oslo", "tromso"]):
     (scans / f"day={day}").mkdir(parents=True)

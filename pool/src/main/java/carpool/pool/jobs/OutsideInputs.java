@@ -14,6 +14,9 @@ import java.util.TreeMap;
 public record OutsideInputs(Map<String, String> listings, String incomparable) {
   public static final OutsideInputs NONE = new OutsideInputs(Map.of(), null);
 
+  static final OutsideInputs UNKNOWN =
+      new OutsideInputs(Map.of(), "inputs that an earlier release did not record");
+
   public OutsideInputs {
     listings = Map.copyOf(listings);
   }

@@ -67,7 +67,7 @@ public record ProgramState(
   public record Origin(
       String parameters, long submittedAtMillis, boolean awaited, OutsideInputs inputs) {
     public Origin {
-      inputs = Objects.requireNonNullElse(inputs, OutsideInputs.NONE);
+      inputs = Objects.requireNonNullElse(inputs, OutsideInputs.UNKNOWN);
     }
   }
 

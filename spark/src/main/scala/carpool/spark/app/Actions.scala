@@ -9,6 +9,7 @@ import scala.util.Using
 
 import carpool.link.Digest
 import carpool.pool.StoredFile
+import carpool.spark.app.FileTables.Changes
 import carpool.spark.plan.{Binder, Stage, UserFunctions}
 import carpool.spark.programs.{LocalProperties, SideEffects}
 import carpool.spark.shipped.{Done, Records, Request}
@@ -59,7 +60,7 @@ private final class Actions(application: Application) extends Internals.Elsewher
   /** Writes a query's rows as Parquet files of the job's output. */
   def publish(last: Stage, name: String): Seq[StoredFile] =
     RunningAction.in(last.plan.session.sparkContext) { action =>
-      Using.resource(ship(last)) { stage =>
+      Using.resource(ship(last, changesUnder(last))) { stage =>
         val files = counted(host.cancellable(Request.Publish(stage.number, name), action))
         action.throwIfCancelled() // The write has yet to deliver them.
         files
@@ -79,8 +80,17 @@ private final class Actions(application: Application) extends Internals.Elsewher
   }
 
   /** Ships the stages that this one reads, and runs those whose rows its code must contain. */
-  def bind(stage: Stage): Stage.Bound = stage.bind(new Binder {
-    private val earlier = stage.inputs.map(input => input.id -> shipped(input)).toMap
+  def bind(stage: Stage): Stage.Bound = bind(stage, changesUnder(stage))
+
+  /** Runs a stage of one partition, and gives its blocks. */
+  def fetch(from: Stage): Array[Byte] = fetch(from, changesUnder(from))
+
+  /** A stage's id says what its files held when its query was planned, which may be long ago. */
+  private def changesUnder(stage: Stage): Changes =
+    application.fileTables.changesTo(stage.lineage.flatMap(_.scans).map(_.snapshot))
+
+  private def bind(stage: Stage, changes: Changes): Stage.Bound = stage.bind(new Binder {
+    private val earlier = stage.inputs.map(input => input.id -> shipped(input, changes)).toMap
     private val tables =
       stage.scans.flatMap(s => s.snapshot.chunks.map(_ -> s.snapshot)).toMap
 
@@ -94,35 +104,35 @@ private final class Actions(application: Application) extends Internals.Elsewher
     override def partition(from: Stage, partition: Int): BlockSource =
       Wanted.partition(earlier(from.id), partition)
 
-    override def fetch(from: Stage): Array[Byte] = Actions.this.fetch(from)
+    override def fetch(from: Stage): Array[Byte] = Actions.this.fetch(from, changes)
   })
 
-  /** Runs a stage of one partition, and gives its blocks. */
-  def fetch(from: Stage): Array[Byte] = RunningAction.in(from.plan.session.sparkContext) { action =>
-    val stage = shipped(from)
-    // A sample's rows are all computed again by the stage that is sampled.
-    val isSample = from.plan.isInstanceOf[Sampler]
-    val bytes = counted(
-      holdingFiles(host.cancellable(Request.Run(stage.number), action)),
-      isRehearsal = isSample
-    )
-    RowsBroadcast.requireSmall(bytes)
-    blocksOf(stage, bytes).readAllBytes()
-  }
+  private def fetch(from: Stage, changes: Changes): Array[Byte] =
+    RunningAction.in(from.plan.session.sparkContext) { action =>
+      val stage = shipped(from, changes)
+      // A sample's rows are all computed again by the stage that is sampled.
+      val isSample = from.plan.isInstanceOf[Sampler]
+      val bytes = counted(
+        holdingFiles(host.cancellable(Request.Run(stage.number), action)),
+        isRehearsal = isSample
+      )
+      RowsBroadcast.requireSmall(bytes)
+      blocksOf(stage, bytes).readAllBytes()
+    }
 
-  private def shipped(stage: Stage): Shipped = {
+  private def shipped(stage: Stage, changes: Changes): Shipped = {
     val sc = stage.plan.session.sparkContext
-    val key = (stage.id, LocalProperties.of(sc).own, AddedFiles.of(sc))
+    val key = (stage.id, LocalProperties.of(sc).own, AddedFiles.of(sc), changes)
     Option(recent.get(key)).getOrElse {
-      val fresh = ship(stage)
+      val fresh = ship(stage, changes)
       recent.put(key, fresh)
       fresh
     }
   }
 
-  private def ship(stage: Stage): Shipped = shipper.ship(
+  private def ship(stage: Stage, changes: Changes): Shipped = shipper.ship(
     s"$stage",
-    bind(stage),
+    bind(stage, changes),
     stage.schema,
     stage.isDeterministic,
     holdsFunctions = UserFunctions.areIn(stage),
@@ -144,8 +154,8 @@ private final class Actions(application: Application) extends Internals.Elsewher
 
 private object Actions {
 
-  /** A stage's id, and the local properties and added files that its tasks are given. */
-  private type Key = (Digest, Seq[(String, String)], Seq[(String, Path)])
+  /** A stage's id, and the local properties, added files and changed files that its tasks are given. */
+  private type Key = (Digest, Seq[(String, String)], Seq[(String, Path)], Changes)
 
   private val MostRecentStages = 32
 

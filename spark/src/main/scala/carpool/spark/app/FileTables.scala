@@ -80,6 +80,19 @@ private final class FileTables(application: Application) extends PredicateHelper
       )
   }
 
+  /** Those of the tables that stand for files which have changed since they were loaded. */
+  def changesTo(tables: Seq[Snapshot]): Changes = tables
+    .map(_.table.name)
+    .distinct
+    .flatMap { name =>
+      for {
+        origin <- synchronized(origins.get(name))
+        now = contentsOf(origin.paths, origin.conf).map(_.map(_.digest))
+        if !now.contains(origin.digests)
+      } yield name -> now
+    }
+    .toMap
+
   /** Drops what earlier runs of the job loaded and this one did not need. */
   def dropUnused(): Unit = synchronized {
     application.tables.all
@@ -107,8 +120,8 @@ private final class FileTables(application: Application) extends PredicateHelper
     table <- scan.partitions.headOption.collect { case BlockPartition(_, chunk: Wanted.Chunk) =>
       chunk.table
     }
-    origin <- synchronized(origins.get(table.table.name))
-    if !contentsOf(origin.paths, origin.conf).exists(_.map(_.digest) == origin.digests)
+    if changesTo(Seq(table)).nonEmpty
+    origin = synchronized(origins(table.table.name))
   } yield new ChangedFiles(origin.read(scan.columns.toSeq), scan.getNumPartitions)
 
   private def stored(
@@ -205,6 +218,10 @@ private final class FileTables(application: Application) extends PredicateHelper
 }
 
 private object FileTables {
+
+  /** By a table's name, the digests that its files have now, or None if some cannot be read. */
+  type Changes = Map[String, Option[Seq[Digest]]]
+
   private val Prefix = Names.CACHED_FILES_PREFIX
   private val ReadThreads = 3
 

@@ -6,6 +6,7 @@ import scala.jdk.OptionConverters._
 import scala.util.Try
 
 import carpool.pool.{LegacyTables, Names, UserError}
+import carpool.spark.shipped.Request
 import carpool.spark.tables.{SessionCatalogNames, TableShape}
 import org.apache.spark.sql.SaveMode
 import org.apache.spark.sql.catalyst.analysis.{NoSuchNamespaceException, NoSuchTableException}
@@ -34,7 +35,7 @@ final class PoolCatalog extends StagingTableCatalog with SupportsNamespaces {
   }
 
   override def loadTable(id: Identifier): Table = Try(nameOf(id)).toOption
-    .flatMap(tables.find)
+    .flatMap(lookUp)
     .fold(throw new NoSuchTableException(id))(table => PoolTable.Stored(tables.snapshotOf(table)))
 
   override def dropTable(id: Identifier): Boolean = tableExists(id) && tables.drop(nameOf(id))
@@ -102,6 +103,12 @@ final class PoolCatalog extends StagingTableCatalog with SupportsNamespaces {
       databaseOf(namespace).getOrElse(throw new UserError("the default database can't be dropped"))
     tables.dropDatabase(database, cascade)
     true
+  }
+
+  /** A program may skip its work for want of a table, so a retry must know of that too. */
+  private def lookUp(name: String) = tables.find(name).orElse {
+    Application.current.host(Request.ReadNothing(name, Nil))
+    None
   }
 
   private def requireExisting(namespace: Array[String]): Unit = loadNamespaceMetadata(namespace)

@@ -10,6 +10,7 @@ import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.execution._
 import org.apache.spark.sql.execution.command.{DataWritingCommandExec, ExecutedCommandExec}
 import org.apache.spark.sql.execution.datasources.v2.V2CommandExec
+import org.apache.spark.sql.execution.exchange.ShuffleExchangeLike
 import org.apache.spark.sql.execution.python.EvalPythonUDTFExec
 
 /**
@@ -43,6 +44,18 @@ private final case class PoolExec(@transient query: SparkPlan) extends SparkPlan
 
   override protected def doExecute(): RDD[InternalRow] =
     Application.current.actions.bind(lastStage).rows
+
+  private var wasCollected = false
+
+  /** Spark collects the first or last rows without a shuffle, and so reads its files each time. */
+  override def executeCollect(): Array[InternalRow] = query match {
+    case _: TakeOrderedAndProjectExec | _: CollectLimitExec | _: CollectTailExec
+        if wasCollected && !query.exists(_.isInstanceOf[ShuffleExchangeLike]) =>
+      session.withActive(PoolExec(query)).executeCollect()
+    case _ =>
+      wasCollected = true
+      super.executeCollect()
+  }
 }
 
 private object PoolExec {

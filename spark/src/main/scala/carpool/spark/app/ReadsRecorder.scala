@@ -27,6 +27,10 @@ private final class ReadsRecorder(host: HostLine, launch: Launch) {
   def noteCopy(reading: String, table: Option[String]): Unit =
     send(new ProgramReads(JMap.of(), JList.of(), JMap.of(reading, JList.of(table.getOrElse("")))))
 
+  /** For a save that needs its path to be new. */
+  def noteTaken(path: String, isTaken: Boolean): Unit =
+    noteCopy(Replay.lookingAt(path), Option.when(isTaken)("taken"))
+
   private def note(name: String, table: Option[Table]): Unit = {
     val all = table.toSeq.flatMap(_.segments.asScala)
     val outline = table.map(_.withSegments(JList.of()).withHistory(LoadHistory.EMPTY))

@@ -64,6 +64,9 @@ private final class Replay(reads: ProgramReads, folder: Path, stored: () => Seq[
       .filter(_.nonEmpty)
   }
 
+  /** Whether the job's next save to that path found that it existed. */
+  def wasTaken(path: String): Boolean = nextCopy(Replay.lookingAt(path)).nonEmpty
+
   private def versionOf(name: String, furtherChanges: Int): ProgramReads.Version = {
     val versions = reads.tables.get(name)
     versions.get((changes(name) + furtherChanges).min(versions.size - 1))
@@ -96,6 +99,9 @@ private object Replay {
 
   /** A program may well use a table whose rows are gone, as long as it does not read them. */
   private def gone(id: String) = new Segment(id, JList.of(), JList.of(GoneChunk), 0, JList.of(), 0)
+
+  /** A digest, since a path may hold a password. */
+  def lookingAt(path: String): String = Digest.of(s"save to $path".getBytes).hex
 
   def requireRowsOf(snapshot: Snapshot): Unit = if (snapshot.chunks.contains(GoneChunk))
     throw new UserError(

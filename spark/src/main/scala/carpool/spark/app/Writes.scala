@@ -10,6 +10,7 @@ import carpool.spark.output.ParquetPart
 import carpool.spark.programs.{StagedCommitProtocol, StagingFolder, WriteRecorder}
 import carpool.spark.shipped.Request
 import carpool.spark.tables.TableShape
+import org.apache.hadoop.fs.Path
 import org.apache.spark.carpool.Internals
 import org.apache.spark.sql.{classic, SaveMode, SparkSession}
 import org.apache.spark.sql.catalyst.analysis.TableAlreadyExistsException
@@ -99,9 +100,10 @@ private final class Writes(application: Application) {
   def toFiles(session: classic.SparkSession, write: InsertIntoHadoopFsRelationCommand): Unit =
     Internals.withSpareIds(session.sparkContext) {
       commitEarlierInserts()
-      if (launch.isReference || isForTheOutputAlone(write)) {
+      if (isForTheOutputAlone(write) || launch.isReference && !wasTakenInTheJob(write)) {
         published(session, write.query, write.outputPath.getName)(_ => ())
-      } else deliver(session, write)
+      } else if (launch.isReference) giveWay(write, write.outputPath)
+      else deliver(session, write)
     }
 
   /** A write in that mode does nothing if someone else has created its table meanwhile. */
@@ -129,15 +131,24 @@ private final class Writes(application: Application) {
     val target = files.makeQualified(path)
     WriteRecorder.current.foreach(StagingFolder.settleEarlierWrites(_, files, target))
 
-    if (!Set(SaveMode.ErrorIfExists, SaveMode.Ignore)(write.mode) || !files.exists(path)) {
+    val isTaken = Writes.ForNewPaths(write.mode) && files.exists(path)
+    if (Writes.ForNewPaths(write.mode)) application.reads.foreach(_.noteTaken(s"$path", isTaken))
+    if (!isTaken) {
       val staged =
         StagedCommitProtocol.withIntent(write, hasOutput = !ApplicationSpec.isServer(job))
       published(session, write.query, path.getName) { parts =>
         val command = staged.copy(query = parts.plan)
         Locally(session.sessionState.executePlan(command).assertCommandExecuted())
       }
-    } else if (write.mode == SaveMode.ErrorIfExists) throw StagedCommitProtocol.pathExists(target)
+    } else giveWay(write, target)
   }
+
+  /** For a write whose path exists already. */
+  private def giveWay(write: InsertIntoHadoopFsRelationCommand, target: Path): Unit =
+    if (write.mode == SaveMode.ErrorIfExists) throw StagedCommitProtocol.pathExists(target)
+
+  private def wasTakenInTheJob(write: InsertIntoHadoopFsRelationCommand): Boolean =
+    Writes.ForNewPaths(write.mode) && tables.replay.exists(_.wasTaken(s"${write.outputPath}"))
 
   /** A server has no output. */
   private def isForTheOutputAlone(write: InsertIntoHadoopFsRelationCommand): Boolean =
@@ -182,5 +193,6 @@ private final class Writes(application: Application) {
 
 private object Writes {
   private val DeliverOption = "carpool.deliver"
+  private val ForNewPaths = Set(SaveMode.ErrorIfExists, SaveMode.Ignore)
   private val SparedName = "_spared"
 }

@@ -13,8 +13,9 @@ import carpool.link.Digest
  *
  * @param isReliable whether any later change to the content will give another hash. A size and a
  *   time alone do not promise that, and nor does a clock that may not have ticked since the last change.
+ * @param isMarked whether it has more than a size and a time
  */
-private[spark] final case class FileVersion(hash: Long, isReliable: Boolean)
+private[spark] final case class FileVersion(hash: Long, isReliable: Boolean, isMarked: Boolean)
 
 private[spark] object FileVersion {
 
@@ -28,11 +29,11 @@ private[spark] object FileVersion {
         val facts = Files.readAttributes(local.pathToFile(status.getPath).toPath, "unix:ino,ctime")
         val changed = facts.get("ctime").asInstanceOf[FileTime]
         s"$changed ${facts.get("ino")}" -> (System.currentTimeMillis - changed.toMillis > TickMillis)
-      case (_, stored: EtagSource) => String.valueOf(stored.getEtag) -> (stored.getEtag != null)
+      case (_, stored: EtagSource) if stored.getEtag != null => stored.getEtag -> true
       case (_, hdfs: HdfsFileStatus) => hdfs.getFileId.toString -> true
       case _ => "" -> false
     }
     val hasher = Digest.hasher.putLong(status.getLen).putLong(status.getModificationTime)
-    FileVersion(hasher.putString(mark).finish.low, isReliable)
+    FileVersion(hasher.putString(mark).finish.low, isReliable, mark.nonEmpty)
   }
 }

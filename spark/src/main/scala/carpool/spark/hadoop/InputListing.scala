@@ -1,5 +1,6 @@
 package carpool.spark.hadoop
 
+import java.io.IOException
 import java.net.{SocketException, SocketTimeoutException}
 import java.nio.file.Files
 
@@ -13,26 +14,40 @@ import carpool.link.Digest
 import carpool.pool.Json
 import carpool.spark.{CommandMain, Failures}
 
-/** The names and versions of all the files at a path or a glob, with a hash for each. */
-final case class InputListing(entries: Set[Long]) {
-  def digest: String = entries.toSeq.sorted.foldLeft(Digest.hasher)(_.putLong(_)).finish.hex
+/** The version of each file at a path or a glob, by the file's own path. */
+final case class InputListing(versions: Map[String, Long]) {
+  def digest: String = versions.toSeq.sorted
+    .foldLeft(Digest.hasher) { case (hasher, (path, version)) =>
+      hasher.putString(path).putLong(version)
+    }
+    .finish
+    .hex
+
+  /** The paths of its files that `earlier` lacks, or has in another version. */
+  def newSince(earlier: InputListing): Iterable[String] =
+    versions.keys.filter(path => earlier.versions.get(path) != versions.get(path))
 }
 
 object InputListing {
 
-  /** A path that does not exist has no entries, and an empty folder has one. */
+  /**
+   * A path that does not exist has no entries, and an empty folder has one. Throws if a file has only
+   * a size and a time, since it could be replaced without a change to either.
+   */
   def of(path: Path, conf: Configuration): InputListing = {
     val files = path.getFileSystem(conf)
-    def entry(status: FileStatus, version: Long) =
-      Digest.hasher.putString(s"${status.getPath}").putLong(version).finish.low
-    def below(status: FileStatus): Seq[Long] =
-      if (!status.isDirectory) Seq(entry(status, FileVersion.of(files, status).hash))
+    def versionOf(file: FileStatus) = FileVersion.of(files, file) match {
+      case version if version.isMarked => version.hash
+      case _ => throw new IOException(s"${file.getPath} has no inode, file id or ETag")
+    }
+    def below(status: FileStatus): Seq[(String, Long)] =
+      if (!status.isDirectory) Seq(s"${status.getPath}" -> versionOf(status))
       else
         files.listStatus(status.getPath).toSeq.filter(_.getPath.getName.head != '.').flatMap(below)
     val found =
       if (files.exists(path)) Seq(files.getFileStatus(path))
       else Option(files.globStatus(path)).toSeq.flatten
-    InputListing((found.map(entry(_, 0)) ++ found.flatMap(below)).toSet)
+    InputListing((found.map(it => s"${it.getPath}" -> 0L) ++ found.flatMap(below)).toMap)
   }
 }
 

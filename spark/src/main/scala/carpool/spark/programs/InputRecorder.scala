@@ -49,13 +49,16 @@ final class InputRecorder(journal: (ProgramState => ProgramState) => ProgramStat
     lazy val writes = journal(identity).writes
     seen.toSeq.foreach { case (path, (before, conf)) =>
       val now = InputListing.of(path, conf)
-      if (now.entries.subsetOf(before.entries) || mayTouch(writes, path)) seen(path) = now -> conf
+      if (now.newSince(before).forall(isMadeBy(writes))) seen(path) = now -> conf
     }
   }
 
   private def recording(change: => Unit): Unit = synchronized {
     try if (incomparable.isEmpty) change
-    catch { case NonFatal(_) => incomparable = Some("files that could not be listed") }
+    catch {
+      case NonFatal(_) =>
+        incomparable = Some("files that could not be listed, or have only a size and a time")
+    }
     val listings = seen.collect {
       case (path, (listing, _)) if incomparable.isEmpty => s"$path" -> listing.digest
     }
@@ -77,11 +80,11 @@ object InputRecorder {
       frame.getMethodName == "inferSchema" && frame.getClassName.startsWith("org.apache.spark.")
     })
 
-  private def mayTouch(writes: WriteLog, path: Path): Boolean = {
-    val fixed = s"$path".takeWhile(!"*?[{".contains(_))
-    val folder = if (fixed == s"$path") s"$fixed/" else fixed
-    writes.truncated || writes.entries.asScala.flatMap(_.write.target.split(" to ")).exists {
-      target => s"$target/".startsWith(folder) || folder.startsWith(s"$target/")
+  /** Whether a write may have made that file or folder. The source of a rename only loses files. */
+  private def isMadeBy(writes: WriteLog)(path: String): Boolean =
+    writes.entries.asScala.map(_.write).filter(_.operation != "delete").exists { write =>
+      val target =
+        if (write.operation == "rename") write.target.split(" to ").last else write.target
+      s"$target/".startsWith(s"$path/") || path.startsWith(s"$target/")
     }
-  }
 }

@@ -79,6 +79,7 @@ final class Desk(
         host.release(stage)
         localData.release(stage.shippedId)
       }
+    case ReadNothing(table, Seq()) => synchronized(if (!read.contains(table)) read(table) = Nil)
     case ReadNothing(table, segmentIds) => noteRead(table, segmentIds)
     case Saw(json) =>
       synchronized {
@@ -97,7 +98,14 @@ final class Desk(
 
   /** The segments of each table, as it was last read, but for those that it saved itself. */
   def tableSegments: java.util.Map[String, java.util.List[String]] =
-    synchronized(read.view.mapValues(_.asJava).toMap.asJava)
+    synchronized {
+      // Spark looks for each table that the program is about to create.
+      val wasCreated = (table: String) => seen.exists(_.tables.containsKey(table))
+      read
+        .collect { case (table, ids) if ids.nonEmpty || !wasCreated(table) => table -> ids.asJava }
+        .toMap
+        .asJava
+    }
 
   /** None if they are too large for the job's record. */
   def programReads: Option[ProgramReads] = synchronized {

@@ -39,7 +39,7 @@ object Request {
   /** No later stage will read this one. */
   final case class Forget(number: Long) extends Request[Unit]
 
-  /** A query has read a table with these segments, and found no chunk that it wants. */
+  /** It has found no chunk that it wants in a table with these segments, or no table of that name. */
   final case class ReadNothing(table: String, segmentIds: Seq[String]) extends Request[Unit]
 
   /** The next of its `ProgramReads`, as JSON. */

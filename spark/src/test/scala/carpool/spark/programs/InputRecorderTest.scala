@@ -1,0 +1,82 @@
+package carpool.spark.programs
+
+import java.nio.file.Files
+
+import carpool.pool.jobs.{OutsideInputs, ProgramState, WriteLog}
+import carpool.shuffle.worker.Folders
+import carpool.spark.hadoop.InputListing
+import org.apache.hadoop.conf.Configuration
+import org.apache.hadoop.fs.{Path => HadoopPath, RawLocalFileSystem}
+import org.junit.jupiter.api.Assertions.{assertFalse, assertNotNull, assertTrue}
+import org.junit.jupiter.api.{AfterEach, BeforeEach, Test}
+
+/** What is recorded at a program's end must differ from its inputs if others have added to them. */
+class InputRecorderTest {
+  private val inbox = Files.createTempDirectory("inbox")
+
+  /** By another name, since the recorder passes over what is in this process's temporary folder. */
+  private val path = new HadoopPath(s"file:/proc/self/root$inbox")
+  private val conf = new Configuration
+  private var state = new ProgramState(
+    false,
+    null,
+    null,
+    WriteLog.EMPTY,
+    java.util.List.of(),
+    java.util.List.of(),
+    false,
+    true,
+    false,
+    "",
+    new ProgramState.Origin("", 0, true, OutsideInputs.NONE)
+  )
+  private val recorder = new InputRecorder(change => { state = change(state); state })
+
+  @BeforeEach def deliver(): Unit = Files.writeString(inbox.resolve("early"), "1")
+
+  @AfterEach def clean(): Unit = Folders.delete(inbox)
+
+  @Test def whatItHasSavedOrMovedItselfIsNoChange(): Unit = {
+    recorder.notePaths(Seq(path), conf)
+    logged("rename", s"$path/early to $path/early.done")
+    Files.move(inbox.resolve("early"), inbox.resolve("early.done"))
+    logged("write files to", s"$path/day=2")
+    Files.writeString(Files.createDirectory(inbox.resolve("day=2")).resolve("part-0"), "2")
+
+    assertTrue(endsUnchanged)
+  }
+
+  @Test def aFileThatArrivesWhileItArchivesAnotherIsAChange(): Unit = {
+    recorder.notePaths(Seq(path), conf)
+    Files.writeString(inbox.resolve("late"), "2")
+    logged("rename", s"$path/early to file:/archive/early")
+    Files.delete(inbox.resolve("early"))
+
+    assertFalse(endsUnchanged)
+  }
+
+  @Test def manyWritesElsewhereExcuseNoChange(): Unit = {
+    recorder.notePaths(Seq(path), conf)
+    Files.writeString(inbox.resolve("early"), "corrected")
+    (1 to 100).foreach(n => logged("write files to", s"file:/reports/$n"))
+
+    assertFalse(endsUnchanged)
+  }
+
+  @Test def filesWithOnlyASizeAndATimeCannotBeCompared(): Unit = {
+    conf.set("fs.file.impl", classOf[RawLocalFileSystem].getName)
+    conf.setBoolean("fs.file.impl.disable.cache", true)
+
+    recorder.notePaths(Seq(path), conf)
+
+    assertNotNull(state.origin.inputs.incomparable)
+  }
+
+  private def logged(operation: String, target: String): Unit =
+    state = state.withWrites(_.begin(new WriteLog.Write(operation, target)))
+
+  private def endsUnchanged: Boolean = {
+    recorder.finish()
+    state.origin.inputs.listings.get(s"$path") == InputListing.of(path, conf).digest
+  }
+}
