@@ -19,20 +19,29 @@ final class Disk implements DiskBudget {
   private static final long MAX_FILE_SYSTEM_RESERVE_BYTES = 256L << 20;
   private static final int HEADROOM_IN_RESERVES = 4;
 
+  /** Beyond the reserve, the headroom is at most this part of the file system. */
+  private static final int HEADROOM_DIVISOR = 4;
+
   private final String nodeName;
   private final long capacityBytes;
   private final long fileSystemReserveBytes;
+  private final long headroomBytes;
   private final LongSupplier fileSystemFreeBytes;
   private volatile DiskCache cache = DiskCache.NONE;
   private long usedBytes;
   private long unreservedBytes;
   private boolean enforced;
 
-  Disk(String nodeName, long declaredBytes, LongSupplier fileSystemFreeBytes) {
+  Disk(
+      String nodeName, long declaredBytes, long fileSystemBytes, LongSupplier fileSystemFreeBytes) {
     long reserveBytes = Limits.diskReserveBytes(declaredBytes);
     this.nodeName = nodeName;
     this.capacityBytes = declaredBytes - reserveBytes;
     this.fileSystemReserveBytes = Math.min(reserveBytes, MAX_FILE_SYSTEM_RESERVE_BYTES);
+    this.headroomBytes =
+        Math.min(
+            HEADROOM_IN_RESERVES * fileSystemReserveBytes,
+            fileSystemReserveBytes + fileSystemBytes / HEADROOM_DIVISOR);
     this.fileSystemFreeBytes = fileSystemFreeBytes;
   }
 
@@ -89,8 +98,7 @@ final class Disk implements DiskBudget {
 
   /** Spills, and other nodes on the same file system, need room before they can be measured. */
   private synchronized boolean isShortOfRoom() {
-    return roomBytes() < 0
-        || fileSystemFreeBytes.getAsLong() < HEADROOM_IN_RESERVES * fileSystemReserveBytes;
+    return roomBytes() < 0 || fileSystemFreeBytes.getAsLong() < headroomBytes;
   }
 
   /** A file that vanishes meanwhile counts as nothing. */

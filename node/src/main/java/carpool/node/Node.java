@@ -201,7 +201,8 @@ final class Node implements AutoCloseable {
             MulticastCheck.CHECK_MILLIS,
             () -> frames.useMulticast(multicast.check())));
 
-    Disk disk = new Disk(self.name(), self.diskBytes(), new File(self.dir())::getUsableSpace);
+    File home = new File(self.dir());
+    Disk disk = new Disk(self.name(), self.diskBytes(), home.getTotalSpace(), home::getUsableSpace);
     BlobStore store = new BlobStore(self.blobs(), self.scratch(), disk);
     Uploads uploads = resources.add(new Uploads(store, System::nanoTime));
     Copier copier = new Copier(self.id(), store, calls);

@@ -10,13 +10,14 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class DiskTest {
   @Test
   void anExecutorsSpillsCountAgainstTheNodesDisk(@TempDir Path folder) throws IOException {
-    Disk disk = new Disk("mid1", 20_000, () -> Long.MAX_VALUE);
+    Disk disk = new Disk("mid1", 20_000, Long.MAX_VALUE, () -> Long.MAX_VALUE);
     disk.enforce();
     Path spill = Files.createDirectories(folder.resolve("a/b")).resolve("spill");
 
@@ -31,7 +32,7 @@ class DiskTest {
 
   @Test
   void cachedFilesCountAsFreeAndGoOnlyAsTheirRoomIsNeeded(@TempDir Path folder) throws IOException {
-    Disk disk = new Disk("mid1", 20_000, () -> Long.MAX_VALUE);
+    Disk disk = new Disk("mid1", 20_000, Long.MAX_VALUE, () -> Long.MAX_VALUE);
     Cache cache = new Cache(disk, 6);
     assertThat(disk.freeBytes()).isEqualTo(19_000);
 
@@ -50,11 +51,25 @@ class DiskTest {
 
   @Test
   void cachedFilesGoWhenOthersFillTheFileSystem() {
-    Disk disk = new Disk("mid1", 20_000, () -> 2_000);
+    Disk disk = new Disk("mid1", 20_000, 20_000, () -> 2_000);
     Cache cache = new Cache(disk, 2);
 
     disk.measureUnreserved(List.of());
 
+    assertThat(cache.files).isZero();
+  }
+
+  @Test
+  void cachedFilesStayOnASmallFileSystemUntilItIsHalfFull() {
+    AtomicLong freeBytes = new AtomicLong(900L << 20);
+    Disk disk = new Disk("mid1", 8L << 30, 1L << 30, freeBytes::get);
+    Cache cache = new Cache(disk, 2);
+
+    disk.measureUnreserved(List.of());
+    assertThat(cache.files).isEqualTo(2);
+
+    freeBytes.set(500L << 20);
+    disk.measureUnreserved(List.of());
     assertThat(cache.files).isZero();
   }
 

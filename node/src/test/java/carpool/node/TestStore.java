@@ -22,7 +22,8 @@ final class TestStore {
   TestStore(Path dir, long diskBytes) throws IOException {
     blobs = dir.resolve("blobs");
     scratch = dir.resolve("scratch");
-    disk = new Disk(dir.getFileName().toString(), diskBytes, fileSystemFreeBytes::get);
+    disk =
+        new Disk(dir.getFileName().toString(), diskBytes, Long.MAX_VALUE, fileSystemFreeBytes::get);
     store = new BlobStore(blobs, scratch, disk);
     uploads = new Uploads(store, clockNanos::get);
     disk.enforce();
