@@ -1,9 +1,14 @@
 import com.esotericsoftware.kryo.Kryo;
-import java.io.Serializable;
+import java.io.*;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.nio.charset.*;
 import java.time.DayOfWeek;
+import java.time.format.DateTimeFormatter;
 import java.util.*;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.*;
 import java.util.stream.IntStream;
 import org.apache.spark.*;
 import org.apache.spark.api.java.*;
@@ -52,6 +57,100 @@ public class ProgramsWorld {
   }
 
   record Shelf(int number) {}
+
+  /** It makes on first use a thing that cannot be copied. */
+  static class Label implements Serializable {
+    transient DateTimeFormatter format;
+    transient int day = 3;
+
+    String text() {
+      if (format == null) {
+        format = DateTimeFormatter.ofPattern("EEE", Locale.ROOT);
+      }
+      return format.format(DayOfWeek.of(day));
+    }
+  }
+
+  /** It makes such a thing again when it is read. */
+  static class Scanner implements Serializable {
+    transient Matcher digits = Pattern.compile("[0-9]").matcher("");
+
+    private void readObject(ObjectInputStream in) {
+      digits = new Scanner().digits;
+    }
+  }
+
+  /** A library's hash table, which finds its members' slots again when it is read. */
+  static class Rack extends AbstractSet<Object> implements Serializable {
+    transient Object[] slots = new Object[1009];
+
+    @Override
+    public boolean add(Object member) {
+      slots[member.hashCode() % slots.length] = member;
+      return true;
+    }
+
+    @Override
+    public boolean contains(Object member) {
+      return slots[member.hashCode() % slots.length] == member;
+    }
+
+    @Override
+    public Iterator<Object> iterator() {
+      return Arrays.stream(slots).filter(Objects::nonNull).iterator();
+    }
+
+    @Override
+    public int size() {
+      return (int) Arrays.stream(slots).filter(Objects::nonNull).count();
+    }
+
+    private void writeObject(ObjectOutputStream out) throws IOException {
+      out.writeObject(new ArrayList<>(this));
+    }
+
+    private void readObject(ObjectInputStream in) throws IOException, ClassNotFoundException {
+      slots = new Object[1009];
+      addAll((List<?>) in.readObject());
+    }
+  }
+
+  interface Named {
+    String name();
+  }
+
+  static class Unit {
+    static final Unit GRAM = new Unit();
+  }
+
+  static class Crate {
+    final Label label = new Label();
+    final Scanner scanner = new Scanner();
+    final Rack rack = new Rack();
+    final Unit unit = Unit.GRAM;
+    final Charset charset = StandardCharsets.UTF_16;
+    final Object owner =
+        Proxy.newProxyInstance(
+            Named.class.getClassLoader(),
+            new Class<?>[] {Named.class},
+            (InvocationHandler & Serializable) (proxy, method, arguments) -> "larkspur");
+
+    Crate() {
+      label.text();
+      rack.add(new Item());
+    }
+
+    String describe() {
+      return List.of(
+              label.text(),
+              scanner.digits.reset("7").matches(),
+              rack.containsAll(List.copyOf(rack)),
+              unit == Unit.GRAM,
+              charset,
+              ((Named) owner).name())
+          .toString();
+    }
+  }
 
   /** Only the registrator's serializer keeps its value. */
   public static class Seal {
@@ -117,7 +216,8 @@ public class ProgramsWorld {
   static void settings(JavaSparkContext context) {
     Function<Integer, String> seen =
         n -> seenSettings() + CompletableFuture.supplyAsync(ProgramsWorld::seenSettings).join();
-    System.out.println(context.parallelize(new ArrayList<>(List.of(0)), 1).map(seen).collect());
+    var once = context.parallelize(new ArrayList<>(List.of(0)), 1);
+    System.out.println(once.map(seen).union(once.map(n -> seenSettings()).pipe("cat")).collect());
   }
 
   static void caches(JavaRDD<Integer> numbers) {
@@ -140,6 +240,7 @@ public class ProgramsWorld {
             .filter(depot -> depot.neighbours.get(0) == depot)
             .map(depot -> depot.shelves.get(new Parcel(100)).get().number() + depot.shelves.size())
             .reduce(Integer::sum));
+    System.out.println(numbers.map(n -> new Crate()).cache().map(Crate::describe).countByValue());
   }
 
   static void nestedBroadcast(JavaSparkContext context) {
@@ -153,6 +254,8 @@ public class ProgramsWorld {
     var lanes = numbers.mapToPair(n -> new Tuple2<>(lane(n % 6), 1)).reduceByKey(Integer::sum, 8);
     var modes = numbers.mapToPair(n -> new Tuple2<>(Mode.values()[n % 3], 1)).groupByKey(8);
     System.out.println(lanes.values().collect() + " " + lanes.lookup(lane(4)));
+    var scripts = numbers.mapToPair(n -> new Tuple2<>(Character.UnicodeScript.values()[n % 10], 1));
+    System.out.println(scripts.reduceByKey(Integer::sum, 8).values().collect());
     for (Mode mode : Mode.values()) {
       System.out.println(modes.mapValues(all -> all.iterator().next()).lookup(mode));
     }

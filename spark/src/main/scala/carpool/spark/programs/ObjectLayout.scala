@@ -1,6 +1,6 @@
 package carpool.spark.programs
 
-import java.io.{Externalizable, ObjectOutputStream}
+import java.io.{Externalizable, ObjectInputStream, ObjectOutput, ObjectOutputStream}
 import java.lang.reflect.{Array => Arrays, Field, Modifier}
 import java.nio.Buffer
 
@@ -23,33 +23,72 @@ private final class ObjectLayout(kind: Class[_]) {
   /** The classes of Java, Scala and Spark look after their own transient fields. */
   private val ownLevels = levels.filterNot(level => SystemLoaders(level.getClassLoader))
 
+  private val mayBeHashTable = Collections.exists(_.isAssignableFrom(kind)) &&
+    ownLevels.flatMap(fieldsOf).exists(field => classOf[Array[AnyRef]].isAssignableFrom(field.getType))
+
+  /**
+   * A hash table that writes itself is trusted to keep its members. A copy of its fields would have
+   * them in the slots of their old hash codes, which may have come from addresses.
+   */
+  private val doubtedLevels =
+    if (mayBeHashTable) ownLevels.takeWhile(!writesItself(_)) else ownLevels
+
   private val transients =
-    ownLevels.flatMap(fieldsOf).filter(isTransient).filterNot(isComputedAgain).map { field =>
+    doubtedLevels.flatMap(fieldsOf).filter(isTransient).filterNot(isComputedAgain).map { field =>
       field.setAccessible(true)
       field -> Arrays.get(Arrays.newInstance(field.getType, 1), 0)
     }
 
   private val isAlwaysCopied = !isSerializable(kind) || ownLevels.nonEmpty && (
-    classOf[Externalizable].isAssignableFrom(kind) ||
-      ownLevels.exists(declares(_, "writeObject", classOf[ObjectOutputStream])) ||
-      levels.exists(level => !isSerializable(level) && fieldsOf(level).nonEmpty && !isJdk(level))
+    doubtedLevels.exists(writesItself) || doubtedLevels == ownLevels && (
+      classOf[Externalizable].isAssignableFrom(kind) ||
+        levels.exists(level => !isSerializable(level) && fieldsOf(level).nonEmpty && !isJdk(level))
+    )
   )
 
-  private val isConstant = classOf[Enum[_]].isAssignableFrom(kind)
+  /** The class has its own code to make again what Java's serialisation leaves out. */
+  private val restoresItself = isSerializable(kind) && ownLevels.exists { level =>
+    declares(level, "readObject", classOf[ObjectInputStream]) ||
+    declares(level, "readResolve") || writesItself(level)
+  }
 
-  /** A Scala `object`. */
-  lazy val singleton: Option[AnyRef] = Try(kind.getField("MODULE$").get(null)).toOption
+  private lazy val madeOnFirstUse: Set[Field] =
+    ownLevels.flatMap(fieldsOf).filter(isTransient).filter(FirstUse.makes).toSet
 
-  def needsCopying(value: AnyRef): Boolean = !isConstant && (
+  private val isEnum = classOf[Enum[_]].isAssignableFrom(kind)
+
+  /** The fields in which the class keeps instances of itself, as a Scala `object` does. */
+  private lazy val constants: Seq[Field] =
+    if (isEnum || kind.isArray) Nil
+    else if (ownLevels.isEmpty && isSerializable(kind)) Nil
+    else
+      (if (ownLevels.isEmpty) Seq(kind) else ownLevels).flatMap(_.getDeclaredFields).filter { it =>
+        Modifier.isStatic(it.getModifiers) && Modifier.isFinal(it.getModifiers) &&
+        it.getType.isAssignableFrom(kind) && (isImmutable || it.getName == "MODULE$") &&
+        it.trySetAccessible()
+      }
+
+  /** Another process has the same constant, but not the changes that a task has made to it. */
+  private def isImmutable = levels.flatMap(fieldsOf).forall(it => Modifier.isFinal(it.getModifiers))
+
+  /** The program may compare such an object with `==`, so a copy would not do. */
+  def constantHolding(value: AnyRef): Option[Field] = constants.find(_.get(null) eq value)
+
+  /** @param canCopy whether an object can be copied with all that it leads to */
+  def needsCopying(value: AnyRef, canCopy: AnyRef => Boolean): Boolean = !isEnum && (
     isAlwaysCopied || transients.exists { case (field, zero) =>
       !java.util.Objects.equals(zero, field.get(value))
     }
-  )
+  ) && (!restoresItself || canCopy(value))
 
   /** Throws if the object means nothing outside this process. */
-  def valuesOf(value: AnyRef): Seq[AnyRef] = value match {
+  def valuesOf(value: AnyRef, canCopy: AnyRef => Boolean): Seq[AnyRef] = value match {
     case buffer: Buffer if buffer.isDirect => throw refusal
-    case _ => opened.map(_.get(value))
+    case _ =>
+      opened.map { field =>
+        val part = field.get(value)
+        if (madeOnFirstUse(field) && !canCopy(part)) null else part
+      }
   }
 
   /** Makes an object of the values that [[valuesOf]] gave. `announce` gets it before its fields do. */
@@ -98,7 +137,14 @@ private object ObjectLayout {
 
   /** The JDK's other classes may stand for threads, files, or memory outside the heap. */
   private val PlainJdkClass =
-    """java\.util\.(?!Timer|Scanner|ServiceLoader)[^.]+|java\.nio\.(Heap)?[A-Za-z]*BufferR?""".r
+    """java\.util\.(?!Timer|Scanner|ServiceLoader)[^.]+|java\.nio\.(Heap)?[A-Za-z]*BufferR?|java\.io\.ByteArray.*""".r
+
+  private val Collections = Seq(classOf[java.util.Collection[_]], classOf[java.util.Map[_, _]])
+
+  private def writesItself(level: Class[_]) =
+    declares(level, "writeObject", classOf[ObjectOutputStream]) ||
+      classOf[Externalizable].isAssignableFrom(level) &&
+      declares(level, "writeExternal", classOf[ObjectOutput])
 
   private def isJdk(level: Class[_]) = level.getModule.isNamed
 

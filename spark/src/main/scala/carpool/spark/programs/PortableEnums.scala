@@ -6,20 +6,28 @@ package carpool.spark.programs
  */
 object PortableEnums {
 
-  /** The JDK's other enums are left alone, since it may already have them in hash tables. */
-  private val OfTheJdk = Seq("java.time.", "java.math.", "java.util.concurrent.TimeUnit")
+  /** These are in no hash table yet, even if they are loaded. */
+  private val Always = Seq("java.time.", "java.math.", "java.util.concurrent.TimeUnit")
+
+  /** The JVM may bring hash tables of these ready-made, from its class archive. */
+  private val Never = Seq("java.lang.module.", "java.lang.invoke.", "jdk.", "sun.")
 
   /** Call it first thing in `main`. Enums that are loaded by then keep their hash codes. */
   def install(): Unit = {
-    val earlier = Interception.loadedClasses.filter(c => c.isEnum && c.getClassLoader != null)
-    val isLater = "kind.getClassLoader() != null" +:
-      earlier.map(kind => s"kind.getName().hashCode() != ${kind.getName.hashCode}")
-    val isPortable =
-      isLater.mkString(" && ") +: OfTheJdk.map(start => s"""kind.getName().startsWith("$start")""")
-    Interception.change(classOf[Enum[_]]) {
-      _.getDeclaredMethod("hashCode").insertBefore(
-        s"{ Class kind = getDeclaringClass(); if (${isPortable.mkString(" || ")}) return name().hashCode(); }"
-      )
-    }
+    // Making the change loads some enums too, so it is first made with no effect.
+    hashByNameIf("kind == null")
+    val earlier = Interception.loadedClasses.filter(_.isEnum).map(_.getName)
+    val isLater = earlier.map(name => s"kind.hashCode() != ${name.hashCode}").mkString(" && ")
+    hashByNameIf(s"$isLater && !(${startsWithAny(Never)}) || ${startsWithAny(Always)}")
+  }
+
+  private def startsWithAny(starts: Seq[String]) =
+    starts.map(start => s"""kind.startsWith("$start")""").mkString(" || ")
+
+  /** @param condition Java code, in which `kind` is the name of the enum */
+  private def hashByNameIf(condition: String): Unit = Interception.change(classOf[Enum[_]]) {
+    _.getDeclaredMethod("hashCode").insertBefore(
+      s"{ String kind = getDeclaringClass().getName(); if ($condition) return name().hashCode(); }"
+    )
   }
 }

@@ -1,5 +1,6 @@
 package org.apache.spark.carpool
 
+import scala.collection.concurrent.TrieMap
 import scala.jdk.OptionConverters._
 
 import carpool.spark.programs.{Interception, ProgramClassLoader}
@@ -28,11 +29,13 @@ final class ProgramEnvironment(settings: Seq[(String, String)], loader: ClassLoa
 
   def within[T](body: => T): T = choosing(Some(this))(Utils.withContextClassLoader(loader)(body))
 
-  /** This thread is the program's until the task ends. */
+  /** This thread, and any other that works for the task, is the program's until the task ends. */
   def enter(task: TaskContext): Unit = {
     val before = chosen.get
     task.addTaskCompletionListener[Unit](_ => chosen.set(before))
     chosen.set(Some(this))
+    val id = task.taskAttemptId()
+    if (ofTask.putIfAbsent(id, this).isEmpty) task.addTaskCompletionListener[Unit](_ => ofTask -= id)
     hasHadProgram = true
   }
 }
@@ -41,6 +44,9 @@ object ProgramEnvironment {
 
   /** None for the pool's own, and null if nobody has said whose work the thread is doing. */
   private val chosen = new ThreadLocal[Option[ProgramEnvironment]]
+
+  /** By the attempt's id. `pipe` and `TRANSFORM` compute their input in threads of their own. */
+  private val ofTask = TrieMap.empty[Long, ProgramEnvironment]
   @volatile private var hasHadProgram = false
 
   private val Stack = StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE)
@@ -68,7 +74,8 @@ object ProgramEnvironment {
 
   /** A thread that is not a task's may serve several programs, so there the calling code decides. */
   private def current: Option[ProgramEnvironment] = Option(chosen.get).getOrElse {
-    if (!hasHadProgram || TaskContext.get() != null) None
+    if (!hasHadProgram) None
+    else if (TaskContext.get() != null) ofTask.get(TaskContext.get().taskAttemptId())
     else
       Stack.walk[Option[ProgramEnvironment]] {
         _.map[ClassLoader](_.getDeclaringClass.getClassLoader)
