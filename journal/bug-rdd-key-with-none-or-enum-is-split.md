@@ -4,7 +4,7 @@
 
 **Cause.** Those hashes come from addresses, which differ between processes. Only tuples were looked into.
 
-**Fix.** In the JVM, `PortableEnums` makes `Enum.hashCode` hash the constant's name, in every process that runs a program's code. So any key that holds an enum hashes alike, whoever wrote its `hashCode`. Of the JDK's own enums it changes only those of `java.time` and `java.math`, and `TimeUnit`. In Python, `carpool_keys.py` looks into tuples and frozensets, and runs a class's own `__hash__` with a `hash` that does the same. Other keys keep the partitions that Spark gives them.
+**Fix.** In the JVM, `PortableEnums` makes `Enum.hashCode` hash the constant's name, in every process that runs a program's code. So any key that holds an enum hashes alike, whoever wrote its `hashCode`. It leaves alone the JDK's internal enums, and the few that the JVM has loaded before `main`, since they may be in hash tables already. (The first fix left out most of the JDK's, so a key such as `Character.UnicodeScript`, which had worked, failed the job.) In Python, `carpool_keys.py` looks into tuples and frozensets, and runs a class's own `__hash__` with a `hash` that does the same. Other keys keep the partitions that Spark gives them.
 
 For what is left, such as a hash of a `Class` or of `id()`, each reducer checks that its keys hash to its partition, and fails the job if one that equals its own copy does not. The check cannot see a key whose every part happens to be reduced by the process that mapped it.
 

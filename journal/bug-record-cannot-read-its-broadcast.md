@@ -1,11 +1,13 @@
-# Open: A record that was shuffled, cached or collected cannot read a broadcast that it holds
+# A record that was shuffled, cached or collected could not read a broadcast that it holds
 
-**How it shows.** A jar's objects keep a `Broadcast` in a field. Once they have been shuffled, cached or collected, `value()` fails the job with a message that says so. Stock Spark gives the value.
+**How it showed.** A jar's objects keep a `Broadcast` in a field. Once they had been shuffled, cached or collected, `value()` failed the job. If the program sent collected records back, as with `parallelize`, they could read the value of another broadcast.
 
-**Cause.** A stage brings only the broadcasts that `Packer` meets in its code. An `AttachedBroadcast` that arrives in a record is tied to none of them.
+**Cause.** A stage brought only the broadcasts that `Packer` met in its code, and an `AttachedBroadcast` named one by its place in that stage's list.
 
-**State.** Open. It used to be a `NullPointerException`, and only the message is new. Writing the value into the records would copy a large broadcast for every batch. A fix would have each stage bring the broadcasts of the stages that it reads, and find them by id.
+**Fix.** It names the value by its digest, which means the same in every stage and every try. A stage also knows the broadcasts of the stages that it reads, and an executor fetches one only if a record asks for it. In the program's own process a record reads the original, and `Packer` sends that along when such a record goes back to the tasks.
 
-**For users.** Let the function hold the broadcast, or the record its value.
+**Option not taken.** Writing the value into the records would copy a large broadcast for every batch.
 
-**Test.** `known-bugs/run record-cannot-read-its-broadcast` is expected to fail. [Its folder](../known-bugs/record-cannot-read-its-broadcast/README.md) has the full description.
+**Test.** `StockProgramsTest`, with `ProgramsWorld.java`, under Java's serializer and Kryo.
+
+**Cost.** A stage's code is larger by a handle for each broadcast in its lineage. Stages that use a broadcast have new ids, so an older build's map outputs of them are not reused.

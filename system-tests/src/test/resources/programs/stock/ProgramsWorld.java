@@ -248,6 +248,26 @@ public class ProgramsWorld {
     var outer = context.broadcast(new ArrayList<>(List.of(inner)));
     var holders = context.parallelize(new ArrayList<>(List.of(inner)), 1);
     System.out.println(holders.map(it -> it.value() + outer.value().get(0).value()).collect());
+    heldBroadcast(context);
+  }
+
+  static class Fee implements Serializable {
+    Broadcast<Integer> rate;
+
+    Fee(Broadcast<Integer> rate) {
+      this.rate = rate;
+    }
+  }
+
+  static void heldBroadcast(JavaSparkContext context) {
+    Broadcast<Integer> rate = context.broadcast(7);
+    Broadcast<Integer> other = context.broadcast(100);
+    var fees = context.parallelize(new ArrayList<>(List.of(0)), 1).map(n -> new Fee(rate));
+    var collected = new ArrayList<>(fees.collect());
+    var all = fees.repartition(1).cache();
+    System.out.println(collected.get(0).rate.value());
+    System.out.println(context.parallelize(collected, 1).map(it -> it.rate.value() + other.value()).collect());
+    System.out.println(all.map(it -> it.rate.value()).collect() + " " + rate.value());
   }
 
   static void keys(JavaRDD<Integer> numbers) {

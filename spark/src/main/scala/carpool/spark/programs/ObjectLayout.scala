@@ -24,7 +24,9 @@ private final class ObjectLayout(kind: Class[_]) {
   private val ownLevels = levels.filterNot(level => SystemLoaders(level.getClassLoader))
 
   private val mayBeHashTable = Collections.exists(_.isAssignableFrom(kind)) &&
-    ownLevels.flatMap(fieldsOf).exists(field => classOf[Array[AnyRef]].isAssignableFrom(field.getType))
+    ownLevels
+      .flatMap(fieldsOf)
+      .exists(field => classOf[Array[AnyRef]].isAssignableFrom(field.getType))
 
   /**
    * A hash table that writes itself is trusted to keep its members. A copy of its fields would have

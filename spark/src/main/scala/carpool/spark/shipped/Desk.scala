@@ -18,8 +18,7 @@ import carpool.spark.shipped.Request._
 import carpool.spark.stream.ShippedFiles
 import carpool.spark.task.BlockSource
 import com.google.common.cache.CacheBuilder
-import org.apache.spark.carpool.Internals
-import org.apache.spark.carpool.PackedValue
+import org.apache.spark.carpool.{AttachedBroadcast, Internals, PackedValue}
 import org.apache.spark.sql.SparkSession
 
 /**
@@ -165,6 +164,8 @@ final class Desk(
       )
     }
     val earlier = spec.earlier.map(number => number -> stages.get(number)).toMap
+    val keys = spec.broadcasts.map(value => AttachedBroadcast.keyOf(value.digests))
+    val inherited = earlier.values.flatMap(_.heldValues).toMap
     val held = localData.hold(spec.id, Vector(spec.code, spec.router) ++ spec.inputs.map(_.split))
     val packed = ShippedStage.Packed(held(0), held(1), held.drop(2))
     val rest = spec.copy(
@@ -183,7 +184,7 @@ final class Desk(
         packed,
         tables,
         earlier,
-        Cargo(workspace, values),
+        Cargo(workspace, inherited ++ keys.zip(values)),
         costs,
         saltOf(spec)
       )

@@ -13,6 +13,7 @@ import org.apache.spark.{Partition, SparkContext, TaskContext, TaskKilledExcepti
 import org.apache.spark.broadcast.Broadcast
 import org.apache.spark.carpool.{
   AddedFiles,
+  AttachedBroadcast,
   CheckedRowQueues,
   EnterFile,
   Internals,
@@ -26,8 +27,15 @@ import org.apache.spark.util.CollectionAccumulator
 /** What a stage computes. `settings` become its tasks' local properties. */
 final case class Code(rows: RDD[InternalRow], settings: Seq[(String, String)])
 
-/** What a stage's packed objects need beside them. Each part reaches an executor once. */
-final case class Cargo(workspace: Broadcast[Workspace], values: Seq[Broadcast[PackedValue]]) {
+/**
+ * What a stage's packed objects need beside them. Each part reaches an executor once.
+ *
+ * @param values by their keys, its own broadcasts and any that the records of earlier stages may hold
+ */
+final case class Cargo(
+    workspace: Broadcast[Workspace],
+    values: Map[String, Broadcast[PackedValue]]
+) {
 
   /** A task keeps to one copy of the program's files, even if another task finds it damaged. */
   @transient lazy val current: Workspace = workspace.value.intact()
@@ -59,6 +67,7 @@ private final class ShippedRDD(
     task.addTaskCompletionListener[Unit](_ => thread.setContextClassLoader(before))
     thread.setContextClassLoader(cargo.current.classLoader)
     cargo.current.classLoader.environment.enter(task)
+    AttachedBroadcast.offer(cargo.values, cargo.current, task)
     AddedFiles.lookIn(cargo.current.folder, task)
     RedactedConsole.hide(cargo.current.redactor)
     def blamingTheJob[T](step: => T): T = ShippedRDD.blamingTheJob(cargo.current)(step)

@@ -7,6 +7,8 @@ import carpool.shuffle.tasks.Reruns
 import carpool.spark.plan._
 import carpool.spark.task.{BlockSource, Router}
 import org.apache.spark.SparkContext
+import org.apache.spark.broadcast.Broadcast
+import org.apache.spark.carpool.PackedValue
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.Attribute
@@ -40,6 +42,9 @@ final class ShippedStage(
   private var isCounted = false
 
   def shippedId: Digest = spec.id
+
+  /** The broadcasts that its records may hold. */
+  def heldValues: Map[String, Broadcast[PackedValue]] = cargo.values
 
   override def isDeterministic: Boolean = spec.isDeterministic
 

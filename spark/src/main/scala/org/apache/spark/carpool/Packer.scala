@@ -40,6 +40,7 @@ import org.apache.spark.util.{AccumulatorMetadata, SerializableConfiguration}
 final class Packer(standIn: RDD[_] => Option[RDD[_]] = _ => None, pythonZone: String = "UTC") {
   private val values = mutable.LinkedHashMap.empty[Long, Seq[Array[Byte]]]
   private val hadoopSettings = mutable.Map.empty[Long, Digest]
+  private val keys = mutable.Map.empty[Long, String]
   private val hasher = Digest.hasher()
   private val places = mutable.LinkedHashMap.empty[Long, Long]
 
@@ -68,6 +69,19 @@ final class Packer(standIn: RDD[_] => Option[RDD[_]] = _ => None, pythonZone: St
   }
 
   def apply(value: AnyRef): Array[Byte] = {
+    val met = mutable.LinkedHashSet.empty[String]
+    AttachedBroadcast.watching(met) {
+      val packed = packAndHash(value)
+      // Records that the program has collected hold stand-ins, which need their values too.
+      val done = mutable.Set.empty[String]
+      while (done.size < met.size) for (key <- met.toVector if done.add(key)) {
+        if (!keys.valuesIterator.contains(key)) AttachedBroadcast.original(key).foreach(indexOf)
+      }
+      packed
+    }
+  }
+
+  private def packAndHash(value: AnyRef): Array[Byte] = {
     val ids = mutable.Map.empty[ExprId, Int]
     hasher.putDigest(Digest.of(serialise(value) {
       case id: ExprId => Int.box(ids.getOrElseUpdate(id, ids.size))
@@ -94,7 +108,7 @@ final class Packer(standIn: RDD[_] => Option[RDD[_]] = _ => None, pythonZone: St
     }))
     serialise(value) {
       case _: StorageLevel => StorageLevel.NONE
-      case broadcast: TorrentBroadcast[_] => new AttachedBroadcast(broadcast.id, indexOf(broadcast))
+      case broadcast: TorrentBroadcast[_] => new AttachedBroadcast(broadcast.id, keyOf(broadcast))
       case accumulator: AccumulatorMetadata if places.contains(accumulator.id) =>
         accumulator.copy(id = places(accumulator.id))
       case StableOperators.Replacement(stable) => stable
@@ -110,11 +124,20 @@ final class Packer(standIn: RDD[_] => Option[RDD[_]] = _ => None, pythonZone: St
   private def placeOf(id: Long): Long = places.getOrElseUpdate(id, places.size.toLong)
 
   private def indexOf(broadcast: TorrentBroadcast[_]): Int = {
-    values.getOrElseUpdate(broadcast.id, pack(broadcast.value))
+    keyOf(broadcast)
     Some(broadcast.value).collect { case settings: SerializableConfiguration =>
       hadoopSettings.getOrElseUpdate(broadcast.id, Packer.digestOf(settings))
     }
     values.keysIterator.indexOf(broadcast.id)
+  }
+
+  private def keyOf(broadcast: TorrentBroadcast[_]): String = {
+    if (!keys.contains(broadcast.id)) {
+      values(broadcast.id) = pack(broadcast.value)
+      keys(broadcast.id) = AttachedBroadcast.keyOf(values(broadcast.id).map(Digest.of(_)))
+      AttachedBroadcast.noteSent(broadcast, keys(broadcast.id))
+    }
+    keys(broadcast.id)
   }
 
   /** Spark would file a Python broadcast under its id, which other applications use too. */

@@ -35,7 +35,8 @@ final class ProgramEnvironment(settings: Seq[(String, String)], loader: ClassLoa
     task.addTaskCompletionListener[Unit](_ => chosen.set(before))
     chosen.set(Some(this))
     val id = task.taskAttemptId()
-    if (ofTask.putIfAbsent(id, this).isEmpty) task.addTaskCompletionListener[Unit](_ => ofTask -= id)
+    if (ofTask.putIfAbsent(id, this).isEmpty)
+      task.addTaskCompletionListener[Unit](_ => ofTask -= id)
     hasHadProgram = true
   }
 }

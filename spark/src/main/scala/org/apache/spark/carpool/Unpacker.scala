@@ -8,7 +8,6 @@ import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 import scala.util.Using
 
-import carpool.pool.UserError
 import carpool.spark.shipped.{Request, Workspace}
 import carpool.spark.task.{BlockSource, RowsBroadcast}
 import org.apache.spark.TaskContext
@@ -21,7 +20,7 @@ import org.apache.spark.util.{AccumulatorV2, Utils}
 /** Opens what a [[Packer]] packed, in a task, and ties it to this node. For one input. */
 final class Unpacker(
     workspace: Workspace,
-    values: Seq[Broadcast[PackedValue]],
+    values: Map[String, Broadcast[PackedValue]],
     sources: Map[String, BlockSource]
 ) {
   private val accumulators = mutable.Buffer.empty[AccumulatorV2[_, _]]
@@ -56,7 +55,7 @@ final class Unpacker(
       case _: InputsSources => new InputsSources(sources)
       case handle: BaseShuffleHandle[_, _, _] => new RecordShuffle.Handle(handle, sources)
       case broadcast: AttachedBroadcast =>
-        broadcast.fetch = () => values(broadcast.index).value.open(workspace)
+        broadcast.source = Some(AttachedBroadcast.among(values, workspace))
         broadcast
       case function: SimplePythonFunction =>
         metPython = true
@@ -124,19 +123,4 @@ object PackedValue {
 
   def enclosing(bytes: Array[Byte]): PackedValue =
     new PackedValue(Seq(() => new ByteArrayInputStream(bytes)))
-}
-
-private final class AttachedBroadcast(id: Long, val index: Int) extends Broadcast[Any](id) {
-  @transient var fetch: () => Any = _
-  @transient private lazy val fetched =
-    if (fetch != null) fetch()
-    else
-      throw new UserError(
-        "a broadcast cannot be read from a record that was shuffled, cached or collected: " +
-          "let the function hold the broadcast, or the record its value"
-      )
-
-  override protected def getValue(): Any = fetched
-  override protected def doUnpersist(blocking: Boolean): Unit = ()
-  override protected def doDestroy(blocking: Boolean): Unit = ()
 }
