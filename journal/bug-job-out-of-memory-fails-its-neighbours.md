@@ -13,4 +13,8 @@ A heap that one task fills may throw the error in a sound task too, so an input 
 
 **Considered.** Charging a death to the youngest stage in the executor would fail sound jobs that start beside a guilty one. Running a suspect in an empty executor would make it wait for other jobs' long tasks.
 
-**Cost.** None in a sound job. A job that ends executors in another way, such as `System.exit` in a jar's function, cannot be told from its neighbours. Its deaths still count against them all.
+**Cost.** None in a sound job.
+
+**`System.exit` in a task** did the same harm. A shutdown hook of the executor now tells the driver which task called it (`ExitingTasks`). That uses up one of its three tries, and none of the other tasks'.
+A task that may have written to a sink is not run again, whichever of them it is. The tests are `ProgramWritesTest.aTaskThatCallsSystemExitIsToBlameForItsExecutorsEnd` and `MemoryTest.anExecutorThatAnotherTaskEndsUsesUpNoTries`.
+[A crash](bug-job-that-crashes-executors-fails-its-neighbours.md) runs no hook, and still counts against every task.

@@ -11,4 +11,8 @@ Otherwise it fails, and says what to change. A broadcast that is too large for a
 **Tests.** `MemoryTest`, which also runs the simulation's seeds with inputs that need a large node.
 
 **Cost.** A reserved node runs one task of that stage at a time. Other jobs' tasks still share its heap. A task that may have written rows to a sink is still not run again, here as after any fault.
+
+**Holes in the first fix.** An input kept its reserved node while it waited for one that another input had reserved. Where several nodes have the largest heap, as in any pod of equal nodes, two inputs could so wait for each other, and the job never ended.
+An input now gives up its reservation before it waits (`MemoryTest.inputsThatHaveReservedANodeEachDoNotWaitForOneAnother`).
+
 A Python worker's memory is outside the heap, and its failures count as the job's own.

@@ -73,6 +73,25 @@ class ProgramWritesTest {
   }
 
   @Test
+  void whatAKilledMapTaskMadeOfPartOfItsInputIsNotReused() {
+    Path jar = Jars.build(PROGRAMS.resolve("HalfWay.java"), pool.folder());
+    Path folder = pool.folder().write("half-way/empty", "").getParent();
+
+    Outcome run = pool.carpool("run", jar, "--", folder).succeeds();
+
+    assertThat(run.out().lines()).containsExactly("5");
+  }
+
+  @Test
+  void aTaskThatCallsSystemExitIsToBlameForItsExecutorsEnd() {
+    Path jar = Jars.build(PROGRAMS.resolve("Quitter.java"), pool.folder());
+
+    Outcome run = pool.carpool("run", jar).succeeds();
+
+    assertThat(run.out()).contains("called System.exit in a task").endsWith("\n2\n");
+  }
+
+  @Test
   void aTaskThatIgnoresItsKillEndsWithItsExecutorButNotWhileItsNeighbourWrites() {
     Path jar = Jars.build(PROGRAMS.resolve("Runaway.java"), pool.folder());
     Path folder = pool.folder().write("runaway/empty", "").getParent();

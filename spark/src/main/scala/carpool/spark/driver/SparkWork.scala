@@ -196,6 +196,13 @@ private final class SparkWork[W, R](
     override def isPreemptible(task: Int): Boolean =
       tasks(task).isPreemptible || tasks(task).outcome.isDone
     override def preempted(task: Int): Unit = tasks(task).preempted()
+    override def exited(task: Int): Unit = {
+      val message = "the job's code called System.exit in a task, which ends the node's executor"
+      tasks(task).failed(
+        if (stage.reruns != Reruns.NEVER) new StageFailure(Blame.JOB, message)
+        else new StageFailure(Blame.FINAL, s"$message. The task may have written its rows")
+      )
+    }
     override def lost(task: Int, reason: String): Unit =
       tasks(task).failed(new StageFailure(Blame.NODE, reason))
     override def lostWithExecutor(task: Int, reason: String): Unit =

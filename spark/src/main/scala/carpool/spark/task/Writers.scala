@@ -18,6 +18,8 @@ import carpool.spark.columnar.{
 import carpool.spark.columnar.codebook.Codebook
 import carpool.spark.output.ParquetPart
 import carpool.spark.stream.Counters
+import org.apache.spark.TaskContext
+import org.apache.spark.scheduler.carpool.Tasks
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.types.StructType
 
@@ -117,6 +119,8 @@ final case class PieceWriter(
             case telling: RowsWithMemo => telling.memo.foreach(opened.memo)
             case _ =>
           }
+          // A killed task's code may have cut its rows short, and a later run would reuse the output.
+          Tasks.throwIfStopped(TaskContext.get())
           node.exchange.keep(stage, input, opened).encode()
         }
 

@@ -320,6 +320,10 @@ public final class TaskScheduler<R> {
    */
   private boolean makeRoom(int index, int node) {
     if (memory.isReservedForAnother(index, node)) {
+      if (inputs.get(index).running.isEmpty()) {
+        // Or two inputs could each wait for the node that the other has reserved.
+        memory.release(index);
+      }
       return false;
     } else if (!memory.needsReservation(index, node)) {
       return true;
@@ -426,6 +430,7 @@ public final class TaskScheduler<R> {
       }
       task.forgetResults();
     } else if (task.wasPreempted()) {
+      requireRepeatable(task, "another task ended its executor");
       task.inputs().forEach(input -> inputs.get(input).preemptions++);
     } else {
       count(task, StageFailure.of(failure, Blame.NODE));

@@ -7,6 +7,7 @@ import carpool.link.UnreachableException;
 import carpool.shuffle.health.Pod;
 import carpool.shuffle.health.StageFailure;
 import carpool.shuffle.health.StageFailure.Blame;
+import carpool.shuffle.tasks.Reruns;
 import carpool.shuffle.tasks.SamplingRun;
 import carpool.shuffle.tasks.Task;
 import carpool.shuffle.tasks.Work;
@@ -19,6 +20,8 @@ import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Tasks that want much heap, on 18 nodes that have 1 GB of it and two that have 8 GB. */
 class MemoryTest {
@@ -123,6 +126,29 @@ class MemoryTest {
     assertThat(stage.shortages).isEqualTo(4);
   }
 
+  @ParameterizedTest
+  @CsvSource({"2,3", "3,2", "3,3", "3,8", "4,4", "4,8", "4,40", "5,40"})
+  void inputsThatHaveReservedANodeEachDoNotWaitForOneAnother(int nodes, int inputs) {
+    NODES.forEach(node -> pod.heaps().setBytes(node, (node < nodes ? 2L : 1L) << 30));
+    for (int round = 0; round < 3; round++) {
+      assertThat(outcomeOf(new Stage(inputs, input -> 9).start())).contains("ran out of memory");
+    }
+
+    // Beside another stage that runs out too, each input has more tries.
+    CompletableFuture<?> other = new Stage(inputs, input -> 9).start();
+    assertThat(outcomeOf(new Stage(inputs, input -> 9).start())).contains("ran out of memory");
+    assertThat(outcomeOf(other)).contains("ran out of memory");
+  }
+
+  @Test
+  void aTaskWhoseOwnCodeFailsOnALargeNodeTooHasNoMoreTries() {
+    Stage stage = new Stage(1, input -> 9);
+    stage.blame = Blame.JOB;
+
+    assertThat(outcomeOf(stage.start())).contains("FINAL");
+    assertThat(stage.shortages).isEqualTo(3);
+  }
+
   @Test
   void anotherPodIsTriedIfItHasALargerNode() {
     pod.heaps().setLargerElsewhere(true);
@@ -145,6 +171,20 @@ class MemoryTest {
 
     assertThat(outcomeOf(done)).isEqualTo("complete");
     assertThat(sound.launches).isGreaterThan(2 * 16);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"FREELY,complete", "IF_LOST,complete", "NEVER,may have written its rows"})
+  void anExecutorThatAnotherTaskEndsUsesUpNoTries(Reruns reruns, String outcome) {
+    Stage sound = new Stage(1, input -> 0);
+    sound.reruns = reruns;
+    sound.taskMillis = 10_000;
+    for (int exit = 1; exit <= 40; exit++) {
+      events.after(exit * 2_000L, () -> List.copyOf(running).forEach(Task::preempted));
+    }
+
+    assertThat(outcomeOf(sound.start())).contains(outcome);
+    assertThat(sound.launches).isEqualTo(reruns == Reruns.NEVER ? 1 : 41);
   }
 
   /**
@@ -192,7 +232,9 @@ class MemoryTest {
   private final class Stage implements Work<Integer> {
     IntFunction<List<Integer>> holders = input -> NODES;
     long taskMillis = 500;
+    Reruns reruns = Reruns.FREELY;
     boolean reports = true;
+    Blame blame = Blame.MEMORY;
     boolean killsExecutors;
     int shortages;
     int launches;
@@ -222,6 +264,11 @@ class MemoryTest {
     @Override
     public List<Integer> candidates(int input) {
       return holders.apply(input);
+    }
+
+    @Override
+    public Reruns reruns() {
+      return reruns;
     }
 
     @Override
@@ -264,7 +311,7 @@ class MemoryTest {
 
     private void runOutOfMemory(Task<Integer> task) {
       if (reports) {
-        task.failed(new StageFailure(Blame.MEMORY, "Java heap space"));
+        task.failed(new StageFailure(blame, "Java heap space"));
       }
       if (killsExecutors) {
         runningOn(task.node()).forEach(it -> it.failed(new StageFailure(Blame.EXECUTOR, "lost")));

@@ -38,7 +38,11 @@ private class PinnedBackend(scheduler: TaskSchedulerImpl, env: RpcEnv)
     }
 
     override def receiveAndReply(context: RpcCallContext): PartialFunction[Any, Unit] = {
-      val usual = super.receiveAndReply(context)
+      val exits: PartialFunction[Any, Unit] = { case exiting: ExitingTasks =>
+        scheduler.asInstanceOf[PinnedScheduler].recordExit(exiting)
+        context.reply(true)
+      }
+      val usual = exits.orElse(super.receiveAndReply(context))
       usual.compose[Any] { case message =>
         message match {
           case executor: RegisterExecutor =>

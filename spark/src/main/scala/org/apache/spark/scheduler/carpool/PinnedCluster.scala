@@ -32,7 +32,10 @@ trait Pins {
   /** Whether a running task may be ended with its executor, for another job's sake. */
   def isPreemptible(task: Int): Boolean = true
 
-  /** Comes before [[lost]], if that is the reason. */
+  /** The task's own code has called `System.exit`. Comes before [[lost]]. */
+  def exited(task: Int): Unit = ()
+
+  /** Its executor ends because of another task. Comes before [[lost]]. */
   def preempted(task: Int): Unit = ()
 }
 

@@ -4,7 +4,7 @@ import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 
 import org.apache.spark.SparkContext
-import org.apache.spark.scheduler.{TaskSchedulerImpl, TaskSet, TaskSetManager}
+import org.apache.spark.scheduler.{TaskInfo, TaskSchedulerImpl, TaskSet, TaskSetManager}
 
 /** Spark's task scheduler, with what its pinned jobs have in common. Its lock guards that too. */
 private class PinnedScheduler(context: SparkContext) extends TaskSchedulerImpl(context) {
@@ -26,18 +26,28 @@ private class PinnedScheduler(context: SparkContext) extends TaskSchedulerImpl(c
     }
 
   def replace(executorId: String): Boolean = synchronized {
-    val others = for {
-      (id, tasks: PinnedTasks) <- taskIdToTaskSetManager.asScala.toSeq
-      task = tasks.taskInfos(id)
-      if task.executorId == executorId && tasks.runningTasksSet(id) && !killed.contains(id)
-    } yield tasks.pins -> task.index
-    val mayEnd = others.forall { case (pins, task) => pins.isPreemptible(task) }
+    val others = wantedOn(executorId)
+    val mayEnd = others.forall { case (pins, task) => pins.isPreemptible(task.index) }
     if (mayEnd && closed.add(executorId)) {
-      others.foreach { case (pins, task) => pins.preempted(task) }
+      others.foreach { case (pins, task) => pins.preempted(task.index) }
       backend.asInstanceOf[PinnedBackend].drop(executorId, "a task that was killed did not end")
     }
     mayEnd
   }
+
+  def recordExit(exiting: ExitingTasks): Unit = synchronized {
+    closed += exiting.executorId
+    for ((pins, task) <- wantedOn(exiting.executorId)) {
+      if (exiting.taskIds(task.taskId)) pins.exited(task.index) else pins.preempted(task.index)
+    }
+  }
+
+  /** The tasks that are running there and have not been killed. */
+  private def wantedOn(executorId: String): Seq[(Pins, TaskInfo)] = for {
+    (id, tasks: PinnedTasks) <- taskIdToTaskSetManager.asScala.toSeq
+    task = tasks.taskInfos(id)
+    if task.executorId == executorId && tasks.runningTasksSet(id) && !killed.contains(id)
+  } yield tasks.pins -> task
 }
 
 /** A task that was killed and is still running. Its methods may wait for the scheduler's lock. */

@@ -27,7 +27,7 @@ object Tasks {
       (rpc, parsed, env, profile) => {
         beforeTasks
         val bound = parsed.bindAddress
-        new CoarseGrainedExecutorBackend(
+        val backend = new CoarseGrainedExecutorBackend(
           rpc,
           driverUrl,
           id,
@@ -38,6 +38,8 @@ object Tasks {
           None,
           profile
         )
+        ExitingTasks.reportAtShutdown(backend, id)
+        backend
       }
     )
     sys.exit(0)
