@@ -145,8 +145,10 @@ public record Replacement(
 
   private UserError wouldBeMixedIn(Path file) {
     return new UserError(
-        "%s would pass for a part of the new output, and nothing shows that Carpool may delete it. Move it away or delete it, or name another folder."
-            .formatted(target.resolve(file)));
+        "%s%s would pass for a part of the new output, and nothing shows that Carpool may delete it. Move it away or delete it, or name another folder."
+            .formatted(
+                Files.isSymbolicLink(target.resolve(file)) ? "the link " : "",
+                target.resolve(file)));
   }
 
   private static UserError inTheWay(Path entry) {

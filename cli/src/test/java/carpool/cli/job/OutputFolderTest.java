@@ -137,6 +137,18 @@ class OutputFolderTest {
     assertThat(out.resolve(file)).hasContent(file);
   }
 
+  @Test
+  void aLinkThatWouldPassForAPartIsCalledALink() throws IOException {
+    Path out = Files.createDirectories(dir.resolve("out"));
+    write(dir, "precious");
+    Path link =
+        Files.createSymbolicLink(out.resolve("part-00000.parquet"), dir.resolve("precious"));
+
+    assertThatThrownBy(() -> get(out, "part-00000.parquet"))
+        .hasMessageContaining("the link " + link);
+    assertThat(link).isSymbolicLink().hasContent("precious");
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
