@@ -81,16 +81,22 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 
 ### Open
 
+- [A cached object's reference to a shared constant can become a copy](bug-cached-constant-of-another-class-becomes-a-copy.md)
 - [A program that coalesces a shuffle after an action has read it fetches its rows more than once](bug-coalesce-after-an-action-fetches-shares-again.md)
+- [A coalesce of a shuffle and a table together fetches the shuffled rows again](bug-coalesce-of-a-table-and-a-shuffle-fetches-rows-again.md)
+- [A CSV file's first line that could be a header or a row can be misjudged](bug-csv-first-line-that-could-be-either-is-misjudged.md)
 - [A table that an earlier release loaded knows little of its files](bug-earlier-tables-know-little-of-their-files.md)
+- [The folders `v=1` and `v=1.` become one value](bug-folder-with-a-trailing-point-joins-its-number.md)
 - [A file in Hadoop's LZ4 or Snappy format that is cut between two blocks loads as a shorter file](bug-hadoop-file-cut-between-blocks-looks-whole.md)
 - [an INSERT outside the pool commits apart from the rest of its statement](bug-insert-outside-the-pool-commits-by-itself.md)
-- [A CSV file of one column with NULLs cannot be loaded whole](bug-one-column-csv-with-nulls-cannot-be-loaded.md)
+- [A job that crashes executors can fail a sound job beside it](bug-job-that-crashes-executors-fails-its-neighbours.md)
 - [other tools can see half of a killed save](bug-other-tools-see-half-of-a-killed-save.md)
 - [a task on a paused node can write after it wakes](bug-paused-task-writes-after-it-wakes.md)
 - [A recent backup of every keeper's folder passes for the present catalog](bug-recent-backup-of-the-catalog-passes-for-the-present.md)
-- [A record that was shuffled, cached or collected cannot read a broadcast that it holds](bug-record-cannot-read-its-broadcast.md)
+- [A restarted program maps again after `rand()` or a sample without a seed](bug-restarted-program-maps-again-with-bad-lines-or-rand.md)
+- [A retry of a night keeps a program although a file that its own code read has changed](bug-retry-misses-what-a-programs-own-code-read.md)
 - [Small shuffles send more than 1.5 times their computed load](bug-small-shuffles-exceed-their-load.md)
+- [`carpool reference` fails for a program that has removed the rows which it read](bug-some-programs-have-no-reference.md)
 
 ### Fixed
 
@@ -129,6 +135,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [CSV files with their columns in another order were loaded by position](bug-csv-header-order-is-not-checked.md)
 - [One CSV file's quoting changed the values of the other files](bug-csv-quoting-guess-changes-other-files.md)
 - [A CSV row of nulls was dropped as an empty line](bug-csv-row-of-nulls-is-taken-for-an-empty-line.md)
+- [Two CSV rows became one where a file's line endings changed](bug-csv-rows-are-joined-where-line-endings-change.md)
 - [A CSV file that was not UTF-8 lost its letters](bug-csv-that-is-not-utf8-loses-its-letters.md)
 - [A load changed values that did not fit their type](bug-csv-values-are-changed-silently.md)
 - [A CTE with a nondeterministic Python UDF did not equal itself](bug-cte-with-python-udf-is-drawn-twice.md)
@@ -169,6 +176,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A keeper whose disk was wiped while it ran voted with an empty log](bug-keeper-wiped-while-running-votes-with-an-empty-log.md)
 - [The keepers stayed on one host as the pool grew](bug-keepers-stay-on-one-host-as-the-pool-grows.md)
 - [A killed `load` went on, and committed later](bug-killed-load-goes-on-and-appends.md)
+- [A killed map task could leave a short output, which a later run reused](bug-killed-map-task-leaves-a-short-output.md)
 - [A killed overwrite lost a partition's old and new files](bug-killed-overwrite-loses-old-and-new-files.md)
 - [With Kryo chosen, `collect` and broadcasts still used Java's serialisation](bug-kryo-is-not-used-for-results-and-broadcasts.md)
 - [A library's class shadowed the program's own](bug-library-jar-shadows-the-programs-own-classes.md)
@@ -194,6 +202,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [Notebooks shared their modules](bug-notebook-sessions-share-their-modules.md)
 - [observe() counted no rows in a dynamic overwrite](bug-observe-counts-no-rows-in-a-dynamic-overwrite.md)
 - [One bad disk kept `up` from starting any node](bug-one-bad-disk-keeps-up-from-starting-any-node.md)
+- [A CSV file of one column with NULLs could not be loaded whole](bug-one-column-csv-with-nulls-cannot-be-loaded.md)
 - [One job's long task stopped every other job of the pod](bug-one-hot-key-stalls-every-other-job.md)
 - [One notebook's oversized query ended the shared server and every `carpool connect`](bug-one-notebooks-large-query-ends-everyones-connect.md)
 - [One flipped bit in one keeper's log made the nodes delete a table](bug-one-rotten-bit-in-a-keeper-log-deletes-tables.md)
@@ -214,6 +223,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [An RDD key that held `None` or a Java enum went to several partitions](bug-rdd-key-with-none-or-enum-is-split.md)
 - [`lookup` on an RDD whose keys were enums found nothing](bug-rdd-lookup-of-an-enum-key-finds-nothing.md)
 - [A read of a folder far above a killed save saw half of it](bug-read-of-a-folder-above-sees-half-of-a-killed-save.md)
+- [A record that was shuffled, cached or collected could not read a broadcast that it holds](bug-record-cannot-read-its-broadcast.md)
 - [A recorded plan lost rows of folders that two shards had](bug-recorded-plan-loses-rows-of-sharded-folders.md)
 - [A disk from another pool replaced this pool's catalog](bug-recycled-disk-replaces-the-pools-catalog.md)
 - [`carpool reference` deleted the files that a job had saved](bug-reference-deletes-what-the-job-saved.md)
@@ -229,7 +239,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A retry of a night repeated the appends of its complete programs](bug-rerun-of-a-night-repeats-finished-appends.md)
 - [A restarted SQL job mapped again after a sample, or after reading the clock through a variable or a literal](bug-restart-maps-again-with-samples-and-clocks.md)
 - [A program that was not restartable was started again after writing to its own database](bug-restart-repeats-writes-that-carpool-cannot-see.md)
-- [A restarted program mapped again after `rand()`, a malformed JSON line or a large accumulator](bug-restarted-program-maps-again-with-bad-lines-or-rand.md)
+- [A restarted program that skipped a step drew that step's random numbers again](bug-restarted-program-draws-a-skipped-steps-numbers.md)
 - [A restarted program mapped its earlier steps again](bug-restarted-program-maps-its-earlier-steps-again.md)
 - [A restarted program skipped the write tasks that its lost try had finished](bug-restarted-program-skips-finished-write-tasks.md)
 - [A retry of a night kept a complete program although the files that it read had changed](bug-retried-night-keeps-a-program-whose-files-changed.md)
@@ -248,6 +258,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [`show` printed times in UTC without saying so](bug-show-ignores-the-jobs-time-zone.md)
 - [The SKEW hint made a correct job fail, on rows that the job had already filtered out](bug-skew-hint-fails-on-filtered-rows.md)
 - [With disks slower than the link, frames were dropped and sent again](bug-slow-disks-drop-acknowledged-frames.md)
+- [A node on a small file system kept no finished maps for a rerun](bug-small-file-system-keeps-no-maps.md)
 - [Some sound files could not be loaded with any option](bug-some-sound-files-cannot-be-loaded.md)
 - [A sort into one partition was split](bug-sort-in-one-partition-is-split.md)
 - [A flipped bit in one of Spark's spills gave wrong rows](bug-spark-spills-are-not-verified.md)
@@ -258,6 +269,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A streaming aggregate forgot earlier batches](bug-streaming-aggregate-forgets-earlier-batches.md)
 - [A blank combiner or reducer dropped every line](bug-streaming-blank-command-drops-every-line.md)
 - [A streaming job never ended if its script left a detached child](bug-streaming-job-hangs-on-a-detached-child.md)
+- [A streaming job took the map outputs that a job of another name had left](bug-streaming-job-takes-a-failed-jobs-maps.md)
 - [A row with a line break reached a mapper as two lines](bug-streaming-row-with-a-line-break-is-two-lines.md)
 - [A struct with a repeated field gave a corrupt file](bug-struct-with-repeated-field-gives-corrupt-file.md)
 - [A stuck task of a small stage was awaited for ever](bug-stuck-task-of-a-small-stage-is-awaited-for-ever.md)

@@ -1,12 +1,13 @@
-# Open: A restarted program that skips a step by its own notes draws that step's random numbers again
+# A restarted program that skipped a step drew that step's random numbers again
 
-**How it shows.** A `--restartable` script saves Monday's `rand()` tokens with `open()`, and is killed. Its next try finds the file and goes on with Tuesday, whose tokens are then the same as Monday's. Stock Spark draws others.
+**How it showed.** A `--restartable` script saved Monday's `rand()` tokens with `open()`, and was killed. Its next try went on with Tuesday, whose tokens were the same as Monday's. No release had this bug.
 
-**Cause.** The tries of one submission draw the same seeds, so that their maps can be reused (P5). `ProgramState.seedSalt` ends that at the first write, but only of those that Carpool can see.
+**Cause.** [A fix for P5](bug-restarted-program-maps-again-with-bad-lines-or-rand.md) had each try of a program draw the same seeds.
 
-**State.** Open. It came with [the fix that replays seeds](bug-restarted-program-maps-again-with-bad-lines-or-rand.md). We considered comparing each try's stages with the earlier try's. But here Tuesday's step makes
-exactly the requests that a repeat of Monday's would, so nothing tells the two apart. The only whole fix is to replay no seeds in programs, and to map every stage with `rand()` or a sample again.
+**Fix.** That part of the fix is undone, because a right answer outranks reuse. An SQL job skips no steps, and still draws the same seeds in each try.
 
-**For users.** Make identifiers with `uuid()`, or give each step a seed of its own, or run the program again yourself instead of giving `--restartable`.
+**What was tried or rejected.** Drawing new seeds after a recorded write, and for each submission, left this case. Tuesday's step makes exactly the requests that a repeat of Monday's would, so nothing tells the two apart.
 
-**Test.** `known-bugs/run restarted-program-draws-a-skipped-steps-numbers` is expected to fail. [Its folder](../known-bugs/restarted-program-draws-a-skipped-steps-numbers/README.md) has the full description.
+**Test.** `UnusedStagesTest.aTryThatSkipsAStepByItsOwnNotesDrawsOtherNumbersForTheNext`.
+
+**Cost.** A restarted program maps its stages with unseeded `rand()` or samples again.

@@ -7,6 +7,6 @@
 **Fix.** A released stage becomes [unused](stage-cache.md), and is deleted when the job completes. An action's results and a notebook's stages are still deleted at once, since no later try has their names.
 Within one try no stage is shipped twice under one name, because its RDDs' ids are part of that.
 
-**Test.** `UnusedStagesTest.aRestartedProgramFindsTheMapsOfItsEarlierStepsButDrawsNewIdentifiers`.
+**Test.** `UnusedStagesTest.aRestartedProgramFindsTheMapsOfItsEarlierStepsButDrawsNewNumbers`.
 
 **Cost.** A long program uses more disk while there is room. A node keeps at most 1,000 unused stages.

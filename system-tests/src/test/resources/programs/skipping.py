@@ -10,8 +10,8 @@ from pyspark.sql import SparkSession, functions as F
 spark, monday = SparkSession.builder.getOrCreate(), Path(sys.argv[1], "monday")
 tokens = spark.range(0, 3, 1, 1).select(F.rand().cast("string").alias("token"))
 if not monday.exists():
-    tokens.write.text(str(monday))
+    monday.write_text(" ".join(row.token for row in tokens.collect()))
     os.kill(os.getpid(), signal.SIGKILL)
-saved = [token for part in monday.glob("part-*") for token in part.read_text().split()]
+saved = monday.read_text().split()
 assert len(saved) == 3, saved
 print("drawn twice:", [row.token for row in tokens.collect() if row.token in saved])

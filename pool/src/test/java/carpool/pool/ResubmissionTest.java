@@ -158,23 +158,6 @@ class ResubmissionTest extends OneKeeper {
   }
 
   @Test
-  void onlyTheTriesOfOneSubmissionShareSeedsAndOnlyUntilOneHasWritten() {
-    Mandate first = start(monday);
-    String salt = record().program().seedSalt().orElseThrow();
-    submit(RESTARTABLE, monday);
-    assertThat(record().program().seedSalt()).as("when it is joined").contains(salt);
-
-    begin(first);
-    assertThat(record().program().seedSalt()).isEmpty();
-
-    fail(true);
-    long later = record().program().origin().submittedAtMillis() + 1000;
-    pool.journal()
-        .submit(new Night("n", List.of(monday), 0, true, false, later), null, true, FORGET);
-    assertThat(record().program().seedSalt().orElseThrow()).isNotEqualTo(salt);
-  }
-
-  @Test
   void aRetryOfANightKeepsItsCompleteProgramUntilAClientHasSeenItSucceed() {
     start(RestartOptions.NONE, monday, other);
     complete();

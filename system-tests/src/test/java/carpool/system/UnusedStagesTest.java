@@ -68,18 +68,19 @@ class UnusedStagesTest {
   }
 
   @Test
-  void aRestartedProgramFindsTheMapsOfItsEarlierStepsButDrawsNewIdentifiers() {
+  void aRestartedProgramFindsTheMapsOfItsEarlierStepsButDrawsNewNumbers() {
     Path script = Path.of("src/test/resources/programs/steps.py").toAbsolutePath();
     pool.folder().write("steps/ids.csv", "1\n2\n");
     Path scans = pool.folder().write("steps/scans.json", "{\"id\": 1}\n{\"id\": \"unknown\"}\n");
 
     Outcome run = pool.carpool("run", "--restartable", script, "--", scans.getParent());
 
-    assertThat(run.succeeds().out()).isEqualTo("mapped again: ['uuid']\ncounted once: True\n");
+    assertThat(run.succeeds().out())
+        .isEqualTo("mapped again: ['random', 'uuid']\ncounted once: True\n");
   }
 
   @Test
-  void aTryThatSkipsAStepWhichIsWrittenDrawsOtherNumbersForTheNext() {
+  void aTryThatSkipsAStepByItsOwnNotesDrawsOtherNumbersForTheNext() {
     Path script = Path.of("src/test/resources/programs/skipping.py").toAbsolutePath();
 
     Outcome run = pool.carpool("run", "--restartable", script, "--", pool.folder().root());

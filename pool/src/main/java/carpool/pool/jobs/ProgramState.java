@@ -2,7 +2,6 @@ package carpool.pool.jobs;
 
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
@@ -82,17 +81,6 @@ public record ProgramState(
   /** Whether the pool may start it unasked. Code that has begun may have made unseen writes. */
   public boolean mayStart() {
     return restartable || !begun && writes.isEmpty();
-  }
-
-  /**
-   * What the next try's random seeds follow from, or empty if it must draw its own. A try may skip
-   * the steps that are done, and must not draw their numbers again. So only the tries of one
-   * submission share seeds, and only until one of them has written.
-   */
-  public Optional<String> seedSalt() {
-    return Optional.ofNullable(origin)
-        .filter(it -> writes.isEmpty())
-        .map(it -> functionSalt + " " + it.submittedAtMillis());
   }
 
   /** The error of a job that ends without completing: the reason, and what it had written. */

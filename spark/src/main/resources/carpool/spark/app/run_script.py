@@ -1,13 +1,11 @@
-"""SCRIPT ARGUMENT_FILE SEED_OR_EMPTY [LEASE]: runs the script as Python would, but keeps its folder out of pickles.
+"""SCRIPT ARGUMENT_FILE [LEASE]: runs the script as Python would, but keeps its folder out of pickles.
 
 A pickled function names its file, and a stage is known by its pickles. Each attempt unpacks the
 script in another folder, and would never find the map outputs of the one before.
 """
 
 import functools
-import importlib
 import os
-import random
 import struct
 import sys
 import time
@@ -49,28 +47,6 @@ def follow_session_zone(owner, name, ours=[os.environ["TZ"]]):
         return result
 
     setattr(owner, name, method)
-
-
-def replay_sample_seeds(seed):
-    """PySpark draws the same seeds for its samples in each try. The script's own numbers are left alone.
-
-    A script that seeds `random` itself gets the samples that follow from that, as it does in Spark.
-    """
-    draws = types.SimpleNamespace(Random=random.Random, randint=random.Random(seed).randint)
-    for module in "core.rdd", "rddsampler", "sql.dataframe", "sql.classic.dataframe":
-        importlib.import_module("pyspark." + module).random = draws
-
-    def giving_way(name, stock):
-        @functools.wraps(stock)
-        def function(*arguments, **options):
-            draws.randint = random.randint
-            return stock(*arguments, **options)
-
-        function.__qualname__ = name  # It is then pickled by its name in `random`.
-        return function
-
-    for name in "seed", "setstate":
-        setattr(random, name, giving_way(name, getattr(random, name)))
 
 
 LEASE_SECONDS = 10
@@ -129,12 +105,10 @@ follow_session_zone(SparkSession.Builder, "getOrCreate")
 follow_session_zone(SparkSession, "sql")
 follow_session_zone(RuntimeConfig, "set")
 follow_session_zone(RuntimeConfig, "unset")
-if sys.argv[3]:
-    replay_sample_seeds(int(sys.argv[3]))
 carpool_checks.install()
 carpool_classes.install_in_script()
 carpool_keys.install()
-for lease_file in sys.argv[4:]:
+for lease_file in sys.argv[3:]:
     guard_effects(lease_file)
 with open(sys.argv[2], encoding="utf-8", newline="") as arguments:
     sys.argv[:] = [sys.argv[1], *arguments.read().split("\0")[:-1]]

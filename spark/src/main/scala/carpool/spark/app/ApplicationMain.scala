@@ -60,12 +60,10 @@ object ApplicationMain {
     ProgramSecurity.enforce()
     val lease = watchWrites(application)
     CachedFrames.install()
-    application.launch.seed.foreach(ProgramSeeds.install)
     ProgramThreads.setDefaultCatalog(sys.props("spark.sql.defaultCatalog"), classOf[PoolCatalog])
     val arguments = spec.arguments.asScala.toSeq
     val status = spec.form match {
-      case Form.PYTHON =>
-        new PythonProgram(workspace, application.launch.seed).run(spec.main, arguments, lease)
+      case Form.PYTHON => new PythonProgram(workspace).run(spec.main, arguments, lease)
       case Form.JAR => runClass(workspace.classLoader, spec.main, arguments)
       case Form.CONNECT => ConnectServer.serve(application); 0
     }

@@ -26,7 +26,6 @@ final class Extensions extends (SparkSessionExtensions => Unit) {
         Plugin.linkShippedFiles(AddedFiles.folderOf(session))
       rule(_.resolveOperators(Commands.droppingViews(session)))
     }
-    extensions.injectHintResolutionRule(_ => rule(ProgramSeeds.seedSamples))
     extensions.injectResolutionRule(_ => rule(_.resolveOperators(Commands.NotingPartitions)))
     extensions.injectPostHocResolutionRule(_ => rule(bindTablesAndWrites))
     extensions.injectCheckRule(_ => refuseStreams)

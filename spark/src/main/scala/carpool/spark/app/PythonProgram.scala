@@ -15,7 +15,7 @@ import org.apache.spark.SPARK_VERSION_SHORT
 import org.apache.spark.carpool.PythonZone
 
 /** Runs a PySpark script against this JVM, as `spark-submit` would. */
-private final class PythonProgram(workspace: Workspace, seed: Option[Long]) {
+private final class PythonProgram(workspace: Workspace) {
 
   /** Gives its exit status. */
   def run(script: String, arguments: Seq[String], lease: Option[TryLease]): Int = {
@@ -28,8 +28,7 @@ private final class PythonProgram(workspace: Workspace, seed: Option[Long]) {
         "-c",
         PythonProgram.Launcher,
         s"${workspace.folder.resolve(script)}",
-        s"$argumentFile",
-        seed.mkString
+        s"$argumentFile"
       ) ++ lease.map(_.file.toString)
     )
     // This waits for ZooKeeper, and the gateway's port should not stand open without its script.

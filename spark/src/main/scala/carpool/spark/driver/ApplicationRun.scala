@@ -5,10 +5,8 @@ import java.util.UUID
 
 import scala.concurrent.Promise
 import scala.jdk.CollectionConverters._
-import scala.jdk.OptionConverters._
 import scala.util.Using
 
-import carpool.link.Digest
 import carpool.node.Uploader
 import carpool.pool._
 import carpool.pool.jobs.ProgramState
@@ -54,8 +52,7 @@ private final class ApplicationRun(
     tryId,
     DriverAddress.connectAddress(PinnedCluster.driverUrl(cluster.session.sparkContext)),
     pins = None,
-    Some(mandate),
-    seed = seed
+    Some(mandate)
   )
   private lazy val desk =
     new Desk(cluster.session, host, job, launch, s"${decided.salt} $name", functionSalt)
@@ -63,10 +60,6 @@ private final class ApplicationRun(
   /** A server that starts again resumes nothing: its queries are new ones. */
   private def functionSalt =
     if (ApplicationSpec.isServer(record.job)) tryId else record.program.functionSalt
-
-  private def seed = found.seedSalt.toScala.map { salt =>
-    Digest.hasher().putString(s"${decided.salt} $name $salt").finish().low
-  }
 
   /** What it is waiting for, until it has a process. */
   @volatile private var obstacle =

@@ -10,7 +10,7 @@ import org.antlr.v4.runtime.{CharStreams, Token}
 import org.antlr.v4.runtime.misc.Interval
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.FunctionIdentifier
-import org.apache.spark.sql.catalyst.analysis.{FunctionRegistry, UnresolvedSeed}
+import org.apache.spark.sql.catalyst.analysis.UnresolvedSeed
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.parser.SqlBaseLexer
 import org.apache.spark.sql.catalyst.plans.logical.{LogicalPlan, Sample}
@@ -35,7 +35,15 @@ private final class SeedsAndClock(session: SparkSession, seed: Long, now: Instan
   /** The analyser copies a sample where it inlines a query. The copies have one origin. */
   private val sampleSeeds = new java.util.IdentityHashMap[Origin, Long]().asScala
 
-  seedFunctions(session.sessionState.functionRegistry, RandomFunctions, () => seeds.nextLong())
+  for (id <- RandomFunctions.map(FunctionIdentifier(_))) {
+    val functions = session.sessionState.functionRegistry
+    val seeded = functions.lookupFunctionBuilder(id).get.andThen {
+      case call: ExpressionWithRandomSeed if call.seedExpression == UnresolvedSeed =>
+        call.withNewSeed(seeds.nextLong())
+      case other => other
+    }
+    functions.registerFunction(id, functions.lookupFunction(id).get, seeded)
+  }
 
   /**
    * The statement with the night's time in literals such as `TIMESTAMP 'now'`. Spark's parser would
@@ -113,24 +121,11 @@ private final class SeedsAndClock(session: SparkSession, seed: Long, now: Instan
   }
 }
 
-private[spark] object SeedsAndClock {
+private object SeedsAndClock {
   private val RandomFunctions =
     Seq("rand", "random", "randn", "randstr", "uniform", "uuid", "shuffle")
 
   private val StringTokens = Set(SqlBaseLexer.STRING_LITERAL, SqlBaseLexer.DOUBLEQUOTED_STRING)
-
-  /** From now on, calls of these functions that give no seed of their own get one from `draw`. */
-  def seedFunctions(functions: FunctionRegistry, names: Seq[String], draw: () => Long): Unit =
-    for (id <- names.map(FunctionIdentifier(_))) {
-      val info = functions.lookupFunction(id).get
-      val seeded = functions.lookupFunctionBuilder(id).get.andThen {
-        case call: ExpressionWithRandomSeed if call.seedExpression == UnresolvedSeed =>
-          call.withNewSeed(draw())
-        case other => other
-      }
-      functions.dropFunction(id) // Replacing it would log a warning.
-      functions.registerFunction(id, info, seeded)
-    }
 
   private def typeOf(keyword: Token): Option[DataType] = Some(keyword.getType).collect {
     case SqlBaseLexer.DATE => DateType
@@ -140,7 +135,7 @@ private[spark] object SeedsAndClock {
   }
 
   /** Spark's parser has drawn one by now, so only the text tells. */
-  def lacksASeed(sample: Sample): Boolean = {
+  private def lacksASeed(sample: Sample): Boolean = {
     val origin = sample.origin
     val clause =
       for (text <- origin.sqlText; first <- origin.startIndex; last <- origin.stopIndex)

@@ -65,7 +65,6 @@ final case class Update(ids: IndexedSeq[Long], values: Array[Byte])
  * @param pins for the reference alone: the segments of each table that the job read
  * @param mandate for all but the reference
  * @param replay for the reference alone
- * @param seed from which Spark draws the seeds that the program does not name
  */
 final case class Launch(
     poolDir: String,
@@ -75,8 +74,7 @@ final case class Launch(
     connectAddress: InetSocketAddress,
     pins: Option[Map[String, Seq[String]]],
     mandate: Option[Mandate],
-    replay: Option[ReplayInputs] = None,
-    seed: Option[Long] = None
+    replay: Option[ReplayInputs] = None
 ) {
 
   /** Begins the id of each segment that this try saves. The reference knows them by it. */
