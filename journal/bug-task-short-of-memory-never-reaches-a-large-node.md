@@ -15,4 +15,5 @@ Otherwise it fails, and says what to change. A broadcast that is too large for a
 **Holes in the first fix.** An input kept its reserved node while it waited for one that another input had reserved. Where several nodes have the largest heap, as in any pod of equal nodes, two inputs could so wait for each other, and the job never ended.
 An input now gives up its reservation before it waits (`MemoryTest.inputsThatHaveReservedANodeEachDoNotWaitForOneAnother`).
 
-A Python worker's memory is outside the heap, and its failures count as the job's own.
+The memory of a Python worker or a script is outside the heap, and a lack of it looks like any failure of the job's code. So the last of such a task's three tries is now on a larger node, whatever the error says
+(`MemoryTest.theLastTryOfATaskWhoseOwnCodeFailsIsOnALargeNode`). That node may have to fetch the input. Such a task reserves no node, and its job does not move to another pod.

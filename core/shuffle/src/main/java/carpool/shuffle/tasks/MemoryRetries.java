@@ -9,9 +9,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -51,6 +53,7 @@ final class MemoryRetries {
 
   private final Map<Integer, Shortage> shortages = new HashMap<>();
   private final Map<Integer, Integer> executorLosses = new HashMap<>();
+  private final Set<Integer> onLastTry = new HashSet<>();
   private final Map<Integer, Integer> inputsByReservedNode = new HashMap<>();
 
   MemoryRetries(Pod pod, Work<?> work) {
@@ -70,7 +73,8 @@ final class MemoryRetries {
         largest = largest(input, usual, node -> true);
       }
       return largest.isEmpty() ? usual : largest;
-    } else if (executorLosses.getOrDefault(input, 0) >= SUSPICIOUS_EXECUTOR_LOSSES) {
+    } else if (executorLosses.getOrDefault(input, 0) >= SUSPICIOUS_EXECUTOR_LOSSES
+        || onLastTry.contains(input)) {
       long usualBytes = usual.stream().mapToLong(heaps::bytes).min().orElse(0);
       Stream<Integer> larger =
           largest(input, usual, pod::canWork).stream().filter(n -> heaps.bytes(n) > usualBytes);
@@ -129,6 +133,15 @@ final class MemoryRetries {
     task.inputs().forEach(input -> executorLosses.merge(input, 1, Integer::sum));
     return heaps.anotherRanOutLately(stage, now())
         && executorLosses.get(task.inputs().get(0)) <= MAX_EXCUSED_EXECUTOR_LOSSES;
+  }
+
+  /**
+   * The job's own code has failed on the input, which has one try left. A Python worker or a script
+   * that is short of memory fails in just that way, so that try is on a larger node if there is
+   * one.
+   */
+  void recordLastTry(int input) {
+    onLastTry.add(input);
   }
 
   /** A task of several inputs says nothing of any one of them. */

@@ -464,6 +464,9 @@ public final class TaskScheduler<R> {
       }
       if (failure.blame() == Blame.JOB) {
         input.recordJobFailure(task);
+        if (input.jobFailures == MAX_JOB_FAILURES - 1) {
+          memory.recordLastTry(index);
+        }
       }
       if (failure.blame() != Blame.INPUT || input.failures > MAX_FAILURES / 4) {
         input.disappointedBy(task.node(), pod.loop().nowMillis());

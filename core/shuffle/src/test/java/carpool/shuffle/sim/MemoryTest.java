@@ -140,6 +140,16 @@ class MemoryTest {
     assertThat(outcomeOf(other)).contains("ran out of memory");
   }
 
+  /** A Python worker or a script that is short of memory just throws, or is killed. */
+  @Test
+  void theLastTryOfATaskWhoseOwnCodeFailsIsOnALargeNode() {
+    Stage stage = new Stage(4, input -> 2);
+    stage.holders = input -> List.of(input, input + 1, input + 2);
+    stage.blame = Blame.JOB;
+
+    assertThat(outcomeOf(stage.start())).isEqualTo("complete");
+  }
+
   @Test
   void aTaskWhoseOwnCodeFailsOnALargeNodeTooHasNoMoreTries() {
     Stage stage = new Stage(1, input -> 9);
