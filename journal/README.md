@@ -86,7 +86,6 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A coalesce of a shuffle and a table together fetches the shuffled rows again](bug-coalesce-of-a-table-and-a-shuffle-fetches-rows-again.md)
 - [A CSV file's first line that could be a header or a row can be misjudged](bug-csv-first-line-that-could-be-either-is-misjudged.md)
 - [A table that an earlier release loaded knows little of its files](bug-earlier-tables-know-little-of-their-files.md)
-- [The folders `v=1` and `v=1.` become one value](bug-folder-with-a-trailing-point-joins-its-number.md)
 - [A file in Hadoop's LZ4 or Snappy format that is cut between two blocks loads as a shorter file](bug-hadoop-file-cut-between-blocks-looks-whole.md)
 - [an INSERT outside the pool commits apart from the rest of its statement](bug-insert-outside-the-pool-commits-by-itself.md)
 - [A job that crashes executors can fail a sound job beside it](bug-job-that-crashes-executors-fails-its-neighbours.md)
@@ -150,6 +149,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A file that was replaced during a load gave rows of both versions](bug-file-replaced-during-a-load-is-mixed.md)
 - [A loop of small queries on local data failed, because finished queries still counted against the limit](bug-finished-queries-use-up-the-local-data-limit.md)
 - [A folder's name replaced the values of a file's own column](bug-folder-name-overwrites-a-files-own-column.md)
+- [The folders `v=1` and `v=1.` became one value](bug-folder-with-a-trailing-point-joins-its-number.md)
 - [Folders whose values were equal as numbers became one partition](bug-folders-that-are-equal-as-numbers-become-one.md)
 - [`--force-quorum` could start an empty catalog, and then delete the damaged one](bug-force-quorum-starts-empty-over-damaged-data.md)
 - [`foreachPartition` sent rows twice in a notebook, and in a script with threads](bug-foreach-sends-rows-twice-from-threads-and-notebooks.md)

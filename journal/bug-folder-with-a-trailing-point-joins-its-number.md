@@ -1,11 +1,11 @@
-# Open: The folders `v=1` and `v=1.` become one value
+# The folders `v=1` and `v=1.` became one value
 
-**How it shows.** A source has the folders `v=1` and `v=1.`. After `load`, the rows of both have the number 1.
+**How it showed.** After `load`, the rows of both folders had the number 1.
 
-**Cause.** The check for folders that are equal as numbers misses a trailing point.
+**Cause.** Spark infers a `DECIMAL` for `1.`, and the check for folders that are equal as numbers looked only at `FLOAT` and `DOUBLE`.
 
-**State.** Open. No fix has been tried yet.
+**Fix.** It compares decimals too, and the column becomes a `STRING`.
 
-**For users.** Give the column the type `STRING` with `--schema`.
+**Test.** `ExactLoadTest.foldersThatAreEqualAsNumbersStayApart`.
 
-**Test.** `known-bugs/run folder-with-a-trailing-point-joins-its-number` is expected to fail.
+**Cost.** None.

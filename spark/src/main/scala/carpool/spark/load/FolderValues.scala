@@ -55,8 +55,14 @@ private object FolderValues {
       text <- textOf(file, column.name)
     } yield file -> text
     lazy val byNumber = textsOf(all).map(_._2).distinct.groupBy(_.toDoubleOption)
-    def losesSpelling(text: String) = !isChosen && Fractions(column.dataType) &&
-      (TrailingZero.matches(text) || byNumber.get(text.toDoubleOption).exists(_.size > 1))
+    def decimalOf(text: String) = Try(BigDecimal.exact(text)).toOption
+    lazy val byDecimal = textsOf(all).map(_._2).distinct.groupBy(decimalOf)
+    def losesSpelling(text: String) = !isChosen && (column.dataType match {
+      case FloatType | DoubleType =>
+        TrailingZero.matches(text) || byNumber.get(text.toDoubleOption).exists(_.size > 1)
+      case _: DecimalType => byDecimal.get(decimalOf(text)).exists(_.size > 1)
+      case _ => false
+    })
     textsOf(folders).filter { case (_, text) =>
       exact.changes(text, column.dataType) || exact.changesNumber(text, column.dataType) ||
       losesSpelling(text)
@@ -100,8 +106,6 @@ private object FolderValues {
   }
 
   private val Integers = Set[DataType](ByteType, ShortType, IntegerType, LongType)
-
-  private val Fractions = Set[DataType](FloatType, DoubleType)
 
   private def isSame(inFile: Option[String], inFolder: Option[String], types: Seq[DataType]) =
     (inFile, inFolder) match {

@@ -390,6 +390,7 @@ class ExactLoadTest {
     def versions(all: String*) = folder(all.map(version => s"v=$version/a.csv" -> "n\n1"): _*)
     versions("1.1", "1.10").gives("1|1.1", "1|1.10")
     versions("1", "1.0").gives("1|1", "1|1.0")
+    versions("1", "1.").gives("1|1", "1|1.")
     versions("1.10").gives("1|1.10")
     versions("1.0", "2", "2.5").gives("1|1.0", "1|2.0", "1|2.5")
     val appended = versions("1.10").onto("n INT, v DOUBLE")
