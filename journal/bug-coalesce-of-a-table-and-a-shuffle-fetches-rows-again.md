@@ -1,11 +1,13 @@
-# Open: A coalesce of a shuffle and a table together fetches the shuffled rows again
+# A coalesce of a shuffle and a table together fetched the shuffled rows again
 
-**How it shows.** A job coalesces the `UNION ALL` of a `GROUP BY` and a plain table. On ten nodes its stage sent 2.7 times its computed load, and the report said so. The answer is right.
+**How it showed.** A job coalesces the `UNION ALL` of a `GROUP BY` and a plain table. On ten nodes its stage sent 2.7 times its computed load. The answer was right.
 
-**Cause.** This is a part of [an earlier bug](bug-coalesce-sends-the-shuffle-again.md) that its fix left. A task that reads any chunk runs on a holder of its largest chunk, and its partitions are dealt without regard to that.
+**Cause.** This is a part of [an earlier bug](bug-coalesce-sends-the-shuffle-again.md) that its fix left. A task that read any chunk ran on a holder of its largest chunk, and its partitions were dealt without regard to that.
 
-**What was tried.** Nothing was built. Running the task at its partitions' owner was rejected, because it would then fetch its chunks, which no figure counts. The partitions should go to the chunk's holder instead, which needs owners that are named and not dealt in turn.
+**Fix.** Such a task's partitions are dealt to the node that holds most of its chunks (`Destinations.besideChunks`), and the task runs on the node that has most of all that it reads. The chunks that it still fetches [are now in the report](bug-report-leaves-out-fetched-chunks.md). Where an earlier action of a program has placed the partitions, one more copy of them cannot be avoided, and is part of the computed load.
 
-**For users.** Coalesce each side before the union, or use `REPARTITION`.
+**Rejected.** Always running the task at its partitions' owner keeps the ratio, but only by fetching a large chunk to meet a small partition and calling that load.
 
-**Test.** `known-bugs/run coalesce-of-a-table-and-a-shuffle-fetches-rows-again` is expected to fail. [Its folder](../known-bugs/coalesce-of-a-table-and-a-shuffle-fetches-rows-again/README.md) has the full description.
+**Test.** `SharesTest.partitionsThatAreCoalescedWithATableGoToAHolderOfItsChunks`, and `DestinationsTest`.
+
+**Cost.** Such a shuffle is never gathered on one node, so a tiny one pays the full fixed costs. Its shares depend on where the chunks are, so a rerun after they have moved may map again.

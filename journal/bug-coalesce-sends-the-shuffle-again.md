@@ -8,7 +8,7 @@
 
 Coalesced tasks are few and long, so each would get [a speculative copy](bug-stuck-task-of-a-small-stage-is-awaited-for-ever.md) after 20 s, which would fetch its rows again. Such a copy now also waits 2 s for each MB that it must fetch.
 
-A cartesian product cannot send each row once unless one node does all the work. Its tasks now all run where its larger side is, and the computed load has one copy of the smaller side for each node that needs it. The same is counted where a program coalesces partitions that an earlier action has placed. Rows that merely come along in a share are not counted, so [that case can still break P6](bug-coalesce-after-an-action-fetches-shares-again.md).
+A cartesian product cannot send each row once unless one node does all the work. Its tasks now all run where its larger side is, and the computed load has one copy of the smaller side for each node that needs it. The same is counted where a program coalesces partitions that an earlier action has placed. Rows that merely come along in a share are not counted, so [that case needed a fix of its own](bug-coalesce-after-an-action-fetches-shares-again.md).
 
 **Test.** `SharesTest.coalescedPartitionsAreSentOnceAlthoughAnotherJobReadsThemOneByOne` and `aCartesianProductCopiesOnlyItsSmallerSideAndCountsThatInItsLoad`; `DestinationsTest`; `LongTaskTest.aTaskWithManyRowsIsCopiedOnlyOnceItIsTooSlowForThem`.
 

@@ -8,6 +8,7 @@ import carpool.system.harness.Host;
 import carpool.system.harness.Parcels;
 import carpool.system.harness.Report;
 import carpool.system.harness.TestPool;
+import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -83,6 +84,25 @@ class LinkBytesTest {
     long sent = pool.linkBytesOf(() -> pool.carpool("run", job).succeeds());
 
     assertThat((double) sent / pool.report().figure("shuffle_bytes")).isBetween(0.9, 1.25);
+    long predicted =
+        pool.carpool("explain", "--json", job).json().findValues("predicted_bytes").stream()
+            .mapToLong(JsonNode::asLong)
+            .sum();
+    assertThat((double) predicted / sent).isBetween(0.6, 1.4);
+  }
+
+  @Test
+  void theKernelAgreesWithTheReportOfATaskThatFetchesChunks() {
+    assumeTrue(Host.SHAPES_LINKS);
+    pool.load(Parcels.table(pool.oracle(), "spread", ROWS / 4, 0), 1);
+    Path job =
+        pool.job("fetching", "SELECT max(seal) FROM (SELECT /*+ COALESCE(2) */ * FROM spread)");
+
+    long sent = pool.linkBytesOf(() -> pool.carpool("run", job).succeeds());
+
+    Report report = pool.report();
+    assertThat((double) sent / report.figure("shuffle_bytes")).isBetween(0.9, 1.25);
+    assertThat(report.ratio("shuffle_bytes", "computed_shuffle_bytes")).isBetween(1.0, 1.5);
   }
 
   /** It runs last, because a mirrored table makes the pod deal all its partitions to pairs. */

@@ -101,6 +101,49 @@ class SharesTest {
     assertSentOnce(night);
   }
 
+  /** The table's largest chunk decides where the task runs, so one table alone might be lucky. */
+  @ParameterizedTest
+  @ValueSource(ints = {80, 3000, 20_000})
+  void partitionsThatAreCoalescedWithATableGoToAHolderOfItsChunks(int rows) {
+    pool.load(Parcels.table(pool.oracle(), "extra_" + rows, rows, 0), 1);
+    String sql =
+        """
+        SELECT /*+ COALESCE(1) */ * FROM (
+          SELECT id, max(seal) AS seal FROM parcels WHERE id < 200000 GROUP BY id
+          UNION ALL SELECT id, seal FROM extra_%d)"""
+            .formatted(rows);
+
+    Report report = pool.run(2, pool.job("both_" + rows, sql));
+
+    pool.oracle().assertAnswers(pool.get("both_" + rows), sql);
+    assertSentOnce(report);
+  }
+
+  @Test
+  void aShuffleThatAnActionHasPlacedIsSentOnlyOnceMoreForACoalesce() {
+    String program =
+        """
+        from pyspark.sql import SparkSession, functions as F
+        spark = SparkSession.builder.getOrCreate()
+        spark.conf.set("spark.sql.shuffle.partitions", 200)
+        latest = spark.table("parcels").groupBy("id").agg(F.max("seal").alias("seal"))
+        checksum = F.sum(F.xxhash64("id", "seal") % 1000)
+        expected = latest.agg(checksum).first()
+        fewer = latest.coalesce(5)
+        numbered = fewer.select("*", F.monotonically_increasing_id().alias("place"))
+        assert fewer.agg(checksum).first() == expected
+        print(numbered.agg(F.sum(F.xxhash64("id", "seal", "place") % 1000)).first())
+        """;
+
+    Report report = pool.run(2, pool.folder().write("twice.py", program));
+
+    pool.get("twice").assertIdenticalTo(pool.reference("twice"));
+    assertThat(report.ratio("shuffle_bytes", "computed_shuffle_bytes")).isLessThan(1.2);
+    assertThat(report.json().findValuesAsText("description"))
+        .filteredOn(description -> description.contains("regrouped"))
+        .hasSize(1);
+  }
+
   @Test
   void aJobThatRanBesideACoalescingOneReusesItsMapsWhenItIsRunAlone() {
     String sql =

@@ -6,12 +6,26 @@ import carpool.shuffle.coordinator.ShuffleMetrics
 import scala.jdk.CollectionConverters._
 import carpool.spark.plan.Stage
 
+/**
+ * What a stage's tasks brought across the link besides shuffled rows: broadcasts, and chunks that
+ * their nodes do not hold.
+ *
+ * @param neededBytes the part that any run needs. No code makes it smaller, so it is part of the
+ *   computed and uncoded loads alike.
+ */
+private final case class InputTraffic(sentBytes: Long, neededBytes: Long) {
+  def plus(sent: Long, needed: Long): InputTraffic =
+    InputTraffic(sentBytes + sent, neededBytes + needed)
+}
+
+private object InputTraffic {
+  val None: InputTraffic = InputTraffic(0, 0)
+}
+
 /** From the exchange's running counts to the figures of a report. */
 private object Accounts {
 
   /**
-   * @param broadcastBytes what its tasks' executors fetched. No code makes that smaller, so it is
-   *   part of the measured, computed and uncoded loads alike.
    * @param inLargeBlocks the part of its bytes that the stage's rows would take in large blocks.
    *   The uncoded figure is that of the best uncoded shuffle, which would have such blocks.
    */
@@ -19,15 +33,15 @@ private object Accounts {
       tally: ShuffleMetrics,
       stage: Stage,
       nodes: Seq[NodeSpec],
-      broadcastBytes: Long,
+      inputs: InputTraffic,
       inLargeBlocks: Double = 1
   ): Figures = {
     val nobody = java.util.Set.of[Integer]()
     new Figures(
-      tally.total(_.measuredBytes) + broadcastBytes,
-      tally.total(_.computedBytes) + broadcastBytes,
-      (tally.theoryBytes * tally.countedPart).round + broadcastBytes,
-      (tally.uncodedBytes * tally.countedPart * inLargeBlocks).round + broadcastBytes,
+      tally.total(_.measuredBytes) + inputs.sentBytes,
+      tally.total(_.computedBytes) + inputs.neededBytes,
+      (tally.theoryBytes * tally.countedPart).round + inputs.neededBytes,
+      (tally.uncodedBytes * tally.countedPart * inLargeBlocks).round + inputs.neededBytes,
       tally.copyBytes,
       tally.total(_.frameBytes),
       tally.total(_.frameHeaderBytes),

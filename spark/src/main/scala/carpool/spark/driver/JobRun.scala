@@ -88,7 +88,12 @@ private final class JobRun(
     unused = released
     reports ++ publication.map { written =>
       val figures =
-        Accounts.of(written.tally, last, cluster.nodes, writing.fold(0L)(_.broadcastBytes))
+        Accounts.of(
+          written.tally,
+          last,
+          cluster.nodes,
+          writing.fold(InputTraffic.None)(_.inputTraffic)
+        )
       val why = "it writes the output"
       new StageReport(last.id.hex, s"$last", 1, why, 1, figures, seconds, size.orNull)
     }

@@ -48,12 +48,21 @@ private[spark] final class ShareRules(members: Seq[Member], pairs: Seq[Seq[Int]]
    */
   private def owners(to: Destinations): Array[Int] = {
     val firstPartner = pairs.flatMap(pair => pair.map(_ -> pair.head)).toMap
-    val all = members.map(member => Int.box(member.node)).toSet
-    val turns = to.turns.maxOption.fold(0)(_ + 1)
-    val dealt = Ownership
-      .dealToPairs(turns, members.asJava, pairs.map(_.map(Int.box).asJava).asJava, all.asJava)
+    val dealt = deal(to.turns.maxOption.fold(0)(_ + 1))
     if (to.isUsual) dealt.map(node => firstPartner.getOrElse(node, node))
     else to.turns.map(dealt).toArray
+  }
+
+  /** By node, the first turn that is dealt to it when all members are up. */
+  def firstTurns: Map[Int, Int] = {
+    val capacities = members.map(_.capacity)
+    deal(2 * (capacities.sum / capacities.min).ceil.toInt).zipWithIndex.reverse.toMap
+  }
+
+  private def deal(turns: Int): Array[Int] = {
+    val all = members.map(member => Int.box(member.node)).toSet
+    Ownership
+      .dealToPairs(turns, members.asJava, pairs.map(_.map(Int.box).asJava).asJava, all.asJava)
   }
 }
 

@@ -52,7 +52,7 @@ private final class SparkWork[W, R](
   /** From the tasks that have finished. */
   def blockSizes: BlockSizeSample = sampledBlocks
 
-  def broadcastBytes: Long = stage.broadcastBytes
+  def inputTraffic: InputTraffic = stage.traffic
 
   /** The part of the runs of inputs, on all their nodes, that has ended. */
   def done: Double = inputsEnded.toDouble / math.max(1, inputsLaunched)
@@ -167,7 +167,11 @@ private final class SparkWork[W, R](
         (index, outcome: Outcome[W]) => {
           // Decoding a large stage's results takes seconds in all, which the loop cannot spare.
           val decoded = outcome.copy(results = outcome.results.map(read))
-          Future(report(tasks(index), decoded)).failed.foreach(Cluster.abandon)
+          val task = tasks(index)
+          Future {
+            stage.noteFetches(task.node, task.inputs.asScala.map(_.toInt), outcome.fetchedChunks)
+            report(task, decoded)
+          }.failed.foreach(Cluster.abandon)
         },
         ()
       )

@@ -1,8 +1,10 @@
 package carpool.spark.driver
 
+import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 
 import carpool.coding.{Layout, Member, Ownership}
+import carpool.link.Digest
 import carpool.pool.{DriverAddress, Segment, StoredFile, Table}
 import carpool.shuffle.tasks.Reruns
 import carpool.spark.columnar.Shares
@@ -72,10 +74,25 @@ private final class StageInputs(
 
   val printout = new Printout(describe)
 
-  private var fetchedBytes = 0L
+  private var trafficSoFar = InputTraffic.None
+  private val chargedChunks = mutable.Set.empty[(Int, Digest)]
 
-  /** What executors have fetched of its broadcasts. */
-  def broadcastBytes: Long = fetchedBytes
+  def traffic: InputTraffic = trafficSoFar
+
+  /**
+   * An input needs each chunk once. What a retry or a copy of its task fetches is waste, and so is
+   * the repair of a holder's own copy. Shipped files and stored broadcasts are not counted here.
+   */
+  def noteFetches(node: Int, inputs: Iterable[Int], fetched: Map[Digest, Long]): Unit =
+    if (fetched.nonEmpty) {
+      val readers = inputs.toSeq.flatMap(input => chunksOf(input).map(_.file -> input))
+      for ((digest, same) <- readers.groupBy(_._1.digest); sentBytes <- fetched.get(digest)) {
+        val isFirst = same.count { case (_, input) => chargedChunks.add(input -> digest) } > 0
+        val file = same.head._1
+        val isNeeded = isFirst && !file.holders.contains(node)
+        trafficSoFar = trafficSoFar.plus(sentBytes, if (isNeeded) file.bytes else 0)
+      }
+    }
 
   /**
    * A crew has one executor for all its nodes. The one on the driver's own machine fetches nothing
@@ -85,7 +102,8 @@ private final class StageInputs(
     val home = cluster.driver.home
     if (!home.exists(own => own.id == node && !own.isOnLoopback)) {
       val executor = if (home.isEmpty) DriverAddress.CREW else node
-      fetchedBytes += bound.broadcasts.map(_.ofTaskIn(executor)).sum
+      val bytes = bound.broadcasts.map(_.ofTaskIn(executor)).sum
+      trafficSoFar = trafficSoFar.plus(bytes, bytes)
     }
   }
 
@@ -127,15 +145,17 @@ private final class StageInputs(
    * Whether an input reads what no choice of owners could have brought together. That is so in a
    * cartesian product, and where a program regroups partitions that an earlier action has placed.
    */
-  val needsSecondReceivers: Int => Boolean = {
-    lazy val hasRepeatedReads = {
-      val all = reads.indices.flatMap(partitionsOf).map { case (from, p) => from.exchange.id -> p }
-      all.distinct.size < all.size
-    }
+  val needsSecondReceivers: Int => Boolean =
     reads.indices.filter { input =>
-      val turns = partitionsOf(input).map { case (from, p) => from.destinations.turns(p) }.distinct
-      turns.size > 1 || turns.nonEmpty && chunksOf(input).nonEmpty && hasRepeatedReads
+      val partitions = partitionsOf(input)
+      val turns = partitions.map { case (from, p) => from.destinations.turns(p) }.distinct
+      turns.size > 1 || turns.nonEmpty && chunksOf(input).nonEmpty &&
+      (hasRepeatedReads || partitions.exists(!_._1.destinations.followsChunks))
     }.toSet
+
+  private lazy val hasRepeatedReads = {
+    val all = reads.indices.flatMap(partitionsOf).map { case (from, p) => from.exchange.id -> p }
+    all.distinct.size < all.size
   }
 
   /** The shuffles that it reads, if each input is the same partition of all and nothing else. */
@@ -183,7 +203,8 @@ private final class StageInputs(
     case Some(here) =>
       val holders = if (here.nonEmpty) here else cluster.nodes.map(_.id)
       val (before, after) = holders.splitAt(input % holders.size)
-      after ++ before
+      if (!readsPartitions || partitionsOf(input).isEmpty || hasRepeatedReads) after ++ before
+      else byBytesHeld.getOrElseUpdate(input, mostBytesFirst(input, after ++ before))
     case None =>
       // All tasks of a cartesian product go to its larger side, so that only the smaller is copied.
       val largest = partitionsOf(input).maxByOption { case (from, p) =>
@@ -197,6 +218,18 @@ private final class StageInputs(
       val dealtAs = largest.collect { case (from, `input`) => from.dealtAs(input) }
       val best = (complete ++ others ++ heirs().map(_(dealtAs.getOrElse(input)))).distinct
       best ++ cluster.nodes.iterator.map(_.id).filterNot(best.contains)
+  }
+
+  private val byBytesHeld = mutable.Map.empty[Int, Seq[Int]]
+
+  /** For an input that reads both chunks and partitions: these nodes and the partitions' holders. */
+  private def mostBytesFirst(input: Int, nodes: Seq[Int]): Seq[Int] = {
+    val ofPartitions = partitionsOf(input).flatMap { case (from, p) =>
+      from.holders(p).map(_ -> from.bytes(p))
+    }
+    val ofChunks = chunksOf(input).flatMap(c => holdersHere(c.file).map(_ -> c.file.bytes))
+    val held = (ofPartitions ++ ofChunks).groupMapReduce(_._1)(_._2)(_ + _)
+    (nodes ++ ofPartitions.map(_._1)).distinct.sortBy(node => -held.getOrElse(node, 0L))
   }
 
   private var lastHeirs = Option.empty[Heirs]

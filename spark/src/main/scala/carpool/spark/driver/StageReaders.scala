@@ -39,6 +39,11 @@ private final class StageReaders(cluster: Cluster) {
       entry.chosen.get
   }
 
+  private def turnsByNode: Map[Int, Int] = {
+    cluster.pairs.refresh()
+    ShareRules.of(cluster).firstTurns
+  }
+
   private def choose(first: Digest): Unit = {
     val linked = mutable.Map.empty[Digest, Entry]
     val readers = mutable.Map.empty[Digest, Stage]
@@ -51,11 +56,17 @@ private final class StageReaders(cluster: Cluster) {
     visit(first)
     val (open, settled) = linked.toMap.partition(_._2.chosen.isEmpty)
     val (partitions, all) =
-      (open.map { case (id, it) => id -> it.partitions }, readers.values.toSeq)
+      (open.map { case (id, it) => id -> it.partitions }, readers.values.toSeq.sortBy(_.id.hex))
     val chosen = Future
       .traverse(settled.toSeq) { case (id, entry) => entry.chosen.get.map(id -> _) }
       .flatMap { fixed =>
-        cluster.background(Destinations.choose(partitions, all.map(_.partitionsRead), fixed.toMap))
+        cluster.background {
+          val reads = all.map(_.partitionsRead)
+          val pinned = all.zip(reads).filter(_._1.scans.nonEmpty).flatMap { case (reader, read) =>
+            Destinations.besideChunks(read, reader.chunksRead, turnsByNode)
+          }
+          Destinations.choose(partitions, reads, fixed.toMap, pinned)
+        }
       }
       // A reader that cannot be planned will fail by itself, and must not fail other jobs' stages.
       .recover { case _ => partitions.map { case (id, count) => id -> Destinations.usual(count) } }

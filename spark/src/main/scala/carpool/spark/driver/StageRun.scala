@@ -70,10 +70,10 @@ private final class StageRun(
         coding.r,
         tactics.linkPriority,
         // Shares differ in size by design, since each is cut for its owner.
-        tactics.seatsBySize && !shares.isMerged && to.isUsual && to.joined.isEmpty,
+        tactics.seatsBySize && !shares.isMerged && to.isUsual && to.isFree,
         layouts,
         (0 until shares.count).map(share => Int.box(to.turns(shares.firstPartition(share)))).asJava,
-        stage.partitions == 1 && to.joined.isEmpty,
+        stage.partitions == 1 && to.isFree,
         to.joined.toJava,
         maxGatheredBytes(inputs)
       )
@@ -109,7 +109,7 @@ private final class StageRun(
 
   /** The sides of a join cannot be gathered, because neither knows how large the other will be. */
   private def maxGatheredBytes(inputs: StageInputs): Long =
-    if (stage.isSpreadOnPurpose || stage.partitions == 1 || inputs.destinations.joined.nonEmpty) 0
+    if (stage.isSpreadOnPurpose || stage.partitions == 1 || !inputs.destinations.isFree) 0
     else {
       val load = inputs.layouts.values.maxByOption(_.r).filter(_ => coding.r > 1).fold(1.0) {
         _.theoryLoad(coding.r, new CodingRules(cluster.nodes).keyShares)
@@ -155,7 +155,7 @@ private final class StageRun(
       started.tally,
       stage,
       cluster.nodes,
-      mapping.fold(0L)(_.broadcastBytes),
+      mapping.fold(InputTraffic.None)(_.inputTraffic),
       inLargeBlocks
     )
     val share = Accounts.share(total, charged, payers)

@@ -17,6 +17,9 @@ private final class StageRuns(cluster: Cluster) {
     var mostUsers = 0
     var keepsData = false
     var run = Option.empty[StageRun]
+
+    /** By their ids. Later actions may read them again, so they are kept as long as this stage. */
+    val regrouped = mutable.LinkedHashMap.empty[Digest, RegroupedStage]
   }
 
   private val policy = new CodingPolicy(cluster)
@@ -53,7 +56,12 @@ private final class StageRuns(cluster: Cluster) {
     val unused = mine.filter(_.users == 0)
     unused.flatMap(_.run).foreach(_.cancel())
     if (unused.exists(_.keepsData)) unusedStages.sweepSoon()
-    (reports, unused.filterNot(_.keepsData).flatMap(_.run).flatMap(_.storedAs))
+    val deletable = unused.filterNot(_.keepsData).flatMap(_.run).flatMap(_.storedAs)
+    val ofRegrouped =
+      unused
+        .filter(_.regrouped.nonEmpty)
+        .map(it => release(it.regrouped.values.toSeq, it.keepsData))
+    (reports ++ ofRegrouped.flatMap(_._1), deletable ++ ofRegrouped.flatMap(_._2))
   }
 
   def delete(stored: Seq[Digest]): Unit = unusedStages.delete(stored)
@@ -68,7 +76,8 @@ private final class StageRuns(cluster: Cluster) {
     lineage.foreach(stage => waiters.updateWith(stage.id)(count => Some(count.getOrElse(0) + 1)))
     Future.fromTry(Try(action)).flatten.andThen { _ =>
       for (stage <- lineage if waiters.updateWith(stage.id)(_.map(_ - 1).filter(_ > 0)).isEmpty) {
-        started(stage).filterNot(_.ready.isCompleted).foreach(_.cancel())
+        val own = stage +: entries.get(stage.id).toSeq.flatMap(_.regrouped.values)
+        own.flatMap(started).filterNot(_.ready.isCompleted).foreach(_.cancel())
       }
     }
   }
@@ -83,7 +92,10 @@ private final class StageRuns(cluster: Cluster) {
    * that were made from different rows. The name covers its shares too.
    */
   def prepare(stage: Stage): Future[(Digest, StageInputs)] = {
-    val chosen = readers.destinationsOf(stage)
+    val chosen = stage match {
+      case regrouped: RegroupedStage => Future.successful(regrouped.destinations)
+      case _ => readers.destinationsOf(stage)
+    }
     val needed = stage.fetched ++ stage.inputs
     val runs = needed.map(from => from -> run(from)).toMap
     val blocks = stage.fetched.map(runs(_).blocks)
@@ -92,13 +104,38 @@ private final class StageRuns(cluster: Cluster) {
         val name = Digest.hasher().putDigest(stage.id)
         shuffles.foreach(_.exchange.acceptedChecksums.forEach(name.putDigest(_)))
         val (earlier, fetched) = (needed.zip(shuffles).toMap, stage.fetched.zip(bytes).toMap)
-        cluster.background {
-          cluster.pairs.refresh()
-          val inputs = new StageInputs(cluster, stage, earlier, fetched, destinations)
-          inputs.shares.qualify(name.finish()) -> inputs
+        regroup(stage, earlier).flatMap { regrouped =>
+          cluster.background {
+            cluster.pairs.refresh()
+            val inputs = new StageInputs(cluster, stage, regrouped, fetched, destinations)
+            inputs.shares.qualify(name.finish()) -> inputs
+          }
         }
     }
   }
+
+  /**
+   * Puts a [[RegroupedStage]] in the place of each shuffle that needs one. That only saves bytes, so
+   * if it fails the reader fetches its rows from where they are.
+   */
+  private def regroup(reader: Stage, earlier: Map[Stage, Shuffled]): Future[Map[Stage, Shuffled]] =
+    if (!reader.inputs.exists(earlier(_).shares.isMerged)) Future.successful(earlier)
+    else
+      cluster
+        .background(
+          cluster.session.withActive(RegroupedStage.before(reader, earlier, cluster.nodes.size))
+        )
+        .flatMap { stages =>
+          Future.traverse(stages) { stage =>
+            val source = entries(stage.source.id)
+            if (source.regrouped.put(stage.id, stage).isEmpty)
+              claim(Seq(stage), _ => source.tactics)
+            run(stage).ready.map(stage.source.id -> _)
+          }
+        }
+        .map(_.toMap)
+        .map(byId => earlier.transform((stage, placed) => byId.getOrElse(stage.id, placed)))
+        .recover { case _ => earlier }
 
   /** A stage that failed for one job is tried afresh for the next. */
   def run(stage: Stage): StageRun = {

@@ -14,7 +14,7 @@ object ExplainMain {
     val request = Json.fromBytes(Files.readAllBytes(Path.of(args(1))), classOf[Forecast.Request])
     Using.resource(Pool.connect(Path.of(args(0)))) { pool =>
       Using.resource(new OneProcess(pool)) { process =>
-        val forecaster = new Forecaster(pool, process, request.coding)
+        val forecaster = new Forecaster(pool, Path.of(args(0)), process, request.coding)
         val answer = new Forecast.Answer(request.jobs.asScala.map(forecaster.of).asJava)
         Files.write(Path.of(args(2)), Json.toBytes(answer))
       }

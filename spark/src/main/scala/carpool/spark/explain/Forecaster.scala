@@ -1,5 +1,7 @@
 package carpool.spark.explain
 
+import java.nio.file.Path
+
 import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
 import scala.util.control.NonFatal
@@ -7,7 +9,7 @@ import scala.util.control.NonFatal
 import carpool.coding.Family
 import carpool.node.MulticastCheck
 import carpool.planner.Prices
-import carpool.pool.{Decisions, Forecast, Job, NodeSpec, Pool, UserError}
+import carpool.pool.{Crew, Decisions, Forecast, Job, NodeSpec, Pool, UserError}
 import carpool.spark.{Failures, OneProcess}
 import carpool.spark.columnar.Shares
 import carpool.spark.driver.{
@@ -18,7 +20,7 @@ import carpool.spark.driver.{
   PartCopies,
   ShareRules
 }
-import carpool.spark.plan.{JobPlan, Snapshot, Stage}
+import carpool.spark.plan.{JobPlan, Snapshot, Stage, StageBroadcast}
 
 /**
  * Plans a job as a driver would, and applies a driver's rules to a sample of it. It speaks for the
@@ -26,7 +28,7 @@ import carpool.spark.plan.{JobPlan, Snapshot, Stage}
  *
  * @param forced the user's r, or 0
  */
-private final class Forecaster(pool: Pool, process: OneProcess, forced: Int) {
+private final class Forecaster(pool: Pool, poolDir: Path, process: OneProcess, forced: Int) {
   private val stored = pool.catalog.tables.asScala.toSeq
   private val pod =
     pool.spec.pods.asScala.maxBy(pod => stored.count(_.inPod(pool.spec, pod).isPresent))
@@ -48,8 +50,11 @@ private final class Forecaster(pool: Pool, process: OneProcess, forced: Int) {
       if (plan.isRecursive)
         throw new UserError("a recursion's shuffles are known only once it has run")
       val earlier = pool.journal.job(job.name).toScala.flatMap(record => Option(record.output))
-      val shuffles = plan.stages.lineage.init.map { stage =>
-        forecast(stage, nodesFor(job, plan), ExpectedOutput.of(stage, plan.stages, earlier).toSeq)
+      val nodes = nodesFor(job, plan)
+      val shuffles = plan.stages.lineage.flatMap { stage =>
+        broadcastsTo(stage, nodes) ++ Option.when(stage ne plan.stages) {
+          forecast(stage, nodes, ExpectedOutput.of(stage, plan.stages, earlier).toSeq)
+        }
       }
       new Forecast(job.name, null, shuffles.asJava)
     } catch { case NonFatal(e) => new Forecast(job.name, Failures.explain(e), java.util.List.of()) }
@@ -119,6 +124,20 @@ private final class Forecaster(pool: Pool, process: OneProcess, forced: Int) {
       estimate.isRough
     )
   }
+
+  /** Each executor fetches a copy, except one on the driver's own machine, as the report has it. */
+  private def broadcastsTo(stage: Stage, nodes: Seq[NodeSpec]): Seq[Forecast.Shuffle] =
+    stage.plan.collect { case StageBroadcast(rows, _, _) =>
+      val copies =
+        if (Crew.serves(poolDir, nodes.head.pod)) 1
+        else if (nodes.forall(_.isOnLoopback)) nodes.size
+        else nodes.size - 1
+      val estimate = estimator.of(rows)
+      val bytes = (estimate.bytes * copies).round
+      val description = s"${rows.shortId} broadcast to $copies executor(s)"
+      val why = "each executor needs all its rows"
+      new Forecast.Shuffle(rows.shortId, description, null, 1, why, bytes, bytes, estimate.isRough)
+    }
 
   /** Of rows that are made, and are wanted, on each node in proportion to its cores. */
   private def movedShare(rules: CodingRules) =

@@ -1,17 +1,18 @@
 package carpool.spark.plan
 
 import carpool.link.Digest
+import carpool.pool.StoredFile
 import org.apache.spark.sql.execution.{CoalesceExec, LeafExecNode, SparkPlan, UnionExec}
 import org.apache.spark.sql.execution.joins.CartesianProductExec
 
 /**
- * Foresees how Spark will divide earlier stages' partitions among a stage's inputs. Only where those
- * partitions are sent first depends on it, and never which rows a task reads.
+ * Foresees how Spark will divide chunks and earlier stages' partitions among a stage's inputs. Only
+ * where those partitions are sent first depends on it, and never which rows a task reads.
  */
 private object PartitionsRead {
-  def by(plan: SparkPlan): IndexedSeq[Seq[(Digest, Int)]] = plan match {
-    case StageScan(stage, _, _) => (0 until stage.partitions).map(p => Seq(stage.id -> p))
-    case scan: ChunkScan => Vector.fill(scan.snapshot.chunks.size)(Nil)
+  def by(plan: SparkPlan): IndexedSeq[Seq[Either[StoredFile, (Digest, Int)]]] = plan match {
+    case StageScan(stage, _, _) => (0 until stage.partitions).map(p => Seq(Right(stage.id -> p)))
+    case scan: ChunkScan => scan.snapshot.chunks.toVector.map(chunk => Seq(Left(chunk)))
     case _: StageBroadcast => Vector.empty
     case localRows: LeafExecNode => Vector.fill(localRows.execute().getNumPartitions)(Nil)
     case UnionExec(children) => children.toVector.flatMap(by)
@@ -24,8 +25,9 @@ private object PartitionsRead {
       val others = by(right)
       by(left).flatMap(one => others.map(one ++ _))
     case _ =>
-      plan.children.map(by).foldLeft(IndexedSeq.empty[Seq[(Digest, Int)]]) { (some, more) =>
-        some.zipAll(more, Nil, Nil).map { case (one, other) => one ++ other }
+      plan.children.map(by).foldLeft(IndexedSeq.empty[Seq[Either[StoredFile, (Digest, Int)]]]) {
+        (some, more) =>
+          some.zipAll(more, Nil, Nil).map { case (one, other) => one ++ other }
       }
   }
 }

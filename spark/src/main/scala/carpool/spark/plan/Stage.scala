@@ -15,7 +15,8 @@ import org.apache.spark.sql.catalyst.expressions.{
   BindReferences,
   Expression,
   InputFileName,
-  Literal
+  Literal,
+  SparkPartitionID
 }
 import org.apache.spark.sql.catalyst.plans.physical._
 import org.apache.spark.sql.execution._
@@ -93,7 +94,12 @@ class Stage(
   val inputs: Seq[Stage] = plan.collect { case scan: StageScan => scan.stage }
 
   /** For each of its tasks' inputs, the partitions that it reads, each with the id of its stage. */
-  def partitionsRead: Seq[Seq[(Digest, Int)]] = plan.session.withActive(PartitionsRead.by(plan))
+  def partitionsRead: Seq[Seq[(Digest, Int)]] = reads.map(_.flatMap(_.toOption))
+
+  /** For each of its tasks' inputs, the chunks that it reads. */
+  def chunksRead: Seq[Seq[StoredFile]] = reads.map(_.flatMap(_.left.toOption))
+
+  private def reads = plan.session.withActive(PartitionsRead.by(plan))
 
   /** The stages whose rows the driver needs before this one can start. */
   val fetched: Seq[Stage] =
@@ -165,6 +171,7 @@ class Stage(
         val order = BindReferences.bindReferences(range.ordering, plan.output)
         Router.byRange(partitions, order, samples.get)
       case Some(SinglePartition | _: RoundRobinPartitioning) | None => Router.InTurn(partitions)
+      case Some(_) if keepsPartitions => Router.ByExpression(partitions, SparkPartitionID())
       case Some(other) => throw new UserError(s"Carpool can't shuffle by $other")
     }
 }

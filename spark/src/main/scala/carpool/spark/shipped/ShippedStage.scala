@@ -3,6 +3,7 @@ package carpool.spark.shipped
 import scala.jdk.CollectionConverters._
 
 import carpool.link.Digest
+import carpool.pool.StoredFile
 import carpool.shuffle.tasks.Reruns
 import carpool.spark.plan._
 import carpool.spark.task.{BlockSource, Router}
@@ -69,10 +70,22 @@ final class ShippedStage(
     _.reads.values.toSeq.collect { case Read.Partition(stage, p) => earlier(stage).id -> p }
   }
 
+  override def chunksRead: Seq[Seq[StoredFile]] = {
+    val chunks = chunksByTable
+    spec.inputs.map {
+      _.reads.values.toSeq.collect { case Read.Chunk(table, name, digest) =>
+        chunks(table)((name, digest))
+      }
+    }
+  }
+
+  private def chunksByTable =
+    tables.map(_.table.chunks.asScala.map(c => (c.name, c.digest) -> c).toMap)
+
   override def toString: String = spec.title
 
   override def bind(binder: Binder): Stage.Bound = {
-    val chunks = tables.map(_.table.chunks.asScala.map(c => (c.name, c.digest) -> c).toMap)
+    val chunks = chunksByTable
     def sourceOf(read: Read): BlockSource = read match {
       case Read.Chunk(table, name, digest) => binder.chunk(chunks(table)((name, digest)))
       case Read.Partition(stage, partition) => binder.partition(earlier(stage), partition)

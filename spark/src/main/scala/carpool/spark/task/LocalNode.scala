@@ -11,6 +11,7 @@ import java.util.concurrent.{
 import java.util.concurrent.TimeUnit.MILLISECONDS
 import java.util.concurrent.atomic.AtomicInteger
 
+import scala.collection.concurrent.TrieMap
 import scala.util.{DynamicVariable, Using}
 
 import carpool.link.{Digest, Meter, RefusedException, UnixCalls}
@@ -76,7 +77,8 @@ final class LocalNode private (spec: NodeSpec) {
   def chunk(file: StoredFile): InputStream =
     intact(file)
       .orElse {
-        await(store.copy(spec.id, file))
+        val sentBytes = await(store.copy(spec.id, file)).toLong
+        if (sentBytes > 0) LocalNode.fetches.value.foreach(_.update(file.digest, sentBytes))
         intact(file)
       }
       .getOrElse {
@@ -133,6 +135,7 @@ object LocalNode {
 
   private val nodes = new ConcurrentHashMap[Int, LocalNode]
   private val working = new DynamicVariable[LocalNode](null)
+  private val fetches = new DynamicVariable(Option.empty[TrieMap[Digest, Long]])
   @volatile private var specs: Int => NodeSpec = _
 
   /** Says, once for the process, where nodes are described. */
@@ -142,6 +145,10 @@ object LocalNode {
 
   /** Only inside [[LocalNode.work]]. */
   def current: LocalNode = working.value
+
+  /** Notes the bytes on the link for each chunk that `body`, or a thread that it starts, fetches. */
+  private[task] def notingFetches[T](fetched: TrieMap[Digest, Long])(body: => T): T =
+    fetches.withValue(Some(fetched))(body)
 
   /** In slices: every thread keeps a native buffer as large as its largest read, outside the heap. */
   private def read(file: Path): Array[Byte] = Using.resource(Files.newInputStream(file)) { in =>

@@ -3,8 +3,10 @@ package carpool.spark.task
 import java.io.IOException
 import java.lang.ref.Reference
 
+import scala.collection.concurrent.TrieMap
 import scala.util.Using
 
+import carpool.link.Digest
 import carpool.shuffle.health.StageFailure
 import carpool.shuffle.health.StageFailure.Blame
 import carpool.shuffle.worker.MissingPieceException
@@ -17,13 +19,18 @@ import org.apache.spark.internal.Logging
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 
-/** Either why a task failed, or each input's result and printed lines, and the time for them. */
+/**
+ * Either why a task failed, or each input's result and printed lines, and the time for them.
+ *
+ * @param fetchedChunks the bytes on the link for each chunk that its node had to fetch
+ */
 final case class Outcome[R](
     failure: Option[StageFailure],
     results: Seq[R],
     printed: Seq[Seq[String]] = Nil,
     cpuNanos: Long = 0,
-    blockSizes: BlockSizeSample = BlockSizeSample.NONE
+    blockSizes: BlockSizeSample = BlockSizeSample.NONE,
+    fetchedChunks: Map[Digest, Long] = Map.empty
 )
 
 /**
@@ -46,7 +53,13 @@ final class TaskRDD[R](
       TaskRDD.Inputs(index, node, mine.map(rows.partitions).toArray)
     }.toArray
 
-  override def compute(split: Partition, task: TaskContext): Iterator[Outcome[R]] =
+  override def compute(split: Partition, task: TaskContext): Iterator[Outcome[R]] = {
+    val fetched = TrieMap.empty[Digest, Long]
+    val outcome = LocalNode.notingFetches(fetched)(run(split, task))
+    Iterator(outcome.copy(fetchedChunks = fetched.toMap))
+  }
+
+  private def run(split: Partition, task: TaskContext): Outcome[R] =
     try {
       val startNanos = TaskNotes.cpuNanos
       val mine = split.asInstanceOf[TaskRDD.Inputs]
@@ -61,7 +74,7 @@ final class TaskRDD[R](
         each -> out.blockSizes()
       })
       val cpuNanos = TaskNotes.cpuNanos - startNanos
-      Iterator(Outcome(None, results.map(_._1), results.map(_._2), cpuNanos, blockSizes))
+      Outcome(None, results.map(_._1), results.map(_._2), cpuNanos, blockSizes)
     } catch {
       case killed: TaskKilledException => throw killed
       case e: Throwable if OutOfHeap.hasBrokenAClass(e) =>
@@ -69,7 +82,7 @@ final class TaskRDD[R](
         throw new InternalError("a class could not be initialized for lack of memory", e)
       case e: Throwable if TaskRDD.isSurvivable(e) =>
         TaskRDD.logFailure(split.asInstanceOf[TaskRDD.Inputs], task, e)
-        Iterator(Outcome(Some(TaskRDD.blame(e)), Nil))
+        Outcome(Some(TaskRDD.blame(e)), Nil)
     } finally {
       TaskNotes.takePrinted()
       Reference.reachabilityFence(codebooks)

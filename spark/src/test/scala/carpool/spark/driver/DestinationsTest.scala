@@ -1,6 +1,7 @@
 package carpool.spark.driver
 
 import carpool.link.Digest
+import carpool.pool.StoredFile
 import org.junit.jupiter.api.Assertions.{assertEquals, assertSame, assertTrue}
 import org.junit.jupiter.api.Test
 
@@ -43,6 +44,22 @@ class DestinationsTest {
       earlier.turns,
       Destinations.choose(Map(b -> 6), Seq(join), Map(a -> earlier))(b).turns
     )
+  }
+
+  private def chunk(bytes: Long, holders: Integer*) =
+    new StoredFile("chunk", a, bytes, 1, java.util.List.of(holders: _*))
+
+  @Test def partitionsGoToTheNodeThatHoldsMostOfTheChunksThatAreReadWithThem(): Unit = {
+    val reads = coalesced(each(a), 3)
+    val chunks = Seq(Nil, Seq(chunk(10, 1, 2, 9), chunk(5, 2, 3, 9)))
+    val pinned = Destinations.besideChunks(reads, chunks, Map(1 -> 5, 2 -> 7, 3 -> 0))
+    val chosen = Destinations.choose(Map(a -> 6), Seq(reads), Map.empty, pinned)(a)
+    assertEquals(Destinations(Vector(0, 0, 0, 7, 7, 7), None, followsChunks = true), chosen)
+  }
+
+  @Test def aProductWithATablePinsNothing(): Unit = {
+    val chunks = Seq.fill(6)(Seq(chunk(10, 1))) ++ Seq.fill(6)(Seq(chunk(10, 2)))
+    assertEquals(Nil, Destinations.besideChunks(each(a) ++ each(a), chunks, Map(1 -> 0, 2 -> 1)))
   }
 
   @Test def aCartesianProductIsNotLeftToOneNode(): Unit = {
