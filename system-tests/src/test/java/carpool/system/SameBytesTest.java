@@ -45,6 +45,11 @@ class SameBytesTest {
   private static final String NOISY_IN_ORACLE =
       NOISY.replace("sha2(", "sha256(").replace(", 256)", ")");
 
+  private static final String RUNS_ON_DISK =
+      ".*A sort outgrew its memory.* of which [1-9]\\d* are on disk.*";
+  private static final String RUNS_IN_MEMORY =
+      ".*A sort outgrew its memory.* of which 0 are on disk.*";
+
   private final TestPool pool = new TestPool("same-bytes");
 
   @BeforeAll
@@ -99,6 +104,20 @@ class SameBytesTest {
             "sorted", "SELECT sensor, id, note FROM " + NOISY + " ORDER BY sensor NULLS FIRST");
 
     pool.oracle().assertAnswers(output, "SELECT sensor, id, note FROM " + NOISY_IN_ORACLE);
+    assertSortedBySensor(output);
+  }
+
+  /** The notes compress so well that the sort keeps its encoded runs in memory. */
+  @Test
+  void aSortWhoseRunsStayInMemory() {
+    String sql = "SELECT sensor, id, note FROM readings ORDER BY sensor NULLS FIRST";
+    FileTree output = runSpilling("in_memory", sql, RUNS_IN_MEMORY);
+
+    pool.oracle().assertAnswers(output, "SELECT sensor, id, note FROM readings");
+    assertSortedBySensor(output);
+  }
+
+  private void assertSortedBySensor(FileTree output) {
     pool.oracle()
         .assertAnswers(
             output,
@@ -125,10 +144,14 @@ class SameBytesTest {
   }
 
   private FileTree runSpilling(String job, String sql) {
-    long before = spillsOfCrampedNodes();
+    return runSpilling(job, sql, RUNS_ON_DISK);
+  }
+
+  private FileTree runSpilling(String job, String sql, String logLine) {
+    long before = spillsOfCrampedNodes(logLine);
     pool.run(2, pool.job(job, sql));
 
-    assertThat(spillsOfCrampedNodes()).as("sorts with runs on disk").isGreaterThan(before);
+    assertThat(spillsOfCrampedNodes(logLine)).as(logLine).isGreaterThan(before);
     return identicalOutput(job);
   }
 
@@ -138,13 +161,12 @@ class SameBytesTest {
     return output;
   }
 
-  private long spillsOfCrampedNodes() {
+  private long spillsOfCrampedNodes(String logLine) {
     return pool.nodes().stream()
         .filter(node -> node.name().startsWith("cramped"))
         .flatMap(node -> node.folder().resolve("logs").files().stream())
         .flatMap(log -> contentOf(log.toFile()).lines())
-        .filter(
-            line -> line.matches(".*A sort outgrew its memory.* of which [1-9]\\d* are on disk.*"))
+        .filter(line -> line.matches(logLine))
         .count();
   }
 }

@@ -55,7 +55,8 @@ class UnusedStagesTest {
   void unusedStagesMakeRoomForJobsAndLoadsAndTheRerunSaysSo() {
     String random = "sed \"s/$/ $(od -An -N8 -tx8 /dev/urandom)/\"";
     assertThat(stream("evicted", random).status()).isOne();
-    assertThat(pool.carpool("run", "--coding", 1, pool.job("runaway", RUNAWAY)).status()).isOne();
+    assertThat(pool.carpool("run", "--coding", 1, pool.job("runaway", RUNAWAY)).err())
+        .contains("a bad row");
 
     pool.load(Parcels.table(pool.oracle(), "tomorrow", 3_000_000, 0), 2);
     pool.carpool("drop", "tomorrow").succeeds();

@@ -1,6 +1,7 @@
 package carpool.cli.job;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import carpool.node.OutputList;
@@ -82,6 +83,17 @@ class KilledGetTest {
       }
     }
     assertThat(seen).contains(old, NEW);
+  }
+
+  /** This is why the cases without a list above have no such subfolder: nothing would be done. */
+  @Test
+  void withoutAListASubfolderOfPartsThatTheNewOutputLacksIsRefusedAndNothingChanges()
+      throws IOException {
+    Path out = dir.resolve("out");
+    write(out, OLD);
+
+    assertThatThrownBy(() -> publish(out, NEW)).hasMessageContaining("gone/part-00000.parquet");
+    assertThat(parts(out)).isEqualTo(OLD);
   }
 
   @Test
