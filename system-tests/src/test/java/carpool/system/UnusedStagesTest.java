@@ -58,8 +58,10 @@ class UnusedStagesTest {
     assertThat(pool.carpool("run", "--coding", 1, pool.job("runaway", RUNAWAY)).err())
         .contains("a bad row");
 
-    pool.load(Parcels.table(pool.oracle(), "tomorrow", 3_000_000, 0), 2);
-    pool.carpool("drop", "tomorrow").succeeds();
+    for (int millions = 2; millions <= 3; millions++) {
+      pool.load(Parcels.table(pool.oracle(), "day" + millions, millions * 1_000_000, 0), 2);
+      pool.carpool("drop", "day" + millions).succeeds();
+    }
 
     pool.folder().write("evicted.ready", "");
     stream("evicted", random).succeeds();

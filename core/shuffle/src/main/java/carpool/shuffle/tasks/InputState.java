@@ -21,6 +21,9 @@ final class InputState<R> {
   int jobFailures;
   Long strandedSinceMillis;
 
+  /** What the job's own code last threw in a task with this input, or null. */
+  String jobError;
+
   /** It gets tasks of its own, because it has side effects or was in a task whose code failed. */
   boolean runsAlone;
 
@@ -57,6 +60,13 @@ final class InputState<R> {
     if (task.inputs().size() == 1 && awaited == 0) {
       jobFailures++;
     }
+  }
+
+  /** Retries on nodes with faults of their own must not hide the error that caused the retries. */
+  String withJobError(String reason) {
+    return jobError == null || reason.contains(jobError)
+        ? reason
+        : "%s\nAn earlier try had failed in the job's own code: %s".formatted(reason, jobError);
   }
 
   boolean runsOn(int node) {

@@ -464,6 +464,7 @@ public final class TaskScheduler<R> {
       }
       if (failure.blame() == Blame.JOB) {
         input.recordJobFailure(task);
+        input.jobError = failure.getMessage();
         if (input.jobFailures == MAX_JOB_FAILURES - 1) {
           memory.recordLastTry(index);
         }
@@ -495,7 +496,7 @@ public final class TaskScheduler<R> {
                     work.describe(index),
                     input.failures,
                     pod.name(task.node()),
-                    failure.getMessage()));
+                    input.withJobError(failure.getMessage())));
       }
     }
   }

@@ -9,6 +9,7 @@ import carpool.shuffle.tasks.SamplingRun;
 import carpool.shuffle.tasks.Task;
 import carpool.shuffle.tasks.Work;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -71,6 +72,20 @@ class RerunsTest {
     assertOnlyInputZeroRanTwice(run(Reruns.NEVER, failure(Blame.JOB)));
   }
 
+  @Test
+  void theJobsOwnErrorIsReportedAlthoughItsRetriesFoundNoRoom() {
+    Blame[] next = {Blame.JOB};
+    BiConsumer<World, Task<Integer>> mishap =
+        (world, task) -> {
+          task.failed(new StageFailure(next[0], next[0] == Blame.JOB ? "a bad row" : "no room"));
+          next[0] = Blame.DISK;
+        };
+
+    Sink sink = run(Reruns.FREELY, mishap, Integer.MAX_VALUE, 400_000);
+
+    assertThat(sink.done.handle((all, e) -> "" + e).getNow("")).contains("no room", "a bad row");
+  }
+
   private static BiConsumer<World, Task<Integer>> failure(Blame blame) {
     return (world, task) -> task.failed(new StageFailure(blame, "it failed"));
   }
@@ -85,8 +100,13 @@ class RerunsTest {
     assertEachRanOnce(sink);
   }
 
-  /** Runs the stage on a simulated pod, once that has finished a job of its own. */
   private static Sink run(Reruns reruns, BiConsumer<World, Task<Integer>> mishap) {
+    return run(reruns, mishap, 1, 60_000);
+  }
+
+  /** Runs the stage on a simulated pod, once that has finished a job of its own. */
+  private static Sink run(
+      Reruns reruns, BiConsumer<World, Task<Integer>> mishap, int struckTries, long millis) {
     Job job = new Job(6, 6, 6, 1_000, false, 0, 0);
     // A harmless fault, because a run without any is also held to P6.
     List<Scenario.Strike> strikes = List.of(new Scenario.Strike(Fault.FRAME_DUPLICATION, 0, 0, 1));
@@ -95,9 +115,9 @@ class RerunsTest {
         Scenario.of(1, NODES, 3, 1, job, strikes),
         world -> {},
         world -> {
-          Sink sink = new Sink(world, reruns, mishap);
+          Sink sink = new Sink(world, reruns, mishap, struckTries);
           sink.done = SamplingRun.run(world.driver().pod, sink, INPUTS);
-          world.runFor(60_000);
+          world.runFor(millis);
           sinks.add(sink);
         });
     return sinks.get(0);
@@ -110,8 +130,10 @@ class RerunsTest {
     private final World world;
     private final Reruns reruns;
     private final BiConsumer<World, Task<Integer>> mishap;
+    private final int struckTries;
 
-    Sink(World world, Reruns reruns, BiConsumer<World, Task<Integer>> mishap) {
+    Sink(World world, Reruns reruns, BiConsumer<World, Task<Integer>> mishap, int struckTries) {
+      this.struckTries = struckTries;
       this.world = world;
       this.reruns = reruns;
       this.mishap = mishap;
@@ -147,7 +169,8 @@ class RerunsTest {
     @Override
     public void run(List<Task<Integer>> tasks) {
       for (Task<Integer> task : tasks) {
-        boolean isStruck = task.inputs().contains(0) && !starts.contains(0);
+        boolean isStruck =
+            task.inputs().contains(0) && Collections.frequency(starts, 0) < struckTries;
         task.started();
         starts.addAll(task.inputs());
         if (isStruck) {
