@@ -101,11 +101,7 @@ private final class ApplicationRun(
     }
     var printed = Option.empty[StoredFile]
     try {
-      cluster.driver.programPlaces.run(
-        ApplicationSpec.isServer(record.job),
-        ended.future,
-        waiting
-      ) {
+      cluster.driver.programPlaces.run(record, ended.future, waiting) {
         requireWanted() // It may have been cancelled while it waited.
         obstacle = None
         Using.Manager { closeLater =>

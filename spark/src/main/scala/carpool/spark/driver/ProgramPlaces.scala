@@ -5,10 +5,13 @@ import java.util.concurrent.Semaphore
 import scala.concurrent.Future
 import scala.jdk.CollectionConverters._
 
+import carpool.pool.{ApplicationSpec, JobRecord}
+
 /**
  * Decides when a program's process may start beside this driver. A program ends with the driver's
  * node, so none starts on a node that is draining. It waits until those that are running have ended,
- * and the driver then leaves the pod to another node. Thread-safe.
+ * and the driver then leaves the pod to another node. A program that needs another node waits in the
+ * same way, but holds up no other. Thread-safe.
  */
 private final class ProgramPlaces(driver: Driver) {
   private val places = new Semaphore(ProgramPlaces.Count, true)
@@ -17,34 +20,52 @@ private final class ProgramPlaces(driver: Driver) {
   private var programs = List.empty[Future[Unit]]
   private var servers = List.empty[Future[Unit]]
 
+  /** The jobs whose programs could not run on this node, with the reasons. */
+  private var misfits = Map.empty[String, String]
+
+  /** If that job is posted here again, the driver moves to another node before it starts. */
+  def recordMisfit(job: String, reason: String): Unit =
+    if (driver.home.nonEmpty) synchronized { misfits += job -> reason }
+
   /**
    * Blocks, and runs `body` once it has a place.
    *
-   * @param isServer a notebooks' server starts again by itself, so it may run on a draining node
    * @param waiting is told what the program waits for, and throws if that is no longer wanted
    */
-  def run(isServer: Boolean, ended: Future[Unit], waiting: String => Unit)(body: => Unit): Unit = {
+  def run(record: JobRecord, ended: Future[Unit], waiting: String => Unit)(body: => Unit): Unit = {
     waiting("behind other applications")
     places.acquire()
     try {
-      if (isServer) synchronized { servers = ended :: running(servers) }
-      else admit(ended, waiting)
+      admit(record, ended, waiting)
       body
     } finally places.release()
   }
 
-  private def admit(ended: Future[Unit], waiting: String => Unit): Unit = {
+  private def admit(record: JobRecord, ended: Future[Unit], waiting: String => Unit): Unit = {
+    val isServer = ApplicationSpec.isServer(record.job)
+    val misfit = synchronized {
+      // A new run of the job starts afresh, since its code may have been mended.
+      if (record.posting.formerPods.isEmpty) misfits -= record.job.name
+      misfits.get(record.job.name)
+    }
     // A notebook's query holds a lease. A drain too waits only for those that it has seen at first.
     lazy val earlierLeases = leases
     def queriesAreRunning = running(servers).nonEmpty && earlierLeases.exists(leases)
     def tryToAdmit() = synchronized {
-      val mayStart = driver.home.forall(node => driver.pool.lineup.fresh.takesWork(node.id))
-      if (mayStart) programs = ended :: running(programs)
-      else if (running(programs).isEmpty && !queriesAreRunning) driver.giveUpSeat("it is draining")
+      // A notebooks' server starts again by itself, so it may run on a draining node.
+      val mayStart = misfit.isEmpty &&
+        (isServer || driver.home.forall(node => driver.pool.lineup.fresh.takesWork(node.id)))
+      if (mayStart && isServer) servers = ended :: running(servers)
+      else if (mayStart) programs = ended :: running(programs)
+      else if (running(programs).isEmpty && !queriesAreRunning)
+        driver.giveUpSeat(misfit.getOrElse("it is draining"))
       mayStart
     }
     while (!tryToAdmit()) {
-      waiting("once the driver has left its node, which is draining")
+      waiting(
+        if (misfit.isEmpty) "once the driver has left its node, which is draining"
+        else "on another node, once the programs on this one have ended"
+      )
       Thread.sleep(ProgramPlaces.PollMillis)
     }
   }

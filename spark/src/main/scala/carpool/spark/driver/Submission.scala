@@ -158,12 +158,8 @@ private final class Submission(
           case Supplies.Hopeless(reason) => failed(new StageFailure(Blame.FINAL, reason))
           case Supplies.Coming if moves < MostRedos => recalled(failure)
           case _ if moves < MostRedos && blameOf(failure).contains(Blame.HOME) =>
-            // A new driver costs the pod's other jobs time, so other pods are tried first.
-            recalled(failure).flatMap { _ =>
-              cluster.background(
-                if (isWaitingToMove && !isAnyPodUntried) cluster.driver.giveUpSeat(explain(failure))
-              )
-            }
+            cluster.driver.programPlaces.recordMisfit(name, explain(failure))
+            recalled(failure)
           case _ if moves < mostMoves => recalled(failure)
           case _ => failed(failure)
         }
@@ -201,13 +197,6 @@ private final class Submission(
     )
 
   private def moves = record.posting.formerPods.size
-
-  /** Blocks. It is not, if it had begun and has failed instead. */
-  private def isWaitingToMove = !cluster.pool.journal.job(name).get.state.finished
-
-  /** Blocks. */
-  private def isAnyPodUntried =
-    !record.posting.recalled.formerPods.containsAll(cluster.pool.membership.drivenPods)
 
   /** To each other pod. An output that it needs may also have new holders since it was planned. */
   private def mostMoves =

@@ -1,0 +1,80 @@
+package carpool.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import carpool.system.harness.Meanwhile;
+import carpool.system.harness.Outcome;
+import carpool.system.harness.TestNode;
+import carpool.system.harness.TestPool;
+import carpool.system.harness.Unchecked;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Test;
+
+/** A program moves by taking the driver along, whose other programs would end with it. */
+class MovingProgramTest {
+  private static final String HELD =
+      """
+      import os, sys, time
+      with open(sys.argv[1], "w") as hold:
+          hold.write("begun")
+      while os.path.exists(sys.argv[1]):
+          time.sleep(0.1)
+      """;
+
+  /** It asks to move once. */
+  private static final String RESTLESS =
+      """
+      import os, sys
+      if os.path.exists(sys.argv[1]):
+          os.remove(sys.argv[1])
+          sys.exit(75)
+      """;
+
+  private final TestPool pool = new TestPool("moving-program");
+
+  @AfterAll
+  void stop() {
+    pool.close();
+  }
+
+  @Test
+  void aProgramThatAsksToMoveWaitsForItsNeighbourAndHoldsUpNoOther() {
+    pool.up("--nodes", "3,0,0");
+    Path hold = pool.folder().write("hold", "");
+    Path held = pool.folder().write("held.py", HELD);
+    var neighbour = inBackground(() -> pool.carpool("run", held, "--", hold));
+    Meanwhile.await("the neighbour", () -> neighbour.isDone() || has(hold, "begun"));
+    String firstDriver = driver().name();
+
+    Path log = pool.folder().write("restless.log", "");
+    var teeing = List.of("bash", "-o", "pipefail", "-c", "\"$@\" 2>&1 | tee \"$0\" >&2", "" + log);
+    Path restless = pool.folder().write("restless.py", RESTLESS);
+    Path once = pool.folder().write("once", "");
+    var mover =
+        inBackground(() -> pool.carpoolUnder(teeing, "run", "--restartable", restless, "--", once));
+    Meanwhile.await("the move", () -> mover.isDone() || has(log, "on another node, once"));
+    pool.carpool("run", pool.folder().write("idle.py", "")).succeeds();
+    Unchecked.call(() -> Files.deleteIfExists(hold));
+
+    neighbour.join().succeeds();
+    mover.join().succeeds();
+    assertThat(driver().name()).isNotEqualTo(firstDriver);
+  }
+
+  private TestNode driver() {
+    return pool.nodes().stream().filter(TestNode::runsDriver).findAny().orElseThrow();
+  }
+
+  private static boolean has(Path file, String text) {
+    return Unchecked.call(() -> Files.readString(file)).contains(text);
+  }
+
+  private static CompletableFuture<Outcome> inBackground(Supplier<Outcome> command) {
+    return CompletableFuture.supplyAsync(command, task -> new Thread(task).start());
+  }
+}
