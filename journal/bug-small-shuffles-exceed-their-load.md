@@ -24,6 +24,15 @@ These stages are not gathered, and keep the old fixed costs:
 - all stages in a pod of up to eight nodes, where the fixed costs are some tens of kilobytes;
 - a stage at a forced r that breaks P6 but still sends less than it would uncoded. Its report warns if it sent over 1 MB.
 
+**The measured floor.** This is the most that any stage over 1.5 times sent beyond its load, in the night's 40 jobs and eight deeper ones, at 3 million rows:
+
+| Pod | `auto` | r=1 | r=2 | r=3 | r=4 |
+|---|--:|--:|--:|--:|--:|
+| 15 nodes | 215 kB | 215 kB | 80 kB | 102 kB | 113 kB |
+@M40@
+
+That is at most 15 kB a node, which is the only allowance that `NightTest` and `carpool chaos` make. Only jobs 37 to 40, whose loads are under 200 kB, broke the ratio as a whole. Job 40 shuffles 20 kB from 192 chunks, and sends 44 kB on 15 nodes and 55 kB on 40. Its maps' reports alone take about 7 kB of the 10 that P6 leaves. Rows that rode in the tasks' results would cross the link twice, to the driver and then to their owner, so that would not bring it within the bound either.
+
 **Cost.** A small stage sends nothing until all its maps are done, and one node reduces it. Daemons keep up to 16 more idle connections.
 
 **For users.** A shuffle of under 2 kB a node, or a join or repartition of under about 1 MB, can send several times its load.

@@ -23,7 +23,7 @@ public record StageReport(
   /** P6 promises that a shuffle sends at most this many times its computed load. */
   public static final double P6_RATIO = 1.5;
 
-  /** P6 is not promised for a shuffle that is smaller than this. */
+  /** The excess of a smaller shuffle costs too little to warn of. */
   private static final long MIN_JUDGED_BYTES = 1_000_000;
 
   /** For a coded stage that broke P6 although none of its frames had to be repaired. */

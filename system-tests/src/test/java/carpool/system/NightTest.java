@@ -9,7 +9,6 @@ import carpool.system.harness.TestPool;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -69,18 +68,14 @@ class NightTest {
   }
 
   @Test
-  void everyLargeShuffleStaysNearItsComputedLoad() {
-    List<Report> large =
-        night.jobs().stream()
-            .filter(job -> job.figure("computed_shuffle_bytes") > 1_000_000)
-            .toList();
-
-    assertThat(large)
-        .isNotEmpty()
+  void everyJobStaysNearItsComputedLoad() {
+    int nodes = pool.nodes().size();
+    assertThat(night.jobs())
+        .anyMatch(job -> job.figure("computed_shuffle_bytes") > 1_000_000)
         .allSatisfy(
             job ->
-                assertThat(job.ratio("shuffle_bytes", "computed_shuffle_bytes"))
+                assertThat(job.figure("shuffle_bytes"))
                     .as(job.text("name"))
-                    .isBetween(1.0, 1.5));
+                    .isBetween(job.figure("computed_shuffle_bytes"), job.maxShuffleBytes(nodes)));
   }
 }

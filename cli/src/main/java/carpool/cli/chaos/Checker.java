@@ -33,8 +33,11 @@ import java.util.stream.Stream;
 public final class Checker {
   private static final double MOST_SHUFFLE_OVERHEAD = 1.5;
 
-  /** Below this, a shuffle is mostly the fixed cost of its messages. */
-  private static final long LEAST_JUDGED_SHUFFLE_BYTES = 1_000_000;
+  /** The most that a small shuffle's messages were measured to cost, for each node of its pod. */
+  private static final long FLOOR_BYTES_PER_NODE = 15_000;
+
+  /** However many shuffles a job has, a load of twice this much gets no allowance. */
+  private static final long MAX_FLOOR_BYTES = 500_000;
 
   /**
    * @param checks how many events bore on it
@@ -198,10 +201,13 @@ public final class Checker {
   }
 
   private Verdict shufflesStayNearTheirLoad() {
-    return judge(
-        "P6 bytes within 1.5x",
-        all(Measured.class).filter(job -> job.computedShuffleBytes() >= LEAST_JUDGED_SHUFFLE_BYTES),
-        job -> job.shuffleBytes() <= MOST_SHUFFLE_OVERHEAD * job.computedShuffleBytes());
+    return judge("P6 bytes within 1.5x", all(Measured.class), Checker::isNearItsLoad);
+  }
+
+  private static boolean isNearItsLoad(Measured job) {
+    long floor = Math.min(MAX_FLOOR_BYTES, FLOOR_BYTES_PER_NODE * job.nodes() * job.shuffles());
+    long computed = job.computedShuffleBytes();
+    return job.shuffleBytes() <= Math.max(MOST_SHUFFLE_OVERHEAD * computed, computed + floor);
   }
 
   /** One client writes each table, and every load has its own number of rows. */

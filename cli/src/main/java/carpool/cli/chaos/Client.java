@@ -204,8 +204,13 @@ final class Client {
 
   /** Notes the bytes of a job that met no fault. */
   void measure(String job) throws IOException {
-    Figures figures = observer.job(job).figures();
-    history.add(new Event.Measured(job, figures.shuffleBytes(), figures.computedShuffleBytes()));
+    JobRecord record = observer.job(job);
+    Figures figures = record.figures();
+    long shuffles = record.stages().stream().filter(it -> it.figures().shuffleBytes() > 0).count();
+    int nodes = observer.nodesInLargestPod();
+    history.add(
+        new Event.Measured(
+            job, figures.shuffleBytes(), figures.computedShuffleBytes(), shuffles, nodes));
   }
 
   /** The job must be complete, and nobody may submit it meanwhile. */

@@ -121,8 +121,10 @@ public sealed interface Event {
   /** What {@code tables} showed. A table that is absent has no rows. */
   record Listed(String table, long rows) implements Event {}
 
-  /** A job of a night without faults. */
-  record Measured(String job, long shuffleBytes, long computedShuffleBytes) implements Event {}
+  /** A job of a night without faults, in a pod of so many nodes. */
+  record Measured(
+      String job, long shuffleBytes, long computedShuffleBytes, long shuffles, int nodes)
+      implements Event {}
 
   /**
    * What a program printed, or a notebook was told.

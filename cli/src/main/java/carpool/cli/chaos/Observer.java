@@ -84,6 +84,13 @@ final class Observer {
     return pool.spec().keepers();
   }
 
+  int nodesInLargestPod() {
+    return pool.spec().pods().stream()
+        .mapToInt(pod -> pool.spec().nodesOf(pod).size())
+        .max()
+        .orElseThrow();
+  }
+
   /** Whether three other keepers serve. */
   boolean hasHandedOver(NodeSpec keeper) {
     List<Integer> keepers = keepers();

@@ -42,7 +42,7 @@ class CheckerTest {
           new Fetched("job", "q", RIGHT, 10, 10, 2),
           call("run", Ending.FAILED, true, ""),
           fault("3 processes killed", false, null),
-          new Measured("job", 3_000_000, 2_000_000),
+          new Measured("job", 3_000_000, 2_000_000, 1, 5),
           new Resumed("job", 0, 12),
           new Cancelled("job", JobRecord.State.CANCELLED),
           new Answered("job", "8 rows", "8 rows"),
@@ -104,7 +104,11 @@ class CheckerTest {
     assertThat(brokenBy(new Outlasted("job", "DROP", JobRecord.State.FAILED, false)))
         .contains("keeps its tables");
     assertThat(brokenBy(new Resumed("job", 1, 11))).contains("P5");
-    assertThat(brokenBy(new Measured("job", 3_000_001, 2_000_000))).contains("P6");
+    assertThat(brokenBy(new Measured("job", 3_000_001, 2_000_000, 1, 5))).contains("P6");
+    assertThat(brokenBy(new Measured("job", 1_500_001, 1_000_000, 99, 99))).contains("P6");
+    assertThat(brokenBy(new Measured("job", 300_001, 200_000, 1, 5))).contains("P6");
+    assertThat(brokenBy(new Measured("job", 75_010, 9, 1, 5))).contains("P6");
+    assertThat(brokenBy(new Measured("job", 75_009, 9, 1, 5))).isEmpty();
     assertThat(brokenBy(fault("3 processes stopped", true, null))).contains("goes on");
     assertThat(brokenBy(fault(null, false, null))).contains("struck");
     assertThat(brokenBy(fault("1 files damaged", false, "mid1 lacks a chunk"))).contains("heals");
@@ -122,11 +126,8 @@ class CheckerTest {
     assertThat(new Checker(List.of(new Scope(true, true, true, true, true, true))).verdicts())
         .allSatisfy(verdict -> assertThat(verdict.violations()).hasSize(1));
 
-    List<Event> onlyTinyShuffles =
-        SOUND.stream()
-            .map(event -> event instanceof Measured ? new Measured("job", 9, 9) : event)
-            .toList();
-    assertThat(Summary.of(onlyTinyShuffles).violations()).isEqualTo(1);
+    List<Event> noShuffles = SOUND.stream().filter(event -> !(event instanceof Measured)).toList();
+    assertThat(Summary.of(noShuffles).violations()).isEqualTo(1);
   }
 
   @Test

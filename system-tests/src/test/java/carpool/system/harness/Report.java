@@ -5,6 +5,21 @@ import java.util.List;
 
 /** A night's figures, or one job's, from {@code report --json}. */
 public record Report(JsonNode json) {
+  private static final long FLOOR_BYTES_PER_NODE = 15_000;
+  private static final long MAX_FLOOR_BYTES = 500_000;
+
+  /** What P6 allows a job in a pod of this size, with the floor that docs/guarantees.md gives. */
+  public long maxShuffleBytes(int nodes) {
+    long shuffles =
+        json.required("stages")
+            .valueStream()
+            .filter(stage -> stage.required("shuffle_bytes").asLong() > 0)
+            .count();
+    long floor = Math.min(MAX_FLOOR_BYTES, FLOOR_BYTES_PER_NODE * nodes * shuffles);
+    long computed = figure("computed_shuffle_bytes");
+    return Math.max(computed * 3 / 2, computed + floor);
+  }
+
   public List<Report> jobs() {
     return json.required("jobs").valueStream().map(Report::new).toList();
   }
