@@ -20,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -32,6 +33,9 @@ public final class LocalPool {
   private final Path dir;
   private final RunningDaemons daemons;
   private final List<Path> created = new ArrayList<>();
+
+  /** Nodes that must not start, because they would join any catalog. The others may. */
+  private final Map<Integer, IOException> unrevoked = new HashMap<>();
 
   /** The folder need not exist. Every spelling of its path gives the same {@link #dir}. */
   public LocalPool(Path dir) throws IOException {
@@ -52,7 +56,7 @@ public final class LocalPool {
   }
 
   public ShapedLink link() {
-    return new ShapedLink(dir);
+    return new ShapedLink(dir, daemons);
   }
 
   public Door door() {
@@ -183,11 +187,10 @@ public final class LocalPool {
     PoolSpec spec = spec();
     List<NodeSpec> nodes = nodesHere(spec);
     nodes.forEach(node -> new NodeFolder(node).requireOwn(spec));
-    List<Path> permissions = new ArrayList<>();
     for (NodeSpec node : nodes) {
       try {
         if (Files.isDirectory(Path.of(node.dir()))) {
-          permissions.add(Files.write(new NodeFolder(node).acceptCatalogFile(), new byte[0]));
+          Files.write(new NodeFolder(node).acceptCatalogFile(), new byte[0]);
         }
       } catch (IOException e) {
         warn.accept(
@@ -196,11 +199,7 @@ public final class LocalPool {
       }
     }
     CatalogIdentity.forget(dir);
-    return () -> {
-      for (Path permission : permissions) {
-        Files.deleteIfExists(permission);
-      }
-    };
+    return this::revokeAcceptCatalog;
   }
 
   private List<NodeSpec> nodesHere(PoolSpec spec) {
@@ -231,11 +230,15 @@ public final class LocalPool {
   }
 
   /** A command gives that permission under the lock, and leaves it behind only if it is killed. */
-  private void revokeAcceptCatalog() throws IOException {
+  private void revokeAcceptCatalog() {
     for (NodeSpec node : exists() ? spec().nodes() : List.<NodeSpec>of()) {
       Path permission = new NodeFolder(node).acceptCatalogFile();
       if (Files.exists(permission) && isHere(node)) {
-        Files.deleteIfExists(permission);
+        try {
+          Files.deleteIfExists(permission);
+        } catch (IOException e) {
+          unrevoked.put(node.id(), e);
+        }
       }
     }
   }
@@ -249,6 +252,9 @@ public final class LocalPool {
   /** The same, through a wrapper such as {@code nsenter} that becomes the command after it. */
   public Process start(NodeSpec node, List<String> wrapper, ProcessBuilder.Redirect output)
       throws IOException, InterruptedException {
+    if (unrevoked.containsKey(node.id())) {
+      throw new IOException("cannot delete " + unrevoked.get(node.id()).getMessage());
+    }
     stop(List.of(node));
     var daemon = new ProcessBuilder(new ArrayList<>(wrapper));
     daemon.command().addAll(Jvm.installed().daemon(dir, node));
@@ -276,7 +282,7 @@ public final class LocalPool {
   public void stop() throws IOException, InterruptedException {
     requireOwnProcesses();
     List<ProcessGroup> groups = new ArrayList<>(ProcessGroup.recorded(dir));
-    for (ProcessStat daemon : new RunningDaemons(dir).byLastArgument().values()) {
+    for (ProcessStat daemon : new RunningDaemons(dir).all()) {
       groups.add(new ProcessGroup(dir, "daemon-" + daemon.pid(), () -> Optional.of(daemon)));
     }
     ProcessGroup.kill(groups);

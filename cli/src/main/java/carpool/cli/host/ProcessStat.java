@@ -39,6 +39,11 @@ public record ProcessStat(long pid, char state, long group, int threads, long st
     return read(pid, "cmdline").orElse("").contains('\0' + argument + '\0');
   }
 
+  /** Whether it was started with this {@code NAME=VALUE} in its environment. */
+  boolean hasVariable(String assignment) {
+    return List.of(read(pid, "environ").orElse("").split("\0")).contains(assignment);
+  }
+
   List<String> arguments() {
     return List.of(read(pid, "cmdline").orElse("").split("\0"));
   }

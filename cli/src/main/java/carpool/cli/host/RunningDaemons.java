@@ -3,9 +3,11 @@ package carpool.cli.host;
 import carpool.node.CrewDaemon;
 import carpool.node.Daemon;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /** Finds a pool's daemons among the host's processes, for when {@code run/} has lost them. */
@@ -14,7 +16,9 @@ final class RunningDaemons {
       Set.of(Daemon.class.getName(), CrewDaemon.class.getName());
 
   private final Path poolDir;
+  private final List<ProcessStat> all = new ArrayList<>();
   private Map<String, ProcessStat> found;
+  private ProcessStat anchor;
 
   RunningDaemons(Path poolDir) {
     this.poolDir = poolDir;
@@ -31,10 +35,28 @@ final class RunningDaemons {
           int count = arguments.size();
           if (count > 3 && MAIN_CLASSES.contains(arguments.get(count - 3))) {
             found.put(arguments.get(count - 1), process);
+            all.add(process);
+          } else if (count > 3 && arguments.get(count - 3).equals(Doorman.class.getName())) {
+            all.add(process);
+          } else if (process.hasVariable(ShapedLink.ANCHOR_MARK)) {
+            anchor = process;
+            all.add(process);
           }
         }
       }
     }
     return found;
+  }
+
+  /** The process that keeps the pool's link open. */
+  synchronized Optional<ProcessStat> anchor() {
+    byLastArgument();
+    return Optional.ofNullable(anchor);
+  }
+
+  /** The daemons, the link's anchor and the doorman. */
+  synchronized List<ProcessStat> all() {
+    byLastArgument();
+    return List.copyOf(all);
   }
 }

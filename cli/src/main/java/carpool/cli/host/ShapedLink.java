@@ -17,14 +17,23 @@ import java.util.stream.Stream;
  * meters. It needs no root. An idle process keeps it open, and its rate outlasts {@code down}.
  */
 public final class ShapedLink {
+  /** In the environment of the idle process, which otherwise looks like anybody's. */
+  static final String ANCHOR_MARK = "ANCHOR_OF=carpool-link";
+
   private static final Pattern SENT_BYTES = Pattern.compile("Sent (\\d+) bytes");
 
   private final ProcessGroup anchor;
   private final Path rateFile;
 
-  ShapedLink(Path poolDir) {
-    anchor = new ProcessGroup(poolDir, "link");
+  ShapedLink(Path poolDir, RunningDaemons running) {
     rateFile = poolDir.resolve("link");
+    anchor =
+        new ProcessGroup(
+            poolDir, "link", () -> wasEverOpen() ? running.anchor() : Optional.empty());
+  }
+
+  private boolean wasEverOpen() {
+    return Files.exists(rateFile);
   }
 
   /** The rate that the link last had, if the pool has ever had one. */
@@ -42,7 +51,16 @@ public final class ShapedLink {
   public void open(LinkRate rate) throws IOException {
     var command =
         List.of(
-            "unshare", "--map-root-user", "--net", "sh", "-c", script(), "link", "" + rate.mbit());
+            "env",
+            ANCHOR_MARK,
+            "unshare",
+            "--map-root-user",
+            "--net",
+            "sh",
+            "-c",
+            script(),
+            "link",
+            "" + rate.mbit());
     String said = output(anchor.start(new ProcessBuilder(command).redirectErrorStream(true)));
     if (!said.endsWith("ready")) {
       throw new UserError(

@@ -109,6 +109,10 @@ public final class Startup {
    * @throws UserError with the reason that a daemon gave for ending, or with what never came up
    */
   public int run() throws IOException, InterruptedException {
+    return run(PATIENCE);
+  }
+
+  int run(Duration patience) throws IOException, InterruptedException {
     var watcher = new Thread(this::awaitReady, "readiness");
     boolean ready = false;
     try {
@@ -122,7 +126,7 @@ public final class Startup {
       // On a thread of its own: ZooKeeper's client blocks, and a daemon's death is to be told at
       // once.
       watcher.start();
-      var deadline = Deadline.after(PATIENCE);
+      var deadline = Deadline.after(patience);
       while (awaited != null) {
         if (wrongCatalog != null) {
           throw wrongCatalog;
@@ -140,7 +144,7 @@ public final class Startup {
           }
           throw new UserError(
               "gave up waiting for %s after %d minutes. Look in each node's logs, such as %s."
-                  .formatted(awaited, PATIENCE.toMinutes(), wanted.get(0).logs()));
+                  .formatted(awaited, patience.toMinutes(), wanted.get(0).logs()));
         }
         Optional.ofNullable(awaited).ifPresent(what -> progress.update("waiting for " + what));
         watcher.join(POLL_MILLIS);

@@ -3,6 +3,7 @@ package carpool.cli.host;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import carpool.cli.text.Progress;
 import carpool.node.Daemon;
 import carpool.pool.NodeFolder;
 import carpool.pool.NodeSpec;
@@ -11,6 +12,7 @@ import carpool.pool.UserError;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -156,6 +158,74 @@ class LocalPoolTest {
     assertThat(warnings).singleElement().asString().contains("leaves out " + spec.node(0).name());
     permissions.close();
     assertThat(permission).doesNotExist();
+  }
+
+  @Test
+  void aPermissionThatCannotBeTakenBackKeepsOnlyItsOwnNodeDown() throws Exception {
+    PoolSpec spec = pool("pool").create(spec(dir.resolve("disks")));
+    pretendToRun(spec, 1, "pool");
+    // Like a file on a read-only disk, this cannot be deleted.
+    Files.createDirectories(new NodeFolder(spec.node(0)).acceptCatalogFile().resolve("full"));
+    Path permission = Files.createFile(new NodeFolder(spec.node(1)).acceptCatalogFile());
+    LocalPool local = pool("pool");
+
+    local.lock().close();
+
+    assertThat(permission).doesNotExist();
+    assertThatThrownBy(() -> local.start(spec.node(0), ProcessBuilder.Redirect.DISCARD))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("accept-catalog");
+  }
+
+  @Test
+  void theLinksAnchorAndDoormanAreFoundWithoutTheirRecords() throws Exception {
+    pool("pool").create(spec(dir.resolve("pool/nodes")));
+    Files.writeString(dir.resolve("pool/link"), "100mbit\n");
+    String idle = "echo; sleep 600; :";
+    Process anchor = startUnrecorded("env", ShapedLink.ANCHOR_MARK, "sh", "-c", idle);
+    Process doorman = startUnrecorded("sh", "-c", idle, Doorman.class.getName(), "pool", "0");
+    Process stranger = startUnrecorded("sh", "-c", idle);
+    try {
+      assertThat(pool("pool").link().isOpen()).isTrue();
+      pool("pool").stop();
+
+      assertThat(ProcessStat.all())
+          .filteredOn(ProcessStat::isAlive)
+          .map(ProcessStat::group)
+          .contains(stranger.pid())
+          .doesNotContain(anchor.pid(), doorman.pid());
+    } finally {
+      for (Process process : List.of(anchor, doorman, stranger)) {
+        process.descendants().forEach(ProcessHandle::destroyForcibly);
+        process.destroyForcibly();
+      }
+    }
+  }
+
+  @Test
+  void upGivesUpOnAPoolThatNeverAnswersAndStopsNoNodeThatItDidNotStart() throws Exception {
+    PoolSpec spec = pool("pool").create(spec(dir.resolve("disks")));
+    try (var progress = new Progress()) {
+      for (NodeSpec node : spec.nodes()) {
+        pool("pool").group(node).start(new ProcessBuilder("sleep", "600"));
+      }
+
+      assertThatThrownBy(() -> Startup.ofExistingPool(pool("pool"), progress).run(Duration.ZERO))
+          .isInstanceOf(UserError.class)
+          .hasMessageContainingAll("gave up waiting for ZooKeeper", spec.node(0).logs().toString());
+      LocalPool after = pool("pool");
+      assertThat(spec.nodes()).allMatch(node -> after.group(node).id().isPresent());
+    } finally {
+      pool("pool").stop();
+    }
+  }
+
+  private Process startUnrecorded(String... command) throws IOException {
+    Process process =
+        new ProcessGroup(dir.resolve("pool"), "lost").start(new ProcessBuilder(command));
+    process.inputReader().readLine();
+    Folders.delete(dir.resolve("pool/run"));
+    return process;
   }
 
   private LocalPool pool(String name) throws IOException {
