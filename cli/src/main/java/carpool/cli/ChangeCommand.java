@@ -4,6 +4,7 @@ import carpool.cli.change.Moved;
 import carpool.cli.change.PoolChange;
 import carpool.cli.host.LocalPool;
 import carpool.pool.Json;
+import carpool.pool.Pool;
 import java.io.IOException;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
@@ -18,8 +19,10 @@ abstract class ChangeCommand extends PoolCommand {
   @Override
   int run(LocalPool local) throws IOException, InterruptedException {
     Moved moved;
-    try (var pool = new PoolChange(local, connect(local))) {
+    Pool connected = connect(local);
+    try (var pool = new PoolChange(local, connected)) {
       moved = change(pool);
+      connected.witnesses().confirm();
     }
     System.out.println(json ? Json.pretty(moved) : moved.toText());
     return ExitCode.OK;

@@ -164,6 +164,11 @@ final class CatalogGuard {
     return true;
   }
 
+  /** Raises the node's stamp now. Returns whether its folder has the new one. */
+  synchronized boolean stamp(Pool pool) {
+    return raise(pool, true);
+  }
+
   /** The folder is from an earlier release, or has lost its label. Only its blobs say whose. */
   private void adoptBlobs(Pool pool) throws IOException {
     if (blobsAtStart.isEmpty()
@@ -197,7 +202,7 @@ final class CatalogGuard {
     }
   }
 
-  private void raise(Pool pool, boolean mustMatchLabel) {
+  private boolean raise(Pool pool, boolean mustMatchLabel) {
     Optional<Stamp> raised;
     do {
       Stamp found = pool.identity().stampOf(self.id());
@@ -208,7 +213,7 @@ final class CatalogGuard {
     } while (raised.isEmpty());
     label = label.withStamp(raised.get().catalog(), raised.get().count());
     folder.requireOwn(pool.spec()); // Another disk may have been mounted here meanwhile.
-    save(folder, label);
+    return save(folder, label);
   }
 
   private void require(Stamp found) {
@@ -225,11 +230,13 @@ final class CatalogGuard {
   }
 
   /** A node whose disk is full must still serve what it has. An old label only protects less. */
-  private static void save(NodeFolder folder, Label label) {
+  private static boolean save(NodeFolder folder, Label label) {
     try {
       folder.write(label);
+      return true;
     } catch (IOException e) {
       LOG.warn("cannot write {}: {}", folder.labelFile(), e.toString());
+      return false;
     }
   }
 }

@@ -15,6 +15,7 @@ import carpool.pool.NodeSpec;
 import carpool.pool.Pool;
 import carpool.pool.PoolSpec;
 import carpool.pool.UserError;
+import carpool.pool.Witnesses;
 import carpool.pool.WrongCatalogException;
 import carpool.shuffle.protocol.Messages;
 import carpool.shuffle.worker.ShuffleWorker;
@@ -99,6 +100,9 @@ final class Node implements AutoCloseable {
     services.addForCalls(KeeperGossip.SERVICE, gossip);
     resources.add(new Chore("keepers", KeeperGossip.PERIOD_MILLIS, () -> gossip(gossip, pool)));
     upkeep.catchUp(pool);
+    services.addForCalls(
+        Witnesses.SERVICE,
+        new WitnessService(() -> upkeep.stamp(pool), resources.threads("witness", 1)));
     caughtUp = true;
     candidacy = new PodCandidacy(pool.membership(), spec, self, preference(pool));
     upkeep.begin(pool, () -> candidacy.term() != Candidacy.NONE, resources);

@@ -122,6 +122,16 @@ final class Upkeep {
     resources.add(new Chore("glance", GLANCE_MILLIS, scrubber::glance));
   }
 
+  /** Once the node has caught up. Returns whether a new stamp is on its disk. */
+  boolean stamp(Pool pool) {
+    try {
+      return guard.stamp(pool);
+    } catch (WrongCatalogException e) {
+      onRefusal.accept(e);
+      return false;
+    }
+  }
+
   private Chore.Step orRefuse(Chore.Step step) {
     return () -> {
       try {

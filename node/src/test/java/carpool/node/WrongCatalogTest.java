@@ -5,22 +5,33 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import carpool.coding.Layout;
 import carpool.link.Digest;
+import carpool.pool.Attempt;
 import carpool.pool.CatalogIdentity;
+import carpool.pool.Job;
+import carpool.pool.JobRecord;
+import carpool.pool.Journal;
+import carpool.pool.Night;
 import carpool.pool.NodeFolder;
 import carpool.pool.NodeSpec;
 import carpool.pool.Pool;
 import carpool.pool.PoolSpec;
+import carpool.pool.Posting;
+import carpool.pool.ProgramTry;
 import carpool.pool.Segment;
 import carpool.pool.StoredFile;
 import carpool.pool.Table;
 import carpool.pool.UserError;
 import carpool.pool.WrongCatalogException;
+import carpool.pool.jobs.ProgramState;
+import carpool.pool.jobs.WriteLog;
 import carpool.shuffle.worker.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.apache.zookeeper.server.ZooKeeperServer;
@@ -99,6 +110,83 @@ class WrongCatalogTest {
     Eventually.holds(() -> assertThat(copies(later)).noneMatch(Files::exists));
     assertThat(copies(earlier)).allMatch(Files::exists);
     assertThat(new NodeFolder(nodes.spec.node(1)).acceptCatalogFile()).doesNotExist();
+  }
+
+  @Test
+  void aBackupThatLacksOnlyADropIsRefusedThoughANodeWasDown() throws Exception {
+    nodes.start(0, 1, 2);
+    try (Pool pool = Pool.connect(nodes.dir)) {
+      // It has no files, so no node has a reason of its own to raise its stamp.
+      pool.catalog().commit(new Table("t", "{}", List.of()));
+      copy(zooKeeper(), dir.resolve("backup"));
+      nodes.stop(1);
+      pool.catalog().drop("t");
+    }
+    nodes.stop(2, 0);
+    Folders.delete(zooKeeper());
+    copy(dir.resolve("backup"), zooKeeper());
+
+    assertRefuses(0, "is older");
+    assertRefuses(2, "is older");
+  }
+
+  @Test
+  void whatUsersRelyOnIsStampedBeforeItIsConfirmed() throws Exception {
+    nodes.start(0, 1);
+    try (Pool pool = Pool.connect(nodes.dir)) {
+      Journal journal = pool.journal();
+      Job job = new Job("j", Job.SQL, "SELECT 1");
+      Job other = new Job("k", Job.SQL, "SELECT 2");
+      assertStamps(() -> pool.catalog().createDatabase("sales", Map.of()));
+      assertStamps(
+          () -> journal.submit(new Night("night", List.of(job, other), 0, true, false, 0)));
+      assertStamps(() -> journal.cancel(List.of("k")));
+
+      journal.post(Map.of(journal.job("j").orElseThrow(), new Posting(0, 1, 0, List.of())));
+      Attempt driver = journal.takeOver(0);
+      var site = new ProgramState.Site(0, 0);
+      driver.update("j", job, now -> now.withProgram(now.program().beginTry("try", site)));
+      ProgramTry program = journal.under(driver.mandate("j", "try"));
+      var write = new WriteLog.Write("delete", "/old");
+      assertStamps(() -> program.update(state -> state.withBegun(true)));
+      assertStamps(() -> program.update(state -> state.withWrites(log -> log.begin(write))));
+
+      long stamp = stampOf(1);
+      driver.update("j", job, now -> now.withState(JobRecord.State.FAILED));
+      Eventually.holds(() -> assertThat(stampOf(1)).isGreaterThan(stamp));
+    }
+  }
+
+  @Test
+  void nodesThatCannotWriteTheirStampsAreNoWitnesses() throws Exception {
+    nodes.start(0, 1);
+    // A label is first written under this name.
+    List<Path> drafts =
+        Stream.of(0, 1).map(id -> Path.of(nodes.spec.node(id).dir(), "identity.new")).toList();
+    for (Path draft : drafts) {
+      Files.createDirectory(draft);
+    }
+    try (Pool pool = Pool.connect(nodes.dir)) {
+      long stamp = stampOf(1);
+      var confirmed = CompletableFuture.runAsync(pool.witnesses()::confirm);
+      Eventually.holds(
+          () -> assertThat(pool.identity().stampOf(1).count()).isGreaterThan(stamp + 1));
+      assertThat(confirmed).isNotDone();
+
+      Files.delete(drafts.get(1));
+      confirmed.get(60, TimeUnit.SECONDS);
+      assertThat(stampOf(1)).isGreaterThan(stamp);
+    }
+    nodes.stop(1, 0);
+    nodes.start(0, 1);
+  }
+
+  private void assertStamps(Runnable change) {
+    long keeper = stampOf(0);
+    long other = stampOf(1);
+    change.run();
+    assertThat(stampOf(0)).isGreaterThan(keeper);
+    assertThat(stampOf(1)).isGreaterThan(other);
   }
 
   @Test

@@ -2,6 +2,7 @@ package carpool.pool;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 import org.apache.zookeeper.data.Stat;
 
@@ -71,28 +72,36 @@ public final class Attempt {
    *     was cancelled, or is another pod's
    */
   public boolean update(String jobName, Job expected, UnaryOperator<JobRecord> change) {
-    return documents.transact(
-        fence,
-        transaction -> {
-          JobStore.Entry entry = store.read(jobName);
-          JobRecord current = entry.record();
-          if (current == null
-              || !current.job().equals(expected)
-              || current.state() == JobRecord.State.CANCELLED
-              || current.recomputation() == Recomputation.CANCELLED
-              || !mayWrite(current.posting())) {
-            return false;
-          }
-          JobRecord next = Recomputation.applyToRun(current, change);
-          if (!next.job().equals(expected)) {
-            throw new IllegalArgumentException("only a submission can change a job");
-          }
-          if (next.state() == JobRecord.State.COMPLETE && next.output() == null) {
-            throw new IllegalArgumentException("a complete job needs an output");
-          }
-          store.put(transaction, entry, next);
-          return true;
-        });
+    AtomicBoolean ends = new AtomicBoolean();
+    boolean updated =
+        documents.transact(
+            fence,
+            transaction -> {
+              JobStore.Entry entry = store.read(jobName);
+              JobRecord current = entry.record();
+              if (current == null
+                  || !current.job().equals(expected)
+                  || current.state() == JobRecord.State.CANCELLED
+                  || current.recomputation() == Recomputation.CANCELLED
+                  || !mayWrite(current.posting())) {
+                return false;
+              }
+              JobRecord next = Recomputation.applyToRun(current, change);
+              if (!next.job().equals(expected)) {
+                throw new IllegalArgumentException("only a submission can change a job");
+              }
+              if (next.state() == JobRecord.State.COMPLETE && next.output() == null) {
+                throw new IllegalArgumentException("a complete job needs an output");
+              }
+              store.put(transaction, entry, next);
+              ends.set(next.state().finished() && !current.state().finished());
+              return true;
+            });
+    if (updated && ends.get()) {
+      // A client that waits for the job asks too, before it reports the job as complete.
+      documents.witnesses().confirmSoon();
+    }
+    return updated;
   }
 
   /**

@@ -473,9 +473,9 @@ public final class Catalog {
   private <R> R transact(
       Function<Transaction, R> change, Function<Transaction, List<Write>> describe) {
     if (mandate == null) {
-      return documents.transact(null, change);
+      return documents.transactAndConfirm(null, change);
     }
-    return documents.transact(
+    return documents.transactAndConfirm(
         mandate.fence(),
         transaction -> {
           session.barrier();

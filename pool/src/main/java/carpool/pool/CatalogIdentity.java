@@ -23,7 +23,8 @@ import org.apache.zookeeper.data.Stat;
  * <p>The first node to join gives the catalog a random id. Each node also has a <i>stamp</i> in it:
  * a count that only that node raises, and that it notes in its folder afterwards. A catalog with a
  * lower count than the folder's has gone back in time. ZooKeeper's transaction ids cannot show
- * that, because those of a restored backup overtake the lost ones after a few elections.
+ * that, because those of a restored backup overtake the lost ones after a few elections. {@link
+ * Witnesses} has stamps raised before a change is confirmed.
  */
 public final class CatalogIdentity {
   /**

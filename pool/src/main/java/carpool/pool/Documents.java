@@ -21,11 +21,13 @@ final class Documents {
 
   private final Session session;
   private final Writer writer;
+  private final Witnesses witnesses;
   private final PageCache pageCache;
   private Map<String, Document<?>> cache = new ConcurrentHashMap<>();
   private long cacheSessionId;
 
-  Documents(Session session, Writer writer) {
+  Documents(Session session, Writer writer, Witnesses witnesses) {
+    this.witnesses = witnesses;
     this.session = session;
     this.writer = writer;
     pageCache = new PageCache(session);
@@ -136,6 +138,17 @@ final class Documents {
         throw new UnavailableException("others keep changing the same record: try again", null);
       }
     }
+  }
+
+  /** A {@link #transact} whose outcome a user is told, and which {@link Witnesses} note first. */
+  <R> R transactAndConfirm(Fence fence, Function<Transaction, R> body) {
+    R result = transact(fence, body);
+    witnesses.confirm();
+    return result;
+  }
+
+  Witnesses witnesses() {
+    return witnesses;
   }
 
   /** Deletes what clients left behind when they died. Safe whatever the clocks say. */

@@ -70,7 +70,7 @@ public final class Journal {
    * @return whether it is submitted
    */
   public boolean submit(Night night, Lease lease, boolean replace, RestartOptions restarts) {
-    return documents.transact(
+    return documents.transactAndConfirm(
         null,
         transaction -> {
           // Read first: if another night comes while we look around, the transaction is repeated.
@@ -101,7 +101,7 @@ public final class Journal {
     if (programs.isEmpty()) {
       return;
     }
-    documents.transact(
+    documents.transactAndConfirm(
         null,
         transaction -> {
           for (JobStore.Entry entry : store.read(programs.stream().map(Job::name).toList())) {
@@ -259,7 +259,10 @@ public final class Journal {
    * @return the records of all that were stopped
    */
   public List<JobRecord> cancel(List<String> names) {
-    return end(names, record -> true, JobRecord.State.CANCELLED, "someone ran `carpool cancel`");
+    List<JobRecord> stopped =
+        end(names, record -> true, JobRecord.State.CANCELLED, "someone ran `carpool cancel`");
+    documents.witnesses().confirm();
+    return stopped;
   }
 
   /**

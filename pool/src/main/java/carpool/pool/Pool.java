@@ -37,6 +37,7 @@ public final class Pool implements Closeable {
   private final Session session;
   private final Writer writer;
   private final Watches watches;
+  private final Witnesses witnesses;
   private final Documents documents;
   private final CatalogIdentity identity;
   private final Catalog catalog;
@@ -56,7 +57,8 @@ public final class Pool implements Closeable {
     identity = new CatalogIdentity(session, spec.get().id());
     writer = new Writer(session);
     watches = new Watches(session);
-    documents = new Documents(session, writer);
+    witnesses = new Witnesses(session, spec::get, () -> newCalls(null));
+    documents = new Documents(session, writer, witnesses);
     JobStore store = new JobStore(documents);
     Folder<Table> tables = new Folder<>(session, documents, Paths.TABLES, Table.class);
     snapshots = new TableSnapshots(session, documents, store, tables);
@@ -158,6 +160,10 @@ public final class Pool implements Closeable {
     return holdings;
   }
 
+  public Witnesses witnesses() {
+    return witnesses;
+  }
+
   public CatalogIdentity identity() {
     return identity;
   }
@@ -200,6 +206,7 @@ public final class Pool implements Closeable {
   @Override
   public void close() {
     watches.close();
+    witnesses.close();
     writer.release();
     session.close();
   }

@@ -4,6 +4,7 @@ import carpool.pool.jobs.DeposedException;
 import carpool.pool.jobs.ProgramState;
 import carpool.pool.jobs.WriteLog;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
 import org.apache.zookeeper.data.Stat;
 
@@ -34,7 +35,27 @@ public final class ProgramTry {
    * @throws DeposedException or {@link FencedException}, if the mandate has ended
    */
   public ProgramState update(UnaryOperator<ProgramState> change) {
-    return documents.transact(mandate.fence(), transaction -> update(transaction, change));
+    AtomicReference<ProgramState> before = new AtomicReference<>();
+    UnaryOperator<ProgramState> noting =
+        state -> {
+          before.set(state);
+          return change.apply(state);
+        };
+    ProgramState after =
+        documents.transact(mandate.fence(), transaction -> update(transaction, noting));
+    if (listsMore(after, before.get())) {
+      documents.witnesses().confirm();
+    } else if (!after.writes().equals(before.get().writes())) {
+      documents.witnesses().confirmSoon();
+    }
+    return after;
+  }
+
+  /** Whether a catalog that had only the earlier state could let something be repeated unawares. */
+  private static boolean listsMore(ProgramState after, ProgramState before) {
+    return after.begun() && !before.begun()
+        || after.writes().truncated() && !before.writes().truncated()
+        || after.writes().entries().size() > before.writes().entries().size();
   }
 
   /** False is final. True is only a hint, but it is cheap: nothing is written. */

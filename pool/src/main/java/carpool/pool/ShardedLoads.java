@@ -60,7 +60,7 @@ public final class ShardedLoads {
    */
   public Optional<ShardedLoad> join(ShardedLoad proposal) {
     session.barrier();
-    return documents.transact(
+    return documents.transactAndConfirm(
         null,
         transaction -> {
           // Completing a load changes this document, so the table cannot gain it unseen.
@@ -89,7 +89,7 @@ public final class ShardedLoads {
    */
   public boolean store(
       ShardedLoad load, int shard, Segment segment, LoadHistory seen, Lease lease) {
-    return documents.transact(
+    return documents.transactAndConfirm(
         null,
         transaction -> {
           Document<OfTable> current = read(load.table());
@@ -131,7 +131,7 @@ public final class ShardedLoads {
     if (!missing(load).isEmpty()) {
       return Optional.empty();
     }
-    return documents.transact(
+    return documents.transactAndConfirm(
         null,
         transaction -> {
           Document<OfTable> current = read(load.table());
@@ -166,7 +166,7 @@ public final class ShardedLoads {
    */
   public boolean drop(String table, String id) {
     session.barrier();
-    return documents.transact(
+    return documents.transactAndConfirm(
         null,
         transaction -> {
           Document<OfTable> current = read(table);

@@ -198,7 +198,7 @@ class CatalogTest extends OneKeeper {
           List.of(
               session.create(Paths.of(Paths.STAGED, "dead"), Session.EMPTY),
               session.create(Paths.of(Paths.PARTS, "dead-0"), Session.EMPTY)));
-      new Documents(session, writer).sweep(Long.MAX_VALUE);
+      new Documents(session, writer, null).sweep(Long.MAX_VALUE);
       assertThat(session.children(Paths.PARTS)).isEqualTo(kept);
     }
     pool.catalog().append("kept", SCHEMA, segment("after", 1));

@@ -92,7 +92,7 @@ class LargeCatalogTest extends OneKeeper {
             null);
     record OldTable(String name, String schemaJson, List<PackedSegment> segments) {}
     try (Session session = newSession()) {
-      new Documents(session, new Writer(session))
+      new Documents(session, new Writer(session), null)
           .transact(
               null,
               transaction ->

@@ -72,8 +72,8 @@ public final class NightWatch {
         changes.drainPermits();
         try {
           look();
-        } catch (UnavailableException noQuorum) {
-          progress.update("waiting for ZooKeeper");
+        } catch (UnavailableException noAnswer) {
+          progress.update("waiting for ZooKeeper or the nodes");
         }
       }
     } finally {
@@ -110,6 +110,11 @@ public final class NightWatch {
 
   private void look() {
     Map<String, JobRecord> records = stillOurs();
+    if (unfinished.stream()
+        .map(job -> records.get(job.name()))
+        .anyMatch(record -> record != null && record.state() == State.COMPLETE)) {
+      pool.witnesses().confirm();
+    }
     recheck(records.keySet());
     List<String> running = new ArrayList<>();
     for (Job job : List.copyOf(unfinished)) {
