@@ -63,7 +63,7 @@ final class ChaosCommand implements Callable<Integer> {
       names = "--faults",
       paramLabel = "N",
       description = "Default: ${DEFAULT-VALUE}, which is every kind on every role of one pod.")
-  private int faults = 79;
+  private int faults = 85;
 
   @Option(
       names = "--only",

@@ -54,6 +54,11 @@ record Blow(Kind kind, Role role, Phase phase, long holdMillis, boolean lasting,
     return blows.subList(0, count);
   }
 
+  /** One of the steps of a {@link Kind#DISKS_LOST_IN_LOAD}. */
+  Blow asWipeOf(Role victim) {
+    return new Blow(Kind.WIPED_DISK, victim, phase, holdMillis, false, seed);
+  }
+
   /** Whether it is brief and takes no node or driver away, so that it may overlap any other. */
   boolean isMild() {
     return !lasting

@@ -150,7 +150,7 @@ public final class Chaos {
                 } while (storming);
               }));
     }
-    var nemesis = new Nemesis(rig, clients);
+    var nemesis = new Nemesis(rig, clients, threads);
     var deadline = Deadline.after(settings.storm());
     Threads.await(
         plan().stream().collect(Collectors.partitioningBy(Blow::isMild)).values().stream()

@@ -157,12 +157,18 @@ public final class Checker {
         event -> event instanceof Ran run ? ranOnce(run) : ((Rerun) event).refused());
   }
 
-  /** Only a run that failed may have stopped short of its append. */
+  /**
+   * Only a fault excuses a run that stopped short of its append. It may even have left no trace,
+   * because the pool records that it begins just before its first line. Then it cannot have
+   * written.
+   */
   private static boolean ranOnce(Ran run) {
-    return run.tries() <= 1
-        && run.appends() <= run.tries()
-        && run.appends() == run.listedAppends()
-        && (run.appends() == 1 || run.appends() == 0 && run.state() == JobRecord.State.FAILED);
+    if (run.appends() != 0 || run.listedAppends() != 0) {
+      return run.tries() == 1 && run.appends() == 1 && run.listedAppends() == 1;
+    }
+    return run.state() == JobRecord.State.FAILED
+        && run.struck()
+        && (run.tries() == 1 || run.tries() == 0 && !run.listsWrites());
   }
 
   /** That no confirmed append is lost is among the checks of tables. */

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /** A user who types one command after another. What it learns from each is recorded. */
 final class Client {
@@ -39,13 +40,18 @@ final class Client {
   private volatile long lastFullNightBeganAtMillis;
 
   Client(String name, Rig rig) throws IOException {
+    this(name, rig, rig.testbed().clientPort());
+  }
+
+  /** On the machine behind that port of the switch. */
+  Client(String name, Rig rig, int port) throws IOException {
     this.name = name;
     this.observer = rig.observer();
     this.history = rig.history();
     this.driverFaults = rig.weather().driverFaults();
     this.folder = Files.createDirectories(rig.testbed().folder().resolve(name));
     this.output = folder.resolve("output");
-    this.terminal = new Terminal(name, folder.resolve("printed"), rig);
+    this.terminal = new Terminal(name, folder.resolve("printed"), rig, port);
   }
 
   String name() {
@@ -89,17 +95,36 @@ final class Client {
    */
   boolean load(String table, Ledger rows, boolean append, String coding)
       throws IOException, InterruptedException {
+    List<String> command = prepareLoad(table, rows, append, coding);
+    loading = true;
+    boolean confirmed = terminal.call(command, Input.NONE).isPresent();
+    loading = false;
+    history.add(new Event.Loaded(table, append, rows.rows(), confirmed));
+    return confirmed;
+  }
+
+  /** A load that may fail with this excuse, if what it has printed bears that out. */
+  void load(
+      String table, Ledger rows, String coding, Event.Excuse plea, Predicate<String> pleaHolds)
+      throws IOException, InterruptedException {
+    List<String> command = prepareLoad(table, rows, false, coding);
+    boolean confirmed = terminal.call(command, plea, pleaHolds).isPresent();
+    // With that excuse it has said that nothing was changed.
+    if (terminal.lastExcuse() != plea) {
+      history.add(new Event.Loaded(table, false, rows.rows(), confirmed));
+    }
+  }
+
+  /** Writes the rows, and returns the command. */
+  private List<String> prepareLoad(String table, Ledger rows, boolean append, String coding)
+      throws IOException {
     Path source = folder.resolve("rows");
     rows.write(source);
     List<String> command = new ArrayList<>(List.of("load", "--format", "json"));
     command.addAll(List.of(coding.equals(Workload.MIRRORED) ? "--code" : "--coding", coding));
     command.addAll(append ? List.of("--append") : List.of());
     command.addAll(List.of("--schema", Ledger.SCHEMA, table, source.toString()));
-    loading = true;
-    boolean confirmed = terminal.call(command, Input.NONE).isPresent();
-    loading = false;
-    history.add(new Event.Loaded(table, append, rows.rows(), confirmed));
-    return confirmed;
+    return command;
   }
 
   boolean drop(String table) throws IOException, InterruptedException {

@@ -15,7 +15,8 @@ import java.util.stream.Collectors;
 final class DriverFaults {
   /** A program stops itself when its node is cut off, and cannot go on without scratch space. */
   private static final Set<Kind> ENDING_A_PROGRAM =
-      Set.of(Kind.KILL, Kind.PAUSE, Kind.PARTITION, Kind.ONE_WAY, Kind.FULL_DISK);
+      Set.of(
+          Kind.KILL, Kind.PAUSE, Kind.PARTITION, Kind.ONE_WAY, Kind.FULL_DISK, Kind.READ_ONLY_DISK);
 
   /**
    * What has been observed since one try of a program began.

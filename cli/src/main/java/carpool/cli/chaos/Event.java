@@ -48,7 +48,11 @@ public sealed interface Event {
     /** It was a plain rerun of such a program after a write, and was refused with the same list. */
     REFUSED,
     /** A fault overlapped a change of nodes, which must then succeed when it is repeated. */
-    CHANGE_STRUCK
+    CHANGE_STRUCK,
+    /**
+     * As many disks were wiped during a load as it has copies, and it said that a chunk is gone.
+     */
+    COPIES_LOST
   }
 
   /** What a run sets out to do besides the usual, and therefore which promises it must check. */
@@ -139,6 +143,9 @@ public sealed interface Event {
    * @param tries how many began, by their own traces
    * @param appends by the growth of the table
    * @param listedAppends by the pool's list of the program's writes
+   * @param listsWrites whether that list has any write, even one that only began
+   * @param struck whether a fault that could fall anywhere in it ended it, after the pool had
+   *     recorded that it began. One that is killed at its gate has appended.
    */
   record Ran(
       String job,
@@ -146,7 +153,9 @@ public sealed interface Event {
       JobRecord.State state,
       int tries,
       long appends,
-      int listedAppends)
+      int listedAppends,
+      boolean listsWrites,
+      boolean struck)
       implements Event {}
 
   /** A plain {@code run} of a program that had written and then failed. */

@@ -26,13 +26,18 @@ public enum Kind {
   /** Bits flip in ZooKeeper's logs and snapshots, which the keeper then starts from. */
   ROTTEN_KEEPER,
   /** ZooKeeper's folder is deleted under its running daemon. */
-  WIPED_KEEPER;
+  WIPED_KEEPER,
+  /** No file can be made, changed or deleted there, except through what is open already. */
+  READ_ONLY_DISK,
+  /** A worker's and a keeper's disks are wiped, one after the other, during a {@link LongLoad}. */
+  DISKS_LOST_IN_LOAD;
 
   /** False for what is over at once, and for a client, whose own commands would have to wait. */
   boolean canLast(Role role) {
     return switch (this) {
       case KILL -> role.isNode() || role.isSeveralNodes() || role == Role.DAEMON;
-      case WIPED_DISK, OLD_DISK, FLIPPED_BITS, ROTTEN_KEEPER, WIPED_KEEPER -> false;
+      case WIPED_DISK, OLD_DISK, FLIPPED_BITS, ROTTEN_KEEPER, WIPED_KEEPER, DISKS_LOST_IN_LOAD ->
+          false;
       default -> role != Role.CLIENT;
     };
   }
@@ -50,7 +55,8 @@ public enum Kind {
       case KILL, PAUSE, SLOW -> true;
       case PARTITION, ONE_WAY, LOSS, PARTIAL_PARTITION, LARGE_PACKET_LOSS, THROTTLE, CLOCK_JUMP ->
           role.isNode() || role == Role.CLIENT;
-      case FULL_DISK, WIPED_DISK, OLD_DISK, FLIPPED_BITS -> role.isNode();
+      case FULL_DISK, WIPED_DISK, OLD_DISK, FLIPPED_BITS, READ_ONLY_DISK -> role.isNode();
+      case DISKS_LOST_IN_LOAD -> role == Role.WORKER || role == Role.KEEPER;
       case ROTTEN_KEEPER, WIPED_KEEPER -> role == Role.KEEPER || role == Role.KEEPER_LEADER;
     };
   }

@@ -23,6 +23,8 @@ final class Nemesis {
   private static final long POLL_MILLIS = 20;
   private static final int MOST_TRIES = 5;
 
+  private final Rig rig;
+  private final Threads threads;
   private final Testbed testbed;
   private final Observer observer;
   private final Weather weather;
@@ -30,7 +32,9 @@ final class Nemesis {
   private final Victims victims;
   private final History history;
 
-  Nemesis(Rig rig, List<Client> clients) {
+  Nemesis(Rig rig, List<Client> clients, Threads threads) {
+    this.rig = rig;
+    this.threads = threads;
     this.testbed = rig.testbed();
     this.observer = rig.observer();
     this.weather = rig.weather();
@@ -69,6 +73,9 @@ final class Nemesis {
   }
 
   private Event.Fault strike(Blow blow) throws IOException, InterruptedException {
+    if (blow.kind() == Kind.DISKS_LOST_IN_LOAD) {
+      return wipeDisksDuringALoad(blow);
+    }
     if (!blow.lasting()) {
       return strikeAnyone(blow);
     }
@@ -80,7 +87,50 @@ final class Nemesis {
     }
   }
 
+  /** The blow's role loses its disk first. The pool heals before the other does. */
+  private Event.Fault wipeDisksDuringALoad(Blow blow) throws IOException, InterruptedException {
+    int copies = new Random(blow.seed()).nextBoolean() ? 2 : 3;
+    var load = new LongLoad(rig, copies);
+    load.begin(threads);
+    long startMillis = System.currentTimeMillis();
+    List<String> wiped = new ArrayList<>();
+    String unhealed = null;
+    for (Role role : List.of(blow.role(), blow.role() == Role.WORKER ? Role.KEEPER : Role.WORKER)) {
+      if (unhealed == null) {
+        Event.Fault wipe = strikeAnyone(blow.asWipeOf(role), load::noteLostDisk);
+        wiped.add(wipe.victim());
+        unhealed = wipe.unhealed();
+      }
+    }
+    load.finish();
+    long liftedMillis = System.currentTimeMillis();
+    if (unhealed == null) {
+      unhealed = observer.awaitHealth().orElse(null);
+    }
+    long healedMillis = System.currentTimeMillis();
+    load.cleanUp();
+    return new Event.Fault(
+        blow.kind(),
+        blow.role(),
+        String.join(" and ", wiped),
+        false,
+        Set.of(Phase.LOAD),
+        startMillis,
+        liftedMillis,
+        healedMillis,
+        load.lostDisks() == 0
+            ? null
+            : "%d disks wiped during a load of %d copies".formatted(load.lostDisks(), copies),
+        false,
+        unhealed);
+  }
+
   private Event.Fault strikeAnyone(Blow blow) throws IOException, InterruptedException {
+    return strikeAnyone(blow, () -> {});
+  }
+
+  private Event.Fault strikeAnyone(Blow blow, Runnable justBefore)
+      throws IOException, InterruptedException {
     var random = new Random(blow.seed());
     var deadline = Deadline.after(VICTIM_PATIENCE);
     while (!deadline.hasPassed()) {
@@ -90,6 +140,7 @@ final class Nemesis {
         Victim victim = candidates.get(random.nextInt(candidates.size()));
         Set<Phase> phases = await(blow.phase());
         if (victims.take(victim)) {
+          justBefore.run();
           return strike(blow, victim, phases);
         }
       }

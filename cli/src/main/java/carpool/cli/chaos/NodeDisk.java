@@ -92,6 +92,30 @@ final class NodeDisk {
   }
 
   /**
+   * Covers the folder with a read-only view of itself, since Linux remounts no file system that has
+   * files open for writing. Returns whether a write then failed.
+   */
+  boolean makeReadOnly() throws IOException, InterruptedException {
+    String said =
+        Shell.run(
+            """
+            mkdir -p "$2"
+            mount --bind "$1" "$2"
+            mount --bind "$1/logs" "$2/logs"
+            mount --options-mode ignore -o remount,bind,ro "$2"
+            mount --rbind "$2" "$1"
+            umount --lazy "$2"
+            LC_ALL=C touch "$1/probe" || true""",
+            node.dir(),
+            oldCopy + "-view");
+    return said.contains("Read-only file system");
+  }
+
+  void makeWritable() throws IOException, InterruptedException {
+    Shell.run("umount --lazy \"$1\"", node.dir());
+  }
+
+  /**
    * Damages some blobs, some shuffle data and some of the tasks' temporary files, keeping lengths
    * and times. Returns how many.
    */

@@ -189,6 +189,21 @@ final class Observer {
     return phases;
   }
 
+  /** Whether some node has stored a blob of that size since then, which nothing lists yet. */
+  boolean hasUncommittedBlob(long minBytes, long sinceMillis) {
+    List<Path> stored =
+        testbed.nodes().stream()
+            .flatMap(node -> entries(node.blobs()))
+            .filter(blob -> blob.length() >= minBytes && blob.lastModified() >= sinceMillis)
+            .map(blob -> blob.toPath().getFileName())
+            .toList();
+    NodeSpec any = testbed.nodes().get(0);
+    return !pool.holdings().all().stream()
+        .map(holding -> any.blob(holding.file().digest()).getFileName())
+        .collect(Collectors.toSet())
+        .containsAll(stored);
+  }
+
   /** Waits until the pool could take any other fault. Returns what is amiss if it never can. */
   Optional<String> awaitHealth() throws InterruptedException {
     return awaitNo(() -> absentee().or(this::badCopy));

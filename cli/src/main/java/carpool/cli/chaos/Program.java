@@ -111,7 +111,7 @@ final class Program implements Resumable {
     boolean ran = call(client, Workload.CALM_OPTIONS);
     if (ran) {
       client.measure(job);
-      judge(client, false);
+      judge(client, false, false);
       client.reference(job, query);
       traces(client).clear();
     }
@@ -127,7 +127,7 @@ final class Program implements Resumable {
     if (restartable ? call(client, options) : callUnrestartable(client, options)) {
       collect(client, restartable);
     } else if (client.terminal().lastExcuse() == Excuse.HAD_BEGUN) {
-      judgeFailure(client);
+      judgeFailure(client, true);
     } else {
       rowsBefore = null;
     }
@@ -165,7 +165,7 @@ final class Program implements Resumable {
 
           @Override
           public void resume(Client client) throws IOException, InterruptedException {
-            judgeFailure(client);
+            judgeFailure(client, false);
             // The pool's list goes on from the failed run, and so does this count.
             rowsBefore = rowsBefore == null ? null : rowsBefore - BUCKETS;
             call(client, List.of(RESTARTABLE));
@@ -199,17 +199,19 @@ final class Program implements Resumable {
     if (client.get(job, query)) {
       client.answered(job, rows.census(), client.fetchedPrinting());
     }
-    judge(client, restartable);
+    judge(client, restartable, false);
   }
 
-  /** If it had appended, a plain rerun must be refused, and start nothing. */
-  private void judgeFailure(Client client) throws IOException, InterruptedException {
-    judge(client, false);
-    if (listedAppends(client.record(job)) == 0) {
+  /** If any write had begun, a plain rerun must be refused with their list, and start nothing. */
+  private void judgeFailure(Client client, boolean struck)
+      throws IOException, InterruptedException {
+    judge(client, false, struck);
+    Optional<Predicate<String>> isRefusal = refusalAfter(client.record(job).program().writes());
+    if (isRefusal.isEmpty()) {
       return;
     }
     List<String> rerun = command(client, List.of());
-    boolean ran = client.terminal().call(rerun, Excuse.REFUSED, this::isRefusal).isPresent();
+    boolean ran = client.terminal().call(rerun, Excuse.REFUSED, isRefusal.get()).isPresent();
     if (ran || client.terminal().lastExcuse() != Excuse.OWN_FAULT) {
       client.note(new Event.Rerun(job, !ran && client.record(job).program().refused()));
     } else {
@@ -218,7 +220,8 @@ final class Program implements Resumable {
   }
 
   /** Holds the run that has just ended against the table, its traces and the pool's own list. */
-  private void judge(Client client, boolean restartable) throws IOException, InterruptedException {
+  private void judge(Client client, boolean restartable, boolean struck)
+      throws IOException, InterruptedException {
     JobRecord record = client.record(job);
     Traces traces = traces(client);
     int started = traces.started();
@@ -234,7 +237,10 @@ final class Program implements Resumable {
     if (rowsBefore != null && rowsAfter != null) {
       int listed = listedAppends(record);
       long appends = (rowsAfter - rowsBefore) / BUCKETS;
-      client.note(new Event.Ran(job, restartable, record.state(), started, appends, listed));
+      boolean listsWrites = !record.program().writes().isEmpty();
+      client.note(
+          new Event.Ran(
+              job, restartable, record.state(), started, appends, listed, listsWrites, struck));
     }
     rowsBefore = rowsAfter;
   }
@@ -265,6 +271,7 @@ final class Program implements Resumable {
               said.contains("was not started again")
                   && client.record(job).program().begun()
                   && listsAppend(said) == (listedAppends(client.record(job)) > 0)
+                  && listsAll(said, client.record(job).program().writes())
                   && tries.lossIsExplained();
       return client
           .terminal()
@@ -273,8 +280,17 @@ final class Program implements Resumable {
     }
   }
 
-  private boolean isRefusal(String said) {
-    return said.contains("it was not started, because") && listsAppend(said);
+  /** What a plain rerun must say after a failed run with these writes. Empty if it may start. */
+  static Optional<Predicate<String>> refusalAfter(WriteLog writes) {
+    return writes.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            said -> said.contains("it was not started, because") && listsAll(said, writes));
+  }
+
+  private static boolean listsAll(String said, WriteLog writes) {
+    List<String> lines = said.lines().map(String::strip).toList();
+    return writes.describe().lines().map(String::strip).allMatch(lines::contains);
   }
 
   /** The append is each program's first write. */

@@ -85,6 +85,13 @@ final class Strike {
         awaitKeeper();
         yield evidence(files, "files deleted");
       }
+      case READ_ONLY_DISK -> {
+        boolean readOnly = disk().makeReadOnly();
+        hold.await();
+        disk().makeWritable();
+        yield evidence(readOnly ? 1 : 0, "write refused as read-only");
+      }
+      case DISKS_LOST_IN_LOAD -> throw new IllegalArgumentException("that is two strikes");
     };
   }
 

@@ -21,6 +21,8 @@ final class Switch {
   private static final Pattern PACKETS = Pattern.compile("counter packets (\\d+)");
   private static final Pattern OVERLIMITS = Pattern.compile("overlimits (\\d+)");
 
+  private static final Pattern SENT_BYTES = Pattern.compile("Sent (\\d+) bytes");
+
   private final Path folder;
   private final LinkRate rate;
 
@@ -111,6 +113,11 @@ final class Switch {
         namespace(port),
         device(port),
         slow);
+  }
+
+  long bytesSentWhileThrottled(int port) throws IOException, InterruptedException {
+    return sum(
+        SENT_BYTES, Shell.run("nsenter --net=\"$1\" tc -s qdisc show dev eth0", namespace(port)));
   }
 
   /** Ends a {@link #throttle}, and returns how often it held a packet back. */

@@ -23,13 +23,15 @@ final class Terminal {
   private final String name;
   private final Path printed;
   private final Rig rig;
+  private final int port;
   private final Spell ownFault = new Spell();
   private volatile Process process;
   private volatile boolean idle;
   private Excuse lastExcuse;
   private volatile long lastCallBeganAtMillis;
 
-  Terminal(String name, Path printed, Rig rig) {
+  Terminal(String name, Path printed, Rig rig, int port) {
+    this.port = port;
     this.name = name;
     this.printed = printed;
     this.rig = rig;
@@ -96,8 +98,7 @@ final class Terminal {
   private Optional<String> run(
       List<String> command, List<String> line, Excuse plea, Predicate<String> pleaHolds)
       throws IOException, InterruptedException {
-    Testbed testbed = rig.testbed();
-    var builder = new ProcessBuilder(concat(testbed.onMachine(testbed.clientPort()), line));
+    var builder = new ProcessBuilder(concat(rig.testbed().onMachine(port), line));
     BooleanSupplier wasStruck = ownFault.watch();
     Supplier<List<List<Integer>>> pairsAway = rig.weather().watchPairs();
     long startMillis = System.currentTimeMillis();

@@ -33,6 +33,9 @@ final class Testbed {
   /** That of the address which {@link Crews} chooses. Nodes have the ports before it. */
   static final int CREW_PORT = 250;
 
+  /** That of the machine from which a {@link LongLoad} is made. */
+  static final int SLOW_CLIENT_PORT = 251;
+
   /** So few that one crew serves all pods. */
   private static final int CORES_FOR_CREWS = 8;
 
@@ -57,8 +60,10 @@ final class Testbed {
     if (spec.nodes().size() > CREW_PORT) {
       throw new UserError("chaos takes at most " + CREW_PORT + " nodes.");
     }
-    network.plug(clientPort());
-    clocks.set(clientPort(), Duration.ZERO);
+    for (int port : List.of(clientPort(), SLOW_CLIENT_PORT)) {
+      network.plug(port);
+      clocks.set(port, Duration.ZERO);
+    }
     for (NodeSpec node : spec.nodes()) {
       install(node);
     }

@@ -23,6 +23,7 @@ import carpool.cli.chaos.Event.Scope;
 import carpool.cli.chaos.Event.Visited;
 import carpool.link.Digest;
 import carpool.pool.JobRecord;
+import carpool.pool.jobs.WriteLog;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.EnumSet;
@@ -46,9 +47,9 @@ class CheckerTest {
           new Resumed("job", 0, 12),
           new Cancelled("job", JobRecord.State.CANCELLED),
           new Answered("job", "8 rows", "8 rows"),
-          new Ran("job", false, JobRecord.State.FAILED, 1, 1, 1),
-          new Ran("job", false, JobRecord.State.FAILED, 1, 0, 0),
-          new Ran("job", true, JobRecord.State.COMPLETE, 3, 2, 2),
+          ran(false, JobRecord.State.FAILED, 1, 1, 1),
+          ran(false, JobRecord.State.FAILED, 1, 0, 0),
+          ran(true, JobRecord.State.COMPLETE, 3, 2, 2),
           new Rerun("job", true),
           new Saved("job", 5, 5, List.of("a"), true),
           new Visited(List.of("session not found"), true),
@@ -71,20 +72,44 @@ class CheckerTest {
   @Test
   void aProgramThatIsRepeatedOrHarmsItsSuccessorIsFound() {
     var complete = JobRecord.State.COMPLETE;
-    assertThat(brokenBy(new Ran("job", false, complete, 2, 2, 2))).contains("not repeated");
-    assertThat(brokenBy(new Ran("job", false, complete, 1, 1, 0))).contains("not repeated");
-    assertThat(brokenBy(new Ran("job", false, complete, 2, 1, 1))).contains("not repeated");
-    assertThat(brokenBy(new Ran("job", false, complete, 1, 0, 0))).contains("not repeated");
-    assertThat(brokenBy(new Ran("job", false, complete, 0, 1, 1))).contains("not repeated");
-    assertThat(brokenBy(new Ran("job", false, JobRecord.State.FAILED, 2, 0, 0)))
-        .contains("not repeated");
+    assertThat(brokenBy(ran(false, complete, 2, 2, 2))).contains("not repeated");
+    assertThat(brokenBy(ran(false, complete, 1, 1, 0))).contains("not repeated");
+    assertThat(brokenBy(ran(false, complete, 2, 1, 1))).contains("not repeated");
+    assertThat(brokenBy(ran(false, complete, 1, 0, 0))).contains("not repeated");
+    assertThat(brokenBy(ran(false, complete, 0, 1, 1))).contains("not repeated");
+    assertThat(brokenBy(ran(false, JobRecord.State.FAILED, 2, 0, 0))).contains("not repeated");
     assertThat(brokenBy(new Rerun("job", false))).contains("not repeated");
-    assertThat(brokenBy(new Ran("job", true, complete, 2, 2, 1))).contains("restartable");
-    assertThat(brokenBy(new Ran("job", true, JobRecord.State.FAILED, 1, 1, 1)))
-        .contains("restartable");
+    assertThat(brokenBy(ran(true, complete, 2, 2, 1))).contains("restartable");
+    assertThat(brokenBy(ran(true, JobRecord.State.FAILED, 1, 1, 1))).contains("restartable");
     assertThat(brokenBy(new Saved("job", 3, 5, List.of("a"), true))).contains("files alone");
     assertThat(brokenBy(new Saved("job", 5, 5, List.of("a", "b"), true))).contains("files alone");
     assertThat(brokenBy(new Saved("job", 5, 5, List.of("a"), false))).contains("files alone");
+  }
+
+  @Test
+  void onlyAFaultExcusesAProgramThatDidNotAppendAndOneThatNeverRanHasNoWrites() {
+    var failed = JobRecord.State.FAILED;
+    assertThat(brokenBy(new Ran("job", false, failed, 0, 0, 0, false, true))).isEmpty();
+    assertThat(brokenBy(new Ran("job", false, failed, 1, 0, 0, true, true))).isEmpty();
+    assertThat(
+            List.of(
+                new Ran("job", false, failed, 0, 0, 0, false, false),
+                new Ran("job", false, failed, 1, 0, 0, false, false),
+                new Ran("job", false, failed, 0, 0, 0, true, true),
+                new Ran("job", false, failed, 1, 0, 1, true, true),
+                new Ran("job", false, JobRecord.State.COMPLETE, 0, 0, 0, false, true)))
+        .allSatisfy(run -> assertThat(brokenBy(run)).contains("not repeated"));
+  }
+
+  @Test
+  void aPlainRerunIsTriedAfterAWriteThatOnlyBeganAndMustListIt() {
+    WriteLog begun = WriteLog.EMPTY.begin(new WriteLog.Write("save", "/saved"));
+    String refusal = "job failed: it was not started, because an earlier run wrote.\n";
+
+    assertThat(Program.refusalAfter(WriteLog.EMPTY)).isEmpty();
+    assertThat(Program.refusalAfter(begun).orElseThrow())
+        .accepts(refusal + begun.describe())
+        .rejects(refusal, begun.describe());
   }
 
   @Test
@@ -143,11 +168,11 @@ class CheckerTest {
   void aSeedFixesThePlanAndEveryKindMeetsEveryRoleItCan() {
     Set<Kind> kinds = EnumSet.allOf(Kind.class);
     Set<Role> roles = EnumSet.range(Role.CLIENT, Role.KEEPER_LEADER);
-    List<Blow> plan = Blow.plan(1, 79, kinds, roles, 20);
+    List<Blow> plan = Blow.plan(1, 85, kinds, roles, 20);
 
     assertThat(plan)
-        .isEqualTo(Blow.plan(1, 79, kinds, roles, 20))
-        .isNotEqualTo(Blow.plan(2, 79, kinds, roles, 20));
+        .isEqualTo(Blow.plan(1, 85, kinds, roles, 20))
+        .isNotEqualTo(Blow.plan(2, 85, kinds, roles, 20));
     assertThat(plan).map(blow -> blow.kind() + " " + blow.role()).doesNotHaveDuplicates();
     assertThat(kinds.stream().flatMap(kind -> roles.stream().filter(kind::canStrike)))
         .hasSameSizeAs(plan);
@@ -175,6 +200,12 @@ class CheckerTest {
             .filter(verdict -> !verdict.violations().isEmpty())
             .map(Checker.Verdict::promise)
             .collect(Collectors.joining(", "));
+  }
+
+  /** With every excuse that a run can have. */
+  private static Ran ran(
+      boolean restartable, JobRecord.State state, int tries, long appends, int listed) {
+    return new Ran("job", restartable, state, tries, appends, listed, listed > 0, true);
   }
 
   private static Call call(String command, Ending ending, boolean excused, String said) {
