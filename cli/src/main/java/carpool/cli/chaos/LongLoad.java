@@ -49,9 +49,7 @@ final class LongLoad {
         threads.begin(
             () -> client.load(TABLE, ROWS, "" + copies, Excuse.COPIES_LOST, this::isExcused));
     var deadline = Deadline.after(START_TIMEOUT);
-    while (!load.isDone()
-        && !deadline.hasPassed()
-        && !hasStoredAChunk(startMillis)) {
+    while (!load.isDone() && !deadline.hasPassed() && !hasStoredAChunk(startMillis)) {
       Thread.sleep(POLL_MILLIS);
     }
   }
