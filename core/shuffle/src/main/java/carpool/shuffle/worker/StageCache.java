@@ -46,7 +46,7 @@ final class StageCache implements DiskCache {
   /** When each unused stage was last used. Its folder's time says the same to the next daemon. */
   private final Map<Digest, Long> unusedSinceMillis = new HashMap<>();
 
-  private final Map<Digest, Eviction> evictions = new LinkedHashMap<>();
+  private final EvictionLog evictions;
 
   /** A late task may bring a dropped stage back. Nobody will read what it wrote. */
   private final Set<Digest> dropped = new LinkedHashSet<>();
@@ -62,6 +62,7 @@ final class StageCache implements DiskCache {
     this.budget = budget;
     this.pieceBudget = pieceBudget;
     this.onEvicted = onEvicted;
+    this.evictions = new EvictionLog(folder.resolveSibling(folder.getFileName() + ".evicted"));
     pieceBudget.evictWith(() -> evictOldest(Eviction.Reason.MEMORY));
   }
 
@@ -96,12 +97,12 @@ final class StageCache implements DiskCache {
   synchronized Optional<Eviction> beginUse(Digest stage) {
     unusedSinceMillis.remove(stage);
     dropped.remove(stage);
-    return Optional.ofNullable(evictions.remove(stage));
+    return evictions.take(stage);
   }
 
   /** Deletes a stage that no job will want again. */
   synchronized void drop(Digest stage) throws IOException {
-    evictions.remove(stage);
+    evictions.take(stage);
     dropped.add(stage);
     forgetOldest(dropped);
     unusedSinceMillis.remove(stage);
@@ -167,12 +168,12 @@ final class StageCache implements DiskCache {
 
   private void evict(Digest stage, Eviction.Reason reason, long nowMillis) {
     StageStore store = stores.get(stage);
-    if (store.diskBytes() > 0) {
-      LOG.info("Evicted the {} bytes of unused stage {}: {}", store.diskBytes(), stage, reason);
-      evictions.put(stage, Eviction.newBuilder().setAtMillis(nowMillis).setReason(reason).build());
-      forgetOldest(evictions.keySet());
+    long bytes = store.diskBytes();
+    delete(stage); // First, since the disk may be full.
+    if (bytes > 0) {
+      LOG.info("Evicted the {} bytes of unused stage {}: {}", bytes, stage, reason);
+      evictions.add(stage, Eviction.newBuilder().setAtMillis(nowMillis).setReason(reason).build());
     }
-    delete(stage);
   }
 
   private void delete(Digest stage) {

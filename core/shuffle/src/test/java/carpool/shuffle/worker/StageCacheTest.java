@@ -30,7 +30,7 @@ class StageCacheTest {
 
   @BeforeEach
   void holdThreeStages(@TempDir Path dir) throws IOException {
-    folder = dir;
+    folder = dir.resolve("stages");
     cache = open();
     for (Digest stage : new Digest[] {NEW, OLD, RUNNING}) {
       cache.findOrCreate(stage).reserve(100);
@@ -88,6 +88,20 @@ class StageCacheTest {
     cache.sweep(inUse(), 70_000);
 
     assertThat(cache.all()).containsOnlyKeys(RUNNING);
+  }
+
+  @Test
+  void theNextDaemonTellsOfAnEvictionOnce() throws IOException {
+    cache.sweep(inUse(RUNNING), 1_000);
+    cache.sweep(inUse(RUNNING), 2_000 + KEEP_MILLIS);
+    assertThat(cache.beginUse(NEW)).isPresent();
+    close();
+    cache = open();
+
+    assertThat(cache.beginUse(NEW)).isEmpty();
+    assertThat(cache.beginUse(OLD).orElseThrow())
+        .extracting(Eviction::getReason, Eviction::getAtMillis)
+        .containsExactly(Eviction.Reason.EXPIRED, 2_000 + KEEP_MILLIS);
   }
 
   @Test
