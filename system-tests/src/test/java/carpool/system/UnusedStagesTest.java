@@ -2,8 +2,10 @@ package carpool.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import carpool.system.harness.Host;
 import carpool.system.harness.Outcome;
 import carpool.system.harness.Parcels;
+import carpool.system.harness.Python;
 import carpool.system.harness.Report;
 import carpool.system.harness.TestPool;
 import java.nio.file.Path;
@@ -89,6 +91,16 @@ class UnusedStagesTest {
     Outcome run = pool.carpool("run", "--restartable", script, "--", pool.folder().root());
 
     assertThat(run.succeeds().out()).isEqualTo("drawn twice: []\n");
+  }
+
+  @Test
+  void anIdleNotebookHoldsNoStages() {
+    Path script = Path.of("src/test/resources/programs/idle_notebook.py").toAbsolutePath();
+
+    Outcome notebook =
+        Python.run(script, Host.ROOT.resolve("carpool"), pool.folder().root().resolve("pool"));
+
+    assertThat(notebook.succeeds().out()).isEqualTo("1000 rows\nstages left: 0\n1000 rows\n");
   }
 
   /** Its reducer fails until the job's file {@code .ready} exists. */

@@ -2,7 +2,7 @@ package carpool.spark.app
 
 import java.io.{ByteArrayInputStream, InputStream, SequenceInputStream}
 import java.nio.file.Path
-import java.util.concurrent.atomic.AtomicLong
+import java.util.concurrent.atomic.{AtomicInteger, AtomicLong}
 
 import scala.jdk.CollectionConverters._
 import scala.util.Using
@@ -14,7 +14,7 @@ import carpool.spark.plan.{Binder, Stage, UserFunctions}
 import carpool.spark.programs.{LocalProperties, SideEffects}
 import carpool.spark.shipped.{Done, Records, Request}
 import carpool.spark.task.{BlockSource, Sampler, Router, RowsBroadcast}
-import org.apache.spark.TaskContext
+import org.apache.spark.{SparkContext, TaskContext}
 import org.apache.spark.carpool.{AddedFiles, Internals}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.scheduler.carpool.RunningAction
@@ -33,6 +33,33 @@ private final class Actions(application: Application) extends Internals.Elsewher
     }
   )
 
+  private val running = new AtomicInteger
+  @volatile private var lastUseNanos = Option.empty[Long]
+
+  /**
+   * For a notebook's server, which may be idle for days. The nodes cannot evict a stage that it holds,
+   * and it lets go of one only once that is garbage.
+   */
+  def forgetStagesIfIdle(): Unit = recent.synchronized {
+    if (running.get == 0 && lastUseNanos.exists(System.nanoTime() - _ > Actions.IdleNanos)) {
+      lastUseNanos = None
+      recent.clear()
+      System.gc()
+    }
+  }
+
+  private def busy[T](body: => T): T = {
+    recent.synchronized(running.incrementAndGet())
+    try body
+    finally {
+      lastUseNanos = Some(System.nanoTime())
+      running.decrementAndGet()
+    }
+  }
+
+  private def asAction[T](context: SparkContext)(body: RunningAction => T): T =
+    busy(RunningAction.in(context)(body))
+
   /** Every action ends here, on an RDD or a DataFrame. Its results are one more stage's rows. */
   override def run[T, U](
       rdd: RDD[T],
@@ -40,26 +67,25 @@ private final class Actions(application: Application) extends Internals.Elsewher
       partitions: Seq[Int],
       title: String
   ): Option[Iterator[U]] =
-    Option.when(partitions.nonEmpty && !Locally.isOn)(holdingFiles(RunningAction.in(rdd.context) {
-      action =>
-        val bound = Stage.Bound(new ResultRDD(rdd, function, partitions), Router.InTurn(1))
-        // It may be there for its side effects, so it runs even if the same action ran before.
-        val stage = shipper.ship(
-          Actions.brief(title),
-          bound,
-          Records.Schema,
-          salt = s"${count.incrementAndGet()}",
-          reruns = SideEffects.rerunsOfAction(title)
-        )
-        Using.resource(stage) { _ =>
-          val blocks = blocksOf(stage, counted(host.cancellable(Request.Run(stage.number), action)))
-          ResultRDD.read[U](blocks, Internals.mostResultBytes(rdd.context))
-        }
+    Option.when(partitions.nonEmpty && !Locally.isOn)(holdingFiles(asAction(rdd.context) { action =>
+      val bound = Stage.Bound(new ResultRDD(rdd, function, partitions), Router.InTurn(1))
+      // It may be there for its side effects, so it runs even if the same action ran before.
+      val stage = shipper.ship(
+        Actions.brief(title),
+        bound,
+        Records.Schema,
+        salt = s"${count.incrementAndGet()}",
+        reruns = SideEffects.rerunsOfAction(title)
+      )
+      Using.resource(stage) { _ =>
+        val blocks = blocksOf(stage, counted(host.cancellable(Request.Run(stage.number), action)))
+        ResultRDD.read[U](blocks, Internals.mostResultBytes(rdd.context))
+      }
     }))
 
   /** Writes a query's rows as Parquet files of the job's output. */
   def publish(last: Stage, name: String): Seq[StoredFile] =
-    RunningAction.in(last.plan.session.sparkContext) { action =>
+    asAction(last.plan.session.sparkContext) { action =>
       Using.resource(ship(last, changesUnder(last))) { stage =>
         val files = counted(host.cancellable(Request.Publish(stage.number, name), action))
         action.throwIfCancelled() // The write has yet to deliver them.
@@ -80,7 +106,7 @@ private final class Actions(application: Application) extends Internals.Elsewher
   }
 
   /** Ships the stages that this one reads, and runs those whose rows its code must contain. */
-  def bind(stage: Stage): Stage.Bound = bind(stage, changesUnder(stage))
+  def bind(stage: Stage): Stage.Bound = busy(bind(stage, changesUnder(stage)))
 
   /** Runs a stage of one partition, and gives its blocks. */
   def fetch(from: Stage): Array[Byte] = fetch(from, changesUnder(from))
@@ -108,7 +134,7 @@ private final class Actions(application: Application) extends Internals.Elsewher
   })
 
   private def fetch(from: Stage, changes: Changes): Array[Byte] =
-    RunningAction.in(from.plan.session.sparkContext) { action =>
+    asAction(from.plan.session.sparkContext) { action =>
       val stage = shipped(from, changes)
       // A sample's rows are all computed again by the stage that is sampled.
       val isSample = from.plan.isInstanceOf[Sampler]
@@ -158,6 +184,7 @@ private object Actions {
   private type Key = (Digest, Seq[(String, String)], Seq[(String, Path)], Changes)
 
   private val MostRecentStages = 32
+  private val IdleNanos = 5000000000L
 
   /** Spark Connect calls an action by its whole request. */
   private def brief(title: String): String = title.replaceFirst("(?s)( - |\n).*", "").take(100)

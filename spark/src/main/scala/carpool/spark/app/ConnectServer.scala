@@ -33,7 +33,10 @@ private object ConnectServer {
       def isCalledWithin(seconds: Int) =
         (1 to seconds).exists(_ => calls.tryAcquire(1, TimeUnit.SECONDS))
       var patience = FirstCallSeconds
-      while (isCalledWithin(patience)) patience = SilenceSeconds
+      while (isCalledWithin(patience)) {
+        patience = SilenceSeconds
+        application.actions.forgetStagesIfIdle()
+      }
     }
   }
 }
