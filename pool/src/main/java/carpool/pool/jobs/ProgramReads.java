@@ -2,9 +2,11 @@ package carpool.pool.jobs;
 
 import carpool.pool.Segment;
 import carpool.pool.Table;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -24,8 +26,58 @@ public record ProgramReads(
 
   /**
    * @param outline the table without its segments, or null if no table had that name
+   * @param sharedIds once compacted, how many ids of the version before go ahead of its own
+   * @param sharesOutline once compacted, whether it has the outline of the version before
    */
-  public record Version(Table outline, List<String> segmentIds) {}
+  public record Version(
+      Table outline, List<String> segmentIds, int sharedIds, boolean sharesOutline) {
+    public Version(Table outline, List<String> segmentIds) {
+      this(outline, segmentIds, 0, false);
+    }
+
+    private Version without(Version before) {
+      int shared = 0;
+      while (shared < Math.min(segmentIds.size(), before.segmentIds.size())
+          && segmentIds.get(shared).equals(before.segmentIds.get(shared))) {
+        shared++;
+      }
+      boolean isSame = Objects.equals(outline, before.outline);
+      List<String> own = segmentIds.subList(shared, segmentIds.size());
+      return new Version(isSame ? null : outline, own, shared, isSame);
+    }
+
+    private Version with(Version before) {
+      List<String> ids = joined(before.segmentIds.subList(0, sharedIds), segmentIds);
+      return new Version(sharesOutline ? before.outline : outline, ids);
+    }
+  }
+
+  /** For the job's record: each version leaves out what it shares with the one before. */
+  public ProgramReads compacted() {
+    return withVersions((whole, done, i) -> whole.get(i).without(whole.get(i - 1)));
+  }
+
+  /** Undoes {@link #compacted}. */
+  public ProgramReads expanded() {
+    return withVersions((compact, done, i) -> compact.get(i).with(done.get(i - 1)));
+  }
+
+  private interface Step {
+    Version apply(List<Version> given, List<Version> done, int index);
+  }
+
+  private ProgramReads withVersions(Step step) {
+    Map<String, List<Version>> all = new HashMap<>();
+    tables.forEach(
+        (name, given) -> {
+          List<Version> done = new ArrayList<>();
+          for (int i = 0; i < given.size(); i++) {
+            done.add(i == 0 ? given.get(0) : step.apply(given, done, i));
+          }
+          all.put(name, done);
+        });
+    return new ProgramReads(all, segments, copies);
+  }
 
   /** Those of this, followed by the later ones. */
   public ProgramReads plus(ProgramReads later) {

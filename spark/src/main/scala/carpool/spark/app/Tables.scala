@@ -43,7 +43,7 @@ private final class Tables(pool: Pool, job: Job, launch: Launch, recorder: Optio
   private val replayed = ConcurrentHashMap.newKeySet[String]()
 
   val replay: Option[Replay] = launch.replay.map { inputs =>
-    val reads = Json.fromBytes(inputs.reads, classOf[ProgramReads])
+    val reads = Json.fromBytes(inputs.reads, classOf[ProgramReads]).expanded
     new Replay(reads, Path.of(inputs.folder), () => stored)
   }
 

@@ -110,6 +110,7 @@ final class Desk(
   def programReads: Option[ProgramReads] = synchronized {
     seen
       .map(_.withSegmentsThat(segment => segment.chunks.isEmpty || ownSegmentsRead(segment.id)))
+      .map(_.compacted)
       .filter(Json.toBytes(_).length <= Desk.MostRecordedBytes)
   }
 
