@@ -12,6 +12,6 @@
 
 **Options that we rejected.** Refusing every program that has read a file would leave most nights without a safe retry.
 
-**Limits.** Carpool does not see what a program's own code reads, such as Python's `open()`. [That is still open](bug-retry-misses-what-a-programs-own-code-read.md).
+**Limits.** This did not cover what a program's own code reads, such as Python's `open()`. [A later fix does](bug-retry-misses-what-a-programs-own-code-read.md).
 
 **Cost.** A program lists each input path twice more, and makes a transaction for it. A retry starts one more JVM on the client. It refuses a program that read a database, or whose files were only touched, or are out of the client's reach. The job's record has a new field.

@@ -4,7 +4,9 @@ import carpool.cli.host.LocalPool;
 import carpool.pool.UserError;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -61,6 +63,15 @@ final class RunCommand extends PoolCommand {
               + " dealt with those. This run is not restartable unless you say so too.")
   private boolean forgetWrites;
 
+  @Option(
+      names = "--keep",
+      split = ",",
+      paramLabel = "PROGRAM",
+      description =
+          "Keep what these programs did in an earlier attempt at the night, although their inputs"
+              + " may have changed since. They are not run again.")
+  private Set<String> keep = new HashSet<>();
+
   @Parameters(
       arity = "1..*",
       paramLabel = "JOB",
@@ -79,6 +90,6 @@ final class RunCommand extends PoolCommand {
     }
     var programs = options.programs(mainClass, arguments);
     var order = settings.applyTo(choice.read(paths, programs));
-    return submitting.run(local, order.withRestarts(restartable, forgetWrites));
+    return submitting.run(local, order.withRestarts(restartable, forgetWrites, keep));
   }
 }

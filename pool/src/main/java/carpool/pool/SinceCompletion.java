@@ -100,13 +100,18 @@ record SinceCompletion(
 
   @Override
   public Stream<String> programsThatAwaitTheirUser() {
+    Stream<String> refused =
+        jobsOfItsNight()
+            .filter(record -> record.program().refused())
+            .map(record -> record.job().name());
+    return Stream.concat(programsThatEndedHalfway(), refused);
+  }
+
+  @Override
+  public Stream<String> programsThatEndedHalfway() {
     return jobsOfItsNight()
         .filter(record -> record.state().endedShort())
-        .filter(
-            record ->
-                record.program().interrupted()
-                    || record.program().refused()
-                    || !record.program().writes().isEmpty())
+        .filter(record -> record.program().interrupted() || !record.program().writes().isEmpty())
         .map(record -> record.job().name());
   }
 

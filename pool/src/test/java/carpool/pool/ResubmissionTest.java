@@ -28,6 +28,7 @@ class ResubmissionTest extends OneKeeper {
   private static final RestartOptions FORGET = new RestartOptions(Set.of(), true);
   private static final Write DELETE = new Write("delete", "file:/out");
 
+  private static final OutsideInputs DATABASE = new OutsideInputs(Map.of(), "its JDBCRDD");
   private static final long DAY_MILLIS = 24 * 3_600_000L;
 
   private final Job monday = program("monday", Map.of());
@@ -290,6 +291,65 @@ class ResubmissionTest extends OneKeeper {
     }
     completeAfterReading(new OutsideInputs(Map.of(), "its JDBCRDD"));
     assertThat(stateAfter(unchanged, monday)).isEqualTo(State.FAILED);
+  }
+
+  @Test
+  void aRefusedProgramIsKeptOnRequestWithItsOutputAndItsWrites() {
+    RestartOptions keep = RestartOptions.NONE.withKeep(Set.of("p"));
+    assertThatThrownBy(() -> submit(keep, monday)).hasMessageContaining("Leave out --keep");
+    Mandate run = start(RestartOptions.NONE, monday, other);
+    begin(run);
+    pool.journal().under(run).update(state -> state.withInputs(DATABASE));
+    complete();
+    JobRecord complete = record();
+
+    for (int refusals = 0; refusals < 3; refusals++) {
+      for (int i = 0; i < refusals; i++) {
+        submit(RestartOptions.NONE, monday, other);
+        assertThat(record().error()).contains("give --keep p");
+      }
+      submit(keep, monday, other);
+      assertThat(record().completeOutput()).isEqualTo(complete.output());
+      assertThat(record().decisions()).isEqualTo(complete.decisions());
+      assertThat(record().program().writes()).isEqualTo(complete.program().writes());
+    }
+    pool.journal().noteSuccess(pool.journal().lastNight().orElseThrow());
+    assertThat(stateAfter(RestartOptions.NONE, monday)).isEqualTo(State.QUEUED);
+  }
+
+  @Test
+  void theOutputOfOtherCodeOrArgumentsIsNeverKept() {
+    RestartOptions keep = RestartOptions.NONE.withKeep(Set.of("p"));
+    Job edited = program("monday", Map.of("spark.x", "edited"));
+    for (Job between : List.of(edited, program("tuesday", Map.of()))) {
+      begin(start(FORGET, monday, other));
+      complete();
+      submit(RestartOptions.NONE, between, other);
+      pool.journal().cancel(List.of("p"));
+      assertThatThrownBy(() -> submit(keep, between)).hasMessageContaining("Leave out --keep");
+
+      submit(RestartOptions.NONE, monday);
+      assertThat(record().error()).contains("was not started").doesNotContain("--keep");
+      assertThatThrownBy(() -> submit(keep, monday)).hasMessageContaining("Leave out --keep");
+    }
+  }
+
+  @Test
+  void theOptionThatAFailedProgramAsksForDoesNotRepeatOneThatCannotBeKept() {
+    Job failing = ApplicationSpec.of(monday).toJob("q", Map.of());
+    Mandate run = start(RestartOptions.NONE, monday, failing);
+    pool.journal().under(run).update(state -> state.withInputs(DATABASE));
+    complete();
+    var restartable = new RestartOptions(Set.of("p", "q"), false);
+    for (var options : List.of(FORGET, FORGET, restartable, restartable)) {
+      failAfterAWrite(failing);
+
+      submit(options, monday, failing);
+
+      assertThat(record().error()).contains("give --forget-writes once q is complete");
+      assertThat(pool.journal().job("q").orElseThrow().state()).isEqualTo(State.QUEUED);
+    }
+    assertThat(stateAfter(FORGET, monday)).as("submitted alone").isEqualTo(State.QUEUED);
   }
 
   @Test

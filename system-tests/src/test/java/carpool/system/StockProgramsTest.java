@@ -153,6 +153,32 @@ class StockProgramsTest {
                 .formatted(archived.getParent(), archived));
     retry.write(
         "rates.py", start + "spark.sparkContext.textFile('%s').count()".formatted(corrected));
+    Path rate = retry.write("rate.txt", "1");
+    Path steady = retry.write("steady.txt", "1");
+    retry.write(
+        "own.py",
+        start
+            + "spark.range(int(open('%s').read())).write.mode('append').saveAsTable('billed')"
+                .formatted(rate));
+    retry.write(
+        "task.py",
+        start
+            + """
+            from pyspark.sql.functions import udf
+            rates = spark.range(9).select(udf(lambda n: open('%s').read())('id').alias('rate'))
+            print(rates.groupBy('rate').count().count())"""
+                .formatted(rate));
+    retry.write(
+        "steady.py",
+        start
+            + """
+            from pyspark.sql.functions import pandas_udf
+            open('%1$s').read()
+            os.path.exists('%1$s.absent')
+            factor = spark.sparkContext.broadcast(2)
+            spark.range(9).select(pandas_udf(lambda n: n * factor.value, 'long')('id')).toPandas()
+            spark.sparkContext.parallelize(range(9), 2).groupBy(lambda n: n %% 2).count()"""
+                .formatted(steady));
     retry.write("today.py", start + "spark.table('days').where('day = 2').count()");
     retry.write("late.py", start + "print(spark.catalog.tableExists('late_days'))");
     Path night =
@@ -161,6 +187,9 @@ class StockProgramsTest {
             """
             jobs.ingest.file = "ingest.py"
             jobs.rates.file = "rates.py"
+            jobs.own.file = "own.py"
+            jobs.task.file = "task.py"
+            jobs.steady.file = "steady.py"
             jobs.today.file = "today.py"
             jobs.late.file = "late.py"
             jobs.broken.sql = "SELECT * FROM never_loaded"
@@ -168,6 +197,7 @@ class StockProgramsTest {
     pool.carpool("run", night).failsSaying("never_loaded");
 
     retry.write("rates.txt", "2");
+    retry.write("rate.txt", "2");
     retry.write("days/day=2/a.csv", "n\n2\n");
     pool.carpool("load", "--append", "days", retry.root().resolve("days")).succeeds();
     pool.carpool("load", "late_days", retry.root().resolve("days")).succeeds();
@@ -181,6 +211,22 @@ class StockProgramsTest {
             .map(job -> job.required("name").asText() + " " + job.required("state").asText())
             .toList();
     assertThat(states).contains("ingest complete", "rates failed", "today failed", "late failed");
+    assertThat(states).contains("steady complete", "own failed", "task failed");
+
+    pool.carpool("load", "never_loaded", retry.root().resolve("days")).succeeds();
+    pool.carpool("run", night, "--keep", "rates,own,task,today,late").succeeds();
+    Path once =
+        retry.write("once.sql", "SELECT assert_true(count(*) = 1) IS NULL AS ok FROM billed");
+    pool.carpool("run", once).succeeds();
+  }
+
+  @Test
+  void eachWayInWhichAScriptReadsIsNoticed() throws IOException {
+    Path modules = Host.ROOT.resolve("spark/src/main/resources/carpool/spark/shipped");
+
+    Outcome run = Python.run(PROGRAMS.resolve("ways_to_read.py"), modules, emptyFolder());
+
+    assertThat(run.succeeds().out()).isEqualTo("all as expected\n");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package carpool.cli.night;
 
+import carpool.pool.UserError;
 import carpool.pool.jobs.RestartOptions;
 import java.util.List;
 import java.util.Map;
@@ -23,8 +24,16 @@ public record NightOrder(
     return new NightOrder("", jobs, 0, Map.of(), RestartOptions.NONE);
   }
 
-  /** With the command line's options, which apply to all its jobs. */
-  public NightOrder withRestarts(boolean allRestartable, boolean forgetWrites) {
+  /** With the command line's options. The first two apply to all its jobs. */
+  public NightOrder withRestarts(boolean allRestartable, boolean forgetWrites, Set<String> keep) {
+    for (String program : keep) {
+      if (jobs.stream()
+          .map(JobOrder::job)
+          .noneMatch(it -> it.isProgram() && it.name().equals(program))) {
+        throw new UserError(
+            "--keep names %s, which is not a program of this night.".formatted(program));
+      }
+    }
     Set<String> restartable =
         allRestartable
             ? jobs.stream().map(order -> order.job().name()).collect(Collectors.toSet())
@@ -34,6 +43,6 @@ public record NightOrder(
         jobs,
         deadlineMillis,
         priorities,
-        new RestartOptions(restartable, forgetWrites, restarts.parameters()));
+        new RestartOptions(restartable, forgetWrites, restarts.parameters()).withKeep(keep));
   }
 }

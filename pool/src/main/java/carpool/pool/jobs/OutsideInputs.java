@@ -5,7 +5,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 
 /**
- * What a program has read through Spark from outside the pool.
+ * What a program has read from outside the pool.
  *
  * @param listings for each path or glob, a digest of the names and versions of its files
  * @param incomparable something that it read and that has no such digest, such as a database; or
@@ -16,6 +16,9 @@ public record OutsideInputs(Map<String, String> listings, String incomparable) {
 
   static final OutsideInputs UNKNOWN =
       new OutsideInputs(Map.of(), "inputs that an earlier release did not record");
+
+  static final OutsideInputs KEPT_ON_REQUEST =
+      new OutsideInputs(Map.of(), "the inputs of a run that was kept with --keep");
 
   public OutsideInputs {
     listings = Map.copyOf(listings);

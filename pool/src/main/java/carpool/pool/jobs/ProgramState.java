@@ -53,8 +53,14 @@ public record ProgramState(
    * @param arguments a digest of them
    * @param completed whether it completed, in a night that did not succeed. Otherwise it wrote and
    *     never completed.
+   * @param keepable whether the job's record still has its code and its output, because all later
+   *     submissions were of the same job and were refused
    */
-  public record OtherRun(String arguments, WriteLog writes, boolean completed) {}
+  public record OtherRun(String arguments, WriteLog writes, boolean completed, boolean keepable) {
+    OtherRun superseded() {
+      return new OtherRun(arguments, writes, completed, false);
+    }
+  }
 
   /**
    * The submission that started a run, by which a retry of its night is recognised.

@@ -32,8 +32,8 @@ public final class Resubmission {
 
   private static final String REFUSED_AS_COMPLETE =
       "it was not started, because a run with these arguments completed in a night that did not"
-          + " succeed, and this may be a retry of that night. To run it once more, give"
-          + " --forget-writes.";
+          + " succeed, and this may be a retry of that night.%s%s To run it once more, which repeats"
+          + " its writes, give --forget-writes%s.";
 
   private static final String KEPT =
       "it was not run again, because it had completed in an earlier attempt at this night (see"
@@ -61,6 +61,9 @@ public final class Resubmission {
 
     /** The names of those in its night that a fault ended, that were refused, or left writes. */
     Stream<String> programsThatAwaitTheirUser();
+
+    /** The names of those in its night that a fault ended, or that left writes. */
+    Stream<String> programsThatEndedHalfway();
   }
 
   /** What to do about a complete run with the same arguments, whose night has not succeeded. */
@@ -76,6 +79,9 @@ public final class Resubmission {
    * A submission that joins an unfinished job starts nothing, but can make that job restartable.
    */
   public static JobRecord joining(JobRecord unfinished, Night night, RestartOptions options) {
+    if (options.keep().contains(unfinished.job().name())) {
+      throw cannotKeep(unfinished.job());
+    }
     ProgramState state = unfinished.program();
     if (options.restartable().contains(unfinished.job().name())) {
       state = state.withRestartable(true);
@@ -95,9 +101,11 @@ public final class Resubmission {
   public static JobRecord starting(
       JobRecord earlier, JobRecord queued, Night night, RestartOptions options, Since since) {
     Job job = queued.job();
+    if (options.keep().contains(job.name())) {
+      return keptOnRequest(earlier, job, night);
+    }
     String arguments = argumentsOf(job);
     boolean restartable = options.restartable().contains(job.name());
-    boolean mayRepeatComplete = restartable || night.again() || options.forgetWrites();
     ProgramState before = earlier == null ? ProgramState.NONE : earlier.program();
     List<OtherRun> runs = new ArrayList<>(before.otherRuns());
     for (OtherRun last : toRemember(earlier, since).stream().toList()) {
@@ -121,15 +129,20 @@ public final class Resubmission {
             .map(OtherRun::writes)
             .findFirst()
             .orElse(WriteLog.EMPTY);
-    boolean repeatsComplete = !mayRepeatComplete && same.stream().anyMatch(OtherRun::completed);
+    boolean repeatsComplete =
+        same.stream().anyMatch(OtherRun::completed)
+            && !mayRepeatComplete(earlier, night, options, since);
     boolean refused = repeatsComplete || !restartable && !writes.isEmpty();
     if (!repeatsComplete) {
       runs.removeAll(same);
     }
+    if (!refused || !earlier.job().equals(job)) {
+      runs.replaceAll(OtherRun::superseded);
+    }
     boolean resumes = before.interrupted() && earlier.job().equals(job);
     var state =
         new ProgramState(
-            restartable,
+            restartable && !refused,
             null,
             before.runningAt(),
             writes,
@@ -161,10 +174,20 @@ public final class Resubmission {
             .flatMap(inputs -> inputs.doubt(options.listings()))
             .map(" "::concat)
             .orElse("");
+    String keeping =
+        runs.stream().anyMatch(OtherRun::keepable)
+            ? " To finish the night with what that run did, give --keep %s.".formatted(job.name())
+            : "";
+    String when =
+        endedHalfway(earlier, night, since)
+            .findFirst()
+            .map(" once %s is complete"::formatted)
+            .orElse("");
+    String asComplete = REFUSED_AS_COMPLETE.formatted(doubt, keeping, when);
     return queued
         .withProgram(state)
         .withState(JobRecord.State.FAILED)
-        .withError(state.explain(repeatsComplete ? REFUSED_AS_COMPLETE + doubt : REFUSED))
+        .withError(state.explain(repeatsComplete ? asComplete : REFUSED))
         .withPosting(earlier.posting())
         .withStartedAtMillis(earlier.startedAtMillis());
   }
@@ -199,7 +222,8 @@ public final class Resubmission {
             ? state.origin() != null && (state.origin().awaited() || since.nightIsIncomplete())
             : !state.writes().isEmpty();
     return matters
-        ? Optional.of(new OtherRun(argumentsOf(earlier.job()), state.writes(), completed))
+        ? Optional.of(
+            new OtherRun(argumentsOf(earlier.job()), state.writes(), completed, completed))
         : Optional.empty();
   }
 
@@ -233,8 +257,7 @@ public final class Resubmission {
    */
   private static boolean isAskedToRunAgain(
       JobRecord complete, Night night, RestartOptions options, Since since) {
-    List<String> submitted = night.jobs().stream().map(Job::name).toList();
-    boolean isForAnother = since.programsThatAwaitTheirUser().anyMatch(submitted::contains);
+    boolean isForAnother = since.programsThatAwaitTheirUser().anyMatch(other -> isIn(night, other));
     boolean isRestartable =
         options.restartable().contains(complete.job().name())
             && (complete.program().restartable() || !isForAnother);
@@ -243,6 +266,78 @@ public final class Resubmission {
         || options.forgetWrites() && !isForAnother
         || isRestartable
             && since.completeProgramsThatNeedIt().allMatch(options.restartable()::contains);
+  }
+
+  /**
+   * Whether a program that cannot be kept runs again. Its user may have given the option for
+   * another program, and then knows nothing of this one's refusal, or has not been asked to decide
+   * about it.
+   */
+  private static boolean mayRepeatComplete(
+      JobRecord earlier, Night night, RestartOptions options, Since since) {
+    String name = earlier.job().name();
+    boolean restartable = options.restartable().contains(name);
+    if (night.again() || restartable && earlier.program().restartable()) {
+      return true;
+    }
+    Stream<String> others =
+        earlier.state() == JobRecord.State.COMPLETE
+            ? since.programsThatAwaitTheirUser().filter(other -> isIn(night, other))
+            : endedHalfway(earlier, night, since);
+    return (restartable || options.forgetWrites()) && others.findAny().isEmpty();
+  }
+
+  /** The other programs of the submission for which their errors ask for an option. */
+  private static Stream<String> endedHalfway(JobRecord earlier, Night night, Since since) {
+    return since
+        .programsThatEndedHalfway()
+        .filter(other -> isIn(night, other) && !other.equals(earlier.job().name()));
+  }
+
+  private static boolean isIn(Night night, String name) {
+    return night.jobs().stream().anyMatch(job -> job.name().equals(name));
+  }
+
+  /**
+   * A refusal leaves the complete run's output and decisions in the record, so it can be undone.
+   */
+  private static JobRecord keptOnRequest(JobRecord earlier, Job job, Night night) {
+    if (earlier == null || !earlier.job().equals(job)) {
+      throw cannotKeep(job);
+    }
+    if (earlier.state() == JobRecord.State.COMPLETE) {
+      return kept(earlier, night);
+    }
+    ProgramState refusal = earlier.program();
+    List<OtherRun> others = new ArrayList<>(refusal.otherRuns());
+    OtherRun run =
+        others.stream().filter(OtherRun::keepable).findFirst().orElseThrow(() -> cannotKeep(job));
+    others.remove(run);
+    var state =
+        new ProgramState(
+            false,
+            null,
+            refusal.runningAt(),
+            run.writes(),
+            others,
+            refusal.stagingFolders(),
+            false,
+            true,
+            false,
+            refusal.functionSalt(),
+            refusal.origin());
+    return kept(
+        earlier
+            .withState(JobRecord.State.COMPLETE)
+            .withError(null)
+            .withProgram(state.withInputs(OutsideInputs.KEPT_ON_REQUEST)),
+        night);
+  }
+
+  private static UserError cannotKeep(Job job) {
+    return new UserError(
+        "nothing was submitted, because the last run of %s did not complete, or had other code or arguments. Leave out --keep."
+            .formatted(job.name()));
   }
 
   /** Its costs stay with the night that ran it. */

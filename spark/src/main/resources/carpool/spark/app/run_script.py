@@ -1,4 +1,4 @@
-"""SCRIPT ARGUMENT_FILE [LEASE]: runs the script as Python would, but keeps its folder out of pickles.
+"""SCRIPT ARGUMENT_FILE [LEASE READS]: runs the script as Python would, but keeps its folder out of pickles.
 
 A pickled function names its file, and a stage is known by its pickles. Each attempt unpacks the
 script in another folder, and would never find the map outputs of the one before.
@@ -14,6 +14,7 @@ import types
 import carpool_checks
 import carpool_classes
 import carpool_keys
+import carpool_reads
 from pyspark import SparkContext
 from pyspark.sql import SparkSession
 from pyspark.sql.conf import RuntimeConfig
@@ -108,8 +109,9 @@ follow_session_zone(RuntimeConfig, "unset")
 carpool_checks.install()
 carpool_classes.install_in_script()
 carpool_keys.install()
-for lease_file in sys.argv[3:]:
-    guard_effects(lease_file)
+if sys.argv[3:]:
+    guard_effects(sys.argv[3])
+    carpool_reads.install_in_script(sys.argv[4], globals())
 with open(sys.argv[2], encoding="utf-8", newline="") as arguments:
     sys.argv[:] = [sys.argv[1], *arguments.read().split("\0")[:-1]]
 run(sys.argv[0])

@@ -14,6 +14,7 @@ import carpool.spark.programs.{
   HadoopWrites,
   InputRecorder,
   MapReduceRefusal,
+  OwnReads,
   PortableEnums,
   ProgramThreads,
   TryLease,
@@ -62,15 +63,22 @@ object ApplicationMain {
     CachedFrames.install()
     ProgramThreads.setDefaultCatalog(sys.props("spark.sql.defaultCatalog"), classOf[PoolCatalog])
     val arguments = spec.arguments.asScala.toSeq
+    val script = new PythonProgram(workspace)
     val status = spec.form match {
-      case Form.PYTHON => new PythonProgram(workspace).run(spec.main, arguments, lease)
+      case Form.PYTHON => script.run(spec.main, arguments, lease)
       case Form.JAR => runClass(workspace.classLoader, spec.main, arguments)
       case Form.CONNECT => ConnectServer.serve(application); 0
     }
     workspace.verify()
     AddedFiles.verifyAll()
     if (status == 0) {
-      InputRecorder.current.foreach(_.finish())
+      for (recorder <- InputRecorder.current) {
+        // A read by Java code cannot be told from one by Spark.
+        if (application.job.files.asScala.exists(_.name.endsWith(".jar")))
+          recorder.noteOther("whatever the code in its jars has read")
+        workspace.readByWorkers.foreach(recorder.noteReadByTask)
+        recorder.finish(OwnReads.parse(script.readsLog))
+      }
       application.fileTables.dropUnused()
     }
     status

@@ -1,7 +1,7 @@
 package carpool.spark.app
 
 import java.lang.ProcessBuilder.Redirect
-import java.nio.file.Files
+import java.nio.file.{Files, Path}
 
 import scala.io.Source
 import scala.jdk.CollectionConverters._
@@ -17,6 +17,9 @@ import org.apache.spark.carpool.PythonZone
 /** Runs a PySpark script against this JVM, as `spark-submit` would. */
 private final class PythonProgram(workspace: Workspace) {
 
+  /** For `OwnReads`. */
+  lazy val readsLog: Path = Files.createTempFile("reads", "")
+
   /** Gives its exit status. */
   def run(script: String, arguments: Seq[String], lease: Option[TryLease]): Int = {
     requirePySpark()
@@ -29,7 +32,7 @@ private final class PythonProgram(workspace: Workspace) {
         PythonProgram.Launcher,
         s"${workspace.folder.resolve(script)}",
         s"$argumentFile"
-      ) ++ lease.map(_.file.toString)
+      ) ++ lease.toSeq.flatMap(it => Seq(s"${it.file}", s"$readsLog"))
     )
     // This waits for ZooKeeper, and the gateway's port should not stand open without its script.
     WriteRecorder.current.foreach(_.beginProgram())

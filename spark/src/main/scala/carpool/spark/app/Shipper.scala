@@ -92,7 +92,10 @@ private final class Shipper(host: HostLine, job: Job, standIns: () => RDD[_] => 
     }
     val settings = SparkSession.getActiveSession.orElse(SparkSession.getDefaultSession)
     val properties = LocalProperties.of(bound.rows.context)
-    val code = pack(Code(bound.rows, settings.toSeq.flatMap(Shipper.settingsOf) ++ properties.own))
+    val taskSettings = settings.toSeq.flatMap(Shipper.settingsOf) ++ properties.own
+    val outsideReads =
+      InputRecorder.current.filter(_ => holdsFunctions).map(_.readsOfTasks(bound.rows.context))
+    val code = pack(Code(bound.rows, taskSettings, outsideReads))
     val router = pack(bound.router)
     val contextSettings = ProgramSettings.forTasks(bound.rows.context.getConf.getAll.toSeq)
     val added = handFiles(AddedFiles.of(bound.rows.context))
@@ -109,7 +112,7 @@ private final class Shipper(host: HostLine, job: Job, standIns: () => RDD[_] => 
         id.putString(key).putString(value)
     }
     InputRecorder.current.foreach(recorder =>
-      lineage.sourcesWithoutFiles.foreach(recorder.noteOther)
+      lineage.sourcesWithoutFiles.foreach(kind => recorder.noteOther(s"its $kind"))
     )
     // Outside data may have changed, unless its versions say otherwise.
     lineage.outsideRdds.foreach { rdd =>

@@ -58,12 +58,15 @@ object InputListingMain {
     // Local files must be listed as a program lists them.
     (FileSystems.Settings - "fs.file.impl").foreach { case (key, value) => conf.set(key, value) }
     val paths = Json.fromBytes(Files.readAllBytes(file), classOf[Array[String]]).toSeq
+    val (own, ofSpark) = paths.partition(LocalPaths.isOne)
+    val ownDigests = own.flatMap(path => Try(path -> LocalPaths.digestNow(path)).toOption)
     // Each path of a file system that does not answer would take as long to fail as the first.
-    val digests = paths.groupBy(new Path(_).toUri.getAuthority).values.flatMap { some =>
-      val tries =
-        some.iterator.map(path => Try(path -> InputListing.of(new Path(path), conf).digest))
-      tries.takeWhile(it => !it.failed.toOption.exists(isSilence)).flatMap(_.toOption)
-    }
+    val digests =
+      ownDigests ++ ofSpark.groupBy(new Path(_).toUri.getAuthority).values.flatMap { some =>
+        val tries =
+          some.iterator.map(path => Try(path -> InputListing.of(new Path(path), conf).digest))
+        tries.takeWhile(it => !it.failed.toOption.exists(isSilence)).flatMap(_.toOption)
+      }
     Files.write(file, Json.toBytes(digests.toMap.asJava))
   }
 

@@ -26,6 +26,13 @@ object UserFunctions {
     .collectWithSubqueries { case operator => operator }
     .exists(operator => runsOne(operator) || operator.expressions.exists(_.exists(isOne)))
 
+  /** Whether SQL runs a script or a Java method of its choice, whose reads nobody watches. */
+  def areUnwatchedIn(plan: SparkPlan): Boolean =
+    plan.collectWithSubqueries { case operator => operator }.exists { operator =>
+      operator.isInstanceOf[BaseScriptTransformationExec] ||
+      operator.expressions.exists(_.exists(_.isInstanceOf[CallMethodViaReflection]))
+    }
+
   private def runsOne(operator: SparkPlan): Boolean = operator match {
     case _: Identified | _: RangeExec | _: LocalTableScanExec => false
     case _: OneRowRelationExec | _: EmptyRelationExec => false

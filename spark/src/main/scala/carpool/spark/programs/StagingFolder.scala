@@ -140,6 +140,7 @@ final class StagingFolder(
     requireIntact(ready, expectedFiles)
     val plan =
       new CommitPlanner(files, folder, target, replacesPartitions, awaitCommitsIn).plan(replaced)
+    InputRecorder.current.foreach(_.noteSaved(files.filesIn(ready).map(below(target, _)).toSeq))
     plan.store(below(root, CommitPlan.PlanFile))
     mayHaveChangedTarget = true
     plan.carryOut()

@@ -24,8 +24,17 @@ import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.util.CollectionAccumulator
 
-/** What a stage computes. `settings` become its tasks' local properties. */
-final case class Code(rows: RDD[InternalRow], settings: Seq[(String, String)])
+/**
+ * What a stage computes. `settings` become its tasks' local properties.
+ *
+ * @param outsideReads for what its Python functions read. An accumulator's updates are kept with a map
+ *   output, so the program hears of that even if the output is reused.
+ */
+final case class Code(
+    rows: RDD[InternalRow],
+    settings: Seq[(String, String)],
+    outsideReads: Option[CollectionAccumulator[String]]
+)
 
 /**
  * What a stage's packed objects need beside them. Each part reaches an executor once.
@@ -75,15 +84,19 @@ private final class ShippedRDD(
     SettingsTurns.enter(cargo.current.classLoader, thread)
     EnterFile.reset()
     val startNanos = ShippedRDD.idleNanos
+    val opened = blamingTheJob(unpack[Code](code.get))
     val rows = blamingTheJob {
-      val opened = unpack[Code](code.get)
       // The reference runs its tasks in a job group of its own, which the program must not see.
       LocalProperties.Labels.foreach(Internals.propertiesOf(task).remove)
       Internals.propertiesOf(task).putAll((labels ++ opened.settings).asJava)
       opened.rows.iterator(unpack[Partition](input.split.get), task)
     }
     new RowsWithMemo {
-      override lazy val memo: Option[Array[Byte]] = unpack.updates
+      override lazy val memo: Option[Array[Byte]] = {
+        for (reads <- opened.outsideReads if unpack.usesPython)
+          cargo.current.readByWorkers.foreach(reads.add)
+        unpack.updates
+      }
 
       private lazy val report: Unit = {
         cargo.current.verify()

@@ -42,8 +42,24 @@ class InputRecorderTest {
     Files.move(inbox.resolve("early"), inbox.resolve("early.done"))
     logged("write files to", s"$path/day=2")
     Files.writeString(Files.createDirectory(inbox.resolve("day=2")).resolve("part-0"), "2")
+    recorder.noteSaved(Seq(new HadoopPath(path, "day=2/part-0")))
 
     assertTrue(endsUnchanged)
+  }
+
+  @Test def aFileThatOthersRemoveWhileItRunsIsAChange(): Unit = {
+    recorder.notePaths(Seq(path), conf)
+    Files.delete(inbox.resolve("early"))
+
+    assertFalse(endsUnchanged)
+  }
+
+  @Test def aFileThatOthersAddToAFolderWhichItSavesToIsAChange(): Unit = {
+    recorder.notePaths(Seq(path), conf)
+    logged("write files to", s"$path")
+    Files.writeString(inbox.resolve("late"), "2")
+
+    assertFalse(endsUnchanged)
   }
 
   @Test def aFileThatArrivesWhileItArchivesAnotherIsAChange(): Unit = {
@@ -76,7 +92,7 @@ class InputRecorderTest {
     state = state.withWrites(_.begin(new WriteLog.Write(operation, target)))
 
   private def endsUnchanged: Boolean = {
-    recorder.finish()
+    recorder.finish(OwnReads())
     state.origin.inputs.listings.get(s"$path") == InputListing.of(path, conf).digest
   }
 }

@@ -12,9 +12,11 @@ import scala.util.chaining._
 
 import carpool.link.Digest
 import carpool.shuffle.worker.Folders
-import carpool.spark.programs.Interception
+import carpool.spark.programs.{InputRecorder, Interception}
 import carpool.spark.scratch.DamagedFileException
 import org.apache.commons.lang3.reflect.FieldUtils
+import org.apache.hadoop.conf.Configuration
+import org.apache.hadoop.fs.{Path => HadoopPath}
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.{JobArtifactSet, JobArtifactState, SparkContext, SparkFiles, TaskContext}
 import org.apache.spark.util.Utils
@@ -36,7 +38,13 @@ object AddedFiles {
       val place = call.arguments(1).asInstanceOf[File].toPath.toAbsolutePath.normalize
       if (!place.startsWith(root)) call.proceed()
       else if (call.method.getName == "fetchFile") {
-        val name = Utils.decodeFileNameInURI(new URI(s"${call.arguments.head}"))
+        val source = new URI(s"${call.arguments.head}")
+        val name = Utils.decodeFileNameInURI(source)
+        for (recorder <- InputRecorder.current) {
+          val path = new HadoopPath(source.getScheme, source.getAuthority, source.getPath)
+          if (name.endsWith(".jar")) recorder.noteOther("whatever the code in its jars has read")
+          else recorder.notePaths(Seq(path), call.arguments(3).asInstanceOf[Configuration])
+        }
         fetching(place.resolve(name))(call.proceed())
       } else {
         digests.filterInPlace((file, _) => !file.startsWith(place))
