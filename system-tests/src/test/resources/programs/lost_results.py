@@ -14,7 +14,7 @@ def result(number):
         print(number, file=runs)
     if number == 7 and not marker.exists():
         time.sleep(3)
-        results = list(pool.glob("**/stages/*/map-*"))
+        results = [*pool.glob("**/stages/*/map-*"), *pool.glob("**/stages/*/inbox")]
         marker.write_text(str(len(results)))
         for file in results:
             file.unlink(missing_ok=True)
@@ -26,5 +26,7 @@ sc = SparkContext.getOrCreate()
 sc.parallelize([0], 1).saveAsTextFile(f"{marker}-saved")
 results = sc.parallelize(range(8), 8).map(result).collect()
 print([number for number, _ in results], "after a loss" if marker.read_text() != "0" else "with no loss")
-last_runs = pathlib.Path(f"{marker}-runs").read_text().split().count("7")
+runs = pathlib.Path(f"{marker}-runs").read_text().split()
+assert len(runs) > 8, "no task ran again"
+last_runs = runs.count("7")
 assert last_runs == 1, f"the task whose result was not lost ran {last_runs} times"

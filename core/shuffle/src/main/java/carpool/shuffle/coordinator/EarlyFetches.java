@@ -27,6 +27,8 @@ final class EarlyFetches {
   private final Map<Integer, BitSet> fetchedByOwner = new HashMap<>();
   private final List<CompletableFuture<?>> fetching = new ArrayList<>();
   private long dueBytes;
+  private boolean isEager;
+  private boolean isFinishing;
 
   /**
    * @param shares each owning node's partitions
@@ -36,6 +38,11 @@ final class EarlyFetches {
     this.deliveries = deliveries;
     this.shares = shares;
     shares.forEach((owner, share) -> heldByOwner.put(owner, stage.earlier().heldBy(owner, share)));
+  }
+
+  /** Outputs then wait only for the fetch that is under way. Call it before any add. */
+  void fetchEagerly() {
+    isEager = true;
   }
 
   void add(MapReport report, List<Integer> mappers) {
@@ -50,23 +57,37 @@ final class EarlyFetches {
             stage.metrics().computedBytes += bytes;
           }
         });
-    if (dueBytes >= MIN_BYTES) {
-      dueByOwner.forEach(this::fetch);
-      dueByOwner.clear();
-      dueBytes = 0;
+    if (isEager ? fetching.isEmpty() : dueBytes >= MIN_BYTES) {
+      fetchDue();
     }
   }
 
+  private void fetchDue() {
+    Map<Integer, List<Integer>> due = new TreeMap<>(dueByOwner);
+    dueByOwner.clear();
+    dueBytes = 0;
+    due.forEach(this::fetch);
+  }
+
   private void fetch(int owner, List<Integer> inputs) {
-    fetching.add(
+    CompletableFuture<?> fetched =
         deliveries
             .fetch(owner, shares.get(owner), inputs)
             .thenRun(() -> inputs.forEach(fetchedBy(owner)::set))
-            .exceptionally(failure -> null));
+            .exceptionally(failure -> null);
+    fetching.add(fetched);
+    fetched.thenRun(
+        () -> {
+          fetching.remove(fetched);
+          if (isEager && !isFinishing && fetching.isEmpty()) {
+            fetchDue();
+          }
+        });
   }
 
-  /** Completes when the fetches that were started have ended, well or not. */
+  /** Starts no more fetches. Completes when those that were started have ended, well or not. */
   CompletableFuture<Void> await() {
+    isFinishing = true;
     return CompletableFuture.allOf(fetching.toArray(CompletableFuture<?>[]::new));
   }
 

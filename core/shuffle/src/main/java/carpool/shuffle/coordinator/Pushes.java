@@ -88,6 +88,12 @@ final class Pushes {
     isFetchOnly = true;
   }
 
+  /** Has the owners fetch each output as soon as it is accepted. Call it before any add. */
+  void fetchEagerly() {
+    fetchOnly();
+    earlyFetches.fetchEagerly();
+  }
+
   /** Call it once for each input, when its output has been accepted. */
   void add(int input) {
     AcceptedOutput output = stage.outputs.of(input).accepted();

@@ -263,6 +263,12 @@ public final class Shuffle {
     }
     if (pushes != null) {
       pushes.add(input);
+    } else if (work.reruns() != Reruns.FREELY && plan.partitions() == 1) {
+      // A result that stayed with its task's node could be lost there, and the task has written.
+      PartitionAssignment owner = PartitionAssignment.choose(pod, plan, partitionBytes);
+      pushes = pushesTo(owner, List.of(), deliveries, metrics);
+      pushes.fetchEagerly();
+      pushes.add(input);
     } else if (accepted.size() == inputs.size() && isSmallSoFar()) {
       pushes = pushesTo(PartitionAssignment.toOneNode(pod, plan), List.of(), deliveries, metrics);
       pushes.fetchOnly();
