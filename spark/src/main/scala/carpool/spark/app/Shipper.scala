@@ -16,7 +16,7 @@ import carpool.spark.programs.{InputRecorder, LocalProperties, ProgramSettings}
 import carpool.spark.shipped._
 import carpool.spark.task.Router
 import org.apache.spark.{ShuffleDependency, SparkContext}
-import org.apache.spark.carpool.{AddedFiles, Internals, Packer, PythonZone}
+import org.apache.spark.carpool.{AddedFiles, Internals, LocalInputs, Packer, PythonZone}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.InternalRow
@@ -95,7 +95,8 @@ private final class Shipper(host: HostLine, job: Job, standIns: () => RDD[_] => 
     val taskSettings = settings.toSeq.flatMap(Shipper.settingsOf) ++ properties.own
     val outsideReads =
       InputRecorder.current.filter(_ => holdsFunctions).map(_.readsOfTasks(bound.rows.context))
-    val code = pack(Code(bound.rows, taskSettings, outsideReads))
+    val files = localInputs(lineage.outsideRdds, standIn)
+    val code = pack(Code(bound.rows, taskSettings, files, outsideReads))
     val router = pack(bound.router)
     val contextSettings = ProgramSettings.forTasks(bound.rows.context.getConf.getAll.toSeq)
     val added = handFiles(AddedFiles.of(bound.rows.context))
@@ -166,6 +167,15 @@ private final class Shipper(host: HostLine, job: Job, standIns: () => RDD[_] => 
     val all = Stage.withAnInput(rows)
     val router = Router.ByExpression(all.getNumPartitions, SparkPartitionID())
     ship(title, Stage.Bound(all, router), schema, isDeterministic, holdsFunctions = holdsFunctions)
+  }
+
+  private def localInputs(outside: Seq[RDD[_]], standIn: RDD[_] => Option[StandIn]): LocalInputs = {
+    def hosts = Application.current.pool.spec.nodes.asScala.map(_.host).distinct
+    if (outside.isEmpty || hosts.size < 2) LocalInputs.NoFiles
+    else
+      LocalInputs.of(outside.map { rdd =>
+        standIn(rdd).collect[RDD[_]] { case changed: ChangedFiles => changed.files }.getOrElse(rdd)
+      })
   }
 
   /** Its place among the program's contexts, which is the same in every try. */

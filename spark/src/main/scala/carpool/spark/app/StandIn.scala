@@ -27,7 +27,7 @@ private final class StoredText(table: Snapshot, val reader: TextSplits.Reader) e
  * @param files Spark's own scan of them
  * @param partitions how many the table's scan has
  */
-private final class ChangedFiles(files: RDD[ColumnarBatch], partitions: Int) extends StandIn {
+private final class ChangedFiles(val files: RDD[ColumnarBatch], partitions: Int) extends StandIn {
   val reader: RDD[_] = {
     def first(partition: Int) = (partition.toLong * files.getNumPartitions / partitions).toInt
     val groups = Array.tabulate(partitions)(n => files.partitions.slice(first(n), first(n + 1)))

@@ -17,6 +17,7 @@ import org.apache.spark.carpool.{
   CheckedRowQueues,
   EnterFile,
   Internals,
+  LocalInputs,
   PackedValue,
   Unpacker
 }
@@ -33,6 +34,7 @@ import org.apache.spark.util.CollectionAccumulator
 final case class Code(
     rows: RDD[InternalRow],
     settings: Seq[(String, String)],
+    files: LocalInputs,
     outsideReads: Option[CollectionAccumulator[String]]
 )
 
@@ -86,6 +88,7 @@ private final class ShippedRDD(
     val startNanos = ShippedRDD.idleNanos
     val opened = blamingTheJob(unpack[Code](code.get))
     val rows = blamingTheJob {
+      opened.files.requireReachable()
       // The reference runs its tasks in a job group of its own, which the program must not see.
       LocalProperties.Labels.foreach(Internals.propertiesOf(task).remove)
       Internals.propertiesOf(task).putAll((labels ++ opened.settings).asJava)
