@@ -48,6 +48,8 @@ def several_inserts():
     earlier = "INSERT INTO archive SELECT 3, 3 INSERT OVERWRITE open PARTITION (day = 1) SELECT 3"
     failing = "INSERT INTO open SELECT int(raise_error(concat('no row ', id))), 3"
     show(f"last fails, {outcome(lambda: sql(f'FROM range(1) {earlier} {failing}'), 'no row 0')}", "open", "archive")
+    failing = f"INSERT OVERWRITE DIRECTORY '{sys.argv[1]}-export' USING json SELECT int(raise_error(concat('no row ', id))) n"
+    show(f"export fails, {outcome(lambda: sql(f'FROM range(1) {earlier} {failing}'), 'no row 0')}", "open", "archive")
     days("split")
     sql(
         "FROM range(1) INSERT OVERWRITE split PARTITION (day = 1) SELECT 7 INSERT INTO split SELECT 8, 2 "

@@ -67,6 +67,28 @@ class TableChangesTest {
   }
 
   @Test
+  void theFolderOfTheEmptyStringIsNotThePartitionOfNulls() {
+    pool.folder().write("depots/k=/rows.csv", "id\n1\n");
+    pool.folder().write("depots/k=__HIVE_DEFAULT_PARTITION__/rows.csv", "id\n2\n");
+    Path depots = pool.folder().write("depots/k=a/rows.csv", "id\n3\n").getParent().getParent();
+    pool.carpool("load", "depots", depots).succeeds();
+    String all = "SELECT * FROM depots";
+
+    assertThat(
+            sql(
+                "INSERT OVERWRITE depots PARTITION (k = NULL) VALUES (4)",
+                all,
+                "SET spark.sql.sources.partitionOverwriteMode = dynamic",
+                "INSERT OVERWRITE depots VALUES (5, NULL)",
+                "INSERT OVERWRITE depots VALUES (6, 'a')",
+                all,
+                "INSERT INTO depots REPLACE WHERE k = '' VALUES (7, 'b')",
+                "INSERT OVERWRITE depots VALUES (8, '')",
+                all))
+        .containsExactly("1: 3:a 4:None", "refused", "1: 4:None 6:a", "6:a 7:b 8:None");
+  }
+
+  @Test
   void aTableKeepsTheOverwriteModeOfTheWriteThatMadeIt() {
     Outcome run = pool.carpool("run", PROGRAMS.resolve("overwrite_modes.py")).succeeds();
 
@@ -111,6 +133,7 @@ class TableChangesTest {
             "append first: 1:1 5:5 | 1:1",
             "two partitions: 7:1 8:5",
             "last fails, refused: 7:1 8:5 | 1:1",
+            "export fails, refused: 7:1 8:5 | 1:1",
             "one segment twice: 7:1 9:2",
             "hive: 1:1 9:2 | 1:1 9:2",
             "dynamic option, replaceWhere refused: 1:1 9:2",

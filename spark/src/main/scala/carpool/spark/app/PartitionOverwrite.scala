@@ -25,6 +25,7 @@ import org.apache.spark.sql.catalyst.plans.logical.{
   Project
 }
 import org.apache.spark.sql.classic.{Dataset, SparkSession}
+import org.apache.spark.sql.types.StringType
 
 /**
  * What a write replaces.
@@ -86,15 +87,35 @@ private final class PartitionOverwrite(session: SparkSession, table: PoolTable.S
       )
     }
     val columns = StoredTable(snapshot).output
-    val key = CreateStruct(shape.partitionedBy.zipWithIndex.map { case (name, index) =>
-      Alias(TableShape.asPartitionValue(columns(shape.columns.fieldIndex(name))), s"_$index")()
-    })
+    val values = shape.partitionedBy.map(name => columns(shape.columns.fieldIndex(name)))
+    def keyOf(partition: Expression => Expression) =
+      CreateStruct(values.zipWithIndex.map { case (it, n) => Alias(partition(it), s"_$n")() })
+    val (key, storedKey) = (keyOf(TableShape.asPartitionValue), keyOf(TableShape.partitionOfStored))
     write(query) { parts =>
-      def keys = parts.distinct(shape.partitionedBy).map(Literal(_, key.dataType))
-      val condition = if (shape.partitionedBy.isEmpty) Literal.TrueLiteral else In(key, keys)
+      val found = if (values.isEmpty) Nil else parts.distinct(shape.partitionedBy)
+      val keys = found.map(Literal(_, key.dataType))
+      val condition = if (values.isEmpty) Literal.TrueLiteral else In(key, keys)
+      val hasNullText =
+        values.indices.exists(n =>
+          values(n).dataType.isInstanceOf[StringType] && found.exists(_.isNullAt(n))
+        )
+      if (hasNullText) refuseEmptyStrings(And(condition, Not(In(storedKey, keys))), columns)
       rewriteOf(columns, condition, query)
     }
   }
+
+  /**
+   * The query's empty strings have become nulls, so nothing tells whether it was meant to replace
+   * the rows of a loaded folder `key=`. Either guess could lose rows or double them.
+   */
+  private def refuseEmptyStrings(isInDoubt: Expression, columns: Seq[Attribute]): Unit =
+    if (distinct(isInDoubt, StoredTable(snapshot, columns)).contains(true)) {
+      throw new UserError(
+        s"${shape.name} has rows with an empty string in a partition column, and a write saves an " +
+          "empty string there as a null, so it is unclear whether this should replace them. Name the " +
+          s"rows to replace, with INSERT INTO ${shape.name} REPLACE WHERE ... or PARTITION (... = NULL)"
+      )
+    }
 
   /** @param columns the table's, as the condition knows them */
   def where(columns: Seq[Attribute], condition: Expression, query: LogicalPlan): Unit = {

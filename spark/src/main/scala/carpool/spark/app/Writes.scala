@@ -99,7 +99,6 @@ private final class Writes(application: Application) {
 
   def toFiles(session: classic.SparkSession, write: InsertIntoHadoopFsRelationCommand): Unit =
     Internals.withSpareIds(session.sparkContext) {
-      commitEarlierInserts()
       if (isForTheOutputAlone(write) || launch.isReference && !wasTakenInTheJob(write)) {
         published(session, write.query, write.outputPath.getName)(_ => ())
       } else if (launch.isReference) giveWay(write, write.outputPath)
@@ -137,6 +136,7 @@ private final class Writes(application: Application) {
       val staged =
         StagedCommitProtocol.withIntent(write, hasOutput = !ApplicationSpec.isServer(job))
       published(session, write.query, path.getName) { parts =>
+        commitEarlierInserts() // Not sooner, so that a query that fails leaves nothing.
         val command = staged.copy(query = parts.plan)
         Locally(session.sessionState.executePlan(command).assertCommandExecuted())
       }

@@ -52,7 +52,7 @@ object NamedPartition {
       val value =
         Cast(Literal.create(text.orNull, StringType), column.dataType, zone, ansiEnabled = true)
       EqualNullSafe(
-        TableShape.asPartitionValue(column),
+        TableShape.partitionOfStored(column),
         CharVarcharUtils.stringLengthCheck(value, table.columns(column.name).dataType)
       )
     }

@@ -105,10 +105,15 @@ object TableShape {
   }
 
   /** As in Spark, a partition's empty string is a null, and so is Hive's name for a null. */
-  def asPartitionValue(value: Expression): Expression =
+  def asPartitionValue(value: Expression): Expression = nullIf(value, "", DEFAULT_PARTITION_NAME)
+
+  /** The partition of a row that a table has. A loaded folder `key=` is not that of the nulls. */
+  def partitionOfStored(value: Expression): Expression = nullIf(value, DEFAULT_PARTITION_NAME)
+
+  private def nullIf(value: Expression, texts: String*): Expression =
     if (!value.dataType.isInstanceOf[StringType]) value
     else {
-      val nulls = Seq("", DEFAULT_PARTITION_NAME).map(text => Literal(text.getBytes(UTF_8)))
+      val nulls = texts.map(text => Literal(text.getBytes(UTF_8)))
       If(In(Cast(value, BinaryType), nulls), Literal(null, value.dataType), value)
     }
 
