@@ -19,7 +19,7 @@ versions with the staging folder. Two saves could also mix their renames. Hadoop
    The save has happened with the last of them. `_SUCCESS` follows.
 5. It syncs the changed folders, and deletes the plan and then the old files.
 
-Whoever renames the commit's folder stops the commit, since all its further renames fail, and then settles it by the plan. The job's next try does that at once. Another job does it after 20 s
+Whoever renames the commit's folder stops the commit, since all its further renames fail, and then settles it by the plan. The driver does that when the program ends or is lost, and so does the job's next try. Another job does it after 20 s
 without a heartbeat. So a folder in which someone has seen all of a save keeps it, and any other goes back to what it was.
 
 An undo removes only the files that the plan names. If another tool has written where old files belong, they are left in `.carpool-kept-…`.

@@ -39,6 +39,10 @@ files.delete(hadoop.fs.Path(out + "/pairs"), True)
 text_format = "org.apache.hadoop.mapreduce.lib.output.TextOutputFormat"
 rows.rdd.map(tuple).saveAsNewAPIHadoopFile(out + "/pairs", text_format)
 assert sorted(spark.sparkContext.textFile(out + "/pairs").collect()) == ["1\tmon", "2\ttue"]
+lazy_format = "org.apache.hadoop.mapreduce.lib.output.LazyOutputFormat"
+lazily = {"mapreduce.output.lazyoutputformat.outputformat": text_format}
+rows.rdd.map(tuple).saveAsNewAPIHadoopFile(out + "/lazy", lazy_format, conf=lazily)
+assert spark.sparkContext.textFile(out + "/lazy").count() == 2
 
 files.createFile(hadoop.fs.Path(out + "/draft")).build().close()
 files.rename(hadoop.fs.Path(out + "/draft"), hadoop.fs.Path(out + "/final"))

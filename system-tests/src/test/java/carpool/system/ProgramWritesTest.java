@@ -270,6 +270,7 @@ class ProgramWritesTest {
             "confirmed: overwrite partitions in /days",
             "confirmed: delete /pairs",
             "confirmed: write files to /pairs",
+            "confirmed: write files to /lazy",
             "confirmed: create file /draft",
             "confirmed: rename /draft to /final",
             "confirmed: delete /final",
@@ -312,6 +313,17 @@ class ProgramWritesTest {
     pool.carpool(
             "run", PROGRAMS.resolve("half_saved.py"), "--", pool.folder().resolve("half").root())
         .succeeds();
+  }
+
+  @Test
+  void aSaveThatIsKilledInItsCommitIsWholeOrUndoneWhenItsJobEnds() throws IOException {
+    FileTree out = pool.folder().resolve("killed-in-commit");
+
+    pool.carpool("run", PROGRAMS.resolve("killed_in_commit.py"), "--", out.root())
+        .failsSaying("was killed");
+
+    assertThat(linesIn(out).size()).isIn(0, 200);
+    assertThat(out.files().toString()).doesNotContain(".carpool-");
   }
 
   @Test

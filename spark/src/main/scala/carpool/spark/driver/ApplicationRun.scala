@@ -127,7 +127,10 @@ private final class ApplicationRun(
       val process = new ApplicationProcess(job, desk)
       output.failed.foreach(_ => cluster.background(process.kill()))
       process.await()
-    } finally if (!cluster.pool.journal.under(mandate).end()) throw new ProgramTries.Superseded
+    } finally {
+      tries.undoUnfinishedSaves(record.job, tryId)
+      if (!cluster.pool.journal.under(mandate).end()) throw new ProgramTries.Superseded
+    }
   }
 
   /** A mistyped interpreter must not cost the pod its driver. */

@@ -1,17 +1,23 @@
 package carpool.spark.driver
 
 import scala.concurrent.duration._
+import scala.jdk.CollectionConverters._
+import scala.util.Try
+import scala.util.control.NonFatal
 
+import carpool.link.Threads
 import carpool.pool._
 import carpool.pool.JobRecord.State
 import carpool.pool.jobs.ProgramState
-import carpool.spark.programs.TryLease
+import carpool.spark.programs.{StagingFolder, TryLease, WriteRecorder}
+import org.apache.hadoop.fs.Path
+import org.apache.spark.internal.Logging
 
 /**
  * A driver's side of the rule that a program which has begun is not started again, unless its
  * user allows it. See journal/restarting-programs.md.
  */
-private final class ProgramTries(cluster: Cluster) {
+private final class ProgramTries(cluster: Cluster) extends Logging {
   private val here =
     new ProgramState.Site(cluster.podId, cluster.driver.home.fold(DriverAddress.CREW)(_.id))
 
@@ -54,10 +60,39 @@ private final class ProgramTries(cluster: Cluster) {
     if (!isOurs || mustWait) throw new ProgramTries.Superseded
     found
   }
+
+  /**
+   * Blocks. Undoes any save that the job's last try was committing, so that nobody who learns of the
+   * job's end finds a part of it. Call it once that try has ended or cannot go on. It gives up on a file
+   * system that only the program can reach, or that does not answer: the next use then undoes the save.
+   *
+   * @param tryId that try's, since a later try's saves must be left alone
+   */
+  def undoUnfinishedSaves(job: Job, tryId: String): Unit = {
+    val folders = Try(cluster.pool.journal.job(job.name).get.program.stagingFolders.asScala.toSeq)
+      .getOrElse(Nil)
+      .map(new Path(_))
+      .filter(_.getName.startsWith(WriteRecorder.stagingPrefixOf(tryId)))
+    def undo(): Unit = for (folder <- folders) {
+      val settings = cluster.session.sparkContext.hadoopConfiguration
+      try StagingFolder.revoke(folder.getFileSystem(settings), folder)
+      catch { case NonFatal(e) => logWarning(s"job=${job.name} could not clear $folder: $e") }
+    }
+    if (folders.nonEmpty) Threads.start("undo-saves", () => undo()).join(ProgramTries.UndoMillis)
+  }
+
+  /** The same for a try that an earlier driver ran. A driver that has itself been deposed throws. */
+  def undoSavesOfLostTry(record: JobRecord): Unit =
+    for (tryId <- Option(record.program.tryId) if !record.program.stagingFolders.isEmpty) {
+      if (cluster.attempt.update(record.job.name, record.job, now => now))
+        undoUnfinishedSaves(record.job, tryId)
+    }
 }
 
 private object ProgramTries {
   val NotRestarted = "its driver or its node was lost, and it was not started again."
+
+  private val UndoMillis = 30000L
 
   /** The job was cancelled or submitted anew, so what became of this try no longer matters. */
   final class Superseded extends Exception

@@ -48,13 +48,18 @@ private final class Submission(
   def fail(failure: Throwable): Future[Unit] = finish(Failure(failure), Nil, record.decisions)
 
   /** For a program that an earlier driver ran, and that may not be started again. */
-  def failUnrestarted(): Future[Unit] = write { now =>
-    ProgramTries.failed(
-      ended(now, now.decisions, State.FAILED),
-      ProgramTries.NotRestarted,
-      isFault = true
-    )
-  }
+  def failUnrestarted(): Future[Unit] =
+    cluster.background(new ProgramTries(cluster).undoSavesOfLostTry(record)).transformWith { _ =>
+      if (cancelled) Future.unit
+      else
+        write { now =>
+          ProgramTries.failed(
+            ended(now, now.decisions, State.FAILED),
+            ProgramTries.NotRestarted,
+            isFault = true
+          )
+        }
+    }
 
   /** The earlier output is committed again, as it is in the journal by now. */
   def keepOutput(plan: JobPlan): Future[Unit] = commit(plan.decisions, identity) { now =>

@@ -1,13 +1,9 @@
 package carpool.spark.programs
 
 import java.io.{FileNotFoundException, IOException}
-import java.nio.channels.Channels
-import java.nio.file.attribute.{BasicFileAttributes, PosixFilePermissions}
+import java.nio.file.attribute.BasicFileAttributes
 import java.nio.file.{Files, NoSuchFileException, NotDirectoryException, Path => LocalPath}
-import java.nio.file.{OpenOption, SecureDirectoryStream}
 import java.nio.file.LinkOption.NOFOLLOW_LINKS
-import java.nio.file.StandardCopyOption.ATOMIC_MOVE
-import java.nio.file.StandardOpenOption.{CREATE, TRUNCATE_EXISTING, WRITE}
 
 import scala.jdk.CollectionConverters._
 import scala.util.Using
@@ -18,6 +14,9 @@ import org.apache.hadoop.security.UserGroupInformation
 /**
  * The calls by which a commit uses a Hadoop file system. Checksum files are listed and moved like
  * any others. A local folder is reached directly, because Hadoop's calls are not atomic there.
+ *
+ * Whoever may write in a save's folder could put a link there that leads to our other files. So a
+ * call that changes files takes a `base`, and follows no symbolic link below it.
  */
 private final class CommitFiles(fileSystem: FileSystem) {
   import CommitFiles._
@@ -73,13 +72,13 @@ private final class CommitFiles(fileSystem: FileSystem) {
   def identityOf(folder: Path): AnyRef = local(folder).fold[AnyRef](folder)(_.toRealPath())
 
   /** A mount or an object store may give our files another owner, so in doubt it makes a file to see. */
-  def isAnotherUsers(path: Path): Boolean =
+  def isAnotherUsers(base: Path, path: Path): Boolean =
     try {
       val owner = ownerOf(path)
       val probe = below(path.getParent, s"${HiddenPrefix}probe-${CommitLock.randomId()}")
       def ownerOfANewFile =
-        try { write(probe, Array.emptyByteArray); ownerOf(probe) }
-        finally delete(probe)
+        try { write(base, probe, Array.emptyByteArray); ownerOf(probe) }
+        finally delete(base, probe)
       owner != UserGroupInformation.getCurrentUser.getShortUserName && owner != ownerOfANewFile
     } catch { case _: FileNotFoundException | _: NoSuchFileException => false }
 
@@ -103,12 +102,10 @@ private final class CommitFiles(fileSystem: FileSystem) {
     if (!fs.mkdirs(folder)) throw new IOException(s"could not make $folder")
 
   /** Makes any folders above it too. It throws if the file is a symbolic link. */
-  def write(file: Path, content: Array[Byte]): Unit = local(file) match {
+  def write(base: Path, file: Path, content: Array[Byte]): Unit = local(file) match {
     case Some(target) =>
       fs.mkdirs(file.getParent)
-      val options = Set[OpenOption](CREATE, TRUNCATE_EXISTING, WRITE, NOFOLLOW_LINKS)
-      val channel = Files.newByteChannel(target, options.asJava, OnlyWeMayWrite)
-      Using.resource(Channels.newOutputStream(channel))(_.write(content))
+      within(base).write(target, content)
     case None =>
       Using.resource(fs.create(file, true)) { out =>
         out.write(content)
@@ -122,31 +119,16 @@ private final class CommitFiles(fileSystem: FileSystem) {
    * Throws if `from` or the parent of `to` is missing. A plain Hadoop rename would not do: locally
    * it falls back to a copy that makes the parent, and on HDFS it moves into a folder that exists.
    */
-  def move(from: Path, to: Path): Unit = (local(from), local(to)) match {
-    case (Some(source), Some(destination)) => Files.move(source, destination, ATOMIC_MOVE)
+  def move(base: Path, from: Path, to: Path): Unit = (local(from), local(to)) match {
+    case (Some(source), Some(destination)) => within(base).move(source, destination)
     case _ => FileUtil.rename(fs, from, to, Options.Rename.NONE)
   }
 
-  /**
-   * A [[move]] that follows no symbolic link below `base`, not even one that appears while it runs.
-   * It opens each folder from the one above, and renames between the open folders.
-   */
-  def moveWithin(base: Path, from: Path, to: Path): Unit = (local(from), local(to)) match {
-    case (Some(source), Some(destination)) =>
-      Using.Manager { use =>
-        val top = LocalPath.of(base.toUri.getPath)
-        val opened = use(Files.newDirectoryStream(top)).asInstanceOf[OpenFolder]
-        def folderOf(file: LocalPath) =
-          top.relativize(file).asScala.toSeq.init.foldLeft(opened) { (folder, name) =>
-            use(folder.newDirectoryStream(name, NOFOLLOW_LINKS))
-          }
-        folderOf(source).move(source.getFileName, folderOf(destination), destination.getFileName)
-      }.get
-    case _ => move(from, to)
+  def delete(base: Path, path: Path): Unit = local(path) match {
+    case Some(file) => within(base).delete(file)
+    case None =>
+      if (!fs.delete(path, true) && exists(path)) throw new IOException(s"could not delete $path")
   }
-
-  def delete(path: Path): Unit =
-    if (!fs.delete(path, true) && exists(path)) throw new IOException(s"could not delete $path")
 
   def deleteIfEmpty(folder: Path): Unit =
     try local(folder).fold(fs.delete(folder, false))(Files.deleteIfExists)
@@ -155,6 +137,8 @@ private final class CommitFiles(fileSystem: FileSystem) {
   def syncTree(path: Path): Unit = LocalSync.fileOf(fs, path).foreach(LocalSync.tree)
   def syncFolder(folder: Path): Unit = LocalSync.fileOf(fs, folder).foreach(LocalSync.folder)
   def syncUpwards(folder: Path): Unit = LocalSync.fileOf(fs, folder).foreach(LocalSync.upwards)
+
+  private def within(base: Path) = new LinkFreeFiles(LocalPath.of(base.toUri.getPath))
 
   private def local(path: Path): Option[LocalPath] =
     Some(fs).collect { case raw: RawLocalFileSystem => raw.pathToFile(path).toPath }
@@ -165,11 +149,7 @@ private object CommitFiles {
   /** Begins the name of every folder that a write needs for itself. */
   val HiddenPrefix = ".carpool-"
 
-  private type OpenFolder = SecureDirectoryStream[LocalPath]
-
   private val StickyBit = 1 << 9
-  private val OnlyWeMayWrite =
-    PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-r--r--"))
 
   final case class Entry(name: String, isFile: Boolean)
 

@@ -2,6 +2,7 @@ package carpool.spark.programs
 
 import java.io.{FileNotFoundException, IOException}
 import java.nio.charset.StandardCharsets.UTF_8
+import java.nio.file.AccessDeniedException
 import java.util.UUID
 import java.util.concurrent.{CountDownLatch, TimeUnit}
 
@@ -12,6 +13,7 @@ import scala.util.{Random, Try}
 import carpool.link.{Digest, Threads}
 import carpool.spark.programs.CommitFiles.{below, HiddenPrefix}
 import org.apache.hadoop.fs.Path
+import org.apache.hadoop.security.AccessControlException
 
 /**
  * Makes the commits to one path take turns. The lock is a hidden folder, and a commit holds it while
@@ -31,6 +33,8 @@ private final class CommitLock(
     patience: FiniteDuration
 ) {
   import CommitLock._
+
+  private val base = path.getParent
 
   /** A symbolic link is neither a lock nor a holder: settling it would empty the folder behind it. */
   def holders: Seq[String] = {
@@ -66,14 +70,14 @@ private final class CommitLock(
   def takeOver(holder: String): Unit = {
     val (hold, theirs) = (new Hold, below(path, holder))
     // We would follow that user's plan with our rights.
-    if (isAnotherUsers || files.isAnotherUsers(theirs)) {
+    if (isAnotherUsers || files.isAnotherUsers(base, theirs)) {
       throw new IOException(s"$theirs belongs to another user, who must save again or remove it")
     }
     val isTaken =
-      try { files.moveWithin(path.getParent, theirs, hold.folder); true }
+      try { files.move(base, theirs, hold.folder); true }
       catch { case _: IOException if !files.exists(theirs) => false }
     if (isTaken) {
-      files.delete(beatOf(holder))
+      files.delete(base, beatOf(holder))
       hold.showingLife(hold.settle())
     }
   }
@@ -98,9 +102,9 @@ private final class CommitLock(
         var hasBeaten = false
         while (!ended.await(BeatMillis, TimeUnit.MILLISECONDS)) {
           hasBeaten = true
-          Try(if (files.exists(folder)) files.write(beat, Array.emptyByteArray))
+          Try(if (files.exists(folder)) files.write(base, beat, Array.emptyByteArray))
         }
-        if (hasBeaten) Try { files.delete(beat); files.deleteIfEmpty(path) }
+        if (hasBeaten) Try { files.delete(base, beat); files.deleteIfEmpty(path) }
       }
       val beating = Threads.start("commit-heartbeat", () => keepBeating())
       try body
@@ -124,21 +128,21 @@ private final class CommitLock(
 
     /** Deletes what is in the folder. The plan goes first, since it would misread the rest. */
     def release(): Unit = {
-      files.delete(below(folder, CommitPlan.PlanFile))
+      files.delete(base, below(folder, CommitPlan.PlanFile))
       files.syncFolder(folder)
-      try files.delete(folder)
+      try files.delete(base, folder)
       catch {
         // An old file may be another user's, or open on NFS. It must not keep the lock for ever.
         case e: IOException =>
-          val left = below(path.getParent, s"${HiddenPrefix}replaced-${randomId()}")
-          files.move(folder, left)
+          val left = below(base, s"${HiddenPrefix}replaced-${randomId()}")
+          files.move(base, folder, left)
           System.err.println(s"Some files that a save has replaced are left in $left: $e")
       }
       files.deleteIfEmpty(path)
     }
 
     private def setAside(): Unit = {
-      keep(files, folder, path.getParent)
+      keep(files, folder, base)
       files.deleteIfEmpty(path)
     }
   }
@@ -166,14 +170,21 @@ private object CommitLock {
       .takeWhile(_ != lock)
   }
 
-  /** The locks that lie directly in a folder. */
-  def in(files: CommitFiles, folder: Path): Seq[Path] =
-    files.list(folder).map(_.name).filter(_.startsWith(Name)).map(below(folder, _))
+  /**
+   * The locks that lie directly in a folder. If we may not list it, those that could be there for
+   * the folder itself and for the `children` with these names.
+   */
+  def in(files: CommitFiles, folder: Path, children: Seq[String]): Seq[Path] =
+    try files.list(folder).map(_.name).filter(_.startsWith(Name)).map(below(folder, _))
+    catch {
+      case _: AccessDeniedException | _: AccessControlException =>
+        inside(folder) +: children.map(name => beside(below(folder, name)))
+    }
 
   /** Puts a folder that may have the last copy of some files where Carpool leaves it alone. */
   def keep(files: CommitFiles, folder: Path, within: Path): Unit = {
     val kept = below(within, s"${HiddenPrefix}kept-${randomId()}")
-    files.move(folder, kept)
+    files.move(within, folder, kept)
     System.err.println(
       "An interrupted overwrite had moved some old files aside, and they cannot be put back. " +
         s"They are in $kept. Delete it once you have looked."

@@ -32,11 +32,12 @@ private final class CommitPlan(
   def store(draft: Path): Unit = {
     def rows(some: Seq[Move]) = some.map(m => (Seq(m.held, m.visible) ++ m.contents).toArray)
     files.write(
+      base,
       draft,
       Json.MAPPER.writeValueAsBytes(Array(moves, markerMoves).map(rows(_).toArray))
     )
     files.syncTree(draft)
-    files.move(draft, below(folder, PlanFile))
+    rename(draft, below(folder, PlanFile))
     files.syncUpwards(folder)
   }
 
@@ -86,8 +87,7 @@ private final class CommitPlan(
   private def discard(path: Path): Unit =
     rename(path, below(folder, s"discarded-${UUID.randomUUID}"))
 
-  /** Whoever may write in the target could put a link there that leads to our other files. */
-  private def rename(from: Path, to: Path): Unit = files.moveWithin(base, from, to)
+  private def rename(from: Path, to: Path): Unit = files.move(base, from, to)
 
   private def held(move: Move) = below(folder, move.held)
   private def visible(move: Move) = below(base, move.visible)

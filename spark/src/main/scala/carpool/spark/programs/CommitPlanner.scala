@@ -12,14 +12,15 @@ import org.apache.hadoop.fs.Path
  * Works out the renames that put one write's files into its target. Use it once, under the lock.
  *
  * @param folder the commit's own, which has the new files
- * @param awaitCommitsIn returns once no other commit has a lock in that folder
+ * @param awaitCommitsIn returns once no other commit has a lock in that folder. It is told the names
+ *   in the folder that this write changes.
  */
 private final class CommitPlanner(
     files: CommitFiles,
     folder: Path,
     target: Path,
     replacesPartitions: Boolean,
-    awaitCommitsIn: Path => Unit
+    awaitCommitsIn: (Path, Seq[String]) => Unit
 ) {
   private val base = folder.getParent.getParent
   private val (moves, markerMoves) = (mutable.Buffer.empty[Move], mutable.Buffer.empty[Move])
@@ -28,7 +29,8 @@ private final class CommitPlanner(
   def plan(replaced: Seq[Path]): CommitPlan = {
     for (path <- replaced.distinct) {
       val parents = Iterator.iterate(path)(_.getParent).takeWhile(_ != null).toSeq.reverse
-      parents.filter(_.depth >= target.depth).foreach(awaitCommitsIn)
+      for (parent <- parents if parent.depth >= target.depth)
+        awaitCommitsIn(parent, parents.lift(parent.depth + 1).map(_.getName).toSeq)
       if (!parents.exists(removed) && files.exists(path)) remove(path, moves)
     }
     if (removed(target) || !files.exists(target)) add(NewFiles, target, moves)
@@ -45,8 +47,9 @@ private final class CommitPlanner(
 
   private def merge(from: String, to: Path): Unit = {
     if (!files.isFolder(to)) throw new IOException(s"$to is a file, and the write needs a folder")
-    awaitCommitsIn(to)
-    for (entry <- files.list(below(folder, from))) {
+    val entries = files.list(below(folder, from))
+    awaitCommitsIn(to, entries.filterNot(_.isFile).map(_.name))
+    for (entry <- entries) {
       val (source, destination) = (s"$from/${entry.name}", below(to, entry.name))
       val list = if (to == target && CommitPlanner.Markers(entry.name)) markerMoves else moves
       def isPartition = files.list(below(folder, source)).exists(_.isFile)

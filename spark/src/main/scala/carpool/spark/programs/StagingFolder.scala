@@ -39,12 +39,10 @@ final class StagingFolder(
   /** Beside a target that is to be made or replaced whole, so that one rename makes it appear. */
   private val isBeside = !target.isRoot && (replaced.contains(target) || !files.exists(target))
 
+  private val base = if (isBeside) target.getParent else target
+
   /** The staging folder itself, which exists until the write ends. */
-  val root: Path =
-    below(
-      if (isBeside) target.getParent else target,
-      recorder.stagingPrefix + CommitLock.randomId()
-    )
+  val root: Path = below(base, recorder.stagingPrefix + CommitLock.randomId())
 
   /** Where the writer puts what belongs in the target. It does not exist yet. */
   val output: Path = below(root, "output")
@@ -63,7 +61,7 @@ final class StagingFolder(
     recorder.begin(new Write(operation, target.toString), Some(root))
   }
 
-  orAbort(HadoopWrites.unobserved(files.write(marker, Array.emptyByteArray)))
+  orAbort(HadoopWrites.unobserved(files.write(base, marker, Array.emptyByteArray)))
 
   /**
    * When this returns, the files are on disk.
@@ -77,14 +75,14 @@ final class StagingFolder(
       files.syncTree(output)
       val hold = acquire()
       hold.showingLife(commitUnder(hold, expectedFiles))
-      Try(files.delete(root))
+      Try(files.delete(base, root))
     }
     if (mayHaveChangedTarget) pending.confirm() else pending.withdraw()
   }
 
   /** Removes nothing but this write's own folder, which never has old files. It never throws. */
   def abort(): Unit = Try {
-    HadoopWrites.unobserved(files.delete(root))
+    HadoopWrites.unobserved(files.delete(base, root))
     if (!mayHaveChangedTarget) pending.withdraw()
   }
 
@@ -136,7 +134,7 @@ final class StagingFolder(
 
   private def putInPlace(folder: Path, expectedFiles: Int): CommitPlan = {
     val ready = below(folder, CommitPlan.NewFiles)
-    files.move(output, ready)
+    files.move(base, output, ready)
     requireIntact(ready, expectedFiles)
     val plan =
       new CommitPlanner(files, folder, target, replacesPartitions, awaitCommitsIn).plan(replaced)
@@ -160,8 +158,8 @@ final class StagingFolder(
   private def overtaken(cause: Exception) =
     new IOException(s"nothing was saved to $target: another write has overtaken this one", cause)
 
-  private def awaitCommitsIn(folder: Path): Unit =
-    heldLocks(CommitLock.in(files, folder).filter(_ != lock.path).map(lockAt))
+  private def awaitCommitsIn(folder: Path, children: Seq[String]): Unit =
+    heldLocks(CommitLock.in(files, folder, children).filter(_ != lock.path).map(lockAt))
       .foreach(_.awaitFree())
 
   private def lockAt(path: Path) = new CommitLock(files, path, root.getName, patience)
@@ -196,17 +194,18 @@ object StagingFolder {
   }
 
   /** Removes an earlier try's staging folder, and stops and settles any commit of that write. */
-  private[programs] def revoke(fileSystem: FileSystem, folder: Path): Unit =
+  def revoke(fileSystem: FileSystem, folder: Path): Unit =
     HadoopWrites.unobserved {
       val (files, revoked) = (new CommitFiles(fileSystem), folder.suffix("-revoked"))
+      val base = folder.getParent
       def discard(): Unit =
-        if (hasReplacedFiles(files, revoked)) CommitLock.keep(files, revoked, folder.getParent)
-        else files.delete(revoked)
+        if (hasReplacedFiles(files, revoked)) CommitLock.keep(files, revoked, base)
+        else files.delete(base, revoked)
       discard()
-      try files.move(folder, revoked)
+      try files.move(base, folder, revoked)
       catch { case _: IOException if !files.exists(folder) => () }
       discard()
-      for (path <- CommitLock.in(files, folder.getParent)) {
+      for (path <- CommitLock.in(files, base, Nil)) {
         val lock = new CommitLock(files, path, folder.getName, CommitLock.Patience)
         heldLocks(Seq(lock)).flatMap(_.holders).filter(_.startsWith(folder.getName)).foreach {
           lock.takeOver

@@ -30,7 +30,7 @@ final class WriteRecorder(
   private var foldersOfEarlierTries = journal(identity).stagingFolders.asScala.toSeq
 
   /** Begins the name of each of this try's staging folders. Spark and Hadoop skip such names. */
-  val stagingPrefix: String = s".carpool-staging-${tryId.take(16)}-"
+  val stagingPrefix: String = WriteRecorder.stagingPrefixOf(tryId)
 
   /** Whether this thread is within [[record]]. */
   def isWithinAWrite: Boolean = isWriting.get
@@ -119,4 +119,6 @@ object WriteRecorder {
    * Spark and Hadoop make the classes that need it, so it cannot be passed to them.
    */
   @volatile var current: Option[WriteRecorder] = None
+
+  def stagingPrefixOf(tryId: String): String = s".carpool-staging-${tryId.take(16)}-"
 }

@@ -56,7 +56,7 @@ class InterruptedSaveTest {
     }
 
   @Test def anOldFileThatCannotBeDeletedStopsNoLaterSave(@TempDir dir: LocalPath): Unit = {
-    val folder = new SavedFolder(dir, Old)
+    val folder = new SavedFolder(dir, Old, isRemote = true)
     folder.undeletable = Some("part-old")
     for (id <- Seq("first", "second")) new folder.Job().write(Overwrite, id)
     assertEquals(Overwrite.files("second"), folder.visible)

@@ -3,8 +3,10 @@ package carpool.spark.programs
 import java.io.IOException
 import java.nio.file.{Files, Path}
 
-import scala.util.Try
+import scala.jdk.CollectionConverters._
+import scala.util.{Try, Using}
 
+import carpool.shuffle.worker.Folders
 import carpool.spark.programs.SavedFolder._
 import org.junit.jupiter.api.Assertions.{assertEquals, assertThrows, assertTrue}
 import org.junit.jupiter.api.{BeforeEach, Test}
@@ -68,7 +70,10 @@ class PlantedCommitTest {
     val beat = Files.createSymbolicLink(dir.resolve("alive"), dir.resolve("precious/plan.json"))
     val path = new org.apache.hadoop.fs.Path(beat.toString)
     val files = new CommitFiles(path.getFileSystem(new org.apache.hadoop.conf.Configuration))
-    assertThrows(classOf[IOException], () => files.write(path, Array.emptyByteArray))
+    assertThrows(
+      classOf[IOException],
+      () => files.write(path.getParent, path, Array.emptyByteArray)
+    )
     assertEquals(Precious, contents(dir.resolve("precious")))
   }
 
@@ -78,6 +83,34 @@ class PlantedCommitTest {
     plant("""["new", "day=2", "part-old"], ["old-1", "day=1"]""")
     assertTrue(harmless(Append).failed.get.getMessage.contains("belongs to another user"))
     assertEquals(Old, folder.visible)
+  }
+
+  @Test def aSavesOwnFolderMayBeSwappedForALinkAtAnyStep(): Unit =
+    for (own <- Seq("""\.carpool-commit[^/]*/[^/]+""", """\.carpool-staging-[^/]+""")) {
+      val swaps = Iterator.from(1).map(swapAt(_, own)).takeWhile(_.nonEmpty).flatten
+      assertTrue(swaps.count(identity) > 5)
+    }
+
+  /** Whether there was such a folder at that step of an overwrite. None if it has no such step. */
+  private def swapAt(at: Int, own: String): Option[Boolean] = {
+    val (saves, precious) = (dir.resolve("saves"), dir.resolve("precious"))
+    val kept = Precious ++ Seq("begun", "output/part-0", "old-1/part-0").map(_ -> "precious")
+    Folders.empty(dir)
+    put(precious, kept)
+    val attacked = new SavedFolder(saves, Old)
+    var (steps, hasSwapped) = (0, false)
+    def step(): Unit = {
+      steps += 1
+      def paths = Using.resource(Files.walk(saves))(_.iterator.asScala.toVector)
+      if (steps == at) for (path <- paths.find(it => s"${saves.relativize(it)}".matches(own))) {
+        Files.move(path, dir.resolve("aside"))
+        Files.createSymbolicLink(path, precious)
+        hasSwapped = true
+      }
+    }
+    Try(new attacked.Job().write(Overwrite, "first", () => step()))
+    assertEquals(kept, contents(precious).filter(file => kept.contains(file._1)), s"step $at")
+    Option.when(steps >= at)(hasSwapped)
   }
 
   private def link(name: String): Unit = {

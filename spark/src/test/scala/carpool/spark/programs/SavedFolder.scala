@@ -39,7 +39,7 @@ private final class SavedFolder(
   def prepareToRead(relative: String): Unit =
     UnfinishedSaves.settle(files(() => ()), Seq(pathOf(relative)), "reader", Duration.Zero)
 
-  /** A folder with a file of this name cannot be deleted. */
+  /** On a remote file system, a folder with a file of this name cannot be deleted. */
   var undeletable: Option[String] = None
 
   /** On a remote file system, another user owns the folder of this name. */

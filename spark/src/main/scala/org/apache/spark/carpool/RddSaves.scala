@@ -6,8 +6,9 @@ import carpool.spark.programs.StagingFolder.IfExists
 import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.Path
 import org.apache.hadoop.mapred.{FileOutputFormat => OldFileOutputFormat, JobConf}
+import org.apache.hadoop.mapred.lib.{LazyOutputFormat => OldLazyOutputFormat}
 import org.apache.hadoop.mapreduce.JobContext
-import org.apache.hadoop.mapreduce.lib.output.FileOutputFormat
+import org.apache.hadoop.mapreduce.lib.output.{FileOutputFormat, LazyOutputFormat}
 import org.apache.spark.SparkConf
 import org.apache.spark.internal.io._
 import org.apache.spark.rdd.RDD
@@ -66,9 +67,15 @@ object RddSaves {
     }
   }
 
-  private def formatOf(job: JobContext, isOldApi: Boolean): Class[_] =
-    if (isOldApi) new JobConf(job.getConfiguration).getOutputFormat.getClass
-    else job.getOutputFormatClass
+  /** A lazy format only makes another's writer wait for the first record. */
+  private def formatOf(job: JobContext, isOldApi: Boolean): Class[_] = {
+    val conf = job.getConfiguration
+    val named: Class[_] =
+      if (isOldApi) new JobConf(conf).getOutputFormat.getClass else job.getOutputFormatClass
+    val isLazy = Seq(classOf[OldLazyOutputFormat[_, _]], classOf[LazyOutputFormat[_, _]])
+      .exists(_.isAssignableFrom(named))
+    if (isLazy) conf.getClass(LazyOutputFormat.OUTPUT_FORMAT, named) else named
+  }
 
   private def redirected(original: Configuration, isOldApi: Boolean, output: Path): Settings = {
     val conf = new JobConf(original)
