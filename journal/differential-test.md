@@ -71,3 +71,6 @@ Seed 10 had 1,497 queries, 975 overwrites, 849 loads and appends, and 263 SQL jo
 
 Seed 11 ran on a later build, with the reworked SQL jobs and restarts. Its one difference was in sequence 254: `DELETE` on a table with a `CHAR` column
 failed with an internal error instead of its reason. That is fixed, and the sequence then passed; the others were not run again.
+
+Seed 3001 ran after the rarer steps had been added: sequences 4 to 51, with 1,916 steps, of which 1,809 were accepted. Its one difference, in sequence 31, was
+[a script's own time zone](bug-python-times-shift-with-the-nodes-time-zone.md). No table differed.

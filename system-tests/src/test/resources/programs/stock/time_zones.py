@@ -30,3 +30,10 @@ spark.conf.set(ZONE, "GMT+05:30")
 show(spark, "Asia/Kolkata")
 spark.sql("SET TIME ZONE '-09:00'")
 show(spark, "Etc/GMT+9")
+
+# A script keeps the zone that it has chosen itself, even the one that it had already.
+spark.conf.set(ZONE, "UTC")
+os.environ["TZ"] = "UTC"
+time.tzset()
+spark.conf.set(ZONE, "Europe/Oslo")
+print(spark.sql("SELECT TIMESTAMP '2027-01-05 00:30:00' AS time").first().time)

@@ -32,7 +32,7 @@ def text_file(context, name, minPartitions=None, use_unicode=True, stock=SparkCo
     return stock(context, name, minPartitions or splits.enough(context._jsc, name), use_unicode)
 
 
-def follow_session_zone(owner, name, ours=[os.environ["TZ"]]):
+def follow_session_zone(owner, name, ours=[os.environb[b"TZ"]]):
     """After each call of a method that can set the session's time zone, this process takes it too."""
     stock = getattr(owner, name)
 
@@ -40,10 +40,11 @@ def follow_session_zone(owner, name, ours=[os.environ["TZ"]]):
     def method(*arguments, **options):
         result = stock(*arguments, **options)
         context = SparkContext._active_spark_context
-        # A script that has set TZ itself keeps that.
-        if context is not None and context._jsc is not None and os.environ.get("TZ") == ours[0]:
+        # A script that has set TZ itself keeps that. Even the same name is then another object.
+        if context is not None and context._jsc is not None and os.environb.get(b"TZ") is ours[0]:
             zones = context._jvm.org.apache.spark.carpool.PythonZone
-            os.environ["TZ"] = ours[0] = zones.known(zones.current(context._jsc.sc()))
+            os.environ["TZ"] = zones.known(zones.current(context._jsc.sc()))
+            ours[0] = os.environb[b"TZ"]
             time.tzset()
         return result
 
