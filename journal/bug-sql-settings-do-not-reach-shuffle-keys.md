@@ -6,6 +6,6 @@
 
 **Fix.** `RoutedEncoder` opens its route when it is given the first input's rows. Every writer and the reference route through it.
 
-**Test.** `StockSqlTest`, with the job `setting_in_join_key`, and `StockProgramsTest`, with `settings.py`.
+**Test.** `StockSqlTest`, with the job `setting_in_join_key`, and `StockProgramsTest`, with `settings.py`. `ExpressionSettingsTest` tries each setting that changes an expression.
 
 **Cost.** None.

@@ -6,7 +6,7 @@ import carpool.pool.jobs.SparkSettings
 import carpool.pool.jobs.SparkSettings.Scope
 import carpool.spark.Settings
 import org.apache.spark.{Partition, SPARK_VERSION_SHORT, TaskContext}
-import org.apache.spark.carpool.Internals
+import org.apache.spark.carpool.{Internals, SettingsRegistry}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.InternalRow
@@ -88,7 +88,7 @@ private object JobSettings {
         refuse(
           "Spark reads it only as it starts, and SQL jobs share one Spark. A program can set it"
         )
-      if (!isKnown(session, key))
+      if (!isKnown(key))
         refuse(s"Spark $SPARK_VERSION_SHORT has no such setting. Check its spelling and its case")
       Ineffective.find { case (start, _) => key.startsWith(start) }.map(_._2).foreach(refuseAsIdle)
       if (
@@ -101,8 +101,8 @@ private object JobSettings {
     }
   }
 
-  private def isKnown(session: SparkSession, key: String): Boolean =
-    session.conf.isModifiable(key) || SQLConf.deprecatedSQLConfigs.contains(key) ||
+  private def isKnown(key: String): Boolean =
+    SettingsRegistry.hasSql(key) || SQLConf.deprecatedSQLConfigs.contains(key) ||
       SQLConf.removedSQLConfigs.contains(key)
 
   private final class InForce(rows: RDD[InternalRow], values: Map[String, String])

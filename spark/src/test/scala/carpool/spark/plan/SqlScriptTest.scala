@@ -45,6 +45,12 @@ class SqlScriptTest {
     assertNotEquals(id(""), id("SET spark.sql.mapKeyDedupPolicy=LAST_WIN;"))
   }
 
+  /** No other test reads this one, and Spark declares it only when it is first read. */
+  @Test def aSettingIsKnownBeforeSparkHasReadIt(): Unit = {
+    val key = "spark.sql.collation.allowInMapKeys"
+    assertEquals("true", planOf(s"SET $key=true; SELECT 1").session.conf.get(key))
+  }
+
   @Test def aSettingThatWouldHaveNoEffectIsRefused(): Unit = Seq(
     "spark.executor.memory=8g" -> "share the pool's executors",
     "spark.sql.adaptive.enabled=true" -> "keeps it at false",

@@ -11,8 +11,16 @@ import org.apache.spark.sql.internal.{SQLConf, StaticSQLConf}
 object SettingsRegistry {
   private val SqlField = "sqlConfEntries"
 
-  // Spark declares its own SQL settings when these objects are first used.
-  Seq(SQLConf, StaticSQLConf, Connect).foreach(_.hashCode)
+  // Spark declares its own SQL settings when these objects are first used, and a few of them only
+  // when they are first read.
+  for {
+    owner <- Seq(SQLConf, StaticSQLConf, Connect)
+    getter <- owner.getClass.getMethods if getter.getParameterCount == 0
+    if classOf[ConfigEntry[_]].isAssignableFrom(getter.getReturnType)
+  } getter.invoke(owner)
+
+  /** Whether there is such an SQL setting. Thread-safe. */
+  def hasSql(key: String): Boolean = sqlEntries.contains(key)
 
   final class Entries private[SettingsRegistry] (
       private[SettingsRegistry] val all: Map[String, ConfigEntry[_]],
