@@ -231,6 +231,19 @@ class UdpFramesTest {
     awaitFrames(1, 8);
   }
 
+  @Test
+  void framesAreNotSharedWhileMulticastHasStopped() throws Exception {
+    open(secret, 1, false);
+    UdpFrames sender = open(secret, 0, true);
+    assertThat(sender.mostReceiversAtOnce()).isGreaterThan(1);
+
+    while (sender.mostReceiversAtOnce() > 1) {
+      sender.send(new Numbered(List.of(1), 0, 0, 8, 100), meter).get();
+    }
+
+    assertThat(sender.usesMulticast()).isTrue();
+  }
+
   private static List<Integer> crowd(int last) {
     return IntStream.concat(IntStream.range(0, Header.USUAL_RECEIVERS), IntStream.of(last))
         .boxed()

@@ -10,6 +10,7 @@ import static carpool.pool.Samples.job;
 import static carpool.pool.Samples.night;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import carpool.pool.catalog.TableDefinition;
 import carpool.pool.jobs.RestartOptions;
 import java.time.Duration;
 import java.util.List;
@@ -43,6 +44,20 @@ class JournalTest extends OneKeeper {
     assertThat(journal.lastNight()).contains(night("two", a, b));
     assertThat(client.night("one")).contains(night("one", a, b));
     assertThat(pool.holdings().all()).map(Holding::file).isEqualTo(output.files());
+  }
+
+  @Test
+  void theTablesThatAJobWasPlannedWithKeepTheirDefinitionsButNoLaterSegments() {
+    Segment first = Samples.segment("first", 2);
+    var definition = new TableDefinition(List.of("day"), Map.of("owner", "ann"));
+    var table =
+        new Table("t", Samples.SCHEMA, definition, List.of(first, Samples.segment("later", 2)));
+    JobRecord planned =
+        JobRecord.queued(a, "one")
+            .withDecisions(new Decisions(8, "salt", Map.of("t", List.of("first"))));
+
+    assertThat(pool.journal().tablesAsDecided(planned, List.of(table)))
+        .containsExactly(new Table("t", Samples.SCHEMA, definition, List.of(first)));
   }
 
   @Test

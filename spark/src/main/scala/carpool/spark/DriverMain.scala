@@ -8,7 +8,6 @@ import scala.jdk.CollectionConverters._
 import carpool.pool.{Crew, Pool}
 import carpool.spark.driver.{Cluster, Driver}
 import carpool.spark.task.LocalNode
-import org.apache.spark.carpool.MonotonicHeartbeats
 import org.apache.spark.scheduler.carpool.PinnedCluster
 import org.apache.spark.sql.SparkSession
 
@@ -37,7 +36,6 @@ object DriverMain {
       .config(Settings.Sql ++ Settings.Engine ++ Settings.Cluster ++ Settings.security(pool.secret))
       .config(Settings.driverAddresses(site))
       .getOrCreate()
-    MonotonicHeartbeats.install(session.sparkContext)
     val calls = pool.newCalls(InetAddress.getByName(site.address))
     new Driver(poolDir, pool, site, session, calls).serve(attempts)
   }

@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -104,6 +105,12 @@ class RecordedPlanTest {
   void aSortHasTheSameBytesWhateverTheCodingOfItsTable() {
     outputs.get("sorted_1").assertIdenticalTo(outputs.get("sorted_4"));
     outputs.get("filtered_1").assertIdenticalTo(outputs.get("filtered_4"));
+  }
+
+  @Test
+  void onlyItsOwnerCanReadAPlan() throws IOException {
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(planOf("summary"))))
+        .isEqualTo("rw-------");
   }
 
   @Test

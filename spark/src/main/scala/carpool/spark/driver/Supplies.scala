@@ -40,7 +40,8 @@ private final class Supplies(cluster: Cluster, planner: JobPlanner) {
         lost.foreach { case (other, file) =>
           makeAgain(other, s"$name needs it, and ${whereIs(file)}")
         }
-        if (lost.isEmpty && pending.isEmpty && !anyHasMoved(plannedChunks, live)) InReach
+        def stored = pool.holdings.all.asScala.map(_.file)
+        if (lost.isEmpty && pending.isEmpty && !anyHasMoved(plannedChunks, stored, live)) InReach
         else Coming
       }
     }
@@ -66,16 +67,6 @@ private final class Supplies(cluster: Cluster, planner: JobPlanner) {
     }
     val blobs = files.asScala.toSeq.filter(_.bytes > 0)
     Future.traverse(blobs)(isShown).map(blobs.zip(_).collectFirst { case (file, false) => file })
-  }
-
-  /** Blocks. Whether a chunk has lost all the holders that the plan knows, but was copied in time. */
-  private def anyHasMoved(chunks: Seq[StoredFile], live: java.util.Set[Integer]): Boolean = {
-    def isHeld(file: StoredFile) = file.holders.asScala.exists(live.contains)
-    // Another file with the same bytes is no help: a new plan would still name the stranded one.
-    def key(file: StoredFile) = (file.name, file.digest)
-    val stranded = chunks.filterNot(isHeld).map(key).toSet
-    stranded.nonEmpty &&
-    pool.holdings.all.asScala.map(_.file).exists(file => stranded(key(file)) && isHeld(file))
   }
 
   /** Blocks. Its output was confirmed, and may have been read, so only the same bytes will do. */
@@ -110,6 +101,19 @@ private object Supplies {
   case object Coming extends Verdict
 
   final case class Hopeless(reason: String) extends Verdict
+
+  /** Whether a chunk has lost all the holders that the plan knows, but was copied in time. */
+  def anyHasMoved(
+      chunks: Seq[StoredFile],
+      stored: => Iterable[StoredFile],
+      live: java.util.Set[Integer]
+  ): Boolean = {
+    def isHeld(file: StoredFile) = file.holders.asScala.exists(live.contains)
+    // Another file with the same bytes is no help: a new plan would still name the stranded one.
+    def key(file: StoredFile) = (file.name, file.digest)
+    val stranded = chunks.filterNot(isHeld).map(key).toSet
+    stranded.nonEmpty && stored.exists(file => stranded(key(file)) && isHeld(file))
+  }
 
   private val Remedy = "Bring one back with `carpool up` if you can, and run the night again."
 }

@@ -31,10 +31,7 @@ object RecordedReferenceMain {
       file <- load.source.files.asScala
     } yield file.path
     val moved = new MovedFiles(args.toSeq.drop(3), sources)
-    val session = OneProcess.newSession(FileSystems.Settings.map { case (key, value) =>
-      s"spark.hadoop.$key" -> value
-    })
-    RecordLimit.install(session.sparkContext.hadoopConfiguration)
+    val session = newSession()
     val scratch = Files.createTempDirectory("carpool-reference")
     val threads = Runtime.getRuntime.availableProcessors.min(MaxReaderThreads)
     try
@@ -43,6 +40,15 @@ object RecordedReferenceMain {
           .write(plan.job(args(1)), Files.createDirectories(Path.of(args(2))))
       }
     finally Folders.delete(scratch)
+  }
+
+  /** It opens source files as the loader does. */
+  private[reference] def newSession(): SparkSession = {
+    val session = OneProcess.newSession(FileSystems.Settings.map { case (key, value) =>
+      s"spark.hadoop.$key" -> value
+    })
+    RecordLimit.install(session.sparkContext.hadoopConfiguration)
+    session
   }
 }
 

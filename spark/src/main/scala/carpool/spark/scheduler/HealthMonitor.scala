@@ -11,7 +11,7 @@ import org.apache.spark.scheduler.carpool.{KilledTask, NodeExecutor}
 
 import carpool.pool.HealthReport
 import carpool.pool.HealthReport.Ailment
-import carpool.shuffle.health.HandoverPolicy
+import carpool.shuffle.health.{HandoverPolicy, Pod}
 import carpool.spark.driver.Cluster
 import org.slf4j.LoggerFactory
 
@@ -85,11 +85,8 @@ final class HealthMonitor(cluster: Cluster) {
     }
   }
 
-  /** A node that is cut off in the middle of a speed test also counts as slow. */
   private def ailment(node: Int): Option[Ailment] =
-    if (pod.isSlowButAnswers(node)) Some(Ailment.SLOW)
-    else if (pod.isExcluded(node)) Some(Ailment.UNREACHABLE)
-    else executors.ailment(node)
+    networkAilment(pod, node).orElse(executors.ailment(node))
 
   private def end(reason: String, reported: Future[Unit]): Unit = {
     isEnding = true
@@ -106,4 +103,9 @@ private object HealthMonitor {
 
   val TickMillis = 500L
   private val MaxStallMillis = 1000L
+
+  /** The pod also takes a node for slow if it is cut off in the middle of a speed test. */
+  def networkAilment(pod: Pod, node: Int): Option[Ailment] =
+    if (pod.isSlowButAnswers(node)) Some(Ailment.SLOW)
+    else Option.when(pod.isExcluded(node))(Ailment.UNREACHABLE)
 }

@@ -20,7 +20,7 @@ object MonotonicHeartbeats {
   }
 
   /** It starts at the wall clock's time, since some heartbeats may already have been timed by that. */
-  private final class SteadyClock extends SystemClock {
+  private[carpool] final class SteadyClock extends SystemClock {
     private val startMillis = System.currentTimeMillis()
     private val startNanos = System.nanoTime()
 

@@ -3,6 +3,7 @@ package org.apache.spark.scheduler.carpool
 import java.util.concurrent.ConcurrentHashMap
 
 import org.apache.spark.SparkContext
+import org.apache.spark.carpool.MonotonicHeartbeats
 import org.apache.spark.rpc.RpcEndpointAddress
 import org.apache.spark.scheduler._
 import org.apache.spark.scheduler.cluster.CoarseGrainedSchedulerBackend
@@ -116,6 +117,7 @@ class PinnedClusterManager extends ExternalClusterManager {
   override def initialize(scheduler: TaskScheduler, backend: SchedulerBackend): Unit = {
     val tasks = scheduler.asInstanceOf[TaskSchedulerImpl]
     UncoordinatedCommits.install(tasks.sc.env)
+    MonotonicHeartbeats.install(tasks.sc)
     tasks.initialize(backend)
   }
 }

@@ -1,0 +1,32 @@
+package carpool.spark.scheduler
+
+import java.util.concurrent.CompletableFuture
+
+import carpool.coding.Member
+import carpool.link.Calls
+import carpool.pool.HealthReport.Ailment
+import carpool.shuffle.health.{Loop, Pod}
+import org.junit.jupiter.api.Assertions.assertEquals
+import org.junit.jupiter.api.Test
+
+class HealthMonitorTest {
+  private val stoppedLoop = new Loop {
+    override def execute(action: Runnable): Unit = ()
+    override def schedule(delayMillis: Long, action: Runnable): Unit = ()
+    override def nowMillis: Long = 0
+  }
+
+  private val silence: Calls = (_, _, _) => new CompletableFuture[Array[Byte]]
+
+  @Test def aSlowNodeThatStopsAnsweringIsUnreachable(): Unit = {
+    val node = new Pod.Node(new Member(0, 1), "n0", "host")
+    val pod = new Pod(java.util.List.of(node), 1, stoppedLoop, silence, new java.util.Random(1))
+    assertEquals(None, HealthMonitor.networkAilment(pod, 0))
+
+    pod.assumeSlow(0)
+    assertEquals(Some(Ailment.SLOW), HealthMonitor.networkAilment(pod, 0))
+
+    pod.assumeDown(0)
+    assertEquals(Some(Ailment.UNREACHABLE), HealthMonitor.networkAilment(pod, 0))
+  }
+}
