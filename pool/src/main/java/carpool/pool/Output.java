@@ -12,16 +12,27 @@ import java.util.Optional;
  * @param schemaJson its columns, for jobs that read it as a table, or null if none can
  * @param counters what its scripts counted, by {@code group.counter}
  * @param choices null for a program's output, and for one that an earlier release wrote
+ * @param varies whether its job is known to give other bytes each time it runs
  */
 public record Output(
     String fingerprint,
     List<StoredFile> files,
     String schemaJson,
     Map<String, Long> counters,
-    PlanChoices choices) {
+    PlanChoices choices,
+    boolean varies) {
   public Output {
     files = List.copyOf(files);
     counters = counters == null ? Map.of() : Map.copyOf(counters);
+  }
+
+  public Output(
+      String fingerprint,
+      List<StoredFile> files,
+      String schemaJson,
+      Map<String, Long> counters,
+      PlanChoices choices) {
+    this(fingerprint, files, schemaJson, counters, choices, false);
   }
 
   public Output(
@@ -52,6 +63,10 @@ public record Output(
   }
 
   public Output withFiles(List<StoredFile> files) {
-    return new Output(fingerprint, files, schemaJson, counters, choices);
+    return new Output(fingerprint, files, schemaJson, counters, choices, varies);
+  }
+
+  public Output withVaries(boolean varies) {
+    return new Output(fingerprint, files, schemaJson, counters, choices, varies);
   }
 }

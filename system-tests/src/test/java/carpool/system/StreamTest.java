@@ -60,6 +60,10 @@ class StreamTest {
 
     assertThat(pool.report().job("random").json().required("notes").toString()).contains("P1");
     assertThat(lines(pool.get("random"))).isEqualTo(shell("cat"));
+
+    stream("random", mapper, "--reducer", "cut -f2-").succeeds();
+    assertThat(pool.report().job("random").json().required("notes").toString())
+        .contains("its output stands", "P1");
   }
 
   @Test

@@ -73,7 +73,10 @@ private final class JobRun(
     (earlier.flatMap(runs.started).flatMap(_.printout) ++ printout).flatMap(_.take())
 
   override def isRepeatable: Boolean =
-    plan.isRepeatable && !earlier.flatMap(runs.started).exists(_.replicasDiffered)
+    plan.isRepeatable && !writersDiffered &&
+      !earlier.flatMap(runs.started).exists(_.replicasDiffered)
+
+  def writersDiffered: Boolean = publication.exists(_.writersDiffered)
 
   override def evictionNotes: Seq[String] = earlier.flatMap(runs.started).flatMap(_.evictionNotes)
 

@@ -162,7 +162,8 @@ private final class PodHost(
   }
 
   private def isRepeatable(stage: Stage): Boolean =
-    stage.isDeterministic && !runs.started(stage).exists(_.replicasDiffered)
+    stage.isDeterministic && !runs.started(stage).exists(_.replicasDiffered) &&
+      !publishing.get(stage).exists(_.writersDiffered)
 
   private def letGo(stage: Stage, keepData: Boolean): Seq[Digest] = {
     wasRepeatable &&= isRepeatable(stage)

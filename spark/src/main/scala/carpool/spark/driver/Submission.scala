@@ -65,9 +65,10 @@ private final class Submission(
   def keepOutput(plan: JobPlan): Future[Unit] = commit(plan.decisions, identity) { now =>
     val maps = plan.stages.lineage.flatMap(_.scans).map(_.snapshot.chunks.size.toLong).sum
     val note = "nothing has changed since its last run, so its output stands (see --again)"
+    val varies = !plan.isRepeatable || Option(now.output).exists(_.varies)
     now
       .withFigures(Accounts.allReused(maps))
-      .withNotes((note +: Seq(NotRepeatable).filter(_ => !plan.isRepeatable)).asJava)
+      .withNotes((note +: Seq(NotRepeatable).filter(_ => varies)).asJava)
   }
 
   /** Completes when the journal has the outcome, which may be that the job is queued again. */
@@ -148,7 +149,7 @@ private final class Submission(
           (Seq(NotRepeatable).filter(_ =>
             !isRepeatable
           ) ++ run.get.notes ++ evictionNotes ++ warnings).asJava
-        commit(decisions, charged)(_.withOutput(output).withNotes(notes))
+        commit(decisions, charged)(_.withOutput(output.withVaries(!isRepeatable)).withNotes(notes))
       case _ if isIrreproducible(outcome) && mayStartAfresh =>
         val salt = s"${night.id} ${java.util.UUID.randomUUID()}"
         val afresh = new Decisions(decisions.partitions, salt, decisions.tableSegments)

@@ -49,6 +49,7 @@ public final class OutputCommitter implements TaskScheduler.Listener<Part> {
     final Map<Integer, Copy> copies = new LinkedHashMap<>();
     final Set<Integer> refused = new HashSet<>();
     final Set<Integer> losers = new TreeSet<>();
+    Part firstWritten;
     int rewrites;
     Long waitingSinceMillis;
     String lastRefusal = "too few nodes are up";
@@ -66,6 +67,7 @@ public final class OutputCommitter implements TaskScheduler.Listener<Part> {
   private final Map<Integer, Long> copiedBytesByNode = new HashMap<>();
   private final OutputHolders pairs = new OutputHolders();
   private final CompletableFuture<List<Kept>> done = new CompletableFuture<>();
+  private boolean writersDiffered;
 
   /**
    * There is at least one input.
@@ -107,13 +109,23 @@ public final class OutputCommitter implements TaskScheduler.Listener<Part> {
     return (double) safe.size() / work.inputs();
   }
 
+  /** Whether a part was written twice with other bytes, as a random reducer writes it. */
+  public boolean writersDiffered() {
+    return writersDiffered;
+  }
+
   public void cancel() {
     onFailure(new StageFailure(Blame.FINAL, "the job was cancelled"));
   }
 
   @Override
   public void onResult(int input, int node, Part part) {
-    parts.get(input).copies.put(node, new Copy(part, pod.outages(node)));
+    Progress progress = parts.get(input);
+    if (progress.firstWritten == null) {
+      progress.firstWritten = part;
+    }
+    writersDiffered |= !part.equals(progress.firstWritten);
+    progress.copies.put(node, new Copy(part, pod.outages(node)));
     metrics.ranOn.add(node);
   }
 
