@@ -1,5 +1,6 @@
-"""FOLDER: damages each kind of file that its Python workers read, once, and prints what it then computes."""
+"""FOLDER NODE_FOLDER...: damages each kind of file that it and its tasks read, once, and prints what it then computes."""
 
+import contextlib
 import glob
 import os
 import sys
@@ -7,8 +8,9 @@ import sys
 from pyspark import shuffle
 from pyspark.sql import SparkSession
 
-marks = sys.argv[1]
-sc = SparkSession.builder.getOrCreate().sparkContext
+marks, *nodes = sys.argv[1:]
+spark = SparkSession.builder.getOrCreate()
+sc = spark.sparkContext
 
 
 def strike(kind, how, files):
@@ -19,11 +21,12 @@ def strike(kind, how, files):
         return
     assert files, kind
     for path in files:
-        with open(path, "r+b") as file:
+        # An action's own stage is deleted some time after the action.
+        with contextlib.suppress(FileNotFoundError), open(path, "r+b") as file:
             middle = os.path.getsize(path) // 2
             if how == "cut":
                 file.truncate(middle)
-            else:
+            elif middle:
                 os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, middle)[0] ^ 1]), middle)
 
 
@@ -82,5 +85,44 @@ def own_broadcast(how):
         return "damaged on the disk" in str(failure)
 
 
-for case in (broadcast, shipped_file, sorted_run, large_group, own_broadcast):
+def own_collection(how):
+    earlier = set(glob.glob(sc._temp_dir + "/*"))
+
+    class LastRecord:
+        def __reduce__(self):
+            strike("collection", how, set(glob.glob(sc._temp_dir + "/*")) - earlier)
+            return str, ()
+
+    try:
+        sc.parallelize([str(number) * 1000 for number in range(99)] + [LastRecord()], 100)
+        return False
+    except BaseException as failure:
+        # With this mark, the program's next action would fail too.
+        with contextlib.suppress(FileNotFoundError):
+            os.remove(os.path.join(os.path.dirname(__file__), ".damaged"))
+        return "damaged on the disk" in str(failure)
+
+
+def shuffled(how, pattern):
+    """The second action reads the shuffle that the first has left on the nodes."""
+
+    def files():
+        return {path for node in nodes for path in glob.glob(f"{node}/stages/*/{pattern}")}
+
+    earlier = {os.path.dirname(path) for path in files()}
+    rows = spark.range(0, 20000, 1, 6).selectExpr("id", f"md5(id || '{how}{pattern}')").repartition(6, "id")
+    rows.collect()
+    strike(pattern[:3], how, [path for path in files() if os.path.dirname(path) not in earlier])
+    return sum(row.id for row in rows.collect())
+
+
+def map_output(how):
+    return shuffled(how, "map-*")
+
+
+def inbox(how):
+    return shuffled(how, "inbox")
+
+
+for case in (broadcast, shipped_file, sorted_run, large_group, own_broadcast, own_collection, map_output, inbox):
     print(case.__name__, case("flip"), case("cut"))

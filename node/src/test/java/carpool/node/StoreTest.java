@@ -130,6 +130,15 @@ class StoreTest {
     assertThat(node.disk.usedBytes()).isZero();
   }
 
+  @Test
+  void aScratchFileThatWasCutShortIsRefused() throws IOException {
+    TestStore node = nodes.get(0);
+    Files.write(node.scratch.resolve("part"), Arrays.copyOf(BYTES, BYTES.length / 2));
+
+    assertRefused(StoreClient.CORRUPT, () -> await(client.keep(0, "part", DIGEST, BYTES.length)));
+    assertThat(node.blobs).isEmptyDirectory();
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {"../secret", "..", ".", "", "/etc/passwd", "a/../../secret", "a\0", "link"})

@@ -131,9 +131,15 @@ final class NodeDisk {
     return flipped;
   }
 
-  /** Not the native libraries that the executor has unpacked and is running. */
+  /**
+   * The executor's temporary files, and the outputs and copies that are being written. Not the
+   * native libraries that it has unpacked and is running.
+   */
   private List<File> filesOfTasks() {
-    return files(Jvm.executorTemp(node)).stream()
+    Stream<File> drafts =
+        files(node.scratch()).stream()
+            .filter(file -> file.toPath().getParent().equals(node.scratch()));
+    return Stream.concat(files(Jvm.executorTemp(node)).stream(), drafts)
         .filter(file -> !file.getName().contains(".so"))
         .toList();
   }

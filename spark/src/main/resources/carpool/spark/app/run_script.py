@@ -10,6 +10,7 @@ import struct
 import sys
 import time
 import types
+import zlib
 
 import carpool_checks
 import carpool_classes
@@ -85,6 +86,14 @@ def guard_effects(lease):
     sys.addaudithook(hook)
 
 
+def read_arguments(path):
+    with open(path, "rb") as file:
+        data = file.read()
+    if zlib.crc32(data) != int(os.environ.pop("CARPOOL_ARGUMENTS_CRC")):
+        raise carpool_checks.damaged("the program's arguments have changed")
+    return data.decode().split("\0")[:-1]
+
+
 def run(path):
     sys.path[0] = os.path.dirname(path)
     main = sys.modules["__main__"] = types.ModuleType("__main__")
@@ -113,6 +122,5 @@ carpool_keys.install()
 if sys.argv[3:]:
     guard_effects(sys.argv[3])
     carpool_reads.install_in_script(sys.argv[4], globals())
-with open(sys.argv[2], encoding="utf-8", newline="") as arguments:
-    sys.argv[:] = [sys.argv[1], *arguments.read().split("\0")[:-1]]
+sys.argv[:] = [sys.argv[1], *read_arguments(sys.argv[2])]
 run(sys.argv[0])

@@ -21,7 +21,7 @@ import org.apache.spark.scheduler.carpool.RunningAction
 
 /** Has the host run what the program asks for. Thread-safe. */
 private final class Actions(application: Application) extends Internals.Elsewhere {
-  import application.{holdingFiles, host, shipper}
+  import application.{holdingFiles, host, shipper, workspace}
 
   private val count = new AtomicLong
 
@@ -68,6 +68,7 @@ private final class Actions(application: Application) extends Internals.Elsewher
       title: String
   ): Option[Iterator[U]] =
     Option.when(partitions.nonEmpty && !Locally.isOn)(holdingFiles(asAction(rdd.context) { action =>
+      requireIntactFiles()
       val bound = Stage.Bound(new ResultRDD(rdd, function, partitions), Router.InTurn(1))
       // It may be there for its side effects, so it runs even if the same action ran before.
       val stage = shipper.ship(
@@ -86,12 +87,16 @@ private final class Actions(application: Application) extends Internals.Elsewher
   /** Writes a query's rows as Parquet files of the job's output. */
   def publish(last: Stage, name: String): Seq[StoredFile] =
     asAction(last.plan.session.sparkContext) { action =>
+      requireIntactFiles()
       Using.resource(ship(last, changesUnder(last))) { stage =>
         val files = counted(host.cancellable(Request.Publish(stage.number, name), action))
         action.throwIfCancelled() // The write has yet to deliver them.
         files
       }
     }
+
+  /** What the program has read from its own files must not be written if they are damaged. */
+  private def requireIntactFiles(): Unit = workspace.verify()
 
   /** A stage that holds a query's rows, once something reads it. */
   def keep(last: Stage): Shipped = {

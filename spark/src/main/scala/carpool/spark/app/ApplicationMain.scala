@@ -4,6 +4,7 @@ import java.io.IOException
 import java.lang.reflect.InvocationTargetException
 
 import scala.jdk.CollectionConverters._
+import scala.util.Try
 
 import carpool.link.RefusedException
 import carpool.node.ExitStatus
@@ -20,6 +21,7 @@ import carpool.spark.programs.{
   TryLease,
   WriteRecorder
 }
+import carpool.spark.scratch.DamagedFileException
 import carpool.spark.security.ProgramSecurity
 import carpool.spark.shipped.NodeFault
 import carpool.spark.{Settings, ZstdLibrary}
@@ -64,11 +66,14 @@ object ApplicationMain {
     ProgramThreads.setDefaultCatalog(sys.props("spark.sql.defaultCatalog"), classOf[PoolCatalog])
     val arguments = spec.arguments.asScala.toSeq
     val script = new PythonProgram(workspace)
+    // A jar may end with System.exit.
+    val atExit = sys.addShutdownHook(haltIfDamaged(application))
     val status = spec.form match {
       case Form.PYTHON => script.run(spec.main, arguments, lease)
       case Form.JAR => runClass(workspace.classLoader, spec.main, arguments)
       case Form.CONNECT => ConnectServer.serve(application); 0
     }
+    Try(atExit.remove()) // It throws if another of the program's threads is exiting already.
     workspace.verify()
     AddedFiles.verifyAll()
     if (status == 0) {
@@ -83,6 +88,14 @@ object ApplicationMain {
     }
     status
   }
+
+  private def haltIfDamaged(application: Application): Unit =
+    try application.workspace.verify()
+    catch {
+      case damage: DamagedFileException =>
+        System.err.println(damage.getMessage)
+        application.host.halt(ExitStatus.TRY_ELSEWHERE)
+    }
 
   private def watchWrites(application: Application): Option[TryLease] = {
     import application.{host, pool}

@@ -1,7 +1,9 @@
 package carpool.spark.app
 
 import java.lang.ProcessBuilder.Redirect
+import java.nio.charset.StandardCharsets.UTF_8
 import java.nio.file.{Files, Path}
+import java.util.zip.CRC32
 
 import scala.io.Source
 import scala.jdk.CollectionConverters._
@@ -25,7 +27,8 @@ private final class PythonProgram(workspace: Workspace) {
     requirePySpark()
     // Other users can read a command line, but not this file.
     val argumentFile = Files.createTempFile("arguments", "")
-    Files.writeString(argumentFile, arguments.map(_ + 0.toChar).mkString)
+    val argumentBytes = arguments.map(_ + 0.toChar).mkString.getBytes(UTF_8)
+    Files.write(argumentFile, argumentBytes)
     val command = python(
       Seq(
         "-c",
@@ -34,6 +37,9 @@ private final class PythonProgram(workspace: Workspace) {
         s"$argumentFile"
       ) ++ lease.toSeq.flatMap(it => Seq(s"${it.file}", s"$readsLog"))
     )
+    val checksum = new CRC32
+    checksum.update(argumentBytes)
+    command.environment.put("CARPOOL_ARGUMENTS_CRC", s"${checksum.getValue}")
     // This waits for ZooKeeper, and the gateway's port should not stand open without its script.
     WriteRecorder.current.foreach(_.beginProgram())
     command.environment.putAll(PythonGateway.open().asJava)

@@ -58,7 +58,7 @@ final class Workspace(
   def verify(): Unit = {
     try {
       if (Files.exists(folder.resolve(".damaged")))
-        throw new DamagedFileException("Python found that a broadcast or a spill had changed")
+        throw new DamagedFileException("Python found that one of its temporary files had changed")
       unpacked.verify()
     } catch { case found: DamagedFileException => synchronized { damage = found } }
     Option(synchronized(damage)).foreach(throw _)

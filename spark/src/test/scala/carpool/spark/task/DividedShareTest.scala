@@ -14,6 +14,7 @@ import scala.util.{Random, Try, Using}
 import carpool.shuffle.health.StageFailure
 import carpool.spark.columnar.{BlockDecoder, PartitionedEncoder, RandomRows, Shares}
 import carpool.spark.columnar.RandomRows.{canonical, Everything}
+import carpool.spark.scratch.Damage
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.types.StructType
 import org.junit.jupiter.api.Assertions._
@@ -128,5 +129,13 @@ class DividedShareTest {
       assertThrows(classOf[StageFailure], () => share.open(2, AllColumns, _ => ()).readAllBytes())
     assertEquals(StageFailure.Blame.INPUT, failure.blame)
     assertFalse(share.divide(() => ()))
+  }
+
+  @Test def aFileThatWasCutShortFailsItsReader(@TempDir folder: Path): Unit = {
+    val share = shareIn(folder)
+    share.divide(() => ())
+    Damage.Truncation.strike(folder.resolve("share/2-3"))
+
+    assertThrows(classOf[StageFailure], () => share.open(2, AllColumns, _ => ()).readAllBytes())
   }
 }
