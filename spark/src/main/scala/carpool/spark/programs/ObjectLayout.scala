@@ -21,7 +21,7 @@ private final class ObjectLayout(kind: Class[_]) {
     else levels.flatMap(fieldsOf).filterNot(isComputedAgain)
 
   /** The classes of Java, Scala and Spark look after their own transient fields. */
-  private val ownLevels = levels.filterNot(level => SystemLoaders(level.getClassLoader))
+  private val ownLevels = programsLevels(kind)
 
   private val mayBeHashTable = Collections.exists(_.isAssignableFrom(kind)) &&
     ownLevels
@@ -62,7 +62,11 @@ private final class ObjectLayout(kind: Class[_]) {
   /** The fields in which the class keeps instances of itself, as a Scala `object` does. */
   private lazy val constants: Seq[Field] =
     if (isEnum || kind.isArray) Nil
-    else if (ownLevels.isEmpty && isSerializable(kind)) Nil
+    else if (ownLevels.isEmpty && isSerializable(kind))
+      kind.getFields.toSeq.filter { it =>
+        isJdk(kind) && it.getType == kind && Modifier.isStatic(it.getModifiers) &&
+        Modifier.isFinal(it.getModifiers) && it.trySetAccessible()
+      }
     else
       (if (ownLevels.isEmpty) Seq(kind) else ownLevels).flatMap(_.getDeclaredFields).filter { it =>
         Modifier.isStatic(it.getModifiers) && Modifier.isFinal(it.getModifiers) &&
@@ -71,10 +75,22 @@ private final class ObjectLayout(kind: Class[_]) {
       }
 
   /** Another process has the same constant, but not the changes that a task has made to it. */
-  private def isImmutable = levels.flatMap(fieldsOf).forall(it => Modifier.isFinal(it.getModifiers))
+  lazy val isImmutable: Boolean = levels.flatMap(fieldsOf).forall(it => Modifier.isFinal(it.getModifiers))
 
   /** The program may compare such an object with `==`, so a copy would not do. */
   def constantHolding(value: AnyRef): Option[Field] = constants.find(_.get(null) eq value)
+
+  /** Whether `equals` looks at more than the object's identity. */
+  lazy val isComparedByValue: Boolean =
+    kind.isArray || kind.getMethod("equals", classOf[Object]).getDeclaringClass != classOf[Object]
+
+  /** The values of the fields that the program's classes declare, and do not compute on first use. */
+  def stateOf(value: AnyRef): Seq[Any] = stateFields.map(_.get(value))
+
+  private lazy val stateFields = ownLevels.flatMap(fieldsOf).filter { field =>
+    !isLazy(field) && (Modifier.isFinal(field.getModifiers) || !FirstUse.makes(field)) &&
+    field.trySetAccessible()
+  }
 
   /** @param canCopy whether an object can be copied with all that it leads to */
   def needsCopying(value: AnyRef, canCopy: AnyRef => Boolean): Boolean = !isEnum && (
@@ -130,6 +146,12 @@ private final class ObjectLayout(kind: Class[_]) {
 private object ObjectLayout {
   def of(kind: Class[_]): ObjectLayout = layouts.get(kind)
 
+  def isPrograms(kind: Class[_]): Boolean = !SystemLoaders(kind.getClassLoader)
+
+  /** The class and its superclasses, as far as they are the program's. */
+  def programsLevels(kind: Class[_]): Seq[Class[_]] =
+    Iterator.iterate[Class[_]](kind)(_.getSuperclass).takeWhile(_ != null).filter(isPrograms).toSeq
+
   private val layouts = new ClassValue[ObjectLayout] {
     override def computeValue(kind: Class[_]) = new ObjectLayout(kind)
   }
@@ -162,10 +184,11 @@ private object ObjectLayout {
   private def declares(level: Class[_], method: String, parameters: Class[_]*) =
     Try(level.getDeclaredMethod(method, parameters: _*)).isSuccess
 
-  /** Scala's `@transient lazy val`, and the flags that say whether it has been computed. */
-  private def isComputedAgain(field: Field) = isTransient(field) && (
-    field.getName.startsWith("bitmap$trans$") ||
+  private def isComputedAgain(field: Field) = isTransient(field) && isLazy(field)
+
+  /** Scala's `lazy val`, and the flags that say whether it has been computed. */
+  private def isLazy(field: Field) =
+    field.getName.startsWith("bitmap$") ||
       declares(field.getDeclaringClass, field.getName.split("\\$\\$").last + "$lzycompute") ||
       declares(field.getDeclaringClass, field.getName + "$lzycompute")
-  )
 }

@@ -22,15 +22,18 @@ final class ProgramClassLoader(
    */
   private[programs] var settings = Option.empty[SettingsRegistry.Entries]
 
-  override protected def findClass(name: String): Class[_] = {
-    if (declaresSettings(name)) SettingsTurns.beforeDeclaring(this)
-    super.findClass(name)
-  }
+  private[programs] val constants = new Constants
 
-  /** A class file names every class whose methods it calls, and only this one declares a setting. */
-  private def declaresSettings(name: String): Boolean =
-    Option(getResourceAsStream(name.replace('.', '/') + ".class")).exists { stream =>
-      val classFile = new String(Using.resource(stream)(_.readAllBytes()), ISO_8859_1)
-      classFile.contains("org/apache/spark/internal/config/ConfigBuilder")
+  override protected def findClass(name: String): Class[_] = {
+    // A class file names its own methods, and every class whose methods it calls.
+    val classFile = Option(getResourceAsStream(name.replace('.', '/') + ".class")).fold("") {
+      stream => new String(Using.resource(stream)(_.readAllBytes()), ISO_8859_1)
     }
+    // Only this class declares a setting.
+    if (classFile.contains("org/apache/spark/internal/config/ConfigBuilder"))
+      SettingsTurns.beforeDeclaring(this)
+    val found = super.findClass(name)
+    if (classFile.contains("<clinit>")) constants.watch(found)
+    found
+  }
 }

@@ -1,0 +1,104 @@
+package carpool.spark.programs;
+
+import java.io.Serializable;
+import java.math.BigDecimal;
+import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.IntUnaryOperator;
+
+/** A program's classes, for {@code WholeObjectsTest} to load once for each process. */
+public final class Weights {
+  private Weights() {}
+
+  static class Unit implements Serializable {
+    final Map<Unit, Integer> factors = new HashMap<>();
+    int uses;
+    String label;
+
+    String label() {
+      if (label == null) {
+        label = "unit";
+      }
+      return label;
+    }
+  }
+
+  record Depot(String name) {}
+
+  static class Scale {
+    final Unit unit = new Unit();
+  }
+
+  static class Worker {
+    final UUID id = UUID.randomUUID();
+  }
+
+  interface Units {
+    Unit GRAM = new Unit();
+    Unit[] OLD = {new Unit(), new Unit()};
+    List<Unit> LARGE = List.of(new Unit(), new Unit());
+    Map<String, Unit> NAMED = Map.of("oz", new Unit(), "lb", new Unit());
+    Scale SCALE = new Scale();
+    Depot OSLO = new Depot("oslo");
+    Object MISSING = new Object();
+    int[] NONE = {};
+    DateTimeFormatter DAY = DateTimeFormatter.ofPattern("EEE");
+    IntUnaryOperator TWICE = n -> 2 * n;
+    Worker SELF = new Worker();
+    List<String> SEEN = new ArrayList<>();
+  }
+
+  static class Unused {
+    static final Unit NEVER = List.<Unit>of().get(0);
+  }
+
+  public static Object[] constants() {
+    if (Units.GRAM.factors.isEmpty()) {
+      Units.LARGE.forEach(unit -> Units.GRAM.factors.put(unit, 1000));
+    }
+    return new Object[] {
+      Units.GRAM,
+      Units.OLD[1],
+      Units.LARGE.get(1),
+      Units.NAMED.get("oz"),
+      Units.SCALE.unit,
+      Units.OSLO,
+      Units.MISSING,
+      Units.NONE,
+      Units.DAY,
+      Units.TWICE,
+      Unused.class,
+      BigDecimal.ZERO,
+      Boolean.TRUE,
+      7,
+      "gram"
+    };
+  }
+
+  public static Object[] lookalikes() {
+    return new Object[] {new Depot("oslo"), new int[0], new String("gram")};
+  }
+
+  public static Object[] labelled() {
+    Units.GRAM.label();
+    return constants();
+  }
+
+  public static Object[] used() {
+    Units.GRAM.uses++;
+    return new Object[] {Units.GRAM};
+  }
+
+  public static Object[] ofThisProcess() {
+    Units.SEEN.add("bergen");
+    return new Object[] {Units.SELF, Units.SEEN};
+  }
+
+  public static String describe(Object[] ofAProcess) {
+    return ((Worker) ofAProcess[0]).id + " " + ofAProcess[1];
+  }
+}
