@@ -1,4 +1,4 @@
-"""FOLDER: prints why two things are refused: a key that hashes anew in each process, and a damaged file."""
+"""FOLDER: prints why these are refused: a key that hashes anew in each process, a barrier, MLlib and a damaged file."""
 
 import os
 import pathlib
@@ -28,6 +28,8 @@ def attempt(action):
 context = SparkContext.getOrCreate()
 numbers = context.parallelize(range(600), 12)
 attempt(numbers.map(lambda n: (Key(n % 50), 1)).reduceByKey(lambda a, b: a + b, 61).count)
+attempt(numbers.barrier().mapPartitions(list).count)
+attempt(context._jvm.org.apache.spark.ml.feature.StringIndexer)
 
 rates = pathlib.Path(sys.argv[1], "rates.txt")
 rates.write_text("7")

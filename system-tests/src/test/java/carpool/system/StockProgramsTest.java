@@ -68,8 +68,8 @@ class StockProgramsTest {
   void aProgramPrintsWhatItPrintsUnderStockSpark(Path source) throws IOException {
     Path program = source.toString().endsWith(".java") ? Jars.build(source, pool.folder()) : source;
     Path theirs = emptyFolder();
-    // Spark's default runs a frame's shuffles when its RDD is taken, as Carpool does. Only a
-    // program that changes its files in between can tell.
+    // By default, with adaptive execution, a shuffle under df.rdd reads its files as they were when
+    // the RDD was taken. So does Carpool's. Only a program that then changes them can tell.
     String adaptive = "spark.sql.adaptive.enabled=" + source.endsWith("files.py");
     List<String> command =
         sparkSubmit(theirs, "--conf", OWN_SETTING, "--conf", adaptive, program, theirs);
@@ -94,7 +94,23 @@ class StockProgramsTest {
     Outcome run = pool.carpool("run", PROGRAMS.resolve("unportable.py"), "--", emptyFolder());
 
     assertThat(run.succeeds().out())
-        .contains("has another hash on each node", "rates.txt is not as it was added");
+        .contains("has another hash on each node", "rates.txt is not as it was added")
+        .contains("does not run barrier stages", "does not run MLlib");
+  }
+
+  @Test
+  void aTaskThatIsTriedAgainCanTell() {
+    String script =
+        """
+        from pyspark import SparkContext, TaskContext
+        def second_try(_):
+            return 1 // TaskContext.get().attemptNumber()
+        print(SparkContext.getOrCreate().parallelize(range(2), 2).map(second_try).collect())
+        """;
+
+    Outcome run = pool.carpool("run", pool.folder().write("second_try.py", script));
+
+    assertThat(run.succeeds().out()).isEqualTo("[1, 1]\n");
   }
 
   @Test

@@ -123,7 +123,18 @@ public class ProgramsWorld {
     static final Unit GRAM = new Unit();
   }
 
+  static class Scale {
+    int checks;
+  }
+
+  static class Scales {
+    static final Scale DOCK = new Scale();
+    static final List<Scale> SPARE = List.of(new Scale(), new Scale());
+  }
+
   static class Crate {
+    final List<Scale> scales = List.of(Scales.DOCK, Scales.SPARE.get(1));
+    final String state = "sealed";
     final Label label = new Label();
     final Scanner scanner = new Scanner();
     final Rack rack = new Rack();
@@ -146,6 +157,8 @@ public class ProgramsWorld {
               scanner.digits.reset("7").matches(),
               rack.containsAll(List.copyOf(rack)),
               unit == Unit.GRAM,
+              scales.get(0) == Scales.DOCK && scales.get(1) == Scales.SPARE.get(1),
+              state == "sealed",
               charset,
               ((Named) owner).name())
           .toString();
@@ -189,6 +202,7 @@ public class ProgramsWorld {
       caches(numbers);
       nestedBroadcast(context);
       keys(numbers);
+      listeners(numbers, arguments[0]);
     }
     SparkConf kryo =
         conf("7")
@@ -279,6 +293,37 @@ public class ProgramsWorld {
     for (Mode mode : Mode.values()) {
       System.out.println(modes.mapValues(all -> all.iterator().next()).lookup(mode));
     }
+  }
+
+  static class Overweight extends RuntimeException {}
+
+  static void listeners(JavaRDD<Integer> numbers, String folder) {
+    var flushed = numbers.context().longAccumulator();
+    var pairs =
+        numbers.mapPartitionsToPair(
+            all -> {
+              TaskContext.get().addTaskCompletionListener((TaskContext task) -> flushed.add(1));
+              return List.of(new Tuple2<>(0, all.next())).iterator();
+            });
+    System.out.println(pairs.groupByKey(2).count() + " " + flushed.value());
+
+    try {
+      numbers
+          .coalesce(1)
+          .foreachPartition(
+              all -> {
+                TaskContext.get()
+                    .addTaskFailureListener((task, why) -> new File(folder, "undone").mkdir())
+                    .addTaskCompletionListener(
+                        (TaskContext task) -> {
+                          new File(folder, task.isFailed() ? "rolled back" : "committed").mkdir();
+                        });
+                throw new Overweight();
+              });
+    } catch (Exception failure) {
+      System.out.println(failure.getCause() instanceof Overweight);
+    }
+    System.out.println(new TreeSet<>(List.of(new File(folder).list())));
   }
 
   static Lane lane(int n) {

@@ -16,6 +16,7 @@ import carpool_checks
 import carpool_classes
 import carpool_keys
 import carpool_reads
+from py4j.java_gateway import JavaPackage
 from pyspark import SparkContext
 from pyspark.sql import SparkSession
 from pyspark.sql.conf import RuntimeConfig
@@ -50,6 +51,14 @@ def follow_session_zone(owner, name, ours=[os.environb[b"TZ"]]):
         return result
 
     setattr(owner, name, method)
+
+
+def refuse_missing_class(package, *arguments):
+    """Py4J takes the name of a class that the JVM lacks for a package's, and does not say which."""
+    for prefix, library in [("ml.", "MLlib"), ("mllib.", "MLlib"), ("streaming.", "Spark Streaming")]:
+        if package._fqn.startswith("org.apache.spark." + prefix):
+            raise TypeError(f"Carpool does not run {library}, which {package._fqn} is a part of")
+    raise TypeError(f"'JavaPackage' object is not callable: the job's jars have no {package._fqn}")
 
 
 LEASE_SECONDS = 10
@@ -110,6 +119,7 @@ def run(path):
 # Scripts ask for Hive to see the warehouse's tables. Here those are the pool's.
 SparkSession.Builder.enableHiveSupport = lambda builder: builder
 
+JavaPackage.__call__ = refuse_missing_class
 SparkContext.textFile = text_file
 follow_session_zone(SparkContext, "_do_init")
 follow_session_zone(SparkSession.Builder, "getOrCreate")

@@ -6,8 +6,7 @@ import java.util.concurrent.{CompletableFuture, ConcurrentHashMap, Executors, Ti
 import java.util.concurrent.atomic.AtomicLong
 
 import carpool.pool.UserError
-import carpool.spark.shipped.{Channel, Request}
-import org.apache.spark.SparkException
+import carpool.spark.shipped.{Channel, Refusal, Request}
 import org.apache.spark.scheduler.carpool.RunningAction
 
 /** Calls the host that started this process, and ends the process when the host has gone. */
@@ -55,7 +54,7 @@ private final class HostLine {
   }
 
   private def valueOf[A](reply: AnyRef): A =
-    reply.asInstanceOf[Either[String, A]].fold(why => throw new SparkException(why), identity)
+    reply.asInstanceOf[Either[Refusal, A]].fold(refusal => throw refusal.toException, identity)
 
   private def send(request: Request[_]): (Long, CompletableFuture[AnyRef]) = {
     val (number, reply) = (numbers.incrementAndGet(), new CompletableFuture[AnyRef])

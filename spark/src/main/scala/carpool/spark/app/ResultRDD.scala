@@ -10,7 +10,7 @@ import carpool.spark.shipped.Records
 import org.apache.spark.{NarrowDependency, Partition, SparkException, TaskContext}
 import org.apache.spark.carpool.ValueCodec
 import org.apache.spark.rdd.RDD
-import org.apache.spark.scheduler.carpool.Tasks
+import org.apache.spark.scheduler.carpool.{Subtask, Tasks}
 import org.apache.spark.sql.catalyst.InternalRow
 
 /** For each chosen partition of an RDD, what `function` made of it, in rows of `Records.Schema`. */
@@ -28,7 +28,8 @@ private final class ResultRDD[T, U](
 
   override def compute(split: Partition, task: TaskContext): Iterator[InternalRow] = {
     val part = split.asInstanceOf[ResultRDD.Part].of
-    val result = Tasks.asPartition(task, part.index, partitionsOfSource, () => ()) { own =>
+    val attempt = Subtask.attemptOf(task)
+    val result = Tasks.asPartition(task, part.index, partitionsOfSource, attempt, () => ()) { own =>
       new ValueCodec().write(function(own, source.iterator(part, own)))
     }
     Iterator.range(0, result.length, ResultRDD.RowBytes).map { from =>

@@ -9,7 +9,7 @@ import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 
 import carpool.link.Digest
-import carpool.pool.{ApplicationSpec, Job, Json}
+import carpool.pool.{ApplicationSpec, Job, Json, UserError}
 import carpool.shuffle.tasks.Reruns
 import carpool.spark.plan.Stage
 import carpool.spark.programs.{InputRecorder, LocalProperties, ProgramSettings}
@@ -72,6 +72,10 @@ private final class Shipper(host: HostLine, job: Job, standIns: () => RDD[_] => 
       holdsFunctions: Boolean = true,
       isSpreadOnPurpose: Boolean = true
   ): Shipped = {
+    if (Internals.isBarrier(bound.rows))
+      throw new UserError(
+        "Carpool does not run barrier stages, since it does not start a stage's tasks together"
+      )
     dropUnpersisted()
     val standIn = standIns()
     val lineage = new Lineage(bound.rows, shuffle, cache, standIn)

@@ -159,7 +159,9 @@ private final class SparkWork[W, R](
       val pinned = PinnedCluster.pin(sc, pins(tasks, isSupplied))
       sc.setLocalProperty(Settings.TimeZoneKey, Settings.Sql(Settings.TimeZoneKey))
       sc.setCallSite(title)
-      val inputs = tasks.map(task => task.node -> task.inputs.asScala.map(_.toInt).toSeq)
+      val inputs = tasks.map { task =>
+        task.node -> task.inputs.asScala.toSeq.map(input => input.toInt -> task.failuresOf(input))
+      }
       val job = sc.submitJob(
         new TaskRDD(sc, stage.bound.rows, writer, stage.codebooksRead, inputs),
         new TaskRDD.First[Outcome[W]],

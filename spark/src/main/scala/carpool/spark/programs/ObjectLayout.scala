@@ -75,7 +75,8 @@ private final class ObjectLayout(kind: Class[_]) {
       }
 
   /** Another process has the same constant, but not the changes that a task has made to it. */
-  lazy val isImmutable: Boolean = levels.flatMap(fieldsOf).forall(it => Modifier.isFinal(it.getModifiers))
+  lazy val isImmutable: Boolean =
+    levels.flatMap(fieldsOf).forall(it => Modifier.isFinal(it.getModifiers))
 
   /** The program may compare such an object with `==`, so a copy would not do. */
   def constantHolding(value: AnyRef): Option[Field] = constants.find(_.get(null) eq value)

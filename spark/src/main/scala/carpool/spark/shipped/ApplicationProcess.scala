@@ -14,7 +14,6 @@ import scala.util.control.NonFatal
 import carpool.node.{ExitStatus, Jvm}
 import carpool.pool.{ApplicationSpec, Job, UserError}
 import carpool.shuffle.worker.Folders
-import carpool.spark.Failures
 import carpool.spark.programs.{ProcessTreeGuard, SubstituteFolder, TryLease}
 import org.apache.spark.network.util.JavaUtils
 
@@ -132,9 +131,9 @@ final class ApplicationProcess(job: Job, desk: Desk) {
   private def answer(number: Long, request: AnyRef): Unit = {
     val reply =
       try Right(desk.answer(request.asInstanceOf[Request[_]], cancellations(number).future))
-      catch { case e @ (NonFatal(_) | _: StackOverflowError) => Left(Failures.explain(e)) }
+      catch { case e @ (NonFatal(_) | _: StackOverflowError) => Left(Refusal.of(e)) }
       finally cancellations -= number
-    try if (!channel.send(number, reply)) channel.send(number, Left(TooLarge))
+    try if (!channel.send(number, reply)) channel.send(number, Left(Refusal(TooLarge)))
     catch { case _: IOException => kill() }
   }
 

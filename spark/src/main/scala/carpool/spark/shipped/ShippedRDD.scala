@@ -22,6 +22,7 @@ import org.apache.spark.carpool.{
   Unpacker
 }
 import org.apache.spark.rdd.RDD
+import org.apache.spark.scheduler.carpool.Subtask
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.util.CollectionAccumulator
 
@@ -81,10 +82,12 @@ private final class ShippedRDD(
     AttachedBroadcast.offer(cargo.values, cargo.current, task)
     AddedFiles.lookIn(cargo.current.folder, task)
     RedactedConsole.hide(cargo.current.redactor)
-    def blamingTheJob[T](step: => T): T = ShippedRDD.blamingTheJob(cargo.current)(step)
     task.addTaskCompletionListener[Unit](_ => SettingsTurns.leave(thread))
     SettingsTurns.enter(cargo.current.classLoader, thread)
     EnterFile.reset()
+    // The program's listeners may add to accumulators, or fail, so they run before the rows are kept.
+    val own = Subtask.within(task)
+    def blamingTheJob[T](step: => T): T = ShippedRDD.blamingTheJob(cargo.current)(own.run(step))
     val startNanos = ShippedRDD.idleNanos
     val opened = blamingTheJob(unpack[Code](code.get))
     val rows = blamingTheJob {
@@ -92,7 +95,7 @@ private final class ShippedRDD(
       // The reference runs its tasks in a job group of its own, which the program must not see.
       LocalProperties.Labels.foreach(Internals.propertiesOf(task).remove)
       Internals.propertiesOf(task).putAll((labels ++ opened.settings).asJava)
-      opened.rows.iterator(unpack[Partition](input.split.get), task)
+      opened.rows.iterator(unpack[Partition](input.split.get), own.context)
     }
     new RowsWithMemo {
       override lazy val memo: Option[Array[Byte]] = {
@@ -101,14 +104,18 @@ private final class ShippedRDD(
         unpack.updates
       }
 
-      private lazy val report: Unit = {
+      private var hasEnded = false
+
+      private def end(): Unit = {
+        blamingTheJob(own.complete())
         cargo.current.verify()
         memo.foreach(updates => reported.add(input.index -> updates))
         // A Python worker's time can't be asked for, but this thread waited that long.
         if (unpack.usesPython) TaskNotes.spentOutside(ShippedRDD.idleNanos - startNanos)
+        hasEnded = true
       }
 
-      override def hasNext: Boolean = blamingTheJob(rows.hasNext) || { report; false }
+      override def hasNext: Boolean = !hasEnded && (blamingTheJob(rows.hasNext) || { end(); false })
       override def next(): InternalRow = blamingTheJob(rows.next())
     }
   }
@@ -124,7 +131,8 @@ private object ShippedRDD {
       case e @ (_: Exception | _: LinkageError | _: AssertionError | _: NotImplementedError)
           if !Failures.causes(e).exists(isOurs) =>
         workspace.verify() // A damaged file may be why it failed.
-        throw new StageFailure(Blame.JOB, workspace.redactor.redact(explain(e)))
+        val redactor = workspace.redactor
+        throw new StageFailure(Blame.JOB, redactor.redact(explain(e)), Refusal.pack(e, redactor))
     }
 
   /** The root cause of a worker's crash is only the end of a stream. */

@@ -74,7 +74,7 @@ final class Transcript(
     redactor
       .redact(errors.result())
       .linesIterator
-      .filterNot(Frame.matches)
+      .filterNot(line => Frame.matches(line) || LoggedError.matches(line))
       .toSeq
       .takeRight(LastLines)
       .mkString("\n")
@@ -96,6 +96,9 @@ private object Transcript {
   private val MaxOutputBytes = 512L << 20
   private val TailChars = 32 << 10
   private val LastLines = 40
+
+  /** PySpark logs an error of a query with all its frames, in one line, and then raises it. */
+  private val LoggedError = """\{"ts": .*"logger": "\w*QueryContextLogger".*""".r
   private val Frame =
     """\s*(at (org\.apache\.|py4j\.|scala\.|java\.|carpool\.).*|\.\.\. \d+ more)?""".r
 }

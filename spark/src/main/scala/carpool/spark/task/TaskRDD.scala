@@ -2,6 +2,7 @@ package carpool.spark.task
 
 import java.io.IOException
 import java.lang.ref.Reference
+import java.util.concurrent.atomic.AtomicLong
 
 import scala.collection.concurrent.TrieMap
 import scala.util.Using
@@ -14,7 +15,7 @@ import carpool.spark.Failures
 import carpool.spark.columnar.BlockSizeSample
 import carpool.spark.columnar.codebook.Codebook
 import org.apache.spark.{Partition, SparkContext, TaskContext, TaskKilledException}
-import org.apache.spark.scheduler.carpool.Tasks
+import org.apache.spark.scheduler.carpool.{Subtask, Tasks}
 import org.apache.spark.internal.Logging
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
@@ -37,6 +38,7 @@ final case class Outcome[R](
  * One partition for each task: it runs some of a stage's inputs in turn. A failure comes back as a
  * value, because the driver and not Spark decides whether and where to try again.
  *
+ * @param assigned for each task its node, and its inputs with how often each has failed before
  * @param codebooks those of the shuffles that it reads. Blocks find them by id while they are held.
  */
 final class TaskRDD[R](
@@ -44,13 +46,15 @@ final class TaskRDD[R](
     rows: RDD[InternalRow],
     writer: InputWriter[R],
     codebooks: Seq[Codebook],
-    @transient private val nodesAndInputs: Seq[(Int, Seq[Int])]
+    @transient private val assigned: Seq[(Int, Seq[(Int, Int)])]
 ) extends RDD[Outcome[R]](sc, Nil) {
   private val inputs = rows.getNumPartitions
 
   override protected def getPartitions: Array[Partition] =
-    nodesAndInputs.zipWithIndex.map { case ((node, mine), index) =>
-      TaskRDD.Inputs(index, node, mine.map(rows.partitions).toArray)
+    assigned.zipWithIndex.map { case ((node, mine), index) =>
+      val (splits, failures) = mine.toArray.unzip
+      val firstId = TaskRDD.attemptIds.getAndAdd(mine.size.toLong)
+      TaskRDD.Inputs(index, node, splits.map(rows.partitions), firstId, failures)
     }.toArray
 
   override def compute(split: Partition, task: TaskContext): Iterator[Outcome[R]] = {
@@ -65,10 +69,12 @@ final class TaskRDD[R](
       val mine = split.asInstanceOf[TaskRDD.Inputs]
       val node = LocalNode.of(mine.node)
       val (results, blockSizes) = node.work(Using.resource(writer.open(node)) { out =>
-        val each = mine.splits.toList.map { input =>
-          def pass() = Tasks.asPartition(task, input.index, inputs, node.requireRoom _) { own =>
-            out.write(input.index, rows.iterator(input, own))
-          }
+        val each = mine.splits.toList.zipWithIndex.map { case (input, place) =>
+          val attempt = Subtask.Attempt(mine.firstAttemptId + place, mine.failures(place))
+          def pass() =
+            Tasks.asPartition(task, input.index, inputs, attempt, node.requireRoom _) { own =>
+              out.write(input.index, rows.iterator(input, own))
+            }
           Seq.fill(writer.passes)(pass() -> TaskNotes.takePrinted()).last
         }
         each -> out.blockSizes()
@@ -90,7 +96,19 @@ final class TaskRDD[R](
 }
 
 object TaskRDD extends Logging {
-  private final case class Inputs(index: Int, node: Int, splits: Array[Partition]) extends Partition
+  private final case class Inputs(
+      index: Int,
+      node: Int,
+      splits: Array[Partition],
+      firstAttemptId: Long,
+      failures: Array[Int]
+  ) extends Partition
+
+  /**
+   * A program takes each input for a task, and may name things by its attempt's id. These start far
+   * above the ids of Spark's own tasks, and fit an Int, as Spark's writers expect.
+   */
+  private val attemptIds = new AtomicLong(1L << 30)
 
   /** A class and not a lambda, which Spark would take apart for every job. */
   final class First[T] extends (Iterator[T] => T) with Serializable {

@@ -30,10 +30,21 @@ public final class StageFailure extends RuntimeException {
   }
 
   private final Blame blame;
+  private final byte[] thrown;
 
   public StageFailure(Blame blame, String message) {
+    this(blame, message, new byte[0]);
+  }
+
+  public StageFailure(Blame blame, String message, byte[] thrown) {
     super(message, null, false, false);
     this.blame = blame;
+    this.thrown = thrown;
+  }
+
+  /** What the job's own code threw, in a form that only the job can read, or empty. */
+  public byte[] thrown() {
+    return thrown;
   }
 
   public Blame blame() {

@@ -19,6 +19,10 @@ final class InputState<R> {
   int awaited;
   int failures;
   int jobFailures;
+
+  /** Its tasks that ended without a result, whoever was to blame. */
+  int failedTasks;
+
   Long strandedSinceMillis;
 
   /** What the job's own code last threw in a task with this input, or null. */

@@ -3,7 +3,9 @@ package carpool.shuffle.tasks;
 import carpool.shuffle.health.Loop;
 import carpool.shuffle.health.StageFailure;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Some inputs to be run on one node. The engine reports on it, from any thread. */
 public final class Task<R> {
@@ -13,6 +15,7 @@ public final class Task<R> {
   private final List<Integer> inputs;
   private final Loop loop;
   private final CompletableFuture<List<R>> outcome = new CompletableFuture<>();
+  private final Map<Integer, Integer> failures = new ConcurrentHashMap<>(0);
   private volatile long queuedAtMillis = NOT_STARTED;
   private volatile long startedAtMillis = NOT_STARTED;
   private volatile long finishedAtMillis = Long.MAX_VALUE;
@@ -32,6 +35,17 @@ public final class Task<R> {
 
   public List<Integer> inputs() {
     return inputs;
+  }
+
+  /** How many earlier tasks with that input have failed or were ended. */
+  public int failuresOf(int input) {
+    return failures.getOrDefault(input, 0);
+  }
+
+  void noteFailures(int input, int count) {
+    if (count > 0) {
+      failures.put(input, count);
+    }
   }
 
   /** Done when the task has finished or failed. Cancelled when it is no longer wanted. */

@@ -375,6 +375,7 @@ public final class TaskScheduler<R> {
       attempt.bytes += work.bytes(input);
       inputs.get(input).awaited++;
       inputs.get(input).running.add(task);
+      task.noteFailures(input, inputs.get(input).failedTasks);
     }
     if (work.reruns() == Reruns.FREELY
         && task.inputs().stream().allMatch(it -> inputs.get(it).preemptions < MAX_PREEMPTIONS)) {
@@ -432,6 +433,7 @@ public final class TaskScheduler<R> {
     } else if (task.wasPreempted()) {
       requireRepeatable(task, "another task ended its executor");
       task.inputs().forEach(input -> inputs.get(input).preemptions++);
+      task.inputs().forEach(input -> inputs.get(input).failedTasks++);
     } else {
       count(task, StageFailure.of(failure, Blame.NODE));
     }
@@ -457,6 +459,7 @@ public final class TaskScheduler<R> {
     }
     for (int index : task.inputs()) {
       InputState<R> input = inputs.get(index);
+      input.failedTasks += task.hasStarted() ? 1 : 0;
       input.failures += isExcused ? 0 : 1;
       input.runsAlone |= isShortage;
       if (failure.blame() == Blame.DISK) {
@@ -483,7 +486,7 @@ public final class TaskScheduler<R> {
       if (tooLarge.isPresent()) {
         fail(tooLarge.get());
       } else if (failure.blame() == Blame.JOB && input.jobFailures >= MAX_JOB_FAILURES) {
-        fail(new StageFailure(Blame.FINAL, failure.getMessage()));
+        fail(new StageFailure(Blame.FINAL, failure.getMessage(), failure.thrown()));
       } else if (failure.blame() == Blame.GONE
           && missingInput.recordFailure(task.node(), pod.loop().nowMillis())) {
         fail(

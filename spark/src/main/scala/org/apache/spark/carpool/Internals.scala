@@ -130,6 +130,8 @@ object Internals {
   /** Whether the program has asked for its records to be kept, in whatever way. */
   def isKept(rdd: RDD[_]): Boolean = rdd.getStorageLevel.isValid || isCheckpoint(rdd)
 
+  def isBarrier(rdd: RDD[_]): Boolean = rdd.isBarrier()
+
   def isCheckpoint(rdd: RDD[_]): Boolean = rdd.checkpointData.nonEmpty
 
   /**

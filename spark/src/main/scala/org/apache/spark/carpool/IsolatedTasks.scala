@@ -48,7 +48,7 @@ private trait IsolatedTasks extends HadoopMapReduceCommitProtocol {
 
 private object IsolatedTasks {
 
-  /** In a task, a number that no other task has. Spark's own attempt number is always 0 here. */
+  /** In a task, a number that no other task has. Copies of a task have the same attempt number here. */
   def attemptNumber(stock: Int): Int =
     Option(TaskContext.get()).fold(stock)(task => (task.taskAttemptId() & Int.MaxValue).toInt)
 }

@@ -1,7 +1,8 @@
 package org.apache.spark.scheduler.carpool
 
-import org.apache.spark.{TaskContext, TaskContextImpl}
+import org.apache.spark.{SparkEnv, TaskContext}
 import org.apache.spark.executor.CoarseGrainedExecutorBackend
+import org.apache.spark.memory.MemoryMode
 
 /** What an executor needs of Spark's internals. */
 object Tasks {
@@ -53,36 +54,29 @@ object Tasks {
    * partition id on every holder, however inputs are packed into tasks, and its operators give back
    * their memory before the next input begins. Operators call `check` often, and it may throw.
    */
-  def asPartition[T](task: TaskContext, partition: Int, partitions: Int, check: () => Unit)(
-      body: TaskContext => T
-  ): T = {
-    val own = new TaskContextImpl(
-      task.stageId(),
-      task.stageAttemptNumber(),
-      partition,
-      task.taskAttemptId(),
-      task.attemptNumber(),
-      partitions,
-      task.taskMemoryManager(),
-      task.getLocalProperties,
-      null,
-      task.taskMetrics(),
-      task.cpus(),
-      task.resources()
-    ) {
-      override def isInterrupted(): Boolean = task.isInterrupted()
-      override def killTaskIfInterrupted(): Unit = {
-        task.killTaskIfInterrupted()
-        check()
-      }
-    }
-    TaskContext.setTaskContext(own)
+  def asPartition[T](
+      task: TaskContext,
+      partition: Int,
+      partitions: Int,
+      attempt: Subtask.Attempt,
+      check: () => Unit
+  )(body: TaskContext => T): T = {
+    val own = new Subtask(task, partition, partitions, attempt, check)
+    // Spark keeps the locks on blocks, such as a broadcast's, by the attempt's id.
+    val blocks = Option.when(attempt.id != task.taskAttemptId())(SparkEnv.get.blockManager)
+    blocks.foreach(_.registerTask(attempt.id))
     try {
-      task.killTaskIfInterrupted()
-      body(own)
+      val result = own.run {
+        task.killTaskIfInterrupted()
+        body(own.context)
+      }
+      own.complete()
+      result
     } finally {
-      try own.markTaskCompleted(None)
-      finally TaskContext.setTaskContext(task)
+      for (manager <- blocks) {
+        own.run(MemoryMode.values.foreach(manager.memoryStore.releaseUnrollMemoryForThisTask(_)))
+        manager.releaseAllLocksForTask(attempt.id)
+      }
       task.taskMemoryManager().cleanUpAllAllocatedMemory()
     }
   }
