@@ -90,6 +90,20 @@ def write(path, content):
     return path
 
 
+def jar(scratch, name, **sources):
+    """Compile Java classes against the Spark that Carpool was built with."""
+    spark = max(Path("build").glob("*/lib/spark"), key=lambda folder: folder.stat().st_mtime)
+    files = [write(scratch / name / f"{title}.java", text) for title, text in sources.items()]
+    subprocess.run(["javac", "-proc:none", "-nowarn", "-cp", f"{spark}/*", "-d", scratch / name / "classes", *files], check=True)
+    subprocess.run(["jar", "cf", scratch / f"{name}.jar", "-C", scratch / name / "classes", "."], check=True)
+    return scratch / f"{name}.jar"
+
+
+def after(word, printed):
+    """The rest of the line that starts with this word."""
+    return next(line for line in printed.splitlines() if line.startswith(word + " "))[len(word) + 1:]
+
+
 def until(condition, seconds, step=0.2):
     """The first true value of condition(), or None once the time is up."""
     end = time.monotonic() + seconds

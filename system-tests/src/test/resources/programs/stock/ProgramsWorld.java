@@ -18,6 +18,8 @@ import org.apache.spark.deploy.SparkHadoopUtil;
 import org.apache.spark.serializer.*;
 import org.apache.spark.sql.*;
 import org.apache.spark.storage.StorageLevel;
+import org.apache.spark.util.TaskCompletionListener;
+import org.apache.spark.util.TaskFailureListener;
 import scala.Tuple2;
 
 /** Tasks see the program's settings, and its objects arrive whole, with either serializer. */
@@ -195,7 +197,7 @@ public class ProgramsWorld {
 
   record Lane(int depot, Mode mode, DayOfWeek day) implements Serializable {}
 
-  public static void main(String[] arguments) {
+  public static void main(String[] arguments) throws Exception {
     try (var context = new JavaSparkContext(conf("5"))) {
       var numbers = context.parallelize(IntStream.range(0, 60).boxed().toList(), 6);
       settings(context);
@@ -203,6 +205,7 @@ public class ProgramsWorld {
       nestedBroadcast(context);
       keys(numbers);
       listeners(numbers, arguments[0]);
+      futures(numbers, arguments[0]);
     }
     SparkConf kryo =
         conf("7")
@@ -312,18 +315,36 @@ public class ProgramsWorld {
           .coalesce(1)
           .foreachPartition(
               all -> {
-                TaskContext.get()
-                    .addTaskFailureListener((task, why) -> new File(folder, "undone").mkdir())
-                    .addTaskCompletionListener(
-                        (TaskContext task) -> {
-                          new File(folder, task.isFailed() ? "rolled back" : "committed").mkdir();
-                        });
+                TaskFailureListener undo = (task, why) -> new File(folder, "undone").mkdir();
+                TaskCompletionListener end =
+                    task -> new File(folder, task.isFailed() ? "rolled back" : "committed").mkdir();
+                TaskContext.get().addTaskFailureListener(undo).addTaskCompletionListener(end);
                 throw new Overweight();
               });
     } catch (Exception failure) {
       System.out.println(failure.getCause() instanceof Overweight);
     }
     System.out.println(new TreeSet<>(List.of(new File(folder).list())));
+  }
+
+  static void futures(JavaRDD<Integer> numbers, String folder) throws Exception {
+    File gate = new File(folder, "open");
+    var waiting =
+        numbers.foreachPartitionAsync(
+            all -> {
+              for (int tries = 0; tries < 3000 && !gate.exists(); tries++) {
+                Thread.sleep(10);
+              }
+            });
+    System.out.println(waiting.cancel(true));
+    gate.mkdir();
+    System.out.println(numbers.countAsync().get() + " " + numbers.takeAsync(15).get());
+    var failing = numbers.coalesce(1).map(n -> 1 / n).collectAsync();
+    try {
+      failing.get();
+    } catch (java.util.concurrent.ExecutionException failure) {
+      System.out.println(failure.getCause().getCause());
+    }
   }
 
   static Lane lane(int n) {

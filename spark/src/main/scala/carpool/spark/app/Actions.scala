@@ -65,9 +65,11 @@ private final class Actions(application: Application) extends Internals.Elsewher
       rdd: RDD[T],
       function: (TaskContext, Iterator[T]) => U,
       partitions: Seq[Int],
-      title: String
+      title: String,
+      onStart: Int => Unit
   ): Option[Iterator[U]] =
     Option.when(partitions.nonEmpty && !Locally.isOn)(holdingFiles(asAction(rdd.context) { action =>
+      onStart(action.jobId)
       requireIntactFiles()
       val bound = Stage.Bound(new ResultRDD(rdd, function, partitions), Router.InTurn(1))
       // It may be there for its side effects, so it runs even if the same action ran before.

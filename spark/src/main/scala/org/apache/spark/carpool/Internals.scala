@@ -1,8 +1,11 @@
 package org.apache.spark.carpool
 
+import java.util.concurrent.ExecutionException
 import java.util.concurrent.atomic.{AtomicInteger, AtomicLong}
 import java.util.Properties
 
+import scala.concurrent.Promise
+import scala.concurrent.duration.Duration
 import scala.jdk.CollectionConverters._
 import scala.reflect.ClassTag
 
@@ -17,26 +20,33 @@ import org.apache.spark.scheduler.carpool.CancellingScheduler
 import org.apache.spark.sql.catalyst.expressions.NamedExpression
 import org.apache.spark.storage.BroadcastBlockId
 import org.apache.spark.storage.{RDDBlockId, StorageLevel}
-import org.apache.spark.util.{AccumulatorContext, AccumulatorV2, CallSite, Utils}
+import org.apache.spark.util.{AccumulatorContext, AccumulatorV2, CallSite, ThreadUtils, Utils}
 import org.apache.spark.{SparkConf, SparkContext, SparkEnv, TaskContext}
 
 /** The rest of what applications need of Spark's internals. */
 object Internals {
   private val SpareIds = 1000
 
+  /** The call site of one of `AsyncRDDActions`. */
+  private val AsynchronousAction = "(count|collect|take|foreach|foreachPartition)Async at .*".r
+
   /** Runs a Spark job somewhere else. */
   trait Elsewhere {
 
-    /** @return for each of `partitions` in turn, or none to leave the job to Spark */
+    /**
+     * @param onStart is given the job's id, as soon as it can be cancelled by that
+     * @return for each of `partitions` in turn, or none to leave the job to Spark
+     */
     def run[T, U](
         rdd: RDD[T],
         function: (TaskContext, Iterator[T]) => U,
         partitions: Seq[Int],
-        title: String
+        title: String,
+        onStart: Int => Unit
     ): Option[Iterator[U]]
   }
 
-  /** From now on the context's jobs go `elsewhere`. Even asynchronous actions then block. */
+  /** From now on the context's jobs go `elsewhere`. Its `submitJob` then blocks. */
   def divert(sc: SparkContext, elsewhere: Elsewhere): Unit = sc.dagScheduler =
     new CancellingScheduler(
       sc
@@ -48,14 +58,37 @@ object Internals {
           site: CallSite,
           handler: (Int, U) => Unit,
           properties: Properties
-      ): JobWaiter[U] = elsewhere.run(rdd, function, partitions, site.shortForm) match {
-        case None => super.submitJob(rdd, function, partitions, site, handler, properties)
-        case Some(results) =>
-          val waiter = new JobWaiter(this, jobId = -1, partitions.size, handler)
+      ): JobWaiter[U] = {
+        val started = Promise[JobWaiter[U]]()
+        def start(jobId: Int): Unit =
+          started.success(new JobWaiter(this, jobId, partitions.size, handler))
+        def run() = elsewhere.run(rdd, function, partitions, site.shortForm, start).map { results =>
+          val waiter = started.future.value.get.get
           results.zipWithIndex.foreach { case (result, index) =>
             waiter.taskSucceeded(index, result)
           }
           waiter
+        }
+        def anywhere() =
+          run().getOrElse(super.submitJob(rdd, function, partitions, site, handler, properties))
+        if (!AsynchronousAction.matches(site.shortForm)) anywhere()
+        else {
+          // It inherits this thread's local properties, session and class loader.
+          val thread = new Thread(() =>
+            try started.trySuccess(anywhere())
+            catch {
+              case failure: Throwable =>
+                if (!started.tryFailure(failure))
+                  started.future.value.get.get.jobFailed(failure match {
+                    case exception: Exception => exception
+                    case error => new ExecutionException(error)
+                  })
+            }
+          )
+          thread.setDaemon(true)
+          thread.start()
+          ThreadUtils.awaitReady(started.future, Duration.Inf).value.get.get
+        }
       }
 
       /** It waits for the exact result, however long that takes. */
@@ -67,7 +100,7 @@ object Internals {
           timeout: Long,
           properties: Properties
       ): PartialResult[R] =
-        elsewhere.run(rdd, function, rdd.partitions.indices, site.shortForm) match {
+        elsewhere.run(rdd, function, rdd.partitions.indices, site.shortForm, _ => ()) match {
           case None => super.runApproximateJob(rdd, function, evaluator, site, timeout, properties)
           case Some(results) =>
             results.zipWithIndex.foreach { case (result, index) => evaluator.merge(index, result) }
