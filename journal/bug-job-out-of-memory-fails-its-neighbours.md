@@ -17,4 +17,4 @@ A heap that one task fills may throw the error in a sound task too, so an input 
 
 **`System.exit` in a task** did the same harm. A shutdown hook of the executor now tells the driver which task called it (`ExitingTasks`). That uses up one of its three tries, and none of the other tasks'.
 A task that may have written to a sink is not run again, whichever of them it is. The tests are `ProgramWritesTest.aTaskThatCallsSystemExitIsToBlameForItsExecutorsEnd` and `MemoryTest.anExecutorThatAnotherTaskEndsUsesUpNoTries`.
-[A crash](bug-job-that-crashes-executors-fails-its-neighbours.md) runs no hook, and still counts against every task.
+[A crash](bug-job-that-crashes-executors-fails-its-neighbours.md) runs no hook, so the stages that it strikes are kept apart instead.

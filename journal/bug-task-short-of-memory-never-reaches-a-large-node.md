@@ -17,3 +17,6 @@ An input now gives up its reservation before it waits (`MemoryTest.inputsThatHav
 
 The memory of a Python worker or a script is outside the heap, and a lack of it looks like any failure of the job's code. So the last of such a task's three tries is now on a larger node, whatever the error says
 (`MemoryTest.theLastTryOfATaskWhoseOwnCodeFailsIsOnALargeNode`). That node may have to fetch the input. Such a task reserves no node, and its job does not move to another pod.
+
+**Two holes were closed later.** The wait of 30 s for a larger node began at the shortage, so a large node whose executor restarted after that was not awaited, and the job failed on a small one. It now begins when the node is found away
+(`MemoryTest.largeNodesThatRestartLongAfterTheShortageAreAwaitedToo`). And another job's crashes on the large node were taken for the input's own lack of memory (`CrashTest.crashesOnItsOnlyLargeNodeAreNotTakenForAStagesLackOfMemory`).

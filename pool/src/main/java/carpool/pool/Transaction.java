@@ -88,7 +88,9 @@ final class Transaction {
     folders.forEach(folder -> ops.add(session.set(folder, Session.EMPTY, -1)));
     if (dataBytes + ops.stream().mapToLong(op -> op.getPath().length() + OP_OVERHEAD_BYTES).sum()
         > MAX_BYTES) {
-      throw new UserError("that is too much to record at once: submit fewer jobs together");
+      throw new UserError(
+          "that is too much to record at once: submit fewer jobs together, or insert into"
+              + " fewer tables in one statement");
     }
     return staging.commit(fence, ops);
   }

@@ -69,9 +69,10 @@ private final class ApplicationReference(record: JobRecord, reference: Reference
   override def memos(stage: Stage): Seq[Array[Byte]] = Nil
   override def log(lines: String): Unit = ()
 
-  override def run(stage: Stage, cancelled: Future[Unit]): Long = until(cancelled, stage) {
-    Using.resource(blocksOf(stage))(_.transferTo(OutputStream.nullOutputStream))
-  }
+  override def run(stage: Stage, mostBytes: Long, cancelled: Future[Unit]): Long =
+    until(cancelled, stage) {
+      Using.resource(blocksOf(stage))(_.transferTo(OutputStream.nullOutputStream))
+    }
 
   override def stretch(stage: Stage, from: Long): Array[Byte] = Using.resource(blocksOf(stage)) {
     in =>

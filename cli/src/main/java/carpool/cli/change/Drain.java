@@ -66,7 +66,7 @@ final class Drain {
             .orElse(
                 "no node that is up has an intact copy, or none can take it and keep its copies apart");
     throw unfinished(
-        "data of %s cannot move (%s). Start the nodes that are down, `carpool add` one or `carpool drop` something"
+        "data of %s cannot move (%s). Start the nodes that are down, `carpool add` one, `carpool drop` a table, or replace a lost output by running a job of that name with --again"
             .formatted(owners.isEmpty() ? "its tables" : String.join(", ", owners), reason));
   }
 

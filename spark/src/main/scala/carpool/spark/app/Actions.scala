@@ -81,8 +81,9 @@ private final class Actions(application: Application) extends Internals.Elsewher
         reruns = SideEffects.rerunsOfAction(title)
       )
       Using.resource(stage) { _ =>
-        val blocks = blocksOf(stage, counted(host.cancellable(Request.Run(stage.number), action)))
-        ResultRDD.read[U](blocks, Internals.mostResultBytes(rdd.context))
+        val mostBytes = Internals.mostResultBytes(rdd.context)
+        val bytes = counted(host.cancellable(Request.Run(stage.number, mostBytes), action))
+        ResultRDD.read[U](blocksOf(stage, bytes), mostBytes)
       }
     }))
 

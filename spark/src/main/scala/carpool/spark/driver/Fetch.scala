@@ -44,7 +44,8 @@ private final class Fetch(
   private def through(node: Int): Future[Array[Byte]] =
     from.deliver(node, java.util.List.of(0)).asScala.flatMap { _ =>
       val partition = from.handle(0)
-      if (home.exists(_ != node)) from.read(node, 0, offset, most).asScala
+      val isPastTheEnd = offset >= from.bytes(0)
+      if (home.exists(_ != node) || isPastTheEnd) from.read(node, 0, offset, most).asScala
       else
         cluster.background(
           Using.resource(LocalNode.of(node).exchange.open(partition)) { in =>

@@ -68,18 +68,19 @@ private final class PodHost(
     Future.unit
   }
 
-  override def run(stage: Stage, cancelled: Future[Unit]): Long =
-    await(action(stage, cancelled)(ready(stage, runs.run(stage), tries = 1).flatMap(finalBytes)))
+  override def run(stage: Stage, mostBytes: Long, cancelled: Future[Unit]): Long =
+    await(action(stage, cancelled) {
+      ready(stage, runs.run(stage), tries = 1).flatMap(finalBytes(_, mostBytes, cancelled))
+    })
 
   /** Until results have been read, they may still turn out lost, and come out differently. */
-  private def finalBytes(done: Shuffled): Future[Long] = {
-    def readFrom(offset: Long): Future[Unit] =
-      if (offset >= done.bytes(0)) Future.unit
+  private def finalBytes(done: Shuffled, mostBytes: Long, cancelled: Future[Unit]): Future[Long] = {
+    val gathered =
+      if (!done.exchange.outputsMayChange) Future.unit
       else
-        new Fetch(cluster, done.exchange, offset, Request.StretchBytes)
-          .blocks()
-          .flatMap(_ => readFrom(offset + Request.StretchBytes))
-    val gathered = if (done.exchange.outputsMayChange) readFrom(0) else Future.unit
+        Stretches.readAhead(() => done.bytes(0), mostBytes, cancelled) { offset =>
+          new Fetch(cluster, done.exchange, offset, Request.StretchBytes).blocks()
+        }
     gathered.map { _ =>
       done.exchange.freezeOutputs()
       done.bytes(0)

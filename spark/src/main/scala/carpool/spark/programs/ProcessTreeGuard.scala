@@ -1,5 +1,6 @@
 package carpool.spark.programs
 
+import java.io.InputStream
 import java.lang.ProcessBuilder.Redirect
 import java.security.SecureRandom
 import java.util.concurrent.TimeUnit
@@ -28,6 +29,9 @@ final class ProcessTreeGuard extends AutoCloseable {
     .redirectError(Redirect.DISCARD)
     .start()
 
+  /** The watchdog prints a line before it kills. */
+  @volatile private var verdicts = Option.empty[InputStream]
+
   /** A command line that runs `command` as the root of the guarded tree, with the same pid. */
   def guarded(command: Seq[String]): Seq[String] = Seq("/bin/sh", "-c", Tag, tag) ++ command
 
@@ -36,16 +40,21 @@ final class ProcessTreeGuard extends AutoCloseable {
    * cannot stop itself, and would write on when it woke, perhaps over its successor's files. The
    * watchdog has a session of its own, so that it is not paused with the node's process group.
    */
-  def killIfWeStallFor(limit: FiniteDuration): Unit = {
+  def killIfWeStallFor(limit: FiniteDuration): Unit = killAfterSilence(limit, limit / 10)
+
+  /** Has the watchdog of [[killIfWeStallFor]] killed them? */
+  def killedForAStall: Boolean = verdicts.exists(in => Try(in.available > 0).getOrElse(false))
+
+  private[programs] def killAfterSilence(limit: FiniteDuration, beat: FiniteDuration): Unit = {
     val watchdog =
       new ProcessBuilder("setsid", "/bin/sh", "-c", KillAfterSilence, tag, s"${limit.toSeconds}")
-        .redirectOutput(Redirect.DISCARD)
         .redirectError(Redirect.DISCARD)
         .start()
+    verdicts = Some(watchdog.getInputStream)
     val beats = watchdog.getOutputStream
     def keepBeating(): Unit = {
       Try {
-        while (!guard.waitFor(limit.toMillis / 10, TimeUnit.MILLISECONDS)) {
+        while (!guard.waitFor(beat.toMillis, TimeUnit.MILLISECONDS)) {
           beats.write('.')
           beats.flush()
         }
@@ -86,6 +95,7 @@ private object ProcessTreeGuard {
   private val KillAfterSilence =
     """while beat=$(timeout "$1" head -c 1); status=$?; [ -n "$beat" ]; do :; done
       |[ "$status" = 124 ] || exit 0
+      |(echo killing)
       |""".stripMargin + Kill
 
   /**

@@ -99,7 +99,12 @@ final class ApplicationProcess(job: Job, desk: Desk) {
   private def failure(diskWasFull: Boolean): Exception = {
     val (status, words) = (process.exitValue, desk.transcript.lastWords)
     def fault(what: String) = new NodeFault(s"${spec.main} $what:\n$words")
-    if (ExitStatus.wasKilled(status)) fault(s"was killed, with status $status")
+    if (guard.killedForAStall)
+      fault(
+        s"was killed because its driver did not run for ${TryLease.Length.toSeconds} s, after " +
+          "which another node may start it. Look for swapping or a pause on the driver's machine"
+      )
+    else if (ExitStatus.wasKilled(status)) fault(s"was killed, with status $status")
     else if (status == ExitStatus.TRY_ELSEWHERE) fault("cannot run on the driver's node")
     else if (diskWasFull || words.contains("No space left")) fault("ran out of disk space")
     else if (desk.transcript.ranOutOfMemory)

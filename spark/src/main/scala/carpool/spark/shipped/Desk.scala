@@ -60,7 +60,7 @@ final class Desk(
       val stage = define(spec)
       stages.put(number, stage)
       host.claim(stage)
-    case Run(number) => done(stages.get(number))(host.run(_, cancelled))
+    case Run(number, mostBytes) => done(stages.get(number))(host.run(_, mostBytes, cancelled))
     case Stretch(number, from) => host.stretch(stages.get(number), from)
     case Stow(bytes) =>
       val digest = Digest.of(bytes)

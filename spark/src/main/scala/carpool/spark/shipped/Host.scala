@@ -20,7 +20,7 @@ trait Host {
   def release(stage: Stage): Unit
 
   /** See the [[Request]]s of these names. Those that wait throw once `cancelled` completes. */
-  def run(stage: Stage, cancelled: Future[Unit]): Long
+  def run(stage: Stage, mostBytes: Long, cancelled: Future[Unit]): Long
   def stretch(stage: Stage, from: Long): Array[Byte]
   def stow(bytes: Array[Byte]): BlockSource
   def publish(stage: Stage, cancelled: Future[Unit]): Seq[StoredFile]

@@ -18,8 +18,12 @@ object Request {
   /** Runs nothing yet. The application calls the stage by `number` from then on. */
   final case class Define(number: Long, stage: StageSpec) extends Request[Unit]
 
-  /** Runs a stage that has one partition, and gives the size of its blocks. */
-  final case class Run(number: Long) extends Request[Done[Long]]
+  /**
+   * Runs a stage that has one partition, and gives the size of its blocks.
+   *
+   * @param mostBytes the application gives up on results that are larger
+   */
+  final case class Run(number: Long, mostBytes: Long = Long.MaxValue) extends Request[Done[Long]]
 
   /** Gives the next [[StretchBytes]] of those blocks, or the rest. */
   final case class Stretch(number: Long, from: Long) extends Request[Array[Byte]]

@@ -2,6 +2,8 @@ package carpool.spark.task
 
 import java.io.IOException
 import java.lang.ref.Reference
+import java.net.MalformedURLException
+import java.nio.charset.CharacterCodingException
 import java.util.concurrent.atomic.AtomicLong
 
 import scala.collection.concurrent.TrieMap
@@ -14,7 +16,8 @@ import carpool.shuffle.worker.MissingPieceException
 import carpool.spark.Failures
 import carpool.spark.columnar.BlockSizeSample
 import carpool.spark.columnar.codebook.Codebook
-import org.apache.spark.{Partition, SparkContext, TaskContext, TaskKilledException}
+import com.fasterxml.jackson.core.JsonProcessingException
+import org.apache.spark.{Partition, SparkContext, SparkThrowable, TaskContext, TaskKilledException}
 import org.apache.spark.scheduler.carpool.{Subtask, Tasks}
 import org.apache.spark.internal.Logging
 import org.apache.spark.rdd.RDD
@@ -110,6 +113,9 @@ object TaskRDD extends Logging {
    */
   private val attemptIds = new AtomicLong(1L << 30)
 
+  /** The class of SQLSTATE. */
+  private val DataException = "22"
+
   /** A class and not a lambda, which Spark would take apart for every job. */
   final class First[T] extends (Iterator[T] => T) with Serializable {
     override def apply(all: Iterator[T]): T = all.next()
@@ -125,7 +131,14 @@ object TaskRDD extends Logging {
     case _ => OutOfHeap.is(failure)
   }
 
-  private def blame(failure: Throwable): StageFailure = {
+  /** Parsers throw an `IOException` for a malformed value, which is no fault of the node. */
+  private def isAboutAValue(failure: Throwable): Boolean = Failures.causes(failure).exists {
+    case _: JsonProcessingException | _: CharacterCodingException | _: MalformedURLException => true
+    case known: SparkThrowable => Option(known.getSqlState).exists(_.startsWith(DataException))
+    case _ => false
+  }
+
+  private[task] def blame(failure: Throwable): StageFailure = {
     Failures
       .causes(failure)
       .collectFirst {
@@ -135,7 +148,8 @@ object TaskRDD extends Logging {
           new StageFailure(Blame.DISK, s"$e")
         case e if Failures.causes(e).exists(OutOfHeap.is) =>
           new StageFailure(Blame.MEMORY, s"${Failures.causes(e).find(OutOfHeap.is).get}")
-        case e @ (_: IOException | _: OutOfMemoryError) => new StageFailure(Blame.NODE, s"$e")
+        case e @ (_: IOException | _: OutOfMemoryError) if !isAboutAValue(failure) =>
+          new StageFailure(Blame.NODE, s"$e")
       }
       .getOrElse(new StageFailure(Blame.JOB, Failures.explain(failure)))
   }

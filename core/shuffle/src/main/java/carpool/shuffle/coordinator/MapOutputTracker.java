@@ -34,6 +34,9 @@ final class MapOutputTracker implements TaskScheduler.Listener<MapReport> {
   private final ChecksumSum acceptedSum = new ChecksumSum();
   private StageFailure failure;
 
+  /** Whether a failure to replace an output fails only those who are waiting for one. */
+  private boolean outlivesFailures;
+
   /** Null while a lost output must come out the same. */
   private IntConsumer onChanged;
 
@@ -61,6 +64,14 @@ final class MapOutputTracker implements TaskScheduler.Listener<MapReport> {
 
   void forbidChanges() {
     onChanged = null;
+  }
+
+  /**
+   * A program may read a finished stage much later, when the nodes that a lost output needed are
+   * back.
+   */
+  void outliveFailures(boolean outlives) {
+    outlivesFailures = outlives;
   }
 
   Replicas of(int input) {
@@ -109,7 +120,11 @@ final class MapOutputTracker implements TaskScheduler.Listener<MapReport> {
    */
   CompletableFuture<Void> replace(Map<Integer, Integer> versionsByInput) {
     if (failure != null) {
-      return CompletableFuture.failedFuture(failure);
+      if (!outlivesFailures || failure.blame() == Blame.IRREPRODUCIBLE) {
+        return CompletableFuture.failedFuture(failure);
+      }
+      failure = null;
+      scheduler.resume();
     }
     Map<Integer, List<Integer>> lostFrom = new TreeMap<>();
     List<CompletableFuture<Void>> waits = new ArrayList<>();
@@ -181,8 +196,9 @@ final class MapOutputTracker implements TaskScheduler.Listener<MapReport> {
       failure = reason;
       scheduler.stop();
       onFailure.accept(reason);
-      List.copyOf(beingReplaced.values())
-          .forEach(loss -> loss.replaced.completeExceptionally(reason));
+      List<Loss> losses = List.copyOf(beingReplaced.values());
+      beingReplaced.clear();
+      losses.forEach(loss -> loss.replaced.completeExceptionally(reason));
     }
   }
 }

@@ -38,6 +38,11 @@ final class Replicas {
     if (version == null) {
       version = new Version(report);
       versions.add(version);
+    } else if (version != accepted && version.report == null) {
+      // It was given up or outvoted, and may be accepted after all.
+      version.report = report;
+      versions.remove(version);
+      versions.add(version);
     }
     if (!version.nodes.contains(node)) {
       List<Integer> nodes = new ArrayList<>(version.nodes);

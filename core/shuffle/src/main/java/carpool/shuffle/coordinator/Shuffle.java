@@ -167,6 +167,7 @@ public final class Shuffle {
     if (outputsMayChange()) {
       outputs.allowChanges(this::onChanged);
     }
+    ready.thenRun(() -> outputs.outliveFailures(work.reruns() == Reruns.FREELY));
   }
 
   /**
@@ -351,6 +352,7 @@ public final class Shuffle {
   }
 
   public void cancel() {
+    outputs.outliveFailures(false);
     outputs.onFailure(new StageFailure(Blame.FINAL, "the stage was cancelled"));
   }
 
@@ -446,10 +448,13 @@ public final class Shuffle {
 
   /**
    * Brings the driver a partition that was delivered to this node, from {@code offset} to its end
-   * or to the first window that makes {@code most} bytes.
+   * or to the first window that makes {@code most} bytes. There is nothing past its end, which
+   * moves if a lost output comes out shorter.
    */
   public CompletableFuture<byte[]> read(int node, int partition, long offset, int most) {
-    return read(node, handle(partition), offset, most, new ByteArrayOutputStream());
+    return offset >= bytes(partition)
+        ? CompletableFuture.completedFuture(new byte[0])
+        : read(node, handle(partition), offset, most, new ByteArrayOutputStream());
   }
 
   private CompletableFuture<byte[]> read(

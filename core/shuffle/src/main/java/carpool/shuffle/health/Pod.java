@@ -83,6 +83,7 @@ public final class Pod {
 
   private final Meter control = new Meter();
   private final ExecutorHeaps heaps = new ExecutorHeaps();
+  private final IsolatedNodes isolatedNodes = new IsolatedNodes();
   private final CoreUse cores = new CoreUse(this);
   private final PassQueue passQueue = new PassQueue();
   private final TransferLimiter transferLimiter = new TransferLimiter(() -> loop().nowMillis());
@@ -422,6 +423,10 @@ public final class Pod {
 
   public ExecutorHeaps heaps() {
     return heaps;
+  }
+
+  public IsolatedNodes isolatedNodes() {
+    return isolatedNodes;
   }
 
   public CoreUse cores() {

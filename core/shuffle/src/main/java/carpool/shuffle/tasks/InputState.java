@@ -42,6 +42,9 @@ final class InputState<R> {
 
   int preemptions;
 
+  /** The nodes that crashes have left to it are of no use, so it may run on any. */
+  boolean ignoresIsolation;
+
   /** How often a speculative copy of it has given up its core to another stage's task. */
   int copiesYielded;
 

@@ -40,7 +40,10 @@ final class MemoryRetries {
     /** The largest heap that was not enough. */
     long heapBytes;
 
-    long atMillis;
+    /** Of the last shortage, or of when the larger nodes were first found away after that. */
+    long waitsSinceMillis;
+
+    boolean isWaiting;
     int reservedTries;
   }
 
@@ -68,9 +71,15 @@ final class MemoryRetries {
     Shortage shortage = shortages.get(input);
     if (shortage != null) {
       List<Integer> largest = largest(input, usual, pod::canWork);
-      if (now() - shortage.atMillis < LARGER_NODE_WAIT_MILLIS
-          && largest.stream().allMatch(node -> needsReservation(input, node))) {
-        largest = largest(input, usual, node -> true);
+      List<Integer> ofAll = largest(input, usual, node -> true);
+      boolean waits =
+          largest.stream().allMatch(node -> needsReservation(input, node) && !ofAll.contains(node));
+      if (waits && !shortage.isWaiting) {
+        shortage.waitsSinceMillis = now();
+      }
+      shortage.isWaiting = waits;
+      if (waits && now() - shortage.waitsSinceMillis < LARGER_NODE_WAIT_MILLIS) {
+        largest = ofAll;
       }
       return largest.isEmpty() ? usual : largest;
     } else if (executorLosses.getOrDefault(input, 0) >= SUSPICIOUS_EXECUTOR_LOSSES
@@ -96,6 +105,10 @@ final class MemoryRetries {
             .thenComparing(inputsByReservedNode::containsKey)
             .thenComparing(node -> !holders.contains(node)));
     return nodes;
+  }
+
+  boolean hasRunOut(int input) {
+    return shortages.containsKey(input);
   }
 
   /** Has the input run out of as much memory as the node has? */
@@ -151,17 +164,23 @@ final class MemoryRetries {
       int input = task.inputs().get(0);
       Shortage shortage = shortages.computeIfAbsent(input, key -> new Shortage());
       shortage.heapBytes = Math.max(shortage.heapBytes, heaps.bytes(task.node()));
-      shortage.atMillis = now();
+      shortage.waitsSinceMillis = now();
       if (isReservedFor(input, task.node())) {
         shortage.reservedTries++;
       }
     }
   }
 
-  /** Why the stage must fail, if the input has had all its tries and the last was on this node. */
-  Optional<StageFailure> verdict(int input, int node, String reason) {
+  /**
+   * Why the stage must fail, if the input has had all its tries and the last was on this node.
+   *
+   * @param isInDoubt whether another stage may have crashed the executor
+   */
+  Optional<StageFailure> verdict(int input, int node, String reason, boolean isInDoubt) {
     int allowed =
-        heaps.anotherRanOutLately(stage, now()) ? MAX_RESERVED_TRIES_IN_DOUBT : MAX_RESERVED_TRIES;
+        isInDoubt || heaps.anotherRanOutLately(stage, now())
+            ? MAX_RESERVED_TRIES_IN_DOUBT
+            : MAX_RESERVED_TRIES;
     if (!isReservedFor(input, node) || shortages.get(input).reservedTries < allowed) {
       return Optional.empty();
     }

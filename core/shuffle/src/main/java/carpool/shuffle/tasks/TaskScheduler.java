@@ -43,6 +43,18 @@ public final class TaskScheduler<R> {
   private static final int MAX_FAILURES = 16;
   private static final int MAX_AT_ONCE_FOR_AN_INPUT = 3;
 
+  /**
+   * An input that waits this long for a node may use those that other stages have to themselves.
+   */
+  private static final long MAX_EXCLUDED_MILLIS = 60_000;
+
+  /** So may one that has failed this often for other reasons than a crash. */
+  private static final int MAX_EXCLUDED_FAILURES = 4;
+
+  private static final String CRASH_ADVICE =
+      ". If the nodes are sound, the job's code ends their executors: look in the executor's log"
+          + " for a crash of native code, or for memory that it takes outside the heap";
+
   /** After this many, an input's task keeps its executor, or a long one might never finish. */
   private static final int MAX_PREEMPTIONS = 2;
 
@@ -111,6 +123,7 @@ public final class TaskScheduler<R> {
   private final StragglerDetector stragglers;
   private final MissingInputTimeout missingInput = new MissingInputTimeout();
   private final MemoryRetries memory;
+  private final CrashIsolation crashes;
   private boolean advancing;
   private boolean willAdvance;
   private boolean ticking;
@@ -124,6 +137,7 @@ public final class TaskScheduler<R> {
     this.stragglers = new StragglerDetector(pod.sharesAnExecutor());
     this.listener = listener;
     this.memory = new MemoryRetries(pod, work);
+    this.crashes = new CrashIsolation(pod);
     for (int input = 0; input < work.inputs(); input++) {
       inputs.add(new InputState<>());
       inputs.get(input).runsAlone = work.reruns() != Reruns.FREELY;
@@ -165,6 +179,7 @@ public final class TaskScheduler<R> {
             ignored -> pod.loop().inSlices(tasks.size(), index -> follow(tasks.get(index))))
         .thenRun(
             () -> {
+              tasks.removeIf(this::leavesIsolatedNode);
               run(tasks);
               IntStream.range(0, inputs.size())
                   .filter(input -> inputs.get(input).awaited == 0)
@@ -224,6 +239,27 @@ public final class TaskScheduler<R> {
   public void stop() {
     stopped = true;
     List.copyOf(attempts.keySet()).forEach(this::withdraw);
+    crashes.releaseAll();
+  }
+
+  /**
+   * After a failure, gives up the inputs that were being redone. Each has all its tries again if
+   * {@link #redo} names it once more.
+   */
+  public void resume() {
+    for (int index = 0; index < inputs.size(); index++) {
+      if (!inputs.get(index).settled) {
+        InputState<R> fresh = new InputState<>();
+        fresh.runsAlone = inputs.get(index).runsAlone;
+        fresh.hasResult = true;
+        fresh.settled = true;
+        inputs.set(index, fresh);
+        memory.release(index);
+        crashes.recordSettled(index);
+      }
+    }
+    missingInput.reset();
+    stopped = false;
   }
 
   /** Settles what can be, and finds a node for every input that is waiting for none. */
@@ -281,6 +317,7 @@ public final class TaskScheduler<R> {
   private void settle(int index) {
     inputs.get(index).settled = true;
     memory.release(index);
+    crashes.recordSettled(index);
     for (Task<R> task : List.copyOf(inputs.get(index).running)) {
       if (task.inputs().stream().allMatch(input -> inputs.get(input).settled)) {
         withdraw(task);
@@ -294,13 +331,14 @@ public final class TaskScheduler<R> {
     if (input.copiesYielded > 0 && !input.running.isEmpty()) {
       return freeCoreForCopy(index, Long.MAX_VALUE);
     }
-    Optional<Integer> best = input.bestOf(memory.candidates(index), pod);
+    Optional<Integer> best = input.bestOf(candidates(index), pod);
     long now = pod.loop().nowMillis();
     if (best.isPresent() || !input.running.isEmpty()) {
       input.strandedSinceMillis = null;
     } else {
       pod.fallBackOn(work.candidates(index));
       input.strandedSinceMillis = Objects.requireNonNullElse(input.strandedSinceMillis, now);
+      input.ignoresIsolation |= now - input.strandedSinceMillis > MAX_EXCLUDED_MILLIS;
     }
     if (input.strandedSinceMillis != null
         && now - input.strandedSinceMillis > MAX_STRANDED_MILLIS) {
@@ -310,9 +348,44 @@ public final class TaskScheduler<R> {
           "no node that can read %s is up (%s). Bring one back with `carpool up` and run the job again"
               .formatted(work.describe(index), nodes));
     }
-    return best.filter(
-            node -> input.running.size() < MAX_AT_ONCE_FOR_AN_INPUT && input.mayTry(node, now))
-        .filter(node -> makeRoom(index, node));
+    Optional<Integer> chosen =
+        best.filter(
+                node -> input.running.size() < MAX_AT_ONCE_FOR_AN_INPUT && input.mayTry(node, now))
+            .filter(node -> makeRoom(index, node));
+    chosen.ifPresent(node -> crashes.recordPlacement(input, node));
+    return chosen;
+  }
+
+  /** The nodes on which to try the input next, best first. */
+  private List<Integer> candidates(int index) {
+    List<Integer> usual = memory.candidates(index);
+    if (ignoresIsolation(index)) {
+      return usual;
+    }
+    // No other node would be large enough.
+    return memory.hasRunOut(index)
+        ? usual.stream().filter(node -> !crashes.belongsToAnother(node)).toList()
+        : crashes.restrict(index, inputs.get(index), usual);
+  }
+
+  private boolean ignoresIsolation(int index) {
+    InputState<R> input = inputs.get(index);
+    return input.ignoresIsolation
+        || !input.fullNodes.isEmpty()
+        || input.failures - crashes.losses(index) >= MAX_EXCLUDED_FAILURES;
+  }
+
+  /** Withdraws a task that has not started, if another stage has its node to itself. */
+  private boolean leavesIsolatedNode(Task<R> task) {
+    boolean leaves =
+        !stopped
+            && crashes.belongsToAnother(task.node())
+            && task.inputs().stream().noneMatch(input -> candidates(input).contains(task.node()))
+            && task.preventStart();
+    if (leaves) {
+      withdraw(task);
+    }
+    return leaves;
   }
 
   /**
@@ -431,6 +504,7 @@ public final class TaskScheduler<R> {
       }
       task.forgetResults();
     } else if (task.wasPreempted()) {
+      crashes.recordLoss(task);
       requireRepeatable(task, "another task ended its executor");
       task.inputs().forEach(input -> inputs.get(input).preemptions++);
       task.inputs().forEach(input -> inputs.get(input).failedTasks++);
@@ -441,16 +515,20 @@ public final class TaskScheduler<R> {
   }
 
   private void count(Task<R> task, StageFailure failure) {
-    boolean isShortage = memory.isShortage(task, failure.blame());
-    boolean isExcused =
-        failure.blame() == Blame.EXECUTOR && !isShortage && memory.excusesExecutorLoss(task);
+    boolean isCrash = failure.blame() == Blame.EXECUTOR;
+    boolean isOwnersCrash = isCrash && crashes.belongsToAnother(task.node());
+    if (isCrash) {
+      crashes.recordLoss(task);
+    }
+    boolean isShortage = !isOwnersCrash && memory.isShortage(task, failure.blame());
+    boolean isExcused = isCrash && !isShortage && memory.excusesExecutorLoss(task);
     if (Set.of(Blame.FINAL, Blame.POD, Blame.IRREPRODUCIBLE).contains(failure.blame())) {
       fail(failure);
     } else if (failure.blame() == Blame.DISK) {
       pod.bench(task.node(), failure.getMessage());
     } else if (isShortage) {
       memory.recordShortage(task);
-    } else if (failure.blame() == Blame.NODE || failure.blame() == Blame.EXECUTOR && !isExcused) {
+    } else if (failure.blame() == Blame.NODE || isCrash && !isExcused) {
       pod.failed(task.node(), failure.getMessage());
     }
     // Any fault of the pool may strike after the task has written some of its rows.
@@ -460,7 +538,7 @@ public final class TaskScheduler<R> {
     for (int index : task.inputs()) {
       InputState<R> input = inputs.get(index);
       input.failedTasks += task.hasStarted() ? 1 : 0;
-      input.failures += isExcused ? 0 : 1;
+      input.failures += isExcused || isCrash && crashes.excusesLoss(index, input) ? 0 : 1;
       input.runsAlone |= isShortage;
       if (failure.blame() == Blame.DISK) {
         input.fullNodes.add(task.node());
@@ -481,8 +559,11 @@ public final class TaskScheduler<R> {
       // Failures come in bursts, so their retries wait for the tick and are launched together.
       changed.remove(index);
       unplaced.add(index);
+      boolean isInDoubt = isCrash && crashes.hasSharedACrash();
       Optional<StageFailure> tooLarge =
-          isShortage ? memory.verdict(index, task.node(), failure.getMessage()) : Optional.empty();
+          isShortage
+              ? memory.verdict(index, task.node(), failure.getMessage(), isInDoubt)
+              : Optional.empty();
       if (tooLarge.isPresent()) {
         fail(tooLarge.get());
       } else if (failure.blame() == Blame.JOB && input.jobFailures >= MAX_JOB_FAILURES) {
@@ -499,7 +580,7 @@ public final class TaskScheduler<R> {
                     work.describe(index),
                     input.failures,
                     pod.name(task.node()),
-                    input.withJobError(failure.getMessage())));
+                    input.withJobError(failure.getMessage() + (isCrash ? CRASH_ADVICE : ""))));
       }
     }
   }
@@ -509,6 +590,9 @@ public final class TaskScheduler<R> {
     if (pod.isInDoubt()) {
       advance();
       return;
+    }
+    if (unplaced.isEmpty()) {
+      crashes.releaseUnless(node -> attempts.keySet().stream().anyMatch(it -> it.node() == node));
     }
     changed.addAll(unplaced);
     unplaced.clear();
@@ -536,7 +620,7 @@ public final class TaskScheduler<R> {
         if (task.preventStart()) {
           withdraw(task);
         }
-      } else if (task.queuedAtMillis() != Task.NOT_STARTED) {
+      } else if (!leavesIsolatedNode(task) && task.queuedAtMillis() != Task.NOT_STARTED) {
         pod.recordQueuedTask(task.node(), task.queuedAtMillis());
       }
     }
@@ -614,7 +698,7 @@ public final class TaskScheduler<R> {
         || pod.loop().nowMillis() < input.nextCopyAtMillis) {
       return Optional.empty();
     }
-    return memory.candidates(index).stream()
+    return candidates(index).stream()
         .filter(node -> cores.hasFreeCore(node) && mayAlsoTry(index, node))
         .filter(node -> work.bytesToFetch(index, node) <= maxFetchedBytes)
         .findFirst();
@@ -624,6 +708,7 @@ public final class TaskScheduler<R> {
   private boolean mayAlsoTry(int index, int node) {
     return inputs.get(index).trusts(node)
         && !inputs.get(index).runsOn(node)
+        && (!crashes.belongsToAnother(node) || ignoresIsolation(index))
         && !memory.isReservedForAnother(index, node)
         && !memory.needsReservation(index, node);
   }
@@ -705,7 +790,7 @@ public final class TaskScheduler<R> {
     Predicate<Integer> isUntried =
         node -> mayAlsoTry(index, node) && !input.heldNodes.contains(node);
     List<Integer> candidates =
-        memory.candidates(index).stream().filter(isUntried.and(hasRoom.or(isMoving))).toList();
+        candidates(index).stream().filter(isUntried.and(hasRoom.or(isMoving))).toList();
     return (candidates.isEmpty() ? pod.members().stream().map(Member::node) : candidates.stream())
         .filter(isUntried.and(hasRoom))
         .findFirst();
@@ -739,7 +824,7 @@ public final class TaskScheduler<R> {
   }
 
   private boolean hasHope(int input) {
-    return memory.candidates(input).stream()
+    return candidates(input).stream()
         .anyMatch(node -> pod.isAvailable(node) && inputs.get(input).trusts(node));
   }
 

@@ -96,6 +96,22 @@ class MemoryTest {
   }
 
   @Test
+  void largeNodesThatRestartLongAfterTheShortageAreAwaitedToo() {
+    Stage stage = new Stage(1, input -> 4);
+    CompletableFuture<?> done = stage.start();
+    events.after(100, () -> stage.taskMillis = 100_000);
+    events.after(
+        60_000,
+        () -> {
+          stage.taskMillis = 500;
+          LARGE.forEach(node -> pod.setHasExecutor(node, false));
+        });
+    events.after(75_000, () -> LARGE.forEach(node -> pod.setHasExecutor(node, true)));
+
+    assertThat(outcomeOf(done)).isEqualTo("complete");
+  }
+
+  @Test
   void largeNodesThatStayAwayAreNotAwaitedForEver() {
     LARGE.forEach(node -> pod.setHasExecutor(node, false));
 
@@ -166,8 +182,19 @@ class MemoryTest {
     assertThat(outcomeOf(new Stage(1, input -> 9).start())).contains("POD", "ran out of memory");
   }
 
+  /** In a shared executor it cannot get out of their way. */
   @Test
   void aSoundStageOutlivesTheExecutorsThatOtherStagesKill() {
+    pod.shareAnExecutor();
+    assertThat(launchesBesideHungryStages()).isGreaterThan(2 * 16);
+  }
+
+  @Test
+  void aSoundStageGetsOutOfTheWayOfStagesThatKillExecutors() {
+    assertThat(launchesBesideHungryStages()).isBetween(2 * 3, 2 * 16);
+  }
+
+  private int launchesBesideHungryStages() {
     Stage sound = new Stage(2, input -> 0);
     sound.holders = input -> LARGE;
     sound.taskMillis = 30_000;
@@ -180,7 +207,7 @@ class MemoryTest {
     }
 
     assertThat(outcomeOf(done)).isEqualTo("complete");
-    assertThat(sound.launches).isGreaterThan(2 * 16);
+    return sound.launches;
   }
 
   @ParameterizedTest

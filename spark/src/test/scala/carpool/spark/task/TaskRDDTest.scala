@@ -1,0 +1,23 @@
+package carpool.spark.task
+
+import java.io.IOException
+
+import scala.util.Try
+
+import carpool.shuffle.health.StageFailure.Blame
+import org.apache.spark.sql.catalyst.expressions.variant.VariantExpressionEvalUtils.parseJson
+import org.apache.spark.unsafe.types.UTF8String
+import org.junit.jupiter.api.Assertions.assertEquals
+import org.junit.jupiter.api.Test
+
+class TaskRDDTest {
+  @Test def aMalformedValueIsNoFaultOfTheNode(): Unit = {
+    val failure = Try(parseJson(UTF8String.fromString("{bad"))).failed.get
+    assertEquals(Blame.JOB, TaskRDD.blame(failure).blame)
+  }
+
+  @Test def aFailedReadIsTheNodesFault(): Unit = {
+    val failure = new RuntimeException(new IOException("Input/output error"))
+    assertEquals(Blame.NODE, TaskRDD.blame(failure).blame)
+  }
+}
