@@ -5,19 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.contentOf;
 
 import carpool.system.harness.FileTree;
+import carpool.system.harness.Jars;
 import carpool.system.harness.Meanwhile;
 import carpool.system.harness.Outcome;
-import carpool.system.harness.TestPool;
-import carpool.system.harness.Jars;
 import carpool.system.harness.Python;
 import carpool.system.harness.TestNode;
+import carpool.system.harness.TestPool;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.NoSuchFileException;
-import java.nio.file.StandardOpenOption;
-import org.junit.jupiter.params.provider.ValueSource;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,6 +27,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * P3 for the files under a node's folder. Each is damaged once, between its writing and its
@@ -49,14 +49,17 @@ class DamagedScratchTest {
           entry(STAGE + "map-\\d+-\\p{XDigit}+", HERE + ", and WorkerFuzzTest for its index"),
           entry(STAGE + "inbox", HERE),
           entry(STAGE + "verified", "WorkerFuzzTest, since only a restarted daemon reads it"),
-          entry("stages/incoming/\\p{XDigit}+", "WorkerFuzzTest, as the map output that it becomes"),
+          entry(
+              "stages/incoming/\\p{XDigit}+", "WorkerFuzzTest, as the map output that it becomes"),
           entry("stages/incoming/\\p{XDigit}+\\.spill", "ShuffleWorkerTest"),
           entry("scratch/(part-[^/]*|\\.draft-\\d+)", "StoreTest"),
           entry("zookeeper/.*", "KeeperTest"),
           entry("identity(\\.new)?", "NodeFolderTest"),
           entry("daemon\\.lock|disk-probe|logs/[^/]*", "none: no job reads them"),
           entry(ANY_PROCESS + "[^/]*\\.so(\\.lck)?", "none: these are native libraries"),
-          entry(ANY_PROCESS + "blockmgr-.*/(temp_local|temp_shuffle|broadcast)_.*", "ScratchFilesTest"),
+          entry(
+              ANY_PROCESS + "blockmgr-.*/(temp_local|temp_shuffle|broadcast)_.*",
+              "ScratchFilesTest"),
           entry(EXECUTOR + "(.*/buffer\\d+|part\\d+\\.parquet)", "ScratchFilesTest"),
           entry(EXECUTOR + "divided-[^/]*/\\d+-\\d+", "DividedShareTest"),
           entry(EXECUTOR + "script\\d+/(lines|work/.*)", HERE),
@@ -107,18 +110,19 @@ class DamagedScratchTest {
             .formatted(file, mark, damage);
 
     run(
-        "stream",
-        job,
-        "--input",
-        "numbers",
-        "--files",
-        rates,
-        "--mapper",
-        "cat",
-        "--reducer",
-        reducer,
-        "--reducers",
-        1).succeeds();
+            "stream",
+            job,
+            "--input",
+            "numbers",
+            "--files",
+            rates,
+            "--mapper",
+            "cat",
+            "--reducer",
+            reducer,
+            "--reducers",
+            1)
+        .succeeds();
 
     assertThat(mark).exists();
     List<Path> parts =

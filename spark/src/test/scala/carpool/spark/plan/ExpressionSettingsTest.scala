@@ -46,7 +46,8 @@ class ExpressionSettingsTest {
   def aJobGivesStockSparksRows(cases: Seq[Case], @TempDir folder: Path): Unit = {
     val parts = cases.map(one => s"CAST(${one.expression} AS STRING)")
     val key = s"md5(concat_ws('|', id, ${parts.mkString(", ")}))"
-    val rows = "(SELECT id, CAST(id DIV 100 AS INT) AS z, repeat('x', z) AS e FROM range(0, 24, 1, 2))"
+    val rows =
+      "(SELECT id, CAST(id DIV 100 AS INT) AS z, repeat('x', z) AS e FROM range(0, 24, 1, 2))"
     val query = s"""
       SELECT id, k, n FROM (
         SELECT max(id) AS id, max(z) AS z, max(e) AS e, max(k) AS k, count(*) AS n

@@ -52,7 +52,9 @@ class ProgramFilesTest {
   /** Also gives a path to the file with that prefix that `body` has opened. */
   private def opening[T](prefix: String)(body: => T): (T, Path) = {
     def open = Folders.list(Path.of("/proc/self/fd")).asScala.toSet.filter { descriptor =>
-      Try(Files.readSymbolicLink(descriptor).getFileName).toOption.exists(s => s"$s".startsWith(prefix))
+      Try(Files.readSymbolicLink(descriptor).getFileName).toOption.exists(s =>
+        s"$s".startsWith(prefix)
+      )
     }
     val before = open
     val result = body

@@ -15,7 +15,11 @@ class MonotonicHeartbeatsTest {
 
   /** A test cannot set its own wall clock, so this one asks which clock Spark has. */
   @Test def aDriverTimesItsExecutorsHeartbeatsByASteadyClock(): Unit = {
-    val driver = SparkSession.builder().master(PinnedCluster.Master).config(Settings.Local).config(Settings.SecretKey, "secret")
+    val driver = SparkSession
+      .builder()
+      .master(PinnedCluster.Master)
+      .config(Settings.Local)
+      .config(Settings.SecretKey, "secret")
 
     Using.resource(driver.getOrCreate()) { session =>
       val receiver = session.sparkContext.listenerBus.findListenersByClass[HeartbeatReceiver]().head
