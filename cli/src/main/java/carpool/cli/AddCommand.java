@@ -32,6 +32,12 @@ final class AddCommand extends ChangeCommand {
       description = "Default: the one with the fewest cores.")
   private Integer pod;
 
+  /**
+   * Saves moving the new node's share, which in a pod of 2,10,3 is 20 to 22% of one copy of each
+   * table at r=4. It is off because a node that holds nothing makes shuffles larger: for a table of
+   * 200 GB, a load of 0.218 against 0.181. Turn it on if the tables are about to be loaded again
+   * anyway. See "What moves" in journal/changing-pool.md.
+   */
   @Option(names = "--no-move", description = "Move nothing: it holds only what is loaded later.")
   private boolean noMove;
 

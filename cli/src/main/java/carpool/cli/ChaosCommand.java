@@ -99,16 +99,31 @@ final class ChaosCommand implements Callable<Integer> {
   @Option(names = "--racks", paramLabel = "N", description = "As for `up`. Default: none.")
   private Integer racks;
 
+  /**
+   * Also checks mirrored pairs, and the loss of both nodes of one. It is off because small pools do
+   * not use that code. Turn it on after a change to it. There is no gain to measure. See
+   * journal/chaos.md.
+   */
   @Option(
       names = "--mirrored",
       description = "Store the main table on mirrored pairs, and run jobs at r=4 too.")
   private boolean mirrored;
 
+  /**
+   * Makes a run lighter, by an amount that was not measured. It is off because streaming jobs,
+   * dependencies and cancelling then go unchecked. Turn it on to look into a violation that needs
+   * none of them. See journal/chaos.md.
+   */
   @Option(
       names = "--no-night-files",
       description = "Leave out the client that runs and cancels a streaming job.")
   private boolean noNightFiles;
 
+  /**
+   * Also checks PySpark programs and notebooks. It is off because it needs an interpreter with
+   * PySpark. Turn it on after any change to programs. There is no gain to measure. See
+   * journal/chaos.md.
+   */
   @Option(
       names = "--python",
       paramLabel = "PATH",
@@ -116,12 +131,26 @@ final class ChaosCommand implements Callable<Integer> {
           "An interpreter that has PySpark: clients then run programs and a notebook too.")
   private String python;
 
+  /**
+   * Also checks a program in Java. It is off because it needs a JDK to build the jar. Turn it on
+   * after any change to programs. There is no gain to measure. See journal/chaos.md.
+   */
   @Option(names = "--jar", description = "A client runs a jar too, which needs a JDK to build.")
   private boolean jar;
 
+  /**
+   * Also checks that a changing pool loses nothing. It is off because only brief faults may strike
+   * while a keeper hands over. Turn it on after a change to the store or to membership. There is no
+   * gain to measure. See journal/chaos.md.
+   */
   @Option(names = "--changes", description = "Add, drain and replace nodes meanwhile, keepers too.")
   private boolean changes;
 
+  /**
+   * Checks the arrangement of very large pools on one host. It is off because real machines have an
+   * executor each, and a shared one is never cut off. Turn it on for a pool that would not fit the
+   * host otherwise, since an idle executor takes 250 MB. See "Crews" in journal/pods.md.
+   */
   @Option(names = "--share-executors", description = "As for `up`: one crew serves all pods.")
   private boolean shareExecutors;
 

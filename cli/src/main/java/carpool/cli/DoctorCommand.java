@@ -37,6 +37,11 @@ final class DoctorCommand extends PoolCommand {
       description = "How many nodes to draw, in as many racks or hosts as possible. Default: 6.")
   private int sampleSize;
 
+  /**
+   * Makes a warning stop the script that runs this command. It is off because a pool with warnings
+   * can still run its night. Turn it on to accept new machines, or wherever nobody reads the
+   * output. There is no gain to measure. journal/changing-pool.md describes the doctor.
+   */
   @Option(names = "--strict", description = "Exit with 1 after a warning too.")
   private boolean strict;
 

@@ -49,6 +49,11 @@ final class ExplainCommand extends PoolCommand {
   @Option(names = "--json", description = "For programs.")
   private boolean json;
 
+  /**
+   * Gives estimates for jobs that have code of their own, by running it on a sample. It is off
+   * because explaining someone else's night would run their commands as you. Turn it on for jobs
+   * that you trust. The gain was not measured. See journal/safe-by-default.md.
+   */
   @Option(
       names = "--run-code",
       description =

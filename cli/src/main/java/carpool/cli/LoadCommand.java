@@ -117,6 +117,12 @@ final class LoadCommand extends PoolCommand {
       })
   private ChunkSize chunkSize;
 
+  /**
+   * Loads a source that is put together from links to other folders. It is off because whoever can
+   * write to the source could plant a link, and so load any file that the loading user can read.
+   * Turn it on if you trust everyone who can write there. There is no gain to measure. See
+   * journal/safe-by-default.md.
+   */
   @Option(
       names = "--follow-links",
       description = "Also load what symbolic links lead to outside PATH. Default: refuse them.")

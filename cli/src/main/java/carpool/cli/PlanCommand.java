@@ -61,6 +61,11 @@ final class PlanCommand implements Callable<Integer> {
       description = "Predict a night whose tables are all loaded with this. Default: the plan's.")
   private ChunkSize chunkSize;
 
+  /**
+   * Shows what the night would cost on a network without multicast, and changes no pool. It is off
+   * because the pool file says which network there is. Turn it on to compare the two. There is no
+   * gain to measure. journal/planner.md describes the model.
+   */
   @Option(
       names = "--no-multicast",
       description = "Predict a night in which every frame goes by unicast.")

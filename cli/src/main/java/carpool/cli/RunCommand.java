@@ -48,6 +48,12 @@ final class RunCommand extends PoolCommand {
       description = "A jar's main class. Default: the one in its manifest.")
   private String mainClass;
 
+  /**
+   * Lets a program outlive the loss of its node or its driver. It is off because the program starts
+   * again from its first line, so an append would add its rows twice, and Carpool cannot see every
+   * write. Turn it on for programs whose writes are all safe to repeat. The gain was not measured.
+   * See journal/restarting-programs.md.
+   */
   @Option(
       names = "--restartable",
       description =
@@ -56,6 +62,11 @@ final class RunCommand extends PoolCommand {
               + " earlier run.")
   private boolean restartable;
 
+  /**
+   * Lets a program run that would be refused because an earlier run has written. It is off because
+   * those writes would be repeated. Turn it on for one run, after you have undone them or decided
+   * that they may happen again. There is no gain to measure. See journal/restarting-programs.md.
+   */
   @Option(
       names = "--forget-writes",
       description =
@@ -63,6 +74,12 @@ final class RunCommand extends PoolCommand {
               + " dealt with those. This run is not restartable unless you say so too.")
   private boolean forgetWrites;
 
+  /**
+   * Lets the retry of a night go on without running these complete programs again. No program is
+   * kept by default unless its inputs are known to be unchanged, because its results may be stale.
+   * Name one if you know that they are still right. The gain was not measured. See
+   * journal/bug-retry-misses-what-a-programs-own-code-read.md.
+   */
   @Option(
       names = "--keep",
       split = ",",

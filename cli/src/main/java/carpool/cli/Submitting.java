@@ -32,15 +32,32 @@ final class Submitting {
           "How many nodes map each chunk, in every stage that can be coded. Default: auto.")
   private Coding coding;
 
+  /**
+   * Gives each job a shuffle of its own, so that jobs can be measured alone or spread one to a pod.
+   * It is off because sharing about halves the night's shuffle: 192 MB against 362 at 5M rows
+   * (BENCHMARKS.md, "Load against r"). Turn it on for such measurements. No gain in time was
+   * measured. See journal/sharing.md.
+   */
   @Option(names = "--no-share", description = "Keep jobs from sharing work.")
   private boolean noShare;
 
+  /**
+   * Runs jobs afresh although an earlier run's output or maps would serve. It is off because that
+   * repeats finished work, and programs' writes with it. Turn it on to time a night, or if
+   * something has changed that Carpool cannot see. There is no gain to measure. See
+   * journal/nights.md and journal/restarting-programs.md.
+   */
   @Option(names = "--again", description = "Reuse nothing from earlier runs.")
   private boolean again;
 
   @Option(names = "--detach", description = "Return once it is submitted, and print its id.")
   private boolean detach;
 
+  /**
+   * Saves the wait for an earlier night that has jobs of the same names. It is off because that
+   * night's jobs, and those that need them, are then cancelled. Turn it on if the earlier night's
+   * results are no longer wanted. The gain was not measured. See journal/nights.md.
+   */
   @Option(
       names = "--replace",
       description = "Don't wait for a night that has other jobs of the same names: replace them.")

@@ -67,12 +67,24 @@ final class UpCommand extends PoolCommand {
       description = "Give the pool a shaped link of its own, such as 400mbit. 0 only counts bytes.")
   private LinkRate rate;
 
+  /**
+   * Lets the remaining keepers elect a leader without one whose machine is gone. It is off because
+   * the missing keeper may alone hold the last confirmed changes. Turn it on only if that machine
+   * is lost for good and the pool will not start without it. There is no gain to measure. See
+   * journal/real-machines.md and journal/bug-force-quorum-starts-empty-over-damaged-data.md.
+   */
   @Option(
       names = "--force-quorum",
       description =
           "Start although a keeper's machine is lost for good. Give it on each other keeper's.")
   private boolean forceQuorum;
 
+  /**
+   * Lets a pool start on a catalog that is empty or older than its nodes' files. It is off because
+   * the nodes then delete every file that this catalog does not list. Turn it on only if the newer
+   * catalog is lost for good, and you can do without what it alone listed. There is no gain to
+   * measure. See journal/bug-moving-to-another-zookeeper-deletes-all-data.md.
+   */
   @Option(
       names = "--accept-catalog",
       description =
@@ -80,6 +92,13 @@ final class UpCommand extends PoolCommand {
               + " the files that it does not list. Give it on each machine.")
   private boolean acceptCatalog;
 
+  /**
+   * Saves memory: an idle executor takes 250 MB and a driver more, and shared ones let 600 nodes
+   * fit a host of 128 GB. It is off because one lost process then stops several pods, jobs cannot
+   * be kept apart, and spills escape the nodes' disk budgets. A host that has no room for an
+   * executor for each node shares them anyway, so turn it on only to test that arrangement on a
+   * smaller pool. See "Crews" in journal/pods.md.
+   */
   @Option(
       names = "--share-executors",
       description =

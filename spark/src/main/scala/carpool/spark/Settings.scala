@@ -17,20 +17,36 @@ object Settings {
   /** In a program, the number of partitions that the pool chose for it, or 0 if `--conf` did. */
   val DefaultPartitionsKey = "spark.carpool.defaultPartitions"
 
-  /** These shape plans, and so results. None may depend on the pool. */
+  /**
+   * These shape plans, and so results. None may depend on the pool. Those that are off cannot be
+   * turned on by a job, and what they would gain on Carpool was not measured. To turn one on here
+   * changes every fingerprint, and the bytes of recorded plans.
+   */
   val Sql: Map[String, String] = Map(
     TimeZoneKey -> "UTC",
-    // It decides by compressed sizes and by which stage ends first.
+    // It would merge small partitions and split skewed ones. But it decides by compressed sizes and
+    // by which stage ends first, so it must stay off while P1 is promised. See journal/skew.md.
     "spark.sql.adaptive.enabled" -> "false",
-    // Equal stages are found by fingerprint instead, across jobs too.
+    // These two would run equal parts of a query once. Equal stages are found by fingerprint
+    // instead, across jobs too, so there is no case for turning them on. See
+    // journal/fingerprints.md.
     "spark.sql.exchange.reuse" -> "false",
     "spark.sql.execution.reuseSubquery" -> "false",
     // A broadcast crosses the link once for every node. A coded shuffle crosses it a quarter time.
     "spark.sql.autoBroadcastJoinThreshold" -> "2m",
+    // These two would filter one side of a join by the other's keys, before it is shuffled. That
+    // adds subqueries, which would hide shuffles from Carpool and tie a scan to one job. Turn them
+    // on only once stages can be planned through those. They have no journal entry of their own:
+    // see journal/sharing.md and journal/partition-folders.md for what is done instead.
     "spark.sql.optimizer.runtime.bloomFilter.enabled" -> "false",
     "spark.sql.optimizer.dynamicPartitionPruning.enabled" -> "false",
+    // It would spare a shuffle after a union of sides that are partitioned alike. Stages are
+    // planned on the rule that a union's partitions follow one another, so turn it on only with a
+    // change to that. It has no journal entry of its own: see journal/byte-identical-output.md.
     "spark.sql.unionOutputPartitioning" -> "false",
     "spark.sql.leafNodeDefaultParallelism" -> "8",
+    // It would let a query name a file as its table, and so read any file of a node. Never turn it
+    // on: load the file, or use a program. See journal/safe-by-default.md.
     "spark.sql.runSQLOnFiles" -> "false"
   )
 
@@ -50,9 +66,14 @@ object Settings {
   val Engine: Map[String, String] = Map(
     // For spills, each stage's code, and the rows that an application collects: both ends must agree.
     "spark.io.compression.codec" -> classOf[CheckedCodec].getName,
-    // A driver starts it when someone first asks for it: see PrivateUi.
+    // Spark's UI shows tasks and plans, and takes 0.8 s of processor time, 10 MB and 25 threads to
+    // start. Nobody needs to turn it on, because a driver starts it at the dashboard's first
+    // request. See PrivateUi, and "Spark's UI" in journal/dashboard.md.
     "spark.ui.enabled" -> "false",
     "spark.ui.showConsoleProgress" -> "false",
+    // It gives each session its own modules and Python workers. The jobs of a driver have no use
+    // for that, so only a notebook's server turns it on. Its cost was not measured. See
+    // journal/bug-notebook-sessions-share-their-modules.md.
     "spark.sql.artifact.isolation.enabled" -> "false",
     "spark.sql.codegen.cache.maxEntries" -> "1000"
   )

@@ -43,6 +43,10 @@ public final class PoolFile {
       @JsonPropertyDescription(
               "How many pods. Default: the planner's choice, or pods of 15 to 29 nodes.")
           Integer pods,
+      // Keeps a pod's frames within few machines, so that it can code where the network has no
+      // multicast. It is off because the loss of one machine then takes much or all of a pod. Turn
+      // it on if each machine holds a whole pod and the network cannot multicast. Its gain was not
+      // measured against spread pods. See journal/real-machines.md.
       @JsonPropertyDescription(
               "True puts each pod on as few hosts as its mix allows. Default: false.")
           @JsonProperty("keep_hosts_together")

@@ -6,6 +6,12 @@ import java.util.Map;
 
 /** The setting by which whoever submits an SQL job lets it call Java methods and run commands. */
 public final class CodeInSql {
+  /**
+   * Gives an SQL job {@code reflect}, {@code TRANSFORM} and XML that names outside files. It is off
+   * because whoever writes the job's text could then run any code on the nodes, and read the pool's
+   * secret. Turn it on for a job that needs one of them, if you trust its author. There is no gain
+   * to measure. See "SQL" in journal/safe-by-default.md.
+   */
   public static final String SETTING = "spark.carpool.sql.allowCode";
 
   private CodeInSql() {}

@@ -20,7 +20,13 @@ private object Codebooks {
   private val log = LoggerFactory.getLogger(getClass)
   private val SampledInputs = 16
 
-  /** For tests, whose tables are too small to afford a codebook. */
+  /**
+   * Trains a codebook even for a stage whose load is under about 40 MB, whose rows take up to a
+   * quarter more bytes without one. It is off because the sample and the codebook's copies cost
+   * more than that: one such job sent 5.4 MB with them and 2.7 MB without. Turn it on only in
+   * tests, whose tables are too small to afford a codebook. See
+   * journal/bug-codebook-samples-exceed-the-load.md.
+   */
   private val IgnoresBudget = java.lang.Boolean.getBoolean("carpool.codebook.unbudgeted")
 
   /** None if the stage is better off with ordinary blocks. */

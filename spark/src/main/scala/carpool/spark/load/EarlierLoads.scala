@@ -146,6 +146,11 @@ private final class EarlierLoads(table: Option[Table], loaded: Set[Long]) {
 
 private object EarlierLoads {
 
-  /** The user's word that the files which seem new are not those of an earlier release. */
+  /**
+   * The user's word that the files which seem new are not those of an earlier release. It lets a
+   * late file into a partition that such a release loaded. It is off because a touched or copied
+   * file would then be loaded twice. Turn it on for one append, if you know that its files are new.
+   * There is no gain to measure. See journal/bug-earlier-tables-know-little-of-their-files.md.
+   */
   private val AreNewKey = "carpool.files.are-new"
 }
