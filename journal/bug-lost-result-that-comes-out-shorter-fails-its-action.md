@@ -2,6 +2,8 @@
 
 **How it showed.** By reading the code. If an action's results of over 32 MB were lost while the driver read them, and their task gave less the second time, the action failed.
 
+**Found by.** A developer, while looking for hangs and needless failures.
+
 **Cause.** `Fetch` went on from its old offset, which was now past the end.
 
 **Fix.** It finds nothing there, and the program is told the new size. Two neighbours were fixed with it. A result that was lost twice may come out as it did at first (`Replicas`). And the driver stops reading ahead once the results exceed `spark.driver.maxResultSize` or the action is cancelled (`Stretches`).

@@ -2,6 +2,8 @@
 
 **How it shows.** A streaming job with a random reducer, or a random mapper at `--coding 1`, completes with no note, and its reference then has other bytes. No row is lost or repeated.
 
+**Found by.** A developer, while writing the tests of settings and damaged files.
+
 **Cause.** Carpool cannot see into a script or a function. It knows that one is random only when two runs on the same input differ.
 
 **What was fixed.** Two kinds of such evidence were thrown away. A part that was written twice with other bytes, by a replica writer or after a loss, now gives the note

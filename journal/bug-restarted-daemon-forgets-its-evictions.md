@@ -2,6 +2,8 @@
 
 **How it showed.** A node evicted a failed job's stage, and its daemon was restarted. The rerun mapped again, and its report did not say why.
 
+**Found by.** A reviewer, by reading the code.
+
 **Cause.** `StageCache` remembered its evictions only in memory.
 
 **Fix.** `EvictionLog` also keeps them in the node's file `stages.evicted`.
