@@ -16,7 +16,11 @@ WAYS = {
     "import pandas; pandas.read_csv('rate')": "read rate",
     "import os; os.path.exists('flag')": "read flag",
     "import glob; glob.glob('lib/*')": "listed lib",
-    "import sys; sys.path.append('lib'); import rules": "read lib/rules.py",
+    "import sys; sys.path.append('lib'); import rules": "listed lib, read lib/rules.py",
+    "import sys; sys.path.append('lib')\ntry: import later\nexcept ImportError: pass": "listed lib",
+    "import os; os.readlink('current')": "read current",
+    "import os; [entry.stat() for entry in os.scandir('lib')]": "listed lib, read lib/rules.py",
+    "exec(\"open('rate').read()\", {'__name__': 'carpool_rates'})": "read rate",
     "open('new', 'w').close(); open('new').read()": "changed new",
     "import os, pickle; assert pickle.loads(pickle.dumps(os.stat)) is os.stat": "",
     "import os, pyspark.cloudpickle as p; assert p.loads(p.dumps(os.stat)) is os.stat": "",
@@ -37,7 +41,12 @@ for name in "rate", "lib/rules.py":
     with open(name, "w") as file:
         file.write("1")
 
-surprises = []
+os.symlink("private", "current")
+earlier_link = carpool_reads.version("current")
+os.remove("current")
+os.symlink("lib", "current")
+
+surprises = ["a link keeps its version"] if carpool_reads.version("current") == earlier_link else []
 for number, (snippet, expected) in enumerate(WAYS.items()):
     log = os.path.abspath(f"private/{number}")
     open(log, "w").close()

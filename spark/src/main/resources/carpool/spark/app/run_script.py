@@ -18,6 +18,7 @@ import carpool_keys
 import carpool_reads
 from py4j.java_gateway import JavaPackage
 from pyspark import SparkContext
+from pyspark.core import rdd
 from pyspark.sql import SparkSession
 from pyspark.sql.conf import RuntimeConfig
 
@@ -34,19 +35,35 @@ def text_file(context, name, minPartitions=None, use_unicode=True, stock=SparkCo
     return stock(context, name, minPartitions or splits.enough(context._jsc, name), use_unicode)
 
 
-def follow_session_zone(owner, name, ours=[os.environb[b"TZ"]]):
+session_zone = os.environb[b"TZ"]
+
+
+def has_own_zone():
+    """Whether the script has set TZ itself. Even the same name is then another object."""
+    return os.environb.get(b"TZ", session_zone) is not session_zone
+
+
+def prepare_function(context, command, stock=rdd._prepare_for_python_RDD):
+    """Workers get the session's zone from the JVM, unless the script has chosen another."""
+    pickled, broadcasts, environment, includes = stock(context, command)
+    if has_own_zone():
+        environment = {"TZ": os.environ["TZ"], **environment}
+    return pickled, broadcasts, environment, includes
+
+
+def follow_session_zone(owner, name):
     """After each call of a method that can set the session's time zone, this process takes it too."""
     stock = getattr(owner, name)
 
     @functools.wraps(stock)
     def method(*arguments, **options):
+        global session_zone
         result = stock(*arguments, **options)
         context = SparkContext._active_spark_context
-        # A script that has set TZ itself keeps that. Even the same name is then another object.
-        if context is not None and context._jsc is not None and os.environb.get(b"TZ") is ours[0]:
+        if context is not None and context._jsc is not None and not has_own_zone():
             zones = context._jvm.org.apache.spark.carpool.PythonZone
             os.environ["TZ"] = zones.known(zones.current(context._jsc.sc()))
-            ours[0] = os.environb[b"TZ"]
+            session_zone = os.environb[b"TZ"]
             time.tzset()
         return result
 
@@ -121,6 +138,7 @@ SparkSession.Builder.enableHiveSupport = lambda builder: builder
 
 JavaPackage.__call__ = refuse_missing_class
 SparkContext.textFile = text_file
+rdd._prepare_for_python_RDD = prepare_function
 follow_session_zone(SparkContext, "_do_init")
 follow_session_zone(SparkSession.Builder, "getOrCreate")
 follow_session_zone(SparkSession, "sql")

@@ -48,11 +48,21 @@ ARROW_READERS = frozenset(
 HIDDEN_READERS = "_dbm _gdbm grpc._channel multiprocessing.popen_spawn_posix multiprocessing.popen_forkserver".split()
 PLAIN_JAVA_METHODS = frozenset("hadoopConfiguration set getLogger debug info warn error".split())
 
-stock_stat = os.stat
+OWN_MODULES = frozenset(f"carpool_{name}" for name in "checks classes daemon keys reads spills".split())
+
+stock_stat, stock_readlink = os.stat, os.readlink
 
 
 def version(path):
-    """As LocalPaths.scala writes it."""
+    """As LocalPaths.scala writes it. A link's includes where it leads, since a program may go on from there."""
+    found = version_of_target(path)
+    try:
+        return found and f"{stock_readlink(path)} -> {found}"
+    except OSError:
+        return found
+
+
+def version_of_target(path):
     try:
         facts = stock_stat(path)
     except OSError:
@@ -81,7 +91,7 @@ def names_in(code):
 
 
 def is_framework(module):
-    return module.startswith(("pyspark.", "py4j.", "carpool_"))
+    return module.startswith(("pyspark.", "py4j.")) or module in OWN_MODULES
 
 
 class Lookup:
@@ -108,17 +118,20 @@ class Lookup:
 
 
 class Watcher:
-    """Its `log` is called with a kind, a subject and a version. Python's threads and forks share it."""
+    """Its `log` is called with a kind, a subject and a version. Python's threads and forks share it.
 
-    def __init__(self, log, private):
-        self.log, self.ignored = log, (*INSTALLED, *private)
+    `first_path` is `sys.path` as a script found it. It is None in a worker, whose path Spark extends.
+    """
+
+    def __init__(self, log, private, first_path=None):
+        self.log, self.ignored, self.first_path = log, (*INSTALLED, *private), first_path
         self.module_path = [os.path.abspath(entry) for entry in sys.path[1:] if entry]
         self.versions, self.listed, self.changed, self.made = {}, set(), set(), set()
         self.thread, self.is_done = threading.local(), False
         self.handlers = {
             "open": self.on_open,
             "os.listdir": self.on_list,
-            "os.scandir": self.on_list,
+            "os.scandir": self.on_scan,
             "os.mkdir": self.on_mkdir,
             "os.remove": self.change,
             "os.rmdir": self.change,
@@ -138,10 +151,11 @@ class Watcher:
             if event in handlers:
                 self.handle(handlers[event], *arguments)
 
-        for name in "stat", "lstat", "access":
+        for name in "stat", "lstat", "access", "readlink":
             Lookup(name, self).install()
         if hasattr(pathlib, "_NormalAccessor"):  # In Python 3.10 it has its own reference.
             pathlib._NormalAccessor.stat = os.stat
+            pathlib._NormalAccessor.readlink = os.readlink
         sys.addaudithook(hook)
 
     def handle(self, handler, *arguments):
@@ -222,9 +236,24 @@ class Watcher:
 
     def on_list(self, path):
         path = absolute("." if path is None else path)
-        if path not in self.listed and self.caller() != "importlib" and self.is_input(path):
-            self.listed.add(path)
-            self.note("listed", path, "/".join(os.listdir(path)) if version(path) == "folder" else "")
+        if self.caller() != "importlib" and self.is_input(path):
+            self.note_names(path)
+
+    def note_names(self, folder):
+        if folder not in self.listed:
+            self.listed.add(folder)
+            self.note("listed", folder, "/".join(os.listdir(folder)) if os.path.isdir(folder) else "")
+
+    def on_scan(self, path):
+        """An entry tells its size and time unseen. The standard library's own scans don't ask for those."""
+        self.on_list(path)
+        frame = sys._getframe()
+        while frame.f_globals is globals():
+            frame = frame.f_back
+        folder = absolute("." if path is None else path)
+        if folder in self.listed and str(frame.f_globals.get("__name__")) not in sys.stdlib_module_names:
+            for name in os.listdir(folder)[: MAX_READS + 1] if os.path.isdir(folder) else ():
+                self.read(os.path.join(folder, name))
 
     def on_mkdir(self, path, _, folder):
         if version(absolute(path, folder)) == "none":
@@ -240,6 +269,11 @@ class Watcher:
         is_plain = name.partition(".")[0] in sys.stdlib_module_names or f"{name}.".startswith(PLAIN_NATIVE)
         if name in HIDDEN_READERS or native_file and not is_plain:
             self.other(f"whatever the module {name} has read")
+        elif self.first_path is not None:
+            # An import depends on which modules such a folder has, even if it finds none.
+            for folder in map(absolute, [entry for entry in sys.path if entry not in self.first_path]):
+                if not is_within(folder, (*self.ignored, *self.module_path)):
+                    self.note_names(folder)
 
     def on_exec(self, code):
         if isinstance(code, types.CodeType) and not is_within(code.co_filename, INSTALLED):
@@ -266,7 +300,8 @@ def append(file, text, open=os.open):
 
 def install_in_script(log_file, launcher):
     """`launcher` is the globals of the code that starts the script. The log is in the program's own folder."""
-    watcher = Watcher(lambda *entry: append(log_file, json.dumps(entry) + "\n"), [FOLDER, os.path.dirname(log_file)])
+    private = [FOLDER, os.path.dirname(log_file)]
+    watcher = Watcher(lambda *entry: append(log_file, json.dumps(entry) + "\n"), private, set(sys.path))
 
     def watch_calls(owner, name_of):
         def call(target, *arguments, stock=owner.__call__):

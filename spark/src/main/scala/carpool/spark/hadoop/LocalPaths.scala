@@ -29,6 +29,10 @@ object LocalPaths {
 
   /** As carpool_reads.py writes it. */
   def versionOf(path: String): String =
+    try s"${Files.readSymbolicLink(Path.of(path))} -> ${versionOfTarget(path)}"
+    catch { case _: IOException => versionOfTarget(path) }
+
+  private def versionOfTarget(path: String): String =
     try {
       val facts = Files.readAttributes(Path.of(path), "unix:ino,ctime,size,isDirectory")
       val inode = java.lang.Long.toUnsignedString(facts.get("ino").asInstanceOf[Long])

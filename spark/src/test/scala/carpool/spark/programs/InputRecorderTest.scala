@@ -4,10 +4,10 @@ import java.nio.file.Files
 
 import carpool.pool.jobs.{OutsideInputs, ProgramState, WriteLog}
 import carpool.shuffle.worker.Folders
-import carpool.spark.hadoop.InputListing
+import carpool.spark.hadoop.{InputListing, LocalPaths}
 import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.{Path => HadoopPath, RawLocalFileSystem}
-import org.junit.jupiter.api.Assertions.{assertFalse, assertNotNull, assertTrue}
+import org.junit.jupiter.api.Assertions.{assertEquals, assertFalse, assertNotNull, assertTrue}
 import org.junit.jupiter.api.{AfterEach, BeforeEach, Test}
 
 /** What is recorded at a program's end must differ from its inputs if others have added to them. */
@@ -86,6 +86,17 @@ class InputRecorderTest {
     recorder.notePaths(Seq(path), conf)
 
     assertNotNull(state.origin.inputs.incomparable)
+  }
+
+  @Test def aLinkThatLeadsToAnotherFolderHasAnotherVersion(): Unit = {
+    val link = inbox.resolve("current")
+    val versions = Seq("v1", "v2").map { name =>
+      Files.deleteIfExists(link)
+      Files.createSymbolicLink(link, Files.createDirectory(inbox.resolve(name)).getFileName)
+      LocalPaths.versionOf(s"$link")
+    }
+
+    assertEquals(Seq("v1 -> folder", "v2 -> folder"), versions)
   }
 
   private def logged(operation: String, target: String): Unit =
