@@ -7,8 +7,11 @@ import java.util.concurrent.ConcurrentHashMap
 
 import scala.collection.{immutable, mutable}
 import scala.jdk.CollectionConverters._
+import scala.util.Using
 
 import org.apache.commons.lang3.reflect.FieldUtils
+import org.apache.xbean.asm9.{ClassReader, Opcodes}
+import org.apache.xbean.asm9.tree.{ClassNode, FieldInsnNode, MethodInsnNode}
 
 /**
  * An object that a class of the program keeps in a `static final` field, or inside such an object.
@@ -32,8 +35,8 @@ private final class Constant(val owner: Class[_], val path: String, val value: A
 private final class Constants {
   private val uninitialised = ConcurrentHashMap.newKeySet[Class[_]]
 
-  /** It is replaced, and never changed. */
-  @volatile private var known = new IdentityHashMap[AnyRef, Constant]
+  /** Each value under all its names, the best first. The map is replaced, and never changed. */
+  @volatile private var known = new IdentityHashMap[AnyRef, Seq[Constant]]
 
   def watch(loaded: Class[_]): Unit = uninitialised.add(loaded)
 
@@ -44,14 +47,15 @@ private final class Constants {
       val found = Constants.of(owner).values
       if (found.nonEmpty) synchronized {
         val all = new IdentityHashMap(known)
-        found.foreach(constant => all.putIfAbsent(constant.value, constant))
+        for (constant <- found)
+          all.merge(constant.value, Seq(constant), (a, b) => Constants.makerFirst(a ++ b))
         known = all
       }
       uninitialised.remove(owner)
     }
   }
 
-  def holding(value: AnyRef): Option[Constant] = Option(known.get(value))
+  def holding(value: AnyRef): Option[Constant] = Option(known.get(value)).map(_.head)
 }
 
 private object Constants {
@@ -62,6 +66,34 @@ private object Constants {
 
   /** By their paths. It initialises the class. */
   def of(owner: Class[_]): collection.Map[String, Constant] = ofClass.get(owner)
+
+  /**
+   * A cache's bytes must not depend on which other classes a process has initialised. The class that
+   * made a value is initialised wherever the value exists, and the others got it from that one.
+   */
+  private def makerFirst(names: Seq[Constant]): Seq[Constant] = names.distinct.sortBy { name =>
+    val sources = usedByInitialiser.get(name.owner)
+    (names.exists(it => it.owner != name.owner && sources(it.owner.getName)), name.owner.getName)
+  }
+
+  /** The names of the classes whose static fields or methods a class's initialiser uses. */
+  private val usedByInitialiser = new ClassValue[Set[String]] {
+    override def computeValue(owner: Class[_]): Set[String] = {
+      val code = new ClassNode
+      val file = s"/${owner.getName.replace('.', '/')}.class"
+      // A class file that this reader does not understand leaves the choice to the classes' names.
+      Using(owner.getResourceAsStream(file))(new ClassReader(_).accept(code, 0))
+      code.methods.asScala
+        .filter(_.name == "<clinit>")
+        .flatMap(_.instructions.asScala)
+        .collect {
+          case field: FieldInsnNode if field.getOpcode == Opcodes.GETSTATIC => field.owner
+          case call: MethodInsnNode if call.getOpcode == Opcodes.INVOKESTATIC => call.owner
+        }
+        .map(_.replace('/', '.'))
+        .toSet
+    }
+  }
 
   private val ofClass = new ClassValue[collection.Map[String, Constant]] {
     override def computeValue(owner: Class[_]): collection.Map[String, Constant] = {
@@ -98,7 +130,8 @@ private object Constants {
       else members.toSeq.collect { case (k, v) if isPlain(k) => s"[$k]" -> v }.sortBy(_._1)
     val isFixed = FixedCollections.exists(value.getClass.getName.startsWith)
     value match {
-      case array: Array[AnyRef] => numbered(array)
+      // One with gaps may be a table that is filled on use.
+      case array: Array[AnyRef] => if (array.exists(_ == null)) Nil else numbered(array)
       case list: java.util.List[_] if isFixed => numbered(list.asScala)
       case map: java.util.Map[_, _] if isFixed => keyed(map.asScala)
       case list: List[_] => numbered(list)

@@ -52,6 +52,15 @@ public final class Weights {
     List<String> SEEN = new ArrayList<>();
   }
 
+  interface Defaults {
+    Unit UNIT = Units.GRAM;
+  }
+
+  static class Zone implements Serializable {
+    static final Zone[] MADE = new Zone[10];
+    int id;
+  }
+
   static class Unused {
     static final Unit NEVER = List.<Unit>of().get(0);
   }
@@ -77,6 +86,19 @@ public final class Weights {
       7,
       "gram"
     };
+  }
+
+  public static Object[] byDefault() {
+    return new Object[] {Defaults.UNIT};
+  }
+
+  public static Object[] gram() {
+    return new Object[] {Units.GRAM};
+  }
+
+  public static Object[] madeOnFirstUse() {
+    Zone.MADE[7] = new Zone();
+    return new Object[] {Zone.MADE[7]};
   }
 
   public static Object[] lookalikes() {

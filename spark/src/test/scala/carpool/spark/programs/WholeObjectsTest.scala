@@ -30,6 +30,15 @@ class WholeObjectsTest {
     reader.write(reader.call("constants"))
   )
 
+  @Test def aConstantThatTwoClassesKeepHasTheNameOfTheOneThatMadeIt(): Unit = {
+    val withoutTheAlias = reader.write(reader.call("gram"))
+    for (process <- Seq.fill(20)(new Process))
+      assertArrayEquals(withoutTheAlias, process.write(process.call("byDefault")))
+  }
+
+  @Test def aMemberOfATableThatIsFilledOnUseIsCopied(): Unit =
+    assertNotNull(reader.read(writer.write(writer.call("madeOnFirstUse"))).head)
+
   @Test def aConstantThatATaskHasChangedIsRefusedWhereItDiffers(): Unit = {
     val cached = writer.write(writer.call("used"))
     assertSame(writer.call("used").head, writer.read(cached).head)
