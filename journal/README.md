@@ -81,21 +81,28 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 
 ### Open
 
-- [A cached object's reference to a shared constant can become a copy](bug-cached-constant-of-another-class-becomes-a-copy.md)
-- [A program that coalesces a shuffle after an action has read it fetches its rows more than once](bug-coalesce-after-an-action-fetches-shares-again.md)
-- [A coalesce of a shuffle and a table together fetches the shuffled rows again](bug-coalesce-of-a-table-and-a-shuffle-fetches-rows-again.md)
+- [A cache cannot be read on another node if it refers to a singleton that differs there](bug-cache-that-refers-to-a-lazy-table-or-a-singleton-is-refused.md)
+- [A jar's cache holds copies of its objects, and not the objects themselves](bug-cached-objects-are-copies.md)
+- [A program fails if it changes its own copy of an added file](bug-changed-copy-of-an-added-file-fails-the-job.md)
+- [A checkpoint does not free the stages before it](bug-checkpoints-do-not-free-earlier-stages.md)
 - [A CSV file's first line that could be a header or a row can be misjudged](bug-csv-first-line-that-could-be-either-is-misjudged.md)
+- [A program finds that its database is called `pool`, and not `default`](bug-default-database-is-called-pool.md)
 - [A table that an earlier release loaded knows little of its files](bug-earlier-tables-know-little-of-their-files.md)
+- [`take`, `first` and `show` compute partitions that Spark would skip](bug-first-rows-need-every-partition.md)
 - [A file in Hadoop's LZ4 or Snappy format that is cut between two blocks loads as a shorter file](bug-hadoop-file-cut-between-blocks-looks-whole.md)
-- [an INSERT outside the pool commits apart from the rest of its statement](bug-insert-outside-the-pool-commits-by-itself.md)
-- [A job that crashes executors can fail a sound job beside it](bug-job-that-crashes-executors-fails-its-neighbours.md)
-- [other tools can see half of a killed save](bug-other-tools-see-half-of-a-killed-save.md)
-- [a task on a paused node can write after it wakes](bug-paused-task-writes-after-it-wakes.md)
-- [A recent backup of every keeper's folder passes for the present catalog](bug-recent-backup-of-the-catalog-passes-for-the-present.md)
+- [An INSERT outside the pool commits apart from the rest of its statement](bug-insert-outside-the-pool-commits-by-itself.md)
+- [A job that crashes executors can fail a sound job that cannot be kept apart from it](bug-job-that-crashes-executors-fails-its-neighbours.md)
+- [A job that shared a scan maps again when it is run again by itself](bug-job-that-shared-a-scan-maps-again-alone.md)
+- [A local property whose name is in one of Spark's own groups does not reach the tasks](bug-local-property-with-a-name-of-sparks-is-dropped.md)
+- [A notebook's server keeps a copy of every version of a file that it has read](bug-notebook-keeps-every-version-of-a-file.md)
+- [Other tools can see half of a killed save](bug-other-tools-see-half-of-a-killed-save.md)
+- [A task on a paused node can write after it wakes](bug-paused-task-writes-after-it-wakes.md)
+- [A program's listeners and metrics see none of its tasks](bug-program-sees-no-task-metrics.md)
+- [A random script or function that runs only once gets no note that P1 cannot apply](bug-random-script-that-runs-once-gets-no-note.md)
 - [A restarted program maps again after `rand()` or a sample without a seed](bug-restarted-program-maps-again-with-bad-lines-or-rand.md)
-- [A retry of a night keeps a program although a file that its own code read has changed](bug-retry-misses-what-a-programs-own-code-read.md)
 - [Small shuffles send more than 1.5 times their computed load](bug-small-shuffles-exceed-their-load.md)
 - [`carpool reference` fails for a program that has removed the rows which it read](bug-some-programs-have-no-reference.md)
+- [A stuck task that may have side effects is awaited for ever](bug-stuck-task-with-side-effects-is-awaited-for-ever.md)
 
 ### Fixed
 
@@ -111,8 +118,12 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A save to a path that the nodes do not share lived on one disk](bug-appends-to-a-local-path-stay-on-one-node.md)
 - [Approximate actions ran outside the pool](bug-approximate-actions-run-outside-the-pool.md)
 - [A notebook's artifact with the name of a shipped file broke its session](bug-artifact-with-a-shipped-files-name-breaks-its-session.md)
+- [An asynchronous action could not be cancelled](bug-asynchronous-actions-block.md)
+- [A barrier stage ran as an ordinary one](bug-barrier-stages-run-without-a-barrier.md)
 - [On a congested link a broadcast was cut off every 4 s and begun again](bug-broadcast-join-never-ends-on-a-slow-link.md)
 - [When the link got busier, healthy nodes were taken for cut off](bug-busy-link-makes-healthy-nodes-look-cut-off.md)
+- [A cache that referred to a constant which two classes keep failed its job when a node was lost](bug-cache-with-an-aliased-constant-fails-after-a-node-is-lost.md)
+- [A cached object's reference to a shared constant became a copy](bug-cached-constant-of-another-class-becomes-a-copy.md)
 - [A cached encrypted column changed at each read](bug-cached-encrypted-column-changes-at-each-read.md)
 - [Cached files were read again after a setting changed](bug-cached-files-are-read-again-after-a-setting.md)
 - [A cached frame was computed again when a chunk of its table moved](bug-cached-frame-changes-when-chunks-move.md)
@@ -122,10 +133,14 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [`cancelJobGroup` did nothing](bug-cancelled-job-group-runs-on-and-writes.md)
 - [A cancelled job's trial maps went on running](bug-cancelled-job-keeps-its-trial-running.md)
 - [A cancelled query kept computing, and later jobs waited behind it](bug-cancelled-query-holds-its-cores.md)
+- [A cancelled run completed in the name of its rerun](bug-cancelled-run-completes-for-its-rerun.md)
 - [A file that was replaced with the same size and time was read from Carpool's old copy](bug-changed-file-is-read-from-an-old-copy.md)
+- [A program that coalesced a shuffle after an action had read it fetched its rows more than once](bug-coalesce-after-an-action-fetches-shares-again.md)
+- [A coalesce of a shuffle and a table together fetched the shuffled rows again](bug-coalesce-of-a-table-and-a-shuffle-fetches-rows-again.md)
 - [A job that coalesced its partitions sent nine times its computed load](bug-coalesce-sends-the-shuffle-again.md)
 - [A codebook's sample doubled the bytes of a middling shuffle, and the report left it out](bug-codebook-samples-exceed-the-load.md)
 - [Columns whose names differ only in case were read with one value](bug-columns-that-differ-in-case-get-one-value.md)
+- [What a task's completion listener added to an accumulator was lost](bug-completion-listeners-add-nothing-to-accumulators.md)
 - [A copy of a pool's folder ran on the original's data](bug-copied-pool-folder-works-on-the-original.md)
 - [Copies on a failed disk were never replaced](bug-copies-on-a-failed-disk-are-never-replaced.md)
 - [Corrupt CSV records were not marked](bug-corrupt-csv-records-are-not-marked.md)
@@ -140,20 +155,24 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A CTE with a nondeterministic Python UDF did not equal itself](bug-cte-with-python-udf-is-drawn-twice.md)
 - [A Delta table on a disk that the machines did not share was scattered over them](bug-delta-table-on-a-local-disk-is-scattered.md)
 - [A stranger whom Spark dialled could have it deserialise any object](bug-dialled-spark-connections-are-not-guarded.md)
+- [`down` missed a pool's link and its dashboard's door if `run/` was lost](bug-down-misses-the-link-without-its-records.md)
 - [Draining the driver's node killed the programs that had started meanwhile](bug-drain-kills-a-program-that-started-meanwhile.md)
 - [A drain put both copies of a file on one host](bug-drain-puts-both-copies-on-one-host.md)
 - [A dynamic overwrite kept the old rows of some partitions](bug-dynamic-overwrite-keeps-old-rows-of-odd-partitions.md)
 - [Keepers that had run without their disks replaced the catalog with an empty one](bug-empty-keepers-outrank-the-catalog.md)
 - [A job that failed on full disks kept them full](bug-failed-job-keeps-the-disks-full.md)
 - [A refused `up` deleted a running pool's catalog](bug-failed-up-deletes-a-running-pools-catalog.md)
+- [Three failures did not say what to change](bug-failures-that-gave-no-useful-advice.md)
 - [A file that was replaced during a load gave rows of both versions](bug-file-replaced-during-a-load-is-mixed.md)
 - [A loop of small queries on local data failed, because finished queries still counted against the limit](bug-finished-queries-use-up-the-local-data-limit.md)
+- [A notebook's query kept failing after the nodes were back](bug-finished-stage-stays-failed.md)
 - [A folder's name replaced the values of a file's own column](bug-folder-name-overwrites-a-files-own-column.md)
 - [The folders `v=1` and `v=1.` became one value](bug-folder-with-a-trailing-point-joins-its-number.md)
 - [Folders whose values were equal as numbers became one partition](bug-folders-that-are-equal-as-numbers-become-one.md)
 - [`--force-quorum` could start an empty catalog, and then delete the damaged one](bug-force-quorum-starts-empty-over-damaged-data.md)
 - [`foreachPartition` sent rows twice in a notebook, and in a script with threads](bug-foreach-sends-rows-twice-from-threads-and-notebooks.md)
 - [A frame of a dropped table read a new table of the same name](bug-frame-of-a-dropped-table-reads-its-namesake.md)
+- [Full disks hid a job's own error](bug-full-disks-hide-a-jobs-own-error.md)
 - [`get` deleted the user's files whose names begin with `part-`](bug-get-deletes-users-files-named-part.md)
 - [`get` exited with 1 when the pool stopped under it](bug-get-exits-1-when-the-pool-stops-under-it.md)
 - [`get` left checksums that made the output unreadable](bug-get-leaves-checksums-that-make-the-output-unreadable.md)
@@ -163,6 +182,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A CSV file of text with no header lost its first line](bug-headerless-csv-of-text-loses-its-first-line.md)
 - [`history` showed a failed night as complete](bug-history-shows-a-failed-night-as-complete.md)
 - [An overwrite deleted the other partitions of some Hive tables](bug-hive-style-tables-lose-their-other-partitions.md)
+- [An idle notebook's stages were never evicted](bug-idle-notebook-holds-its-stages.md)
 - [`input_file_name()` named the wrong file when the query also had a Python UDF](bug-input-file-name-is-another-file-after-a-udf.md)
 - [`DataFrame.inputFiles()` was empty for a frame that reads files](bug-input-files-of-a-frame-is-empty.md)
 - [An INSERT made a renamed or dropped table again](bug-insert-makes-a-renamed-table-again.md)
@@ -179,15 +199,22 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A killed map task could leave a short output, which a later run reused](bug-killed-map-task-leaves-a-short-output.md)
 - [A killed overwrite lost a partition's old and new files](bug-killed-overwrite-loses-old-and-new-files.md)
 - [With Kryo chosen, `collect` and broadcasts still used Java's serialisation](bug-kryo-is-not-used-for-results-and-broadcasts.md)
+- [Five of Spark's settings were refused as unknown](bug-lazily-declared-settings-are-refused.md)
+- [An RDD's save through LazyOutputFormat had none of the guarantees for files](bug-lazy-output-format-is-not-staged.md)
+- [A leftover `accept-catalog` file on a read-only disk made every `up` fail](bug-leftover-permission-on-a-read-only-disk-fails-up.md)
 - [A library's class shadowed the program's own](bug-library-jar-shadows-the-programs-own-classes.md)
 - [A load confirmed chunks that no node had](bug-load-confirms-chunks-that-no-node-has.md)
 - [A load from a pipe replaced the table with no rows](bug-load-from-a-pipe-empties-the-table.md)
 - [A lone keeper whose log had lost its end served without the latest writes](bug-lone-keeper-loses-the-end-of-its-log.md)
 - [A sum of 300 columns failed with a bare StackOverflowError, although Spark runs it](bug-long-expression-overflows-the-stack.md)
+- [The loss of a node repeated the tasks that had finished there](bug-lost-node-repeats-finished-writes.md)
 - [One lost result repeated all the tasks of an action](bug-lost-result-repeats-all-tasks-of-an-action.md)
+- [An action failed if a large result was lost and came out shorter](bug-lost-result-that-comes-out-shorter-fails-its-action.md)
+- [One malformed value was blamed on the nodes](bug-malformed-value-benches-healthy-nodes.md)
 - [One job with many partitions ran every daemon out of memory](bug-many-partitions-wreck-every-daemon.md)
 - [A flipped bit in a map's spill gave wrong rows](bug-map-spill-is-not-verified.md)
 - [A misspelt mode turned off every check](bug-misspelt-mode-fills-bad-records-with-nulls.md)
+- [A program that moved to another node failed its neighbours](bug-moving-program-fails-its-neighbours.md)
 - [A pool that was pointed at an empty ZooKeeper deleted its data](bug-moving-to-another-zookeeper-deletes-all-data.md)
 - [A statement with several INSERTs lost the rows that it moved](bug-multi-insert-loses-the-rows-it-moves.md)
 - [A file whose name starts with `_` loaded no rows](bug-named-hidden-file-loads-no-rows.md)
@@ -200,7 +227,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A notebook could repeat its first statement on a server that had started again](bug-notebook-repeats-its-first-statement.md)
 - [While a notebook server ran, the stage files of failed jobs were never deleted](bug-notebook-server-stops-stage-sweep.md)
 - [Notebooks shared their modules](bug-notebook-sessions-share-their-modules.md)
-- [observe() counted no rows in a dynamic overwrite](bug-observe-counts-no-rows-in-a-dynamic-overwrite.md)
+- [Observe() counted no rows in a dynamic overwrite](bug-observe-counts-no-rows-in-a-dynamic-overwrite.md)
 - [One bad disk kept `up` from starting any node](bug-one-bad-disk-keeps-up-from-starting-any-node.md)
 - [A CSV file of one column with NULLs could not be loaded whole](bug-one-column-csv-with-nulls-cannot-be-loaded.md)
 - [One job's long task stopped every other job of the pod](bug-one-hot-key-stalls-every-other-job.md)
@@ -209,6 +236,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [An overwrite brought back rows that had been dropped](bug-overwrite-brings-back-dropped-rows.md)
 - [An overwrite ignored its own partitionOverwriteMode](bug-overwrite-ignores-its-dynamic-option.md)
 - [An overwrite deleted what a later run of a needed job had appended](bug-overwrite-loses-rows-of-a-needed-job-run-again.md)
+- [An overwrite of the partition of nulls removed the rows of the empty string](bug-overwrite-of-nulls-removes-empty-strings.md)
 - [A jar's tasks did not see the job's own settings](bug-own-settings-are-missing-in-a-jars-tasks.md)
 - [Parquet files in different units were read as if all had the first one's](bug-parquet-files-are-mixed-in-different-units.md)
 - [An overwrite of a partition put other rows in the job's output](bug-partition-overwrite-puts-other-rows-in-the-output.md)
@@ -216,6 +244,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A planted link made a save delete other files](bug-planted-link-makes-a-save-delete-other-files.md)
 - [A pool that began with two nodes died with one of them](bug-pool-begun-with-two-nodes-dies-with-one.md)
 - [A program's printed output was cut at 16 MB](bug-printed-output-is-cut-at-16-mb.md)
+- [A program wrote what it had read from a damaged file in its own process](bug-program-writes-what-it-read-from-a-damaged-file.md)
 - [A flipped bit in a Python broadcast gave a wrong answer](bug-python-broadcast-file-is-not-verified.md)
 - [Python's times shifted with the machines' zone](bug-python-times-shift-with-the-nodes-time-zone.md)
 - [A queued program overwrote a table from its need's old output](bug-queued-program-overwrites-from-a-stale-output.md)
@@ -223,6 +252,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [An RDD key that held `None` or a Java enum went to several partitions](bug-rdd-key-with-none-or-enum-is-split.md)
 - [`lookup` on an RDD whose keys were enums found nothing](bug-rdd-lookup-of-an-enum-key-finds-nothing.md)
 - [A read of a folder far above a killed save saw half of it](bug-read-of-a-folder-above-sees-half-of-a-killed-save.md)
+- [A recent backup of every keeper's folder passed for the present catalog](bug-recent-backup-of-the-catalog-passes-for-the-present.md)
 - [A record that was shuffled, cached or collected could not read a broadcast that it holds](bug-record-cannot-read-its-broadcast.md)
 - [A recorded plan lost rows of folders that two shards had](bug-recorded-plan-loses-rows-of-sharded-folders.md)
 - [A disk from another pool replaced this pool's catalog](bug-recycled-disk-replaces-the-pools-catalog.md)
@@ -233,23 +263,28 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A repeated query got the first query's random ids](bug-repeated-query-gets-the-first-querys-random-ids.md)
 - [After a driver was lost, the report dropped the bytes already sent](bug-report-forgets-bytes-after-a-new-driver.md)
 - [The report left out most of a broadcast join's bytes](bug-report-leaves-out-broadcasts.md)
+- [The report left out the chunks that tasks fetched, and `explain` left out broadcasts](bug-report-leaves-out-fetched-chunks.md)
 - [A failed job that needed another was rerun in any pod](bug-rerun-in-another-pod-maps-again.md)
 - [One unrelated query deleted a failed job's finished maps](bug-rerun-maps-again-after-another-night.md)
 - [A failed program that was run again reused what its functions had computed from old data](bug-rerun-of-a-failed-program-uses-old-rates.md)
 - [A retry of a night repeated the appends of its complete programs](bug-rerun-of-a-night-repeats-finished-appends.md)
 - [A restarted SQL job mapped again after a sample, or after reading the clock through a variable or a literal](bug-restart-maps-again-with-samples-and-clocks.md)
 - [A program that was not restartable was started again after writing to its own database](bug-restart-repeats-writes-that-carpool-cannot-see.md)
+- [A report did not say that maps were given up, if their daemon had been restarted since](bug-restarted-daemon-forgets-its-evictions.md)
 - [A restarted program that skipped a step drew that step's random numbers again](bug-restarted-program-draws-a-skipped-steps-numbers.md)
 - [A restarted program mapped its earlier steps again](bug-restarted-program-maps-its-earlier-steps-again.md)
 - [A restarted program skipped the write tasks that its lost try had finished](bug-restarted-program-skips-finished-write-tasks.md)
 - [A retry of a night kept a complete program although the files that it read had changed](bug-retried-night-keeps-a-program-whose-files-changed.md)
 - [A retry of a night kept a complete program whose input table had been dropped](bug-retried-night-keeps-a-program-whose-table-was-dropped.md)
+- [A retry kept a program although a link that it had resolved led to other data](bug-retry-misses-a-repointed-link.md)
+- [A retry of a night kept a program although a file that its own code read had changed](bug-retry-misses-what-a-programs-own-code-read.md)
 - [A node that had been away brought a complete run's map outputs into the next run](bug-returning-node-brings-rows-of-a-finished-run.md)
 - [Saved files were confirmed before they were on disk](bug-saved-files-are-not-synced.md)
 - [A save mixed up columns whose names differ in case](bug-saves-mix-up-columns-whose-names-differ-in-case.md)
 - [A save to a relative path vanished with the program](bug-saves-to-a-relative-path-vanish-with-the-program.md)
 - [Files on HDFS, and Delta Lake's data files, were confirmed before they were on disk](bug-saves-to-hdfs-and-delta-lake-are-not-synced.md)
 - [A flipped bit in a streaming script's lines gave wrong output](bug-script-output-spool-is-not-verified.md)
+- [A script that set TZ and its own functions saw different times](bug-script-that-sets-tz-disagrees-with-its-udfs.md)
 - [A second `carpool connect` waited for ever](bug-second-notebook-server-never-starts.md)
 - [Two shards loaded one file twice through a link](bug-shards-load-one-file-twice-through-a-link.md)
 - [Shards that were run again after an overwrite added their rows again](bug-shards-run-again-after-an-overwrite-add-their-rows-twice.md)
@@ -274,9 +309,12 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A struct with a repeated field gave a corrupt file](bug-struct-with-repeated-field-gives-corrupt-file.md)
 - [A stuck task of a small stage was awaited for ever](bug-stuck-task-of-a-small-stage-is-awaited-for-ever.md)
 - [A table of many chunks could not be read](bug-table-of-many-chunks-cannot-be-read.md)
+- [An error in a task reached the program without its class](bug-task-errors-lose-their-class.md)
 - [A task that was too large for a small node was retried on small nodes only](bug-task-short-of-memory-never-reaches-a-large-node.md)
+- [A program's tasks shared an attempt id, and a retry had the attempt number 0](bug-tasks-share-an-attempt-id.md)
 - [Two saves of one new table both added their rows](bug-two-saves-of-a-new-table-both-add-rows.md)
 - [Two saves to one new path both succeeded](bug-two-saves-to-a-new-path-both-succeed.md)
 - [Some compressed files were loaded as no rows, or as part of their rows](bug-unreadable-compressed-files-load-as-no-rows.md)
+- [Files that only the program's node had were taken for deleted](bug-unshared-files-pass-for-missing.md)
 - [`up` on a full disk left a daemon that `down` missed](bug-up-on-a-full-disk-leaves-a-daemon-that-down-misses.md)
 - [A flipped bit in a window's overflow file gave wrong rows](bug-window-spill-is-not-verified.md)

@@ -145,14 +145,15 @@ class WrongCatalogTest {
       journal.post(Map.of(journal.job("j").orElseThrow(), new Posting(0, 1, 0, List.of())));
       Attempt driver = journal.takeOver(0);
       var site = new ProgramState.Site(0, 0);
-      driver.update("j", job, now -> now.withProgram(now.program().beginTry("try", site)));
+      JobRecord run = journal.job("j").orElseThrow();
+      driver.update(run, now -> now.withProgram(now.program().beginTry("try", site)));
       ProgramTry program = journal.under(driver.mandate("j", "try"));
       var write = new WriteLog.Write("delete", "/old");
       assertStamps(() -> program.update(state -> state.withBegun(true)));
       assertStamps(() -> program.update(state -> state.withWrites(log -> log.begin(write))));
 
       long stamp = stampOf(1);
-      driver.update("j", job, now -> now.withState(JobRecord.State.FAILED));
+      driver.update(run, now -> now.withState(JobRecord.State.FAILED));
       Eventually.holds(() -> assertThat(stampOf(1)).isGreaterThan(stamp));
     }
   }

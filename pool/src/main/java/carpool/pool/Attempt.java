@@ -3,6 +3,7 @@ package carpool.pool;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.apache.zookeeper.data.Stat;
 
@@ -68,10 +69,20 @@ public final class Attempt {
    * output whose files are synced on their holders.
    *
    * @param change may run several times; its last result counts
-   * @return false, with nothing changed, if the job under that name is no longer {@code expected},
-   *     was cancelled, or is another pod's
+   * @return false, with nothing changed, if the job has been started anew since {@code run} was
+   *     read, was cancelled, or is another pod's
    */
-  public boolean update(String jobName, Job expected, UnaryOperator<JobRecord> change) {
+  public boolean update(JobRecord run, UnaryOperator<JobRecord> change) {
+    return update(run.job().name(), run::isSameRunAs, change);
+  }
+
+  /** The same for whichever run has that text. */
+  boolean update(String jobName, Job expected, UnaryOperator<JobRecord> change) {
+    return update(jobName, (JobRecord current) -> current.job().equals(expected), change);
+  }
+
+  private boolean update(
+      String jobName, Predicate<JobRecord> isMeant, UnaryOperator<JobRecord> change) {
     AtomicBoolean ends = new AtomicBoolean();
     boolean updated =
         documents.transact(
@@ -80,14 +91,14 @@ public final class Attempt {
               JobStore.Entry entry = store.read(jobName);
               JobRecord current = entry.record();
               if (current == null
-                  || !current.job().equals(expected)
+                  || !isMeant.test(current)
                   || current.state() == JobRecord.State.CANCELLED
                   || current.recomputation() == Recomputation.CANCELLED
                   || !mayWrite(current.posting())) {
                 return false;
               }
               JobRecord next = Recomputation.applyToRun(current, change);
-              if (!next.job().equals(expected)) {
+              if (!next.job().equals(current.job())) {
                 throw new IllegalArgumentException("only a submission can change a job");
               }
               if (next.state() == JobRecord.State.COMPLETE && next.output() == null) {

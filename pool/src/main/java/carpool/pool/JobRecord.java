@@ -13,6 +13,8 @@ import java.util.function.Consumer;
  * The latest submission under a job's name, and what became of it.
  *
  * @param night the id of the night that last submitted it
+ * @param firstNight the night that started this run. That is {@code night}, unless later nights
+ *     have joined it.
  * @param error null unless it failed or was cancelled
  * @param decisions null until first decided. A new submission keeps the earlier ones.
  * @param output null until first committed. A new submission keeps the earlier one, so it is this
@@ -30,6 +32,7 @@ import java.util.function.Consumer;
 public record JobRecord(
     Job job,
     String night,
+    String firstNight,
     State state,
     String error,
     Decisions decisions,
@@ -74,6 +77,7 @@ public record JobRecord(
     stages = List.copyOf(stages);
     notes = List.copyOf(notes);
     posting = Objects.requireNonNullElse(posting, Posting.NONE);
+    firstNight = Objects.requireNonNullElse(firstNight, night);
     snapshotNight = Objects.requireNonNullElse(snapshotNight, night);
     neededRuns = neededRuns == null ? Map.of() : Map.copyOf(neededRuns);
     recomputation = Objects.requireNonNullElse(recomputation, Recomputation.NONE);
@@ -87,6 +91,7 @@ public record JobRecord(
   public static JobRecord queued(Job job, String night) {
     return new JobRecord(
         job,
+        night,
         night,
         State.QUEUED,
         null,
@@ -115,6 +120,11 @@ public record JobRecord(
       case RUNNING -> State.RUNNING;
       case NONE, CANCELLED, DIFFERED -> state;
     };
+  }
+
+  /** False once the job has been started anew, even with the same text. */
+  public boolean isSameRunAs(JobRecord other) {
+    return job.equals(other.job) && firstNight.equals(other.firstNight);
   }
 
   JobRecord withJob(Job job) {
@@ -226,6 +236,7 @@ public record JobRecord(
   private final class Draft {
     Job job = job();
     String night = night();
+    String firstNight = firstNight();
     State state = state();
     String error = error();
     Decisions decisions = decisions();
@@ -246,6 +257,7 @@ public record JobRecord(
       return new JobRecord(
           job,
           night,
+          firstNight,
           state,
           error,
           decisions,

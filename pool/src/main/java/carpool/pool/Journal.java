@@ -167,7 +167,7 @@ public final class Journal {
       JobRecord next = submitted(earlier, night.jobs().get(i), night, isUpset);
       var since = new SinceCompletion(documents, earlier, latest, upset, startedAgain);
       next =
-          joins(earlier, isUpset)
+          joins(earlier, night, isUpset)
               ? Resubmission.joining(next, night, restarts)
               : Resubmission.starting(earlier, next, night, restarts, since);
       if (next.job().isProgram() && next.state() != JobRecord.State.COMPLETE) {
@@ -506,8 +506,12 @@ public final class Journal {
     return documents.read(Paths.of(Paths.NIGHTS, id), Night.class);
   }
 
-  private static boolean joins(JobRecord earlier, boolean isUpset) {
-    return earlier != null && !earlier.state().finished() && !isUpset;
+  /** A night that reuses nothing starts a job anew, unless that could stop a program half way. */
+  private static boolean joins(JobRecord earlier, Night night, boolean isUpset) {
+    return earlier != null
+        && !earlier.state().finished()
+        && !isUpset
+        && (earlier.job().isProgram() || !night.again());
   }
 
   /** A planned job is run again if this night's tables differ. A program cannot be. */
@@ -530,7 +534,7 @@ public final class Journal {
     if (earlier == null) {
       return queued;
     }
-    if (joins(earlier, isUpset)) {
+    if (joins(earlier, night, isUpset)) {
       return joined(earlier.withNight(night.id()));
     }
     if (earlier.state().endedShort() && earlier.job().equals(job) && job.needs().isEmpty()) {

@@ -49,6 +49,25 @@ class AttemptTest extends OneKeeper {
     assertThat(pool.journal().job("j")).contains(JobRecord.queued(job, "one"));
   }
 
+  @Test
+  void aRunCompletesForANightThatJoinedItButNotForOneThatStartedItAnew() {
+    Journal journal = pool.journal();
+    Attempt driver = journal.takeOver(0);
+    journal.submit(night("one", job));
+    JobRecord cancelled = journal.job("j").orElseThrow();
+    journal.cancel(List.of("j"));
+    journal.submit(night("two", job));
+    assertThat(driver.update(cancelled, r -> completed(r, output))).isFalse();
+
+    JobRecord overtaken = journal.job("j").orElseThrow();
+    journal.submit(new Night("again", List.of(job), 0, true, true, 0));
+    assertThat(driver.update(overtaken, r -> completed(r, output))).isFalse();
+
+    JobRecord joined = journal.job("j").orElseThrow();
+    journal.submit(night("four", job));
+    assertThat(driver.update(joined, r -> completed(r, output))).isTrue();
+  }
+
   /** A stage over 60 TB in 28 appends has so many inputs, and each has a checksum of 16 bytes. */
   @Test
   void theChecksumsOfTheLargestPlannedStageReachTheNextDriver() {

@@ -40,7 +40,11 @@ class JournalTest extends OneKeeper {
     assertThat(journal.jobs())
         .containsExactly(
             JobRecord.queued(a, "two").withDecisions(decisions).withOutput(output),
-            JobRecord.queued(b, "two").withState(RUNNING).withProgress("mapping"));
+            JobRecord.queued(b, "one")
+                .withNight("two")
+                .withLatestInputs()
+                .withState(RUNNING)
+                .withProgress("mapping"));
     assertThat(journal.lastNight()).contains(night("two", a, b));
     assertThat(client.night("one")).contains(night("one", a, b));
     assertThat(pool.holdings().all()).map(Holding::file).isEqualTo(output.files());
@@ -139,7 +143,8 @@ class JournalTest extends OneKeeper {
     journal.submit(night("two", b, child));
     journal.post(Map.of(seenByTheLeader, posting));
 
-    assertThat(journal.job("child")).contains(JobRecord.queued(child, "two"));
+    assertThat(journal.job("child"))
+        .contains(JobRecord.queued(child, "one").withNight("two").withLatestInputs());
   }
 
   @Test

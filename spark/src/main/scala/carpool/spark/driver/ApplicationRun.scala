@@ -121,7 +121,7 @@ private final class ApplicationRun(
   }
 
   private def runProcess(closeLater: Using.Manager): Unit = {
-    found = tries.begin(record.job, tryId)
+    found = tries.begin(record, tryId)
     try {
       closeLater.acquire(desk.transcript)
       val process = new ApplicationProcess(job, desk)

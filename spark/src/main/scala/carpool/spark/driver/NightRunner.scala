@@ -121,7 +121,7 @@ final class NightRunner(cluster: Cluster) {
     val byName = records.map(record => record.job.name -> record).toMap
     inCare.values
       .filterNot(job =>
-        byName.get(job.name).exists(now => now.job == job.record.job && !now.runState.finished)
+        byName.get(job.name).exists(now => now.isSameRunAs(job.record) && !now.runState.finished)
       )
       .foreach(_.cancel())
     nights.foreach { night =>

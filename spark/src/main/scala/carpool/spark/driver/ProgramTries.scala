@@ -42,12 +42,11 @@ private final class ProgramTries(cluster: Cluster) extends Logging {
    *
    * @return the state that it found
    */
-  def begin(job: Job, tryId: String): ProgramState = {
+  def begin(run: JobRecord, tryId: String): ProgramState = {
     var found = ProgramState.NONE
     var mustWait = false
     val isOurs = cluster.attempt.update(
-      job.name,
-      job,
+      run,
       now => {
         found = now.program
         if (now.state.finished || !now.posting.hasPod) throw new ProgramTries.Superseded
@@ -84,7 +83,7 @@ private final class ProgramTries(cluster: Cluster) extends Logging {
   /** The same for a try that an earlier driver ran. A driver that has itself been deposed throws. */
   def undoSavesOfLostTry(record: JobRecord): Unit =
     for (tryId <- Option(record.program.tryId) if !record.program.stagingFolders.isEmpty) {
-      if (cluster.attempt.update(record.job.name, record.job, now => now))
+      if (cluster.attempt.update(record, now => now))
         undoUnfinishedSaves(record.job, tryId)
     }
 }

@@ -214,11 +214,11 @@ private final class Submission(
     .withProgress("")
     .withSeconds(clock.secondsSinceSubmission(night))
 
-  /** One that comes after the job's text was replaced changes nothing. */
+  /** One that comes after the job was started anew changes nothing. */
   private def write(change: JobRecord => JobRecord): Future[Unit] = inOrder {
     var events = Seq.empty[String]
     def told(now: JobRecord) = change(now).tap(next => events = Events.between(now, next))
-    if (cluster.attempt.update(name, record.job, told(_)) && events.nonEmpty) append(events)
+    if (cluster.attempt.update(record, told(_)) && events.nonEmpty) append(events)
   }
 
   private def log(lines: Seq[String]): Unit =
