@@ -334,7 +334,9 @@ class DurabilityTest {
     Output output = new Output("fingerprint", List.of(part));
     pool.journal()
         .takeOver(0)
-        .update(name, job, record -> record.withState(JobRecord.State.COMPLETE).withOutput(output));
+        .update(
+            pool.journal().job(name).orElseThrow(),
+            record -> record.withState(JobRecord.State.COMPLETE).withOutput(output));
     return part;
   }
 
