@@ -1,11 +1,13 @@
-# Open: A local property whose name is in one of Spark's own groups does not reach the tasks
+# A local property whose name was in one of Spark's own groups did not reach the tasks
 
-**How it shows.** After `sc.setLocalProperty("spark.task.batch", "7")`, a task's `getLocalProperty` gives null. That is so for names under `spark.sql`, `spark.task`, `spark.executor` and Spark's other groups of settings. Other names, such as `batch` or `spark.larkspur.batch`, do reach the tasks.
+**How it showed.** After `sc.setLocalProperty("spark.task.batch", "7")`, a task's `getLocalProperty` gave null. So it did for such a name that was given to `spark.conf.set` before a query.
 
-**Cause.** During a query Spark copies all its settings into the local properties, with ports and ids that differ in each try. They would keep a restarted program from reusing its stages, so Carpool leaves out every such name.
+**Found by.** A developer, while comparing programs with stock Spark.
 
-**State.** Open, and not tried.
+**Cause.** During a query Spark copies all its settings into the local properties, with ports and ids that differ in each try. They would keep a restarted program from reusing its stages, so Carpool left out every name in Spark's groups.
 
-**For users.** Give the property a name of your own.
+**Fix.** `LocalProperties` leaves out only Spark's own counters, and the copies of the context's settings and of the session's SQL settings. Tasks get those settings in other ways.
 
-**Test.** `known-bugs/run local-property-with-a-name-of-sparks-is-dropped` is expected to fail.
+**Test.** `LocalPropertiesTest`.
+
+**Cost.** Such a property is now part of a stage's id, like any other.

@@ -4,6 +4,8 @@ import carpool.pool.jobs.SparkSettings
 import carpool.pool.jobs.SparkSettings.Scope
 import org.apache.spark.SparkContext
 import org.apache.spark.carpool.Internals
+import org.apache.spark.sql.SparkSession
+import org.apache.spark.sql.execution.SQLExecution
 
 /**
  * The local properties of the thread that starts a stage. Its tasks can read them, as on any Spark
@@ -25,15 +27,32 @@ object LocalProperties {
     "spark.scheduler.pool"
   )
 
-  def of(sc: SparkContext): LocalProperties = {
-    val (labels, others) = Internals.localPropertiesOf(sc).partition { case (key, _) =>
-      Labels(key)
-    }
-    LocalProperties(others.filter { case (key, _) => isOwn(key) }.toSeq.sorted, labels)
-  }
+  /** Spark numbers its queries and its RDD operations in these. */
+  private val Counters = Set(
+    SQLExecution.EXECUTION_ID_KEY,
+    SQLExecution.EXECUTION_ROOT_ID_KEY,
+    "spark.rdd.scope",
+    "spark.rdd.scope.noOverride"
+  )
 
-  /** During a query Spark adds its call site and all its settings, with their ports and ids. */
-  private def isOwn(key: String): Boolean =
-    if (key.startsWith("spark.")) SparkSettings.ruleFor(key).scope == Scope.USER_DEFINED
-    else !key.startsWith("callSite.")
+  def of(sc: SparkContext): LocalProperties = {
+    val all = Internals.localPropertiesOf(sc)
+    val (labels, others) = all.partition { case (key, _) => Labels(key) }
+    val context = Internals.settingsOf(sc)
+    val query =
+      SparkSession.getActiveSession.filter(_ => all.contains(SQLExecution.EXECUTION_ID_KEY))
+
+    // During a query Spark copies its settings here, with ports and ids that differ in each try.
+    def isCopiedSetting(key: String, value: String) =
+      key.startsWith("spark.") && SparkSettings.ruleFor(key).scope != Scope.USER_DEFINED &&
+        (context.getOption(key).contains(value) || query.exists { session =>
+          context.contains(key) || key.startsWith("spark.sql.") && session.sessionState.conf
+            .contains(key)
+        })
+
+    val own = others.filterNot { case (key, value) =>
+      Counters(key) || key.startsWith("callSite.") || isCopiedSetting(key, value)
+    }
+    LocalProperties(own.toSeq.sorted, labels)
+  }
 }
