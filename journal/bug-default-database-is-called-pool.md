@@ -1,11 +1,15 @@
-# Open: A program finds that its database is called `pool`, and not `default`
+# A program found that its database was called `pool`, and not `default`
 
-**How it shows.** `current_database()`, `SHOW DATABASES`, `SHOW TABLES` and `spark.catalog` give `pool` where Spark gives `default`, and `carpool` for its catalog `spark_catalog`. Either name finds the tables, so only a program that prints, saves or compares the name can tell. `spark.catalog.listColumns` also differs for `CHAR` and `VARCHAR` columns.
+**How it showed.** `current_database()`, `SHOW DATABASES`, `SHOW TABLES` and `spark.catalog` gave `pool`. `spark.catalog.listColumns` gave `char(3)` where Spark gives `string`, and `listFunctions` and `SHOW FUNCTIONS` failed.
 
-**Cause.** The pool's tables are in a catalog of their own. `spark.catalog` looks for a database that is named `default` in Spark's own catalog, whichever catalog is current.
+**Found by.** `DifferentialTest`.
 
-**State.** Open, and not tried.
+**Cause.** The pool's tables are in a catalog of their own, and `spark.catalog` looks for a database that is named `default` in Spark's catalog. The other name avoided that before `SessionCatalogNames` redirected those calls.
 
-**For users.** Do not compare these names with Spark's.
+**Fix.** The database is called `default`, and `pool` still finds it. The catalog answers for functions, and `ListedColumns` gives Spark's types.
 
-**Test.** `known-bugs/run default-database-is-called-pool` is expected to fail.
+**What is left.** The catalog [is still called `carpool`](bug-default-catalog-is-called-carpool.md).
+
+**Test.** `names.py` in `StockProgramsTest`.
+
+**Cost.** A program that compared the name with `pool` must change.

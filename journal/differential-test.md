@@ -47,8 +47,7 @@ A first long run ended eight of its 256 sequences early, all because stock Spark
 - Its in-memory catalog loses the partitions of a renamed table, so its side repairs them. It crashes on `PARTITION (number = NULL)`, which is not drawn.
 - Whether it shows a write to a DataFrame that was made earlier depends on its file caches, so such a frame is not read again.
 
-Two differences are real and remain, and are not drawn. `current_database()` is `pool`, not `default`. And `spark.catalog.listColumns` gives
-`char(3)` where stock Spark gives `string`, as for any catalog but the built-in one; `DESCRIBE` agrees.
+It also found that [the default database had another name](bug-default-database-is-called-pool.md).
 
 The tables are small and no node fails: `carpool chaos` covers faults. Nothing is loaded or dropped from outside while a program runs.
 

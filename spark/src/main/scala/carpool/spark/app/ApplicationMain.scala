@@ -60,6 +60,7 @@ object ApplicationMain {
     SaveAsTable.install()
     AddedFiles.install()
     InputFiles.install()
+    ListedColumns.install()
     ProgramSecurity.enforce()
     val lease = watchWrites(application)
     CachedFrames.install()

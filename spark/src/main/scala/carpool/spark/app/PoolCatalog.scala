@@ -9,12 +9,16 @@ import carpool.pool.{LegacyTables, Names, UserError}
 import carpool.spark.shipped.Request
 import carpool.spark.tables.{SessionCatalogNames, TableShape}
 import org.apache.spark.sql.SaveMode
-import org.apache.spark.sql.catalyst.analysis.{NoSuchNamespaceException, NoSuchTableException}
+import org.apache.spark.sql.catalyst.analysis.{
+  NoSuchFunctionException,
+  NoSuchNamespaceException,
+  NoSuchTableException
+}
 import org.apache.spark.sql.connector.catalog._
 import org.apache.spark.sql.util.CaseInsensitiveStringMap
 
 /** The pool's databases and tables, as a session's default catalog. */
-final class PoolCatalog extends StagingTableCatalog with SupportsNamespaces {
+final class PoolCatalog extends StagingTableCatalog with SupportsNamespaces with FunctionCatalog {
   import PoolCatalog._
 
   private def tables = Application.current.tables
@@ -81,7 +85,7 @@ final class PoolCatalog extends StagingTableCatalog with SupportsNamespaces {
   override def loadNamespaceMetadata(namespace: Array[String]): JavaMap[String, String] =
     databaseOf(namespace)
       .filter(_ => !Application.current.launch.isReference)
-      .fold(JavaMap.of[String, String]()) { database =>
+      .fold(JavaMap.of(SupportsNamespaces.PROP_COMMENT, "default database")) { database =>
         tables.databases.getOrElse(database, throw new NoSuchNamespaceException(namespace))
       }
 
@@ -104,6 +108,12 @@ final class PoolCatalog extends StagingTableCatalog with SupportsNamespaces {
     tables.dropDatabase(database, cascade)
     true
   }
+
+  /** It keeps none. Spark lists its built-in and temporary ones only beside those of a catalog. */
+  override def listFunctions(namespace: Array[String]): Array[Identifier] = Array.empty
+
+  override def loadFunction(id: Identifier): functions.UnboundFunction =
+    throw new NoSuchFunctionException(id)
 
   /** A program may skip its work for want of a table, so a retry must know of that too. */
   private def lookUp(name: String) = tables.find(name).orElse {
@@ -128,8 +138,7 @@ final class PoolCatalog extends StagingTableCatalog with SupportsNamespaces {
 
 private object PoolCatalog {
 
-  /** Not "default", which `spark.catalog` would look for in Spark's own catalog. */
-  private val Namespace = "pool"
+  private val Namespace = "default"
   private val Name = "carpool"
 
   val Aliases = new SessionCatalogNames(
@@ -139,8 +148,8 @@ private object PoolCatalog {
 
   /** `CREATE DATABASE IF NOT EXISTS pool` would seem to succeed, and share the default one's tables. */
   def requireCreatable(namespace: Seq[String]): Unit =
-    if (Names.database(namespace.mkString(".")) == Namespace) {
-      throw new UserError(s"$Namespace is a name of the default database: choose another")
+    if (Names.database(namespace.mkString(".")) == "pool") {
+      throw new UserError("pool is a name of the default database: choose another")
     }
 
   /** The name that the pool keeps the table under. Throws [[UserError]] if it can keep none. */

@@ -1,0 +1,23 @@
+package carpool.spark.app
+
+import carpool.spark.programs.Interception
+import org.apache.spark.sql.catalyst.util.CharVarcharUtils
+import org.apache.spark.sql.classic.Catalog
+import org.apache.spark.sql.types.StructType
+
+/**
+ * Makes `spark.catalog.listColumns` call a `CHAR` or `VARCHAR` column a string, as it does for a table
+ * of Spark's own catalog. The pool's catalog gives the declared types, which `DESCRIBE` shows.
+ */
+private object ListedColumns {
+  def install(): Unit = {
+    val catalog = classOf[Catalog]
+    val describing = catalog.getDeclaredMethods.toSeq.filter(_.getName == "schemaToColumns")
+    Interception.around(catalog, describing) { call =>
+      val declared = call.arguments.head.asInstanceOf[StructType]
+      call.proceed(
+        CharVarcharUtils.replaceCharVarcharWithStringInSchema(declared) +: call.arguments.tail
+      )
+    }
+  }
+}

@@ -1,0 +1,19 @@
+"""The catalog describes databases, tables and columns as Spark's own does."""
+
+from pyspark.sql import SparkSession
+
+spark = SparkSession.builder.getOrCreate()
+catalog = spark.catalog
+spark.sql("CREATE TABLE named (code CHAR(3), tags ARRAY<VARCHAR(5)>) USING parquet")
+
+print(spark.sql("SELECT current_database()").first()[0], catalog.currentDatabase())
+print(spark.sql("SHOW DATABASES LIKE 'default|pool'").collect())
+print([(it.name, it.description) for it in catalog.listDatabases("default")])
+print(spark.sql("SHOW TABLES LIKE 'named'").collect())
+for table in [*catalog.listTables(pattern="named"), catalog.getTable("named")]:
+    print(table.database, table.name)
+print([column.dataType for column in catalog.listColumns("named")])
+print(spark.sql("SELECT default.named.code FROM named").collect())
+spark.sql("CREATE DATABASE IF NOT EXISTS default")
+print([it.name for it in catalog.listFunctions(pattern="abs")])
+spark.sql("DROP TABLE default.named")
