@@ -1,11 +1,13 @@
-# Open: `take`, `first` and `show` compute partitions that Spark would skip
+# `take`, `first` and `show` computed partitions that Spark would skip
 
-**How it shows.** A DataFrame's `take`, `first`, `head` or `show` fails on a bad row in its last partition, although the first partition has enough rows. So does an RDD's `take` or `first` if the RDD is cached. An accumulator or `observe()` also counts the rows of those partitions. Stock Spark tries the first partition alone, and goes on only if that has too few rows.
+**How it showed.** A DataFrame's `take`, `first`, `head`, `tail` or `show` failed on a bad row in another partition, although one partition had enough rows. So did an RDD's `take` if the RDD was cached. An accumulator also counted the rows of those partitions.
 
-**Cause.** A limit is planned as a stage that takes the first rows of every partition. A cache is one stage, which runs as a whole when any of it is read.
+**Found by.** A developer, while comparing programs with stock Spark.
 
-**State.** Open, and not tried. A stage's output is accepted, kept and reused as a whole.
+**Cause.** A limit was planned as a stage that takes the first rows of every partition. A cache was one stage, which ran as a whole when any of it was read.
 
-**For users.** Filter out the bad rows first, as an action on all the rows would need anyway.
+**Fix.** `PoolExec` collects a limit with Spark's own `executeTake`, which tries one partition and then more. A `Cache` ships a stage for just those partitions that are wanted and not yet kept. A checkpoint is still computed as a whole.
 
-**Test.** `known-bugs/run first-rows-need-every-partition` is expected to fail.
+**Test.** `odd_actions.py` in `StockProgramsTest`.
+
+**Cost.** `show` on a filter that few rows pass takes several actions in turn, as in Spark, where it took two stages. A cache that is read partition by partition, as by `toLocalIterator`, has a stage for each.

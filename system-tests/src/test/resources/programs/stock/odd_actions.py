@@ -29,3 +29,30 @@ for column in [F.expr("1 div id"), F.udf(lambda n: 1 / n)("id")]:
         spark.range(0, 1, 1, 1).select(column).collect()
     except PySparkException as failure:
         print(type(failure).__name__, failure.getCondition())
+try:
+    spark.range(0, 1, 1, 1).repartition(2, F.expr("1 div id")).collect()
+except PySparkException as failure:
+    print(type(failure).__name__, failure.getCondition())
+
+# The first and last rows need only their own partitions, also of a cache.
+print(spark.range(0, 9, 1, 9).selectExpr("8 div (8 - id)").offset(1).first())
+print(spark.range(0, 9, 1, 9).selectExpr("8 div id").tail(1))
+calls = spark.sparkContext.accumulator(0)
+
+
+def counted(_):
+    calls.add(1)
+    return TaskContext.get().partitionId()
+
+
+numbers = spark.sparkContext.parallelize(range(4), 4).map(counted).cache()
+print(numbers.first(), calls.value, numbers.collect(), calls.value)
+frame = spark.range(0, 4, 1, 4).select(F.udf(counted)("id"), F.spark_partition_id()).cache()
+print(tuple(frame.tail(1)[0]), calls.value, [tuple(row) for row in frame.collect()], calls.value)
+
+# Each folder's file keeps the order of its rows, although the writer's own sort spills.
+days = spark.range(0, 900, 1, 1).selectExpr("nullif(string(id % 3), '2') AS day", "id")
+days.sortWithinPartitions("day", "id").write.partitionBy("day").csv(sys.argv[1] + "/days")
+for file in sorted(pathlib.Path(sys.argv[1]).glob("days/*/part-*")):
+    ids = [int(line) for line in file.read_text().split()]
+    print(file.parent.name, len(ids), ids == sorted(ids))

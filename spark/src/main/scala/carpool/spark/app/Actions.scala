@@ -101,16 +101,15 @@ private final class Actions(application: Application) extends Internals.Elsewher
   /** What the program has read from its own files must not be written if they are damaged. */
   private def requireIntactFiles(): Unit = workspace.verify()
 
-  /** A stage that holds a query's rows, once something reads it. */
-  def keep(last: Stage): Shipped = {
+  /** Holds a query's rows, once something reads them. */
+  def keep(last: Stage): Cache = {
     val title = s"$last".replaceFirst("files$", "cache")
-    shipper.keep(
-      title,
-      bind(last).rows,
-      last.schema,
-      last.isDeterministic,
-      UserFunctions.areIn(last)
-    )
+    val rows = bind(last).rows
+    def ship(chosen: Seq[Int]) = last.plan.session.withActive {
+      val some = Cache.only(rows, chosen)
+      shipper.keep(title, some, last.schema, last.isDeterministic, UserFunctions.areIn(last))
+    }
+    new Cache(s"cached frame ${rows.id}", rows.getNumPartitions, ship)
   }
 
   /** Ships the stages that this one reads, and runs those whose rows its code must contain. */

@@ -27,8 +27,8 @@ import org.apache.spark.sql.types.NumericType
 import org.apache.spark.sql.vectorized.ColumnarBatch
 
 /**
- * Spark keeps the list of cached DataFrames, and finds them in queries. Their rows are a stage of the
- * pool's, which lasts until Spark's entry is garbage.
+ * Spark keeps the list of cached DataFrames, and finds them in queries. Their rows are stages of the
+ * pool's, which last until Spark's entry is garbage.
  */
 private object CachedFrames extends SparkStrategy {
   private val frames = CacheBuilder.newBuilder.weakKeys.build[AnyRef, CachedFrame]()
@@ -73,13 +73,13 @@ private object CachedFrames extends SparkStrategy {
 
   /**
    * When a frame is uncached, Spark plans again each cached frame that reads it, unless that one's
-   * buffers are loaded. They never are here, so this tells it about the stage in their place.
+   * buffers are loaded. They never are here, so this tells it about the stages in their place.
    */
   def install(): Unit = {
     val relation = classOf[InMemoryRelation]
     val builder = relation.getMethod("cacheBuilder").getReturnType
     Interception.around(builder, Seq(builder.getMethod("isCachedColumnBuffersLoaded"))) { call =>
-      Boolean.box(Option(frames.getIfPresent(call.receiver)).exists(_.hasStage))
+      Boolean.box(Option(frames.getIfPresent(call.receiver)).exists(_.isLoaded))
     }
     // Spark would take the size of a loaded frame from its buffers, and find it empty.
     Interception.around(relation, Seq(relation.getMethod("computeStats"))) {
@@ -88,17 +88,17 @@ private object CachedFrames extends SparkStrategy {
   }
 }
 
-/** Computed by the first action that reads it. */
+/** Each partition is computed by the first action that reads it. */
 private final class CachedFrame(val plan: PoolExec) {
-  @volatile private var isShipped = false
+  @volatile private var isBound = false
 
-  lazy val stage: Shipped = {
-    val shipped = Application.current.actions.keep(plan.lastStage)
-    isShipped = true
-    shipped
+  lazy val cache: Cache = {
+    val kept = Application.current.actions.keep(plan.lastStage)
+    isBound = true
+    kept
   }
 
-  def hasStage: Boolean = isShipped
+  def isLoaded: Boolean = isBound && cache.isFull
 }
 
 /** Some columns of a cached frame. */
@@ -127,7 +127,7 @@ private final case class CachedScanExec(
   override protected def stringArgs: Iterator[Any] = Iterator(output)
 
   override protected def doExecuteColumnar(): RDD[ColumnarBatch] = {
-    val sources = (0 until frame.stage.partitions).map(Wanted.partition(frame.stage, _))
+    val sources = (0 until frame.cache.partitions).map(frame.cache.source)
     BlockScanExec(output, frame.plan.schema, columns, sources).executeColumnar()
   }
 

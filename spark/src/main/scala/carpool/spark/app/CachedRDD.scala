@@ -1,6 +1,7 @@
 package carpool.spark.app
 
 import java.io.{ByteArrayInputStream, ByteArrayOutputStream}
+import java.lang.ref.WeakReference
 
 import scala.reflect.ClassTag
 
@@ -13,12 +14,12 @@ import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 
 /**
- * What tasks see in place of an RDD that is persisted or checkpointed: a reader of the stage that
- * holds its records.
+ * What tasks see in place of an RDD that is persisted or checkpointed: a reader of the stages that
+ * hold its records.
  */
 private final class CachedRDD[T: ClassTag] private (
     sc: SparkContext,
-    @transient val stage: Shipped,
+    @transient val kept: Cache,
     @transient val isUnpersisted: () => Boolean,
     sources: IndexedSeq[BlockSource],
     packing: CachedRDD.Packing,
@@ -36,14 +37,23 @@ private final class CachedRDD[T: ClassTag] private (
 private object CachedRDD {
   private val BatchBytes = 1 << 20
 
-  /** @param keep makes a stage of rows of `Records.Schema`, each in the partition that it came from */
+  /**
+   * The result does not keep `rdd` from becoming garbage.
+   *
+   * @param keep makes a stage of rows of `Records.Schema`, each in the partition that it came from
+   */
   def of[T](rdd: RDD[T])(keep: RDD[InternalRow] => Shipped): CachedRDD[T] = {
     val sc = rdd.context
     val packing = new Packing(rdd.getStorageLevel.deserialized)
-    val stage = keep(rdd.mapPartitions(packing.pack))
-    val sources = (0 until stage.partitions).map(Wanted.partition(stage, _))
+    val original = new WeakReference(rdd)
+    val cache = new Cache(
+      s"cached RDD ${rdd.id}",
+      rdd.getNumPartitions,
+      chosen => keep(Cache.only(original.get.mapPartitions(packing.pack), chosen))
+    )
+    val sources = rdd.partitions.indices.map(cache.source)
     val isUnpersisted = Internals.watchForUnpersist(rdd)
-    new CachedRDD(sc, stage, isUnpersisted, sources, packing, rdd.partitioner)(
+    new CachedRDD(sc, cache, isUnpersisted, sources, packing, rdd.partitioner)(
       Internals.classTagOf(rdd)
     )
   }

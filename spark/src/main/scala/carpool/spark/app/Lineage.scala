@@ -21,6 +21,10 @@ private object Wanted {
       extends NamedSource(key)
       with Wanted
 
+  /** [[Lineage]] finds the stage that holds it. */
+  final class Cached(key: String, @transient val cache: Cache, val partition: Int)
+      extends NamedSource(key)
+
   def partition(stage: Shipped, index: Int): Partition =
     new Partition(s"stage ${stage.id} $index", stage, index)
 }
@@ -30,14 +34,25 @@ private final class Lineage(
     rows: RDD[_],
     stageOf: ShuffleDependency[_, _, _] => Shipped,
     cacheOf: RDD[_] => Option[CachedRDD[_]],
+    locate: (Cache, Seq[Int]) => Seq[Wanted.Partition],
     standInOf: RDD[_] => Option[StandIn]
 ) {
   private val strangers = mutable.LinkedHashSet.empty[String]
   private val outside = mutable.LinkedHashSet.empty[RDD[_]]
   private val fileless = mutable.LinkedHashSet.empty[String]
 
-  val reads: IndexedSeq[Seq[Wanted]] =
-    rows.partitions.indices.map(readsOf(rows, _, mutable.Set.empty))
+  val reads: IndexedSeq[Seq[Wanted]] = {
+    val sources = rows.partitions.indices.map(readsOf(rows, _, mutable.Set.empty))
+    val cached = sources.flatten.collect { case source: Wanted.Cached => source }
+    val located = cached.map(_.cache).distinct.flatMap { cache =>
+      locate(cache, cached.filter(_.cache eq cache).map(_.partition))
+    }
+    val byKey = located.map(partition => partition.key -> partition).toMap
+    sources.map(_.map {
+      case wanted: Wanted => wanted
+      case source => byKey(source.key)
+    })
+  }
 
   /** The kinds of RDD in it that read from outside the pool. */
   def outsideSources: Seq[String] = strangers.toSeq
@@ -48,11 +63,11 @@ private final class Lineage(
   /** The kinds that read something other than files, such as a database. */
   def sourcesWithoutFiles: Seq[String] = fileless.toSeq
 
-  private def readsOf(rdd: RDD[_], index: Int, seen: mutable.Set[(Int, Int)]): Seq[Wanted] =
+  private def readsOf(rdd: RDD[_], index: Int, seen: mutable.Set[(Int, Int)]): Seq[NamedSource] =
     if (!seen.add(rdd.id -> index)) Nil
-    else cacheOf(rdd).fold(computed(rdd, index, seen))(c => Seq(Wanted.partition(c.stage, index)))
+    else cacheOf(rdd).fold(computed(rdd, index, seen))(c => Seq(c.kept.source(index)))
 
-  private def computed(rdd: RDD[_], index: Int, seen: mutable.Set[(Int, Int)]): Seq[Wanted] =
+  private def computed(rdd: RDD[_], index: Int, seen: mutable.Set[(Int, Int)]): Seq[NamedSource] =
     if (rdd.dependencies.isEmpty) leaf(rdd, index)
     else
       rdd.dependencies.flatMap {
@@ -64,10 +79,10 @@ private final class Lineage(
           Seq(new Wanted.Partition(key, stageOf(shuffle), index))
       }
 
-  private def leaf(rdd: RDD[_], index: Int): Seq[Wanted] =
+  private def leaf(rdd: RDD[_], index: Int): Seq[NamedSource] =
     (standInOf(rdd), rdd.partitions(index)) match {
       case (Some(text: StoredText), _) => text.reads(index)
-      case (None, BlockPartition(_, wanted: Wanted)) => Seq(wanted)
+      case (None, BlockPartition(_, source: NamedSource)) => Seq(source)
       case (standIn, _) =>
         if (standIn.nonEmpty || !Internals.isLiteral(rdd)) outside += rdd
         if (standIn.nonEmpty) strangers += "changed files"

@@ -50,9 +50,18 @@ private final case class PoolExec(@transient query: SparkPlan) extends SparkPlan
 
   private var wasCollected = false
 
-  /** Spark collects the first or last rows without a shuffle, and so reads its files each time. */
+  /** All the rows of which a limit takes the first or the last. */
+  @transient private lazy val unlimited = session.withActive(PoolExec(query.children.head))
+
+  /**
+   * Spark looks for the first or last rows in one partition, and in more only if it has too few. It
+   * finds the top rows without a shuffle, and so reads its files each time.
+   */
   override def executeCollect(): Array[InternalRow] = query match {
-    case _: TakeOrderedAndProjectExec | _: CollectLimitExec | _: CollectTailExec
+    case CollectLimitExec(limit, _, offset) =>
+      (if (limit < 0) unlimited.executeCollect() else unlimited.executeTake(limit)).drop(offset)
+    case CollectTailExec(limit, _) => unlimited.executeTail(limit)
+    case _: TakeOrderedAndProjectExec
         if wasCollected && !query.exists(_.isInstanceOf[ShuffleExchangeLike]) =>
       session.withActive(PoolExec(query)).executeCollect()
     case _ =>

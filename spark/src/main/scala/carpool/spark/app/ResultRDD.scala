@@ -7,7 +7,7 @@ import scala.jdk.CollectionConverters._
 import scala.util.Using
 
 import carpool.spark.shipped.Records
-import org.apache.spark.{NarrowDependency, Partition, SparkException, TaskContext}
+import org.apache.spark.{Partition, SparkException, TaskContext}
 import org.apache.spark.carpool.ValueCodec
 import org.apache.spark.rdd.RDD
 import org.apache.spark.scheduler.carpool.{Subtask, Tasks}
@@ -18,16 +18,13 @@ private final class ResultRDD[T, U](
     source: RDD[T],
     function: (TaskContext, Iterator[T]) => U,
     chosen: Seq[Int]
-) extends RDD[InternalRow](source.context, Seq(new ResultRDD.Chosen(source, chosen.toVector))) {
+) extends RDD[InternalRow](source.context, Seq(new ChosenPartitions(source, chosen.toVector))) {
   private val partitionsOfSource = source.getNumPartitions
 
-  override protected def getPartitions: Array[Partition] =
-    chosen.zipWithIndex.map { case (p, index) =>
-      ResultRDD.Part(index, source.partitions(p))
-    }.toArray
+  override protected def getPartitions: Array[Partition] = ChosenPartitions.of(source, chosen)
 
   override def compute(split: Partition, task: TaskContext): Iterator[InternalRow] = {
-    val part = split.asInstanceOf[ResultRDD.Part].of
+    val part = ChosenPartitions.original(split)
     val attempt = Subtask.attemptOf(task)
     val result = Tasks.asPartition(task, part.index, partitionsOfSource, attempt, () => ()) { own =>
       new ValueCodec().write(function(own, source.iterator(part, own)))
@@ -65,11 +62,4 @@ private object ResultRDD {
         )
       }
     }
-
-  private final case class Part(index: Int, of: Partition) extends Partition
-
-  private final class Chosen[T](source: RDD[T], chosen: Vector[Int])
-      extends NarrowDependency[T](source) {
-    override def getParents(partition: Int): Seq[Int] = Seq(chosen(partition))
-  }
 }

@@ -78,7 +78,7 @@ private final class Shipper(host: HostLine, job: Job, standIns: () => RDD[_] => 
       )
     dropUnpersisted()
     val standIn = standIns()
-    val lineage = new Lineage(bound.rows, shuffle, cache, standIn)
+    val lineage = new Lineage(bound.rows, shuffle, cache, locate, standIn)
     val wanted = lineage.reads.flatten
     val tables = wanted.collect { case chunk: Wanted.Chunk => chunk.table }.distinct
     val earlier = wanted.collect { case partition: Wanted.Partition => partition.stage }.distinct
@@ -200,12 +200,27 @@ private final class Shipper(host: HostLine, job: Job, standIns: () => RDD[_] => 
 
   /** Under the same lock as the shuffles, since each may ship the other. */
   private def cache(rdd: RDD[_]): Option[CachedRDD[_]] = shuffles.synchronized {
-    if (Internals.isKept(rdd) && !caches.containsKey(rdd) && filling.add(rdd.id)) {
-      try caches.put(rdd, CachedRDD.of(rdd)(keep(s"cached RDD ${rdd.id}", _, Records.Schema)))
-      finally filling -= rdd.id
+    val id = rdd.id
+    if (filling(id)) None
+    else {
+      if (Internals.isKept(rdd) && !caches.containsKey(rdd)) {
+        val reader = CachedRDD.of(rdd) { rows =>
+          filling += id
+          try keep(s"cached RDD $id", rows, Records.Schema)
+          finally filling -= id
+        }
+        caches.put(rdd, reader)
+      }
+      val reader = Option[CachedRDD[_]](caches.get(rdd))
+      // Spark is about to forget how a checkpoint's partitions are computed.
+      for (it <- reader if Internals.isCheckpoint(rdd) && !it.kept.isFull)
+        it.kept.locate(rdd.partitions.indices)
+      reader
     }
-    Option(caches.get(rdd))
   }
+
+  private def locate(cache: Cache, partitions: Seq[Int]): Seq[Wanted.Partition] =
+    shuffles.synchronized(cache.locate(partitions))
 
   /** A checkpoint outlasts `unpersist`. */
   private def dropUnpersisted(): Unit = shuffles.synchronized {

@@ -62,9 +62,11 @@ object Subtask {
   def attemptOf(task: TaskContext): Attempt = Attempt(task.taskAttemptId(), task.attemptNumber())
 
   /** One that differs from the task only in that it can end first. At the latest it ends with it. */
-  def within(task: TaskContext): Subtask = {
-    val part =
-      new Subtask(task, task.partitionId(), task.numPartitions(), attemptOf(task), () => ())
+  def within(task: TaskContext): Subtask = within(task, task.partitionId(), task.numPartitions())
+
+  /** The same, but for another partition. */
+  def within(task: TaskContext, partition: Int, partitions: Int): Subtask = {
+    val part = new Subtask(task, partition, partitions, attemptOf(task), () => ())
     task.addTaskFailureListener((_, failure) => part.context.markTaskFailed(failure))
     task.addTaskCompletionListener[Unit](_ => part.complete())
     part
