@@ -1,11 +1,13 @@
-# Open: A program fails if it changes its own copy of an added file
+# A program failed if it changed its own copy of an added file
 
-**How it shows.** A main program changes the file that `SparkFiles.get` names after `addFile`, as SQLite does to a database that it opens for writing. Its next action fails, and says that the file is not as it was added. If there is no later action, the job fails at its end, after its writes. Stock Spark lets the program go on.
+**How it showed.** A main program changed the file that `SparkFiles.get` names after `addFile`, as SQLite does to a database that it opens for writing. Its next action failed, or else the job did at its end.
 
-**Cause.** Carpool verifies that copy against the digest that it had when it was added, and cannot tell a change by the program from damage.
+**Found by.** A developer, while comparing programs with stock Spark.
 
-**State.** Open. Trusting a file whose time has changed was ruled out, since the tasks of a Spark cluster get the file as it was added, and Carpool keeps no other copy of that.
+**Cause.** Tasks were given that very copy, so Carpool took any change to it for damage.
 
-**For users.** Work on a copy of the file.
+**Fix.** `AddedFile` keeps a second, verified copy for the tasks, which get the file as it was added, as on a Spark cluster. The program's own copy follows the rule for shipped files: it is damaged if it differs and its time does not, or if it was only cut short or has one other byte. The tasks that run in the program's process no longer fetch the files again.
 
-**Test.** `known-bugs/run changed-copy-of-an-added-file-fails-the-job` is expected to fail.
+**Test.** `aProgramMayChangeItsCopyOfAnAddedFileAndItsTasksGetTheOriginal` in `StockProgramsTest`.
+
+**Cost.** An added file takes twice its size on the driver's node, and each stage digests both copies. A program that changes exactly one byte, or only truncates its copy, still fails.

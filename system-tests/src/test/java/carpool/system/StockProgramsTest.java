@@ -261,6 +261,14 @@ class StockProgramsTest {
     assertThat(run.succeeds().out()).isEqualTo("7\n");
   }
 
+  /** Stock Spark is no measure here, since in local mode its tasks share the program's copy. */
+  @Test
+  void aProgramMayChangeItsCopyOfAnAddedFileAndItsTasksGetTheOriginal() throws IOException {
+    Outcome run = pool.carpool("run", PROGRAMS.resolve("own_copy.py"), "--", emptyFolder());
+
+    assertThat(run.succeeds().out()).isEqualTo("['7', '7']\n80\n");
+  }
+
   @Test
   void aJarsOwnClassPrevailsOverALibrarys() throws IOException {
     String source =

@@ -1,10 +1,11 @@
 package carpool.spark.scratch
 
+import java.io.{BufferedInputStream, ByteArrayInputStream, InputStream}
 import java.nio.file.{Files, Path}
 import java.nio.file.attribute.FileTime
-import java.util.Arrays
 
 import scala.collection.concurrent.TrieMap
+import scala.util.Using
 
 import carpool.link.Digest
 
@@ -32,7 +33,12 @@ final class UnpackedFiles {
   def verify(): Unit =
     for ((file, written) <- files if Files.isRegularFile(file) && Files.isReadable(file)) {
       if (Digest.of(file) != written.digest) {
-        if (Files.getLastModifiedTime(file) == written.time || looksDamaged(file, written.again()))
+        if (
+          Files.getLastModifiedTime(file) == written.time || looksDamaged(
+            file,
+            new ByteArrayInputStream(written.again())
+          )
+        )
           throw new DamagedFileException(
             s"${file.getFileName} is not as it was shipped. If the job changes it, let it work on a copy"
           )
@@ -41,20 +47,21 @@ final class UnpackedFiles {
     }
 }
 
-private object UnpackedFiles {
+object UnpackedFiles {
   private final class Written(val digest: Digest, val time: FileTime, val again: () => Array[Byte])
 
-  private def looksDamaged(file: Path, original: Array[Byte]): Boolean =
-    Files.size(file) <= original.length && {
-      val found = Files.readAllBytes(file)
-      val next = Arrays.mismatch(found, original) + 1
-      next > found.length || Arrays.equals(
-        found,
-        next,
-        found.length,
-        original,
-        next,
-        original.length
-      )
+  /** Whether the file is the original with one other byte, or is only a beginning of it. */
+  def looksDamaged(file: Path, original: InputStream): Boolean =
+    Using.resources(
+      new BufferedInputStream(Files.newInputStream(file)),
+      new BufferedInputStream(original)
+    ) { (found, expected) =>
+      var (ours, theirs, differences) = (found.read(), expected.read(), 0)
+      while (ours >= 0 && theirs >= 0 && differences < 2) {
+        if (ours != theirs) differences += 1
+        ours = found.read()
+        theirs = expected.read()
+      }
+      ours < 0 && differences == (if (theirs < 0) 1 else 0)
     }
 }

@@ -1,22 +1,22 @@
 package org.apache.spark.carpool
 
-import java.io.{File, InputStream, OutputStream}
+import java.io.{File, InputStream}
 import java.net.URI
 import java.nio.file.{FileVisitOption, Files, Path}
 import java.nio.file.LinkOption.NOFOLLOW_LINKS
+import java.util.UUID
 
 import scala.collection.concurrent.TrieMap
 import scala.jdk.CollectionConverters._
 import scala.util.Using
 import scala.util.chaining._
 
-import carpool.link.Digest
 import carpool.shuffle.worker.Folders
 import carpool.spark.programs.{InputRecorder, Interception}
-import carpool.spark.scratch.DamagedFileException
 import org.apache.commons.lang3.reflect.FieldUtils
 import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.{Path => HadoopPath}
+import org.apache.spark.executor.Executor
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.{JobArtifactSet, JobArtifactState, SparkContext, SparkFiles, TaskContext}
 import org.apache.spark.util.Utils
@@ -27,8 +27,12 @@ object AddedFiles {
   /** Spark keeps each session's artifacts in a folder that is named by its UUID. */
   private val SessionFolder = "[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}".r
 
-  /** Of the copies that Spark has made, as they were then. */
-  private val digests = TrieMap.empty[Path, Digest]
+  /** By the path of the program's own copy. */
+  private val added = TrieMap.empty[Path, AddedFile]
+
+  private val byOriginal = TrieMap.empty[Path, AddedFile]
+
+  private lazy val originals = Utils.createTempDir(namePrefix = "added").toPath
 
   /** Watches how Spark copies and unpacks what is added. For the program's own process. */
   def install(): Unit = {
@@ -47,33 +51,27 @@ object AddedFiles {
         }
         fetching(place.resolve(name))(call.proceed())
       } else {
-        digests.filterInPlace((file, _) => !file.startsWith(place))
+        added.filterInPlace((file, _) => !file.startsWith(place))
         call.proceed().tap(_ => remember(place))
       }
+    }
+    // The tasks that run in this process share the program's folder, and would fill it once more.
+    val updating = classOf[Executor].getMethods.toSeq.filter(_.getName == "updateDependencies")
+    Interception.around(classOf[Executor], updating) { call =>
+      val (files, archives) = (0, 2)
+      call.proceed(call.arguments.updated(files, Map.empty).updated(archives, Map.empty))
     }
   }
 
   /** Gives `body` one of the files that [[of]] listed, and throws if what it read was damaged. */
-  def read[T](file: Path)(body: InputStream => T): T = {
-    val hasher = Digest.hasher()
-    val result = Using.resource(Files.newInputStream(file)) { in =>
-      body(new InputStream {
-        override def read(): Int = readNBytes(1).headOption.fold(-1)(_ & 0xff)
-        override def read(bytes: Array[Byte], from: Int, most: Int): Int =
-          in.read(bytes, from, most).tap(length => if (length > 0) hasher.put(bytes, from, length))
-      })
+  def read[T](file: Path)(body: InputStream => T): T =
+    byOriginal.get(file) match {
+      case Some(known) => known.read(body)
+      case None => Using.resource(Files.newInputStream(file))(body)
     }
-    if (digests.get(file.toAbsolutePath.normalize).exists(_ != hasher.finish()))
-      throw new DamagedFileException(
-        s"${file.getFileName} is not as it was added. If the job changes it, let it work on a copy"
-      )
-    result
-  }
 
   /** The main program may have read them too. */
-  def verifyAll(): Unit = digests.keys.filter(Files.isRegularFile(_)).foreach {
-    read(_)(_.transferTo(OutputStream.nullOutputStream))
-  }
+  def verifyAll(): Unit = added.values.foreach(_.verifyOwnCopy())
 
   /** Makes the job's files appear in one of Spark's folders of added files. */
   def link(shipped: Seq[Path], folder: Path): Unit = synchronized {
@@ -103,7 +101,12 @@ object AddedFiles {
   private def remember(made: Path): Unit = Using.resource(Files.walk(made)) {
     _.iterator.asScala
       .filter(file => Files.isRegularFile(file, NOFOLLOW_LINKS) && !isCompiled(file))
-      .foreach(file => digests.getOrElseUpdate(file, Digest.of(file)))
+      .filterNot(added.get(_).exists(_.isUnwritten))
+      .foreach { file =>
+        val fresh = new AddedFile(file, originals.resolve(s"${UUID.randomUUID}"))
+        byOriginal(fresh.original) = fresh
+        added(file) = fresh
+      }
   }
 
   private def isCompiled(file: Path) = Seq(file, file.getParent).exists(_.endsWith("__pycache__"))
@@ -125,11 +128,20 @@ object AddedFiles {
           useCache = false
         )
     }
-    Seq(root, own).distinct.flatMap(filesIn).toMap.toSeq.sortBy(_._1)
+    Seq(root, own).distinct.flatMap(it => filesIn(it) ++ originalsOf(it)).toMap.toSeq.sortBy(_._1)
   }
 
   def folderOf(session: SparkSession): Path =
     Path.of(SparkFiles.getRootDirectory(), s"${FieldUtils.readField(session, "sessionUUID", true)}")
+
+  /** The files that were added to the folder, even if the program has since removed its copies. */
+  private def originalsOf(folder: Path): Seq[(String, Path)] = added.toSeq.collect {
+    case (own, file) if own.startsWith(folder) && !isOfASession(folder.relativize(own)) =>
+      s"${folder.relativize(own)}" -> file.original
+  }
+
+  private def isOfASession(relative: Path): Boolean =
+    relative.getNameCount > 1 && SessionFolder.matches(s"${relative.getName(0)}")
 
   /**
    * The links at the top are the job's own files, which the nodes have already. Python's compiled
