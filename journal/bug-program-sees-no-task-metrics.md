@@ -1,11 +1,15 @@
-# Open: A program's listeners and metrics see none of its tasks
+# A program's listeners saw none of its tasks
 
-**How it shows.** A `SparkListener` that adds up its tasks' metrics, as one does to log the rows that a job has read, gets no event for the tasks that the pool runs, and so reports 0. The status tracker shows an action as a job with no stages, `getRDDStorageInfo` is empty, and a query's `executedPlan` has no operators with metrics. The rows are not affected.
+**How it showed.** A `SparkListener` that added up its tasks' metrics, as one does to log the rows that a job has read, reported 0. The status tracker showed an action as a job with no stages.
 
-**Cause.** The tasks belong to the pool's driver. The program's own Spark context hears only that an action has begun and ended.
+**Found by.** A developer, while comparing programs with stock Spark.
 
-**State.** Open, and not tried. The pool's tasks are not the program's: one may map several inputs, and an input is mapped on r nodes.
+**Cause.** The tasks belong to the pool's driver. The program's own Spark context heard only that an action had begun and ended.
 
-**For users.** Count with `observe()` or an accumulator, and see `carpool report --stages`.
+**Fix.** Each input's `InputMetrics` go with its map output, as its accumulators do, so they count once. When an action ends, `ShownStage` posts the events of each stage that ran, with one task for each input. They have the rows and bytes read, the rows written, the spills and the times.
 
-**Test.** `known-bugs/run program-sees-no-task-metrics` is expected to fail.
+**What is left.** [Shuffles, caches and a plan's operators have no metrics](bug-program-sees-no-shuffle-or-plan-metrics.md).
+
+**Test.** `ProgramsWorld.java` in `StockProgramsTest`.
+
+**Cost.** 72 bytes in each map output of a program, and in the driver's memory. The ids of programs' stages have changed, so none of an earlier release is reused.

@@ -15,6 +15,7 @@ import org.apache.spark.api.java.*;
 import org.apache.spark.api.java.function.Function;
 import org.apache.spark.broadcast.Broadcast;
 import org.apache.spark.deploy.SparkHadoopUtil;
+import org.apache.spark.scheduler.*;
 import org.apache.spark.serializer.*;
 import org.apache.spark.sql.*;
 import org.apache.spark.storage.StorageLevel;
@@ -206,6 +207,7 @@ public class ProgramsWorld {
       keys(numbers);
       listeners(numbers, arguments[0]);
       futures(numbers, arguments[0]);
+      metrics(context, arguments[0]);
     }
     SparkConf kryo =
         conf("7")
@@ -217,6 +219,43 @@ public class ProgramsWorld {
       kryo(context);
     }
     Runtime.getRuntime().addShutdownHook(new Thread(ProgramsWorld::lastWords));
+  }
+
+  /** A listener hears of each task once, with the rows that it has read and written. */
+  static void metrics(JavaSparkContext context, String folder) throws Exception {
+    var spark = SparkSession.builder().getOrCreate();
+    long[] totals = new long[3];
+    context.sc().listenerBus().waitUntilEmpty();
+    context
+        .sc()
+        .addSparkListener(
+            new SparkListener() {
+              public void onTaskEnd(SparkListenerTaskEnd end) {
+                totals[0] += end.taskMetrics().inputMetrics().recordsRead();
+                totals[1] += end.taskMetrics().outputMetrics().recordsWritten();
+              }
+
+              public void onStageCompleted(SparkListenerStageCompleted end) {
+                totals[2] += end.stageInfo().taskMetrics().inputMetrics().recordsRead();
+              }
+            });
+    String lines = folder + "/lines";
+    List<Runnable> steps =
+        List.of(
+            () -> spark.range(0, 100, 1, 4).selectExpr("string(id)").write().text(lines),
+            () -> spark.read().text(lines).distinct().collectAsList(),
+            () -> context.textFile(lines, 4).distinct(2).saveAsTextFile(folder + "/distinct"));
+    context.setJobGroup("metrics", "");
+    for (Runnable step : steps) {
+      step.run();
+      context.sc().listenerBus().waitUntilEmpty();
+      System.out.println(Arrays.toString(totals));
+    }
+    var tracker = context.statusTracker();
+    int job = Arrays.stream(tracker.getJobIdsForGroup("metrics")).max().getAsInt();
+    for (int stage : Arrays.stream(tracker.getJobInfo(job).stageIds()).sorted().toArray()) {
+      System.out.println(tracker.getStageInfo(stage).numCompletedTasks());
+    }
   }
 
   static SparkConf conf(String rate) {

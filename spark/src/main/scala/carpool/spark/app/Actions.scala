@@ -82,17 +82,22 @@ private final class Actions(application: Application) extends Internals.Elsewher
       )
       Using.resource(stage) { _ =>
         val mostBytes = Internals.mostResultBytes(rdd.context)
-        val bytes = counted(host.cancellable(Request.Run(stage.number, mostBytes), action))
+        val bytes = perform(Request.Run(stage.number, mostBytes), stage, action)
         ResultRDD.read[U](blocksOf(stage, bytes), mostBytes)
       }
     }))
 
-  /** Writes a query's rows as Parquet files of the job's output. */
-  def publish(last: Stage, name: String): Seq[StoredFile] =
+  /**
+   * Writes a query's rows as Parquet files of the job's output.
+   *
+   * @param countsRows whether the program's listeners should hear that they were written
+   */
+  def publish(last: Stage, name: String, countsRows: Boolean): Seq[StoredFile] =
     asAction(last.plan.session.sparkContext) { action =>
       requireIntactFiles()
       Using.resource(ship(last, changesUnder(last))) { stage =>
-        val files = counted(host.cancellable(Request.Publish(stage.number, name), action))
+        val files =
+          perform(Request.Publish(stage.number, name), stage, action, isOutput = countsRows)
         action.throwIfCancelled() // The write has yet to deliver them.
         files
       }
@@ -145,10 +150,8 @@ private final class Actions(application: Application) extends Internals.Elsewher
       val stage = shipped(from, changes)
       // A sample's rows are all computed again by the stage that is sampled.
       val isSample = from.plan.isInstanceOf[Sampler]
-      val bytes = counted(
-        holdingFiles(host.cancellable(Request.Run(stage.number), action)),
-        isRehearsal = isSample
-      )
+      val bytes =
+        holdingFiles(perform(Request.Run(stage.number), stage, action, isRehearsal = isSample))
       RowsBroadcast.requireSmall(bytes)
       blocksOf(stage, bytes).readAllBytes()
     }
@@ -179,8 +182,23 @@ private final class Actions(application: Application) extends Internals.Elsewher
       .asJavaEnumeration
   )
 
-  private def counted[A](done: Done[A], isRehearsal: Boolean = false): A = {
-    (done.earlierUpdates ++ done.updates.filter(_ => !isRehearsal)).foreach(Internals.accumulate)
+  /** Has the host run a stage, and passes on to accumulators and listeners what its tasks have done. */
+  private def perform[A](
+      request: Request[Done[A]],
+      last: Shipped,
+      action: RunningAction,
+      isRehearsal: Boolean = false,
+      isOutput: Boolean = false
+  ): A = {
+    val pending = last.pending
+    action.announce(pending.map(_.shown))
+    val done = host.cancellable(request, action)
+    val byNumber = pending.map(stage => stage.number -> stage.shown).toMap
+    for (news <- done.news) {
+      val isLast = news.number == last.number
+      if (!(isLast && isRehearsal)) news.updates.foreach(Internals.accumulate)
+      byNumber.get(news.number).foreach(action.stageEnded(_, news.metrics, isLast && isOutput))
+    }
     done.value
   }
 }

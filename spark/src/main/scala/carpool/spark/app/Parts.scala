@@ -8,7 +8,9 @@ import carpool.pool.StoredFile
 import carpool.shuffle.worker.Folders
 import carpool.spark.load.Source
 import carpool.spark.scratch.{VerifiedCopy, VerifiedFileSystem}
+import org.apache.spark.TaskContext
 import org.apache.spark.paths.SparkPath
+import org.apache.spark.scheduler.carpool.Tasks
 import org.apache.spark.sql.catalyst.{FileSourceOptions, InternalRow}
 import org.apache.spark.sql.catalyst.FileSourceOptions.{IGNORE_CORRUPT_FILES, IGNORE_MISSING_FILES}
 import org.apache.spark.sql.catalyst.expressions.{Attribute, UnsafeProjection, UnsafeRow}
@@ -135,6 +137,8 @@ private object Parts {
     var found = 0L
     rows.tapEach(_ => found += 1) ++ {
       require(found == expected, s"a part has $found of its $expected rows")
+      // The program's listeners have heard of the rows that its query read, and these are copies.
+      Tasks.countRowsRead(TaskContext.get(), -found)
       Iterator.empty
     }
   }

@@ -11,30 +11,46 @@ import scala.jdk.CollectionConverters._
 import carpool.link.Digest
 import carpool.pool.{ApplicationSpec, Job, Json, UserError}
 import carpool.shuffle.tasks.Reruns
-import carpool.spark.plan.Stage
+import carpool.spark.plan.{Snapshot, Stage}
 import carpool.spark.programs.{InputRecorder, LocalProperties, ProgramSettings}
 import carpool.spark.shipped._
 import carpool.spark.task.Router
 import org.apache.spark.{ShuffleDependency, SparkContext}
 import org.apache.spark.carpool.{AddedFiles, Internals, LocalInputs, Packer, PythonZone}
 import org.apache.spark.rdd.RDD
+import org.apache.spark.scheduler.carpool.{InputMetrics, ShownStage}
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.SparkPartitionID
 import org.apache.spark.sql.internal.SQLConf
 import org.apache.spark.sql.types.StructType
 
-/** A stage that the host knows. It keeps the data until this is closed, or is garbage. */
+/**
+ * A stage that the host knows. It keeps the data until this is closed, or is garbage. Until then it
+ * may have to compute some again, from `earlier` and `tables`.
+ */
 private final class Shipped(
     val number: Long,
     val id: Digest,
     val partitions: Int,
     val earlier: Seq[Shipped],
+    val tables: Seq[Snapshot],
+    val shown: ShownStage,
     host: HostLine
 ) extends AutoCloseable {
   private val forgetting = Shipped.forgetAfter(this, number, host)
 
   override def close(): Unit = forgetting.clean()
+
+  /** Those of this stage and all before it whose tasks the program's listeners have yet to hear of. */
+  def pending: Seq[Shipped] = {
+    val (found, todo) = (mutable.LinkedHashSet.empty[Shipped], mutable.Queue(this))
+    while (todo.nonEmpty) {
+      val stage = todo.dequeue()
+      if (!stage.shown.hasEnded && found.add(stage)) todo ++= stage.earlier
+    }
+    found.toSeq.sortBy(_.number)
+  }
 }
 
 private object Shipped {
@@ -109,6 +125,7 @@ private final class Shipper(host: HostLine, job: Job, standIns: () => RDD[_] => 
     val id = Digest.hasher().putDigest(pack.digest).putString(salt).putString(schema.json)
     // Only their RDDs' ids tell two shuffles of the same code apart, and each context counts anew.
     id.putLong(numberOf(bound.rows.context).toLong)
+    id.putLong(InputMetrics.Bytes.toLong) // Each map output begins its memo with that many.
     earlier.foreach(stage => id.putDigest(stage.id))
     job.files.forEach(file => id.putString(file.name).putDigest(file.digest))
     added.foreach { case (name, value) => value.digests.foreach(id.putString(name).putDigest) }
@@ -130,8 +147,17 @@ private final class Shipper(host: HostLine, job: Job, standIns: () => RDD[_] => 
       host(Request.Note(s"the nodes read its $kind from outside the pool, so that was not coded"))
     }
 
+    val shown = new ShownStage(bound.rows.context, title, inputs.size, earlier.map(_.shown))
     val shipped =
-      new Shipped(numbers.incrementAndGet(), id.finish(), bound.router.partitions, earlier, host)
+      new Shipped(
+        numbers.incrementAndGet(),
+        id.finish(),
+        bound.router.partitions,
+        earlier,
+        tables,
+        shown,
+        host
+      )
     val spec = StageSpec(
       shipped.id,
       title,

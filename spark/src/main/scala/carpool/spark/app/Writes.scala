@@ -135,7 +135,7 @@ private final class Writes(application: Application) {
     if (!isTaken) {
       val staged =
         StagedCommitProtocol.withIntent(write, hasOutput = !ApplicationSpec.isServer(job))
-      published(session, write.query, path.getName) { parts =>
+      published(session, write.query, path.getName, isDeliveredByTasks = true) { parts =>
         commitEarlierInserts() // Not sooner, so that a query that fails leaves nothing.
         val command = staged.copy(query = parts.plan)
         Locally(session.sessionState.executePlan(command).assertCommandExecuted())
@@ -160,7 +160,8 @@ private final class Writes(application: Application) {
       query: LogicalPlan,
       target: String,
       awaited: Option[Statement] = None,
-      isOutput: Boolean = true
+      isOutput: Boolean = true,
+      isDeliveredByTasks: Boolean = false
   )(deliver: Parts => Unit): Unit = holdingFiles {
     ParquetPart.check(query.schema)
     val (planned, name) = (session.sessionState.executePlan(query), freshName(target))
@@ -169,7 +170,11 @@ private final class Writes(application: Application) {
       // An execution of its own, at whose end Spark hands out what was observed.
       val (stage, files) = SQLExecution.withNewExecutionId(planned, Some("save")) {
         val last = PoolExec.of(planned.executedPlan).lastStage
-        last -> application.actions.publish(last, name)
+        last -> application.actions.publish(
+          last,
+          name,
+          countsRows = isOutput && !isDeliveredByTasks
+        )
       }
       val written = ParquetPart.withDistinctNames(stage.schema)
       Using.resource(new Parts(session, query.output, written, files, application.downloadPart))(

@@ -138,7 +138,7 @@ class Stage(
         val chunks = snapshot.chunks.map(binder.chunk)
         snapshot.partFormat match {
           case Some(format) => PartScanExec(output, format, columns, chunks)
-          case None => BlockScanExec(output, snapshot.schema, columns, chunks)
+          case None => BlockScanExec(output, snapshot.schema, columns, chunks, isTable = true)
         }
       case StageScan(stage, columns, output) =>
         val partitions = (0 until stage.partitions).map(binder.partition(stage, _))

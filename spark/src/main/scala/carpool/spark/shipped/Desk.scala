@@ -57,7 +57,7 @@ final class Desk(
   def answer(request: Request[_], cancelled: Future[Unit]): Any = request match {
     case Begin => launch
     case Define(number, spec) =>
-      val stage = define(spec)
+      val stage = define(number, spec)
       stages.put(number, stage)
       host.claim(stage)
     case Run(number, mostBytes) => done(stages.get(number))(host.run(_, mostBytes, cancelled))
@@ -129,12 +129,12 @@ final class Desk(
 
   private def done[A](stage: ShippedStage)(run: ShippedStage => A): Done[A] = {
     val value = run(stage)
-    def updatesOf(each: ShippedStage) = each.takeUpdates(host.memos(each))
-    val earlier = stage.lineage.init.collect { case each: ShippedStage => updatesOf(each) }
-    Done(value, updatesOf(stage), earlier.flatten)
+    def newsOf(each: ShippedStage) = each.takeNews(host.memos(each))
+    val earlier = stage.lineage.init.collect { case each: ShippedStage => newsOf(each) }
+    Done(value, earlier.flatten ++ newsOf(stage))
   }
 
-  private def define(spec: StageSpec): ShippedStage = {
+  private def define(number: Long, spec: StageSpec): ShippedStage = {
     val tables = spec.tables.map { json =>
       once("table", json)(new Snapshot(host.view(Json.fromBytes(json, classOf[Table]))))
     }
@@ -181,6 +181,7 @@ final class Desk(
     session.withActive(
       new ShippedStage(
         sc,
+        number,
         rest,
         packed,
         tables,

@@ -56,8 +56,11 @@ object Request {
   final case class Print(bytes: Array[Byte]) extends Request[Unit]
 }
 
-/** With the updates to accumulators, of the stage and of those before it, that are news. */
-final case class Done[A](value: A, updates: Seq[Update], earlierUpdates: Seq[Update])
+/** With the news of the stage and of those before it. Each stage's is told once. */
+final case class Done[A](value: A, news: Seq[StageNews])
+
+/** What a stage's inputs have measured (encoded `InputMetrics`, by index) and have added to accumulators. */
+final case class StageNews(number: Long, metrics: Seq[(Int, Array[Byte])], updates: Seq[Update])
 
 /** What one input added to its stage's accumulators. It calls each by its place among `ids`. */
 final case class Update(ids: IndexedSeq[Long], values: Array[Byte])

@@ -22,7 +22,7 @@ import org.apache.spark.carpool.{
   Unpacker
 }
 import org.apache.spark.rdd.RDD
-import org.apache.spark.scheduler.carpool.Subtask
+import org.apache.spark.scheduler.carpool.{InputMetrics, Subtask}
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.util.CollectionAccumulator
 
@@ -89,6 +89,7 @@ private final class ShippedRDD(
     val own = Subtask.within(task)
     def blamingTheJob[T](step: => T): T = ShippedRDD.blamingTheJob(cargo.current)(own.run(step))
     val startNanos = ShippedRDD.idleNanos
+    val (meter, startCpuNanos) = (new InputMetrics.Meter(task), TaskNotes.cpuNanos)
     val opened = blamingTheJob(unpack[Code](code.get))
     val rows = blamingTheJob {
       opened.files.requireReachable()
@@ -98,10 +99,14 @@ private final class ShippedRDD(
       opened.rows.iterator(unpack[Partition](input.split.get), own.context)
     }
     new RowsWithMemo {
+      private var count = 0L
+
+      /** The input's metrics, and then its updates to accumulators, if there are any. */
       override lazy val memo: Option[Array[Byte]] = {
         for (reads <- opened.outsideReads if unpack.usesPython)
           cargo.current.readByWorkers.foreach(reads.add)
-        unpack.updates
+        val metrics = meter.finish(count, TaskNotes.cpuNanos - startCpuNanos)
+        Some(metrics.encoded ++ unpack.updates.getOrElse(Array.emptyByteArray))
       }
 
       private var hasEnded = false
@@ -109,14 +114,17 @@ private final class ShippedRDD(
       private def end(): Unit = {
         blamingTheJob(own.complete())
         cargo.current.verify()
-        memo.foreach(updates => reported.add(input.index -> updates))
+        memo.foreach(bytes => reported.add(input.index -> bytes))
         // A Python worker's time can't be asked for, but this thread waited that long.
         if (unpack.usesPython) TaskNotes.spentOutside(ShippedRDD.idleNanos - startNanos)
         hasEnded = true
       }
 
       override def hasNext: Boolean = !hasEnded && (blamingTheJob(rows.hasNext) || { end(); false })
-      override def next(): InternalRow = blamingTheJob(rows.next())
+      override def next(): InternalRow = {
+        count += 1
+        blamingTheJob(rows.next())
+      }
     }
   }
 }

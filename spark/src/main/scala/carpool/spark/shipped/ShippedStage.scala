@@ -11,6 +11,7 @@ import org.apache.spark.SparkContext
 import org.apache.spark.broadcast.Broadcast
 import org.apache.spark.carpool.PackedValue
 import org.apache.spark.rdd.RDD
+import org.apache.spark.scheduler.carpool.InputMetrics
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.Attribute
 import org.apache.spark.sql.catalyst.plans.physical.UnknownPartitioning
@@ -25,6 +26,7 @@ import org.apache.spark.sql.types.{DataType, StructType}
  */
 final class ShippedStage(
     sc: SparkContext,
+    number: Long,
     spec: StageSpec,
     packed: ShippedStage.Packed,
     tables: Seq[Snapshot],
@@ -104,18 +106,22 @@ final class ShippedStage(
   }
 
   /**
-   * What the inputs added to the program's accumulators, once it has run. Each input is told of once, however many
+   * What the inputs measured and added to the program's accumulators, once it has run. Each input is told of once, however many
    * holders, trials, retries and twins ran it.
    *
    * @param memos by input, of its map outputs. Those may be an earlier attempt's, and then no task ran.
    */
-  def takeUpdates(memos: => Seq[Array[Byte]]): Seq[Update] = synchronized {
-    if (isCounted || spec.accumulators.isEmpty) Nil
-    else {
+  def takeNews(memos: => Seq[Array[Byte]]): Option[StageNews] = synchronized {
+    Option.unless(isCounted) {
       val kept = memos.zipWithIndex.collect { case (memo, input) if memo.nonEmpty => input -> memo }
       val all = (kept ++ reported.value.asScala).distinctBy(_._1).sortBy(_._1)
       isCounted = true
-      all.map { case (_, values) => Update(spec.accumulators, values) }
+      val updates = all.map(_._2.drop(InputMetrics.Bytes)).filter(_.nonEmpty)
+      StageNews(
+        number,
+        all.map { case (input, memo) => input -> memo.take(InputMetrics.Bytes) },
+        updates.map(Update(spec.accumulators, _))
+      )
     }
   }
 }

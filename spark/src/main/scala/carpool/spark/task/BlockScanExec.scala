@@ -16,6 +16,7 @@ import org.apache.spark.{
   TaskContext
 }
 import org.apache.spark.rdd.RDD
+import org.apache.spark.scheduler.carpool.Tasks
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.Attribute
 import org.apache.spark.sql.execution.LeafExecNode
@@ -58,7 +59,10 @@ trait BlockSource extends Serializable {
 }
 
 final case class ChunkSource(file: StoredFile) extends BlockSource {
-  override def open(): InputStream = LocalNode.current.chunk(file)
+  override def open(): InputStream = {
+    Option(TaskContext.get()).foreach(Tasks.countInput(_, file.bytes))
+    LocalNode.current.chunk(file)
+  }
 }
 
 /**
@@ -89,14 +93,15 @@ final case class BlockScanExec(
     output: Seq[Attribute],
     stored: StructType,
     columns: Seq[Int],
-    @transient sources: IndexedSeq[BlockSource]
+    @transient sources: IndexedSeq[BlockSource],
+    isTable: Boolean = false
 ) extends LeafExecNode {
   override def supportsColumnar: Boolean = true
 
   override protected def stringArgs: Iterator[Any] = Iterator(output)
 
   override protected def doExecuteColumnar(): RDD[ColumnarBatch] =
-    new BlockRDD(sparkContext, stored, columns.toArray, sources)
+    new BlockRDD(sparkContext, stored, columns.toArray, sources, isTable)
 
   override protected def doExecute(): RDD[InternalRow] =
     throw new IllegalStateException("blocks are read as columns")
@@ -123,12 +128,15 @@ private[spark] final class BlockRDD(
     sc: SparkContext,
     stored: StructType,
     val columns: Array[Int],
-    @transient private val sources: IndexedSeq[BlockSource]
+    @transient private val sources: IndexedSeq[BlockSource],
+    isTable: Boolean
 ) extends RDD[ColumnarBatch](sc, Nil) {
 
   override protected def getPartitions: Array[Partition] =
     Array.tabulate(sources.size)(index => BlockPartition(index, sources(index)))
 
-  override def compute(split: Partition, task: TaskContext): Iterator[ColumnarBatch] =
-    split.asInstanceOf[BlockPartition].source.batches(stored, columns, task)
+  override def compute(split: Partition, task: TaskContext): Iterator[ColumnarBatch] = {
+    val batches = split.asInstanceOf[BlockPartition].source.batches(stored, columns, task)
+    if (isTable) batches.tapEach(batch => Tasks.countRowsRead(task, batch.numRows)) else batches
+  }
 }

@@ -10,6 +10,7 @@ import carpool.spark.stream.Lines
 import org.apache.spark.{InterruptibleIterator, Partition, SparkContext, TaskContext}
 import org.apache.spark.paths.SparkPath
 import org.apache.spark.rdd.RDD
+import org.apache.spark.scheduler.carpool.Tasks
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.{Attribute, UnsafeProjection}
 import org.apache.spark.sql.execution.LeafExecNode
@@ -82,7 +83,9 @@ private final class PartRDD(
     Array.tabulate(parts.size)(index => BlockPartition(index, parts(index)))
 
   override def compute(split: Partition, task: TaskContext): Iterator[InternalRow] = {
-    val rows = read(split.asInstanceOf[BlockPartition].source, task)
+    val rows = read(split.asInstanceOf[BlockPartition].source, task).tapEach(_ =>
+      Tasks.countRowsRead(task, 1)
+    )
     new InterruptibleIterator(task, rows.map(UnsafeProjection.create(columns)))
   }
 }

@@ -176,6 +176,7 @@ object TextSplits {
       .flatMap(_.rows(Schema, task))
       .filterNot(_.isNullAt(2))
       .map { row =>
+        task.taskMetrics().inputMetrics.incRecordsRead(1)
         val key =
           if (row.isNullAt(0)) new Text(row.getBinary(1)) else new LongWritable(row.getLong(0))
         key -> new Text(row.getBinary(2))

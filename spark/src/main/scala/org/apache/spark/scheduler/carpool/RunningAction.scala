@@ -6,12 +6,30 @@ import java.util.concurrent.{CompletableFuture, ConcurrentHashMap}
 import scala.concurrent.Promise
 
 import org.apache.spark.errors.SparkCoreErrors
+import org.apache.spark.executor.TaskMetrics
 import org.apache.spark.scheduler._
 import org.apache.spark.util.Utils
 import org.apache.spark.SparkContext
 
-/** An action of a program, which the pool runs. To the program it is a Spark job with no stages. */
-final class RunningAction private (val jobId: Int, properties: Properties) {
+/** An action of a program, which the pool runs. To the program it is a Spark job. */
+final class RunningAction private (sc: SparkContext, val jobId: Int, properties: Properties) {
+  private val startMillis = System.currentTimeMillis
+  private var isAnnounced = false
+
+  /** Tells the program's listeners of the job, unless they know of it already. */
+  def announce(stages: Seq[ShownStage]): Unit = if (!isAnnounced) {
+    isAnnounced = true
+    val infos = stages.map(_.info(TaskMetrics.empty))
+    sc.listenerBus.post(SparkListenerJobStart(jobId, startMillis, infos, properties))
+  }
+
+  /** @param isOutput whether the stage's rows count as written */
+  def stageEnded(stage: ShownStage, inputs: Seq[(Int, Array[Byte])], isOutput: Boolean): Unit =
+    stage.post(
+      inputs.map { case (index, bytes) => index -> InputMetrics.decode(bytes) },
+      isOutput,
+      properties
+    )
 
   /** Completes with the reason, if the program cancels the action. */
   val cancellation = new CompletableFuture[String]
@@ -35,12 +53,9 @@ object RunningAction {
     sc.assertNotStopped()
     val scheduler = sc.dagScheduler.asInstanceOf[CancellingScheduler]
     val properties = Utils.cloneProperties(sc.getLocalProperties)
-    val action = new RunningAction(scheduler.nextJobId.getAndIncrement(), properties)
+    val action = new RunningAction(sc, scheduler.nextJobId.getAndIncrement(), properties)
     var result: JobResult = JobSucceeded
     scheduler.add(action)
-    sc.listenerBus.post(
-      SparkListenerJobStart(action.jobId, System.currentTimeMillis, Nil, properties)
-    )
     try body(action)
     catch {
       case failure: Exception =>
@@ -48,6 +63,7 @@ object RunningAction {
         throw failure
     } finally {
       scheduler.remove(action)
+      action.announce(Nil)
       sc.listenerBus.post(SparkListenerJobEnd(action.jobId, System.currentTimeMillis, result))
     }
   }

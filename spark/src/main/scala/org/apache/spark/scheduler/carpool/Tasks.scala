@@ -84,4 +84,7 @@ object Tasks {
   /** Adds to what Spark's UI and event log show as the task's input. */
   def countInput(task: TaskContext, bytes: Long): Unit =
     task.taskMetrics().inputMetrics.incBytesRead(bytes)
+
+  def countRowsRead(task: TaskContext, rows: Long): Unit =
+    task.taskMetrics().inputMetrics.incRecordsRead(rows)
 }
