@@ -1,11 +1,13 @@
-# Open: A notebook's server keeps a copy of every version of a file that it has read
+# A notebook's server kept a copy of every version of a file that it had read
 
-**How it shows.** A notebook reads files that keep changing. Each version is loaded as another `_files_…` table, and none is dropped.
+**How it showed.** A notebook read files that kept changing. Each version was loaded as another `_files_…` table, and none was dropped.
 
-**Cause.** `FileTables.dropUnused` runs only when a program ends well, and drops only the tables that this run did not use.
+**Found by.** A developer, while comparing programs with stock Spark.
 
-**State.** Open. A session's cached or recent stages may still read an earlier version, and nothing counts those readers.
+**Cause.** Those tables were dropped only when a program ended well.
 
-**For users.** Stop the server, and `carpool drop` the `_files_…` tables.
+**Fix.** A server keeps the latest copy of each path. It drops an earlier one once no plan and no stage refers to it, which `FileCopies` learns from the garbage collector. It looks when it loads another version, and when it becomes idle.
 
-**Test.** `known-bugs/run notebook-keeps-every-version-of-a-file` is expected to fail.
+**Test.** `FileCopiesTest`.
+
+**Cost.** One full garbage collection of the server for each load, while it has an earlier copy. A notebook that reads one path with two schemas in turn may load it each time.

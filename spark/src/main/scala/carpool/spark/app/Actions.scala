@@ -40,11 +40,19 @@ private final class Actions(application: Application) extends Internals.Elsewher
    * For a notebook's server, which may be idle for days. The nodes cannot evict a stage that it holds,
    * and it lets go of one only once that is garbage.
    */
-  def forgetStagesIfIdle(): Unit = recent.synchronized {
-    if (running.get == 0 && lastUseNanos.exists(System.nanoTime() - _ > Actions.IdleNanos)) {
-      lastUseNanos = None
-      recent.clear()
+  def forgetStagesIfIdle(): Unit = {
+    val hasBecomeIdle = recent.synchronized {
+      val isIdle =
+        running.get == 0 && lastUseNanos.exists(System.nanoTime() - _ > Actions.IdleNanos)
+      if (isIdle) {
+        lastUseNanos = None
+        recent.clear()
+      }
+      isIdle
+    }
+    if (hasBecomeIdle) {
       System.gc()
+      application.fileTables.dropEarlierVersions()
     }
   }
 

@@ -4,7 +4,7 @@ import scala.collection.mutable
 import scala.util.Using
 
 import carpool.link.Digest
-import carpool.pool.{Names, UserError}
+import carpool.pool.{ApplicationSpec, Names, UnavailableException, UserError}
 import carpool.spark.hadoop.FileContents
 import carpool.spark.hadoop.FileContents.Content
 import carpool.spark.load.{Source, SourceSplits, TableLoad, Workers}
@@ -43,7 +43,7 @@ private final class FileTables(application: Application) extends PredicateHelper
 
   private val jobPrefix = s"$Prefix${Digest.of(application.job.name.getBytes).hex.take(12)}_"
   private val contents = new FileContents
-  private val used = mutable.Map.empty[String, Option[Snapshot]]
+  private val used = new FileCopies(keepsAll = !ApplicationSpec.isServer(application.job))
   private val origins = mutable.Map.empty[String, Origin]
   private val texts = CacheBuilder.newBuilder.weakKeys.build[RDD[_], (Snapshot, StoredText)]()
 
@@ -101,13 +101,23 @@ private final class FileTables(application: Application) extends PredicateHelper
       .foreach(application.tables.drop)
   }
 
+  /** For a server: drops the copies of files that have changed since, unless a query may read them. */
+  def dropEarlierVersions(): Unit = synchronized {
+    try
+      used.dropUnreachable { name =>
+        application.tables.drop(name)
+        origins -= name
+      }
+    catch { case _: UnavailableException => () } // The next call tries again.
+  }
+
   /** None if this RDD is not one of text files, or if each task must read them for itself. */
   private def storedText(rdd: RDD[_]): Option[StoredText] = synchronized {
     for {
       splits <- TextSplits.of(rdd)
       files <- contentsOf(splits.files, splits.settings)
       name = nameOf(splits.reading ++ files.map(_.identity))
-      table <- tableNamed(name, rdd.context)(_.run(splits.heldTo(files)))
+      table <- tableNamed(name, name, rdd.context)(_.run(splits.heldTo(files)))
     } yield Option(texts.getIfPresent(rdd)).filter(_._1 eq table).map(_._2).getOrElse {
       val text = new StoredText(table, new TextSplits.Reader(rdd.context, name))
       texts.put(rdd, table -> text)
@@ -153,7 +163,7 @@ private final class FileTables(application: Application) extends PredicateHelper
     val how = Seq(files.fileFormat, files.schema.json, files.options.toSeq.sorted, withPaths)
     val reading = Digest.of((paths +: how :++ onFolders.map(_.sql)).mkString("\n").getBytes).hex
     val table = application.tables.replay.flatMap(_.nextCopy(reading)).fold(load) { name =>
-      tableNamed(name, files.sparkSession.sparkContext)(_ => ())
+      tableNamed(name, name, files.sparkSession.sparkContext)(_ => ())
     }
     application.reads.foreach(_.noteCopy(reading, table.map(_.table.name)))
     table
@@ -177,7 +187,8 @@ private final class FileTables(application: Application) extends PredicateHelper
       if !withPaths || source.slices.size <= TextSplits.MostSplits
       reading = Seq(files.fileFormat, source.schema.json, files.options.toSeq.sorted)
       name = nameOf(reading ++ Shipper.settingsOf(session) ++ now.map(_.identity))
-      table <- tableNamed(name, session.sparkContext) { load =>
+      place = (files.location.rootPaths ++ onFolders.map(_.sql) :+ withPaths).mkString("\n")
+      table <- tableNamed(name, place, session.sparkContext) { load =>
         // The source holds each file to the version that it sees first, which must be this one.
         source.slices.foreach(source.whileUnchanged(_)(()))
         now.foreach(_.requireUnchanged(conf))
@@ -199,8 +210,15 @@ private final class FileTables(application: Application) extends PredicateHelper
   private def nameOf(identity: Seq[Any]): String =
     jobPrefix + Digest.of(identity.mkString("\n").getBytes).hex
 
-  private def tableNamed(name: String, sc: SparkContext)(run: TableLoad => Unit): Option[Snapshot] =
-    synchronized(used.getOrElseUpdate(name, Internals.withSpareIds(sc)(load(name, run))))
+  /** @param place is the same for all versions of the same files */
+  private def tableNamed(name: String, place: String, sc: SparkContext)(
+      run: TableLoad => Unit
+  ): Option[Snapshot] = synchronized {
+    val isNew = !used.contains(name)
+    val table = used.getOrLoad(name, place)(Internals.withSpareIds(sc)(load(name, run)))
+    if (isNew) dropEarlierVersions()
+    table
+  }
 
   private def load(name: String, run: TableLoad => Unit): Option[Snapshot] = unlessRefused {
     if (pool.catalog.table(name).isEmpty) application.tables.load(name)(run)
