@@ -6,6 +6,7 @@ import static carpool.pool.CatalogWrites.DROP;
 import static carpool.pool.CatalogWrites.OVERWRITE;
 import static carpool.pool.CatalogWrites.targets;
 
+import carpool.pool.jobs.ProgramState.OtherRun;
 import carpool.pool.jobs.Resubmission;
 import carpool.pool.jobs.WriteLog;
 import java.util.List;
@@ -48,7 +49,7 @@ record SinceCompletion(
   @Override
   public Stream<String> completeProgramsThatNeedIt() {
     return jobsOfItsNight()
-        .filter(record -> record.job().isProgram() && record.state() == JobRecord.State.COMPLETE)
+        .filter(record -> record.job().isProgram() && mayBeKept(record))
         .filter(record -> withNeeds(record).skip(1).anyMatch(it -> it.job().equals(program.job())))
         .map(record -> record.job().name());
   }
@@ -113,6 +114,13 @@ record SinceCompletion(
         .filter(record -> record.state().endedShort())
         .filter(record -> record.program().interrupted() || !record.program().writes().isEmpty())
         .map(record -> record.job().name());
+  }
+
+  /** A refusal leaves the complete run for {@code --keep} to bring back. */
+  private static boolean mayBeKept(JobRecord record) {
+    return record.state() == JobRecord.State.COMPLETE
+        || record.program().refused()
+            && record.program().otherRuns().stream().anyMatch(OtherRun::keepable);
   }
 
   /** A rename takes a table from one name and gives other rows to another, so it always counts. */

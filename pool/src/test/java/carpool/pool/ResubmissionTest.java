@@ -194,6 +194,37 @@ class ResubmissionTest extends OneKeeper {
   }
 
   @Test
+  void aRestartableProgramDoesNotUndoOneThatNeedsItAndMayStillBeKept() {
+    Job after = completeWithOneThatNeedsIt(OutsideInputs.NONE, DATABASE);
+    for (int retry = 0; retry < 2; retry++) {
+      submit(RESTARTABLE, monday, after, other);
+
+      assertThat(record().state()).isEqualTo(State.COMPLETE);
+      assertThat(pool.journal().job("q").orElseThrow().error()).contains("--keep q");
+    }
+
+    submit(RESTARTABLE.withKeep(Set.of("q")), monday, after, other);
+
+    assertThat(record().state()).isEqualTo(State.COMPLETE);
+    assertThat(pool.journal().job("q").orElseThrow().state()).isEqualTo(State.COMPLETE);
+  }
+
+  @Test
+  void aRestartableProgramThatCannotBeKeptRunsOnlyTogetherWithOneThatNeedsIt() {
+    Job after = completeWithOneThatNeedsIt(DATABASE, OutsideInputs.NONE);
+    for (int retry = 0; retry < 2; retry++) {
+      submit(RESTARTABLE, monday, after, other);
+
+      assertThat(record().error()).contains("--keep p");
+    }
+
+    submit(new RestartOptions(Set.of("p"), true), monday, after, other);
+
+    assertThat(record().state()).isEqualTo(State.QUEUED);
+    assertThat(pool.journal().job("q").orElseThrow().state()).isEqualTo(State.QUEUED);
+  }
+
+  @Test
   void aCompleteProgramThatCannotBeKeptIsRefusedUntilItsUserSaysOtherwise() {
     Job tuesday = program("tuesday", Map.of());
     List<Runnable> doubtfulReruns =
@@ -417,6 +448,26 @@ class ResubmissionTest extends OneKeeper {
   private State stateAfter(RestartOptions options, Job job) {
     submit(options, job);
     return record().state();
+  }
+
+  /** The restartable program `p` completes, and then `q`, which this returns. */
+  private Job completeWithOneThatNeedsIt(OutsideInputs ofFirst, OutsideInputs ofSecond) {
+    Job after = ApplicationSpec.of(monday).toJob("q", Map.of()).withNeeds(Map.of("p", "p"));
+    Mandate first = start(RESTARTABLE, monday, after, other);
+    pool.journal().under(first).update(state -> state.withInputs(ofFirst));
+    complete();
+    JobRecord waiting = pool.journal().job("q").orElseThrow();
+    pool.journal().post(Map.of(waiting, new Posting(0, 2, 0, List.of())));
+    var output = new Output("g", files("more", 1));
+    driver.update(
+        "q", after, now -> completed(now, output).withProgram(now.program().withInputs(ofSecond)));
+    return after;
+  }
+
+  private void completeUnderAnEarlierRelease(Job... night) {
+    start(FORGET, night);
+    complete();
+    driver.update("p", monday, now -> now.withProgram(ProgramState.NONE));
   }
 
   private void completeAfterReading(OutsideInputs inputs) {

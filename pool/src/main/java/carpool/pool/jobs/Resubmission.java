@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -50,7 +51,7 @@ public final class Resubmission {
     /** Whether a program that it needs runs again, and so may undo what this one wrote. */
     boolean neededProgramRunsAgain();
 
-    /** The names of those in its night, however indirectly they need it. */
+    /** The names of those in its night, however indirectly, and even if they were refused since. */
     Stream<String> completeProgramsThatNeedIt();
 
     /** Whether it, or a job that it needs, read a table to which others have added rows. */
@@ -261,11 +262,23 @@ public final class Resubmission {
     boolean isRestartable =
         options.restartable().contains(complete.job().name())
             && (complete.program().restartable() || !isForAnother);
-    // If it ran again, it could undo the writes of a program that needs it and is kept.
     return night.again()
         || options.forgetWrites() && !isForAnother
-        || isRestartable
-            && since.completeProgramsThatNeedIt().allMatch(options.restartable()::contains);
+        || isRestartable && !mayUndoAKeptProgram(complete, night, options, since);
+  }
+
+  /** If a program runs again, it may overwrite the rows of one that needs it and does not. */
+  private static boolean mayUndoAKeptProgram(
+      JobRecord earlier, Night night, RestartOptions options, Since since) {
+    boolean refusedOnesRun =
+        options.forgetWrites() && endedHalfway(earlier, night, since).findAny().isEmpty();
+    Predicate<String> runsAgain =
+        name ->
+            options.restartable().contains(name)
+                || refusedOnesRun && since.programsThatAwaitTheirUser().anyMatch(name::equals);
+    return since
+        .completeProgramsThatNeedIt()
+        .anyMatch(name -> options.keep().contains(name) || !runsAgain.test(name));
   }
 
   /**
@@ -276,7 +289,9 @@ public final class Resubmission {
   private static boolean mayRepeatComplete(
       JobRecord earlier, Night night, RestartOptions options, Since since) {
     String name = earlier.job().name();
-    boolean restartable = options.restartable().contains(name);
+    boolean restartable =
+        options.restartable().contains(name)
+            && !mayUndoAKeptProgram(earlier, night, options, since);
     if (night.again() || restartable && earlier.program().restartable()) {
       return true;
     }
