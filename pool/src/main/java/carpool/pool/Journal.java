@@ -70,6 +70,7 @@ public final class Journal {
    * @return whether it is submitted
    */
   public boolean submit(Night night, Lease lease, boolean replace, RestartOptions restarts) {
+    adoptEarlierPrograms();
     return documents.transactAndConfirm(
         null,
         transaction -> {
@@ -490,6 +491,7 @@ public final class Journal {
 
   /** Deposes the pod's earlier attempts and withdraws their driver, in one step. */
   public Attempt takeOver(int pod) {
+    adoptEarlierPrograms();
     documents.sweep(System.currentTimeMillis());
     int version =
         documents.transact(
@@ -500,6 +502,41 @@ public final class Journal {
               return transaction.put(epoch, epoch.optional().orElse(0L) + 1);
             });
     return new Attempt(session, documents, store, new Fence(pod, version));
+  }
+
+  /**
+   * An earlier release did not record whether a program's night may yet be retried. Those whose
+   * nights are incomplete are noted so, before this release finishes or replaces any of their jobs.
+   */
+  private void adoptEarlierPrograms() {
+    List<JobRecord> records = jobs();
+    Set<String> incomplete =
+        records.stream()
+            .filter(record -> record.state() != JobRecord.State.COMPLETE)
+            .map(record -> record.job().name())
+            .collect(Collectors.toSet());
+    for (JobRecord record : records) {
+      Job job = record.job();
+      if (job.isProgram() && !ApplicationSpec.isServer(job) && record.program().predatesOrigins()) {
+        readNight(record.night())
+            .optional()
+            .filter(night -> night.jobs().stream().map(Job::name).anyMatch(incomplete::contains))
+            .ifPresent(night -> adopt(job.name(), night));
+      }
+    }
+  }
+
+  private void adopt(String name, Night night) {
+    documents.transact(
+        null,
+        transaction -> {
+          JobStore.Entry entry = store.read(List.of(name)).get(0);
+          JobRecord now = entry.record();
+          if (now != null && now.night().equals(night.id()) && now.program().predatesOrigins()) {
+            store.put(transaction, entry, now.withProgram(now.program().withOriginIn(night)));
+          }
+          return null;
+        });
   }
 
   private Document<Night> readNight(String id) {

@@ -391,6 +391,25 @@ class ResubmissionTest extends OneKeeper {
   }
 
   @Test
+  void anEarlierReleasesCompleteProgramIsRepeatedOnlyIfItsNightHadSucceeded() {
+    completeUnderAnEarlierRelease(monday);
+    assertThat(stateAfter(RestartOptions.NONE, monday)).isEqualTo(State.QUEUED);
+
+    completeUnderAnEarlierRelease(monday, other);
+    assertThat(stateAfter(RestartOptions.NONE, monday)).isEqualTo(State.FAILED);
+
+    completeUnderAnEarlierRelease(monday, other);
+    JobRecord waiting = pool.journal().job("other").orElseThrow();
+    pool.journal().post(Map.of(waiting, new Posting(0, 2, 0, List.of())));
+    var output = new Output("g", files("more", 1));
+    pool.journal().takeOver(0).update("other", other, now -> completed(now, output));
+    assertThat(stateAfter(RestartOptions.NONE, monday))
+        .as("although the upgraded pool has finished the night")
+        .isEqualTo(State.FAILED);
+    assertThat(record().error()).contains("--keep p");
+  }
+
+  @Test
   void aNightAwaitsARetryOnlyIfAClientHasWaitedForIt() {
     submitDetached(monday);
     start(monday);

@@ -1,5 +1,6 @@
 package carpool.pool.jobs;
 
+import carpool.pool.Night;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -71,8 +72,14 @@ public record ProgramState(
    */
   public record Origin(
       String parameters, long submittedAtMillis, boolean awaited, OutsideInputs inputs) {
+    private static final String UNKNOWN_PARAMETERS = "unknown";
+
     public Origin {
       inputs = Objects.requireNonNullElse(inputs, OutsideInputs.UNKNOWN);
+    }
+
+    boolean mayHave(String otherParameters) {
+      return parameters.equals(otherParameters) || parameters.equals(UNKNOWN_PARAMETERS);
     }
   }
 
@@ -137,6 +144,22 @@ public record ProgramState(
   /** A later submission of the same program is then a new run, and not a retry. */
   public ProgramState afterItsNightSucceeded() {
     return edited(draft -> draft.origin = null);
+  }
+
+  /** Whether it was submitted to a release that recorded no origin, and has been given none. */
+  public boolean predatesOrigins() {
+    return origin == null && functionSalt.isEmpty();
+  }
+
+  /** For one that {@link #predatesOrigins}, in a night that has not succeeded. */
+  public ProgramState withOriginIn(Night night) {
+    var assumed =
+        new Origin(
+            Origin.UNKNOWN_PARAMETERS,
+            night.submittedAtMillis(),
+            !night.detached(),
+            OutsideInputs.UNKNOWN);
+    return edited(draft -> draft.origin = assumed);
   }
 
   public ProgramState withWrites(UnaryOperator<WriteLog> change) {

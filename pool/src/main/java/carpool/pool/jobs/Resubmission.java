@@ -239,7 +239,7 @@ public final class Resubmission {
       boolean isNewWork = earlier.program().writes().isEmpty() || !since.nightIsIncomplete();
       return isNewWork ? Verdict.RUN_ANEW : Verdict.REFUSE;
     }
-    if (origin.parameters().equals(options.parameters()) && isRecent(origin, night)) {
+    if (origin.mayHave(options.parameters()) && isRecent(origin, night)) {
       boolean isStale =
           since.needsAreReplaced()
               || since.neededProgramRunsAgain()
