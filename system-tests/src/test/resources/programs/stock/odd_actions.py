@@ -9,7 +9,7 @@ from pyspark import TaskContext
 from pyspark.errors import PySparkException
 from pyspark.sql import SparkSession, functions as F
 
-spark = SparkSession.builder.getOrCreate()
+spark = SparkSession.builder.config("spark.shuffle.spill.numElementsForceSpillThreshold", 100).getOrCreate()
 draws = spark.sparkContext.parallelize(range(100), 2).map(lambda _: random.randrange(10**9)).cache()
 print(draws.sum() == draws.sumApprox(600_000), draws.countApprox(600_000))
 

@@ -2,14 +2,14 @@ package carpool.spark.app
 
 import carpool.pool.{ApplicationSpec, UserError}
 import carpool.spark.Settings
-import carpool.spark.plan.{DistinctsInQueryOrder, PruneFolders, StoredTable}
+import carpool.spark.plan.{DistinctsInQueryOrder, PruneFolders, StableSortExec, StoredTable}
 import carpool.spark.programs.{ProgramSettings, RecordedCommandExec}
 import carpool.spark.tables.ShowTablesAndViewsExec
 import org.apache.spark.carpool.AddedFiles
 import org.apache.spark.sql.{SparkSession, SparkSessionExtensions}
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.catalyst.rules.Rule
-import org.apache.spark.sql.execution.{ColumnarRule, SparkPlan}
+import org.apache.spark.sql.execution.{ColumnarRule, SortExec, SparkPlan}
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation
 
 /** Makes a session's queries read the pool's tables and run as the pool's stages. */
@@ -39,7 +39,7 @@ final class Extensions extends (SparkSessionExtensions => Unit) {
       new ColumnarRule {
         override def preColumnarTransitions: Rule[SparkPlan] = new Rule[SparkPlan] {
           override def apply(plan: SparkPlan) =
-            if (Locally.isOn) plan
+            if (Locally.isOn) withStableSorts(plan)
             else
               MultiInsertExec.around(plan)(it =>
                 RecordedCommandExec.around(PoolExec.around(it), isOurs)
@@ -53,6 +53,11 @@ final class Extensions extends (SparkSessionExtensions => Unit) {
 private object Extensions {
   private def rule(rewrite: LogicalPlan => LogicalPlan) = new Rule[LogicalPlan] {
     override def apply(plan: LogicalPlan) = if (Locally.isOn) plan else rewrite(plan)
+  }
+
+  /** Once it has spilled, Spark's own sort mixes up the rows that have equal keys. */
+  private def withStableSorts(plan: SparkPlan): SparkPlan = plan.transformUp {
+    case sort: SortExec if !sort.global => StableSortExec(sort.sortOrder, sort.child)
   }
 
   /** A stream's state would be on whichever node last ran its task. */

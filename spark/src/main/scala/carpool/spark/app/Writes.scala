@@ -14,7 +14,7 @@ import org.apache.hadoop.fs.Path
 import org.apache.spark.carpool.Internals
 import org.apache.spark.sql.{classic, SaveMode, SparkSession}
 import org.apache.spark.sql.catalyst.analysis.TableAlreadyExistsException
-import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
+import org.apache.spark.sql.catalyst.plans.logical.{LogicalPlan, Sort}
 import org.apache.spark.sql.execution.SQLExecution
 import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationCommand
 
@@ -137,7 +137,7 @@ private final class Writes(application: Application) {
         StagedCommitProtocol.withIntent(write, hasOutput = !ApplicationSpec.isServer(job))
       published(session, write.query, path.getName, isDeliveredByTasks = true) { parts =>
         commitEarlierInserts() // Not sooner, so that a query that fails leaves nothing.
-        val command = staged.copy(query = parts.plan)
+        val command = staged.copy(query = Writes.inWritingOrder(parts.plan, staged))
         Locally(session.sessionState.executePlan(command).assertCommandExecuted())
       }
     } else giveWay(write, target)
@@ -200,4 +200,11 @@ private object Writes {
   private val DeliverOption = "carpool.deliver"
   private val ForNewPaths = Set(SaveMode.ErrorIfExists, SaveMode.Ignore)
   private val SparedName = "_spared"
+
+  /**
+   * Spark sorts each partition by its folder before it writes. Within a folder the rows must keep the
+   * order that the query gave them, so this asks for that sort, and [[Extensions]] makes it stable.
+   */
+  private def inWritingOrder(rows: LogicalPlan, write: InsertIntoHadoopFsRelationCommand) =
+    if (write.requiredOrdering.isEmpty) rows else Sort(write.requiredOrdering, global = false, rows)
 }
