@@ -1,5 +1,6 @@
-"""flip|cut: saves the total of its rates as a table, damages its own copy of them, and saves it again."""
+"""flip|cut: saves the total of its rates as a table, damages its own copy of them, and tries to drop that table and to save another."""
 
+import contextlib
 import os
 import sys
 
@@ -23,4 +24,6 @@ with open(rates, "r+b") as file:
         file.truncate(500)
     else:
         os.pwrite(file.fileno(), b"5", 500)
+with contextlib.suppress(Exception):
+    spark.sql(f"DROP TABLE before_{how}")
 save(f"after_{how}")

@@ -13,6 +13,7 @@ import carpool.spark.programs.{LocalSaves, ProgramSettings}
 import carpool.spark.shipped.{Launch, Request, Workspace}
 import carpool.spark.stream.ShippedFiles
 import carpool.spark.task.BlockSource
+import org.apache.spark.carpool.AddedFiles
 
 /** The parts of the one application that this process runs. */
 private final class Application {
@@ -38,7 +39,7 @@ private final class Application {
       new ReadsRecorder(host, launch)
     )
 
-  val tables = new Tables(pool, job, launch, reads)
+  val tables = new Tables(pool, job, launch, reads, () => requireIntactFiles())
   val fileTables = new FileTables(this)
   val shipper = new Shipper(host, job, () => fileTables.standIns())
   val actions = new Actions(this)
@@ -56,6 +57,12 @@ private final class Application {
   /** Meanwhile the nodes keep what it reads and stores. For any but a server they do so anyway. */
   def holdingFiles[T](body: => T): T =
     if (ApplicationSpec.isServer(job)) Using.resource(pool.catalog.lease())(_ => body) else body
+
+  /** What the program has read from its own files must change nothing if they are damaged. */
+  def requireIntactFiles(): Unit = {
+    workspace.verify()
+    AddedFiles.verifyAll()
+  }
 
   /** Copies one of the part files that it has published. */
   def downloadPart(file: StoredFile, copy: Path): Unit = launch.replay match {

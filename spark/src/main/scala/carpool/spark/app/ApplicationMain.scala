@@ -75,8 +75,7 @@ object ApplicationMain {
       case Form.CONNECT => ConnectServer.serve(application); 0
     }
     Try(atExit.remove()) // It throws if another of the program's threads is exiting already.
-    workspace.verify()
-    AddedFiles.verifyAll()
+    application.requireIntactFiles()
     if (status == 0) {
       for (recorder <- InputRecorder.current) {
         // A read by Java code cannot be told from one by Spark.
@@ -91,7 +90,7 @@ object ApplicationMain {
   }
 
   private def haltIfDamaged(application: Application): Unit =
-    try application.workspace.verify()
+    try application.requireIntactFiles()
     catch {
       case damage: DamagedFileException =>
         System.err.println(damage.getMessage)
@@ -111,7 +110,8 @@ object ApplicationMain {
         mandate.tryId,
         Redactor.of(application.job),
         change => journal.update(change(_)),
-        () => lease.requireFresh()
+        () => lease.requireFresh(),
+        () => application.requireIntactFiles()
       )
       WriteRecorder.current = Some(recorder)
       InputRecorder.current = Option.when(application.spec.form != Form.CONNECT)(

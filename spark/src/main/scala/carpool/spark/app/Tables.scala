@@ -34,7 +34,13 @@ import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
  * The pool's tables as a program sees them: as they were when its night was submitted, with its own
  * writes and those of the jobs that it needs. A notebook sees the latest. Thread-safe.
  */
-private final class Tables(pool: Pool, job: Job, launch: Launch, recorder: Option[ReadsRecorder]) {
+private final class Tables(
+    pool: Pool,
+    job: Job,
+    launch: Launch,
+    recorder: Option[ReadsRecorder],
+    requireIntactFiles: () => Unit
+) {
   private val catalog = launch.mandate.fold(pool.catalog)(pool.catalog.under)
   private val snapshots = CacheBuilder.newBuilder.weakValues.build[Tables.Content, Snapshot]()
   private val lastSeen = CacheBuilder.newBuilder.weakKeys.build[Table, Table]()
@@ -136,7 +142,7 @@ private final class Tables(pool: Pool, job: Job, launch: Launch, recorder: Optio
   def databases: Map[String, java.util.Map[String, String]] = catalog.databases.asScala.toMap
 
   def createDatabase(name: String, properties: java.util.Map[String, String]): Unit =
-    if (!launch.isReference) catalog.createDatabase(name, properties)
+    if (!launch.isReference) changingAll(Nil)(catalog.createDatabase(name, properties))
 
   def dropDatabase(name: String, cascade: Boolean): Unit = {
     val inside = all.map(_.name).filter(_.startsWith(s"$name."))
@@ -227,6 +233,7 @@ private final class Tables(pool: Pool, job: Job, launch: Launch, recorder: Optio
 
   private def changingAll[T](names: Seq[String])(change: => T): T = {
     val recorded = names.filterNot(FileTables.owns)
+    if (!names.exists(FileTables.owns)) requireIntactFiles()
     names.foreach(changed.add)
     for (reads <- recorder; name <- recorded) reads.beforeChange(name, find(name))
     val result = change

@@ -15,12 +15,14 @@ import org.apache.hadoop.fs.{FileSystem, Path}
  * @param redactor hides the job's passwords, which a target's name may hold
  * @param journal changes the record durably, and throws if this try has been deposed
  * @param requireFresh throws if this try was deposed more than a moment ago: see [[TryLease]]
+ * @param requireIntactFiles throws if a file is damaged, from which the program may have its target
  */
 final class WriteRecorder(
     tryId: String,
     redactor: Redactor,
     journal: (ProgramState => ProgramState) => ProgramState,
-    val requireFresh: () => Unit
+    val requireFresh: () => Unit,
+    requireIntactFiles: () => Unit = () => ()
 ) {
 
   /** Whether this thread is within a recorded write, of which any other write is only a part. */
@@ -62,6 +64,7 @@ final class WriteRecorder(
 
   /** Returns once the write, and the folder in which it will prepare its files, are on record. */
   def begin(write: Write, stagingFolder: Option[Path] = None): PendingWrite = {
+    if (!isWriting.get) requireIntactFiles()
     val withinTarget = Redactor.ofCommand(write.target, java.util.Map.of())
     val shown = new Write(write.operation, redactor.redact(withinTarget.redact(write.target)))
     val pending =
