@@ -368,6 +368,7 @@ public class ProgramsWorld {
 
   static void futures(JavaRDD<Integer> numbers, String folder) throws Exception {
     File gate = new File(folder, "open");
+    numbers.context().setCallSite("nightly");
     var waiting =
         numbers.foreachPartitionAsync(
             all -> {

@@ -14,7 +14,7 @@ import org.apache.commons.lang3.reflect.FieldUtils
 import org.apache.spark.broadcast.Broadcast
 import org.apache.spark.internal.config.MAX_RESULT_SIZE
 import org.apache.spark.partial.{ApproximateEvaluator, PartialResult}
-import org.apache.spark.rdd.{EmptyRDD, ParallelCollectionRDD, RDD}
+import org.apache.spark.rdd.{AsyncRDDActions, EmptyRDD, ParallelCollectionRDD, RDD}
 import org.apache.spark.scheduler.JobWaiter
 import org.apache.spark.scheduler.carpool.CancellingScheduler
 import org.apache.spark.sql.catalyst.expressions.NamedExpression
@@ -27,8 +27,14 @@ import org.apache.spark.{SparkConf, SparkContext, SparkEnv, TaskContext}
 object Internals {
   private val SpareIds = 1000
 
-  /** The call site of one of `AsyncRDDActions`. */
-  private val AsynchronousAction = "(count|collect|take|foreach|foreachPartition)Async at .*".r
+  /**
+   * Whether one of `AsyncRDDActions` is submitting the job. Its call site cannot tell, since a program
+   * may set that, and `takeAsync` leaves its own behind.
+   */
+  private def isAsynchronous: Boolean = StackWalker.getInstance.walk[Boolean] {
+    _.takeWhile(_.getMethodName != "runJob")
+      .anyMatch(_.getClassName == classOf[AsyncRDDActions[_]].getName)
+  }
 
   /** Runs a Spark job somewhere else. */
   trait Elsewhere {
@@ -71,7 +77,7 @@ object Internals {
         }
         def anywhere() =
           run().getOrElse(super.submitJob(rdd, function, partitions, site, handler, properties))
-        if (!AsynchronousAction.matches(site.shortForm)) anywhere()
+        if (!isAsynchronous) anywhere()
         else {
           // It inherits this thread's local properties, session and class loader.
           val thread = new Thread(() =>
