@@ -8,7 +8,7 @@ import carpool.shuffle.worker.MissingPieceException
 import carpool.spark.Failures
 import carpool.spark.programs.{LocalProperties, SettingsTurns, SyncOnClose}
 import carpool.spark.scratch.DamagedFileException
-import carpool.spark.task.{BlockSource, OutOfHeap, RowsWithMemo, TaskNotes}
+import carpool.spark.task.{BlockSource, OutOfHeap, Router, RowsWithMemo, TaskNotes}
 import org.apache.spark.{Partition, SparkContext, TaskContext, TaskKilledException}
 import org.apache.spark.broadcast.Broadcast
 import org.apache.spark.carpool.{
@@ -131,6 +131,17 @@ private final class ShippedRDD(
 
 private object ShippedRDD {
   private def idleNanos: Long = System.nanoTime() - TaskNotes.cpuNanos
+
+  /** A shuffle's keys are the program's expressions too, and may throw what it wants to catch. */
+  def router(partitions: Int, packed: HeldBytes, cargo: Cargo): Router = Router.Deferred(
+    partitions,
+    () =>
+      new Router.Route {
+        private val route = cargo.unpacker(Map.empty)[Router](packed.get).open()
+        override def begin(input: Int): Unit = route.begin(input)
+        override def apply(row: InternalRow): Int = blamingTheJob(cargo.current)(route(row))
+      }
+  )
 
   /** Or a program's own I/O errors would be held against the nodes, and slow every other job. */
   private def blamingTheJob[T](workspace: Workspace)(step: => T): T =

@@ -6,7 +6,7 @@ import carpool.link.Digest
 import carpool.pool.StoredFile
 import carpool.shuffle.tasks.Reruns
 import carpool.spark.plan._
-import carpool.spark.task.{BlockSource, Router}
+import carpool.spark.task.BlockSource
 import org.apache.spark.SparkContext
 import org.apache.spark.broadcast.Broadcast
 import org.apache.spark.carpool.PackedValue
@@ -95,12 +95,9 @@ final class ShippedStage(
     val inputs = spec.inputs.zipWithIndex.map { case (input, index) =>
       ShippedInput(index, packed.splits(index), input.reads.transform((_, read) => sourceOf(read)))
     }
-    val (packedRouter, needed) = (packed.router, cargo)
-    val router =
-      Router.Deferred(partitions, () => needed.unpacker(Map.empty)[Router](packedRouter.get))
     Stage.Bound(
       new ShippedRDD(sc, packed.code, spec.labels, cargo, reported, inputs),
-      router,
+      ShippedRDD.router(partitions, packed.router, cargo),
       broadcasts = broadcasts
     )
   }

@@ -27,8 +27,8 @@ object Router {
   }
 
   /** One that only a task can make. */
-  final case class Deferred(partitions: Int, make: () => Router) extends Router {
-    override def open(): Route = make().open()
+  final case class Deferred(partitions: Int, make: () => Route) extends Router {
+    override def open(): Route = make()
   }
 
   final case class InTurn(partitions: Int) extends Router {
