@@ -185,12 +185,19 @@ object Internals {
   }
 
   /** Adds an input's [[Unpacker.updates]] to the program's accumulators. */
-  def accumulate(added: Update): Unit =
-    deserialise[Seq[AccumulatorV2[Any, Any]]](added.values).foreach { update =>
-      AccumulatorContext.get(added.ids(update.id.toInt)).foreach { total =>
-        total.synchronized(total.asInstanceOf[AccumulatorV2[Any, Any]].merge(update))
+  def accumulate(added: Update): Unit = {
+    def change(place: Long)(add: AccumulatorV2[Any, Any] => Unit): Unit =
+      AccumulatorContext.get(added.ids(place.toInt)).foreach { total =>
+        total.synchronized(add(total.asInstanceOf[AccumulatorV2[Any, Any]]))
       }
+    deserialise[Array[AnyRef]](added.values).foreach {
+      case metrics: Array[Long] =>
+        metrics.grouped(2).foreach(pair => change(pair(0))(_.add(pair(1))))
+      case other =>
+        val update = other.asInstanceOf[AccumulatorV2[Any, Any]]
+        change(update.id)(_.merge(update))
     }
+  }
 
   def deserialise[T](bytes: Array[Byte]): T =
     Utils.deserialize[T](bytes, Utils.getContextOrSparkClassLoader)

@@ -101,7 +101,8 @@ final class Packer(standIn: RDD[_] => Option[RDD[_]] = _ => None, pythonZone: St
       // It holds the port on which the script listens for updates.
       case python: PythonAccumulatorV2 => Long.box(placeOf(python.id))
       case accumulator: AccumulatorMetadata => Long.box(placeOf(accumulator.id))
-      case _: QueryContext | _: SQLMetric | _: StorageLevel => null
+      case metric: SQLMetric => Long.box(placeOf(metric.id))
+      case _: QueryContext | _: StorageLevel => null
       case slice: ParallelCollectionPartition[_] if PackedSlice.isNeeded =>
         PackedSlice.of(slice, codec)
       case broadcast: TorrentBroadcast[_] => Int.box(indexOf(broadcast))

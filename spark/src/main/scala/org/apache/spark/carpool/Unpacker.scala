@@ -24,6 +24,7 @@ final class Unpacker(
     sources: Map[String, BlockSource]
 ) {
   private val accumulators = mutable.Buffer.empty[AccumulatorV2[_, _]]
+  private val metrics = mutable.Buffer.empty[SQLMetric]
   private var metPython = false
 
   def usesPython: Boolean = metPython
@@ -39,9 +40,17 @@ final class Unpacker(
     finally TaskContext.setTaskContext(task)
   }
 
-  /** What was added to the accumulators that it unpacked, for [[Internals.accumulate]]. */
-  def updates: Option[Array[Byte]] =
-    Some(accumulators.filterNot(_.isZero).toVector).filter(_.nonEmpty).map(Utils.serialize(_))
+  /**
+   * What was added to the accumulators that it unpacked, for [[Internals.accumulate]]. Every query has
+   * SQL metrics, and Delta Lake counts changed rows in them. They go as an array of ids and values.
+   */
+  def updates: Option[Array[Byte]] = {
+    val counted =
+      metrics.filterNot(_.isZero).flatMap(metric => Seq(metric.id, metric.value)).toArray
+    val all =
+      accumulators.filterNot(_.isZero).toArray[AnyRef] ++ Option.when(counted.nonEmpty)(counted)
+    Option.when(all.nonEmpty)(Utils.serialize(all))
+  }
 
   private final class Objects(in: InputStream) extends ObjectInputStream(in) {
     enableResolveObject(true)
@@ -67,7 +76,9 @@ final class Unpacker(
         environment.putIfAbsent("LC_ALL", "C.UTF-8")
         PythonZone.known(environment.get("TZ"))
         function.copy(envVars = environment, pythonExec = workspace.python)
-      case metric: SQLMetric => metric
+      case metric: SQLMetric =>
+        metrics += metric
+        metric
       case accumulator: AccumulatorV2[_, _] =>
         accumulators += accumulator
         accumulator
