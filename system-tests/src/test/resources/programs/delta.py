@@ -14,8 +14,8 @@ spark = (
 )
 folder = sys.argv[1]
 # Enough rows that every executor runs a task, and so loads Delta's classes.
-for _ in range(2):
-    spark.range(500_000).repartition(6).write.format("delta").mode("append").save(folder)
+for optimized in [False, True]:
+    spark.range(500_000).repartition(6).write.format("delta").option("optimizeWrite", optimized).mode("append").save(folder)
 spark.sql(f"DELETE FROM spark_catalog.delta.`{folder}` WHERE id % 10 = 0")
 merged = spark.sql(f"MERGE INTO spark_catalog.delta.`{folder}` t USING range(60, 63) s ON t.id = s.id WHEN MATCHED THEN DELETE")
 assert merged.first().num_affected_rows == 4

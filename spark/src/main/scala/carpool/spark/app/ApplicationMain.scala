@@ -12,6 +12,7 @@ import carpool.pool.ApplicationSpec.Form
 import carpool.pool.{UnavailableException, UserError}
 import carpool.pool.security.Redactor
 import carpool.spark.programs.{
+  DeltaOptimizedWrites,
   HadoopWrites,
   InputRecorder,
   MapReduceRefusal,
@@ -57,6 +58,7 @@ object ApplicationMain {
     application.settings.checkSubmitted(application.job.settings.asScala.toMap)
     sys.props ++= application.initialSettings
     MapReduceRefusal.install()
+    DeltaOptimizedWrites.leaveOutShuffle(workspace.classLoader)
     SaveAsTable.install()
     AddedFiles.install()
     InputFiles.install()

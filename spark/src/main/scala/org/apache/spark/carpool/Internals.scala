@@ -9,6 +9,7 @@ import scala.concurrent.duration.Duration
 import scala.jdk.CollectionConverters._
 import scala.reflect.ClassTag
 
+import carpool.pool.UserError
 import carpool.spark.shipped.Update
 import org.apache.commons.lang3.reflect.FieldUtils
 import org.apache.spark.broadcast.Broadcast
@@ -21,7 +22,14 @@ import org.apache.spark.sql.catalyst.expressions.NamedExpression
 import org.apache.spark.storage.BroadcastBlockId
 import org.apache.spark.storage.{RDDBlockId, StorageLevel}
 import org.apache.spark.util.{AccumulatorContext, AccumulatorV2, CallSite, ThreadUtils, Utils}
-import org.apache.spark.{SparkConf, SparkContext, SparkEnv, TaskContext}
+import org.apache.spark.{
+  MapOutputStatistics,
+  ShuffleDependency,
+  SparkConf,
+  SparkContext,
+  SparkEnv,
+  TaskContext
+}
 
 /** The rest of what applications need of Spark's internals. */
 object Internals {
@@ -96,6 +104,17 @@ object Internals {
           ThreadUtils.awaitReady(started.future, Duration.Inf).value.get.get
         }
       }
+
+      /** Its output would stay in this process, which the pool's executors cannot fetch from. */
+      override def submitMapStage[K, V, C](
+          dependency: ShuffleDependency[K, V, C],
+          callback: MapOutputStatistics => Unit,
+          site: CallSite,
+          properties: Properties
+      ): JobWaiter[MapOutputStatistics] = throw new UserError(
+        "Carpool does not run SparkContext.submitMapStage, with which a library reads a shuffle by " +
+          "itself. For Delta Lake's optimized writes, give its jars with --jars"
+      )
 
       /** It waits for the exact result, however long that takes. */
       override def runApproximateJob[T, U, R](
