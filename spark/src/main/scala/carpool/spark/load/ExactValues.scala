@@ -1,7 +1,9 @@
 package carpool.spark.load
 
 import java.math.{BigDecimal, MathContext, RoundingMode}
-import java.text.DecimalFormatSymbols
+import java.text.{DecimalFormatSymbols, ParsePosition}
+import java.time.format.{DateTimeFormatter, DateTimeFormatterBuilder}
+import java.time.temporal.ChronoField.NANO_OF_SECOND
 import java.util.Locale
 import java.util.regex.Pattern
 
@@ -36,6 +38,9 @@ private final class ExactValues(options: Map[String, String], isChosen: Boolean)
     s"[-+]?[1-9]\\d{0,2}($group\\d{2,3})*$group\\d{3}($point\\d*)?".r
   }
 
+  private val inZonedFormat = options.get("timestampformat").map(finerThanMicroseconds)
+  private val inLocalFormat = options.get("timestampntzformat").map(finerThanMicroseconds)
+
   def changes(text: String, to: DataType): Boolean = to match {
     case ByteType | ShortType | IntegerType | LongType =>
       !isChosen && text.toLongOption.exists(_.toString != text)
@@ -47,8 +52,8 @@ private final class ExactValues(options: Map[String, String], isChosen: Boolean)
     case DateType =>
       !options.contains("dateformat") && !Date.matches(text.trim) &&
       (DateTimeUtils.stringToDate(legacy(text)).nonEmpty || text.toIntOption.nonEmpty)
-    case TimestampType => !options.contains("timestampformat") && changesTimestamp(text)
-    case TimestampNTZType => !options.contains("timestampntzformat") && changesTimestamp(text)
+    case TimestampType => inZonedFormat.fold(changesTimestamp(text))(hasNanoseconds(text))
+    case TimestampNTZType => inLocalFormat.fold(changesTimestamp(text))(hasNanoseconds(text))
     case _ => false
   }
 
@@ -111,6 +116,19 @@ private final class ExactValues(options: Map[String, String], isChosen: Boolean)
       !(allowsGroups && grouped.matches(text))
     }
 
+  /** Parsers for each length of a fraction that the user's pattern takes, and Spark then cuts. */
+  private def finerThanMicroseconds(pattern: String): Seq[DateTimeFormatter] = for {
+    fraction <- FineFraction.findFirstIn(pattern).toSeq
+    digits <- 7 to fraction.length
+    builder = new DateTimeFormatterBuilder().parseCaseInsensitive()
+    parser <- Try(builder.appendPattern(pattern.replace(fraction, "S" * digits))).toOption
+  } yield parser.toFormatter(locale.getOrElse(Locale.US))
+
+  private def hasNanoseconds(text: String)(parsers: Seq[DateTimeFormatter]): Boolean =
+    parsers.flatMap(it => Option(it.parseUnresolved(text, new ParsePosition(0)))).exists { time =>
+      time.isSupported(NANO_OF_SECOND) && time.getLong(NANO_OF_SECOND) % 1000 != 0
+    }
+
   private def changesTimestamp(text: String): Boolean =
     !Timestamp.matches(text.trim) &&
       DateTimeUtils.stringToTimestamp(legacy(text), java.time.ZoneOffset.UTC).nonEmpty
@@ -127,6 +145,8 @@ private object ExactValues {
 
   /** No program writes a number as `007`, `+4712345678` or `12E3`. */
   private val Code = """\+.*|-?0\d.*|-?\d+[eE]\d+""".r
+
+  private val FineFraction = "S{7,9}".r
 
   private val Day = """[-+]?\d{4,7}-\d\d?-\d\d?"""
   private val Date = s"""$Day([ T]00:00(:00(\\.0*)?)?(Z|\\+00(:?00)?)?)?""".r

@@ -63,11 +63,14 @@ private final class JsonRecords(
     case (START_OBJECT, _: StructType) => fields(parser, node)
     case (START_OBJECT, _: MapType) =>
       while (parser.nextToken() == FIELD_NAME) {
+        checkCharacters(parser, node)
         parser.nextToken()
         value(parser, node.element)
       }
     case (START_ARRAY, _: ArrayType) =>
       while (parser.nextToken() != END_ARRAY) value(parser, node.element)
+    case (VALUE_STRING, _: StringType) => checkCharacters(parser, node)
+    case (_, _: VariantType) => tokens(parser)(checkCharacters(parser, node))
     case (_, _: StringType) => if (!copiesDigits) tokens(parser)(copied(parser, node))
     case (VALUE_STRING, kind) =>
       if (exact.changes(parser.getText, kind)) add(parser, Changed(node.path, parser.getText, kind))
@@ -94,6 +97,14 @@ private final class JsonRecords(
       else if (hasValue(parser)) add(parser, Unknown(node.path :+ key, node.spelling(key)))
     }
   }
+
+  private def checkCharacters(parser: JsonParser, node: Node): Unit =
+    if (parser.currentToken == VALUE_STRING || parser.currentToken == FIELD_NAME) {
+      val text = parser.getText
+      def isHalf(point: Int) = Character.getType(point) == Character.SURROGATE
+      if (text.exists(_.isSurrogate) && text.codePoints.anyMatch(isHalf(_)))
+        add(parser, HalfCharacter(node.path))
+    }
 
   private def copied(parser: JsonParser, node: Node): Unit =
     if (
@@ -151,6 +162,9 @@ private object JsonRecords {
 
   /** @param spelling of the field that differs from this key only in case, if there is one */
   final case class Unknown(path: Seq[String], spelling: Option[String]) extends Fault
+
+  /** An escape names a surrogate that has no partner. UTF-8 cannot hold that, and Spark writes `?`. */
+  final case class HalfCharacter(path: Seq[String]) extends Fault
 
   final case class Changed(path: Seq[String], text: String, by: DataType) extends Fault
 

@@ -123,6 +123,12 @@ private object JsonSource extends SourceFormat {
                 "its own, in a file that is read without --option multiLine=true"
             )
           case Repeated(_) => refuse(s"an object has the key '$key' twice; correct the line")
+          case HalfCharacter(_) =>
+            if (isStrict)
+              refuse(
+                s"a text in '$key' has half of a character, a surrogate without its partner; " +
+                  "correct the line, or give --option mode=PERMISSIVE to load it as '?'"
+              )
           case Changed(_, text, by) => throw exact.refusal(place, key, text, by)
           case Unknown(_, Some(spelling)) =>
             refuse(

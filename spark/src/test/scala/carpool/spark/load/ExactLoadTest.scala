@@ -11,7 +11,7 @@ import org.apache.commons.compress.compressors.bzip2.BZip2CompressorOutputStream
 import org.apache.commons.compress.compressors.lz4.FramedLZ4CompressorOutputStream
 import org.apache.commons.compress.compressors.snappy.FramedSnappyCompressorOutputStream
 import org.apache.parquet.example.data.Group
-import org.apache.parquet.example.data.simple.SimpleGroup
+import org.apache.parquet.example.data.simple.{NanoTime, SimpleGroup}
 import org.apache.parquet.hadoop.example.ExampleParquetWriter
 import org.apache.parquet.io.LocalOutputFile
 import org.apache.parquet.schema.MessageTypeParser
@@ -419,6 +419,33 @@ class ExactLoadTest {
       .onto("t TIMESTAMP_NTZ, id INT")
       .gives(s"$moment|1", "null|2")
     parquet(s"'${moment}789'::TIMESTAMP_NS t").onto("t TIMESTAMP").isRefused("0.parquet", "BIGINT")
+  }
+
+  @Test def nanosecondsInInt96OrInAFormatAreNotCut(): Unit = {
+    def int96(nanos: Long) = {
+      val load = folder()
+      writeParquet(load.dir.resolve("a.parquet"), "int96 t", Map.empty)(
+        _.append("t", new NanoTime(2461042, nanos))
+      )
+      load
+    }
+    int96(123456000).gives("2026-01-01 00:00:00.123456")
+    int96(123456001).isRefused("a.parquet", "finer than microseconds", "--schema")
+    int96(123456001).schema("t TIMESTAMP").gives("2026-01-01 00:00:00.123456")
+
+    def text(fraction: String) = folder("a.csv" -> s"id,t\n1,01/02/2026 10:00:00.$fraction\n")
+      .option("timestampFormat=dd/MM/yyyy HH:mm:ss.SSSSSSSSS")
+    text("123456000").gives("1|2026-02-01 10:00:00.123456")
+    text("123456001").gives("1|01/02/2026 10:00:00.123456001")
+    text("1234561").onto("id INT, t TIMESTAMP").isRefused("1234561")
+  }
+
+  @Test def halfACharacterInJsonIsRefused(): Unit = {
+    def json(value: String) = folder("a.json" -> s"{\"v\": ${value.replace("%", "\\u")}}")
+    json("\"%d83d%de9a\"").gives("🚚")
+    json("\"cut %d83d\"").isRefused("line 1", "half of a character")
+    json("[\"%de9a\"]").isRefused("half of a character")
+    json("\"cut %d83d\"").option("mode=PERMISSIVE").gives("cut ?")
   }
 
   @Test def aFirstRowOfTextIsNotTakenForAHeader(): Unit = {
