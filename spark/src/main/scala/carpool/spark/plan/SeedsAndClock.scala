@@ -18,6 +18,7 @@ import org.apache.spark.sql.catalyst.trees.Origin
 import org.apache.spark.sql.catalyst.util.DateTimeUtils
 import org.apache.spark.sql.internal.SQLConf
 import org.apache.spark.sql.types._
+import org.apache.spark.unsafe.types.UTF8String
 
 /**
  * Spark draws new random seeds and reads the clock each time it parses or plans a query. A restarted
@@ -57,7 +58,8 @@ private final class SeedsAndClock(session: SparkSession, seed: Long, now: Instan
       dataType <- typeOf(keyword) if StringTokens(word.getType)
       quoted = textOf(statement, word.getStartIndex, word.getStopIndex)
       value <- Some(session.sessionState.sqlParser.parseExpression(quoted))
-      time <- Some(value).collect { case Literal(text, _) => s"$text" }.flatMap(named(_, zone))
+      text <- Some(value).collect { case Literal(text, _) => s"$text" }
+      time <- timeIn(text, dataType, zone)
     } yield word -> (dataType match {
       case DateType => time.toLocalDate
       case TimestampNTZType => time.toLocalDate.toString + " " + time.toLocalTime
@@ -97,16 +99,26 @@ private final class SeedsAndClock(session: SparkSession, seed: Long, now: Instan
     case cast @ Cast(text, DateType | TimestampType | TimestampNTZType, _, _)
         if text.foldable && text.dataType == StringType =>
       // An error is left to Spark, which knows whether the value is ever needed.
-      Try(s"${text.eval()}").toOption.flatMap(named(_, cast.zoneId)).map { time =>
+      Try(s"${text.eval()}").toOption.flatMap(timeIn(_, cast.dataType, cast.zoneId)).map { time =>
         val instant = Literal(DateTimeUtils.instantToMicros(time.toInstant), TimestampType)
         Cast(instant, cast.dataType, cast.timeZoneId)
       }
+    case cast @ Cast(text, TimestampType, _, _)
+        if text.dataType.isInstanceOf[StringType] && !text.isInstanceOf[WithDate] =>
+      val dated = WithDate(text, DateTimeUtils.instantToMicros(now), cast.zoneId.getId)
+      Some(cast.withNewChildren(Seq(dated)))
     case call: ParseToDate => valueOf(call.replacement)
     case call: ParseToTimestamp => valueOf(call.replacement)
     case _ => None
   }
 
   /** The time that Spark takes this text for, if that depends on the clock. */
+  private def timeIn(text: String, kind: DataType, zone: ZoneId): Option[ZonedDateTime] =
+    named(text, zone).orElse {
+      val timeOfDay = WithDate.instantOf(UTF8String.fromString(text), now, zone)
+      timeOfDay.filter(_ => kind == TimestampType).map(_.atZone(zone))
+    }
+
   private def named(text: String, zone: ZoneId): Option[ZonedDateTime] = {
     def midnight(days: Int) = now.atZone(zone).toLocalDate.plusDays(days.toLong).atStartOfDay(zone)
     DateTimeUtils

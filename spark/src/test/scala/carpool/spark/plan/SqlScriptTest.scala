@@ -130,6 +130,7 @@ class SqlScriptTest {
       "SELECT DATE 'today'",
       "SELECT CAST('now' AS TIMESTAMP)",
       "SELECT to_date('yesterday')",
+      "SELECT to_timestamp(id || ':30') FROM range(3)",
       "SET spark.sql.timeType.enabled=true; SELECT string(current_time())"
     )
     for (script <- scripts) {
@@ -158,6 +159,10 @@ class SqlScriptTest {
       "CAST('yesterday' AS DATE)" -> "1970-01-01",
       "CAST('to' || 'day' AS TIMESTAMP_NTZ)" -> "1970-01-02 00:00:00",
       "to_timestamp('now')" -> "1970-01-02 08:00:00.000001",
+      "TIMESTAMP '08:30'" -> "1970-01-02 08:30:00",
+      "CAST('T1:02:03.4Z' AS TIMESTAMP)" -> "1970-01-01 10:02:03.4",
+      "transform(array('8:30', '2027-01-04 8:30', '25:00'), it -> try_to_timestamp(it))" ->
+        "[1970-01-02 08:30:00, 2027-01-04 08:30:00, null]",
       "'\uD83D\uDE9A' || DATE 'today'" -> "\uD83D\uDE9A1970-01-02",
       "\"DATE 'today'\"" -> "DATE 'today'"
     )
