@@ -127,6 +127,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A cached encrypted column changed at each read](bug-cached-encrypted-column-changes-at-each-read.md)
 - [Cached files were read again after a setting changed](bug-cached-files-are-read-again-after-a-setting.md)
 - [A cached frame was computed again when a chunk of its table moved](bug-cached-frame-changes-when-chunks-move.md)
+- [Cached objects got a singleton that had never been set up](bug-cached-objects-silently-get-an-unset-singleton.md)
 - [A cached RDD broke the program's next Spark context](bug-cached-rdd-breaks-the-next-context.md)
 - [`cache()` on an RDD zeroed its objects' transient and inherited fields](bug-cached-rdd-loses-fields-of-its-objects.md)
 - [A cached frame changed when its parent was uncached](bug-cached-rows-differ-between-readers.md)
@@ -241,6 +242,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [Parquet files in different units were read as if all had the first one's](bug-parquet-files-are-mixed-in-different-units.md)
 - [An overwrite of a partition put other rows in the job's output](bug-partition-overwrite-puts-other-rows-in-the-output.md)
 - [A try that woke from a pause deleted its successor's files](bug-paused-try-wakes-and-deletes-its-successors-files.md)
+- [A plain rerun took `--again` from the jobs that were still waiting](bug-plain-rerun-takes-again-from-waiting-jobs.md)
 - [A planted link made a save delete other files](bug-planted-link-makes-a-save-delete-other-files.md)
 - [A pool that began with two nodes died with one of them](bug-pool-begun-with-two-nodes-dies-with-one.md)
 - [A program's printed output was cut at 16 MB](bug-printed-output-is-cut-at-16-mb.md)

@@ -154,6 +154,7 @@ final class Submitting {
   private static List<String> unfinishedWithOtherOptions(Pool pool, Night night) {
     return pool.journal().jobs().stream()
         .filter(record -> !record.state().finished() && night.jobs().contains(record.job()))
+        .filter(record -> record.job().isProgram() || !night.again())
         .filter(
             record ->
                 pool.journal()

@@ -585,6 +585,11 @@ public final class Journal {
       // Even with another text, its earlier stages may be the same.
       queued = queued.withPosting(earlier.posting().forRerun());
     }
-    return queued.withDecisions(earlier.decisions()).withOutput(earlier.output());
+    Decisions decisions = earlier.decisions();
+    if (decisions != null && night.again() && !job.isProgram()) {
+      // So that the request holds even if another night is the first to plan the job.
+      decisions = new Decisions(decisions.partitions(), night.id(), decisions.tableSegments());
+    }
+    return queued.withDecisions(decisions).withOutput(earlier.output());
   }
 }

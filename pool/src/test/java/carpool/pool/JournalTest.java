@@ -26,6 +26,21 @@ class JournalTest extends OneKeeper {
   private final Output output = new Output("f", files("out", 60));
 
   @Test
+  void aJobThatWasAskedToReuseNothingKeepsThatRequestThroughAPlainRerun() {
+    Journal journal = pool.journal();
+    journal.submit(night("one", a));
+    Decisions decisions = new Decisions(8, "", Map.of("t", List.of("s")));
+    journal.takeOver(0).update(a.name(), a, r -> completed(r, output).withDecisions(decisions));
+
+    journal.submit(new Night("again", List.of(a), 0, true, true, 0));
+    journal.submit(night("joins", a));
+    journal.cancel(List.of(a.name()));
+    journal.submit(night("resumes", a));
+
+    assertThat(journal.job(a.name()).orElseThrow().decisions().salt()).isEqualTo("again");
+  }
+
+  @Test
   void submittingAgainAdoptsWhatIsUnfinishedAndRequeuesTheRestWithItsOutput() {
     Journal journal = pool.journal();
     assertThat(journal.lastNight()).isEmpty();

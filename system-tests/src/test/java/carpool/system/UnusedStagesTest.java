@@ -57,8 +57,9 @@ class UnusedStagesTest {
   void unusedStagesMakeRoomForJobsAndLoadsAndTheRerunSaysSo() {
     String random = "sed \"s/$/ $(od -An -N8 -tx8 /dev/urandom)/\"";
     assertThat(stream("evicted", random).status()).isOne();
-    assertThat(pool.carpool("run", "--coding", 1, pool.job("runaway", RUNAWAY)).err())
-        .contains("a bad row");
+    var runaway = pool.carpool("run", "--coding", 1, pool.job("runaway", RUNAWAY));
+    assertThat(runaway.status()).isOne();
+    assertThat(runaway.err()).contains("a bad row");
 
     for (int millions = 2; millions <= 3; millions++) {
       pool.load(Parcels.table(pool.oracle(), "day" + millions, millions * 1_000_000, 0), 2);

@@ -42,4 +42,4 @@ print(spark.sql("SELECT TIMESTAMP '2027-01-05 00:30:00' AS time").first().time)
 if IS_STOCK:
     spark.sparkContext.environment["TZ"] = "UTC"
 late = spark.createDataFrame([(datetime.datetime(2027, 1, 5, 23, 30),)], "time timestamp")
-print(late.select(F.udf(str)("time")).first()[0], late.rdd.map(lambda row: str(row.time)).collect())
+print(late.select(F.udf(lambda at: str(at))("time")).first()[0], late.rdd.map(lambda row: str(row.time)).collect())

@@ -115,7 +115,7 @@ def guard_effects(lease):
 def read_arguments(path):
     with open(path, "rb") as file:
         data = file.read()
-    if zlib.crc32(data) != int(os.environ.pop("CARPOOL_ARGUMENTS_CRC")):
+    if zlib.crc32(data) != int(os.environ.pop("SCRIPT_ARGUMENTS_CRC")):
         raise carpool_checks.damaged("the program's arguments have changed")
     return data.decode().split("\0")[:-1]
 

@@ -39,7 +39,7 @@ private final class PythonProgram(workspace: Workspace) {
     )
     val checksum = new CRC32
     checksum.update(argumentBytes)
-    command.environment.put("CARPOOL_ARGUMENTS_CRC", s"${checksum.getValue}")
+    command.environment.put("SCRIPT_ARGUMENTS_CRC", s"${checksum.getValue}")
     // This waits for ZooKeeper, and the gateway's port should not stand open without its script.
     WriteRecorder.current.foreach(_.beginProgram())
     command.environment.putAll(PythonGateway.open().asJava)

@@ -7,6 +7,7 @@ import java.time.temporal.ChronoUnit
 import scala.concurrent.Future
 import scala.jdk.CollectionConverters._
 import scala.jdk.FutureConverters._
+import scala.jdk.OptionConverters._
 import scala.util.{Failure, Try}
 
 import carpool.link.Digest
@@ -93,10 +94,14 @@ private final class JobPlanner(cluster: Cluster) extends Logging {
       clock: Decisions.Clock
   ): Decisions = {
     val earlier = Option(record.decisions).filter(_.tableSegments == segments)
-    val salt = earlier.map(_.salt).filter(salt => !night.again || salt.startsWith(night.id))
+    val first =
+      if (record.firstNight == night.id) None else journal.night(record.firstNight).toScala
+    val again = (night +: first.toSeq).find(_.again).map(_.id)
+    val salt =
+      earlier.map(_.salt).filter(salt => again.forall(salt.startsWith) || salt.startsWith(night.id))
     new Decisions(
       earlier.fold(Snapshot.partitionsFor(tables, cluster.cores))(_.partitions),
-      salt.getOrElse(if (night.again) night.id else ""),
+      salt.orElse(again).getOrElse(""),
       segments,
       clock
     )

@@ -89,7 +89,7 @@ private final class ObjectLayout(kind: Class[_]) {
   def stateOf(value: AnyRef): Seq[Any] = stateFields.map(_.get(value))
 
   private lazy val stateFields = ownLevels.flatMap(fieldsOf).filter { field =>
-    !isLazy(field) && (Modifier.isFinal(field.getModifiers) || !FirstUse.makes(field)) &&
+    !isLazy(field) && (Modifier.isFinal(field.getModifiers) || !FirstUse.isUnnoticed(field)) &&
     field.trySetAccessible()
   }
 

@@ -5,13 +5,15 @@ import java.util.{ConcurrentModificationException, IdentityHashMap}
 
 import scala.collection.mutable
 import scala.jdk.CollectionConverters._
+import scala.util.{Random, Try}
 
 import carpool.link.Digest
+import org.apache.commons.lang3.SerializationUtils
 
 /**
  * A digest of the values that an object leads to, by which two processes can tell whether they have
  * the same. It is a sum, so that the order within a hash table does not count. It leaves out what a
- * class computes on first use, and the insides of such things as loggers and formatters.
+ * class computes on first use, and the insides of loggers and of immutable formatters.
  */
 private object ObjectState {
   def of(root: AnyRef): Long = {
@@ -49,7 +51,7 @@ private object ObjectState {
       case product: Product => inOrder(product.productIterator)
       case reference: AtomicReference[_] => inOrder(Some(reference.get))
       case optional: java.util.Optional[_] => inOrder(optional.stream.toArray)
-      case _ => 0
+      case _ => ofOpaque(value)
     }
 
     var sum = 0L
@@ -57,6 +59,19 @@ private object ObjectState {
     catch { case _: ConcurrentModificationException => () } // Another task is changing it.
     sum
   }
+
+  /** An object of the JDK's or of a library's. If nothing shows its state, only itself has it. */
+  private def ofOpaque(value: AnyRef): Long = {
+    val kind = value.getClass
+    def serialised = Try(SerializationUtils.serialize(value.asInstanceOf[java.io.Serializable]))
+    if (kind.isHidden || kind.getName.endsWith("Logger")) 0
+    else
+      serialised.map(Digest.of(_).low).getOrElse {
+        if (ObjectLayout.of(kind).isImmutable) 0 else ThisProcess
+      }
+  }
+
+  private val ThisProcess = Random.nextLong()
 
   /** The JDK's numbers, texts, times and names, whose `toString` gives their value. */
   private def isPlain(part: Any) = part match {

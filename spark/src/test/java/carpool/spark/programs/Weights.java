@@ -4,6 +4,7 @@ import java.io.Serializable;
 import java.math.BigDecimal;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +18,7 @@ public final class Weights {
   static class Unit implements Serializable {
     final Map<Unit, Integer> factors = new HashMap<>();
     int uses;
-    String label;
+    private String label;
 
     String label() {
       if (label == null) {
@@ -61,6 +62,24 @@ public final class Weights {
     int id;
   }
 
+  static class Tariff {
+    static final Tariff CURRENT = new Tariff();
+    private Integer rate;
+
+    Tariff setUp(int given) {
+      if (rate == null) {
+        rate = given;
+      }
+      return this;
+    }
+  }
+
+  static class Blocklist {
+    static final Blocklist CURRENT = new Blocklist();
+    final BitSet customers = new BitSet();
+    int version;
+  }
+
   static class Unused {
     static final Unit NEVER = List.<Unit>of().get(0);
   }
@@ -99,6 +118,15 @@ public final class Weights {
   public static Object[] madeOnFirstUse() {
     Zone.MADE[7] = new Zone();
     return new Object[] {Zone.MADE[7]};
+  }
+
+  public static Object[] setUpTariff() {
+    return new Object[] {Tariff.CURRENT.setUp(2)};
+  }
+
+  public static Object[] setUpBlocklist() {
+    Blocklist.CURRENT.customers.set(7);
+    return new Object[] {Blocklist.CURRENT};
   }
 
   public static Object[] lookalikes() {

@@ -46,6 +46,13 @@ class WholeObjectsTest {
     assertTrue(refusal.getMessage.contains("Units.GRAM, which has another state"))
   }
 
+  @Test def aSingletonThatWasNeverSetUpDoesNotPassForOneThatWas(): Unit =
+    for (method <- Seq("setUpTariff", "setUpBlocklist")) {
+      val cached = writer.write(writer.call(method))
+      assertThrows(classOf[UserError], () => reader.read(cached))
+      assertSame(reader.call(method).head, reader.read(cached).head)
+    }
+
   @Test def aValueThatDiffersBetweenProcessesStaysTheWriters(): Unit = {
     val values = writer.call("ofThisProcess")
     assertEquals(writer.describe(values), reader.describe(reader.read(writer.write(values))))
