@@ -18,38 +18,57 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 final class LongLoad {
   private static final String TABLE = "long_load";
-  private static final Ledger ROWS = new Ledger(0, 600_000);
-  private static final LinkRate SLOW_RATE = new LinkRate(2);
 
-  private static final long HEAD_START_BYTES = 3_000_000;
+  /**
+   * About 35 MB of chunks. A loader sends 24 MiB of them at a time, and nodes store none before all
+   * of those have been sent, so a smaller load would store its chunks only as it ends.
+   */
+  private static final int PARCELS = 1_400_000;
 
-  private static final long MIN_CHUNK_BYTES = 500_000;
-  private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
+  private static final long HEAD_START_BYTES = 24_000_000;
+  private static final LinkRate HEAD_START_RATE = new LinkRate(10);
+  private static final LinkRate SLOW_RATE = new LinkRate(1);
+
+  /** Far more than the other clients have uncommitted at any time. */
+  private static final long MIN_STORED_BYTES = 20_000_000;
+
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
   private static final long POLL_MILLIS = 250;
 
   private final Switch network;
   private final Observer observer;
   private final Client client;
+  private final Ledger rows;
   private final int copies;
   private final AtomicInteger lostDisks = new AtomicInteger();
   private Future<?> load;
 
-  LongLoad(Rig rig, int copies) throws IOException {
+  /**
+   * @param number gives it rows of its own, since chunks that the nodes still have are not sent
+   */
+  LongLoad(Rig rig, int number, int copies) throws IOException {
     this.network = rig.testbed().network();
     this.client = new Client("slow_loader", rig, Testbed.SLOW_CLIENT_PORT);
     this.observer = rig.observer();
+    this.rows = new Ledger(number, PARCELS);
     this.copies = copies;
   }
 
-  /** Returns when the load has stored a chunk, or has ended. */
+  /** Returns when the load has stored most of its chunks, or has ended. */
   void begin(Threads threads) throws IOException, InterruptedException {
     long startMillis = System.currentTimeMillis();
-    network.throttle(Testbed.SLOW_CLIENT_PORT, SLOW_RATE);
+    network.throttle(Testbed.SLOW_CLIENT_PORT, HEAD_START_RATE);
     load =
         threads.begin(
-            () -> client.load(TABLE, ROWS, "" + copies, Excuse.COPIES_LOST, this::isExcused));
+            () -> client.load(TABLE, rows, "" + copies, Excuse.COPIES_LOST, this::isExcused));
     var deadline = Deadline.after(START_TIMEOUT);
-    while (!load.isDone() && !deadline.hasPassed() && !hasStoredAChunk(startMillis)) {
+    while (!load.isDone() && !deadline.hasPassed() && !hasHadItsHeadStart()) {
+      Thread.sleep(POLL_MILLIS);
+    }
+    network.throttle(Testbed.SLOW_CLIENT_PORT, SLOW_RATE);
+    while (!load.isDone()
+        && !deadline.hasPassed()
+        && observer.uncommittedBytesSince(startMillis) < MIN_STORED_BYTES) {
       Thread.sleep(POLL_MILLIS);
     }
   }
@@ -80,10 +99,8 @@ final class LongLoad {
     }
   }
 
-  /** Other clients store blobs too, so its own port must have carried enough for one. */
-  private boolean hasStoredAChunk(long sinceMillis) throws IOException, InterruptedException {
-    return network.bytesSentWhileThrottled(Testbed.SLOW_CLIENT_PORT) >= HEAD_START_BYTES
-        && observer.hasUncommittedBlob(MIN_CHUNK_BYTES, sinceMillis);
+  private boolean hasHadItsHeadStart() throws IOException, InterruptedException {
+    return network.bytesSentWhileThrottled(Testbed.SLOW_CLIENT_PORT) >= HEAD_START_BYTES;
   }
 
   private boolean isExcused(String said) {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Carries out blows one after another: each in its phase if that comes, and on a healed pool. */
 final class Nemesis {
@@ -31,6 +32,7 @@ final class Nemesis {
   private final List<Client> clients;
   private final Victims victims;
   private final History history;
+  private final AtomicInteger longLoads = new AtomicInteger();
 
   Nemesis(Rig rig, List<Client> clients, Threads threads) {
     this.rig = rig;
@@ -90,7 +92,7 @@ final class Nemesis {
   /** The blow's role loses its disk first. The pool heals before the other does. */
   private Event.Fault wipeDisksDuringALoad(Blow blow) throws IOException, InterruptedException {
     int copies = new Random(blow.seed()).nextBoolean() ? 2 : 3;
-    var load = new LongLoad(rig, copies);
+    var load = new LongLoad(rig, longLoads.incrementAndGet(), copies);
     load.begin(threads);
     long startMillis = System.currentTimeMillis();
     List<String> wiped = new ArrayList<>();

@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -189,19 +190,18 @@ final class Observer {
     return phases;
   }
 
-  /** Whether some node has stored a blob of that size since then, which nothing lists yet. */
-  boolean hasUncommittedBlob(long minBytes, long sinceMillis) {
-    List<Path> stored =
-        testbed.nodes().stream()
-            .flatMap(node -> entries(node.blobs()))
-            .filter(blob -> blob.length() >= minBytes && blob.lastModified() >= sinceMillis)
-            .map(blob -> blob.toPath().getFileName())
-            .toList();
+  /** The size of the blobs that nodes have stored since then, and that nothing lists yet. */
+  long uncommittedBytesSince(long sinceMillis) {
+    Map<Path, Long> stored = new HashMap<>();
+    testbed.nodes().stream()
+        .flatMap(node -> entries(node.blobs()))
+        .filter(blob -> blob.lastModified() >= sinceMillis)
+        .forEach(blob -> stored.merge(blob.toPath().getFileName(), blob.length(), Math::max));
     NodeSpec any = testbed.nodes().get(0);
-    return !pool.holdings().all().stream()
-        .map(holding -> any.blob(holding.file().digest()).getFileName())
-        .collect(Collectors.toSet())
-        .containsAll(stored);
+    pool.holdings()
+        .all()
+        .forEach(holding -> stored.remove(any.blob(holding.file().digest()).getFileName()));
+    return stored.values().stream().mapToLong(bytes -> bytes).sum();
   }
 
   /** Waits until the pool could take any other fault. Returns what is amiss if it never can. */

@@ -109,7 +109,7 @@ final class Switch {
     Shell.run(
         """
         tc qdisc replace dev "$2" root handle 2: tbf rate "$3" burst 10k latency 200ms
-        nsenter --net="$1" tc qdisc add dev eth0 root tbf rate "$3" burst 10k latency 200ms""",
+        nsenter --net="$1" tc qdisc replace dev eth0 root tbf rate "$3" burst 10k latency 200ms""",
         namespace(port),
         device(port),
         slow);
