@@ -206,8 +206,14 @@ public final class Checker {
         job -> job.mapsRun() == 0 && job.mapsReused() > 0);
   }
 
+  /** The ratio has not been checked unless some job was too large to get an allowance. */
   private Verdict shufflesStayNearTheirLoad() {
-    return judge("P6 bytes within 1.5x", all(Measured.class), Checker::isNearItsLoad);
+    boolean hasLargeJob =
+        all(Measured.class).anyMatch(job -> job.computedShuffleBytes() >= 2 * MAX_FLOOR_BYTES);
+    return judge(
+        "P6 bytes within 1.5x",
+        hasLargeJob ? all(Measured.class) : Stream.<Measured>empty(),
+        Checker::isNearItsLoad);
   }
 
   private static boolean isNearItsLoad(Measured job) {

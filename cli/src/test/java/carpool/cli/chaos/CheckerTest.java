@@ -151,8 +151,11 @@ class CheckerTest {
     assertThat(new Checker(List.of(new Scope(true, true, true, true, true, true))).verdicts())
         .allSatisfy(verdict -> assertThat(verdict.violations()).hasSize(1));
 
-    List<Event> noShuffles = SOUND.stream().filter(event -> !(event instanceof Measured)).toList();
-    assertThat(Summary.of(noShuffles).violations()).isEqualTo(1);
+    List<Event> onlyTinyShuffles =
+        SOUND.stream()
+            .map(event -> event instanceof Measured ? new Measured("job", 9, 9, 1, 5) : event)
+            .toList();
+    assertThat(Summary.of(onlyTinyShuffles).violations()).isEqualTo(1);
   }
 
   @Test
