@@ -48,6 +48,12 @@ import java.util.stream.Stream;
  * that; whatever is not committed is then collected.
  */
 public final class Uploader implements Closeable {
+  /**
+   * Ends the error for a blob that is lost. It is not true of a program, which may have written.
+   */
+  public static final String LOST_ADVICE =
+      ", or this command was out of touch with the pool for too long. Nothing was changed: run it again";
+
   /** How long a node that did not answer is passed over, so that not every upload waits for it. */
   private static final long SUSPICION_NANOS = TimeUnit.SECONDS.toNanos(20);
 
@@ -156,6 +162,16 @@ public final class Uploader implements Closeable {
   public StoredFile uploadForJob(String name, ByteBuffer bytes) {
     Upload upload = new Upload(name, bytes, 0, List.of(), List.of());
     return reclaim(uploadAll(List.of(upload)).get(0), placement());
+  }
+
+  /**
+   * Has the holders confirm files that an unfinished job wrote earlier, and makes up lost copies as
+   * {@link #lease} does. Returns the files with the holders to commit.
+   */
+  public List<StoredFile> confirmForJob(List<StoredFile> files) {
+    files.forEach(file -> uploaded.put(file, file));
+    lease();
+    return files.stream().map(this::latest).toList();
   }
 
   /**
@@ -428,9 +444,8 @@ public final class Uploader implements Closeable {
       throw noRoom(file.name(), failures);
     }
     throw new UserError(
-        ("no node has %s any more. Its holders were lost before it was committed, or this command"
-                + " was out of touch with the pool for too long. Nothing was changed: run it again")
-            .formatted(file.name()),
+        "no node has %s any more. Its holders were lost before it was committed%s"
+            .formatted(file.name(), LOST_ADVICE),
         failures.values().stream().findAny().orElse(null));
   }
 

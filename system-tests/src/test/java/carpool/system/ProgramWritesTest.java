@@ -1,5 +1,6 @@
 package carpool.system;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
@@ -124,6 +125,36 @@ class ProgramWritesTest {
     pool.carpool("run", "--restartable", run).succeeds();
     assertThat(linesIn(value)).containsExactly("2");
     assertThat(pool.report().job("counter").figure("maps_reused")).isPositive();
+  }
+
+  @Test
+  void whatARunningProgramHasWrittenOutlivesBothOfItsFirstHolders() throws IOException {
+    List<Path> earlier = parquetBlobs().stream().map(Path::getFileName).toList();
+    var run = heldAtTheGate("lingering", command("lingering"));
+    List<Path> copies =
+        parquetBlobs().stream().filter(blob -> !earlier.contains(blob.getFileName())).toList();
+    assertThat(copies).hasSize(2);
+    Path name = copies.get(0).getFileName();
+
+    pool.nodes().stream()
+        .filter(node -> !node.runsDriver())
+        .filter(node -> copies.stream().anyMatch(copy -> copy.startsWith(node.folder().root())))
+        .findFirst()
+        .orElseThrow()
+        .kill();
+    Meanwhile.await(
+        "a third copy", () -> parquetBlobs().stream().filter(it -> it.endsWith(name)).count() > 2);
+    for (Path copy : copies) {
+      Files.delete(copy);
+    }
+    open("lingering");
+
+    Outcome outcome = run.join();
+    long copiesAtItsEnd = parquetBlobs().stream().filter(blob -> blob.endsWith(name)).count();
+    pool.carpool("up").succeeds();
+    outcome.succeeds();
+    assertThat(copiesAtItsEnd).isGreaterThanOrEqualTo(2);
+    pool.oracle().assertAnswers(pool.get("lingering"), "SELECT 8675309::BIGINT AS lingers");
   }
 
   @Test
@@ -381,6 +412,22 @@ class ProgramWritesTest {
 
   private Path gateOf(String script) {
     return pool.folder().root().resolve(script + "/gate");
+  }
+
+  /** The copies of outputs. Tables' chunks have a format of their own. */
+  private List<Path> parquetBlobs() {
+    return pool.nodes().stream()
+        .flatMap(node -> node.folder().resolve("blobs").files().stream())
+        .filter(ProgramWritesTest::isParquet)
+        .toList();
+  }
+
+  private static boolean isParquet(Path blob) {
+    try (var in = Files.newInputStream(blob)) {
+      return new String(in.readNBytes(4), US_ASCII).equals("PAR1");
+    } catch (IOException collectedMeanwhile) {
+      return false;
+    }
   }
 
   private TestNode driver() {

@@ -99,14 +99,15 @@ private final class ApplicationRun(
       requireWanted()
       obstacle = Some(reason)
     }
-    var printed = Option.empty[StoredFile]
+    var files = Seq.empty[StoredFile]
     try {
       cluster.driver.programPlaces.run(record, ended.future, waiting) {
         requireWanted() // It may have been cancelled while it waited.
         obstacle = None
         Using.Manager { closeLater =>
-          runProcess(closeLater)
-          printed = desk.transcript.standardOutput.map(store)
+          val repair = runProcess(closeLater)
+          val printed = desk.transcript.standardOutput.map(store)
+          files = confirm(repair) ++ printed
         }.get
       }
     } catch {
@@ -116,22 +117,31 @@ private final class ApplicationRun(
           Failures.explain(fault)
         )
     }
-    val written = desk.output
-    written.withFiles((written.files.asScala ++ printed).asJava)
+    desk.output.withFiles(files.asJava)
   }
 
-  private def runProcess(closeLater: Using.Manager): Unit = {
+  private def runProcess(closeLater: Using.Manager): OutputRepair = {
     found = tries.begin(record, tryId)
     try {
       closeLater.acquire(desk.transcript)
+      val repair = closeLater(new OutputRepair(cluster, () => desk.output.files.asScala.toSeq))
       val process = new ApplicationProcess(job, desk)
       output.failed.foreach(_ => cluster.background(process.kill()))
       process.await()
+      repair
     } finally {
       tries.undoUnfinishedSaves(record.job, tryId)
       if (!cluster.pool.journal.under(mandate).end()) throw new ProgramTries.Superseded
     }
   }
+
+  private def confirm(repair: OutputRepair): Seq[StoredFile] =
+    try repair.confirmed()
+    catch {
+      case lost: UserError =>
+        val why = lost.getMessage.stripSuffix(Uploader.LOST_ADVICE)
+        throw new StageFailure(Blame.POD, s"its output could not be kept on two nodes: $why")
+    }
 
   /** A mistyped interpreter must not cost the pod its driver. */
   private def anotherNodeMayDo: Boolean = {

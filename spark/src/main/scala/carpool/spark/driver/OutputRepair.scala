@@ -1,0 +1,69 @@
+package carpool.spark.driver
+
+import scala.collection.mutable
+import scala.jdk.CollectionConverters._
+import scala.util.{Failure, Success, Try, Using}
+
+import carpool.link.Digest
+import carpool.node.Uploader
+import carpool.pool.StoredFile
+import org.apache.spark.internal.Logging
+
+/**
+ * Keeps two copies of the output that a running program has written so far. The program may go on
+ * for hours, and the pool repairs only what has been committed. Thread-safe.
+ *
+ * @param written gives those files, with the holders that they were written to
+ */
+private final class OutputRepair(cluster: Cluster, written: () => Seq[StoredFile])
+    extends AutoCloseable
+    with Logging {
+  import cluster.onLoop
+
+  /** The latest holders of each file, by its digest and its first holders. */
+  private val holders =
+    mutable.Map.empty[(Digest, java.util.List[Integer]), java.util.List[Integer]]
+  @volatile private var isClosed = false
+
+  cluster.loop.execute(() => watch(repairedAt = health))
+
+  /**
+   * Blocks until enough holders have confirmed each file, and gives the files with those.
+   * Throws a `UserError` if one is lost, or cannot be kept in two failure domains.
+   */
+  def confirmed(): Seq[StoredFile] = synchronized {
+    val files = written()
+    def key(file: StoredFile) = (file.digest, file.holders)
+    def latest = files.map(file => holders.get(key(file)).fold(file)(file.withHolders))
+    if (files.nonEmpty) {
+      val safe = Using.resource(new Uploader(cluster.pool))(_.confirmForJob(latest.asJava))
+      holders ++= files.map(key).zip(safe.asScala.map(_.holders))
+    }
+    latest
+  }
+
+  override def close(): Unit = isClosed = true
+
+  /** Changes whenever a node leaves or returns. */
+  private def health: Seq[(Int, Boolean)] =
+    cluster.pod.membersAndNeighbours.asScala.toVector.map { node =>
+      (cluster.pod.outages(node), cluster.pod.isReachable(node))
+    }
+
+  private def watch(repairedAt: Seq[(Int, Boolean)]): Unit = if (!isClosed) {
+    val now = health
+    if (now == repairedAt) cluster.loop.schedule(OutputRepair.PollMillis, () => watch(now))
+    else
+      cluster.background(Try(confirmed())).foreach {
+        case Success(_) => watch(now)
+        case Failure(e) =>
+          logWarning(s"could not repair a running program's output, and will try again: $e")
+          cluster.loop.schedule(OutputRepair.RetryMillis, () => watch(repairedAt = Nil))
+      }
+  }
+}
+
+private object OutputRepair {
+  private val PollMillis = 250L
+  private val RetryMillis = 5000L
+}
