@@ -1,5 +1,6 @@
 """The catalog describes databases, tables and columns as Spark's own does."""
 
+from pyspark.errors import AnalysisException
 from pyspark.sql import SparkSession
 
 spark = SparkSession.builder.getOrCreate()
@@ -16,4 +17,10 @@ print([column.dataType for column in catalog.listColumns("named")])
 print(spark.sql("SELECT default.named.code FROM named").collect())
 spark.sql("CREATE DATABASE IF NOT EXISTS default")
 print([it.name for it in catalog.listFunctions(pattern="abs")])
+
+# An append must name every column.
+try:
+    spark.sql("SELECT 'abc' AS code").write.mode("append").saveAsTable("named")
+except AnalysisException:
+    print("refused")
 spark.sql("DROP TABLE default.named")
