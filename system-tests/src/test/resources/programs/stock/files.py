@@ -63,6 +63,7 @@ for named in [
     text.select(trim("value"), file),
     text.where(trim("value") != "oslo").select("value", file),
     from_rdd.select("value", file, F.input_file_block_length()),
+    text.select("value", file).union(spark.range(1).select(F.lit("none"), file)).coalesce(1),
 ]:
     print(sorted(collections.Counter(map(tuple, named.collect())).items()))
 

@@ -15,6 +15,7 @@ import org.apache.spark.{
   SparkContext,
   TaskContext
 }
+import org.apache.spark.carpool.EnterFile
 import org.apache.spark.rdd.RDD
 import org.apache.spark.scheduler.carpool.Tasks
 import org.apache.spark.sql.catalyst.InternalRow
@@ -137,6 +138,7 @@ private[spark] final class BlockRDD(
 
   override def compute(split: Partition, task: TaskContext): Iterator[ColumnarBatch] = {
     val batches = split.asInstanceOf[BlockPartition].source.batches(stored, columns, task)
-    if (isTable) batches.tapEach(batch => Tasks.countRowsRead(task, batch.numRows)) else batches
+    if (!isTable) batches
+    else EnterFile.leavingAtTheEnd(batches.tapEach(it => Tasks.countRowsRead(task, it.numRows)))
   }
 }

@@ -21,6 +21,12 @@ object EnterFile {
     true
   }
 
+  /** As in Spark's scans, since a task may go on with rows that come from no file. */
+  def leavingAtTheEnd[T](scan: Iterator[T]): Iterator[T] = scan ++ {
+    InputFileBlockHolder.unset()
+    Iterator.empty
+  }
+
   /** For the start of each input, since several share a task. Python's threads inherit the holder. */
   def reset(): Unit = {
     InputFileBlockHolder.unset()

@@ -168,7 +168,7 @@ object TextSplits {
       if (splitOf(split).isInstanceOf[CombineFileSplit]) EnterFile.reset()
       else
         stretchesOf(split).foreach(s => InputFileBlockHolder.set(s"${s.file}", s.start, s.length))
-      records(split, task)
+      EnterFile.leavingAtTheEnd(records(split, task))
     }
 
     private def records(split: Partition, task: TaskContext): Iterator[(Any, Text)] = Iterator
