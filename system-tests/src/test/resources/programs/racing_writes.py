@@ -44,6 +44,8 @@ day = "INSERT OVERWRITE raced PARTITION (day = {}) SELECT {}".format
 race("same", day(1, "HELD"), day(1, 2), "raced")
 race("other", day(2, "HELD"), day(3, 2), "raced")
 race("append", day(4, "HELD"), "INSERT INTO raced VALUES (2, 4)", "raced")
+spark.sql("INSERT OVERWRITE raced VALUES (0, 1), (0, 2), (0, 3)")
+race("one_segment", day(1, "HELD"), day(2, 2), "raced")
 race("drop", day(5, "HELD"), "DROP TABLE raced", "raced")
 for name, how in [("create", ""), ("ignore", "IF NOT EXISTS")]:
     create = f"CREATE TABLE {how} raced_{name} AS SELECT {{}} AS id".format

@@ -107,6 +107,7 @@ class TableChangesTest {
             "same: would lose them: 2:1",
             "other: done: 1:2 2:1 2:3",
             "append: would lose them: 1:2 2:1 2:3 2:4",
+            "one_segment: done: 0:3 1:1 2:2",
             "drop: dropped or replaced:",
             "create: ALREADY_EXISTS: 2",
             "ignore: done: 2",

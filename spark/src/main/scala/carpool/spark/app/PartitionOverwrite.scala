@@ -5,7 +5,7 @@ import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
 import scala.util.Try
 
-import carpool.pool.{LegacyTables, PartitionFolder, Table, UserError}
+import carpool.pool.{LegacyTables, PartitionFolder, Segment, Table, UserError}
 import carpool.pool.catalog.{AppendCondition, Overwrite}
 import carpool.pool.catalog.LoadHistory.Kept
 import carpool.spark.plan.{FolderPaths, KnownDeterministic, Snapshot, StoredTable}
@@ -66,10 +66,15 @@ private final case class SparedRows(
  * have such rows are written again without them, as the new rows are added. A table that grows by a
  * partition each night has a segment for each, and only that one is touched.
  */
-private final class PartitionOverwrite(session: SparkSession, table: PoolTable.Stored) {
+private final class PartitionOverwrite(
+    session: SparkSession,
+    table: PoolTable.Stored,
+    seen: Snapshot
+) {
   import table.shape
 
-  private val seen = table.seen
+  def this(session: SparkSession, table: PoolTable.Stored) = this(session, table, table.seen)
+
   private val latest = Application.current.tables.latest(seen)
   private val dropped = Application.current.tables.droppedSince(seen, latest)
 
@@ -100,7 +105,7 @@ private final class PartitionOverwrite(session: SparkSession, table: PoolTable.S
           values(n).dataType.isInstanceOf[StringType] && found.exists(_.isNullAt(n))
         )
       if (hasNullText) refuseEmptyStrings(And(condition, Not(In(storedKey, keys))), columns)
-      rewriteOf(columns, condition, query)
+      afterOwnOverwrites(columns, condition).getOrElse(this).rewriteOf(columns, condition, query)
     }
   }
 
@@ -123,11 +128,41 @@ private final class PartitionOverwrite(session: SparkSession, table: PoolTable.S
       if (Application.current.tables.needsRewrite(shape.name)) rewriteOf(columns, condition, query)
       else Rewrite.Nothing
     }
-    write(query)(_ => rewrite)
+    write(query) { _ =>
+      afterOwnOverwrites(columns, condition).fold(rewrite)(_.rewriteOf(columns, condition, query))
+    }
   }
 
   private def write(query: LogicalPlan)(rewrite: Parts => Rewrite): Unit =
-    Application.current.writes.toTable(session, query, shape, SaveMode.Append)(rewrite)
+    Application.current.writes.toTable(session, query, shape, SaveMode.Append, takesTurns = true)(
+      rewrite
+    )
+
+  /**
+   * Another of the program's threads may meanwhile have overwritten other partitions, and so moved the
+   * rows of these to a new segment. If they are all still there, this overwrite applies to that one.
+   */
+  private def afterOwnOverwrites(
+      columns: Seq[Attribute],
+      condition: Expression
+  ): Option[PartitionOverwrite] = Option
+    .unless(Application.current.launch.isReference) {
+      val now = Application.current.tables.current(seen)
+      val (kept, gone) =
+        seen.table.segments.asScala.toSeq.partition(it => now.segmentIds.contains(it.id))
+      // The rows that an overwrite spares keep their segment's time.
+      val moved = now.table.segments.asScala.toSeq.filter { segment =>
+        Application.current.launch.owns(segment.id) && !seen.segmentIds.contains(segment.id) &&
+        gone.exists(_.loadedAtMillis == segment.loadedAtMillis)
+      }
+      def of(segments: Seq[Segment]) = new Snapshot(seen.table.withSegments(segments.asJava))
+      def doomedIn(segments: Seq[Segment]) =
+        frame(Filter(condition, StoredTable(of(segments), columns))).count()
+      Option.when(moved.nonEmpty && doomedIn(gone) == doomedIn(moved)) {
+        new PartitionOverwrite(session, table, of(kept ++ moved))
+      }
+    }
+    .flatten
 
   private def rewriteOf(
       columns: Seq[Attribute],

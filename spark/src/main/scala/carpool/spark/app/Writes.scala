@@ -1,5 +1,6 @@
 package carpool.spark.app
 
+import scala.collection.concurrent.TrieMap
 import scala.collection.mutable
 import scala.util.Using
 
@@ -26,6 +27,9 @@ private final class Writes(application: Application) {
   import application.{holdingFiles, job, launch, tables}
 
   private val names = mutable.Set.empty[String]
+
+  /** A lock for each table, by its name. */
+  private val turns = TrieMap.empty[String, AnyRef]
 
   /** The statement with several `INSERT`s that this thread is running. */
   private val statement = ThreadLocal.withInitial[Option[Statement]](() => None)
@@ -69,8 +73,17 @@ private final class Writes(application: Application) {
   /** Call it before a write outside the pool, which may remove the rows that those have copied. */
   def commitEarlierInserts(): Unit = statement.get.foreach(_.commit())
 
-  /** @param rewrite says what the write replaces, once its rows are known */
-  def toTable(session: classic.SparkSession, query: LogicalPlan, table: TableShape, mode: SaveMode)(
+  /**
+   * @param takesTurns whether it waits, once its rows are known, for other such writes to the table
+   * @param rewrite says what the write replaces, once its rows are known
+   */
+  def toTable(
+      session: classic.SparkSession,
+      query: LogicalPlan,
+      table: TableShape,
+      mode: SaveMode,
+      takesTurns: Boolean = false
+  )(
       rewrite: Parts => Rewrite
   ): Unit = unlessIgnored(mode)(
     published(session, table.asSaved(query), table.name, statement.get) { parts =>
@@ -84,10 +97,12 @@ private final class Writes(application: Application) {
             }
           case Nil => save(table, mode, replaced, done)(parts.source(table.stored))
         }
-      Internals.withSpareIds(session.sparkContext) {
+      def commit(): Unit = Internals.withSpareIds(session.sparkContext) {
         val replaced = if (tables.needsRewrite(table.name)) rewrite(parts) else Rewrite.Nothing
         saveWith(replaced, replaced.spared, Nil)
       }
+      if (takesTurns) turns.getOrElseUpdate(table.name, new Object).synchronized(commit())
+      else commit()
     }
   )
 
