@@ -17,7 +17,7 @@ folder = sys.argv[1]
 for optimized in [False, True]:
     spark.range(500_000).repartition(6).write.format("delta").option("optimizeWrite", optimized).mode("append").save(folder)
 spark.sql(f"DELETE FROM spark_catalog.delta.`{folder}` WHERE id % 10 = 0")
-merged = spark.sql(f"MERGE INTO spark_catalog.delta.`{folder}` t USING (SELECT 61 AS id) s ON t.id = s.id WHEN MATCHED THEN DELETE")
+merged = spark.sql(f"MERGE INTO delta.`{folder}` t USING (SELECT 61 AS id) s ON t.id = s.id WHEN MATCHED THEN DELETE")
 assert merged.first().num_affected_rows == 2
 assert list(pathlib.Path(folder).glob("deletion_vector_*"))
 print(spark.read.format("delta").load(folder).where("id < 50").count())

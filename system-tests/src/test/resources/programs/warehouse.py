@@ -32,6 +32,7 @@ class Count:
 
 
 spark.udtf.register("count_each", Count)
+assert rows("SELECT * FROM count_each(TABLE(SELECT * FROM range(4) WHERE id < 0) WITH SINGLE PARTITION)") == []
 spark.sql("ALTER TABLE orders RENAME TO archive")
 counts = spark.sql("SELECT * FROM count_each(TABLE(sales.archive) PARTITION BY day)")
 counts.write.parquet("viewfs://warehouse/out/counts")

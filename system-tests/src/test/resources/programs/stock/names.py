@@ -24,3 +24,9 @@ try:
 except AnalysisException:
     print("refused")
 spark.sql("DROP TABLE default.named")
+
+spark.sql("CREATE TABLE named USING parquet PARTITIONED BY (k) AS SELECT id, id % 2 AS k FROM range(0, 4, 1, 1)")
+spark.sql("INSERT INTO spark_catalog.default.named VALUES (4, 0)")
+spark.sql("TRUNCATE TABLE named PARTITION (k = 1)")
+print(sorted(spark.table("named").collect()))
+spark.sql("DROP TABLE named")

@@ -9,7 +9,8 @@ import org.apache.spark.sql.catalyst.analysis.{
   PersistedView,
   ResolvedIdentifier,
   ResolvedNamespace,
-  ResolvedTable
+  ResolvedTable,
+  UnresolvedPartitionSpec
 }
 import org.apache.spark.sql.catalyst.catalog.{CatalogTable, CatalogTableType}
 import org.apache.spark.sql.catalyst.expressions.Literal.TrueLiteral
@@ -17,6 +18,7 @@ import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.execution.command._
 import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationCommand
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation
+import org.apache.spark.sql.internal.SQLConf
 
 /** Runs in place of one of Spark's commands. */
 private final case class InPool(name: String)(body: classic.SparkSession => Unit)
@@ -116,6 +118,15 @@ private object Commands {
           "that gives the rows that it should have"
       )
 
+    case TruncatePartition(
+          ResolvedTable(_, _, table: PoolTable.Stored, _),
+          UnresolvedPartitionSpec(values, _)
+        ) =>
+      for (name <- values.keys if !table.shape.partitionedBy.exists(SQLConf.get.resolver(_, name)))
+        throw new UserError(s"$name is not a partition column of ${table.name}")
+      val whole = DataSourceV2Relation.create(table, None, None)
+      val target = NamedPartition.noted(whole, values.transform((_, value) => Some(value)))
+      overwriting(table, target, LocalRelation(target.output), isDynamic = false)
     case show: ShowPartitions if isOnOurs(show) =>
       throw new UserError(
         "a table of the pool has no SHOW PARTITIONS: use SELECT DISTINCT of its partition columns"

@@ -89,8 +89,7 @@ private object PoolExec {
 
   private def adapted(plan: SparkPlan): SparkPlan = plan.transformUp {
     case stock: CollectMetricsExec => ObserveExec.of(stock)
-    case function: EvalPythonUDTFExec if function.udtf.pythonUDTFPartitionColumnIndexes.nonEmpty =>
-      UnlessEmptyExec(function)
+    case function: EvalPythonUDTFExec => UnlessEmptyExec(function)
   }
 
   private def inside(plan: SparkPlan): SparkPlan = plan match {

@@ -7,8 +7,8 @@ import org.apache.spark.sql.catalyst.expressions.Attribute
 import org.apache.spark.sql.execution.{RDDScanExec, SparkPlan, UnaryExecNode}
 
 /**
- * Runs an operator only on those partitions of its input that have rows. Spark's table functions with
- * a PARTITION BY fail on an empty one, which elsewhere adaptive execution merges away.
+ * Runs an operator only on those partitions of its input that have rows. Spark's Python table functions
+ * can fail on an empty one, which elsewhere adaptive execution merges away.
  */
 private final case class UnlessEmptyExec(child: SparkPlan) extends UnaryExecNode {
   override def output: Seq[Attribute] = child.output
