@@ -37,6 +37,25 @@ record SinceCompletion(
   }
 
   @Override
+  public boolean nightIsRunningWell() {
+    boolean isUnderWay =
+        jobsOfItsNight().anyMatch(record -> record.state() == JobRecord.State.RUNNING)
+            || unfinishedJobsThatNeedIt().findAny().isPresent();
+    return isUnderWay
+        && jobsOfItsNight()
+            .noneMatch(
+                record -> record.state().endedShort() || upset.contains(record.job().name()));
+  }
+
+  @Override
+  public Stream<String> unfinishedJobsThatNeedIt() {
+    return jobsOfItsNight()
+        .filter(record -> !record.state().finished() && needsIt(record))
+        .map(record -> record.job().name())
+        .filter(name -> !upset.contains(name));
+  }
+
+  @Override
   public boolean needsAreReplaced() {
     return program.job().needs().values().stream().anyMatch(upset::contains);
   }
@@ -50,7 +69,7 @@ record SinceCompletion(
   public Stream<String> completeProgramsThatNeedIt() {
     return jobsOfItsNight()
         .filter(record -> record.job().isProgram() && mayBeKept(record))
-        .filter(record -> withNeeds(record).skip(1).anyMatch(it -> it.job().equals(program.job())))
+        .filter(this::needsIt)
         .map(record -> record.job().name());
   }
 
@@ -114,6 +133,10 @@ record SinceCompletion(
         .filter(record -> record.state().endedShort())
         .filter(record -> record.program().interrupted() || !record.program().writes().isEmpty())
         .map(record -> record.job().name());
+  }
+
+  private boolean needsIt(JobRecord record) {
+    return withNeeds(record).skip(1).anyMatch(it -> it.job().equals(program.job()));
   }
 
   /** A refusal leaves the complete run for {@code --keep} to bring back. */

@@ -225,6 +225,24 @@ class ResubmissionTest extends OneKeeper {
   }
 
   @Test
+  void theSameCommandJoinsANightThatIsRunningWellAndNeverFailsWhatARunningJobNeeds() {
+    Job after = Samples.job("after", 10).withNeeds(Map.of("p", "p"));
+    Mandate run = start(RestartOptions.NONE, monday, after, other);
+    pool.journal().under(run).update(state -> state.withInputs(DATABASE));
+    complete();
+
+    submit(RestartOptions.NONE, monday, after, other);
+    assertThat(record().state()).isEqualTo(State.COMPLETE);
+
+    pool.journal().cancel(List.of("other"));
+    assertThatThrownBy(() -> submit(RestartOptions.NONE, monday, after, other))
+        .hasMessageContainingAll("nothing was submitted", "after", "--keep p");
+    assertThat(record().state()).isEqualTo(State.COMPLETE);
+    submit(RestartOptions.NONE.withKeep(Set.of("p")), monday, after, other);
+    assertThat(record().state()).isEqualTo(State.COMPLETE);
+  }
+
+  @Test
   void aCompleteProgramThatCannotBeKeptIsRefusedUntilItsUserSaysOtherwise() {
     Job tuesday = program("tuesday", Map.of());
     List<Runnable> doubtfulReruns =

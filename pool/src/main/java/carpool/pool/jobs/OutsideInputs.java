@@ -33,10 +33,15 @@ public record OutsideInputs(Map<String, String> listings, String incomparable) {
     if (incomparable != null) {
       return Optional.of("Nothing tells whether what it read has changed: " + incomparable + ".");
     }
+    return changed(listingsNow)
+        .map("It read %s, which has changed or is out of this machine's reach."::formatted);
+  }
+
+  /** The first of the listed paths that is not as it was. */
+  Optional<String> changed(Map<String, String> listingsNow) {
     return new TreeMap<>(listings)
         .keySet().stream()
             .filter(path -> !listings.get(path).equals(listingsNow.get(path)))
-            .findFirst()
-            .map("It read %s, which has changed or is out of this machine's reach."::formatted);
+            .findFirst();
   }
 }

@@ -45,6 +45,12 @@ public final class Resubmission {
     /** Whether any job of its night is not complete. */
     boolean nightIsIncomplete();
 
+    /** Whether its night is under way, no job of it has failed, and the submission edits none. */
+    boolean nightIsRunningWell();
+
+    /** The names of those in its night that the submission leaves running or waiting. */
+    Stream<String> unfinishedJobsThatNeedIt();
+
     /** Whether the submission replaces a job that it needs, however indirectly. */
     boolean needsAreReplaced();
 
@@ -96,8 +102,8 @@ public final class Resubmission {
    * the program is complete, returns its earlier record.
    *
    * @param earlier the record that it replaces, or null
-   * @throws UserError if it may not start and would have to stop a running program, which is then
-   *     better left to finish
+   * @throws UserError if it may not start and would have to stop a running program, or take an
+   *     output from an unfinished job. Those are better left to finish.
    */
   public static JobRecord starting(
       JobRecord earlier, JobRecord queued, Night night, RestartOptions options, Since since) {
@@ -179,6 +185,14 @@ public final class Resubmission {
         runs.stream().anyMatch(OtherRun::keepable)
             ? " To finish the night with what that run did, give --keep %s.".formatted(job.name())
             : "";
+    if (earlier.state() == JobRecord.State.COMPLETE && earlier.job().equals(job)) {
+      Optional<String> needing = since.unfinishedJobsThatNeedIt().findFirst();
+      if (needing.isPresent()) {
+        throw new UserError(
+            "nothing was submitted, because %s cannot be kept unasked, and the unfinished job %s needs its output.%s%s"
+                .formatted(job.name(), needing.get(), doubt, keeping));
+      }
+    }
     String when =
         endedHalfway(earlier, night, since)
             .findFirst()
@@ -240,12 +254,15 @@ public final class Resubmission {
       return isNewWork ? Verdict.RUN_ANEW : Verdict.REFUSE;
     }
     if (origin.mayHave(options.parameters()) && isRecent(origin, night)) {
+      // Such a submission waits for the night's own result, as it does for a running program's.
+      boolean onlyJoins =
+          origin.inputs().changed(options.listings()).isEmpty() && since.nightIsRunningWell();
       boolean isStale =
           since.needsAreReplaced()
               || since.neededProgramRunsAgain()
               || since.tablesHaveNewRows()
               || since.tablesHaveLostRows()
-              || origin.inputs().doubt(options.listings()).isPresent();
+              || origin.inputs().doubt(options.listings()).isPresent() && !onlyJoins;
       return isStale ? Verdict.REFUSE : Verdict.KEEP;
     }
     boolean isNewNight = since.needsAreReplaced() || !since.nightIsIncomplete();
