@@ -406,3 +406,18 @@ In 2103, three `get`s failed while a pair was away. Each named a file and the tw
 
 **Not explained:** in 2103 a keeper logged one "First digest mismatch", 60 ms after it had been sent a snapshot, for a write that was made at about that moment. It led 20 s later, and neither follower
 reported a mismatch, so the difference seems to have passed. That is evidence, not proof. A keeper does not act on this message.
+
+## Keepers' disks, read-only disks and long loads
+
+These kinds were added for 0.3.0. Since then a seed deals other faults than it did, unless `--only` names the kinds, so the runs above can be repeated only on their own builds.
+Each of these ran once, on the default six nodes, at a load average of 80 to 200.
+
+| Seed | Options | Faults | Commands | Outputs compared | Violations | |
+|---|---|--:|--:|--:|--:|---|
+| 60611 | `--python --minutes 20` | 66 | 856 | 436 | **2** | All 18 kinds struck. Both violations are one `get`: [a program's output had lost a copy before its commit](bug-programs-output-is-committed-with-lost-copies.md) |
+| 60612 | `--only read_only_disk,disks_lost_in_load,rotten_keeper,wiped_keeper` | 13 | 426 | 234 | 0 | |
+| 60613 | `--only disks_lost_in_load --rows 200000 --no-night-files` | 2 | 278 | 154 | 0 | After that fix, and with the larger load below |
+
+**The long load was at first too small.** A loader sends 24 MiB at a time, and nodes store nothing of it until all of it has been sent. So a table of 15 MB was stored only as its load ended,
+and in the first two runs at most one disk was wiped in time. A repeated load also found its chunks still there, and sent nothing. Now each load has 35 MB of its own rows, and
+its port slows down once the first 24 MB have left. In seed 60613 both disks were wiped during each load.

@@ -73,3 +73,5 @@ failed with an internal error instead of its reason. That is fixed, and the sequ
 
 Seed 3001 ran after the rarer steps had been added: sequences 4 to 51, with 1,916 steps, of which 1,809 were accepted. Its one difference, in sequence 31, was
 [a script's own time zone](bug-python-times-shift-with-the-nodes-time-zone.md). No table differed.
+
+Seed 60621 ran on a late build of 0.3.0. It was stopped for lack of time after 27 sequences, with 1,080 steps, of which 1,010 were accepted. It found no difference.
