@@ -10,7 +10,7 @@ import carpool.spark.scratch.CheckedCodec
 object Settings {
 
   /** Raise it whenever the same plan could give other bytes: it is part of every fingerprint. */
-  private val FormatVersion = 3
+  private val FormatVersion = 4
 
   val TimeZoneKey = "spark.sql.session.timeZone"
 
