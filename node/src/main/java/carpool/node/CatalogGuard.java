@@ -97,9 +97,14 @@ final class CatalogGuard {
         adoptBlobs(pool);
         raise(pool, false);
       } else {
-        // A folder without blobs has nothing that another catalog could disown.
-        String found = pool.identity().stampOf(self.id()).catalog();
-        raise(pool, !blobsAtStart.isEmpty() || label.catalog().equals(found));
+        Stamp found = pool.identity().stampOf(self.id());
+        if (blobsAtStart.isEmpty() && !label.catalog().equals(found.catalog())) {
+          raise(
+              pool, false); // A folder without blobs has nothing that another catalog could disown.
+        } else {
+          // The stamp stays, since this may be a backup that only other nodes can recognize.
+          require(found);
+        }
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -9,6 +9,8 @@ import carpool.pool.UnavailableException;
 import carpool.pool.UserError;
 import carpool.pool.WrongCatalogException;
 import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -27,6 +29,7 @@ final class Upkeep {
 
   private static final long TICK_MILLIS = 500;
   private static final long STAMP_TICK_MILLIS = 200;
+  private static final long KEEPER_TIMEOUT_MILLIS = 5_000;
   private static final long GLANCE_MILLIS = 5_000;
   private static final long FIRST_RETRY_NANOS = 1_000_000_000;
 
@@ -55,6 +58,7 @@ final class Upkeep {
   private long retryNanos = FIRST_RETRY_NANOS;
   private long damagesSeen;
   private long stampAfterNanos = System.nanoTime();
+  private boolean haveKeepersJoined;
 
   /** As of the last review. */
   private volatile boolean areJobsRunning;
@@ -143,11 +147,36 @@ final class Upkeep {
   }
 
   private void stampIfDue(Pool pool) throws IOException {
-    if (System.nanoTime() - stampAfterNanos >= 0 && guard.stampIfChanged(pool)) {
+    if (System.nanoTime() - stampAfterNanos < 0) {
+      return;
+    }
+    haveKeepersJoined = haveKeepersJoined || haveMostKeepersJoined(pool.spec());
+    if (!haveKeepersJoined) {
+      stampAfterNanos = System.nanoTime() + FIRST_RETRY_NANOS;
+    } else if (guard.stampIfChanged(pool)) {
       stampAfterNanos =
           System.nanoTime()
               + TimeUnit.SECONDS.toNanos(pool.spec().nodes().size()) / POOL_STAMPS_A_SECOND;
     }
+  }
+
+  /**
+   * The keepers' daemons witness every change, so most of them refuse a backup. A node that raised
+   * its stamp in that backup meanwhile would afterwards refuse the pool's own catalog.
+   */
+  private boolean haveMostKeepersJoined(PoolSpec pool) {
+    List<CompletableFuture<Boolean>> answers =
+        pool.keepers().stream()
+            .map(
+                keeper ->
+                    client
+                        .stats(keeper)
+                        .thenApply(StoreStats::caughtUp)
+                        .exceptionally(failure -> false)
+                        .completeOnTimeout(false, KEEPER_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS))
+            .toList();
+    return answers.isEmpty()
+        || 2 * answers.stream().filter(CompletableFuture::join).count() > answers.size();
   }
 
   /** Nodes of one host mostly share its disk. */

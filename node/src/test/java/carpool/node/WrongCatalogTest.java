@@ -131,6 +131,28 @@ class WrongCatalogTest {
   }
 
   @Test
+  void theRightCatalogIsTakenBackByANodeThatCouldNotTellTheBackupFromIt() throws Exception {
+    startAndLoad();
+    nodes.stop(1);
+    copy(zooKeeper(), dir.resolve("backup"));
+    try (Pool pool = Pool.connect(nodes.dir)) {
+      pool.catalog().drop("t");
+    }
+    nodes.stop(2, 0);
+    Files.move(zooKeeper(), dir.resolve("own"));
+    copy(dir.resolve("backup"), zooKeeper());
+
+    assertRefuses(0, "is older");
+    nodes.start(1);
+    Thread.sleep(1_000); // Time for the stamp that a node raises when it first sees its files.
+    nodes.stop(1, 0);
+    Folders.delete(zooKeeper());
+    Files.move(dir.resolve("own"), zooKeeper());
+
+    nodes.start(0, 1, 2);
+  }
+
+  @Test
   void whatUsersRelyOnIsStampedBeforeItIsConfirmed() throws Exception {
     nodes.start(0, 1);
     try (Pool pool = Pool.connect(nodes.dir)) {
