@@ -106,6 +106,9 @@ final class Node implements AutoCloseable {
     caughtUp = true;
     candidacy = new PodCandidacy(pool.membership(), spec, self, preference(pool));
     upkeep.begin(pool, () -> candidacy.term() != Candidacy.NONE, resources);
+    if (spec.changes().awaited().contains(self.id())) {
+      Upkeep.awaitZooKeeper(() -> pool.lineup().markJoined(self.id()));
+    }
     resources.add(Upkeep.awaitZooKeeper(() -> pool.membership().join(self)));
     return pool;
   }

@@ -86,11 +86,7 @@ final class Placement {
   }
 
   private static long count(PoolSpec pool, Function<NodeSpec, ?> domain) {
-    return pool.nodes().stream()
-        .filter(node -> pool.takesWork(node.id()))
-        .map(domain)
-        .distinct()
-        .count();
+    return pool.eligibleHolders().stream().map(domain).distinct().count();
   }
 
   private boolean spanDomains(Collection<Integer> holders) {

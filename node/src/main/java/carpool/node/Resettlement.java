@@ -177,8 +177,7 @@ public final class Resettlement {
   /** A pod that lies in one rack still keeps its own copies on different hosts. */
   private static IntFunction<String> domainsIn(PoolSpec spec, int pod) {
     FailureDomains domains =
-        FailureDomains.of(
-            spec.nodesOf(pod).stream().filter(it -> spec.takesWork(it.id())).toList());
+        FailureDomains.of(spec.eligibleHolders().stream().filter(it -> it.pod() == pod).toList());
     return id -> domains.domainOf(spec.node(id));
   }
 

@@ -92,6 +92,32 @@ class ResettlementTest {
   }
 
   @Test
+  void aNewMachineIsAFailureDomainOnlyOnceItsNodeHasJoined() throws Exception {
+    NodeSpec like = nodes.spec.node(4);
+    String address = like.address().replaceAll("\\d+$", "6");
+    String folder = dir.resolve("nodes/n5").toString();
+    NodeSpec added =
+        new NodeSpec(
+            5,
+            "n5",
+            "small",
+            0,
+            "second",
+            address,
+            like.port(),
+            1,
+            1L << 30,
+            like.diskBytes(),
+            folder);
+    pool.lineup().add("n5", spec -> added).write(dir);
+    assertThat(new Placement(pool.spec()).isSafe(List.of(0, 1))).isTrue();
+
+    nodes.start(5);
+    nodes.stop(5);
+    assertThat(new Placement(pool.lineup().fresh()).isSafe(List.of(0, 1))).isFalse();
+  }
+
+  @Test
   void aNodeThatReturnsTakesBackExactlyItsChunks() throws Exception {
     nodes.elect(0);
     nodes.stop(3);

@@ -67,9 +67,15 @@ public final class Lineup {
           if (pool.nodes().stream().noneMatch(other -> other.name().equals(name))) {
             NodeSpec added = node.apply(pool);
             draft.nodes.add(added);
+            draft.awaited.add(added.id());
             replaced.filter(pool::has).ifPresent(old -> draft.heirs.put(old, added.id()));
           }
         });
+  }
+
+  /** Notes that a node which was added has joined. Its host or rack now needs copies. */
+  public PoolSpec markJoined(int node) {
+    return change((pool, draft) -> draft.awaited.remove(Integer.valueOf(node)));
   }
 
   /**
@@ -157,6 +163,7 @@ public final class Lineup {
           }
           if (draft.draining.remove(Integer.valueOf(node))) {
             draft.nodes.remove(pool.node(node));
+            draft.awaited.remove(Integer.valueOf(node));
             draft.retired.add(pool.node(node));
             draft.pairs = pool.pairsWithout(node);
             // It may have been added to replace a node whose drain never began.
@@ -213,6 +220,7 @@ public final class Lineup {
     final List<NodeSpec> nodes;
     final List<Integer> keepers;
     final List<Integer> draining;
+    final List<Integer> awaited;
     final Map<Integer, Integer> heirs;
     final List<NodeSpec> retired;
     List<List<Integer>> pairs;
@@ -222,6 +230,7 @@ public final class Lineup {
       nodes = new ArrayList<>(before.nodes());
       keepers = new ArrayList<>(before.keepers());
       draining = new ArrayList<>(before.changes().draining());
+      awaited = new ArrayList<>(before.changes().awaited());
       heirs = new HashMap<>(before.changes().heirs());
       retired = new ArrayList<>(before.changes().retired());
       pairs = before.pairs();
@@ -230,7 +239,7 @@ public final class Lineup {
     PoolSpec toSpec(int count) {
       int ofKeepers = before.changes().ofKeepers() + (keepers.equals(before.keepers()) ? 0 : 1);
       return before.with(
-          nodes, keepers, new Changes(count, ofKeepers, draining, heirs, retired), pairs);
+          nodes, keepers, new Changes(count, ofKeepers, draining, awaited, heirs, retired), pairs);
     }
   }
 }

@@ -221,14 +221,21 @@ public record PoolSpec(
         .collect(Collectors.toMap(NodeSpec::id, NodeSpec::rack));
   }
 
-  /** A rack whose last nodes are draining no longer counts, since it can take no copies. */
-  public FailureDomains failureDomains() {
-    return FailureDomains.of(working());
+  /** The nodes that copies are to be spread over: those that have joined and are not draining. */
+  public List<NodeSpec> eligibleHolders() {
+    return changes.awaited().isEmpty()
+        ? working()
+        : working().stream().filter(node -> !changes.awaited().contains(node.id())).toList();
   }
 
-  /** How many failure domains have a node that takes work. */
+  /** A rack counts only while it has one of the {@link #eligibleHolders}. */
+  public FailureDomains failureDomains() {
+    return FailureDomains.of(eligibleHolders());
+  }
+
+  /** How many failure domains have one of the {@link #eligibleHolders}. */
   public int failureDomainCount() {
-    return (int) working().stream().map(failureDomains()::domainOf).distinct().count();
+    return (int) eligibleHolders().stream().map(failureDomains()::domainOf).distinct().count();
   }
 
   /** Whether any node that both descriptions have is now in another failure domain. */

@@ -287,7 +287,7 @@ class KeeperTest {
         other.with(
             other.nodes(),
             other.keepers(),
-            new Changes(5, 0, List.of(), Map.of(), List.of()),
+            new Changes(5, 0, List.of(), List.of(), Map.of(), List.of()),
             other.pairs());
 
     assertThatThrownBy(() -> new KnownSpec(keepers.dir).learn(changed))

@@ -61,7 +61,7 @@ class MulticastAddressesTest {
     PoolSpec before = pod(20, 100, 30);
     List<NodeSpec> nodes = new ArrayList<>(before.nodes());
     nodes.add(SamplePools.node(150, 2, "127.0.0.1"));
-    Changes draining = new Changes(2, 0, List.of(40), Map.of(40, 150), List.of());
+    Changes draining = new Changes(2, 0, List.of(40), List.of(), Map.of(40, 150), List.of());
 
     Groups old = before.multicastGroups();
     Groups after = before.with(nodes, List.of(0), draining, before.pairs()).multicastGroups();

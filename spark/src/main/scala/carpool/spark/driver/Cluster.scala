@@ -72,7 +72,7 @@ final class Cluster(val driver: Driver, val podId: Int, val attempt: Attempt) {
     pod.membersAndNeighbours.forEach { node =>
       if (spec.has(node)) pod.setDraining(node, !spec.takesWork(node)) else pod.retire(node)
     }
-    pod.setFailureDomains(spec.failureDomain(_))
+    pod.setFailureDomains(spec.failureDomain(_), spec.changes.awaited)
     members = now
     noteHeaps()
   }

@@ -57,6 +57,7 @@ public final class Pod {
     volatile boolean isMember;
     volatile boolean hasRetired;
     boolean isDraining;
+    boolean isAwaited;
     Reachability reachability;
     boolean hasExecutor;
     boolean isExecutorSilent;
@@ -163,7 +164,12 @@ public final class Pod {
     List<State> all = watched.stream().map(states::get).toList();
     members = all.stream().filter(it -> it.isMember).map(it -> it.node.member).toList();
     isOnOneHost =
-        all.stream().filter(it -> !it.hasRetired).map(it -> it.node.host).distinct().count() <= 1;
+        all.stream()
+                .filter(it -> !it.hasRetired && !it.isAwaited)
+                .map(it -> it.node.host)
+                .distinct()
+                .count()
+            <= 1;
   }
 
   /** Makes a node a member, unless it is known. Stages that start later give it its share. */
@@ -184,11 +190,17 @@ public final class Pod {
     }
   }
 
-  /** They change for all nodes when a pool gains its second rack, or is left with one. */
-  public void setFailureDomains(IntFunction<String> domainOf) {
+  /**
+   * They change for all nodes when a pool gains its second rack, or is left with one.
+   *
+   * @param awaited nodes that have never joined. No output waits for a copy in their domains.
+   */
+  public void setFailureDomains(IntFunction<String> domainOf, List<Integer> awaited) {
     states.forEach(
-        (id, state) ->
-            state.node = new Node(state.node.member, state.node.name, domainOf.apply(id)));
+        (id, state) -> {
+          state.node = new Node(state.node.member, state.node.name, domainOf.apply(id));
+          state.isAwaited = awaited.contains(id);
+        });
     summarize();
   }
 

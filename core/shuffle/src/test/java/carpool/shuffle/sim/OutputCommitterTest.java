@@ -58,6 +58,24 @@ class OutputCommitterTest {
   }
 
   @Test
+  void noPartWaitsForACopyOnAMachineWhoseNodeHasNeverJoined() {
+    withStage(
+        false,
+        stage -> {
+          Pod pod = stage.world.driver().pod;
+          pod.setFailureDomains(
+              node -> node == stage.partner ? "second" : "first", List.of(stage.partner));
+          stage.world.network.cut(
+              List.of(stage.partner), stage.world.others(stage.world.machines.get(stage.partner)));
+          stage.world.runFor(15_000);
+
+          stage.finish(0, stage.owner, PART);
+
+          assertThat(stage.copiedTo).hasSize(1).doesNotContain(stage.partner);
+        });
+  }
+
+  @Test
   void writersWhoseBytesDifferAreNoticed() {
     withStage(
         true,
