@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 
@@ -51,19 +52,25 @@ class MovingProgramTest {
     Meanwhile.await("the neighbour", () -> neighbour.isDone() || has(hold, "begun"));
     String firstDriver = driver().name();
 
-    Path log = pool.folder().write("restless.log", "");
-    var teeing = List.of("bash", "-o", "pipefail", "-c", "\"$@\" 2>&1 | tee \"$0\" >&2", "" + log);
-    Path restless = pool.folder().write("restless.py", RESTLESS);
-    Path once = pool.folder().write("once", "");
-    var mover =
-        inBackground(() -> pool.carpoolUnder(teeing, "run", "--restartable", restless, "--", once));
-    Meanwhile.await("the move", () -> mover.isDone() || has(log, "on another node, once"));
+    // With the neighbour, they are as many as the programs that a driver runs at once.
+    var movers = Stream.of("first", "second", "third").map(this::runUntilItWaitsToMove).toList();
     pool.carpool("run", pool.folder().write("idle.py", "")).succeeds();
     Unchecked.call(() -> Files.deleteIfExists(hold));
 
     neighbour.join().succeeds();
-    mover.join().succeeds();
+    movers.forEach(mover -> mover.join().succeeds());
     assertThat(driver().name()).isNotEqualTo(firstDriver);
+  }
+
+  private CompletableFuture<Outcome> runUntilItWaitsToMove(String name) {
+    Path log = pool.folder().write(name + ".log", "");
+    var teeing = List.of("bash", "-o", "pipefail", "-c", "\"$@\" 2>&1 | tee \"$0\" >&2", "" + log);
+    Path restless = pool.folder().write(name + ".py", RESTLESS);
+    Path once = pool.folder().write(name + ".once", "");
+    var mover =
+        inBackground(() -> pool.carpoolUnder(teeing, "run", "--restartable", restless, "--", once));
+    Meanwhile.await("the move", () -> mover.isDone() || has(log, "on another node, once"));
+    return mover;
   }
 
   private TestNode driver() {

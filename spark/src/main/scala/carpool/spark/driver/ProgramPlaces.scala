@@ -34,13 +34,12 @@ private final class ProgramPlaces(driver: Driver) {
    */
   def run(record: JobRecord, ended: Future[Unit], waiting: String => Unit)(body: => Unit): Unit = {
     waiting("behind other applications")
-    places.acquire()
-    try {
-      admit(record, ended, waiting)
-      body
-    } finally places.release()
+    admit(record, ended, waiting)
+    try body
+    finally places.release()
   }
 
+  /** Returns with a place. It holds none while it waits for the driver to move. */
   private def admit(record: JobRecord, ended: Future[Unit], waiting: String => Unit): Unit = {
     val isServer = ApplicationSpec.isServer(record.job)
     val misfit = synchronized {
@@ -61,7 +60,14 @@ private final class ProgramPlaces(driver: Driver) {
         driver.giveUpSeat(misfit.getOrElse("it is draining"))
       mayStart
     }
-    while (!tryToAdmit()) {
+    def tryToTakeAPlace() = {
+      places.acquire()
+      var isAdmitted = false
+      try isAdmitted = tryToAdmit()
+      finally if (!isAdmitted) places.release()
+      isAdmitted
+    }
+    while (!tryToTakeAPlace()) {
       waiting(
         if (misfit.isEmpty) "once the driver has left its node, which is draining"
         else "on another node, once the programs on this one have ended"
