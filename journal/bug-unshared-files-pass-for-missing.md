@@ -10,5 +10,5 @@
 
 **Test.** `LocalInputsTest`. The whole path was run by hand on four nodes with a disk each.
 
-**Cost.** Up to 20 looks at files for each device when a stage is made, and usually one for each task. On a shared disk, a stage now fails if all of those files are deleted while it runs.
+**Cost.** Up to 20 looks at files for each device when a stage is made, and usually one for each task. [A later fix](bug-stage-fails-once-its-first-20-files-are-gone.md) lets files be deleted while the stage runs.
 A machine that has its own copy of only some of the files is not noticed, as in Spark.

@@ -41,8 +41,15 @@ private final class Lineage(
   private val outside = mutable.LinkedHashSet.empty[RDD[_]]
   private val fileless = mutable.LinkedHashSet.empty[String]
 
+  private val outsideOfLast = mutable.ListBuffer.empty[(RDD[_], Int)]
+
+  private val each = rows.partitions.indices.map { index =>
+    outsideOfLast.clear()
+    (readsOf(rows, index, mutable.Set.empty), outsideOfLast.toList)
+  }
+
   val reads: IndexedSeq[Seq[Wanted]] = {
-    val sources = rows.partitions.indices.map(readsOf(rows, _, mutable.Set.empty))
+    val sources = each.map(_._1)
     val cached = sources.flatten.collect { case source: Wanted.Cached => source }
     val located = cached.map(_.cache).distinct.flatMap { cache =>
       locate(cache, cached.filter(_.cache eq cache).map(_.partition))
@@ -53,6 +60,9 @@ private final class Lineage(
       case source => byKey(source.key)
     })
   }
+
+  /** For each partition, those of the [[outsideRdds]] that it computes. */
+  def outsideReads: IndexedSeq[Seq[(RDD[_], Int)]] = each.map(_._2)
 
   /** The kinds of RDD in it that read from outside the pool. */
   def outsideSources: Seq[String] = strangers.toSeq
@@ -84,7 +94,10 @@ private final class Lineage(
       case (Some(text: StoredText), _) => text.reads(index)
       case (None, BlockPartition(_, source: NamedSource)) => Seq(source)
       case (standIn, _) =>
-        if (standIn.nonEmpty || !Internals.isLiteral(rdd)) outside += rdd
+        if (standIn.nonEmpty || !Internals.isLiteral(rdd)) {
+          outside += rdd
+          outsideOfLast += rdd -> index
+        }
         if (standIn.nonEmpty) strangers += "changed files"
         else if (!Internals.isLiteral(rdd)) {
           strangers += rdd.getClass.getSimpleName

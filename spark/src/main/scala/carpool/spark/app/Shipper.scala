@@ -102,7 +102,9 @@ private final class Shipper(host: HostLine, job: Job, standIns: () => RDD[_] => 
       rdd => cache(rdd).orElse(standIn(rdd).map(_.reader)),
       PythonZone.current(bound.rows.context)
     )
-    val inputs = bound.rows.partitions.toIndexedSeq.lazyZip(lineage.reads).map { (split, reads) =>
+    val (files, ownFiles) = localInputs(lineage, standIn)
+    val splits = bound.rows.partitions.toIndexedSeq.lazyZip(ownFiles).map(SplitWithFiles)
+    val inputs = splits.lazyZip(lineage.reads).map { (split, reads) =>
       val named = reads.map {
         case c: Wanted.Chunk =>
           c.key -> Read.Chunk(tables.indexOf(c.table), c.file.name, c.file.digest)
@@ -115,7 +117,6 @@ private final class Shipper(host: HostLine, job: Job, standIns: () => RDD[_] => 
     val taskSettings = settings.toSeq.flatMap(Shipper.settingsOf) ++ properties.own
     val outsideReads =
       InputRecorder.current.filter(_ => holdsFunctions).map(_.readsOfTasks(bound.rows.context))
-    val files = localInputs(lineage.outsideRdds, standIn)
     val code = pack(Code(bound.rows, taskSettings, files, outsideReads))
     val router = pack(bound.router)
     val contextSettings = ProgramSettings.forTasks(bound.rows.context.getConf.getAll.toSeq)
@@ -199,13 +200,20 @@ private final class Shipper(host: HostLine, job: Job, standIns: () => RDD[_] => 
     ship(title, Stage.Bound(all, router), schema, isDeterministic, holdsFunctions = holdsFunctions)
   }
 
-  private def localInputs(outside: Seq[RDD[_]], standIn: RDD[_] => Option[StandIn]): LocalInputs = {
+  private def localInputs(lineage: Lineage, standIn: RDD[_] => Option[StandIn]) = {
     def hosts = Application.current.pool.spec.nodes.asScala.map(_.host).distinct
-    if (outside.isEmpty || hosts.size < 2) LocalInputs.NoFiles
-    else
-      LocalInputs.of(outside.map { rdd =>
-        standIn(rdd).collect[RDD[_]] { case changed: ChangedFiles => changed.files }.getOrElse(rdd)
+    if (lineage.outsideRdds.isEmpty || hosts.size < 2)
+      (LocalInputs(Nil), lineage.reads.map(_ => Nil))
+    else {
+      val changed = lineage.outsideRdds
+        .flatMap(rdd => standIn(rdd).collect { case files: ChangedFiles => rdd.id -> files })
+        .toMap
+      val rdds = lineage.outsideRdds.map(rdd => changed.get(rdd.id).fold[RDD[_]](rdd)(_.files))
+      val reads = lineage.outsideReads.map(_.flatMap { case read @ (rdd, index) =>
+        changed.get(rdd.id).fold(Seq(read))(it => it.groupOf(index).map(it.files -> _))
       })
+      LocalInputs.of(rdds, reads)
+    }
   }
 
   /** Its place among the program's contexts, which is the same in every try. */

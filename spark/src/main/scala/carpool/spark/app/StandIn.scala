@@ -29,9 +29,14 @@ private final class StoredText(table: Snapshot, val reader: TextSplits.Reader) e
  */
 private final class ChangedFiles(val files: RDD[ColumnarBatch], partitions: Int) extends StandIn {
   val reader: RDD[_] = {
-    def first(partition: Int) = (partition.toLong * files.getNumPartitions / partitions).toInt
-    val groups = Array.tabulate(partitions)(n => files.partitions.slice(first(n), first(n + 1)))
+    val groups = Array.tabulate(partitions)(groupOf(_).map(files.partitions(_)).toArray)
     new ChangedFiles.Reader(files, groups)
+  }
+
+  /** The partitions of `files` that are read for one of the table's. */
+  def groupOf(partition: Int): Range = {
+    def first(n: Int) = (n.toLong * files.getNumPartitions / partitions).toInt
+    first(partition) until first(partition + 1)
   }
 }
 

@@ -39,6 +39,9 @@ final case class Code(
     outsideReads: Option[CollectionAccumulator[String]]
 )
 
+/** One of the partitions that a stage computes, with some of the local files that it reads. */
+final case class SplitWithFiles(partition: Partition, files: LocalInputs.Own)
+
 /**
  * What a stage's packed objects need beside them. Each part reaches an executor once.
  *
@@ -92,11 +95,12 @@ private final class ShippedRDD(
     val (meter, startCpuNanos) = (new InputMetrics.Meter(task), TaskNotes.cpuNanos)
     val opened = blamingTheJob(unpack[Code](code.get))
     val rows = blamingTheJob {
-      opened.files.requireReachable()
       // The reference runs its tasks in a job group of its own, which the program must not see.
       LocalProperties.Labels.foreach(Internals.propertiesOf(task).remove)
       Internals.propertiesOf(task).putAll((labels ++ opened.settings).asJava)
-      opened.rows.iterator(unpack[Partition](input.split.get), own.context)
+      val mine = unpack[SplitWithFiles](input.split.get)
+      opened.files.requireReachable(mine.files)
+      opened.rows.iterator(mine.partition, own.context)
     }
     new RowsWithMemo {
       private var count = 0L

@@ -7,6 +7,7 @@ import scala.util.Using
 
 import carpool.spark.plan.LocalSpark
 import org.apache.spark.carpool.LocalInputs
+import org.apache.spark.rdd.RDD
 import org.junit.jupiter.api.Assertions.{assertEquals, assertThrows}
 import org.junit.jupiter.api.Test
 import org.junit.jupiter.api.io.TempDir
@@ -26,14 +27,32 @@ class LocalInputsTest {
       rdds.foreach(_.partitions)
 
       Files.delete(files(0))
-      val inputs = rdds.map(rdd => LocalInputs.of(Seq(rdd)))
-      inputs.foreach(it => assertEquals(List(files.tail.map(_.toString)), it.samples))
+      val inputs = rdds.map(inputsOf)
+      for ((stage, _) <- inputs) assertEquals(List(files.tail.map(_.toString)), stage.samples)
       Files.delete(files(1))
-      inputs.foreach(_.requireReachable())
+      for ((stage, tasks) <- inputs) tasks.foreach(stage.requireReachable)
       Files.delete(files(2))
-      inputs.foreach(it =>
-        assertThrows(classOf[FileNotFoundException], () => it.requireReachable())
-      )
-      assertEquals(LocalInputs.NoFiles, LocalInputs.of(rdds))
+      for ((stage, tasks) <- inputs; own <- tasks)
+        assertThrows(classOf[FileNotFoundException], () => stage.requireReachable(own))
+      rdds.foreach(rdd => assertEquals(Nil, inputsOf(rdd)._1.samples))
     }
+
+  @Test def filesMayBeDeletedOnceTheyAreHandledOrOld(@TempDir dir: Path): Unit =
+    Using.resource(new LocalSpark()) { local =>
+      import local.session.sparkContext
+      val files = (10 until 70).map(n => Files.writeString(dir.resolve(s"$n"), "1"))
+      val lines = sparkContext.textFile(files.mkString(","), 1)
+      val (stage, tasks) = inputsOf(lines ++ sparkContext.parallelize(Seq("2"), 1))
+
+      files.take(50).foreach(Files.delete)
+      tasks.foreach(stage.requireReachable)
+
+      val unsampled = files.lastIndexWhere(file => !stage.samples.head.contains(s"$file"))
+      files.filter(_ != files(unsampled)).foreach(Files.deleteIfExists)
+      stage.requireReachable(tasks.find(_ == List(List(s"${files(unsampled)}"))).get)
+      stage.requireReachable(tasks.last) // It reads no file.
+    }
+
+  private def inputsOf(rdd: RDD[_]) =
+    LocalInputs.of(Seq(rdd), rdd.partitions.indices.map(index => Seq(rdd -> index)))
 }
