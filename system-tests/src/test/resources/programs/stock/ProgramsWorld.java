@@ -339,6 +339,8 @@ public class ProgramsWorld {
 
   static class Overweight extends RuntimeException {}
 
+  static class NoScale extends Error {}
+
   static void listeners(JavaRDD<Integer> numbers, String folder) {
     var flushed = numbers.context().longAccumulator();
     var pairs =
@@ -364,6 +366,17 @@ public class ProgramsWorld {
       System.out.println(failure.getCause() instanceof Overweight);
     }
     System.out.println(new TreeSet<>(List.of(new File(folder).list())));
+
+    try {
+      numbers
+          .coalesce(1)
+          .foreach(
+              any -> {
+                throw new NoScale();
+              });
+    } catch (Exception failure) {
+      System.out.println(failure.getCause() instanceof NoScale);
+    }
   }
 
   static void futures(JavaRDD<Integer> numbers, String folder) throws Exception {

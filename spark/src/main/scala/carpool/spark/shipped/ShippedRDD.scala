@@ -151,8 +151,7 @@ private object ShippedRDD {
   private def blamingTheJob[T](workspace: Workspace)(step: => T): T =
     try step
     catch {
-      case e @ (_: Exception | _: LinkageError | _: AssertionError | _: NotImplementedError)
-          if !Failures.causes(e).exists(isOurs) =>
+      case e: Throwable if !isOfTheJvm(e) && !Failures.causes(e).exists(isOurs) =>
         workspace.verify() // A damaged file may be why it failed.
         val redactor = workspace.redactor
         throw new StageFailure(Blame.JOB, redactor.redact(explain(e)), Refusal.pack(e, redactor))
@@ -162,6 +161,10 @@ private object ShippedRDD {
   private def explain(failure: Throwable): String = Option(failure.getMessage)
     .filter(_.startsWith("Python worker exited"))
     .getOrElse(Failures.explain(failure))
+
+  /** A stack overflow is the program's doing, and would happen on any node. */
+  private def isOfTheJvm(failure: Throwable): Boolean =
+    failure.isInstanceOf[VirtualMachineError] && !failure.isInstanceOf[StackOverflowError]
 
   private def isOurs(failure: Throwable): Boolean = failure match {
     case _: StageFailure | _: MissingPieceException | _: TaskKilledException => true
