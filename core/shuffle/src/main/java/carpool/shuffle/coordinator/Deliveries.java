@@ -12,14 +12,17 @@ import carpool.shuffle.protocol.FetchBundles;
 import carpool.shuffle.protocol.FetchResult;
 import carpool.shuffle.protocol.Messages;
 import carpool.shuffle.protocol.WantedBundle;
+import carpool.shuffle.tasks.Reruns;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -27,6 +30,7 @@ import java.util.concurrent.CompletionException;
 /** Has nodes verify and fetch partitions, and remembers which node has which. */
 final class Deliveries {
   private static final int MAX_ATTEMPTS = 5;
+  private static final long RETRY_MILLIS = 500;
 
   private record Delivery(int node, int partition) {}
 
@@ -36,6 +40,9 @@ final class Deliveries {
   private final MapOutputTracker outputs;
   private final ShuffleMetrics metrics;
   private final Map<Delivery, CompletableFuture<Void>> delivered = new HashMap<>();
+
+  /** By node, since when it has been waited for to give the result of a task with side effects. */
+  private final Map<Integer, Long> silentSinceMillis = new HashMap<>();
 
   Deliveries(
       Pod pod, Digest stage, long session, MapOutputTracker outputs, ShuffleMetrics metrics) {
@@ -121,15 +128,18 @@ final class Deliveries {
     FetchBundles.Builder fetch =
         FetchBundles.newBuilder().setStage(stage).setSession(session).addAllPartitions(partitions);
     Map<Integer, Integer> versions = new HashMap<>();
+    Set<Integer> heard = new HashSet<>(Set.of(node));
     for (int input : inputs) {
       AcceptedOutput output = outputs.of(input).accepted();
       if (output.hasRowsFor(partitions)) {
+        List<Integer> sources = sources(input, node);
+        heard.addAll(sources);
         fetch.addWanted(
             WantedBundle.newBuilder()
                 .setInput(input)
                 .setChecksum(Messages.bytes(output.checksum))
                 .setLength(output.report().map(it -> it.bundleBytes(partitions)).orElse(0L))
-                .addAllSources(sources(input, node))
+                .addAllSources(sources)
                 .setWasPushed(pushed.get(input)));
         versions.put(input, outputs.of(input).version());
       }
@@ -151,17 +161,42 @@ final class Deliveries {
               metrics.add(
                   attempt == 1 ? result : result.toBuilder().setRepairs(result.getPulls()).build());
               CompletableFuture<Void> examined = pod.examine(node, result.getSilentList());
+              result.getSilentList().forEach(heard::remove);
+              silentSinceMillis.keySet().removeAll(heard);
               if (result.getLostCount() == 0) {
                 return CompletableFuture.completedFuture(null);
               }
               Map<Integer, Integer> lost = new TreeMap<>();
-              result.getLostList().forEach(input -> lost.put(input, versions.get(input)));
+              result.getLostList().stream()
+                  .filter(input -> !isWorthWaitingFor(input, heard))
+                  .forEach(input -> lost.put(input, versions.get(input)));
+              // Waiting uses up no attempts, but what follows it is a repair.
+              int next = lost.isEmpty() ? Math.max(attempt, 2) : attempt + 1;
               return examined
-                  .thenCompose(ignored -> replace(node, lost))
+                  .thenCompose(ignored -> lost.isEmpty() ? pause() : replace(node, lost))
                   .thenCompose(
-                      ignored ->
-                          fetch(node, partitions, result.getLostList(), pushed, attempt + 1));
+                      ignored -> fetch(node, partitions, result.getLostList(), pushed, next));
             });
+  }
+
+  /**
+   * A task with side effects is not repeated while a node that has its result may only be paused.
+   *
+   * @param heard the nodes that were asked, and have answered
+   */
+  private boolean isWorthWaitingFor(int input, Set<Integer> heard) {
+    long now = pod.loop().nowMillis();
+    return outputs.reruns() != Reruns.FREELY
+        && outputs.of(input).nodes().stream()
+            .filter(holder -> !heard.contains(holder))
+            .map(holder -> silentSinceMillis.computeIfAbsent(holder, key -> now))
+            .anyMatch(since -> now - since < Reruns.LOST_AFTER_MILLIS);
+  }
+
+  private CompletableFuture<Void> pause() {
+    CompletableFuture<Void> over = new CompletableFuture<>();
+    pod.loop().schedule(RETRY_MILLIS, () -> over.complete(null));
+    return over;
   }
 
   /** A node that is itself cut off is not believed when it says that outputs are lost. */

@@ -6,6 +6,7 @@ import carpool.shuffle.health.StageFailure;
 import carpool.shuffle.health.StageFailure.Blame;
 import carpool.shuffle.protocol.ChecksumSum;
 import carpool.shuffle.protocol.MapReport;
+import carpool.shuffle.tasks.Reruns;
 import carpool.shuffle.tasks.TaskScheduler;
 import carpool.shuffle.tasks.Work;
 import java.util.ArrayList;
@@ -72,6 +73,10 @@ final class MapOutputTracker implements TaskScheduler.Listener<MapReport> {
    */
   void outliveFailures(boolean outlives) {
     outlivesFailures = outlives;
+  }
+
+  Reruns reruns() {
+    return work.reruns();
   }
 
   Replicas of(int input) {

@@ -14,5 +14,8 @@ public enum Reruns {
    */
   IF_LOST,
   /** The stage fails instead, because the lost task may have written its rows. */
-  NEVER
+  NEVER;
+
+  /** Unless reruns are free, a task or its result is lost once its node is this long silent. */
+  public static final long LOST_AFTER_MILLIS = 20_000;
 }

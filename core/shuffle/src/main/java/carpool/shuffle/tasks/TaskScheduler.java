@@ -38,7 +38,6 @@ public final class TaskScheduler<R> {
   private static final long TICK_MILLIS = 250;
   private static final long LATE_AFTER_MILLIS = 3_000;
   private static final long MAX_STRANDED_MILLIS = 90_000;
-  private static final long LOST_AFTER_MILLIS = 20_000;
   private static final int MAX_JOB_FAILURES = 3;
   private static final int MAX_FAILURES = 16;
   private static final int MAX_AT_ONCE_FOR_AN_INPUT = 3;
@@ -800,7 +799,7 @@ public final class TaskScheduler<R> {
   private boolean isWorthWaitingFor(Task<R> task, Attempt attempt) {
     return work.reruns() != Reruns.FREELY
         && task.startedAtMillis() != Task.NOT_STARTED
-        && pod.loop().nowMillis() - attempt.nodeSeenAtMillis < LOST_AFTER_MILLIS;
+        && pod.loop().nowMillis() - attempt.nodeSeenAtMillis < Reruns.LOST_AFTER_MILLIS;
   }
 
   private void recordLags() {

@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -55,9 +57,40 @@ class FinishedWritesTest {
         });
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"IF_LOST", "NEVER"})
+  void aResultIsWaitedForIfItsNodePausesAsItsLastTaskEnds(Reruns reruns) {
+    List<Scenario.Strike> strikes = List.of(new Scenario.Strike(Fault.FRAME_DUPLICATION, 0, 0, 1));
+    World.run(
+        Scenario.of(1, NODES, 3, 1, new Job(6, 6, 6, 1_000, false, 0, 0), strikes),
+        world -> {},
+        world -> {
+          int home = world.driver().program.node;
+          world.driver().pod.setHome(home);
+          Sink sink = new Sink(world, reruns, home);
+          Machine paused = world.machines.get((home + 1) % NODES);
+          AtomicInteger tasksLeft = new AtomicInteger(INPUTS / NODES);
+          sink.onTaskEnd =
+              node -> {
+                if (node == paused.id() && tasksLeft.decrementAndGet() == 0) {
+                  world.events.after(15_000, paused.program().pause());
+                }
+              };
+          Shuffle.Plan plan = new Shuffle.Plan(STAGE, 1, 1, 0, false, Map.of());
+          CompletableFuture<Void> done =
+              new Shuffle(world.driver().pod, plan, sink, new NothingRecorded()).start();
+          world.runFor(60_000);
+
+          assertThat(tasksLeft).hasValue(0);
+          assertThat(done).isCompleted();
+          assertThat(sink.writes).hasSize(INPUTS).doesNotHaveDuplicates();
+        });
+  }
+
   /** The first input is on the driver's node, and starts late. The others go round the nodes. */
   private static final class Sink implements Work<MapReport> {
     final List<Integer> writes = new ArrayList<>();
+    IntConsumer onTaskEnd = node -> {};
 
     private final World world;
     private final Reruns reruns;
@@ -109,6 +142,7 @@ class FinishedWritesTest {
     @Override
     public void run(List<Task<MapReport>> tasks) {
       for (Task<MapReport> task : tasks) {
+        task.outcome().thenRun(() -> onTaskEnd.accept(task.node()));
         world.events.after(task.inputs().contains(0) ? 5_000 : 0, () -> engine.run(List.of(task)));
       }
     }
