@@ -28,6 +28,7 @@ final class RotateSecretCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     LocalPool local = main.pool();
+    local.requireOriginal();
     var rotation = new SecretRotation(local.dir());
     PoolSpec spec = local.spec();
     boolean isLocal = spec.nodes().stream().allMatch(NodeSpec::isOnLoopback);

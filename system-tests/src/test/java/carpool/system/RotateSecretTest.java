@@ -36,6 +36,10 @@ class RotateSecretTest {
       Path stolen = pool.folder().root().resolve("stolen");
       Outcome.ofShell("mkdir '%s' && cp -a '%s/secret' '%1$s'".formatted(stolen, poolDir))
           .succeeds();
+      Path copy = pool.folder().root().resolve("copy");
+      String copying = "mkdir '%s' && cd '%s' && cp -a pool.json home secret '%1$s'";
+      Outcome.ofShell(copying.formatted(copy, poolDir)).succeeds();
+      pool.carpool("rotate-secret", "--dir", copy).failsSaying("is a copy");
 
       pool.carpool("rotate-secret").succeeds();
 

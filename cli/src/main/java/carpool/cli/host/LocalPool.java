@@ -14,6 +14,7 @@ import carpool.pool.UserError;
 import carpool.pool.security.PrivateFolders;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -110,7 +111,21 @@ public final class LocalPool {
    * Whether the pool is known not to run: all its nodes are on this host, and none of them runs.
    */
   public boolean isDown() {
-    return !hasRunningNodes() && spec().nodes().stream().allMatch(this::isHere);
+    return !hasRunningNodes()
+        && runningOriginal().isEmpty()
+        && spec().nodes().stream().allMatch(this::isHere);
+  }
+
+  /** If this is a copy with no running nodes of its own, the folder that runs them on this host. */
+  public Optional<LocalPool> runningOriginal() {
+    try {
+      Optional<Path> home = new PoolHome(dir).original();
+      return home.isEmpty() || hasRunningNodes()
+          ? Optional.empty()
+          : Optional.of(new LocalPool(home.get())).filter(LocalPool::hasRunningNodes);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /**
@@ -167,7 +182,7 @@ public final class LocalPool {
   }
 
   /**
-   * Call this before starting nodes.
+   * Call this before starting nodes, or changing what they read from this folder.
    *
    * @throws UserError if this folder is a copy of the pool's, or was moved
    */
@@ -207,13 +222,15 @@ public final class LocalPool {
   }
 
   private void requireOwnProcesses() throws IOException {
-    for (ProcessGroup group : ProcessGroup.recorded(dir)) {
-      Optional<Path> original = group.originalPoolDir();
-      if (original.isPresent()) {
-        throw new UserError(
-            "%s is a copy of the folder of a running pool. Start and stop that pool with --dir %s."
-                .formatted(dir, original.get()));
-      }
+    Optional<Path> original =
+        ProcessGroup.recorded(dir).stream()
+            .flatMap(group -> group.originalPoolDir().stream())
+            .findFirst()
+            .or(() -> runningOriginal().map(LocalPool::dir));
+    if (original.isPresent()) {
+      throw new UserError(
+          "%s is a copy of the folder of a running pool. Start and stop that pool with --dir %s."
+              .formatted(dir, original.get()));
     }
   }
 

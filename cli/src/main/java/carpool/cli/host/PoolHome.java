@@ -38,14 +38,27 @@ final class PoolHome {
     Files.deleteIfExists(file);
   }
 
+  /** The folder that this one was copied from, if that is on this host and has the same pool. */
+  Optional<Path> original() {
+    try {
+      PoolSpec spec = PoolSpec.read(dir);
+      return recorded().filter(home -> !isThisFolder(home) && holds(home, spec));
+    } catch (IOException | UserError unreadable) {
+      return Optional.empty();
+    }
+  }
+
+  private Optional<Path> recorded() throws IOException {
+    return Files.exists(file)
+        ? Optional.of(Path.of(Files.readString(file).stripTrailing()))
+        : Optional.empty();
+  }
+
   /**
    * @throws UserError if starting these nodes from this folder would use another folder's data
    */
   void requireHere(PoolSpec spec, List<NodeSpec> nodes) throws IOException {
-    Optional<Path> recorded =
-        Files.exists(file)
-            ? Optional.of(Path.of(Files.readString(file).stripTrailing()))
-            : Optional.empty();
+    Optional<Path> recorded = recorded();
     List<SparkSite> sites = new ArrayList<>(nodes);
     sites.addAll(Crew.all(dir));
     for (SparkSite site : sites) {

@@ -87,11 +87,12 @@ public record PoolStatus(
   public static PoolStatus of(LocalPool local) throws IOException, InterruptedException {
     PoolSpec spec = local.spec();
     Optional<Roll> roll = local.isDown() ? Optional.empty() : Roll.call(local.dir(), PATIENCE);
+    LocalPool host = local.runningOriginal().orElse(local);
     List<DriverAddress> drivers =
         roll.stream()
             .flatMap(present -> present.driversByPod().values().stream())
             .filter(
-                at -> !at.belongsToNode() || state(spec.node(at.node()), local, roll).equals("up"))
+                at -> !at.belongsToNode() || state(spec.node(at.node()), host, roll).equals("up"))
             .toList();
     Map<Integer, String> partners = partnerNames(spec);
     List<Node> nodes =
@@ -103,13 +104,13 @@ public record PoolStatus(
                         node.nodeClass(),
                         node.pod(),
                         partners.get(node.id()),
-                        health(node, local, roll),
+                        health(node, host, roll),
                         node.host(),
                         node.rack(),
                         node.address(),
                         node.port(),
                         node.dir(),
-                        local.group(node).id().orElse(null),
+                        host.group(node).id().orElse(null),
                         node.cores(),
                         node.memoryBytes(),
                         node.diskBytes(),
@@ -135,7 +136,7 @@ public record PoolStatus(
             .map(
                 crew ->
                     new SharedProcesses(
-                        crew.name(), crew.pods(), crew.dir(), local.group(crew).id().orElse(null)))
+                        crew.name(), crew.pods(), crew.dir(), host.group(crew).id().orElse(null)))
             .toList());
   }
 

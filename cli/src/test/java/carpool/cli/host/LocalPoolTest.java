@@ -107,6 +107,20 @@ class LocalPoolTest {
   }
 
   @Test
+  void aCopyWithoutTheRecordsOfProcessesKnowsThatThePoolRuns() throws Exception {
+    NodeSpec node = pool("pool").create(spec(dir.resolve("pool/nodes"))).node(0);
+    copy("pool", "copy");
+    assertThat(pool("copy").isDown()).isTrue();
+    Process daemon = pool("pool").group(node).start(new ProcessBuilder("sleep", "600"));
+    try {
+      assertThat(pool("copy").isDown()).isFalse();
+      assertThatThrownBy(pool("copy")::stop).hasMessageContaining("--dir " + pool("pool").dir());
+    } finally {
+      daemon.destroyForcibly();
+    }
+  }
+
+  @Test
   void aDaemonWhoseRecordIsLostIsFoundAndStoppedByItsOwnPoolAlone() throws Exception {
     NodeSpec node = pool("pool").create(spec(dir.resolve("pool/nodes"))).node(0);
     pool("other").create(spec(dir.resolve("other/nodes")));
