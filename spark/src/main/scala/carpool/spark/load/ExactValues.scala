@@ -50,7 +50,7 @@ private final class ExactValues(options: Map[String, String], isChosen: Boolean)
         hasMisreadGroups(text) || exceedsScale(value, decimal) || !isChosen && isCode(text)
       }
     case DateType =>
-      !options.contains("dateformat") && !Date.matches(text.trim) &&
+      !options.contains("dateformat") && (!Date.matches(text.trim) || mayBeCode(text)) &&
       (DateTimeUtils.stringToDate(legacy(text)).nonEmpty || text.toIntOption.nonEmpty)
     case TimestampType => inZonedFormat.fold(changesTimestamp(text))(hasNanoseconds(text))
     case TimestampNTZType => inLocalFormat.fold(changesTimestamp(text))(hasNanoseconds(text))
@@ -75,6 +75,9 @@ private final class ExactValues(options: Map[String, String], isChosen: Boolean)
           "--option locale=en for a decimal point"
       case _ if !isChosen && !new ExactValues(options, isChosen = true).changes(text, to) =>
         "state the type with --schema if that is what you want, or else load the table anew"
+      case TimestampType if hasUncertainZone(text) =>
+        "an abbreviation can stand for several zones or offsets, so load the column as a STRING, " +
+          "or put the abbreviation in quotes in --option timestampFormat and give --option timeZone"
       case _ => "correct the value, or load the table anew with a --schema whose type holds it"
     }
     new UserError(
@@ -130,8 +133,18 @@ private final class ExactValues(options: Map[String, String], isChosen: Boolean)
     }
 
   private def changesTimestamp(text: String): Boolean =
-    !Timestamp.matches(text.trim) &&
+    (!Timestamp.matches(text.trim) || mayBeCode(text) || hasUncertainZone(text)) &&
       DateTimeUtils.stringToTimestamp(legacy(text), java.time.ZoneOffset.UTC).nonEmpty
+
+  /** Spark reads `1234-5-6` and `12345-01-02` as dates. */
+  private def mayBeCode(text: String): Boolean =
+    !isChosen && AnyDay.matches(text.trim) && !UsualDay.matches(text.trim)
+
+  /** Java takes `BST` for Bangladesh, and `CST` or `CET` for summer time if the date is in June. */
+  private def hasUncertainZone(text: String): Boolean = text.trim match {
+    case AbbreviatedZone(zone) => !(UniversalZones(zone) || isChosen && FixedZones(zone))
+    case _ => false
+  }
 }
 
 private object ExactValues {
@@ -154,6 +167,17 @@ private object ExactValues {
   /** A whole date, a time to the microsecond at most, and a zone. */
   private val Timestamp =
     s"""$Day([ T]\\d\\d?(:\\d\\d?(:\\d\\d?(\\.\\d{0,6}0*)?)?)?( ?[-+A-Za-z].*)?)?""".r
+
+  private val AnyDay = Day.r
+
+  /** As ISO 8601 writes it, or in a year that is plainly one. */
+  private val UsualDay = """(\d{4}|[-+]\d{4,7})-\d\d-\d\d|(19|20)\d\d-\d\d?-\d\d?""".r
+
+  private val AbbreviatedZone = """[-+\d]+[ T][\d:.]+ ?([A-Z]{3})""".r
+  private val UniversalZones = Set("UTC", "GMT")
+
+  /** Java gives each its usual meaning, and no summer time. */
+  private val FixedZones = Set("EST", "MST", "HST", "JST")
 
   private def isCode(text: String) = Code.matches(text)
 

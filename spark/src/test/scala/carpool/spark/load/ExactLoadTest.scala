@@ -188,6 +188,34 @@ class ExactLoadTest {
     )
   }
 
+  @Test def neitherAZoneNorADateIsGuessed(): Unit = {
+    def csv(value: String) = folder("a.csv" -> s"id,v\n1,$value\n")
+    val time = "2026-06-01 10:00:00"
+    for (value <- Seq("BST", "IST", "CST", "CET").map(s"$time " + _)) {
+      csv(value).gives(s"1|$value")
+      csv(value).onto("id INT, v TIMESTAMP").isRefused(value, "timeZone")
+      csv(value).schema("id INT, v TIMESTAMP").isRefused(value, "timeZone")
+      folder("a.json" -> s"""{"v": "$value"}""").schema("v TIMESTAMP").isRefused(value)
+    }
+    for (zone <- Seq("+01:00", " Europe/London", " GMT+01:00", " UTC+1"))
+      csv(time + zone).gives("1|2026-06-01 09:00:00")
+    csv(s"$time UTC").gives(s"1|$time")
+    csv(s"$time JST").schema("id INT, v TIMESTAMP").gives("1|2026-06-01 01:00:00")
+    csv(s"$time BST")
+      .option("timestampFormat=yyyy-MM-dd HH:mm:ss 'BST'")
+      .option("timeZone=+01:00")
+      .gives("1|2026-06-01 09:00:00")
+
+    for (code <- Seq("1234-5-6", "12345-01-02")) {
+      csv(code).gives(s"1|$code")
+      csv(code).onto("id INT, v DATE").isRefused(code, "--schema")
+      folder(s"v=$code/a.csv" -> "id\n1").gives(s"1|$code")
+    }
+    csv("1234-5-6").schema("id INT, v DATE").gives("1|1234-05-06")
+    for (day <- Seq("2026-3-1", "2026-03-01")) csv(day).onto("id INT, v DATE").gives("1|2026-03-01")
+    csv("9999-12-31").onto("id INT, v DATE").gives("1|9999-12-31")
+  }
+
   @Test def aValueThatItsColumnCannotHoldIsRefused(): Unit = {
     def csv(value: String) = folder("a.csv" -> s"v\n$value\n")
     def json(value: String) = folder("a.json" -> s"""{"v": $value}""")
