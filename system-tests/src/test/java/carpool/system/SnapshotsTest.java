@@ -281,6 +281,33 @@ class SnapshotsTest {
     assertThat(after).isNotEqualTo(before);
   }
 
+  /** The cache's lost partitions are made again from chunks whose first holders have all left. */
+  @Test
+  void aCachedFrameIsReadAfterTheHoldersOfItsChunksAreDrained() {
+    pool.carpool("load", "--coding", 2, "scans", rows).succeeds();
+    Path gate = pool.folder().root().resolve("latch");
+    Path night =
+        nightWithProgram(
+            "cacher",
+            gate,
+            """
+            frame = spark.table("scans").repartition(10, "id").cache()
+            first = sorted(frame.collect())
+            open(sys.argv[1] + "2.reached", "w").close()
+            while not os.path.exists(sys.argv[1] + "2"):
+                time.sleep(0.2)
+            assert sorted(frame.select("*").collect()) == first
+            """,
+            "");
+    pool.folder().write("latch", "");
+    CompletableFuture<Outcome> client = runUntil(Path.of(gate + "2"), night);
+
+    pool.nodes().stream().filter(node -> !node.runsDriver()).limit(2).forEach(this::killAndDrain);
+    pool.folder().write("latch2", "");
+
+    client.join().succeeds();
+  }
+
   private void appendDay(int day) {
     String query = "SELECT range::INT AS id, %d AS day FROM range(100)".formatted(day);
     pool.carpool("load", "--append", "days", pool.oracle().addFolders("day" + day, "day", query))

@@ -162,8 +162,9 @@ private final class SparkWork[W, R](
       val inputs = tasks.map { task =>
         task.node -> task.inputs.asScala.toSeq.map(input => input.toInt -> task.failuresOf(input))
       }
+      val holders = stage.latestHolders(inputs.flatMap(_._2).map(_._1))
       val job = sc.submitJob(
-        new TaskRDD(sc, stage.bound.rows, writer, stage.codebooksRead, inputs),
+        new TaskRDD(sc, stage.bound.rows, writer, stage.codebooksRead, holders, inputs),
         new TaskRDD.First[Outcome[W]],
         tasks.indices,
         (index, outcome: Outcome[W]) => {
@@ -226,6 +227,7 @@ private final class SparkWork[W, R](
     case Some(failure) =>
       if (failure.blame == Blame.INPUT)
         partitionsOf(task).foreach(_._1.exchange.distrust(task.node))
+      if (failure.blame == Blame.GONE) stage.moved.look()
       task.failed(failure)
   }
 }

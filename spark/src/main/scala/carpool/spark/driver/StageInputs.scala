@@ -37,6 +37,17 @@ private final class StageInputs(
   } yield file -> Chunk(scan.snapshot.toString, moved, layout)).toMap
   private val chunks = planned.values.map(chunk => chunk.file -> chunk).toMap
 
+  private val chunkDigests = chunks.keySet.map(_.digest)
+
+  val moved = new MovedFiles(cluster, chunkDigests)
+
+  /** Of the chunks that these inputs read and of the jobs' files, as far as they were looked up. */
+  def latestHolders(inputs: => Iterable[Int]): Map[Digest, Seq[Int]] = {
+    val all = moved.holders
+    lazy val read = inputs.flatMap(chunksOf).map(_.file.digest).toSet
+    all.filter { case (digest, _) => !chunkDigests(digest) || read(digest) }
+  }
+
   def reruns: Reruns = stage.reruns
 
   /** A job may have been planned hours ago, and all the holders that it knows of have left since. */
@@ -203,8 +214,11 @@ private final class StageInputs(
     case Some(here) =>
       val holders = if (here.nonEmpty) here else cluster.nodes.map(_.id)
       val (before, after) = holders.splitAt(input % holders.size)
-      if (!readsPartitions || partitionsOf(input).isEmpty || hasRepeatedReads) after ++ before
-      else byBytesHeld.getOrElseUpdate(input, mostBytesFirst(input, after ++ before))
+      val usual =
+        if (!readsPartitions || partitionsOf(input).isEmpty || hasRepeatedReads) after ++ before
+        else byBytesHeld.getOrElseUpdate(input, mostBytesFirst(input, after ++ before))
+      if (usual.exists(cluster.pod.isAvailable)) usual
+      else (latestHoldersHere(input) ++ usual).distinct
     case None =>
       // All tasks of a cartesian product go to its larger side, so that only the smaller is copied.
       val largest = partitionsOf(input).maxByOption { case (from, p) =>
@@ -218,6 +232,14 @@ private final class StageInputs(
       val dealtAs = largest.collect { case (from, `input`) => from.dealtAs(input) }
       val best = (complete ++ others ++ heirs().map(_(dealtAs.getOrElse(input)))).distinct
       best ++ cluster.nodes.iterator.map(_.id).filterNot(best.contains)
+  }
+
+  /** The scheduler asks again while an input waits, and so learns what the catalog has answered. */
+  private def latestHoldersHere(input: Int): Seq[Int] = {
+    moved.look()
+    moved.holders
+      .getOrElse(chunksOf(input).maxBy(_.file.bytes).file.digest, Nil)
+      .filter(node => cluster.nodes.exists(_.id == node))
   }
 
   private val byBytesHeld = mutable.Map.empty[Int, Seq[Int]]

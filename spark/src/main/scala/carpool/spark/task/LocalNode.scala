@@ -12,6 +12,7 @@ import java.util.concurrent.TimeUnit.MILLISECONDS
 import java.util.concurrent.atomic.AtomicInteger
 
 import scala.collection.concurrent.TrieMap
+import scala.jdk.CollectionConverters._
 import scala.util.{DynamicVariable, Using}
 
 import carpool.link.{Digest, Meter, RefusedException, UnixCalls}
@@ -77,7 +78,9 @@ final class LocalNode private (spec: NodeSpec) {
   def chunk(file: StoredFile): InputStream =
     intact(file)
       .orElse {
-        val sentBytes = await(store.copy(spec.id, file)).toLong
+        val latest = LocalNode.holders.value.getOrElse(file.digest, Nil).map(Int.box)
+        val located = file.withHolders((latest ++ file.holders.asScala).distinct.asJava)
+        val sentBytes = await(store.copy(spec.id, located)).toLong
         if (sentBytes > 0) LocalNode.fetches.value.foreach(_.update(file.digest, sentBytes))
         intact(file)
       }
@@ -136,6 +139,7 @@ object LocalNode {
   private val nodes = new ConcurrentHashMap[Int, LocalNode]
   private val working = new DynamicVariable[LocalNode](null)
   private val fetches = new DynamicVariable(Option.empty[TrieMap[Digest, Long]])
+  private val holders = new DynamicVariable(Map.empty[Digest, Seq[Int]])
   @volatile private var specs: Int => NodeSpec = _
 
   /** Says, once for the process, where nodes are described. */
@@ -146,9 +150,17 @@ object LocalNode {
   /** Only inside [[LocalNode.work]]. */
   def current: LocalNode = working.value
 
-  /** Notes the bytes on the link for each chunk that `body`, or a thread that it starts, fetches. */
-  private[task] def notingFetches[T](fetched: TrieMap[Digest, Long])(body: => T): T =
-    fetches.withValue(Some(fetched))(body)
+  /**
+   * For the chunks that `body`, or a thread that it starts, fetches.
+   *
+   * @param latestHolders are asked before those that a file names
+   * @param fetched is given the bytes on the link for each
+   */
+  private[task] def fetching[T](
+      latestHolders: Map[Digest, Seq[Int]],
+      fetched: TrieMap[Digest, Long]
+  )(body: => T): T =
+    holders.withValue(latestHolders)(fetches.withValue(Some(fetched))(body))
 
   /** In slices: every thread keeps a native buffer as large as its largest read, outside the heap. */
   private def read(file: Path): Array[Byte] = Using.resource(Files.newInputStream(file)) { in =>

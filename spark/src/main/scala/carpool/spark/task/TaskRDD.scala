@@ -43,12 +43,14 @@ final case class Outcome[R](
  *
  * @param assigned for each task its node, and its inputs with how often each has failed before
  * @param codebooks those of the shuffles that it reads. Blocks find them by id while they are held.
+ * @param latestHolders of files that may have moved since `rows` was made
  */
 final class TaskRDD[R](
     sc: SparkContext,
     rows: RDD[InternalRow],
     writer: InputWriter[R],
     codebooks: Seq[Codebook],
+    latestHolders: Map[Digest, Seq[Int]],
     @transient private val assigned: Seq[(Int, Seq[(Int, Int)])]
 ) extends RDD[Outcome[R]](sc, Nil) {
   private val inputs = rows.getNumPartitions
@@ -62,7 +64,7 @@ final class TaskRDD[R](
 
   override def compute(split: Partition, task: TaskContext): Iterator[Outcome[R]] = {
     val fetched = TrieMap.empty[Digest, Long]
-    val outcome = LocalNode.notingFetches(fetched)(run(split, task))
+    val outcome = LocalNode.fetching(latestHolders, fetched)(run(split, task))
     Iterator(outcome.copy(fetchedChunks = fetched.toMap))
   }
 
