@@ -10,4 +10,4 @@
 
 **Test.** `WholeObjectsTest.aSingletonThatWasNeverSetUpDoesNotPassForOneThatWas`.
 
-**Cost.** Such a job now fails and names the singleton, where Spark would compute the lost partition again. That is [a known issue](bug-cache-that-refers-to-a-lazy-table-or-a-singleton-is-refused.md).
+**Cost.** Such a job can now fail and name the singleton, where Spark would compute the lost partition again. That is [a known issue](bug-cache-that-refers-to-a-lazy-table-or-a-singleton-is-refused.md).

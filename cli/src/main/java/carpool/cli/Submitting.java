@@ -71,6 +71,8 @@ final class Submitting {
       // After Ctrl-C, the edited job need not wait until ZooKeeper has given this client up.
       Runtime.getRuntime().addShutdownHook(new Thread(pool::close));
       UnfinishedLoad.allOf(pool).forEach(load -> System.err.println("warning: " + load.toText()));
+      var successes = new SuccessNotes(local.dir());
+      successes.sendUnsent(pool.journal()::noteEarlierSuccess);
       Night night = submit(pool, order, progress);
       if (detach) {
         System.out.println(night.id());
@@ -86,7 +88,7 @@ final class Submitting {
       int status = night.deadlineMillis() == 0 ? ExitCode.OK : byDeadline(pool, night);
       // A scheduler retries any other status, and that must not run the programs again.
       if (status == ExitCode.OK) {
-        pool.journal().noteSuccess(night);
+        successes.send(night.id(), () -> pool.journal().noteSuccess(night));
       }
       return status;
     }

@@ -41,6 +41,9 @@ final class Collector {
   /** An operator who accepted an empty catalog by mistake gets this long to notice. */
   static final Duration EMPTY_POOL_GRACE = Duration.ofMinutes(30);
 
+  /** Younger marks are not worth a reading of the whole quorum, which crosses the link. */
+  private static final Duration LONG_WAIT = Duration.ofMinutes(2);
+
   /** A chunk that is stored in many pods has too many holders to ask them all. */
   private static final int ENOUGH_OTHER_COPIES = 8;
 
@@ -52,6 +55,10 @@ final class Collector {
 
     Mark with(Set<String> moreLeases, Set<String> moreJobs) {
       return new Mark(version, union(leases, moreLeases), union(jobs, moreJobs), sinceNanos);
+    }
+
+    Mark withoutJobs(Set<String> ended) {
+      return new Mark(version, leases, without(jobs, ended), sinceNanos);
     }
 
     private static Set<String> union(Set<String> names, Set<String> more) {
@@ -68,6 +75,7 @@ final class Collector {
   private final LongSupplier clockNanos;
   private Map<Digest, Mark> marks = new HashMap<>();
   private final Set<Digest> onceReferenced = new HashSet<>();
+  private List<StoredFile> unlisted = List.of();
   private boolean inGrace;
 
   Collector(
@@ -116,8 +124,10 @@ final class Collector {
       }
     }
     marks = standing;
+    unlisted = new ArrayList<>();
     if (!ripe.isEmpty()) {
       Map<Digest, List<StoredFile>> all = referencesTo(ripe, wholeInventory.get());
+      all.values().forEach(unlisted::addAll);
       ripe.removeIf(blob -> !isSurplus(blob, holders(blob, all), holdsIntact));
       if (!ripe.isEmpty()) {
         for (Inventory second : inventoriesOfQuorum.get()) {
@@ -126,7 +136,28 @@ final class Collector {
         delete(ripe);
       }
     }
+    forgetEndedJobs(inventory, inventoriesOfQuorum);
     return inventory;
+  }
+
+  /** As of the last collection, the files that have a copy here and may not list it. */
+  List<StoredFile> unlistedCopies() {
+    return unlisted;
+  }
+
+  /** A later run under the name of one of these must not pass for a mark's writer. */
+  private void forgetEndedJobs(Inventory first, Supplier<List<Inventory>> inventoriesOfQuorum) {
+    long nowNanos = clockNanos.getAsLong();
+    Set<String> ended = new HashSet<>();
+    marks.values().stream()
+        .filter(mark -> nowNanos - mark.sinceNanos() >= LONG_WAIT.toNanos())
+        .filter(mark -> mark.hasWriterIn(first))
+        .forEach(mark -> ended.addAll(mark.jobs()));
+    ended.removeAll(first.unfinishedJobs());
+    if (!ended.isEmpty()) {
+      inventoriesOfQuorum.get().forEach(second -> ended.removeAll(second.unfinishedJobs()));
+      marks.replaceAll((digest, mark) -> mark.withoutJobs(ended));
+    }
   }
 
   /** A copy that was borrowed, or whose holder was replaced, may yet turn out to be the last. */

@@ -1,22 +1,28 @@
 package carpool.node;
 
+import carpool.link.Digest;
 import carpool.pool.Inventory;
 import carpool.pool.NodeSpec;
 import carpool.pool.Pool;
 import carpool.pool.PoolSpec;
+import carpool.pool.StoredFile;
 import carpool.pool.Subscription;
 import carpool.pool.UnavailableException;
 import carpool.pool.UserError;
 import carpool.pool.WrongCatalogException;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -236,6 +242,7 @@ final class Upkeep {
       }
     }
     Inventory inventory = collect(pool);
+    offerLastCopies(pool);
     guard.holds(inventory.filesHeldBy(self.id()));
     areJobsRunning = !inventory.unfinishedJobs().isEmpty();
     Mender.Outcome outcome = mender.mend(inventory.filesHeldBy(self.id()));
@@ -252,6 +259,37 @@ final class Upkeep {
       return patience.garbage().toNanos();
     }
     return patience.review().toNanos() * (areJobsRunning ? NIGHT_SLOWDOWN : 1);
+  }
+
+  /**
+   * A catalog from a backup may list holders that have retired since. Once this node is listed too,
+   * the file can be read and repaired.
+   */
+  private void offerLastCopies(Pool pool) {
+    Set<Integer> retired =
+        pool.spec().changes().retired().stream().map(NodeSpec::id).collect(Collectors.toSet());
+    Predicate<StoredFile> needsThisCopy =
+        file ->
+            !file.holders().contains(self.id())
+                && file.holders().stream().anyMatch(retired::contains)
+                && file.holders().stream().filter(node -> !retired.contains(node)).count() < 2;
+    Set<Digest> stranded =
+        collector.unlistedCopies().stream()
+            .filter(needsThisCopy)
+            .map(StoredFile::digest)
+            .filter(store::verify)
+            .collect(Collectors.toSet());
+    if (!stranded.isEmpty()) {
+      pool.holdings()
+          .replaceHolders(
+              file ->
+                  stranded.contains(file.digest()) && needsThisCopy.test(file)
+                      ? Stream.concat(file.holders().stream(), Stream.of(self.id()))
+                          .sorted()
+                          .toList()
+                      : file.holders());
+      LOG.info("is now listed for {} files whose holders had retired", stranded.size());
+    }
   }
 
   /** A node that cannot delete must still see to the copies that it has lost. */

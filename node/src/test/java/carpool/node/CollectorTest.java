@@ -53,6 +53,20 @@ class CollectorTest {
   }
 
   @Test
+  void jobsThatRecurUnderTheirNamesDoNotKeepGarbageForEver() throws IOException {
+    jobs.addAll(Set.of("hourly", "daily"));
+    node.put(BYTES, Claimant.ANY);
+    assertThat(survives(Duration.ofDays(1))).isTrue();
+
+    jobs.remove("hourly");
+    assertThat(survives(Duration.ofDays(1))).isTrue();
+
+    jobs.add("hourly");
+    jobs.remove("daily");
+    assertThat(survives(Duration.ZERO)).isFalse();
+  }
+
+  @Test
   void aCommittedFileIsKept() throws IOException {
     node.put(BYTES, Claimant.ANY);
     commit(0, 1);

@@ -103,6 +103,20 @@ class DurabilityTest {
   }
 
   @Test
+  void aChunkWhoseListedHoldersHaveAllRetiredIsFoundWhereItIs() {
+    StoredFile chunk = load("t", 0, 1);
+    nodes.stop(3);
+    pool.lineup().drain(3, Optional.empty());
+    pool.lineup().retire(3);
+
+    // As a catalog from a backup would have it.
+    pool.holdings().replaceHolders(chunk, List.of(3));
+
+    Eventually.holds(() -> assertThat(chunkOf("t").holders()).contains(0, 1));
+    assertIntact(chunk);
+  }
+
+  @Test
   void aLoadThatLostItsLeaseCannotCommitWhatWasCollected() {
     try (Uploader uploader = new Uploader(pool)) {
       StoredFile chunk = uploader.upload("c", TestStore.randomBytes(1000, 0), 1, List.of(1, 2));

@@ -98,16 +98,28 @@ public final class Journal {
    * same night is a retry, which does not run its complete programs again.
    */
   public void noteSuccess(Night night) {
+    noteSuccess(night, record -> true);
+  }
+
+  /** The same for a note that comes late. It leaves alone what has been submitted again since. */
+  public void noteEarlierSuccess(String id) {
+    night(id).ifPresent(night -> noteSuccess(night, record -> record.night().equals(id)));
+  }
+
+  /** It waits for no witnesses, since a client that is killed before it exits will be retried. */
+  private void noteSuccess(Night night, Predicate<JobRecord> isMeant) {
     List<Job> programs = night.jobs().stream().filter(Job::isProgram).toList();
     if (programs.isEmpty()) {
       return;
     }
-    documents.transactAndConfirm(
+    documents.transact(
         null,
         transaction -> {
           for (JobStore.Entry entry : store.read(programs.stream().map(Job::name).toList())) {
             JobRecord record = entry.record();
-            if (record.state() == JobRecord.State.COMPLETE && programs.contains(record.job())) {
+            if (record.state() == JobRecord.State.COMPLETE
+                && programs.contains(record.job())
+                && isMeant.test(record)) {
               store.put(
                   transaction,
                   entry,
