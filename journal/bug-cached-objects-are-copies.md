@@ -6,6 +6,8 @@
 
 **State.** Open. Looking among the members of mutable static collections was ruled out: they depend on which tasks a process has run, so two runs of a task would write other bytes. Keeping the objects in the executor as well would give an answer that depends on where each task runs.
 
+A Spark cluster has no one answer to copy. On stock Spark with two executors, the script's program found both of its 2 weights in grams, and after `coalesce(1)` only 1, since the other came from the second executor. Here a function is mapped on several nodes, which must give the same bytes, so such an answer would fail the job. No change to the code was tried.
+
 **For users.** Make new objects with `map` instead of changing cached ones, and compare with `equals`.
 
 **Test.** `known-bugs/run cached-objects-are-copies` is expected to fail.

@@ -4,7 +4,12 @@
 
 **Cause.** A checkpoint is a stage's map outputs, of which there may be one copy. It is made again from the stages before it if a node is lost, so it keeps them all (`Shipped.earlier`).
 
-**State.** Open. Letting go of them would make one node's loss fail the program. A checkpoint would first have to be stored twice, as a table is.
+**State.** Open. Two attempts failed:
+
+- Cutting a finished checkpoint's link to the stages before it freed nothing: 24 MB after two steps, and 60 MB after five. A PySpark RDD refers to the one before it, and a checkpoint outlasts `unpersist`.
+- Letting `unpersist` drop a checkpoint as well made the program fail when a node was killed, with "the stage was cancelled". The same program completed without the change.
+
+So a checkpoint would first have to be stored twice, as a table is. The script once measured nothing, because PySpark pipelined each step past a checkpoint that was not cached. Now it shows 16 MB after two steps, and 64 MB after eight.
 
 **For users.** Every few steps, save the rows as a table and read that.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The pool's tables are in a catalog of their own. `spark_catalog` is still Spark's, which a program may replace with Delta Lake's, or use for tables of other sources.
 
-**State.** Open.
+**State.** Open. Giving the pool's catalog that name was tried. `current_catalog()` was then right, but Spark knows its own catalog by the name alone, and sent `CREATE TABLE` there, where the table would be lost. Changing only what is reported was ruled out: a program that builds a new table's name from `current_catalog()` works now, and would be refused. A fix has to make the pool's tables part of Spark's own catalog.
 
 **For users.** Do not compare the catalog's name with Spark's.
 
