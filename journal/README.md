@@ -83,21 +83,17 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 
 - [A cache cannot be read on another node if it refers to a singleton that differs there](bug-cache-that-refers-to-a-lazy-table-or-a-singleton-is-refused.md)
 - [A jar's cache holds copies of its objects, and not the objects themselves](bug-cached-objects-are-copies.md)
-- [A program fails if it changes its own copy of an added file](bug-changed-copy-of-an-added-file-fails-the-job.md)
 - [A checkpoint does not free the stages before it](bug-checkpoints-do-not-free-earlier-stages.md)
 - [A CSV file's first line that could be a header or a row can be misjudged](bug-csv-first-line-that-could-be-either-is-misjudged.md)
-- [A program finds that its database is called `pool`, and not `default`](bug-default-database-is-called-pool.md)
+- [A program finds that its catalog is called `carpool`, and not `spark_catalog`](bug-default-catalog-is-called-carpool.md)
 - [A table that an earlier release loaded knows little of its files](bug-earlier-tables-know-little-of-their-files.md)
-- [`take`, `first` and `show` compute partitions that Spark would skip](bug-first-rows-need-every-partition.md)
 - [A file in Hadoop's LZ4 or Snappy format that is cut between two blocks loads as a shorter file](bug-hadoop-file-cut-between-blocks-looks-whole.md)
 - [An INSERT outside the pool commits apart from the rest of its statement](bug-insert-outside-the-pool-commits-by-itself.md)
 - [A job that crashes executors can fail a sound job that cannot be kept apart from it](bug-job-that-crashes-executors-fails-its-neighbours.md)
 - [A job that shared a scan maps again when it is run again by itself](bug-job-that-shared-a-scan-maps-again-alone.md)
-- [A local property whose name is in one of Spark's own groups does not reach the tasks](bug-local-property-with-a-name-of-sparks-is-dropped.md)
-- [A notebook's server keeps a copy of every version of a file that it has read](bug-notebook-keeps-every-version-of-a-file.md)
 - [Other tools can see half of a killed save](bug-other-tools-see-half-of-a-killed-save.md)
 - [A task on a paused node can write after it wakes](bug-paused-task-writes-after-it-wakes.md)
-- [A program's listeners and metrics see none of its tasks](bug-program-sees-no-task-metrics.md)
+- [A program sees no metrics of its shuffles, its caches or its plans' operators](bug-program-sees-no-shuffle-or-plan-metrics.md)
 - [A random script or function that runs only once gets no note that P1 cannot apply](bug-random-script-that-runs-once-gets-no-note.md)
 - [A restarted program maps again after `rand()` or a sample without a seed](bug-restarted-program-maps-again-with-bad-lines-or-rand.md)
 - [Small shuffles send more than 1.5 times their computed load](bug-small-shuffles-exceed-their-load.md)
@@ -106,6 +102,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 
 ### Fixed
 
+- [After `--accept-catalog`, a table could not be read although all its chunks were on the nodes](bug-accepted-catalog-cannot-find-chunks-that-have-moved.md)
 - [A file from `addFile` was not verified on the program's own node](bug-added-file-is-not-verified.md)
 - [An added folder did not reach the tasks](bug-added-folder-does-not-reach-the-tasks.md)
 - [An append added a file's rows again after it had grown or been touched](bug-append-adds-a-changed-file-twice.md)
@@ -115,6 +112,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [An append dropped the values of columns that had changed](bug-append-drops-changed-columns.md)
 - [An append passed over a file that it had never had](bug-append-passes-over-a-file-it-never-had.md)
 - [An append that had committed said that it was safe to try again](bug-append-says-try-again-after-it-has-committed.md)
+- [`saveAsTable` in append mode filled a missing column with nulls](bug-append-that-lacks-a-column-saves-nulls.md)
 - [A save to a path that the nodes do not share lived on one disk](bug-appends-to-a-local-path-stay-on-one-node.md)
 - [Approximate actions ran outside the pool](bug-approximate-actions-run-outside-the-pool.md)
 - [A notebook's artifact with the name of a shipped file broke its session](bug-artifact-with-a-shipped-files-name-breaks-its-session.md)
@@ -126,6 +124,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A cached object's reference to a shared constant became a copy](bug-cached-constant-of-another-class-becomes-a-copy.md)
 - [A cached encrypted column changed at each read](bug-cached-encrypted-column-changes-at-each-read.md)
 - [Cached files were read again after a setting changed](bug-cached-files-are-read-again-after-a-setting.md)
+- [A cached frame could not be read after nodes were replaced](bug-cached-frame-cannot-be-read-after-its-chunks-have-moved.md)
 - [A cached frame was computed again when a chunk of its table moved](bug-cached-frame-changes-when-chunks-move.md)
 - [Cached objects got a singleton that had never been set up](bug-cached-objects-silently-get-an-unset-singleton.md)
 - [A cached RDD broke the program's next Spark context](bug-cached-rdd-breaks-the-next-context.md)
@@ -135,6 +134,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A cancelled job's trial maps went on running](bug-cancelled-job-keeps-its-trial-running.md)
 - [A cancelled query kept computing, and later jobs waited behind it](bug-cancelled-query-holds-its-cores.md)
 - [A cancelled run completed in the name of its rerun](bug-cancelled-run-completes-for-its-rerun.md)
+- [A program failed if it changed its own copy of an added file](bug-changed-copy-of-an-added-file-fails-the-job.md)
 - [A file that was replaced with the same size and time was read from Carpool's old copy](bug-changed-file-is-read-from-an-old-copy.md)
 - [A program that coalesced a shuffle after an action had read it fetched its rows more than once](bug-coalesce-after-an-action-fetches-shares-again.md)
 - [A coalesce of a shuffle and a table together fetched the shuffled rows again](bug-coalesce-of-a-table-and-a-shuffle-fetches-rows-again.md)
@@ -154,6 +154,10 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A CSV file that was not UTF-8 lost its letters](bug-csv-that-is-not-utf8-loses-its-letters.md)
 - [A load changed values that did not fit their type](bug-csv-values-are-changed-silently.md)
 - [A CTE with a nondeterministic Python UDF did not equal itself](bug-cte-with-python-udf-is-drawn-twice.md)
+- [A program found that its database was called `pool`, and not `default`](bug-default-database-is-called-pool.md)
+- [Delta Lake's optimized write failed with "Connection closed"](bug-delta-optimized-write-fails-with-connection-closed.md)
+- [Delta Lake's names for paths, `TRUNCATE … PARTITION` and a table function over no rows failed](bug-delta-path-and-truncate-partition-statements-fail.md)
+- [Delta Lake's `MERGE`, `UPDATE` and `DELETE` answered that they had changed no rows](bug-delta-statements-say-they-changed-no-rows.md)
 - [A Delta table on a disk that the machines did not share was scattered over them](bug-delta-table-on-a-local-disk-is-scattered.md)
 - [A stranger whom Spark dialled could have it deserialise any object](bug-dialled-spark-connections-are-not-guarded.md)
 - [`down` missed a pool's link and its dashboard's door if `run/` was lost](bug-down-misses-the-link-without-its-records.md)
@@ -161,12 +165,15 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A drain put both copies of a file on one host](bug-drain-puts-both-copies-on-one-host.md)
 - [A dynamic overwrite kept the old rows of some partitions](bug-dynamic-overwrite-keeps-old-rows-of-odd-partitions.md)
 - [Keepers that had run without their disks replaced the catalog with an empty one](bug-empty-keepers-outrank-the-catalog.md)
+- [An error in a join key or a partition key reached the program without its class](bug-error-in-a-join-key-loses-its-class.md)
+- [A task that threw an `Error` ended the job, although the program caught the failure](bug-error-of-a-programs-own-class-ends-the-job.md)
 - [A job that failed on full disks kept them full](bug-failed-job-keeps-the-disks-full.md)
 - [A refused `up` deleted a running pool's catalog](bug-failed-up-deletes-a-running-pools-catalog.md)
 - [Three failures did not say what to change](bug-failures-that-gave-no-useful-advice.md)
 - [A file that was replaced during a load gave rows of both versions](bug-file-replaced-during-a-load-is-mixed.md)
 - [A loop of small queries on local data failed, because finished queries still counted against the limit](bug-finished-queries-use-up-the-local-data-limit.md)
 - [A notebook's query kept failing after the nodes were back](bug-finished-stage-stays-failed.md)
+- [`take`, `first` and `show` computed partitions that Spark would skip](bug-first-rows-need-every-partition.md)
 - [A folder's name replaced the values of a file's own column](bug-folder-name-overwrites-a-files-own-column.md)
 - [The folders `v=1` and `v=1.` became one value](bug-folder-with-a-trailing-point-joins-its-number.md)
 - [Folders whose values were equal as numbers became one partition](bug-folders-that-are-equal-as-numbers-become-one.md)
@@ -185,14 +192,18 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [An overwrite deleted the other partitions of some Hive tables](bug-hive-style-tables-lose-their-other-partitions.md)
 - [An idle notebook's stages were never evicted](bug-idle-notebook-holds-its-stages.md)
 - [`input_file_name()` named the wrong file when the query also had a Python UDF](bug-input-file-name-is-another-file-after-a-udf.md)
+- [`input_file_name()` named a file for rows that came from none](bug-input-file-name-is-left-over-after-a-coalesce.md)
 - [`DataFrame.inputFiles()` was empty for a frame that reads files](bug-input-files-of-a-frame-is-empty.md)
 - [An INSERT made a renamed or dropped table again](bug-insert-makes-a-renamed-table-again.md)
 - [The INSERTs of one statement committed separately](bug-inserts-of-one-statement-commit-separately.md)
 - [A notebook's interrupted query went on running](bug-interrupted-notebook-query-holds-its-cores.md)
+- [After `takeAsync`, a JDBC write repeated a lost task](bug-jdbc-rows-are-written-twice-after-take-async.md)
 - [Jobs that ran out of memory killed executors until a sound job beside them failed](bug-job-out-of-memory-fails-its-neighbours.md)
+- [Every job and load failed while `add` waited for a pool's second machine](bug-jobs-fail-while-add-waits-for-a-second-machine.md)
 - [At r=2 the two sides of a join went to different partners, so one side was sent again](bug-join-sides-go-to-different-partners.md)
 - [JSON values whose key was spelt in another case became NULL](bug-json-keys-in-another-case-become-null.md)
 - [With an encoding, a JSON load kept only the first record of a file or line](bug-json-with-an-encoding-keeps-only-the-first-record.md)
+- [`--keep` ran a restartable program again, which wiped the kept program's rows](bug-keep-reruns-the-program-that-wipes-the-kept-rows.md)
 - [A keeper that crashed during a handover stopped the pool for good](bug-keeper-crash-during-handover-stops-pool-for-good.md)
 - [A keeper whose disk was wiped while it ran voted with an empty log](bug-keeper-wiped-while-running-votes-with-an-empty-log.md)
 - [The keepers stayed on one host as the pool grew](bug-keepers-stay-on-one-host-as-the-pool-grows.md)
@@ -205,7 +216,10 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A leftover `accept-catalog` file on a read-only disk made every `up` fail](bug-leftover-permission-on-a-read-only-disk-fails-up.md)
 - [A library's class shadowed the program's own](bug-library-jar-shadows-the-programs-own-classes.md)
 - [A load confirmed chunks that no node had](bug-load-confirms-chunks-that-no-node-has.md)
+- [`load` cut nanoseconds, and turned half a character into `?`](bug-load-cuts-nanoseconds-and-half-characters.md)
 - [A load from a pipe replaced the table with no rows](bug-load-from-a-pipe-empties-the-table.md)
+- [`load` read `BST` as Bangladesh's time, and codes as dates](bug-load-guesses-a-wrong-time-for-bst-and-codes.md)
+- [A local property whose name was in one of Spark's own groups did not reach the tasks](bug-local-property-with-a-name-of-sparks-is-dropped.md)
 - [A lone keeper whose log had lost its end served without the latest writes](bug-lone-keeper-loses-the-end-of-its-log.md)
 - [A sum of 300 columns failed with a bare StackOverflowError, although Spark runs it](bug-long-expression-overflows-the-stack.md)
 - [The loss of a node repeated the tasks that had finished there](bug-lost-node-repeats-finished-writes.md)
@@ -225,6 +239,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A night file's numbers were changed](bug-night-file-changes-the-numbers-in-parameters.md)
 - [A night's name matched the id of another night](bug-night-name-matches-another-nights-id.md)
 - [A night read later rows through a job that was run again](bug-night-reads-rows-appended-after-its-submission.md)
+- [A notebook's server kept a copy of every version of a file that it had read](bug-notebook-keeps-every-version-of-a-file.md)
 - [A notebook could repeat its first statement on a server that had started again](bug-notebook-repeats-its-first-statement.md)
 - [While a notebook server ran, the stage files of failed jobs were never deleted](bug-notebook-server-stops-stage-sweep.md)
 - [Notebooks shared their modules](bug-notebook-sessions-share-their-modules.md)
@@ -241,12 +256,17 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A jar's tasks did not see the job's own settings](bug-own-settings-are-missing-in-a-jars-tasks.md)
 - [Parquet files in different units were read as if all had the first one's](bug-parquet-files-are-mixed-in-different-units.md)
 - [An overwrite of a partition put other rows in the job's output](bug-partition-overwrite-puts-other-rows-in-the-output.md)
+- [A sorted DataFrame that was saved with `partitionBy` lost its order](bug-partitioned-save-loses-its-sort-order.md)
 - [A try that woke from a pause deleted its successor's files](bug-paused-try-wakes-and-deletes-its-successors-files.md)
 - [A plain rerun took `--again` from the jobs that were still waiting](bug-plain-rerun-takes-again-from-waiting-jobs.md)
 - [A planted link made a save delete other files](bug-planted-link-makes-a-save-delete-other-files.md)
 - [A pool that began with two nodes died with one of them](bug-pool-begun-with-two-nodes-dies-with-one.md)
 - [A program's printed output was cut at 16 MB](bug-printed-output-is-cut-at-16-mb.md)
+- [A program dropped the table that its damaged file named](bug-program-drops-the-table-that-a-damaged-file-names.md)
+- [A program's listeners saw none of its tasks](bug-program-sees-no-task-metrics.md)
 - [A program wrote what it had read from a damaged file in its own process](bug-program-writes-what-it-read-from-a-damaged-file.md)
+- [A program's output was committed with copies that had been lost](bug-programs-output-is-committed-with-lost-copies.md)
+- [Programs that waited to move held up the others](bug-programs-that-wait-to-move-hold-up-others.md)
 - [A flipped bit in a Python broadcast gave a wrong answer](bug-python-broadcast-file-is-not-verified.md)
 - [Python's times shifted with the machines' zone](bug-python-times-shift-with-the-nodes-time-zone.md)
 - [A queued program overwrote a table from its need's old output](bug-queued-program-overwrites-from-a-stale-output.md)
@@ -257,9 +277,11 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A recent backup of every keeper's folder passed for the present catalog](bug-recent-backup-of-the-catalog-passes-for-the-present.md)
 - [A record that was shuffled, cached or collected could not read a broadcast that it holds](bug-record-cannot-read-its-broadcast.md)
 - [A recorded plan lost rows of folders that two shards had](bug-recorded-plan-loses-rows-of-sharded-folders.md)
+- [Jobs that recurred under their names kept dropped data on the disks](bug-recurring-jobs-keep-dropped-data-for-ever.md)
 - [A disk from another pool replaced this pool's catalog](bug-recycled-disk-replaces-the-pools-catalog.md)
 - [`carpool reference` deleted the files that a job had saved](bug-reference-deletes-what-the-job-saved.md)
 - [`carpool reference` gave other rows, or failed, for a program that reads a table which it also writes](bug-reference-differs-for-programs-that-use-their-tables.md)
+- [Giving the same command while a night ran well failed that night](bug-rejoining-a-running-night-fails-it.md)
 - [A renamed column took another column's name](bug-renamed-column-takes-anothers-name.md)
 - [With a schema that renamed every column, an append ignored the order of its header](bug-renamed-csv-columns-are-appended-by-position.md)
 - [A repeated query got the first query's random ids](bug-repeated-query-gets-the-first-querys-random-ids.md)
@@ -267,6 +289,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [The report left out most of a broadcast join's bytes](bug-report-leaves-out-broadcasts.md)
 - [The report left out the chunks that tasks fetched, and `explain` left out broadcasts](bug-report-leaves-out-fetched-chunks.md)
 - [A failed job that needed another was rerun in any pod](bug-rerun-in-another-pod-maps-again.md)
+- [The next night kept an SQL job whose timestamps had yesterday's date](bug-rerun-keeps-yesterdays-date-for-a-time-of-day.md)
 - [One unrelated query deleted a failed job's finished maps](bug-rerun-maps-again-after-another-night.md)
 - [A failed program that was run again reused what its functions had computed from old data](bug-rerun-of-a-failed-program-uses-old-rates.md)
 - [A retry of a night repeated the appends of its complete programs](bug-rerun-of-a-night-repeats-finished-appends.md)
@@ -278,9 +301,12 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A restarted program skipped the write tasks that its lost try had finished](bug-restarted-program-skips-finished-write-tasks.md)
 - [A retry of a night kept a complete program although the files that it read had changed](bug-retried-night-keeps-a-program-whose-files-changed.md)
 - [A retry of a night kept a complete program whose input table had been dropped](bug-retried-night-keeps-a-program-whose-table-was-dropped.md)
+- [A retry of a night that an upgrade had interrupted repeated its complete programs](bug-retry-after-an-upgrade-repeats-a-complete-programs-append.md)
 - [A retry kept a program although a link that it had resolved led to other data](bug-retry-misses-a-repointed-link.md)
 - [A retry of a night kept a program although a file that its own code read had changed](bug-retry-misses-what-a-programs-own-code-read.md)
 - [A node that had been away brought a complete run's map outputs into the next run](bug-returning-node-brings-rows-of-a-finished-run.md)
+- [The pool's own catalog was refused after a backup had been tried](bug-right-catalog-is-refused-after-a-refused-backup.md)
+- [`rotate-secret` in a copy of a pool's folder left the old secret in force](bug-rotate-secret-in-a-copy-leaves-the-old-secret-in-force.md)
 - [Saved files were confirmed before they were on disk](bug-saved-files-are-not-synced.md)
 - [A save mixed up columns whose names differ in case](bug-saves-mix-up-columns-whose-names-differ-in-case.md)
 - [A save to a relative path vanished with the program](bug-saves-to-a-relative-path-vanish-with-the-program.md)
@@ -292,6 +318,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [Shards that were run again after an overwrite added their rows again](bug-shards-run-again-after-an-overwrite-add-their-rows-twice.md)
 - [With a shared driver, a broadcast's rows crossed the link twice](bug-shared-driver-reads-broadcast-rows-again.md)
 - [A shipped script lost to a system command of its name](bug-shipped-script-loses-to-a-system-command.md)
+- [A pause of 8 s repeated finished `foreachPartition` tasks, or failed a write to a database](bug-short-pause-repeats-finished-tasks.md)
 - [`show` printed times in UTC without saying so](bug-show-ignores-the-jobs-time-zone.md)
 - [The SKEW hint made a correct job fail, on rows that the job had already filtered out](bug-skew-hint-fails-on-filtered-rows.md)
 - [With disks slower than the link, frames were dropped and sent again](bug-slow-disks-drop-acknowledged-frames.md)
@@ -303,6 +330,8 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [An SQL job could read Spark's secret](bug-sql-sandbox-leaks-sparks-secret.md)
 - [A job's settings did not reach its shuffle keys](bug-sql-settings-do-not-reach-shuffle-keys.md)
 - [SQL's xpath functions opened files and URLs](bug-sql-xpath-opens-files-and-urls.md)
+- [On a shared disk, a stage failed once the first 20 of its files were gone](bug-stage-fails-once-its-first-20-files-are-gone.md)
+- [`run` exited with 3 after it had noted its success, and the retry appended again](bug-status-3-after-success-repeats-appends.md)
 - [A streaming aggregate forgot earlier batches](bug-streaming-aggregate-forgets-earlier-batches.md)
 - [A blank combiner or reducer dropped every line](bug-streaming-blank-command-drops-every-line.md)
 - [A streaming job never ended if its script left a detached child](bug-streaming-job-hangs-on-a-detached-child.md)
@@ -314,9 +343,11 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [An error in a task reached the program without its class](bug-task-errors-lose-their-class.md)
 - [A task that was too large for a small node was retried on small nodes only](bug-task-short-of-memory-never-reaches-a-large-node.md)
 - [A program's tasks shared an attempt id, and a retry had the attempt number 0](bug-tasks-share-an-attempt-id.md)
+- [A program's threads could not overwrite different partitions of one table](bug-threads-cannot-overwrite-different-partitions.md)
 - [Two saves of one new table both added their rows](bug-two-saves-of-a-new-table-both-add-rows.md)
 - [Two saves to one new path both succeeded](bug-two-saves-to-a-new-path-both-succeed.md)
 - [Some compressed files were loaded as no rows, or as part of their rows](bug-unreadable-compressed-files-load-as-no-rows.md)
 - [Files that only the program's node had were taken for deleted](bug-unshared-files-pass-for-missing.md)
 - [`up` on a full disk left a daemon that `down` missed](bug-up-on-a-full-disk-leaves-a-daemon-that-down-misses.md)
+- [After an upgrade, a job was completed from the earlier build's wrong map outputs](bug-upgrade-reuses-the-earlier-builds-wrong-map-outputs.md)
 - [A flipped bit in a window's overflow file gave wrong rows](bug-window-spill-is-not-verified.md)
