@@ -29,9 +29,9 @@ These stages are not gathered, and keep the old fixed costs:
 | Pod | `auto` | r=1 | r=2 | r=3 | r=4 |
 |---|--:|--:|--:|--:|--:|
 | 15 nodes | 215 kB | 215 kB | 80 kB | 102 kB | 113 kB |
-@M40@
 
-That is at most 15 kB a node, which is the only allowance that `NightTest` and `carpool chaos` make. Only jobs 37 to 40, whose loads are under 200 kB, broke the ratio as a whole. Job 40 shuffles 20 kB from 192 chunks, and sends 44 kB on 15 nodes and 55 kB on 40. Its maps' reports alone take about 7 kB of the 10 that P6 leaves. Rows that rode in the tasks' results would cross the link twice, to the driver and then to their owner, so that would not bring it within the bound either.
+That is at most 15 kB a node, which is the only allowance that `NightTest` and `carpool chaos` make. Only jobs 37 to 40, whose loads are under 200 kB, broke the ratio as a whole.
+There is no such row for a mirrored pod of 40, so the floor on wide pods is known only for stages that one node fetches. Job 40 shuffles 20 kB from 192 chunks, and sends 44 kB on 15 nodes and 55 kB on 40. Its maps' reports alone take about 7 kB of the 10 that P6 leaves. Rows that rode in the tasks' results would cross the link twice, to the driver and then to their owner, so that would not bring it within the bound either.
 
 **Cost.** A small stage sends nothing until all its maps are done, and one node reduces it. Daemons keep up to 16 more idle connections.
 
