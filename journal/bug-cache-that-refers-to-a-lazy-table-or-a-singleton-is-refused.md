@@ -1,6 +1,6 @@
 # Open: A cache cannot be read on another node if it refers to a singleton that differs there
 
-**How it shows.** A jar's cached objects refer to a `static final` object with a field that is not final and differs between processes, such as the time when it was loaded. Reading the cache on another node, as `coalesce` does, or in a new executor, fails and names that object. A Spark cluster gives that node a copy.
+**How it shows.** A jar's cached objects refer to a `static final` object with a field that is not final and differs between processes, such as the time when it was loaded. Reading the cache on another node, as `coalesce` does, or in a new executor, fails and names that object. A Spark cluster gives that node a copy. If a node is lost, making its part of such a cache again gives other bytes, and that fails the job too.
 
 **Found by.** A tester of [the fix for cached constants](bug-cached-constant-of-another-class-becomes-a-copy.md), which had caused it.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A value was named after the first class in which a process met it, in the order of a hash set. Two nodes thus wrote other bytes for the same rows.
 
-**Fix.** `Constants` names a value after the class whose initialiser uses none of the others that keep it. That class made it, so it is initialised wherever the value exists.
+**Fix.** `Constants` names a value after the class whose initialiser uses none of the others that keep it. That class made it, so it is initialised wherever the value exists. Among the rest it takes the shortest path, since a second tester found a constant that another one holds in a field.
 
 **Rejected.** Taking the first class by name would still depend on whether another task had initialised the second class.
 

@@ -6,8 +6,10 @@
 
 **Cause.** The digest by which two processes compare a constant left out every field that a method sets on finding it null, and the insides of most of the JDK's classes, such as `BitSet`.
 
-**Fix.** Such a field is left out only if it is private, and each method that reads it makes it and takes no arguments. An object of the JDK's or of a library's counts with its serialised form. If it has none and can change, it equals only itself.
+**Fix.** Every field now counts, but for Scala's lazy values. An object of the JDK's or of a library's counts with its serialised form. If it has none and can change, it equals only itself.
+
+**A failed attempt.** At first a field was still left out if each method that reads it also makes it. A second tester got wrong sums from a getter with a default, and found that a `SimpleDateFormat` never equalled another. That now counts with its pattern and zone.
 
 **Test.** `WholeObjectsTest.aSingletonThatWasNeverSetUpDoesNotPassForOneThatWas`.
 
-**Cost.** Such a job can now fail and name the singleton, where Spark would compute the lost partition again. That is [a known issue](bug-cache-that-refers-to-a-lazy-table-or-a-singleton-is-refused.md).
+**Cost.** A constant with a field that it computes on first use now differs between a process that has used it and one that has not, so `WholeObjectsTest` no longer demands that it be shared. Such a job can now fail and name the singleton, where Spark would compute the lost partition again. That is [a known issue](bug-cache-that-refers-to-a-lazy-table-or-a-singleton-is-refused.md).

@@ -9,6 +9,8 @@ The same happened with the sizes that `os.scandir` gives, with reads by a module
 
 **Fix.** A link's version includes where it leads. A program's own `os.scandir` counts as a look at each entry. An import counts as a listing of each folder that the script has added to its path. Carpool's modules are named one by one.
 
+**Holes in that fix.** A second tester found a link that is entered by `os.chdir` or left by `..`, a module that arrives within a package, and a choice among folders by their times. A package's folder now counts as listed, and the others make the program incomparable.
+
 **Test.** `StockProgramsTest.eachWayInWhichAScriptReadsIsNoticed`, and `InputRecorderTest.aLinkThatLeadsToAnotherFolderHasAnotherVersion`.
 
 **Cost.** A retry refuses a script that scanned a folder of over 200 entries itself, or one in which any entry has changed. A task's import that finds nothing is still not noticed.

@@ -6,7 +6,9 @@
 
 **Cause.** The script kept its own zone, and its workers always had the session's.
 
-**Fix.** Once a script has set `TZ`, each function that it ships carries that value, unless `spark.executorEnv.TZ` names another.
+**Fix.** Once a script has set `TZ`, it tells `PythonZone`, and each later stage carries that value, unless `spark.executorEnv.TZ` names another.
+
+**A failed attempt.** Adding the value when a function is pickled missed a UDF that had been used before, since PySpark pickles it once. A second tester found that.
 
 **Test.** `StockProgramsTest`, with the last case of `time_zones.py`.
 

@@ -32,14 +32,16 @@ spark.sql("SET TIME ZONE '-09:00'")
 show(spark, "Etc/GMT+9")
 
 # A script keeps the zone that it has chosen itself, even the one that it had already.
+as_text = F.udf(lambda at: str(at))
+if IS_STOCK:
+    spark.sparkContext.environment["TZ"] = "UTC"
+column = as_text("time")
 spark.conf.set(ZONE, "UTC")
 os.environ["TZ"] = "UTC"
 time.tzset()
 spark.conf.set(ZONE, "Europe/Oslo")
 print(spark.sql("SELECT TIMESTAMP '2027-01-05 00:30:00' AS time").first().time)
 
-# Its functions are in that zone too.
-if IS_STOCK:
-    spark.sparkContext.environment["TZ"] = "UTC"
+# Its functions are in that zone too, even one that it has used before.
 late = spark.createDataFrame([(datetime.datetime(2027, 1, 5, 23, 30),)], "time timestamp")
-print(late.select(F.udf(lambda at: str(at))("time")).first()[0], late.rdd.map(lambda row: str(row.time)).collect())
+print(late.select(column).first()[0], late.rdd.map(lambda row: str(row.time)).collect())

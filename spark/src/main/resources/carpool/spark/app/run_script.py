@@ -8,6 +8,7 @@ import functools
 import os
 import struct
 import sys
+import threading
 import time
 import types
 import zlib
@@ -18,7 +19,6 @@ import carpool_keys
 import carpool_reads
 from py4j.java_gateway import JavaPackage
 from pyspark import SparkContext
-from pyspark.core import rdd
 from pyspark.sql import SparkSession
 from pyspark.sql.conf import RuntimeConfig
 
@@ -35,39 +35,44 @@ def text_file(context, name, minPartitions=None, use_unicode=True, stock=SparkCo
     return stock(context, name, minPartitions or splits.enough(context._jsc, name), use_unicode)
 
 
-session_zone = os.environb[b"TZ"]
+class Zone:
+    """Keeps this process and its functions in one time zone: the session's, or else its own TZ."""
 
+    def __init__(self):
+        self.own, self.is_following, self.process = None, False, os.getpid()
+        self.lock = threading.Lock()
 
-def has_own_zone():
-    """Whether the script has set TZ itself. Even the same name is then another object."""
-    return os.environb.get(b"TZ", session_zone) is not session_zone
+    def notice(self, event, arguments):
+        if event == "os.putenv" and arguments[0] == b"TZ" and not self.is_following and os.getpid() == self.process:
+            self.own = os.fsdecode(arguments[1])
+            self.agree()
 
-
-def prepare_function(context, command, stock=rdd._prepare_for_python_RDD):
-    """Workers get the session's zone from the JVM, unless the script has chosen another."""
-    pickled, broadcasts, environment, includes = stock(context, command)
-    if has_own_zone():
-        environment = {"TZ": os.environ["TZ"], **environment}
-    return pickled, broadcasts, environment, includes
-
-
-def follow_session_zone(owner, name):
-    """After each call of a method that can set the session's time zone, this process takes it too."""
-    stock = getattr(owner, name)
-
-    @functools.wraps(stock)
-    def method(*arguments, **options):
-        global session_zone
-        result = stock(*arguments, **options)
+    def agree(self):
         context = SparkContext._active_spark_context
-        if context is not None and context._jsc is not None and not has_own_zone():
-            zones = context._jvm.org.apache.spark.carpool.PythonZone
-            os.environ["TZ"] = zones.known(zones.current(context._jsc.sc()))
-            session_zone = os.environb[b"TZ"]
-            time.tzset()
-        return result
+        if context is None or context._jsc is None:
+            return
+        zones = context._jvm.org.apache.spark.carpool.PythonZone
+        if self.own is not None:
+            zones.choose(self.own)
+            return
+        name = zones.known(zones.current(context._jsc.sc()))
+        with self.lock:
+            self.is_following = True
+            os.environ["TZ"] = name
+            self.is_following = False
+        time.tzset()
 
-    setattr(owner, name, method)
+    def agree_after(self, owner, name):
+        """For a method that can set the session's time zone."""
+        stock = getattr(owner, name)
+
+        @functools.wraps(stock)
+        def method(*arguments, **options):
+            result = stock(*arguments, **options)
+            self.agree()
+            return result
+
+        setattr(owner, name, method)
 
 
 def refuse_missing_class(package, *arguments):
@@ -138,12 +143,13 @@ SparkSession.Builder.enableHiveSupport = lambda builder: builder
 
 JavaPackage.__call__ = refuse_missing_class
 SparkContext.textFile = text_file
-rdd._prepare_for_python_RDD = prepare_function
-follow_session_zone(SparkContext, "_do_init")
-follow_session_zone(SparkSession.Builder, "getOrCreate")
-follow_session_zone(SparkSession, "sql")
-follow_session_zone(RuntimeConfig, "set")
-follow_session_zone(RuntimeConfig, "unset")
+zone = Zone()
+sys.addaudithook(zone.notice)
+zone.agree_after(SparkContext, "_do_init")
+zone.agree_after(SparkSession.Builder, "getOrCreate")
+zone.agree_after(SparkSession, "sql")
+zone.agree_after(RuntimeConfig, "set")
+zone.agree_after(RuntimeConfig, "unset")
 carpool_checks.install()
 carpool_classes.install_in_script()
 carpool_keys.install()

@@ -6,6 +6,7 @@ without being seen here, is logged as "other". A worker only leaves word that it
 
 import functools
 import importlib.util
+import itertools
 import json
 import os
 import pathlib
@@ -48,6 +49,7 @@ ARROW_READERS = frozenset(
 HIDDEN_READERS = "_dbm _gdbm grpc._channel multiprocessing.popen_spawn_posix multiprocessing.popen_forkserver".split()
 PLAIN_JAVA_METHODS = frozenset("hadoopConfiguration set getLogger debug info warn error".split())
 
+GIVE_TIMES = frozenset("stat lstat getmtime getctime getatime".split())
 OWN_MODULES = frozenset(f"carpool_{name}" for name in "checks classes daemon keys reads spills".split())
 
 stock_stat, stock_readlink = os.stat, os.readlink
@@ -72,12 +74,15 @@ def version_of_target(path):
     return f"{facts.st_ino} {facts.st_ctime_ns // 1000} {facts.st_size}" if stat.S_ISREG(facts.st_mode) else None
 
 
-def absolute(path, folder=None):
+def joined(path, folder=None):
     if isinstance(path, int):
         return os.readlink(f"/proc/self/fd/{path}")
     path = os.fsdecode(path)
-    if folder is not None and folder >= 0:
-        path = os.path.join(absolute(folder), path)
+    return os.path.join(joined(folder), path) if folder is not None and folder >= 0 else path
+
+
+def absolute(path, folder=None):
+    path = joined(path, folder)
     return os.path.realpath(path) if ".." in path.split("/") else os.path.abspath(path)
 
 
@@ -88,6 +93,17 @@ def is_within(path, folders):
 def names_in(code):
     inner = (names_in(part) for part in code.co_consts if isinstance(part, types.CodeType))
     return set(code.co_names).union(*inner)
+
+
+def first_frame_outside():
+    frame = sys._getframe()
+    while frame.f_globals is globals():
+        frame = frame.f_back
+    return frame
+
+
+def is_standard(frame):
+    return str(frame.f_globals.get("__name__")).partition(".")[0] in sys.stdlib_module_names
 
 
 def is_framework(module):
@@ -104,7 +120,7 @@ class Lookup:
 
     def __call__(self, path, *arguments, **options):
         if isinstance(path, (str, bytes, os.PathLike)):
-            self.watcher.handle(self.watcher.read, path, options.get("dir_fd"))
+            self.watcher.handle(self.watcher.on_lookup, self.__name__, path, options.get("dir_fd"))
         return self.stock(path, *arguments, **options)
 
     def __reduce__(self):
@@ -132,6 +148,7 @@ class Watcher:
             "open": self.on_open,
             "os.listdir": self.on_list,
             "os.scandir": self.on_scan,
+            "os.chdir": lambda path: self.require_no_link(joined(path)),
             "os.mkdir": self.on_mkdir,
             "os.remove": self.change,
             "os.rmdir": self.change,
@@ -194,6 +211,8 @@ class Watcher:
         return caller in CALL_FUNCTIONS or not is_framework(caller)
 
     def note(self, kind, path, found):
+        if self.is_done:
+            return
         if found is None:
             self.other(f"{path}, which is not a file")
         elif len(self.versions) + len(self.listed) > MAX_READS:
@@ -201,8 +220,30 @@ class Watcher:
         else:
             self.log(kind, path, found)
 
+    def require_no_link(self, path):
+        """For a path that is only known from here on by where it led."""
+        if os.path.realpath(path) != os.path.abspath(path) and self.is_input(os.path.realpath(path)):
+            self.other(f"whatever the link in {path} leads to")
+
+    def locate(self, path, folder=None):
+        parts = joined(path, folder).split("/")
+        for at in (at for at, part in enumerate(parts) if part == ".."):
+            self.require_no_link("/".join(parts[:at]))
+        return absolute(path, folder)
+
+    def on_lookup(self, name, path, folder):
+        """A folder's version has no times, since the program's own writes would change them."""
+        frame = first_frame_outside()
+        while frame.f_code.co_name in GIVE_TIMES and is_standard(frame):
+            frame = frame.f_back
+        path = self.locate(path, folder)
+        if name in GIVE_TIMES and not is_standard(frame) and os.path.isdir(path) and self.is_input(path):
+            self.other(f"the times of the folder {path}")
+        else:
+            self.read(path)
+
     def read(self, path, folder=None):
-        path = absolute(path, folder)
+        path = self.locate(path, folder)
         if path not in self.versions and self.is_input(path):
             self.versions[path] = version(path)
             self.note("read", path, self.versions[path])
@@ -226,7 +267,7 @@ class Watcher:
     def on_open(self, path, _, flags):
         if isinstance(path, int):
             return
-        path = absolute(path)
+        path = self.locate(path)
         if path.endswith(".pyc") and os.path.basename(os.path.dirname(path)) == "__pycache__":
             path = importlib.util.source_from_cache(path)
         if not flags & (os.O_WRONLY | os.O_TRUNC | os.O_EXCL):
@@ -235,7 +276,7 @@ class Watcher:
             self.change(path)
 
     def on_list(self, path):
-        path = absolute("." if path is None else path)
+        path = self.locate("." if path is None else path)
         if self.caller() != "importlib" and self.is_input(path):
             self.note_names(path)
 
@@ -247,11 +288,8 @@ class Watcher:
     def on_scan(self, path):
         """An entry tells its size and time unseen. The standard library's own scans don't ask for those."""
         self.on_list(path)
-        frame = sys._getframe()
-        while frame.f_globals is globals():
-            frame = frame.f_back
         folder = absolute("." if path is None else path)
-        if folder in self.listed and str(frame.f_globals.get("__name__")) not in sys.stdlib_module_names:
+        if folder in self.listed and not is_standard(first_frame_outside()):
             for name in os.listdir(folder)[: MAX_READS + 1] if os.path.isdir(folder) else ():
                 self.read(os.path.join(folder, name))
 
@@ -271,9 +309,12 @@ class Watcher:
             self.other(f"whatever the module {name} has read")
         elif self.first_path is not None:
             # An import depends on which modules such a folder has, even if it finds none.
-            for folder in map(absolute, [entry for entry in sys.path if entry not in self.first_path]):
+            for folder in map(self.locate, [entry for entry in sys.path if entry not in self.first_path]):
                 if not is_within(folder, (*self.ignored, *self.module_path)):
                     self.note_names(folder)
+                    packages = itertools.accumulate(name.split(".")[:-1], os.path.join, initial=folder)
+                    for package in filter(os.path.isdir, packages):
+                        self.note_names(package)
 
     def on_exec(self, code):
         if isinstance(code, types.CodeType) and not is_within(code.co_filename, INSTALLED):

@@ -73,7 +73,8 @@ private object Constants {
    */
   private def makerFirst(names: Seq[Constant]): Seq[Constant] = names.distinct.sortBy { name =>
     val sources = usedByInitialiser.get(name.owner)
-    (names.exists(it => it.owner != name.owner && sources(it.owner.getName)), name.owner.getName)
+    val isAlias = names.exists(it => it.owner != name.owner && sources(it.owner.getName))
+    (isAlias, name.path.count(".[".contains(_)), name.owner.getName)
   }
 
   /** The names of the classes whose static fields or methods a class's initialiser uses. */

@@ -1,6 +1,6 @@
 package carpool.spark.programs
 
-import java.lang.reflect.{Field, Modifier}
+import java.lang.reflect.Field
 
 import scala.util.Try
 
@@ -11,26 +11,15 @@ import javassist.{ClassPool, LoaderClassPath}
 private object FirstUse {
 
   /** Whether a method of the field's class tests it for null, and later sets it. */
-  def makes(field: Field): Boolean =
-    methodsBeside(field).exists { case (_, code) => testsThenSets(field.getName, code) }
-
-  /** Whether no code can tell that it is still null, since all that read it make it, from nothing. */
-  def isUnnoticed(field: Field): Boolean = {
-    val readers = methodsBeside(field).filter(_._2.contains(Read(field.getName)))
-    Modifier.isPrivate(field.getModifiers) && readers.nonEmpty && readers.forall {
-      case (signature, code) => signature.startsWith("()") && testsThenSets(field.getName, code)
-    }
-  }
-
-  /** The signature and the code of each method of the field's class. */
-  private def methodsBeside(field: Field): Seq[(String, Vector[Step])] = Try {
+  def makes(field: Field): Boolean = !field.getType.isPrimitive && Try {
     val classes = new ClassPool(false)
     classes.appendClassPath(new LoaderClassPath(field.getDeclaringClass.getClassLoader))
-    for {
-      method <- classes.get(field.getDeclaringClass.getName).getDeclaredMethods.toSeq
-      code <- Option(method.getMethodInfo.getCodeAttribute) if !field.getType.isPrimitive
-    } yield method.getSignature -> steps(code.iterator, code.getConstPool)
-  }.getOrElse(Nil)
+    classes.get(field.getDeclaringClass.getName).getDeclaredMethods.exists { method =>
+      Option(method.getMethodInfo.getCodeAttribute).exists { code =>
+        testsThenSets(field.getName, steps(code.iterator, code.getConstPool))
+      }
+    }
+  }.getOrElse(false)
 
   private sealed trait Step
   private final case class Read(field: String) extends Step

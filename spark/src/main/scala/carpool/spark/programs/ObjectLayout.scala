@@ -85,13 +85,11 @@ private final class ObjectLayout(kind: Class[_]) {
   lazy val isComparedByValue: Boolean =
     kind.isArray || kind.getMethod("equals", classOf[Object]).getDeclaringClass != classOf[Object]
 
-  /** The values of the fields that the program's classes declare, and do not compute on first use. */
+  /** The values of the fields that the program's classes declare, apart from Scala's lazy values. */
   def stateOf(value: AnyRef): Seq[Any] = stateFields.map(_.get(value))
 
-  private lazy val stateFields = ownLevels.flatMap(fieldsOf).filter { field =>
-    !isLazy(field) && (Modifier.isFinal(field.getModifiers) || !FirstUse.isUnnoticed(field)) &&
-    field.trySetAccessible()
-  }
+  private lazy val stateFields =
+    ownLevels.flatMap(fieldsOf).filter(field => !isLazy(field) && field.trySetAccessible())
 
   /** @param canCopy whether an object can be copied with all that it leads to */
   def needsCopying(value: AnyRef, canCopy: AnyRef => Boolean): Boolean = !isEnum && (

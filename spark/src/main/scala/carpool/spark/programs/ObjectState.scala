@@ -1,5 +1,6 @@
 package carpool.spark.programs
 
+import java.text.SimpleDateFormat
 import java.util.concurrent.atomic.{AtomicBoolean, AtomicReference}
 import java.util.{ConcurrentModificationException, IdentityHashMap}
 
@@ -12,8 +13,8 @@ import org.apache.commons.lang3.SerializationUtils
 
 /**
  * A digest of the values that an object leads to, by which two processes can tell whether they have
- * the same. It is a sum, so that the order within a hash table does not count. It leaves out what a
- * class computes on first use, and the insides of loggers and of immutable formatters.
+ * the same. It is a sum, so that the order within a hash table does not count. It leaves out Scala's
+ * lazy values, and the insides of loggers and of immutable formatters.
  */
 private object ObjectState {
   def of(root: AnyRef): Long = {
@@ -51,6 +52,10 @@ private object ObjectState {
       case product: Product => inOrder(product.productIterator)
       case reference: AtomicReference[_] => inOrder(Some(reference.get))
       case optional: java.util.Optional[_] => inOrder(optional.stream.toArray)
+      // Its serialised form has the time when it was made, and the last that it has formatted.
+      case format: SimpleDateFormat =>
+        val locale = format.getDateFormatSymbols.getMonths.mkString
+        inOrder(Seq[Any](format.toPattern, format.getTimeZone.getID, format.isLenient, locale))
       case _ => ofOpaque(value)
     }
 

@@ -2,6 +2,7 @@ package carpool.spark.programs;
 
 import java.io.Serializable;
 import java.math.BigDecimal;
+import java.text.SimpleDateFormat;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -18,14 +19,6 @@ public final class Weights {
   static class Unit implements Serializable {
     final Map<Unit, Integer> factors = new HashMap<>();
     int uses;
-    private String label;
-
-    String label() {
-      if (label == null) {
-        label = "unit";
-      }
-      return label;
-    }
   }
 
   record Depot(String name) {}
@@ -57,6 +50,16 @@ public final class Weights {
     Unit UNIT = Units.GRAM;
   }
 
+  static class Config {
+    static final Config DEFAULT = new Config();
+    final Unit unit = Units.GRAM;
+  }
+
+  static class Calendar {
+    static final Calendar CURRENT = new Calendar();
+    private SimpleDateFormat day = new SimpleDateFormat("EEE");
+  }
+
   static class Zone implements Serializable {
     static final Zone[] MADE = new Zone[10];
     int id;
@@ -67,10 +70,15 @@ public final class Weights {
     private Integer rate;
 
     Tariff setUp(int given) {
-      if (rate == null) {
-        rate = given;
-      }
+      rate = given;
       return this;
+    }
+
+    int rate() {
+      if (rate == null) {
+        rate = 1;
+      }
+      return rate;
     }
   }
 
@@ -99,6 +107,7 @@ public final class Weights {
       Units.NONE,
       Units.DAY,
       Units.TWICE,
+      Calendar.CURRENT,
       Unused.class,
       BigDecimal.ZERO,
       Boolean.TRUE,
@@ -108,7 +117,7 @@ public final class Weights {
   }
 
   public static Object[] byDefault() {
-    return new Object[] {Defaults.UNIT};
+    return new Object[] {Config.DEFAULT.unit == Defaults.UNIT ? Defaults.UNIT : null};
   }
 
   public static Object[] gram() {
@@ -131,11 +140,6 @@ public final class Weights {
 
   public static Object[] lookalikes() {
     return new Object[] {new Depot("oslo"), new int[0], new String("gram")};
-  }
-
-  public static Object[] labelled() {
-    Units.GRAM.label();
-    return constants();
   }
 
   public static Object[] used() {

@@ -12,7 +12,7 @@ class WholeObjectsTest {
   private val (writer, reader) = (new Process, new Process)
 
   @Test def aConstantIsTheReadersOwnWhereverTheProgramKeepsIt(): Unit = {
-    val cached = writer.write(writer.call("labelled"))
+    val cached = writer.write(writer.call("constants"))
     for (process <- Seq(writer, reader))
       process.call("constants").zip(process.read(cached)).foreach { case (own, read) =>
         assertSame(own, read)

@@ -24,8 +24,15 @@ object PythonZone {
       case region => region.getId
     }
 
+  @volatile private var chosen = Option.empty[String]
+
+  /** For a script that has set `TZ` itself. Its functions then get that value too. */
+  def choose(variable: String): Unit = chosen = Some(variable)
+
+  def current(sc: SparkContext): String = chosen.getOrElse(ofSession(sc))
+
   /** For the calling thread's session, or for the context if there is none. */
-  def current(sc: SparkContext): String = variable(
+  private def ofSession(sc: SparkContext) = variable(
     SparkSession.getActiveSession
       .orElse(SparkSession.getDefaultSession)
       .fold(sc.conf.get(Settings.TimeZoneKey, "UTC"))(_.conf.get(Settings.TimeZoneKey))
