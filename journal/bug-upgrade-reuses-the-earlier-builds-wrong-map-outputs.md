@@ -6,9 +6,10 @@
 
 **Cause.** Every stage's id covers `Settings.FormatVersion`, which must rise whenever the same plan could give other bytes. Many fixes had changed bytes, and none had raised it.
 
-**Fix.** It is now 4. No stage of a query or a program has the id that it had before.
+**Fix.** Every id now covers `Settings.StageGeneration` too. No stage of a query or a program has the id that it had before.
+
+**A failed attempt.** Raising the format's version also made `reference --plan` refuse every plan that an earlier build had recorded.
 
 **Test.** `ChoicesTest`. The upgrade itself was run by hand from `2b87f7e`.
 
 **Cost.** Jobs that were unfinished at the upgrade map everything again, and so does an unchanged query the first time that it is submitted afterwards. Earlier outputs stay readable until then.
-`carpool reference --plan` refuses a plan that an earlier build recorded, and says to use that build.

@@ -10,7 +10,13 @@ import carpool.spark.scratch.CheckedCodec
 object Settings {
 
   /** Raise it whenever the same plan could give other bytes: it is part of every fingerprint. */
-  private val FormatVersion = 4
+  private val FormatVersion = 3
+
+  /**
+   * Raise it when a fix makes earlier builds' map outputs unfit for reuse. It is part of every
+   * fingerprint too, but leaves their recorded plans valid.
+   */
+  val StageGeneration = "generation 2"
 
   val TimeZoneKey = "spark.sql.session.timeZone"
 

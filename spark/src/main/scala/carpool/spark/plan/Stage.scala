@@ -54,7 +54,12 @@ class Stage(
   val id: Digest = {
     val destination = partitioning.getOrElse(schema.json)
     val extra =
-      Seq(Settings.Identity, salt, destination) ++ settings.identity ++ sample.map(_.id.hex)
+      Seq(
+        Settings.Identity,
+        Settings.StageGeneration,
+        salt,
+        destination
+      ) ++ settings.identity ++ sample.map(_.id.hex)
     Digest.parse(Fingerprint.of(plan, extra).take(2 * Digest.BYTES))
   }
 
