@@ -1,13 +1,19 @@
 package carpool.spark.app
 
 import java.nio.file.{Files, Path}
+import java.util.concurrent.Semaphore
 
 import scala.collection.mutable
+import scala.jdk.CollectionConverters._
+import scala.util.Using
 
 import carpool.pool.StoredFile
 import carpool.shuffle.worker.Folders
 import carpool.spark.load.Source
 import carpool.spark.scratch.{VerifiedCopy, VerifiedFileSystem}
+import org.apache.parquet.hadoop.{ParquetFileReader, ParquetOutputFormat}
+import org.apache.parquet.hadoop.metadata.BlockMetaData
+import org.apache.parquet.hadoop.util.HadoopInputFile
 import org.apache.spark.TaskContext
 import org.apache.spark.paths.SparkPath
 import org.apache.spark.scheduler.carpool.Tasks
@@ -44,6 +50,9 @@ private final class Parts(
     val fresh = session.newSession()
     fresh.sessionState.conf.clear()
     fresh.sessionState.conf.setConf(SQLConf.CASE_SENSITIVE, true)
+    if (hasLongRows)
+      fresh.sessionState.conf
+        .setConf(SQLConf.PARQUET_VECTORIZED_READER_BATCH_SIZE, Parts.SmallBatchRows)
     fresh
   }
 
@@ -56,6 +65,20 @@ private final class Parts(
     }
     folder
   }
+
+  /** Spark's readers and writers count their buffers in rows, so these need smaller ones. */
+  private lazy val hasLongRows = files.exists { file =>
+    val path = VerifiedFileSystem.pathOf(filled.resolve(file.name))
+    val input = HadoopInputFile.fromPath(path, session.sessionState.newHadoopConf())
+    Using.resource(ParquetFileReader.open(input)) { footer =>
+      footer.getRowGroups.asScala.exists(Parts.hasLongValues)
+    }
+  }
+
+  /** For Spark's Parquet writer, which by default takes 100 rows before it looks at their size. */
+  def writerOptions: Map[String, String] =
+    if (hasLongRows) Map(ParquetOutputFormat.MIN_ROW_COUNT_FOR_PAGE_SIZE_CHECK -> "1")
+    else Map.empty
 
   /** A partition for each part, in their order. Spark's own scan would pack them by size. */
   private lazy val rows = {
@@ -77,8 +100,12 @@ private final class Parts(
     }
     val strict = Map(IGNORE_CORRUPT_FILES -> "false", IGNORE_MISSING_FILES -> "false")
     val counts = files.map(_.rows)
+    val takesTurns = hasLongRows
     new FileScanRDD(session, read, partitions, schema, options = new FileSourceOptions(strict))
-      .mapPartitionsWithIndex((index, part) => Parts.counted(part, counts(index)))
+      .mapPartitionsWithIndex { (index, part) =>
+        if (takesTurns) Parts.awaitTurn(TaskContext.get())
+        Parts.counted(part, counts(index))
+      }
   }
 
   /** For Spark's own writers, under [[Locally]]. */
@@ -110,7 +137,8 @@ private final class Parts(
 
   private def sourceOf(names: Seq[String]): Source = Locally {
     val wanted = StructType(names.map(name => schema(columns.indexWhere(_.name == name))))
-    val source = Source.ofParquet(plain, Seq(VerifiedFileSystem.pathOf(filled)), wanted)
+    val source =
+      Source.ofParquet(plain, Seq(VerifiedFileSystem.pathOf(filled)), wanted, hasLongRows)
     val (found, expected) = (source.slices.map(source.reader.count).sum, files.map(_.rows).sum)
     require(found == expected, s"the parts have $found of their $expected rows")
     source
@@ -123,6 +151,25 @@ private final class Parts(
 }
 
 private object Parts {
+  private val LongValueBytes = 2L << 10
+  private val LongCompressedValueBytes = 256L
+  private val LargeColumnBytes = 8L << 20
+  private val SmallBatchRows = 16
+
+  private def hasLongValues(group: BlockMetaData): Boolean = group.getColumns.asScala.exists {
+    column =>
+      val (plain, rows) = (column.getTotalUncompressedSize, group.getRowCount)
+      plain > LargeColumnBytes &&
+      (plain > rows * LongValueBytes || column.getTotalSize > rows * LongCompressedValueBytes)
+  }
+
+  private val turn = new Semaphore(1, true)
+
+  /** The tasks run in this process, whose heap has room for only one that writes long rows. */
+  private def awaitTurn(task: TaskContext): Unit = {
+    turn.acquire()
+    task.addTaskCompletionListener[Unit](_ => turn.release()): Unit
+  }
 
   /** A Parquet field id in a column's metadata could make a reader match columns by their ids. */
   private def withoutMetadata(kind: DataType): DataType = kind match {

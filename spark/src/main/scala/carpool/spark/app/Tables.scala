@@ -153,7 +153,7 @@ private final class Tables(
   /** Replaces the whole table, provided that it is still as the program saw it. */
   def overwrite(table: TableShape, source: Source, rewrite: Rewrite): Unit = {
     val wish = writing(table, rewrite.folders).copy(overwrite = rewrite.whole)
-    changing(table.name)(load(wish, forWrites)(_.run(source)))
+    changing(table.name)(load(wish, forWrites, Seq(source))(_.run(source)))
   }
 
   /** Throws [[TableAlreadyExistsException]] if someone else has created the table first. */
@@ -173,7 +173,7 @@ private final class Tables(
       replaced = replaced,
       condition = rewrite.condition
     )
-    changing(table.name)(load(wish, forWrites)(_.run(source, spared)))
+    changing(table.name)(load(wish, forWrites, source +: spared.map(_.rows))(_.run(source, spared)))
   }
 
   /**
@@ -245,8 +245,10 @@ private final class Tables(
 
   private def forWrites: Catalog = batch.get.fold(catalog)(_.catalog)
 
-  private def load(request: LoadRequest, into: Catalog)(run: TableLoad => Unit): Unit =
-    Using.resource(new Workers(Tables.LoadThreads)) { workers =>
+  private def load(request: LoadRequest, into: Catalog, sources: Seq[Source] = Nil)(
+      run: TableLoad => Unit
+  ): Unit =
+    Using.resource(Tables.workersFor(sources)) { workers =>
       run(new TableLoad(request, pool, into, workers, new Progress(None)))
     }
 
@@ -263,6 +265,10 @@ private final class Tables(
 
 private object Tables {
   private val LoadThreads = 3
+
+  def workersFor(sources: Seq[Source]) = new Workers(
+    if (sources.exists(_.hasLongRows)) 1 else LoadThreads
+  )
 
   /** All that a query can see of a table: it without its segments or history, and their ids. */
   private final case class Content(outline: Table, segmentIds: Seq[String])

@@ -152,7 +152,11 @@ private final class Writes(application: Application) {
         StagedCommitProtocol.withIntent(write, hasOutput = !ApplicationSpec.isServer(job))
       published(session, write.query, path.getName, isDeliveredByTasks = true) { parts =>
         commitEarlierInserts() // Not sooner, so that a query that fails leaves nothing.
-        val command = staged.copy(query = Writes.inWritingOrder(parts.plan, staged))
+        val command = staged.copy(
+          query = Writes.inWritingOrder(parts.plan, staged),
+          options =
+            staged.options ++ parts.writerOptions.filterNot(it => staged.options.contains(it._1))
+        )
         Locally(session.sessionState.executePlan(command).assertCommandExecuted())
       }
     } else giveWay(write, target)

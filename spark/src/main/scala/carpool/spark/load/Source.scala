@@ -30,6 +30,7 @@ import carpool.spark.plan.FolderPaths
  * @param schema the relation's columns, those from `key=value` folders included, in any order
  * @param mode Spark's name for what becomes of a malformed record; by default it is refused
  * @param identities of the files in `key=value` folders, including those that were left out as known
+ * @param hasLongRows whether it is known to have rows so long that a small heap holds only one reader's
  */
 final class Source private[load] (
     relation: HadoopFsRelation,
@@ -38,7 +39,8 @@ final class Source private[load] (
     mode: Option[String] = None,
     private[load] val identities: Map[Path, FileIdentity] = Map.empty,
     heldVersions: Option[FileVersions] = None,
-    conventions: FileConventions = FileConventions.NONE
+    conventions: FileConventions = FileConventions.NONE,
+    val hasLongRows: Boolean = false
 ) {
   val reader = new SliceReader(relation, schema, mode.getOrElse(SliceReader.Refuse))
 
@@ -141,7 +143,7 @@ final class Source private[load] (
     val left = folders.map { folder =>
       folder.copy(files = folder.files.filter(file => found.get(file.getPath).forall(_.isNew)))
     }
-    new Source(relation, left, schema, mode, found, Some(versions), conventions)
+    new Source(relation, left, schema, mode, found, Some(versions), conventions, hasLongRows)
   }
 
   /** What the table does not yet know about where its files are. */
@@ -192,12 +194,17 @@ object Source {
   def empty(session: SparkSession, columns: StructType): Source = ofParquet(session, Nil, columns)
 
   /** The Parquet files in these folders, which are known to have these columns. */
-  def ofParquet(session: SparkSession, folders: Seq[Path], columns: StructType): Source = {
+  def ofParquet(
+      session: SparkSession,
+      folders: Seq[Path],
+      columns: StructType,
+      hasLongRows: Boolean = false
+  ): Source = {
     val files = new InMemoryFileIndex(session, folders, Map.empty, Some(columns))
     val (format, nullable) = (new ParquetFileFormat, columns.toNullable)
     val relation =
       HadoopFsRelation(files, new StructType, nullable, None, format, Map.empty)(session)
-    of(relation, files.listFiles(Nil, Nil))
+    new Source(relation, files.listFiles(Nil, Nil), nullable, hasLongRows = hasLongRows)
   }
 
   /** Some of the files that Spark has found. */
