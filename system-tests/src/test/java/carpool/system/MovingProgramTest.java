@@ -53,24 +53,30 @@ class MovingProgramTest {
     String firstDriver = driver().name();
 
     // With the neighbour, they are as many as the programs that a driver runs at once.
-    var movers = Stream.of("first", "second", "third").map(this::runUntilItWaitsToMove).toList();
+    var movers = Stream.of("first", "second", "third").map(this::startMover).toList();
+    Meanwhile.await("the moves", () -> movers.stream().allMatch(Mover::isWaitingOrDone));
     pool.carpool("run", pool.folder().write("idle.py", "")).succeeds();
     Unchecked.call(() -> Files.deleteIfExists(hold));
 
     neighbour.join().succeeds();
-    movers.forEach(mover -> mover.join().succeeds());
+    movers.forEach(mover -> mover.outcome.join().succeeds());
     assertThat(driver().name()).isNotEqualTo(firstDriver);
   }
 
-  private CompletableFuture<Outcome> runUntilItWaitsToMove(String name) {
+  private Mover startMover(String name) {
     Path log = pool.folder().write(name + ".log", "");
     var teeing = List.of("bash", "-o", "pipefail", "-c", "\"$@\" 2>&1 | tee \"$0\" >&2", "" + log);
     Path restless = pool.folder().write(name + ".py", RESTLESS);
     Path once = pool.folder().write(name + ".once", "");
-    var mover =
-        inBackground(() -> pool.carpoolUnder(teeing, "run", "--restartable", restless, "--", once));
-    Meanwhile.await("the move", () -> mover.isDone() || has(log, "on another node, once"));
-    return mover;
+    return new Mover(
+        inBackground(() -> pool.carpoolUnder(teeing, "run", "--restartable", restless, "--", once)),
+        log);
+  }
+
+  private record Mover(CompletableFuture<Outcome> outcome, Path log) {
+    boolean isWaitingOrDone() {
+      return outcome.isDone() || has(log, "on another node, once");
+    }
   }
 
   private TestNode driver() {
