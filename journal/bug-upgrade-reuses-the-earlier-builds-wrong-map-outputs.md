@@ -8,7 +8,7 @@
 
 **Fix.** Every id now covers `Settings.StageGeneration` too. No stage of a query or a program has the id that it had before.
 
-**A failed attempt.** Raising the format's version also made `reference --plan` refuse every plan that an earlier build had recorded.
+**A failed attempt.** Raising the format's version also made `reference --plan` refuse every plan that an earlier build had recorded. A tester of that fix found it too.
 
 **Test.** `ChoicesTest`. The upgrade itself was run by hand from `2b87f7e`.
 

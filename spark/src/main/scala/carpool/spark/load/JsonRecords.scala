@@ -71,7 +71,8 @@ private final class JsonRecords(
       while (parser.nextToken() != END_ARRAY) value(parser, node.element)
     case (VALUE_STRING, _: StringType) => checkCharacters(parser, node)
     case (_, _: VariantType) => tokens(parser)(checkCharacters(parser, node))
-    case (_, _: StringType) => if (!copiesDigits) tokens(parser)(copied(parser, node))
+    case (_, _: StringType) if !copiesDigits => tokens(parser)(copied(parser, node))
+    case (_, _: StringType) => parser.skipChildren()
     case (VALUE_STRING, kind) =>
       if (exact.changes(parser.getText, kind)) add(parser, Changed(node.path, parser.getText, kind))
     case (VALUE_NUMBER_INT | VALUE_NUMBER_FLOAT, kind) =>

@@ -468,6 +468,10 @@ class ExactLoadTest {
     text("1234561").onto("id INT, t TIMESTAMP").isRefused("1234561")
   }
 
+  @Test def anObjectOrAnArrayInAColumnOfStringsKeepsItsText(): Unit =
+    for (value <- Seq("{\"a\":1.10}", "[{\"id\":3}]"))
+      folder("a.json" -> s"{\"v\":$value,\"id\":2}").schema("v STRING, id INT").gives(s"$value|2")
+
   @Test def halfACharacterInJsonIsRefused(): Unit = {
     def json(value: String) = folder("a.json" -> s"{\"v\": ${value.replace("%", "\\u")}}")
     json("\"%d83d%de9a\"").gives("🚚")
