@@ -13,4 +13,4 @@ The same happened with the sizes that `os.scandir` gives, with reads by a module
 
 **Test.** `StockProgramsTest.eachWayInWhichAScriptReadsIsNoticed`, and `InputRecorderTest.aLinkThatLeadsToAnotherFolderHasAnotherVersion`.
 
-**Cost.** A retry refuses a script that scanned a folder of over 200 entries itself, or one in which any entry has changed. A task's import that finds nothing is still not noticed.
+**Cost.** A retry refuses a script that scanned a folder of over 200 entries itself, or one in which any entry has changed. So it does after any new file in a folder that the script added to its path. A task's import that finds nothing is still not noticed.

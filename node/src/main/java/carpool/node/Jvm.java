@@ -106,6 +106,9 @@ public final class Jvm {
         // Moving an archive to a random address would give each daemon a private copy of it.
         "-XX:+UnlockDiagnosticVMOptions",
         "-XX:ArchiveRelocationMode=0",
+        // These two would show Netty's allocations and leaked buffers. They are off to keep daemons
+        // small, by an amount that was not measured alone. Turn them on in CARPOOL_DAEMON_OPTS to
+        // look for a leak. See journal/jvm-and-warm-up.md for the other flags.
         "-Dio.netty.jfr.enabled=false",
         "-Dio.netty.leakDetection.level=disabled");
     flags.addAll(classArchive("node.jsa"));

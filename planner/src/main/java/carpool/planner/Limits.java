@@ -73,10 +73,11 @@ public final class Limits {
   /**
    * The part of a daemon's heap in which it codes and verifies large shuffles, so that its disk
    * works in long runs. In a simulated large shuffle that saved 27% of the disk's bytes and 92% of
-   * its seeks, for 3.8 GB more heap. It is off on a node of under 15 GiB, where the runs would be
-   * short and the gain was not measured. Turn it on there, with {@code
-   * -Dcarpool.shuffle.buffer.bytes}, if large shuffles wait for a spinning disk and the node has
-   * memory to spare. See journal/large-stages.md.
+   * its seeks, for 3.8 GB more heap. Without read-ahead and spills it would have been 8% of the
+   * bytes. It is off on a node of under 15 GiB, where the runs would be short and the gain was not
+   * measured. Turn it on there, with {@code -Dcarpool.shuffle.buffer.bytes}, if large shuffles wait
+   * for a spinning disk and the node has memory to spare, and raise the daemon's -Xmx by as much.
+   * See journal/large-stages.md.
    */
   public static long shuffleBufferBytes(long nodeMemoryBytes) {
     return nodeMemoryBytes < MIN_MEMORY_FOR_A_SHUFFLE_BUFFER ? 0 : nodeMemoryBytes / 8;

@@ -51,6 +51,8 @@ record Ensemble(Supplier<String> servers, String root, ZKClientConfig config, St
 
   static Ensemble embedded(Supplier<String> servers, PoolSecret secret) {
     ZKClientConfig config = baseConfig();
+    // The pool's own servers know a client by TLS, so SASL would gain nothing. It is for an
+    // external ZooKeeper, whose operator sets it. See journal/zookeeper.md.
     config.setProperty(ZKClientConfig.ENABLE_CLIENT_SASL_KEY, "false");
     Tls.configureClient(config, secret);
     return new Ensemble(servers, EMBEDDED_ROOT, config, null);

@@ -42,6 +42,9 @@ final class Peer extends QuorumPeer {
 
   private static final Map<String, String> SETTINGS =
       Map.ofEntries(
+          // ZooKeeper's HTTP server would show its state, on a port that does not ask for the
+          // pool's secret. So never turn it on: use `carpool status`. There is no gain to measure.
+          // journal/zookeeper.md describes the keepers.
           Map.entry("admin.enableServer", "false"),
           Map.entry("jmx.log4j.disable", "true"),
           Map.entry(

@@ -36,6 +36,9 @@ final class Tls {
     set.accept(prefix + "protocol", "TLSv1.3");
     set.accept(prefix + "enabledProtocols", "TLSv1.3");
     set.accept(prefix + "clientAuth", "need");
+    // It would tell one member from another by its certificate. All members share the pool's one
+    // identity, which names no host, so turn it on only if each gets its own. There is no gain to
+    // measure. See journal/zookeeper.md.
     set.accept(prefix + "hostnameVerification", "false");
   }
 }

@@ -76,6 +76,8 @@ object Settings {
     // start. Nobody needs to turn it on, because a driver starts it at the dashboard's first
     // request. See PrivateUi, and "Spark's UI" in journal/dashboard.md.
     "spark.ui.enabled" -> "false",
+    // Spark's progress bar would garble logs and a command's own progress, so there is no case for
+    // it. There is no gain to measure. It has no journal entry.
     "spark.ui.showConsoleProgress" -> "false",
     // It gives each session its own modules and Python workers. The jobs of a driver have no use
     // for that, so only a notebook's server turns it on. Its cost was not measured. See
@@ -95,14 +97,21 @@ object Settings {
     "spark.shuffle.io.connectionTimeout" -> "4s",
     "spark.shuffle.io.connectionCreationTimeout" -> "4s",
     "spark.shuffle.io.maxRetries" -> "0",
+    // It would keep Spark's cleaner from having many requests under way, a gain that was not
+    // measured. But one paused executor would then hold up all cleaning. Turn it on only if those
+    // requests ever flood a driver. It has no journal entry.
     "spark.cleaner.referenceTracking.blocking" -> "false",
     // Spark adds up the results of a job's tasks, as if it kept them. Ours are read and dropped.
     "spark.driver.maxResultSize" -> "0",
     // A larger result waits in the executor's block store, which may put it on disk unchecked.
     "spark.task.maxDirectResultSize" -> "127m",
     "spark.scheduler.dropTaskInfoAccumulablesOnTaskCompletion.enabled" -> "true",
+    // It would let the UI kill a stage. Never turn it on, since the dashboard's token allows only
+    // looking: use `carpool cancel`. There is no gain to measure. See journal/dashboard.md.
     "spark.ui.killEnabled" -> "false",
-    // It stops the process for a full collection.
+    // It would show an executor's heap in the UI, but stops that process for a full collection,
+    // whose length was not measured. Turn it on only in a build for finding a leak. See
+    // journal/dashboard.md for the UI.
     "spark.ui.heapHistogramEnabled" -> "false",
     "spark.ui.retainedJobs" -> "200",
     "spark.ui.retainedStages" -> "200",
@@ -130,6 +139,8 @@ object Settings {
     "spark.network.crypto.enabled" -> "true",
     "spark.network.crypto.cipher" -> "AES/GCM/NoPadding",
     "spark.network.crypto.authEngineVersion" -> "2",
+    // It would admit peers that know only Spark's older handshake. A pool has none, so never turn
+    // it on. There is no gain to measure. See journal/unauthenticated-connections.md.
     "spark.network.crypto.saslFallback" -> "false"
   )
 
@@ -148,6 +159,8 @@ object Settings {
   val Local: Map[String, String] = Authentication ++ Map(
     "spark.driver.host" -> Loopback,
     "spark.driver.bindAddress" -> Loopback,
+    // A UI here would be a port that the host's other users could read, so it stays off. The
+    // dashboard shows the pool's own. See journal/unauthenticated-connections.md.
     "spark.ui.enabled" -> "false"
   )
 
