@@ -10,4 +10,4 @@
 
 **Test.** `aProgramMayChangeItsCopyOfAnAddedFileAndItsTasksGetTheOriginal` in `StockProgramsTest`.
 
-**Cost.** An added file takes twice its size on the driver's node, and each stage digests both copies. A program that changes exactly one byte, or only truncates its copy, still fails.
+**Cost.** An added file takes twice its size on the driver's node, and each stage digests both copies. A program that changes exactly one byte, or only truncates its copy, [still fails](bug-one-changed-byte-of-an-added-file-passes-for-damage.md).

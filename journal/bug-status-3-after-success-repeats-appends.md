@@ -8,7 +8,7 @@
 
 **Fix.** The night is complete by then, so the command exits with 0 either way. It leaves an unanswered note in the pool's folder, and the next submission from there sends it first. The note no longer waits for witnesses.
 
-**What is left.** A client that is killed in the milliseconds between the note and its exit is retried as a new night. Its exit and the journal cannot change in one step.
+**What is left.** A client that is killed between the note and its exit [is retried as a new night](bug-client-killed-as-it-exits-repeats-its-programs.md).
 
 **Test.** `SuccessNotesTest`.
 
