@@ -6,7 +6,7 @@
 
 **Cause.** A process's exit and the journal cannot change in one step.
 
-**State.** The moment is shorter, since the note no longer waits for witnesses. It cannot be closed. Sending the note only with the next submission would make the next night from any other machine pass for a retry, and so lose its writes.
+**State.** The moment is shorter, since the note no longer waits for witnesses, but it still lasts while the client closes its connections, which can take some tenths of a second. It cannot be closed. Sending the note only with the next submission would make the next night from any other machine pass for a retry, and so lose its writes.
 
 **For users.** If `run` was killed after it had printed that every job is complete, don't give the command again.
 
