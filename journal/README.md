@@ -84,6 +84,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A cache cannot be read on another node if it refers to a singleton that differs there](bug-cache-that-refers-to-a-lazy-table-or-a-singleton-is-refused.md)
 - [A jar's cache holds copies of its objects, and not the objects themselves](bug-cached-objects-are-copies.md)
 - [A checkpoint does not free the stages before it](bug-checkpoints-do-not-free-earlier-stages.md)
+- [A client that is killed as it exits has its programs repeated by the retry](bug-client-killed-as-it-exits-repeats-its-programs.md)
 - [A CSV file's first line that could be a header or a row can be misjudged](bug-csv-first-line-that-could-be-either-is-misjudged.md)
 - [A program finds that its catalog is called `carpool`, and not `spark_catalog`](bug-default-catalog-is-called-carpool.md)
 - [A table that an earlier release loaded knows little of its files](bug-earlier-tables-know-little-of-their-files.md)
@@ -91,6 +92,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [An INSERT outside the pool commits apart from the rest of its statement](bug-insert-outside-the-pool-commits-by-itself.md)
 - [A job that crashes executors can fail a sound job that cannot be kept apart from it](bug-job-that-crashes-executors-fails-its-neighbours.md)
 - [A job that shared a scan maps again when it is run again by itself](bug-job-that-shared-a-scan-maps-again-alone.md)
+- [A program fails if it changes exactly one byte of its copy of an added file](bug-one-changed-byte-of-an-added-file-passes-for-damage.md)
 - [Other tools can see half of a killed save](bug-other-tools-see-half-of-a-killed-save.md)
 - [A task on a paused node can write after it wakes](bug-paused-task-writes-after-it-wakes.md)
 - [A program sees no metrics of its shuffles, its caches or its plans' operators](bug-program-sees-no-shuffle-or-plan-metrics.md)
@@ -219,6 +221,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [`load` cut nanoseconds, and turned half a character into `?`](bug-load-cuts-nanoseconds-and-half-characters.md)
 - [A load from a pipe replaced the table with no rows](bug-load-from-a-pipe-empties-the-table.md)
 - [`load` read `BST` as Bangladesh's time, and codes as dates](bug-load-guesses-a-wrong-time-for-bst-and-codes.md)
+- [`load` refused valid JSON that had an object or an array in a column of strings](bug-load-refuses-a-json-object-for-a-string-column.md)
 - [A local property whose name was in one of Spark's own groups did not reach the tasks](bug-local-property-with-a-name-of-sparks-is-dropped.md)
 - [A lone keeper whose log had lost its end served without the latest writes](bug-lone-keeper-loses-the-end-of-its-log.md)
 - [A sum of 300 columns failed with a bare StackOverflowError, although Spark runs it](bug-long-expression-overflows-the-stack.md)
@@ -307,6 +310,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A node that had been away brought a complete run's map outputs into the next run](bug-returning-node-brings-rows-of-a-finished-run.md)
 - [The pool's own catalog was refused after a backup had been tried](bug-right-catalog-is-refused-after-a-refused-backup.md)
 - [`rotate-secret` in a copy of a pool's folder left the old secret in force](bug-rotate-secret-in-a-copy-leaves-the-old-secret-in-force.md)
+- [A save of long values ran the program out of memory](bug-save-of-long-values-runs-the-program-out-of-memory.md)
 - [Saved files were confirmed before they were on disk](bug-saved-files-are-not-synced.md)
 - [A save mixed up columns whose names differ in case](bug-saves-mix-up-columns-whose-names-differ-in-case.md)
 - [A save to a relative path vanished with the program](bug-saves-to-a-relative-path-vanish-with-the-program.md)

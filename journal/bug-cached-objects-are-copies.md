@@ -2,6 +2,8 @@
 
 **How it shows.** A task changes a cached object in place, or the function that made it goes on changing it. Later actions see the object as it was when the function gave it. And an object that records share with the rest of the program, other than a [constant](../docs/python.md#caching), comes back as a copy, so `==` with the original is false. That is so for a member of a static array that has a null, of a static `HashMap` or of a broadcast's value, and for a singleton in a field that is not final. Stock Spark keeps the very objects, as long as their partition stays in memory and is read on the same executor.
 
+**Found by.** A developer, while comparing programs with stock Spark.
+
 **Cause.** A cached RDD is stored on the nodes as bytes, so that every reader on any node gets the same rows.
 
 **State.** Open. Looking among the members of mutable static collections was ruled out: they depend on which tasks a process has run, so two runs of a task would write other bytes. Keeping the objects in the executor as well would give an answer that depends on where each task runs.

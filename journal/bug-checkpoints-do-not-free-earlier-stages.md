@@ -2,6 +2,8 @@
 
 **How it shows.** An iterative program checkpoints at each step, and drops the step before. The nodes still hold every step's rows until the program ends.
 
+**Found by.** A developer, while looking for hangs and needless failures.
+
 **Cause.** A checkpoint is a stage's map outputs, of which there may be one copy. It is made again from the stages before it if a node is lost, so it keeps them all (`Shipped.earlier`).
 
 **State.** Open. Two attempts failed:
