@@ -223,6 +223,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [`load` read `BST` as Bangladesh's time, and codes as dates](bug-load-guesses-a-wrong-time-for-bst-and-codes.md)
 - [`load` refused valid JSON that had an object or an array in a column of strings](bug-load-refuses-a-json-object-for-a-string-column.md)
 - [A local property whose name was in one of Spark's own groups did not reach the tasks](bug-local-property-with-a-name-of-sparks-is-dropped.md)
+- [The log of a script's own reads was not verified](bug-log-of-a-scripts-reads-is-not-verified.md)
 - [A lone keeper whose log had lost its end served without the latest writes](bug-lone-keeper-loses-the-end-of-its-log.md)
 - [A sum of 300 columns failed with a bare StackOverflowError, although Spark runs it](bug-long-expression-overflows-the-stack.md)
 - [The loss of a node repeated the tasks that had finished there](bug-lost-node-repeats-finished-writes.md)

@@ -69,6 +69,7 @@ class DamagedScratchTest {
           entry(DRIVER + "(printed\\d+|local-data\\d+\\.tmp)", "ProgramFilesTest"),
           entry(PROGRAM + "(arguments\\d+|application\\d+/.*)", HERE),
           entry(PROGRAM + "shipped\\d+", "ProgramFilesTest"),
+          entry(PROGRAM + "reads\\d+", "InputRecorderTest"),
           entry(PROGRAM + "written\\d+/.*", "ScratchFilesTest"),
           entry(PROGRAM + "lease\\d+", "none: it holds a time, and is rewritten every few seconds"),
           entry(SPARK + "pyspark-[^/]*/tmp[^/]*", HERE),
@@ -233,6 +234,8 @@ class DamagedScratchTest {
         });
 
     assertThat(seen)
+        // A download counts as the file that it becomes.
+        .map(name -> name.replaceFirst("/\\.([^/]*)\\.partial$", "/$1"))
         .filteredOn(name -> KINDS.keySet().stream().noneMatch(name::matches))
         .as("files of a kind that no test damages")
         .isEmpty();

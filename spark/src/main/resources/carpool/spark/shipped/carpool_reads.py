@@ -4,6 +4,7 @@ A script logs each path with its version, for OwnReads.scala. Whatever has no ve
 without being seen here, is logged as "other". A worker only leaves word that it has read something.
 """
 
+import atexit
 import functools
 import importlib.util
 import itertools
@@ -16,6 +17,7 @@ import sys
 import sysconfig
 import threading
 import types
+import zlib
 import zoneinfo
 
 import py4j
@@ -342,7 +344,23 @@ def append(file, text, open=os.open):
 def install_in_script(log_file, launcher):
     """`launcher` is the globals of the code that starts the script. The log is in the program's own folder."""
     private = [FOLDER, os.path.dirname(log_file)]
-    watcher = Watcher(lambda *entry: append(log_file, json.dumps(entry) + "\n"), private, set(sys.path))
+    lock, checksum = threading.RLock(), 0
+    os.register_at_fork(before=lock.acquire, after_in_parent=lock.release, after_in_child=lock.release)
+
+    def log(*entry):
+        nonlocal checksum
+        line = json.dumps(entry) + "\n"
+        with lock:
+            append(log_file, line)
+            checksum = zlib.crc32(line.encode(), checksum)
+
+    @atexit.register
+    def end():
+        watcher.is_done = True
+        with lock:
+            log("end", str(checksum), "")
+
+    watcher = Watcher(log, private, set(sys.path))
 
     def watch_calls(owner, name_of):
         def call(target, *arguments, stock=owner.__call__):

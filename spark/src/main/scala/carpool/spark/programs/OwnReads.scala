@@ -1,6 +1,8 @@
 package carpool.spark.programs
 
+import java.nio.charset.StandardCharsets.ISO_8859_1
 import java.nio.file.{Files, Path}
+import java.util.zip.CRC32
 
 import scala.jdk.CollectionConverters._
 
@@ -23,9 +25,17 @@ final case class OwnReads(
 
 object OwnReads {
 
-  /** Throws if the log is damaged. */
+  /** A script that ends in the usual way closes its log with the CRC-32 of the lines before. */
   def parse(log: Path): OwnReads = {
-    val lastFirst = Files.readAllLines(log).asScala.toSeq.reverse
+    val lines = Files.readAllLines(log, ISO_8859_1).asScala.toSeq
+    val checksum = new CRC32
+    lines.dropRight(1).foreach(line => checksum.update(s"$line\n".getBytes(ISO_8859_1)))
+    if (lines.lastOption.contains(s"""["end", "${checksum.getValue}", ""]""")) of(lines.init)
+    else OwnReads(other = Some("whatever is missing from its incomplete record of reads"))
+  }
+
+  private def of(lines: Seq[String]): OwnReads = {
+    val lastFirst = lines.reverse
     val entries = lastFirst.map(Json.MAPPER.readValue(_, classOf[Array[String]]))
     entries.foldLeft(OwnReads()) { (all, entry) =>
       val (subject, found) = (entry(1), entry(2))

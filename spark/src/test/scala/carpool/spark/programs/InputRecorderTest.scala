@@ -99,6 +99,16 @@ class InputRecorderTest {
     assertEquals(Seq("v1 -> folder", "v2 -> folder"), versions)
   }
 
+  @Test def aDamagedLogOfReadsMakesAScriptIncomparable(): Unit = {
+    val read = "[\"read\", \"/rate\", \"none\"]\n"
+    val whole = read + "[\"end\", \"3003980381\", \"\"]\n"
+    def parsed(text: String) = OwnReads.parse(Files.writeString(inbox.resolve("reads"), text))
+
+    assertEquals(OwnReads(versions = Map("/rate" -> "none")), parsed(whole))
+    for (damaged <- Seq(whole.replace("rate", "rare"), whole.stripPrefix(read), read, ""))
+      assertTrue(parsed(damaged).other.nonEmpty, damaged)
+  }
+
   private def logged(operation: String, target: String): Unit =
     state = state.withWrites(_.begin(new WriteLog.Write(operation, target)))
 
