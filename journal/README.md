@@ -81,6 +81,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 
 ### Open
 
+- [A cache cannot be read on another node if its constant has a field that is computed on first use](bug-cache-of-a-constant-with-a-lazy-field-is-refused.md)
 - [A cache cannot be read on another node if it refers to a singleton that differs there](bug-cache-that-refers-to-a-lazy-table-or-a-singleton-is-refused.md)
 - [A jar's cache holds copies of its objects, and not the objects themselves](bug-cached-objects-are-copies.md)
 - [A checkpoint does not free the stages before it](bug-checkpoints-do-not-free-earlier-stages.md)
