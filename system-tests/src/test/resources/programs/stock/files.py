@@ -69,3 +69,41 @@ for named in [
 
 for listed in [text, text.where("day = 1").join(frame, F.lit(True)), text.limit(0), cached, spark.range(1)]:
     print(sorted(map(os.path.basename, listed.inputFiles())))
+
+# Rows that are read a few partitions at a time come once each, although a file changes meanwhile.
+parts = folder / "parts"
+parts.mkdir()
+for part in range(3):
+    (parts / str(part)).write_text("".join(f"{part} {n}\n" for n in range(10**part)))
+
+
+def touch_up(line):
+    """It changes only rows that the queries leave out."""
+    with open(parts / "0", "r+") as first:
+        first.write("c")
+    return line
+
+
+def parts_as(column):
+    return spark.read.text(str(parts)).select(column, F.input_file_name())
+
+
+def summary(found):
+    lines = [row[0] for row in found if row[0][0] in "12"]
+    return len(lines), len(set(lines))
+
+
+for change, partly in [("a", parts_as("value").cache()), ("b", parts_as("value").rdd.cache())]:
+    partly.first()
+    (parts / "0").write_text(f"{change} 0\n")
+    print(summary(partly.collect()))
+    spark.catalog.clearCache()
+print(summary(parts_as(F.udf(touch_up)("value")).take(999)))
+
+# With adaptive execution, the first row of a query that has an exchange needs the whole cache.
+calls = sc.accumulator(0)
+counted = F.udf(lambda n: calls.add(1) or n, "long")
+spark.range(0, 8, 1, 4).repartition(4).select(counted("id")).cache().first()
+print(calls.value)
+spark.range(0, 8, 1, 4).select(counted("id")).cache().crossJoin(F.broadcast(spark.range(2))).first()
+print(calls.value)

@@ -115,15 +115,21 @@ private final class Actions(application: Application) extends Internals.Elsewher
   private def requireIntactFiles(): Unit = workspace.verify()
 
   /** Holds a query's rows, once something reads them. */
-  def keep(last: Stage): Cache = {
+  def keep(last: Stage, isWhole: () => Boolean): Cache = {
     val title = s"$last".replaceFirst("files$", "cache")
     val rows = bind(last).rows
+    val withOneVersion = new shipper.OneVersionOfFiles
     def ship(chosen: Seq[Int]) = last.plan.session.withActive {
       val some = Cache.only(rows, chosen)
-      shipper.keep(title, some, last.schema, last.isDeterministic, UserFunctions.areIn(last))
+      withOneVersion {
+        shipper.keep(title, some, last.schema, last.isDeterministic, UserFunctions.areIn(last))
+      }
     }
-    new Cache(s"cached frame ${rows.id}", rows.getNumPartitions, ship)
+    new Cache(s"cached frame ${rows.id}", rows.getNumPartitions, ship, isWhole)
   }
+
+  /** For actions that each read some partitions of the same rows. */
+  def withOneVersionOfFiles[T](actions: => T): T = new shipper.OneVersionOfFiles().apply(actions)
 
   /** Ships the stages that this one reads, and runs those whose rows its code must contain. */
   def bind(stage: Stage): Stage.Bound = busy(bind(stage, changesUnder(stage)))

@@ -13,8 +13,14 @@ import org.apache.spark.scheduler.carpool.Subtask
  *
  * @param name is the same in every try, and no other cache of the Spark context has it
  * @param keep ships a stage whose partitions are the given ones, in that order
+ * @param isWhole whether the partitions that are not wanted yet must be computed with those that are
  */
-private final class Cache(name: String, val partitions: Int, keep: Seq[Int] => Shipped) {
+private final class Cache(
+    name: String,
+    val partitions: Int,
+    keep: Seq[Int] => Shipped,
+    isWhole: () => Boolean = () => false
+) {
   private val kept = mutable.Map.empty[Int, Wanted.Partition]
   @volatile private var missing = partitions
 
@@ -23,7 +29,8 @@ private final class Cache(name: String, val partitions: Int, keep: Seq[Int] => S
 
   /** Where these partitions are. It ships one stage for all that are nowhere yet. */
   def locate(wanted: Seq[Int]): Seq[Wanted.Partition] = {
-    val fresh = wanted.distinct.filterNot(kept.contains).sorted
+    val needed = if (isWhole()) 0 until partitions else wanted.distinct.sorted
+    val fresh = needed.filterNot(kept.contains)
     if (fresh.nonEmpty) {
       val stage = keep(fresh)
       for ((partition, place) <- fresh.zipWithIndex)

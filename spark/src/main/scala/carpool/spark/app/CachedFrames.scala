@@ -91,12 +91,16 @@ private object CachedFrames extends SparkStrategy {
 /** Each partition is computed by the first action that reads it. */
 private final class CachedFrame(val plan: PoolExec) {
   @volatile private var isBound = false
+  @volatile private var isWhole = false
 
   lazy val cache: Cache = {
-    val kept = Application.current.actions.keep(plan.lastStage)
+    val kept = Application.current.actions.keep(plan.lastStage, () => isWhole)
     isBound = true
     kept
   }
+
+  /** The next action that reads any partition computes them all. */
+  def keepWhole(): Unit = isWhole = true
 
   def isLoaded: Boolean = isBound && cache.isFull
 }

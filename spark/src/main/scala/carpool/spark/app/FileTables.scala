@@ -67,9 +67,9 @@ private final class FileTables(application: Application) extends PredicateHelper
       }
   }
 
-  /** For one stage, which must read the files as they are now. It looks at each RDD's only once. */
+  /** It looks at each RDD's files only once, and does not keep the RDD from becoming garbage. */
   def standIns(): RDD[_] => Option[StandIn] = {
-    val found = mutable.Map.empty[RDD[_], Option[StandIn]]
+    val found = mutable.WeakHashMap.empty[RDD[_], Option[StandIn]]
     rdd =>
       found.getOrElseUpdate(
         rdd,

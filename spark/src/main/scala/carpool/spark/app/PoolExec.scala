@@ -8,10 +8,11 @@ import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.Attribute
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
+import org.apache.spark.sql.catalyst.plans.physical.UnspecifiedDistribution
 import org.apache.spark.sql.execution._
 import org.apache.spark.sql.execution.command.{DataWritingCommandExec, ExecutedCommandExec}
 import org.apache.spark.sql.execution.datasources.v2.V2CommandExec
-import org.apache.spark.sql.execution.exchange.ShuffleExchangeLike
+import org.apache.spark.sql.execution.exchange.{Exchange, ShuffleExchangeLike}
 import org.apache.spark.sql.execution.python.EvalPythonUDTFExec
 
 /**
@@ -33,7 +34,24 @@ private final case class PoolExec(@transient query: SparkPlan) extends SparkPlan
 
   override protected def stringArgs: Iterator[Any] = Iterator.empty
 
+  /**
+   * Whether Spark would by default run this query with adaptive execution, which computes the whole of
+   * each cache that it reads. These are the rules of its `InsertAdaptiveSparkPlan`.
+   */
+  @transient private lazy val isAdaptiveInSpark: Boolean = query.exists {
+    case _: Exchange => true
+    case cached: CachedScanExec => cached.frame.plan.isAdaptiveInSpark
+    case step =>
+      step.subqueries.nonEmpty || step.requiredChildDistribution.exists(
+        _ != UnspecifiedDistribution
+      )
+  }
+
   @transient lazy val lastStage: Stage = {
+    if (isAdaptiveInSpark)
+      query
+        .collectWithSubqueries { case cached: CachedScanExec => cached.frame }
+        .foreach(_.keepWhole())
     for (recorder <- InputRecorder.current if UserFunctions.areUnwatchedIn(query))
       recorder.noteOther("whatever its TRANSFORM script or its reflect() has read")
     // Queries share the stages whose ids are equal, but a function may give each of them other rows.
@@ -59,8 +77,11 @@ private final case class PoolExec(@transient query: SparkPlan) extends SparkPlan
    */
   override def executeCollect(): Array[InternalRow] = query match {
     case CollectLimitExec(limit, _, offset) =>
-      (if (limit < 0) unlimited.executeCollect() else unlimited.executeTake(limit)).drop(offset)
-    case CollectTailExec(limit, _) => unlimited.executeTail(limit)
+      Application.current.actions.withOneVersionOfFiles {
+        (if (limit < 0) unlimited.executeCollect() else unlimited.executeTake(limit)).drop(offset)
+      }
+    case CollectTailExec(limit, _) =>
+      Application.current.actions.withOneVersionOfFiles(unlimited.executeTail(limit))
     case _: TakeOrderedAndProjectExec
         if wasCollected && !query.exists(_.isInstanceOf[ShuffleExchangeLike]) =>
       session.withActive(PoolExec(query)).executeCollect()

@@ -72,6 +72,24 @@ private final class Shipper(host: HostLine, job: Job, standIns: () => RDD[_] => 
   /** Those whose own stage is being shipped, and must compute them. */
   private val filling = mutable.Set.empty[Int]
 
+  private val heldStandIns = ThreadLocal.withInitial(() => Option.empty[RDD[_] => Option[StandIn]])
+
+  /**
+   * For rows that several stages read, each some partitions. [[ChangedFiles]] have their rows in other
+   * partitions than their table has, so those stages must agree on which of the two they read.
+   */
+  final class OneVersionOfFiles {
+    private val standIn = standIns()
+
+    /** Holds for the stages that this thread ships meanwhile. */
+    def apply[T](body: => T): T = {
+      val outer = heldStandIns.get
+      heldStandIns.set(Some(standIn))
+      try body
+      finally heldStandIns.set(outer)
+    }
+  }
+
   /**
    * Its id is a digest of all that its tasks will see, so a later attempt finds its map outputs.
    *
@@ -93,7 +111,7 @@ private final class Shipper(host: HostLine, job: Job, standIns: () => RDD[_] => 
         "Carpool does not run barrier stages, since it does not start a stage's tasks together"
       )
     dropUnpersisted()
-    val standIn = standIns()
+    val standIn = heldStandIns.get.getOrElse(standIns())
     val lineage = new Lineage(bound.rows, shuffle, cache, locate, standIn)
     val wanted = lineage.reads.flatten
     val tables = wanted.collect { case chunk: Wanted.Chunk => chunk.table }.distinct
@@ -238,9 +256,10 @@ private final class Shipper(host: HostLine, job: Job, standIns: () => RDD[_] => 
     if (filling(id)) None
     else {
       if (Internals.isKept(rdd) && !caches.containsKey(rdd)) {
+        val withOneVersion = new OneVersionOfFiles
         val reader = CachedRDD.of(rdd) { rows =>
           filling += id
-          try keep(s"cached RDD $id", rows, Records.Schema)
+          try withOneVersion(keep(s"cached RDD $id", rows, Records.Schema))
           finally filling -= id
         }
         caches.put(rdd, reader)
