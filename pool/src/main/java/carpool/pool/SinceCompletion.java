@@ -56,6 +56,13 @@ record SinceCompletion(
   }
 
   @Override
+  public Stream<String> runningProgramsThatNeedIt() {
+    return unfinishedJobsThatNeedIt()
+        .filter(name -> latest.get(name).job().isProgram())
+        .filter(name -> latest.get(name).state() == JobRecord.State.RUNNING);
+  }
+
+  @Override
   public boolean needsAreReplaced() {
     return program.job().needs().values().stream().anyMatch(upset::contains);
   }

@@ -243,6 +243,34 @@ class ResubmissionTest extends OneKeeper {
   }
 
   @Test
+  void aProgramDoesNotRunAgainUnderAnUnfinishedJobThatNeedsIt() {
+    Job after = ApplicationSpec.of(monday).toJob("q", Map.of()).withNeeds(Map.of("p", "p"));
+    Mandate run = start(RESTARTABLE, monday, after, other);
+    pool.journal().under(run).update(state -> state.withInputs(DATABASE));
+    complete();
+
+    for (RestartOptions options : List.of(RESTARTABLE, FORGET)) {
+      submit(options, monday, after, other);
+      assertThat(record().state()).isEqualTo(State.COMPLETE);
+    }
+
+    pool.journal().cancel(List.of("other"));
+    for (RestartOptions options : List.of(RESTARTABLE, FORGET)) {
+      assertThatThrownBy(() -> submit(options, monday, after, other))
+          .hasMessageContainingAll("nothing was submitted", "job q", "--keep p");
+      assertThat(record().state()).isEqualTo(State.COMPLETE);
+    }
+
+    JobRecord waiting = pool.journal().job("q").orElseThrow();
+    pool.journal().post(Map.of(waiting, new Posting(0, 2, 0, List.of())));
+    driver.update("q", after, now -> now.withState(State.RUNNING));
+    var again =
+        new Night("again", List.of(monday, after), 0, true, true, 0, "", 0, Map.of(), false);
+    assertThatThrownBy(() -> pool.journal().submit(again, null, true, RestartOptions.NONE))
+        .hasMessageContainingAll("nothing was submitted", "--again", "program q");
+  }
+
+  @Test
   void aCompleteProgramThatCannotBeKeptIsRefusedUntilItsUserSaysOtherwise() {
     Job tuesday = program("tuesday", Map.of());
     List<Runnable> doubtfulReruns =

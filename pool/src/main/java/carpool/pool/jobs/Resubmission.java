@@ -51,6 +51,9 @@ public final class Resubmission {
     /** The names of those in its night that the submission leaves running or waiting. */
     Stream<String> unfinishedJobsThatNeedIt();
 
+    /** Those of the unfinished jobs that are programs and have started. */
+    Stream<String> runningProgramsThatNeedIt();
+
     /** Whether the submission replaces a job that it needs, however indirectly. */
     boolean needsAreReplaced();
 
@@ -110,6 +113,17 @@ public final class Resubmission {
     Job job = queued.job();
     if (options.keep().contains(job.name())) {
       return keptOnRequest(earlier, job, night);
+    }
+    if (night.again()
+        && job.isProgram()
+        && earlier != null
+        && earlier.state() == JobRecord.State.COMPLETE) {
+      Optional<String> running = since.runningProgramsThatNeedIt().findFirst();
+      if (running.isPresent()) {
+        throw new UserError(
+            "nothing was submitted, because --again would run %s again under the running program %s, which needs it. Wait for that program, or cancel it."
+                .formatted(job.name(), running.get()));
+      }
     }
     String arguments = argumentsOf(job);
     boolean restartable = options.restartable().contains(job.name());
@@ -279,9 +293,16 @@ public final class Resubmission {
     boolean isRestartable =
         options.restartable().contains(complete.job().name())
             && (complete.program().restartable() || !isForAnother);
-    return night.again()
-        || options.forgetWrites() && !isForAnother
-        || isRestartable && !mayUndoAKeptProgram(complete, night, options, since);
+    boolean isAsked =
+        options.forgetWrites() && !isForAnother
+            || isRestartable && !mayUndoAKeptProgram(complete, night, options, since);
+    return night.again() || isAsked && !since.nightIsRunningWell() && !isInUse(complete, since);
+  }
+
+  /** The submission only joins such a job, which would not make up for rows that it has lost. */
+  private static boolean isInUse(JobRecord earlier, Since since) {
+    return earlier.state() == JobRecord.State.COMPLETE
+        && since.unfinishedJobsThatNeedIt().findAny().isPresent();
   }
 
   /** If a program runs again, it may overwrite the rows of one that needs it and does not. */
@@ -305,6 +326,9 @@ public final class Resubmission {
    */
   private static boolean mayRepeatComplete(
       JobRecord earlier, Night night, RestartOptions options, Since since) {
+    if (!night.again() && isInUse(earlier, since)) {
+      return false;
+    }
     String name = earlier.job().name();
     boolean restartable =
         options.restartable().contains(name)
