@@ -73,11 +73,16 @@ record SinceCompletion(
   }
 
   @Override
-  public Stream<String> completeProgramsThatNeedIt() {
+  public Stream<Job> completeProgramsThatNeedIt() {
     return jobsOfItsNight()
         .filter(record -> record.job().isProgram() && mayBeKept(record))
         .filter(this::needsIt)
-        .map(record -> record.job().name());
+        .map(JobRecord::job);
+  }
+
+  @Override
+  public boolean isUpset(String name) {
+    return upset.contains(name);
   }
 
   @Override

@@ -243,6 +243,17 @@ class ResubmissionTest extends OneKeeper {
   }
 
   @Test
+  void aRestartableProgramRunsAgainIfTheOneThatNeedsItGetsOtherArguments() {
+    completeWithOneThatNeedsIt(DATABASE, OutsideInputs.NONE);
+    Job tuesday = ApplicationSpec.of(program("tuesday", Map.of())).toJob("q", Map.of());
+
+    submit(RESTARTABLE, monday, tuesday.withNeeds(Map.of("p", "p")), other);
+
+    assertThat(record().state()).isEqualTo(State.QUEUED);
+    assertThat(pool.journal().job("q").orElseThrow().state()).isEqualTo(State.QUEUED);
+  }
+
+  @Test
   void aProgramDoesNotRunAgainUnderAnUnfinishedJobThatNeedsIt() {
     Job after = ApplicationSpec.of(monday).toJob("q", Map.of()).withNeeds(Map.of("p", "p"));
     Mandate run = start(RESTARTABLE, monday, after, other);

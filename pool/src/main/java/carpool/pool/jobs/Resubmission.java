@@ -60,8 +60,11 @@ public final class Resubmission {
     /** Whether a program that it needs runs again, and so may undo what this one wrote. */
     boolean neededProgramRunsAgain();
 
-    /** The names of those in its night, however indirectly, and even if they were refused since. */
-    Stream<String> completeProgramsThatNeedIt();
+    /** Those in its night, however indirectly, and even if they were refused since. */
+    Stream<Job> completeProgramsThatNeedIt();
+
+    /** Whether the submission replaces the job of this name, or any job that it needs. */
+    boolean isUpset(String name);
 
     /** Whether it, or a job that it needs, read a table to which others have added rows. */
     boolean tablesHaveNewRows();
@@ -314,9 +317,23 @@ public final class Resubmission {
         name ->
             options.restartable().contains(name)
                 || refusedOnesRun && since.programsThatAwaitTheirUser().anyMatch(name::equals);
+    Origin origin = earlier.program().origin();
+    boolean isAnotherNight =
+        origin != null && !(origin.mayHave(options.parameters()) && isRecent(origin, night));
+    Predicate<Job> getsNewWork =
+        job -> getsOtherArguments(job, night) || isAnotherNight && since.isUpset(job.name());
     return since
         .completeProgramsThatNeedIt()
-        .anyMatch(name -> options.keep().contains(name) || !runsAgain.test(name));
+        .anyMatch(
+            job ->
+                options.keep().contains(job.name())
+                    || !runsAgain.test(job.name()) && !getsNewWork.test(job));
+  }
+
+  private static boolean getsOtherArguments(Job program, Night night) {
+    return night.jobs().stream()
+        .filter(job -> job.name().equals(program.name()))
+        .anyMatch(job -> !argumentsOf(job).equals(argumentsOf(program)));
   }
 
   /**
