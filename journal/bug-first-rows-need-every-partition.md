@@ -6,7 +6,7 @@
 
 **Cause.** A limit was planned as a stage that takes the first rows of every partition. A cache was one stage, which ran as a whole when any of it was read.
 
-**Fix.** `PoolExec` collects a limit with Spark's own `executeTake`, which tries one partition and then more. A `Cache` ships a stage for just those partitions that are wanted and not yet kept. A checkpoint is still computed as a whole.
+**Fix.** `PoolExec` collects a limit with Spark's own `executeTake`, which tries one partition and then more. A `Cache` ships a stage for just those partitions that are wanted and not yet kept. A checkpoint is still computed as a whole, and so is [a cache that Spark would fill](bug-show-no-longer-fills-a-cached-join.md).
 
 **Test.** `odd_actions.py` in `StockProgramsTest`.
 
