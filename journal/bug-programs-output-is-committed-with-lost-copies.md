@@ -19,3 +19,4 @@ ordinary repair see it, but needs a new kind of record.
 
 **Cost.** A program that has written takes a lease and one round of calls at its end, and the same whenever a node of its pod leaves or returns.
 A copy that vanishes under a running daemon is noticed only at those times.
+With a keeper paused, programs took 24 and 33 s to end instead of 2. In a pool of two racks, one that ends while a whole rack is down fails after a minute, although its writes stand.

@@ -109,7 +109,8 @@ class TablesTest {
 
     pool.carpool("run", script, "--", "hdfs://lake/written", "/no/such/fate").succeeds();
 
-    assertThat(hdfs.names("/written")).containsExactly("checkpoints", "days", "open", "pairs");
+    assertThat(hdfs.names("/written"))
+        .containsExactly("checkpoints", "days", "lazy", "open", "pairs");
     assertThat(pool.report().job("writers").json().required("writes").findValuesAsText("target"))
         .contains(
             "hdfs://lake/written/days", "hdfs://lake/written/draft", "hdfs://lake/written/final");
