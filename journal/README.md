@@ -93,6 +93,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [An INSERT outside the pool commits apart from the rest of its statement](bug-insert-outside-the-pool-commits-by-itself.md)
 - [A job that crashes executors can fail a sound job that cannot be kept apart from it](bug-job-that-crashes-executors-fails-its-neighbours.md)
 - [A job that shared a scan maps again when it is run again by itself](bug-job-that-shared-a-scan-maps-again-alone.md)
+- [`toLocalIterator` can double and lose rows if one of its files changes meanwhile](bug-local-iterator-mixes-versions-of-a-file.md)
 - [A program fails if it changes exactly one byte of its copy of an added file](bug-one-changed-byte-of-an-added-file-passes-for-damage.md)
 - [Other tools can see half of a killed save](bug-other-tools-see-half-of-a-killed-save.md)
 - [A task on a paused node can write after it wakes](bug-paused-task-writes-after-it-wakes.md)
@@ -102,6 +103,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [Small shuffles send more than 1.5 times their computed load](bug-small-shuffles-exceed-their-load.md)
 - [`carpool reference` fails for a program that has removed the rows which it read](bug-some-programs-have-no-reference.md)
 - [A stuck task that may have side effects is awaited for ever](bug-stuck-task-with-side-effects-is-awaited-for-ever.md)
+- [A time of day in `from_json`, `from_csv` or a nested cast keeps an earlier night's date](bug-time-of-day-in-json-or-an-array-keeps-its-date.md)
 
 ### Fixed
 
@@ -241,6 +243,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A needed program hid the table that it had appended to](bug-needed-program-hides-the-table-it-appends-to.md)
 - [Durations were mixed in different units](bug-nested-durations-are-mixed-in-different-units.md)
 - [A program's second Spark context got the first one's shuffles](bug-new-spark-context-gets-the-old-ones-shuffle.md)
+- [After a night in which a job failed, the next date's night refused its restartable program](bug-next-night-refuses-a-restartable-program.md)
 - [A night file's numbers were changed](bug-night-file-changes-the-numbers-in-parameters.md)
 - [A night's name matched the id of another night](bug-night-name-matches-another-nights-id.md)
 - [A night read later rows through a job that was run again](bug-night-reads-rows-appended-after-its-submission.md)
@@ -262,6 +265,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [Parquet files in different units were read as if all had the first one's](bug-parquet-files-are-mixed-in-different-units.md)
 - [An overwrite of a partition put other rows in the job's output](bug-partition-overwrite-puts-other-rows-in-the-output.md)
 - [A sorted DataFrame that was saved with `partitionBy` lost its order](bug-partitioned-save-loses-its-sort-order.md)
+- [A cache that was partly read doubled and lost rows once one of its files had changed](bug-partly-read-cache-doubles-and-loses-rows.md)
 - [A try that woke from a pause deleted its successor's files](bug-paused-try-wakes-and-deletes-its-successors-files.md)
 - [A plain rerun took `--again` from the jobs that were still waiting](bug-plain-rerun-takes-again-from-waiting-jobs.md)
 - [A planted link made a save delete other files](bug-planted-link-makes-a-save-delete-other-files.md)
@@ -286,6 +290,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A disk from another pool replaced this pool's catalog](bug-recycled-disk-replaces-the-pools-catalog.md)
 - [`carpool reference` deleted the files that a job had saved](bug-reference-deletes-what-the-job-saved.md)
 - [`carpool reference` gave other rows, or failed, for a program that reads a table which it also writes](bug-reference-differs-for-programs-that-use-their-tables.md)
+- [Joining a running night started its restartable program again, which wiped another's rows](bug-rejoining-a-night-reruns-the-program-that-wipes-its-rows.md)
 - [Giving the same command while a night ran well failed that night](bug-rejoining-a-running-night-fails-it.md)
 - [A renamed column took another column's name](bug-renamed-column-takes-anothers-name.md)
 - [With a schema that renamed every column, an append ignored the order of its header](bug-renamed-csv-columns-are-appended-by-position.md)
@@ -326,6 +331,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A shipped script lost to a system command of its name](bug-shipped-script-loses-to-a-system-command.md)
 - [A pause of 8 s repeated finished `foreachPartition` tasks, or failed a write to a database](bug-short-pause-repeats-finished-tasks.md)
 - [`show` printed times in UTC without saying so](bug-show-ignores-the-jobs-time-zone.md)
+- [`show` did not fill the cache of a join or an aggregate, as it does in Spark](bug-show-no-longer-fills-a-cached-join.md)
 - [The SKEW hint made a correct job fail, on rows that the job had already filtered out](bug-skew-hint-fails-on-filtered-rows.md)
 - [With disks slower than the link, frames were dropped and sent again](bug-slow-disks-drop-acknowledged-frames.md)
 - [A node on a small file system kept no finished maps for a rerun](bug-small-file-system-keeps-no-maps.md)
