@@ -253,7 +253,11 @@ class TableSnapshotsTest extends OneKeeper {
     complete(ingest);
     beginTry(journal.takeOver(0), "compact");
 
-    journal.submit(night("two", jobs), null, false, restartable);
+    // A retry is refused. The snapshots must protect the program even if one gets through.
+    Runnable retry = () -> journal.submit(night("two", jobs), null, false, restartable);
+    assertThatThrownBy(retry::run).hasMessageContaining("nothing was submitted");
+    journal.noteSuccess(night("one", jobs));
+    retry.run();
     Attempt attempt = takeAllJobs();
     catalog.under(beginTry(attempt, "ingest")).append("t", SCHEMA, segment("d", 1));
     pool.snapshots().releaseUnused();
