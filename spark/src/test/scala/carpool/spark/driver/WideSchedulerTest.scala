@@ -16,6 +16,7 @@ import carpool.pool._
 import carpool.spark.Settings
 import carpool.spark.plan.JobPlan
 import carpool.spark.scheduler.HealthMonitor
+import org.apache.hadoop.util.ShutdownHookManager
 import org.apache.spark.scheduler.carpool.PinnedCluster
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.types.StructType
@@ -133,6 +134,8 @@ class WideSchedulerTest {
       .config("spark.log.level", "ERROR")
       .config("spark.network.timeout", "1h")
       .getOrCreate()
+    // Spark's own hook would stop it under the driver, which would then halt with a status of 1.
+    ShutdownHookManager.get.addShutdownHook(() => Runtime.getRuntime.halt(0), Int.MaxValue)
     simulated.startExecutors(session.sparkContext)
     val driver = new Driver(dir, pool, spec.node(0), session, simulated)
     val cluster = new Cluster(driver, 0, pool.journal.takeOver(0))
