@@ -31,6 +31,17 @@ Found by loading awkward files and comparing with what they hold:
 `multiLine` for every CSV file would need no extra pass, but a large file could no longer be read in slices, and an open quote would swallow the
 records after it. Judging by the first MB, as the escape once was, is wrong for just the files in which such values are rare.
 
+## Does the random test find real bugs?
+
+`RandomLoadTest` writes seeded tables in mixed dialects, and demands that each load gives the values that were written or is refused. We copied it and its helper `Loads`,
+unchanged, into a checkout of `2b87f7e`, and ran it with its default seed. All three cases failed there, each on a wrong value. A case stops at its first failure, so this does not show that it finds every bug of that build.
+
+| Case | Table | What `2b87f7e` loaded |
+|---|--:|---|
+| `csv` | 4 | The text `08:30` as a timestamp on the day of the load |
+| `json` | 1 | Null for an `id` of 1 |
+| `parquet` | 28 | The timestamp `2026-03-01 10:00:00` as the number 1772359200000 |
+
 ## Sizes, on the night's tables at 10M rows
 
 | Table | Parquet | Estimated | Stored (default grid) | Stored / Parquet |
