@@ -122,6 +122,23 @@ class CuttingTest {
     assertEquals(Seq(Row(1, "5\" nail")), rows(write(dir, "e.csv", "n,s", "1,5\" nail")))
   }
 
+  @Test def aHeaderOfUncommonNamesNeedsTheOptionAndIsThenReadInAnyDialect(
+      @TempDir dir: Path
+  ): Unit = {
+    def withHeader(path: Path) = {
+      assertThat(refusal(path, "csv")).contains("--option header=true")
+      load(find(Origin(s"$path", options = Map("header" -> "true"))))
+    }
+    val indexed = write(dir, "rfc.csv", ",s", "1,\"a \"\"b\"\", c\"")
+    assertEquals(Seq(Row(1, "a \"b\", c")), withHeader(indexed).rows)
+
+    write(dir, "two/a.csv", "\uFEFFs,t\r", "plain,x\r")
+    write(dir, "two/b.csv", "s,t", "ann,\"hello", "bob,\\\"there\\\"\"")
+    val loaded = withHeader(dir.resolve("two"))
+    assertEquals(Seq("s", "t"), loaded.schema.names.toSeq)
+    assertEquals(Seq(Row("plain", "x"), Row("ann", "hello\nbob,\"there\"")), loaded.rows)
+  }
+
   @Test def utf16IsReadOnlyWhenItIsNamed(@TempDir dir: Path): Unit = {
     val file = Files.writeString(dir.resolve("a.csv"), "n,s\n1,x\n", UTF_16)
     assertThat(refusal(file, "csv")).endsWith("give --option encoding=UTF-16")
