@@ -12,6 +12,7 @@ import carpool.cli.chaos.Event.Loaded;
 import carpool.cli.chaos.Event.Measured;
 import carpool.cli.chaos.Event.Outlasted;
 import carpool.cli.chaos.Event.Ran;
+import carpool.cli.chaos.Event.Recovered;
 import carpool.cli.chaos.Event.Reference;
 import carpool.cli.chaos.Event.Rerun;
 import carpool.cli.chaos.Event.Resumed;
@@ -149,12 +150,24 @@ public final class Checker {
                 : !((Call) event).said().contains(Query.ALARM));
   }
 
-  /** It begins and appends at most once, and the pool's list says whether it appended. */
+  /**
+   * It begins and appends at most once, the pool's list says whether it appended, and its user can
+   * finish its work.
+   */
   private Verdict programsAreNotRepeated() {
     return judge(
         "P4 a program that began is not repeated",
-        Stream.<Event>concat(all(Ran.class).filter(run -> !run.restartable()), all(Rerun.class)),
-        event -> event instanceof Ran run ? ranOnce(run) : ((Rerun) event).refused());
+        Stream.<Event>concat(
+            all(Ran.class).filter(run -> !run.restartable()),
+            Stream.<Event>concat(all(Rerun.class), all(Recovered.class))),
+        Checker::isNoRepeat);
+  }
+
+  private static boolean isNoRepeat(Event event) {
+    if (event instanceof Recovered job) {
+      return job.addedRows() == job.expectedRows();
+    }
+    return event instanceof Ran run ? ranOnce(run) : ((Rerun) event).refused();
   }
 
   /**

@@ -7,6 +7,7 @@ import carpool.pool.ApplicationSpec;
 import carpool.pool.Figures;
 import carpool.pool.JobRecord;
 import carpool.pool.Json;
+import carpool.pool.Segment;
 import carpool.pool.StoredFile;
 import carpool.pool.security.CodeInSql;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -138,6 +139,11 @@ final class Client {
         terminal.call(List.of("drop", table, "--segment", id), Input.NONE).isPresent();
     history.add(new Event.Loaded(table, true, -rows, confirmed));
     return confirmed;
+  }
+
+  boolean dropLastSegment(String table, long rows) throws IOException, InterruptedException {
+    List<Segment> segments = observer.table(table).segments();
+    return dropSegment(table, segments.get(segments.size() - 1).id(), rows);
   }
 
   /** Empty if the command failed. */

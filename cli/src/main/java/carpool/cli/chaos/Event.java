@@ -23,6 +23,7 @@ import java.util.Set;
   @JsonSubTypes.Type(Event.Answered.class),
   @JsonSubTypes.Type(Event.Ran.class),
   @JsonSubTypes.Type(Event.Rerun.class),
+  @JsonSubTypes.Type(Event.Recovered.class),
   @JsonSubTypes.Type(Event.Saved.class),
   @JsonSubTypes.Type(Event.Visited.class),
   @JsonSubTypes.Type(Event.Cancelled.class),
@@ -160,6 +161,13 @@ public sealed interface Event {
 
   /** A plain {@code run} of a program that had written and then failed. */
   record Rerun(String job, boolean refused) implements Event {}
+
+  /**
+   * A program that a fault had ended, and that completed once its error's advice was followed.
+   *
+   * @param addedRows the growth of its table since before the run that failed
+   */
+  record Recovered(String job, long addedRows, long expectedRows) implements Event {}
 
   /**
    * The folder that a complete program saved.

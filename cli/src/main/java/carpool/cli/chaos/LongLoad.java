@@ -14,7 +14,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  * A load from a machine of its own, whose port is so slow that nodes can lose their disks, and
  * heal, between its first chunk and its commit. Healing restores only what is committed, so the
  * load must make up its own lost copies. It may fail only if it lost as many disks as it has
- * copies.
+ * copies, and must then succeed when it is run again.
  */
 final class LongLoad {
   private static final String TABLE = "long_load";
@@ -88,7 +88,12 @@ final class LongLoad {
   void finish() throws IOException, InterruptedException {
     network.unthrottle(Testbed.SLOW_CLIENT_PORT);
     Threads.await(List.of(load));
+    boolean hasLostCopies = client.terminal().lastExcuse() == Excuse.COPIES_LOST;
     client.rowsOf(TABLE);
+    if (hasLostCopies) {
+      client.load(TABLE, rows, false, "" + copies);
+      client.rowsOf(TABLE);
+    }
   }
 
   /** Once its copies have been looked at. */
@@ -104,6 +109,8 @@ final class LongLoad {
   }
 
   private boolean isExcused(String said) {
-    return lostDisks() >= copies && said.contains("Its holders were lost before it was committed");
+    return lostDisks() >= copies
+        && said.contains("Its holders were lost before it was committed")
+        && said.contains("Nothing was changed: run it again");
   }
 }

@@ -5,6 +5,7 @@ import carpool.cli.host.Folders;
 import carpool.node.Jvm;
 import carpool.pool.JobRecord;
 import carpool.pool.UserError;
+import carpool.pool.jobs.ProgramState;
 import carpool.pool.jobs.WriteLog;
 import java.io.File;
 import java.io.IOException;
@@ -21,7 +22,8 @@ import java.util.stream.Collectors;
  * A Spark program that audits {@link Ledger} rows, appends its findings to a table, and prints what
  * it counted. It is run with and without {@code --restartable}. With it, a run must complete, and
  * lose no append. Without it, a run must begin and append at most once, and may fail only by saying
- * what it wrote. The sources are among this package's resources.
+ * what it wrote. The advice of such a failure is then followed, and must leave the rows once. The
+ * sources are among this package's resources.
  */
 final class Program implements Resumable {
   private static final int BUCKETS = 500;
@@ -127,10 +129,40 @@ final class Program implements Resumable {
     if (restartable ? call(client, options) : callUnrestartable(client, options)) {
       collect(client, restartable);
     } else if (client.terminal().lastExcuse() == Excuse.HAD_BEGUN) {
-      judgeFailure(client, true);
+      recover(client);
     } else {
       rowsBefore = null;
     }
+  }
+
+  /**
+   * Does what the error advises, until a run completes: undoes any append, and runs the program
+   * again, with {@code --forget-writes} only if a write was listed. It gives up only if a command
+   * fails in another way, which is a violation unless this client was struck.
+   */
+  private void recover(Client client) throws IOException, InterruptedException {
+    long rowsAtFirst = rowsBefore;
+    do {
+      boolean hasAppended = listedAppends(client.record(job)) > 0;
+      judgeFailure(client, true);
+      if (rowsBefore == null || hasAppended && !undoAppend(client)) {
+        rowsBefore = null;
+        return;
+      }
+      if (callUnrestartable(client, modeOptions(client, false))) {
+        collect(client, false);
+        if (rowsBefore != null) {
+          client.note(new Event.Recovered(job, rowsBefore - rowsAtFirst, BUCKETS));
+        }
+        return;
+      }
+    } while (client.terminal().lastExcuse() == Excuse.HAD_BEGUN);
+    rowsBefore = null;
+  }
+
+  private boolean undoAppend(Client client) throws IOException, InterruptedException {
+    rowsBefore -= BUCKETS;
+    return client.dropLastSegment(results, BUCKETS);
   }
 
   @Override
@@ -268,16 +300,24 @@ final class Program implements Resumable {
     try (TryWatch tries = client.watchTriesOf(job)) {
       Predicate<String> isExplicit =
           said ->
-              said.contains("was not started again")
-                  && client.record(job).program().begun()
+              isExplicitFailure(said, client.record(job).program())
                   && listsAppend(said) == (listedAppends(client.record(job)) > 0)
-                  && listsAll(said, client.record(job).program().writes())
                   && tries.lossIsExplained();
       return client
           .terminal()
           .call(command(client, options), Excuse.HAD_BEGUN, isExplicit)
           .isPresent();
     }
+  }
+
+  /** The pool must blame a fault, list every write, and say how to go on. */
+  static boolean isExplicitFailure(String said, ProgramState state) {
+    String advice = state.writes().isEmpty() ? "run it again" : "run it with --forget-writes";
+    return state.begun()
+        && state.interrupted()
+        && said.contains("was not started again")
+        && said.contains(advice)
+        && listsAll(said, state.writes());
   }
 
   /** What a plain rerun must say after a failed run with these writes. Empty if it may start. */

@@ -15,6 +15,7 @@ import carpool.cli.chaos.Event.Loaded;
 import carpool.cli.chaos.Event.Measured;
 import carpool.cli.chaos.Event.Outlasted;
 import carpool.cli.chaos.Event.Ran;
+import carpool.cli.chaos.Event.Recovered;
 import carpool.cli.chaos.Event.Reference;
 import carpool.cli.chaos.Event.Rerun;
 import carpool.cli.chaos.Event.Resumed;
@@ -23,6 +24,7 @@ import carpool.cli.chaos.Event.Scope;
 import carpool.cli.chaos.Event.Visited;
 import carpool.link.Digest;
 import carpool.pool.JobRecord;
+import carpool.pool.jobs.ProgramState;
 import carpool.pool.jobs.WriteLog;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -51,6 +53,7 @@ class CheckerTest {
           ran(false, JobRecord.State.FAILED, 1, 0, 0),
           ran(true, JobRecord.State.COMPLETE, 3, 2, 2),
           new Rerun("job", true),
+          new Recovered("job", 500, 500),
           new Saved("job", 5, 5, List.of("a"), true),
           new Visited(List.of("session not found"), true),
           new Outlasted("job", "DROP", JobRecord.State.COMPLETE, false),
@@ -110,6 +113,26 @@ class CheckerTest {
     assertThat(Program.refusalAfter(begun).orElseThrow())
         .accepts(refusal + begun.describe())
         .rejects(refusal, begun.describe());
+  }
+
+  @Test
+  void aFailedProgramMustBlameAFaultAndGiveAdviceThatLeavesItsRowsOnce() {
+    String reason = "its driver or its node was lost, and it was not started again.";
+    ProgramState silent = ProgramState.NONE.withBegun(true).withInterrupted(true);
+    ProgramState wrote = silent.withWrites(log -> log.begin(new WriteLog.Write("save", "/saved")));
+    for (ProgramState state : List.of(silent, wrote)) {
+      String said = state.explain(reason);
+      assertThat(Program.isExplicitFailure(said, state)).isTrue();
+      assertThat(Program.isExplicitFailure(reason, state)).isFalse();
+      assertThat(Program.isExplicitFailure(state.explain("it threw"), state)).isFalse();
+      assertThat(Program.isExplicitFailure(said, state.withInterrupted(false))).isFalse();
+      assertThat(Program.isExplicitFailure(said, state.withBegun(false))).isFalse();
+    }
+    assertThat(Program.isExplicitFailure(wrote.explain(reason).replace("/saved", ""), wrote))
+        .isFalse();
+
+    assertThat(brokenBy(new Recovered("job", 0, 500))).contains("not repeated");
+    assertThat(brokenBy(new Recovered("job", 1000, 500))).contains("not repeated");
   }
 
   @Test
