@@ -37,6 +37,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -166,12 +167,19 @@ public final class Uploader implements Closeable {
 
   /**
    * Has the holders confirm files that an unfinished job wrote earlier, and makes up lost copies as
-   * {@link #lease} does. Returns the files with the holders to commit.
+   * {@link #lease} does.
+   *
+   * @param onLatest is given the files with the holders that they have now. That happens also if
+   *     this throws for one of them, since the copies that it made of the others may soon be their
+   *     last.
    */
-  public List<StoredFile> confirmForJob(List<StoredFile> files) {
+  public void confirmForJob(List<StoredFile> files, Consumer<List<StoredFile>> onLatest) {
     files.forEach(file -> uploaded.put(file, file));
-    lease();
-    return files.stream().map(this::latest).toList();
+    try {
+      lease();
+    } finally {
+      onLatest.accept(files.stream().map(this::latest).toList());
+    }
   }
 
   /**
@@ -364,10 +372,11 @@ public final class Uploader implements Closeable {
     long waitingSinceNanos = System.nanoTime();
     while (true) {
       Placement placement = placement();
-      ConfirmedCopies copies = new ConfirmedCopies(stores(), uploaded.values(), pool.spec()::has);
+      Map<StoredFile, StoredFile> asked = new HashMap<>(uploaded);
+      ConfirmedCopies copies = new ConfirmedCopies(stores(), asked.values(), pool.spec()::has);
       List<StoredFile> exposed = new ArrayList<>();
       boolean hasSilentHolder = false;
-      for (Map.Entry<StoredFile, StoredFile> entry : uploaded.entrySet()) {
+      for (Map.Entry<StoredFile, StoredFile> entry : asked.entrySet()) {
         StoredFile file = entry.getValue();
         List<Integer> confirmed = copies.of(file);
         if (confirmed.size() < file.holders().size() && !placement.isSafe(confirmed)) {
@@ -380,6 +389,8 @@ public final class Uploader implements Closeable {
       if (exposed.isEmpty()) {
         return true;
       }
+      // The first failure ends the repair, so the blobs that have a copy to be saved go first.
+      exposed.sort(Comparator.comparing(file -> copies.of(asked.get(file)).isEmpty()));
       try {
         reclaimAll(exposed);
         return false;

@@ -21,6 +21,7 @@ import carpool.shuffle.worker.Folders;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -165,6 +166,36 @@ class DurabilityTest {
       for (StoredFile chunk : List.of(wiped, deleted, left)) {
         assertThat(uploader.latest(chunk).holders()).hasSize(2);
         assertIntact(uploader.latest(chunk));
+      }
+    }
+  }
+
+  @Test
+  void filesThatCannotBeFoundDoNotCostAJobTheNewCopiesOfItsOthers() throws Exception {
+    try (Uploader writer = new Uploader(pool);
+        Uploader repairer = new Uploader(pool)) {
+      List<StoredFile> files = new ArrayList<>();
+      for (int i = 0; i < 40; i++) {
+        StoredFile part = writer.upload("p" + i, TestStore.randomBytes(1000, i), 1, List.of(1, 2));
+        Files.delete(file(1, part));
+        if (i % 4 != 0) {
+          Files.delete(file(2, part));
+        }
+        // So that the holder which has lost its copies cannot store them again.
+        Files.createDirectories(file(1, part).resolve("obstacle"));
+        files.add(part);
+      }
+
+      List<StoredFile> latest = new ArrayList<>();
+      assertThatThrownBy(() -> repairer.confirmForJob(files, latest::addAll))
+          .hasMessageContaining("no node has");
+
+      assertThat(latest).hasSameSizeAs(files);
+      for (int i = 0; i < files.size(); i += 4) {
+        StoredFile part = latest.get(i);
+        assertThat(part.holders())
+            .filteredOn(node -> Files.isRegularFile(file(node, part)))
+            .hasSize(2);
       }
     }
   }

@@ -106,8 +106,7 @@ private final class ApplicationRun(
         obstacle = None
         Using.Manager { closeLater =>
           val repair = runProcess(closeLater)
-          val printed = desk.transcript.standardOutput.map(store)
-          files = confirm(repair) ++ printed
+          files = confirm(repair, desk.transcript.standardOutput.map(store))
         }.get
       }
     } catch {
@@ -135,8 +134,8 @@ private final class ApplicationRun(
     }
   }
 
-  private def confirm(repair: OutputRepair): Seq[StoredFile] =
-    try repair.confirmed()
+  private def confirm(repair: OutputRepair, printed: Option[StoredFile]): Seq[StoredFile] =
+    try repair.confirmed(printed)
     catch {
       case lost: UserError =>
         val why = lost.getMessage.stripSuffix(Uploader.LOST_ADVICE)

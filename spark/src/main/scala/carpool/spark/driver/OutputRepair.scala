@@ -30,15 +30,17 @@ private final class OutputRepair(cluster: Cluster, written: () => Seq[StoredFile
   /**
    * Blocks until enough holders have confirmed each file, and gives the files with those.
    * Throws a `UserError` if one is lost, or cannot be kept in two failure domains.
+   *
+   * @param printed what the program printed, which is stored only when it has ended
    */
-  def confirmed(): Seq[StoredFile] = synchronized {
-    val files = written()
+  def confirmed(printed: Option[StoredFile] = None): Seq[StoredFile] = synchronized {
+    val files = written() ++ printed
     def key(file: StoredFile) = (file.digest, file.holders)
     def latest = files.map(file => holders.get(key(file)).fold(file)(file.withHolders))
-    if (files.nonEmpty) {
-      val safe = Using.resource(new Uploader(cluster.pool))(_.confirmForJob(latest.asJava))
-      holders ++= files.map(key).zip(safe.asScala.map(_.holders))
-    }
+    def remember(now: java.util.List[StoredFile]): Unit =
+      holders ++= files.map(key).zip(now.asScala.map(_.holders))
+    if (files.nonEmpty)
+      Using.resource(new Uploader(cluster.pool))(_.confirmForJob(latest.asJava, remember))
     latest
   }
 
