@@ -169,6 +169,10 @@ final class CatalogGuard {
     return true;
   }
 
+  synchronized boolean hasUnstampedBlobs() {
+    return store.claims() != stampedClaims;
+  }
+
   /** Raises the node's stamp now. Returns whether its folder has the new one. */
   synchronized boolean stamp(Pool pool) {
     return raise(pool, true);

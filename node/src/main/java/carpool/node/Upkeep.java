@@ -9,6 +9,7 @@ import carpool.pool.StoredFile;
 import carpool.pool.Subscription;
 import carpool.pool.UnavailableException;
 import carpool.pool.UserError;
+import carpool.pool.Witnesses;
 import carpool.pool.WrongCatalogException;
 import java.io.IOException;
 import java.util.List;
@@ -35,7 +36,7 @@ final class Upkeep {
 
   private static final long TICK_MILLIS = 500;
   private static final long STAMP_TICK_MILLIS = 200;
-  private static final long KEEPER_TIMEOUT_MILLIS = 5_000;
+  private static final long WITNESS_TIMEOUT_MILLIS = 5_000;
   private static final long GLANCE_MILLIS = 5_000;
   private static final long FIRST_RETRY_NANOS = 1_000_000_000;
 
@@ -64,7 +65,7 @@ final class Upkeep {
   private long retryNanos = FIRST_RETRY_NANOS;
   private long damagesSeen;
   private long stampAfterNanos = System.nanoTime();
-  private boolean haveKeepersJoined;
+  private boolean haveWitnessesJoined;
 
   /** As of the last review. */
   private volatile boolean areJobsRunning;
@@ -156,8 +157,11 @@ final class Upkeep {
     if (System.nanoTime() - stampAfterNanos < 0) {
       return;
     }
-    haveKeepersJoined = haveKeepersJoined || haveMostKeepersJoined(pool.spec());
-    if (!haveKeepersJoined) {
+    PoolSpec spec = pool.spec();
+    haveWitnessesJoined = haveWitnessesJoined || haveMostJoined(Witnesses.usual(spec));
+    // With an external ZooKeeper the pool can work without them, and new blobs must be stamped.
+    boolean cannotWait = spec.keepers().isEmpty() && guard.hasUnstampedBlobs();
+    if (!haveWitnessesJoined && !cannotWait) {
       stampAfterNanos = System.nanoTime() + FIRST_RETRY_NANOS;
     } else if (guard.stampIfChanged(pool)) {
       stampAfterNanos =
@@ -167,22 +171,21 @@ final class Upkeep {
   }
 
   /**
-   * The keepers' daemons witness every change, so most of them refuse a backup. A node that raised
-   * its stamp in that backup meanwhile would afterwards refuse the pool's own catalog.
+   * These nodes witness every change, so most of them refuse a backup. A node that raised its stamp
+   * in that backup meanwhile would afterwards refuse the pool's own catalog.
    */
-  private boolean haveMostKeepersJoined(PoolSpec pool) {
+  private boolean haveMostJoined(List<Integer> witnesses) {
     List<CompletableFuture<Boolean>> answers =
-        pool.keepers().stream()
+        witnesses.stream()
             .map(
-                keeper ->
+                witness ->
                     client
-                        .stats(keeper)
+                        .stats(witness)
                         .thenApply(StoreStats::caughtUp)
                         .exceptionally(failure -> false)
-                        .completeOnTimeout(false, KEEPER_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS))
+                        .completeOnTimeout(false, WITNESS_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS))
             .toList();
-    return answers.isEmpty()
-        || 2 * answers.stream().filter(CompletableFuture::join).count() > answers.size();
+    return 2 * answers.stream().filter(CompletableFuture::join).count() > answers.size();
   }
 
   /** Nodes of one host mostly share its disk. */

@@ -25,7 +25,9 @@ import carpool.pool.WrongCatalogException;
 import carpool.pool.jobs.ProgramState;
 import carpool.pool.jobs.WriteLog;
 import carpool.shuffle.worker.Folders;
+import java.io.Closeable;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -34,6 +36,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.apache.zookeeper.server.NIOServerCnxnFactory;
 import org.apache.zookeeper.server.ZooKeeperServer;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.junit.jupiter.api.AfterEach;
@@ -150,6 +153,60 @@ class WrongCatalogTest {
     Files.move(dir.resolve("own"), zooKeeper());
 
     nodes.start(0, 1, 2);
+  }
+
+  @Test
+  void theRightCatalogIsTakenBackAfterAnExternalZooKeeperWasRestoredFromABackup() throws Exception {
+    Path own = Files.createDirectory(dir.resolve("own"));
+    Path backup = dir.resolve("backup");
+    try (var zooKeeper = useExternalZooKeeper(own)) {
+      startAndLoad();
+      nodes.stop(1);
+      copy(own, backup);
+      try (Pool pool = Pool.connect(nodes.dir)) {
+        pool.catalog().drop("t");
+      }
+      nodes.stop(2, 0);
+    }
+    try (var zooKeeper = useExternalZooKeeper(backup)) {
+      assertRefuses(0, "is older");
+      nodes.start(1);
+      Thread.sleep(1_000); // Time for the stamp that a node raises when it first sees its files.
+      nodes.stop(1, 0);
+    }
+    try (var zooKeeper = useExternalZooKeeper(own)) {
+      nodes.start(1);
+
+      // However few nodes are up, a blob is stamped.
+      long stamp = stampOf(1);
+      try (Pool pool = Pool.connect(nodes.dir);
+          Uploader uploader = new Uploader(pool)) {
+        assertThatThrownBy(() -> uploader.upload("c", new byte[1], 1, List.of(1)))
+            .hasMessageContaining("too few nodes");
+      }
+      Eventually.holds(() -> assertThat(stampOf(1)).isGreaterThan(stamp));
+      nodes.start(0, 2);
+      nodes.stop(2, 1, 0);
+    }
+  }
+
+  /** For the nodes that start after this. */
+  private Closeable useExternalZooKeeper(Path data) throws Exception {
+    var server = new NIOServerCnxnFactory();
+    server.configure(new InetSocketAddress("127.0.0.1", 0), 0);
+    server.startup(new ZooKeeperServer(data.toFile(), data.toFile(), 500));
+    PoolSpec one = nodes.spec;
+    String hosts = "127.0.0.1:" + server.getLocalPort();
+    new PoolSpec(
+            one.id(),
+            one.nodes(),
+            List.of(),
+            hosts,
+            one.multicastAddress(),
+            one.multicastPort(),
+            true)
+        .write(nodes.dir);
+    return server::shutdown;
   }
 
   @Test

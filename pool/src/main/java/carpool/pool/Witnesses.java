@@ -80,6 +80,16 @@ public final class Witnesses {
     }
   }
 
+  /**
+   * Nodes that are asked about every change while they are up: the keepers, or with an external
+   * ZooKeeper the first of the others.
+   */
+  public static List<Integer> usual(PoolSpec pool) {
+    return pool.keepers().isEmpty()
+        ? pool.nodes().stream().map(NodeSpec::id).limit(GROUP_SIZE).toList()
+        : pool.keepers();
+  }
+
   /** For a change that nobody is waiting to hear of. Never blocks. */
   void confirmSoon() {
     background.nudge();
