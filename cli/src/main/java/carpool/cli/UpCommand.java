@@ -14,13 +14,11 @@ import carpool.cli.setup.PoolRequest;
 import carpool.cli.setup.StandardNodes;
 import carpool.cli.text.Progress;
 import carpool.pool.Crew;
-import carpool.pool.Keeper;
 import carpool.pool.Pool;
 import carpool.pool.PoolSpec;
 import carpool.pool.UserError;
 import carpool.pool.security.SecretRotation;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Optional;
 import picocli.CommandLine.Command;
@@ -76,7 +74,8 @@ final class UpCommand extends PoolCommand {
   @Option(
       names = "--force-quorum",
       description =
-          "Start although a keeper's machine is lost for good. Give it on each other keeper's.")
+          "Start although a keeper's machine is lost for good. Give it on each other keeper's,"
+              + " at the same time.")
   private boolean forceQuorum;
 
   /**
@@ -133,12 +132,8 @@ final class UpCommand extends PoolCommand {
       PoolSpec spec = isNew ? create(local, request().orElseThrow()) : local.spec();
       PoolSpec.upgrade(local.dir());
       shareExecutors(local, isNew, progress);
-      if (forceQuorum) {
-        spec.keepers().stream()
-            .filter(id -> local.isHere(spec.node(id)))
-            .forEach(id -> allowColdStart(spec, id, progress));
-      }
-      try (var permission = acceptCatalog ? local.acceptCatalog(progress::print) : null) {
+      try (var override = forceQuorum ? local.forceQuorum(progress::print) : null;
+          var permission = acceptCatalog ? local.acceptCatalog(progress::print) : null) {
         Startup startup =
             isNew
                 ? Startup.ofNewNodes(local, spec.nodes(), progress)
@@ -164,17 +159,6 @@ final class UpCommand extends PoolCommand {
         }
         throw failure;
       }
-    }
-  }
-
-  /** The keeper that is lost may be one of this host's. */
-  private static void allowColdStart(PoolSpec spec, int keeper, Progress progress) {
-    try {
-      Keeper.allowColdStart(spec, keeper);
-    } catch (UncheckedIOException e) {
-      progress.print(
-          "--force-quorum leaves out %s, whose folder cannot be written (%s)."
-              .formatted(spec.node(keeper).name(), e.getCause().getMessage()));
     }
   }
 

@@ -35,7 +35,7 @@ final class KeeperFolder {
     data = root.resolve("data");
     files = data.resolve("version-2");
     damaged = root.resolve("damaged");
-    coldStart = root.resolve("allow-cold-start");
+    coldStart = new NodeFolder(node).coldStartFile();
   }
 
   /** ZooKeeper's logs and snapshots. */

@@ -103,6 +103,11 @@ public final class NodeFolder {
     return dir.resolve("accept-catalog");
   }
 
+  /** While this file exists, the operator has given up on the keepers that do not answer. */
+  public Path coldStartFile() {
+    return node.zooKeeper().resolve("allow-cold-start");
+  }
+
   /** Lists the blobs that were here before the label, if no catalog accounted for any of them. */
   public Path unknownBlobsFile() {
     return dir.resolve("unknown-blobs");

@@ -7,6 +7,7 @@ import carpool.node.MulticastCheck;
 import carpool.pool.CatalogIdentity;
 import carpool.pool.Crew;
 import carpool.pool.DurableFiles;
+import carpool.pool.Keeper;
 import carpool.pool.NodeFolder;
 import carpool.pool.NodeSpec;
 import carpool.pool.PoolSpec;
@@ -35,7 +36,7 @@ public final class LocalPool {
   private final RunningDaemons daemons;
   private final List<Path> created = new ArrayList<>();
 
-  /** Nodes that must not start, because they would join any catalog. The others may. */
+  /** Nodes that must not start, because they would join any catalog or quorum. The others may. */
   private final Map<Integer, IOException> unrevoked = new HashMap<>();
 
   /** The folder need not exist. Every spelling of its path gives the same {@link #dir}. */
@@ -214,7 +215,26 @@ public final class LocalPool {
       }
     }
     CatalogIdentity.forget(dir);
-    return this::revokeAcceptCatalog;
+    return this::revokePermissions;
+  }
+
+  /**
+   * Until the result is closed, this host's keepers may form a quorum without those that are down.
+   *
+   * @param warn is told of each keeper whose folder cannot be written. It may be the lost one.
+   */
+  public Closeable forceQuorum(Consumer<String> warn) {
+    PoolSpec spec = spec();
+    for (NodeSpec keeper : spec.keepers().stream().map(spec::node).filter(this::isHere).toList()) {
+      try {
+        Keeper.allowColdStart(spec, keeper.id());
+      } catch (UncheckedIOException e) {
+        warn.accept(
+            "--force-quorum leaves out %s, whose folder cannot be written (%s)."
+                .formatted(keeper.name(), e.getCause().getMessage()));
+      }
+    }
+    return this::revokePermissions;
   }
 
   private List<NodeSpec> nodesHere(PoolSpec spec) {
@@ -242,19 +262,21 @@ public final class LocalPool {
         FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE)
             .lock()
             .channel();
-    revokeAcceptCatalog();
+    revokePermissions();
     return lock;
   }
 
-  /** A command gives that permission under the lock, and leaves it behind only if it is killed. */
-  private void revokeAcceptCatalog() {
+  /** A command gives these under the lock, and leaves them behind only if it is killed. */
+  private void revokePermissions() {
     for (NodeSpec node : exists() ? spec().nodes() : List.<NodeSpec>of()) {
-      Path permission = new NodeFolder(node).acceptCatalogFile();
-      if (Files.exists(permission) && isHere(node)) {
-        try {
-          Files.deleteIfExists(permission);
-        } catch (IOException e) {
-          unrevoked.put(node.id(), e);
+      NodeFolder folder = new NodeFolder(node);
+      for (Path permission : List.of(folder.acceptCatalogFile(), folder.coldStartFile())) {
+        if (Files.exists(permission) && isHere(node)) {
+          try {
+            Files.deleteIfExists(permission);
+          } catch (IOException e) {
+            unrevoked.put(node.id(), e);
+          }
         }
       }
     }

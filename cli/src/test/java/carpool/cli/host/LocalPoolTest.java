@@ -158,6 +158,20 @@ class LocalPoolTest {
   }
 
   @Test
+  void aForcedQuorumDoesNotOutlastACommandThatFailedOrWasKilled() throws IOException {
+    PoolSpec spec = pool("pool").create(spec(dir.resolve("disks")));
+    Path permission = new NodeFolder(spec.node(0)).coldStartFile();
+    try (var failed = pool("pool").forceQuorum(warning -> {})) {
+      assertThat(permission).exists();
+    }
+    assertThat(permission).doesNotExist();
+
+    pool("pool").forceQuorum(warning -> {});
+    pool("pool").lock().close();
+    assertThat(permission).doesNotExist();
+  }
+
+  @Test
   void aFolderThatCannotBeWrittenDoesNotKeepTheOthersFromAcceptingACatalog() throws IOException {
     PoolSpec spec = pool("pool").create(spec(dir.resolve("disks")));
     pretendToRun(spec, 0, "pool");
