@@ -169,6 +169,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [Draining the driver's node killed the programs that had started meanwhile](bug-drain-kills-a-program-that-started-meanwhile.md)
 - [A drain put both copies of a file on one host](bug-drain-puts-both-copies-on-one-host.md)
 - [A dynamic overwrite kept the old rows of some partitions](bug-dynamic-overwrite-keeps-old-rows-of-odd-partitions.md)
+- [A client of an earlier build rewrote an upgraded pool's records](bug-earlier-client-erases-what-it-does-not-know.md)
 - [Keepers that had run without their disks replaced the catalog with an empty one](bug-empty-keepers-outrank-the-catalog.md)
 - [An error in a join key or a partition key reached the program without its class](bug-error-in-a-join-key-loses-its-class.md)
 - [A task that threw an `Error` ended the job, although the program caught the failure](bug-error-of-a-programs-own-class-ends-the-job.md)

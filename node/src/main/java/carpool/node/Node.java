@@ -100,6 +100,11 @@ final class Node implements AutoCloseable {
     services.addForCalls(KeeperGossip.SERVICE, gossip);
     resources.add(new Chore("keepers", KeeperGossip.PERIOD_MILLIS, () -> gossip(gossip, pool)));
     upkeep.catchUp(pool);
+    Upkeep.awaitZooKeeper(
+        () -> {
+          pool.lineup().refuseEarlierBuilds();
+          return null;
+        });
     services.addForCalls(
         Witnesses.SERVICE,
         new WitnessService(() -> upkeep.stamp(pool), resources.threads("witness", 1)));

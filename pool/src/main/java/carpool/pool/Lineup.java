@@ -1,5 +1,6 @@
 package carpool.pool;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -16,6 +17,10 @@ import java.util.function.Function;
  * whichever of its processes learns of a change first. Thread-safe.
  */
 public final class Lineup {
+  private static final String SPEC = "spec";
+  private static final String NOTICE =
+      "This pool has been upgraded. Install the release that its nodes run on this machine too.";
+
   private final Session session;
   private final Documents documents;
   private final Watches watches;
@@ -31,7 +36,7 @@ public final class Lineup {
   /** At least as new as this call. */
   public PoolSpec fresh() {
     session.barrier();
-    return known.learn(read().value());
+    return known.learn(specIn(read()));
   }
 
   /**
@@ -46,7 +51,25 @@ public final class Lineup {
 
   /** The listener runs once ZooKeeper has answered, and then after changes. Never blocks. */
   public Subscription follow(Consumer<PoolSpec> listener) {
-    return watches.on(Paths.LINEUP).subscribe(() -> listener.accept(known.learn(read().value())));
+    return watches.on(Paths.LINEUP).subscribe(() -> listener.accept(known.learn(specIn(read()))));
+  }
+
+  /**
+   * From now on the commands of earlier builds fail before they change anything. They would drop
+   * the fields that they do not know from every record that they rewrite.
+   */
+  public void refuseEarlierBuilds() {
+    if (!hasNotice(read())) {
+      documents.transact(
+          null,
+          transaction -> {
+            Document<JsonNode> current = read();
+            if (!hasNotice(current)) {
+              transaction.put(current, withNotice(specIn(current)));
+            }
+            return null;
+          });
+    }
   }
 
   /**
@@ -198,21 +221,44 @@ public final class Lineup {
         documents.transact(
             null,
             transaction -> {
-              Document<PoolSpec> current = read();
-              PoolSpec before = known.learn(current.value());
+              Document<JsonNode> current = read();
+              PoolSpec before = known.learn(specIn(current));
               Draft draft = new Draft(before);
               edit.accept(before, draft);
               PoolSpec after = draft.toSpec(before.changes().count());
               if (!after.equals(before)) {
                 after = draft.toSpec(before.changes().count() + 1);
-                transaction.put(current, after);
+                transaction.put(current, withNotice(after));
               }
               return after;
             }));
   }
 
-  private Document<PoolSpec> read() {
-    return documents.read(Paths.LINEUP, PoolSpec.class);
+  private Document<JsonNode> read() {
+    return documents.read(Paths.LINEUP, JsonNode.class);
+  }
+
+  /** Null if the pool has never changed. Earlier builds stored the bare description. */
+  private static PoolSpec specIn(Document<JsonNode> document) {
+    JsonNode spec = hasNotice(document) ? document.value().get(SPEC) : document.value();
+    return spec == null || spec.isNull()
+        ? null
+        : Json.fromBytes(Json.toBytes(spec), PoolSpec.class);
+  }
+
+  private static boolean hasNotice(Document<JsonNode> document) {
+    return document.value() != null && document.value().has(SPEC);
+  }
+
+  /**
+   * An earlier build reads this record as soon as it connects, takes it for a {@link PoolSpec}, and
+   * fails with the text that stands where it expects a number.
+   */
+  private static JsonNode withNotice(PoolSpec specOrNull) {
+    return Json.MAPPER
+        .createObjectNode()
+        .put("multicastPort", NOTICE)
+        .set(SPEC, Json.MAPPER.valueToTree(specOrNull));
   }
 
   private static final class Draft {

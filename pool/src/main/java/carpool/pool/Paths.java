@@ -87,7 +87,9 @@ final class Paths {
   /** The ids of the nights in the {@link History}. */
   static final String KEPT_NIGHTS = LAST + "/nights";
 
-  /** The {@link PoolSpec}, once it has changed. */
+  /**
+   * The {@link PoolSpec}, once it has changed, and a notice for earlier builds: see {@link Lineup}.
+   */
   static final String LINEUP = LAST + "/lineup";
 
   /** The {@link carpool.pool.catalog.Databases}. */

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -50,6 +51,40 @@ class LineupTest {
     keepers.spec.write(keepers.dir);
     keepers.connect();
     assertThat(PoolSpec.read(keepers.dir)).isEqualTo(changed);
+  }
+
+  @Test
+  void anEarlierBuildIsRefusedWhetherOrNotThePoolHasChanged() {
+    pool.lineup().refuseEarlierBuilds();
+    assertAnEarlierBuildIsRefused();
+    assertThat(keepers.connect().lineup().fresh()).isEqualTo(keepers.spec);
+
+    PoolSpec changed = pool.lineup().drain(3, Optional.empty());
+    assertAnEarlierBuildIsRefused();
+
+    asAnEarlierBuild(
+        documents ->
+            documents.transact(
+                null, it -> it.put(documents.read(Paths.LINEUP, Object.class), changed)));
+    keepers.spec.write(keepers.dir);
+    assertThat(keepers.connect().lineup().fresh()).isEqualTo(changed);
+    keepers.connect().lineup().refuseEarlierBuilds();
+    assertAnEarlierBuildIsRefused();
+    keepers.spec.write(keepers.dir);
+    assertThat(keepers.connect().lineup().fresh()).isEqualTo(changed);
+  }
+
+  private void assertAnEarlierBuildIsRefused() {
+    assertThatThrownBy(() -> asAnEarlierBuild(it -> it.read(Paths.LINEUP, PoolSpec.class)))
+        .hasMessageContaining("This pool has been upgraded");
+  }
+
+  private void asAnEarlierBuild(Consumer<Documents> work) {
+    Ensemble ensemble = Ensemble.of(() -> keepers.spec, keepers.secret);
+    try (Session session = new Session(ensemble, Duration.ofSeconds(60))) {
+      session.barrier();
+      work.accept(new Documents(session, new Writer(session), null));
+    }
   }
 
   @Test
