@@ -206,6 +206,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [The INSERTs of one statement committed separately](bug-inserts-of-one-statement-commit-separately.md)
 - [A notebook's interrupted query went on running](bug-interrupted-notebook-query-holds-its-cores.md)
 - [After `takeAsync`, a JDBC write repeated a lost task](bug-jdbc-rows-are-written-twice-after-take-async.md)
+- [An SQL or streaming job was marked complete with copies that had been lost](bug-job-completes-with-copies-that-were-lost.md)
 - [Jobs that ran out of memory killed executors until a sound job beside them failed](bug-job-out-of-memory-fails-its-neighbours.md)
 - [Every job and load failed while `add` waited for a pool's second machine](bug-jobs-fail-while-add-waits-for-a-second-machine.md)
 - [At r=2 the two sides of a join went to different partners, so one side was sent again](bug-join-sides-go-to-different-partners.md)

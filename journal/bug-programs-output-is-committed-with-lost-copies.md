@@ -7,7 +7,7 @@ The pool healed, the other node was cut off, and the program completed. `get` th
 
 **Cause.** Each write of a program becomes files of its output at once, but the output is committed only when the program ends, which may be hours later.
 Nothing repairs a file before its commit, and the commit listed the holders as they were at the write. [Loads had the same bug](bug-load-confirms-chunks-that-no-node-has.md).
-An SQL or streaming job commits as soon as `OutputCommitter` has checked its holders.
+[So had SQL and streaming jobs](bug-job-completes-with-copies-that-were-lost.md).
 
 **Fix.** `OutputRepair` has the holders confirm their copies, and makes up those that are lost, whenever the driver sees a node leave or return, and once more before the commit.
 If a file has no copy left, the program does not complete. That counts as a fault, so only a restartable one is started again.

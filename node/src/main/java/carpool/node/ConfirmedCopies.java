@@ -20,8 +20,6 @@ import java.util.function.IntPredicate;
  * read, so this is cheap enough to precede every commit.
  */
 final class ConfirmedCopies {
-  private static final int DIGESTS_PER_CALL = 10_000;
-
   private record Question(int node, CompletableFuture<List<Digest>> answer) {}
 
   /** Has only the nodes that answered. */
@@ -39,12 +37,7 @@ final class ConfirmedCopies {
     }
     List<Question> questions = new ArrayList<>();
     listed.forEach(
-        (node, digests) -> {
-          for (int from = 0; from < digests.size(); from += DIGESTS_PER_CALL) {
-            int to = Math.min(digests.size(), from + DIGESTS_PER_CALL);
-            questions.add(new Question(node, client.lacking(node, digests.subList(from, to))));
-          }
-        });
+        (node, digests) -> questions.add(new Question(node, client.lacking(node, digests))));
     for (Question question : questions) {
       try {
         List<Digest> lacking = Answers.await(question.answer());

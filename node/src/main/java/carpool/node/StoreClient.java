@@ -18,6 +18,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Talks to the nodes' stores. Thread-safe, and every request may be repeated. Results fail as those
@@ -41,6 +42,8 @@ public final class StoreClient {
 
   /** The node's disk failed, for a reason other than space. */
   public static final int DISK_ERROR = 500;
+
+  private static final int DIGESTS_PER_CALL = 10_000;
 
   private final Calls calls;
 
@@ -85,7 +88,14 @@ public final class StoreClient {
   }
 
   /** Those of the blobs that the node lacks or knows to be damaged. It does not read them. */
-  CompletableFuture<List<Digest>> lacking(int node, List<Digest> digests) {
+  public CompletableFuture<List<Digest>> lacking(int node, List<Digest> digests) {
+    if (digests.size() > DIGESTS_PER_CALL) {
+      int half = digests.size() / 2;
+      return lacking(node, digests.subList(0, half))
+          .thenCombine(
+              lacking(node, digests.subList(half, digests.size())),
+              (first, second) -> Stream.concat(first.stream(), second.stream()).toList());
+    }
     WireWriter request = StoreOp.LACKING.request().list(digests, WireWriter::digest);
     return ask(node, request, new Meter(), in -> in.ints().stream().map(digests::get).toList());
   }

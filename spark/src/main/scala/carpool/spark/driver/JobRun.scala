@@ -113,7 +113,7 @@ private final class JobRun(
       printout = Some(inputs.printout)
       val startMillis = cluster.loop.nowMillis
       publication = Some(
-        new OutputCommitter(cluster.pod, work, twinning(inputs), copy, tactics(last).isNeeded)
+        new OutputCommitter(cluster.pod, work, twinning(inputs), Store, tactics(last).isNeeded)
       )
       publication.get.start().asScala.map { parts =>
         seconds = (cluster.loop.nowMillis - startMillis) / 1000.0
@@ -175,16 +175,24 @@ private final class JobRun(
   private def file(name: String, part: Part, holders: java.util.List[Integer]) =
     new StoredFile(name, part.digest, part.bytes, part.rows, holders)
 
-  private def copy(
-      node: Int,
-      part: Part,
-      sources: java.util.List[Integer]
-  ): CompletableFuture[java.lang.Long] =
-    cluster.store.copy(node, file("output", part, sources)).exceptionally { failure =>
-      val blame = failure.getCause match {
-        case refused: RefusedException if refused.code == StoreClient.GONE => Blame.INPUT
-        case _ => Blame.NODE
+  private object Store extends OutputCommitter.Copier {
+    override def copy(
+        node: Int,
+        part: Part,
+        sources: java.util.List[Integer]
+    ): CompletableFuture[java.lang.Long] =
+      cluster.store.copy(node, file("output", part, sources)).exceptionally { failure =>
+        val blame = failure.getCause match {
+          case refused: RefusedException if refused.code == StoreClient.GONE => Blame.INPUT
+          case _ => Blame.NODE
+        }
+        throw new CompletionException(StageFailure.of(failure, blame))
       }
-      throw new CompletionException(StageFailure.of(failure, blame))
-    }
+
+    override def lacking(
+        node: Int,
+        parts: java.util.List[Digest]
+    ): CompletableFuture[java.util.List[Digest]] =
+      cluster.store.lacking(node, parts)
+  }
 }

@@ -2,6 +2,7 @@ package carpool.shuffle.coordinator;
 
 import carpool.coding.Member;
 import carpool.coding.OutputHolders;
+import carpool.link.Digest;
 import carpool.shuffle.health.Pod;
 import carpool.shuffle.health.StageFailure;
 import carpool.shuffle.health.StageFailure.Blame;
@@ -28,6 +29,12 @@ public final class OutputCommitter implements TaskScheduler.Listener<Part> {
   private static final long RETRY_MILLIS = 500;
   private static final long MAX_WAIT_MILLIS = 90_000;
   private static final int MAX_REWRITES = 8;
+  private static final long CONFIRM_MILLIS = 30_000;
+
+  /** After so many questions in a row that failed, a node's copies count as lost. */
+  private static final int MAX_UNANSWERED = 10;
+
+  private static final int MAX_LOST_COPIES = 20;
 
   /** The store, for a part's second copy. */
   public interface Copier {
@@ -36,6 +43,9 @@ public final class OutputCommitter implements TaskScheduler.Listener<Part> {
      * with blame {@link Blame#INPUT} if the sources are at fault.
      */
     CompletableFuture<Long> copy(int node, Part part, List<Integer> sources);
+
+    /** Those of the parts that the node lacks or knows to be damaged. */
+    CompletableFuture<List<Digest>> lacking(int node, List<Digest> parts);
   }
 
   public record Kept(int input, Part part, List<Integer> holders) {}
@@ -51,6 +61,7 @@ public final class OutputCommitter implements TaskScheduler.Listener<Part> {
     final Set<Integer> losers = new TreeSet<>();
     Part firstWritten;
     int rewrites;
+    int lostCopies;
     Long waitingSinceMillis;
     String lastRefusal = "too few nodes are up";
   }
@@ -67,6 +78,8 @@ public final class OutputCommitter implements TaskScheduler.Listener<Part> {
   private final Map<Integer, Long> copiedBytesByNode = new HashMap<>();
   private final OutputHolders pairs = new OutputHolders();
   private final CompletableFuture<List<Kept>> done = new CompletableFuture<>();
+  private final Map<Integer, Integer> unansweredByNode = new HashMap<>();
+  private boolean isConfirming;
   private boolean writersDiffered;
 
   /**
@@ -97,6 +110,7 @@ public final class OutputCommitter implements TaskScheduler.Listener<Part> {
     }
     scheduler.start(nodesByInput);
     replaceLostCopies();
+    pod.loop().schedule(CONFIRM_MILLIS, this::confirmRegularly);
     return done;
   }
 
@@ -156,7 +170,7 @@ public final class OutputCommitter implements TaskScheduler.Listener<Part> {
     if (best.filter(this::isSafe).isPresent()) {
       safe.put(input, best.get());
       progress.waitingSinceMillis = null;
-      finishIfAllSafe();
+      finishIfAllSafe(List.of());
     } else if (best.isPresent()) {
       copy(best.get());
     } else if (++progress.rewrites > MAX_REWRITES) {
@@ -239,11 +253,7 @@ public final class OutputCommitter implements TaskScheduler.Listener<Part> {
               return held.input;
             })
         .thenAccept(this::secure)
-        .exceptionally(
-            mistake -> {
-              onFailure(StageFailure.of(mistake, Blame.FINAL));
-              return null;
-            });
+        .exceptionally(this::failUnexpectedly);
   }
 
   private double pairingCost(Kept held, int node) {
@@ -283,20 +293,107 @@ public final class OutputCommitter implements TaskScheduler.Listener<Part> {
     }
   }
 
-  /** A holder of an early part may have failed while later ones were being written. */
-  private void finishIfAllSafe() {
-    if (safe.size() < parts.size()) {
+  /** So that two holders which lose a part hours apart do not cost a rewrite. */
+  private void confirmRegularly() {
+    if (!done.isDone()) {
+      pod.loop().schedule(CONFIRM_MILLIS, this::confirmRegularly);
+      if (!pod.isInDoubt()) {
+        confirmCopies();
+      }
+    }
+  }
+
+  /** Asks the holders of the safe parts, since a disk can lose a file while its node stays up. */
+  private void confirmCopies() {
+    if (isConfirming) {
+      return;
+    }
+    isConfirming = true;
+    List<Kept> asked = List.copyOf(safe.values());
+    Map<Integer, List<Digest>> listed = new TreeMap<>();
+    for (Kept kept : asked) {
+      for (int node : kept.part.bytes() > 0 ? kept.holders : List.<Integer>of()) {
+        listed.computeIfAbsent(node, key -> new ArrayList<>()).add(kept.part.digest());
+      }
+    }
+    Map<Integer, Set<Digest>> lacking = new HashMap<>();
+    List<CompletableFuture<?>> answers = new ArrayList<>();
+    listed.forEach(
+        (node, digests) ->
+            answers.add(
+                pod.await(List.of(node), copier.lacking(node, digests))
+                    .handle(
+                        (answer, failure) -> {
+                          if (failure == null) {
+                            unansweredByNode.remove(node);
+                            lacking.put(node, new HashSet<>(answer));
+                          } else if (unansweredByNode.merge(node, 1, Integer::sum)
+                              > MAX_UNANSWERED) {
+                            lacking.put(node, new HashSet<>(digests));
+                          }
+                          return null;
+                        })));
+    CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
+        .thenRun(
+            () -> {
+              isConfirming = false;
+              boolean haveAllAnswered = lacking.size() == listed.size();
+              List<Kept> confirmed = new ArrayList<>(asked);
+              confirmed.removeIf(kept -> dropLostCopies(kept, lacking));
+              if (haveAllAnswered) {
+                finishIfAllSafe(confirmed);
+              } else {
+                pod.loop().schedule(RETRY_MILLIS, () -> finishIfAllSafe(List.of()));
+              }
+            })
+        .exceptionally(this::failUnexpectedly);
+  }
+
+  /** Returns whether the part had lost any, and is being secured again. */
+  private boolean dropLostCopies(Kept kept, Map<Integer, Set<Digest>> lacking) {
+    List<Integer> losers =
+        kept.holders.stream()
+            .filter(node -> kept.part.bytes() > 0)
+            .filter(node -> lacking.getOrDefault(node, Set.of()).contains(kept.part.digest()))
+            .toList();
+    if (!losers.isEmpty() && safe.remove(kept.input, kept)) {
+      Progress progress = parts.get(kept.input);
+      progress.copies.keySet().removeAll(losers);
+      progress.refused.addAll(losers);
+      progress.losers.addAll(losers);
+      if (++progress.lostCopies > MAX_LOST_COPIES) {
+        fail("nodes keep losing the output of " + work.describe(kept.input));
+      }
+      secure(kept.input);
+    }
+    return !losers.isEmpty();
+  }
+
+  /**
+   * A holder of an early part may have failed while later ones were being written.
+   *
+   * @param confirmed the parts whose holders have all just said that they have them
+   */
+  private void finishIfAllSafe(List<Kept> confirmed) {
+    if (done.isDone() || safe.size() < parts.size()) {
       return;
     }
     List<Kept> all = List.copyOf(safe.values());
     List<Kept> changed =
         all.stream().filter(kept -> !bestHeld(kept.input).equals(Optional.of(kept))).toList();
-    if (changed.isEmpty()) {
-      done.complete(all.stream().filter(kept -> kept.part.bytes() > 0).toList());
-    } else {
+    if (!changed.isEmpty()) {
       changed.forEach(kept -> safe.remove(kept.input));
       changed.forEach(kept -> secure(kept.input));
+    } else if (all.equals(confirmed)) {
+      done.complete(all.stream().filter(kept -> kept.part.bytes() > 0).toList());
+    } else {
+      confirmCopies();
     }
+  }
+
+  private Void failUnexpectedly(Throwable mistake) {
+    onFailure(StageFailure.of(mistake, Blame.FINAL));
+    return null;
   }
 
   private void fail(String message) {

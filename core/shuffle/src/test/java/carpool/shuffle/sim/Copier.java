@@ -1,5 +1,6 @@
 package carpool.shuffle.sim;
 
+import carpool.link.Digest;
 import carpool.shuffle.coordinator.OutputCommitter;
 import carpool.shuffle.coordinator.Part;
 import carpool.shuffle.health.StageFailure;
@@ -14,6 +15,17 @@ record Copier(World world, Program driver) implements OutputCommitter.Copier {
   public CompletableFuture<Long> copy(int node, Part part, List<Integer> sources) {
     Machine target = world.machines.get(node);
     return world.network.ask(driver, target.program(), () -> fetch(target, part, sources));
+  }
+
+  @Override
+  public CompletableFuture<List<Digest>> lacking(int node, List<Digest> parts) {
+    Machine holder = world.machines.get(node);
+    return world.network.ask(
+        driver,
+        holder.program(),
+        () ->
+            CompletableFuture.completedFuture(
+                parts.stream().filter(part -> !holder.disk.kept(part, Long.MAX_VALUE)).toList()));
   }
 
   private CompletableFuture<Long> fetch(Machine target, Part part, List<Integer> sources) {

@@ -12,7 +12,9 @@ import carpool.shuffle.health.StageFailure.Blame;
 import carpool.shuffle.tasks.Task;
 import carpool.shuffle.tasks.Work;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -21,6 +23,72 @@ import org.junit.jupiter.api.Test;
 /** A last stage of two inputs, whose tasks end only when the test says so. */
 class OutputCommitterTest {
   private static final Part PART = new Part(new Digest(1, 1), 1_000, 10);
+  private static final Part LATER_PART = new Part(new Digest(3, 3), 1_000, 10);
+
+  @Test
+  void aCopyThatALiveNodeHasLostIsReplacedBeforeTheCommit() {
+    withStage(
+        false,
+        stage -> {
+          stage.finish(0, stage.owner, PART);
+          int loser = stage.copiedTo.get(0);
+          stage.emptied.add(loser);
+
+          stage.finish(1, stage.owner, LATER_PART);
+
+          assertThat(stage.done.getNow(null).get(0).holders()).hasSize(2).doesNotContain(loser);
+        });
+  }
+
+  @Test
+  void aPartThatBothLiveHoldersHaveLostIsWrittenAgain() {
+    withStage(
+        false,
+        stage -> {
+          stage.finish(0, stage.owner, PART);
+          stage.emptied.addAll(List.of(stage.owner, stage.copiedTo.get(0)));
+
+          stage.finish(1, stage.owner, LATER_PART);
+          assertThat(stage.done).isNotDone();
+          stage.finish(0, stage.tasks.get(2).node(), PART);
+
+          assertThat(stage.done.getNow(null).get(0).holders())
+              .hasSize(2)
+              .doesNotContainAnyElementsOf(stage.emptied);
+        });
+  }
+
+  @Test
+  void aLongStageReplacesACopyThatALiveNodeHasLost() {
+    withStage(
+        false,
+        stage -> {
+          stage.finish(0, stage.owner, PART);
+          stage.emptied.add(stage.owner);
+
+          stage.world.runFor(35_000);
+
+          assertThat(stage.copiedTo).hasSize(2).doesNotHaveDuplicates();
+        });
+  }
+
+  @Test
+  void aHolderThatCannotConfirmItsCopyIsNotAwaitedForEver() {
+    withStage(
+        false,
+        stage -> {
+          stage.unanswering.add(stage.owner);
+          stage.finish(0, stage.owner, PART);
+          stage.finish(1, stage.owner, LATER_PART);
+          assertThat(stage.done).isNotDone();
+
+          stage.world.runFor(10_000);
+
+          assertThat(stage.done.getNow(null))
+              .allMatch(
+                  kept -> kept.holders().size() == 2 && !kept.holders().contains(stage.owner));
+        });
+  }
 
   @Test
   void aReplicaWritersPartStandsInForALostWriters() {
@@ -112,14 +180,17 @@ class OutputCommitterTest {
   }
 
   /** One node owns both inputs, and its partner has their rows too. */
-  private static final class LastStage implements Work<Part>, ReplicaWriterInput {
+  private static final class LastStage
+      implements Work<Part>, ReplicaWriterInput, OutputCommitter.Copier {
     final World world;
     final int owner;
     final int partner;
     final List<Task<Part>> tasks = new ArrayList<>();
     final List<Integer> copiedTo = new ArrayList<>();
     final OutputCommitter committer;
-    final CompletableFuture<?> done;
+    final Set<Integer> emptied = new HashSet<>();
+    final Set<Integer> unanswering = new HashSet<>();
+    final CompletableFuture<List<OutputCommitter.Kept>> done;
     private final boolean hasReplicaWriters;
 
     LastStage(World world, boolean hasReplicaWriters) {
@@ -128,7 +199,7 @@ class OutputCommitterTest {
       this.hasReplicaWriters = hasReplicaWriters;
       owner = nodes().filter(node -> node != world.driver().program.node).min().orElseThrow();
       partner = nodes().filter(node -> pod.areApart(owner, node)).min().orElseThrow();
-      committer = new OutputCommitter(pod, this, this, this::copy, false);
+      committer = new OutputCommitter(pod, this, this, this, false);
       done = committer.start();
       world.runFor(10);
     }
@@ -149,7 +220,18 @@ class OutputCommitterTest {
       return IntStream.range(0, world.machines.size());
     }
 
-    private CompletableFuture<Long> copy(int node, Part part, List<Integer> sources) {
+    @Override
+    public CompletableFuture<List<Digest>> lacking(int node, List<Digest> parts) {
+      return unanswering.contains(node)
+          ? CompletableFuture.failedFuture(new StageFailure(Blame.NODE, "its disk failed"))
+          : CompletableFuture.completedFuture(
+              parts.stream()
+                  .filter(it -> emptied.contains(node) && it.equals(PART.digest()))
+                  .toList());
+    }
+
+    @Override
+    public CompletableFuture<Long> copy(int node, Part part, List<Integer> sources) {
       copiedTo.add(node);
       return CompletableFuture.completedFuture(part.bytes());
     }
