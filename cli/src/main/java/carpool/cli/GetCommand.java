@@ -15,6 +15,7 @@ import carpool.pool.catalog.Shard;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import picocli.CommandLine.Command;
@@ -64,10 +65,8 @@ final class GetCommand extends PoolCommand {
     try (Pool pool = connect(local)) {
       var lookup = new Lookup(pool.journal());
       JobRecord record = lookup.job(job);
-      if (night != null && !lookup.night(night).id().equals(record.night())) {
-        throw new UserError(
-            "%s now belongs to night %s, not to '%s'. Run that night again, and then get it."
-                .formatted(job, record.night(), night));
+      if (night != null) {
+        record.requireNight(lookup.night(night).id(), night);
       }
       Output output = record.completeOutput();
       pool.journal().claim(record.night()); // Until the pool is closed.
@@ -76,7 +75,10 @@ final class GetCommand extends PoolCommand {
         throw new UserError("with --shard, DIR must be the plain path of a local folder.");
       }
       if (localFolder.isEmpty()) {
-        List<String> arguments = List.of(local.dir().toString(), job, target);
+        List<String> arguments = new ArrayList<>(List.of(local.dir().toString(), job, target));
+        if (night != null) {
+          arguments.addAll(List.of(record.night(), night));
+        }
         return Child.runWithHadoop("carpool.spark.hadoop.GetMain", arguments);
       }
       try (var folder = new OutputFolder(localFolder.get());

@@ -146,6 +146,18 @@ public record JobRecord(
     };
   }
 
+  /**
+   * @param asWritten the id or the name by which the user gave the night
+   * @throws UserError if the job belongs to another night
+   */
+  public void requireNight(String id, String asWritten) {
+    if (!id.equals(night)) {
+      throw new UserError(
+          "%s now belongs to night %s, not to '%s'. Run that night again, and then get it."
+              .formatted(job.name(), night, asWritten));
+    }
+  }
+
   public JobRecord withNight(String night) {
     return edited(draft -> draft.night = night);
   }

@@ -9,21 +9,27 @@ import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.{Path => HadoopPath}
 
 import carpool.node.{Download, PackedText, ParentCommand, StoreClient}
-import carpool.pool.{Output, Pool}
+import carpool.pool.{JobRecord, Output, Pool}
 import carpool.shuffle.worker.Folders
 import carpool.spark.CommandMain
 import carpool.spark.load.Progress
 
-/** `POOLDIR JOB URI`: `carpool get` to a Hadoop file system. Only a few files are local at once. */
+/** `POOLDIR JOB URI [NIGHT_ID NIGHT_AS_WRITTEN]`: `carpool get` to a Hadoop file system. Only a few files are local at once. */
 object GetMain {
   def main(args: Array[String]): Unit = CommandMain.run {
     Using.resource(Pool.connect(Path.of(args(0)))) { pool =>
-      val output = pool.journal.job(args(1)).orElseThrow().completeOutput
+      val output = outputOf(pool.journal.job(args(1)).orElseThrow(), args.toSeq.drop(3))
       val scratch = Files.createTempDirectory("carpool-get")
       // A hook, because a signal ends this process as surely as its last line does.
       sys.addShutdownHook(Folders.delete(scratch))
       FileSystems.explaining("write to", args(2))(copy(pool, output, scratch, args(2)))
     }
+  }
+
+  /** Another night may have taken the job since the command line checked its record. */
+  private[hadoop] def outputOf(record: JobRecord, night: Seq[String]): Output = {
+    if (night.nonEmpty) record.requireNight(night(0), night(1))
+    record.completeOutput
   }
 
   private def copy(pool: Pool, output: Output, scratch: Path, uri: String): Unit =
