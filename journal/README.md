@@ -194,6 +194,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [`get` left checksums that made the output unreadable](bug-get-leaves-checksums-that-make-the-output-unreadable.md)
 - [`get` left the folders of an earlier output](bug-get-leaves-folders-of-the-earlier-output.md)
 - [`get` deleted another tool's parts from a folder that it never wrote](bug-get-replaces-hadoops-parts-in-an-unlisted-folder.md)
+- [`get --night` to a Hadoop file system could deliver a later night's output](bug-get-to-hadoop-gives-a-later-nights-output.md)
 - [A glob loaded the files in hidden folders](bug-glob-loads-hidden-folders.md)
 - [A CSV file of text with no header lost its first line](bug-headerless-csv-of-text-loses-its-first-line.md)
 - [`history` showed a failed night as complete](bug-history-shows-a-failed-night-as-complete.md)
@@ -319,6 +320,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A retry kept a program although a link that it had resolved led to other data](bug-retry-misses-a-repointed-link.md)
 - [A retry of a night kept a program although a file that its own code read had changed](bug-retry-misses-what-a-programs-own-code-read.md)
 - [A node that had been away brought a complete run's map outputs into the next run](bug-returning-node-brings-rows-of-a-finished-run.md)
+- [A node that was cut off while it caught up was shown up without its chunks](bug-returning-node-is-up-before-it-has-caught-up.md)
 - [The pool's own catalog was refused after a backup had been tried](bug-right-catalog-is-refused-after-a-refused-backup.md)
 - [`rotate-secret` in a copy of a pool's folder left the old secret in force](bug-rotate-secret-in-a-copy-leaves-the-old-secret-in-force.md)
 - [A save of long values ran the program out of memory](bug-save-of-long-values-runs-the-program-out-of-memory.md)

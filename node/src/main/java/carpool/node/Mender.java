@@ -24,10 +24,11 @@ final class Mender {
   private static final Logger LOG = LoggerFactory.getLogger(Mender.class);
 
   /**
-   * @param worthWaiting a blob is still missing, and one of its holders did not answer
+   * @param awaited the other holders of missing blobs that may yet be had, because a holder did not
+   *     answer or fell silent during the fetch
    * @param unstorable the missing blobs that this node's own disk refused, being full or broken
    */
-  record Outcome(int mended, int missing, boolean worthWaiting, Set<Digest> unstorable) {}
+  record Outcome(int mended, int missing, Set<Integer> awaited, Set<Digest> unstorable) {}
 
   private final NodeSpec self;
   private final Supplier<PoolSpec> pool;
@@ -66,7 +67,7 @@ final class Mender {
             .toList();
     List<StoredFile> wanted = missing();
     if (wanted.isEmpty()) {
-      return new Outcome(0, 0, false, Set.of());
+      return new Outcome(0, 0, Set.of(), Set.of());
     }
     // The pod's holders come first. Others are asked only for what those lack: the pod may have
     // hundreds of nodes, and other pods hundreds of holders.
@@ -75,8 +76,11 @@ final class Mender {
     nearby.retainAll(Set.copyOf(pod()));
     Set<Integer> answering = new HashSet<>(new Peers(client).answering(nearby));
     Set<Digest> unstorable = ConcurrentHashMap.newKeySet();
+    Set<Digest> interrupted = ConcurrentHashMap.newKeySet();
     threads.invokeAll(
-        wanted.stream().map(file -> fetching(file, answering, false, unstorable)).toList());
+        wanted.stream()
+            .map(file -> fetching(file, answering, false, unstorable, interrupted))
+            .toList());
     Set<Integer> elsewhere = new HashSet<>();
     missing().forEach(file -> elsewhere.addAll(file.holders()));
     if (!elsewhere.isEmpty()) {
@@ -85,16 +89,23 @@ final class Mender {
     elsewhere.removeAll(nearby);
     answering.addAll(new Peers(client).answering(elsewhere));
     threads.invokeAll(
-        missing().stream().map(file -> fetching(file, answering, true, unstorable)).toList());
+        missing().stream()
+            .map(file -> fetching(file, answering, true, unstorable, interrupted))
+            .toList());
     List<StoredFile> left = missing();
     int mended = Math.max(0, wanted.size() - left.size());
     LOG.info("fetched {} missing blobs, and {} are still missing", mended, left.size());
     unstorable.removeIf(store::has);
-    return new Outcome(
-        mended,
-        left.size(),
-        left.stream().anyMatch(file -> !answering.containsAll(file.holders())),
-        unstorable);
+    Set<Integer> awaited = new HashSet<>();
+    for (StoredFile file : left) {
+      if (!unstorable.contains(file.digest())) {
+        file.holders().stream()
+            .filter(holder -> interrupted.contains(file.digest()) || !answering.contains(holder))
+            .forEach(awaited::add);
+      }
+    }
+    awaited.remove(self.id());
+    return new Outcome(mended, left.size(), awaited, unstorable);
   }
 
   private List<Integer> pod() {
@@ -109,7 +120,11 @@ final class Mender {
    * Holders come first, in turns. As a last resort, a neighbour may have a copy that it borrowed.
    */
   private Callable<Void> fetching(
-      StoredFile file, Set<Integer> answering, boolean lastResort, Set<Digest> unstorable) {
+      StoredFile file,
+      Set<Integer> answering,
+      boolean lastResort,
+      Set<Digest> unstorable,
+      Set<Digest> interrupted) {
     List<Integer> holders = new ArrayList<>(file.holders());
     Collections.shuffle(holders);
     List<Integer> sources =
@@ -122,6 +137,8 @@ final class Mender {
       } catch (RefusedException | IOException e) {
         if (!(e instanceof RefusedException refused && refused.code() == StoreClient.GONE)) {
           unstorable.add(file.digest());
+        } else if (e.getSuppressed().length > 0) {
+          interrupted.add(file.digest());
         }
         if (lastResort) {
           LOG.warn("cannot mend blob {}: {}", file.digest(), e.getMessage());

@@ -12,6 +12,7 @@ import carpool.pool.UserError;
 import carpool.pool.Witnesses;
 import carpool.pool.WrongCatalogException;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -50,6 +51,12 @@ final class Upkeep {
   private static final int POOL_STAMPS_A_SECOND = 4;
 
   private static final int NODES_SCRUBBING_AT_FULL_PACE = 16;
+
+  /** A starting node waits so many times longer for a silent holder that ZooKeeper hears from. */
+  private static final int LIVE_HOLDER_PATIENCE = 15;
+
+  /** It also tries so often, because its own network may have been down for all of that time. */
+  private static final int LIVE_HOLDER_TRIES = 3;
 
   private final NodeSpec self;
   private final BlobStore store;
@@ -94,7 +101,8 @@ final class Upkeep {
 
   /**
    * Returns when the store has all that can be had. Holders that do not answer may be starting too,
-   * and are given a little time. What is still missing then is left to the background.
+   * and are given a little time. Those that are live get much more, since the fault may be in this
+   * node's own network. What is still missing then is left to the background.
    */
   void catchUp(Pool pool) throws InterruptedException {
     Inventory inventory =
@@ -105,13 +113,26 @@ final class Upkeep {
             });
     guard.holds(inventory.filesHeldBy(self.id()));
     long progressNanos = System.nanoTime();
+    int fruitlessTries = 0;
     while (true) {
       Mender.Outcome outcome = mender.mend(inventory.filesHeldBy(self.id()));
+      if (outcome.awaited().isEmpty()) {
+        return;
+      }
       if (outcome.mended() > 0) {
         progressNanos = System.nanoTime();
+        fruitlessTries = 0;
+      } else {
+        fruitlessTries++;
       }
-      if (!outcome.worthWaiting()
-          || System.nanoTime() - progressNanos > patience.catchUp().toNanos()) {
+      // A node that is cut off waits here, and so makes its next try when its network is back.
+      Set<Integer> live = awaitZooKeeper(() -> pool.membership().live());
+      long waitedNanos = System.nanoTime() - progressNanos;
+      long patienceNanos = patience.catchUp().toNanos();
+      if (Collections.disjoint(live, outcome.awaited())
+          ? waitedNanos > patienceNanos
+          : waitedNanos > LIVE_HOLDER_PATIENCE * patienceNanos
+              && fruitlessTries >= LIVE_HOLDER_TRIES) {
         return;
       }
       Thread.sleep(TICK_MILLIS);

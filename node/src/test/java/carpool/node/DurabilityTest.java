@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import carpool.coding.Layout;
 import carpool.link.Digest;
+import carpool.link.Threads;
 import carpool.pool.Job;
 import carpool.pool.JobRecord;
 import carpool.pool.Lease;
@@ -25,6 +26,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -297,6 +301,23 @@ class DurabilityTest {
     nodes.start(2);
     Eventually.holds(() -> assertThat(await(client.stats(1)).missingCopies()).isZero());
     assertIntact(chunk);
+  }
+
+  @Test
+  void aNodeDoesNotJoinWithoutABlobWhoseOtherHolderIsLiveButOutOfItsReach() throws Exception {
+    StoredFile chunk = load("t", 1, 2);
+    nodes.stop(2);
+    nodes.destroy(1);
+    // ZooKeeper hears from node 2, and node 1 does not.
+    resources.add(pool.membership().join(nodes.spec.node(2)));
+    FutureTask<Pool> join = new FutureTask<>(nodes.serve(1)::join);
+    Threads.start("join", join);
+    assertThatThrownBy(() -> join.get(10, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+
+    nodes.serve(2);
+    join.get(90, TimeUnit.SECONDS);
+
+    assertThat(file(1, chunk)).exists();
   }
 
   @Test
