@@ -135,6 +135,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A cached RDD broke the program's next Spark context](bug-cached-rdd-breaks-the-next-context.md)
 - [`cache()` on an RDD zeroed its objects' transient and inherited fields](bug-cached-rdd-loses-fields-of-its-objects.md)
 - [A cached frame changed when its parent was uncached](bug-cached-rows-differ-between-readers.md)
+- [`cancel --night` stopped nothing once a later `run` had joined the night's jobs](bug-cancel-of-a-night-that-was-joined-stops-nothing.md)
 - [`cancelJobGroup` did nothing](bug-cancelled-job-group-runs-on-and-writes.md)
 - [A cancelled job's trial maps went on running](bug-cancelled-job-keeps-its-trial-running.md)
 - [A cancelled query kept computing, and later jobs waited behind it](bug-cancelled-query-holds-its-cores.md)

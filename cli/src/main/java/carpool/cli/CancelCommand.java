@@ -8,7 +8,6 @@ import carpool.pool.Pool;
 import carpool.pool.UserError;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
@@ -41,10 +40,10 @@ final class CancelCommand extends PoolCommand {
       Journal journal = pool.journal();
       var lookup = new Lookup(journal);
       List<JobRecord> jobs = new ArrayList<>(names.stream().map(lookup::job).toList());
-      if (all || night != null) {
-        String id = all ? null : lookup.night(night).id();
-        Stream<JobRecord> known = journal.jobs().stream();
-        known.filter(job -> all || job.night().equals(id)).forEach(jobs::add);
+      if (all) {
+        jobs.addAll(journal.jobs());
+      } else if (night != null) {
+        jobs.addAll(journal.history().currentRunsOf(lookup.night(night)));
       }
       describe(journal.cancel(jobs.stream().map(job -> job.job().name()).toList()));
       return ExitCode.OK;

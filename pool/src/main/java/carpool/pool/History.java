@@ -66,6 +66,19 @@ public final class History {
   }
 
   /**
+   * The latest records of the night's jobs, where they are still of the run that the night started
+   * or joined. A later night may have joined that run since. Linearizable.
+   */
+  public List<JobRecord> currentRunsOf(Night night) {
+    Map<String, String> firstNights = new HashMap<>();
+    jobsOf(night).forEach(job -> firstNights.put(job.job().name(), job.firstNight()));
+    return store.read(night.jobs().stream().map(Job::name).toList()).stream()
+        .map(JobStore.Entry::record)
+        .filter(job -> job != null && job.firstNight().equals(firstNights.get(job.job().name())))
+        .toList();
+  }
+
+  /**
    * Whether the night is still kept. If not, an earlier call of {@link #jobsOf} may have missed
    * some of its jobs. Linearizable.
    */

@@ -31,6 +31,22 @@ class HistoryTest extends OneKeeper {
   }
 
   @Test
+  void aNightsCurrentRunsIncludeThoseThatLaterNightsJoinedButNotThoseThatTheyReplaced() {
+    Journal journal = pool.journal();
+    Night first = night("one", job, job("edited", 10), job("left", 10));
+    Night second = night("two", job);
+    Night third = night("three", job, job("edited", 20));
+    List.of(first, second, third).forEach(journal::submit);
+
+    History history = journal.history();
+    assertThat(history.currentRunsOf(first)).map(r -> r.job().name()).containsExactly("j", "left");
+    assertThat(history.currentRunsOf(second)).map(r -> r.job().name()).containsExactly("j");
+    assertThat(history.currentRunsOf(third))
+        .map(r -> r.job().name())
+        .containsExactly("j", "edited");
+  }
+
+  @Test
   void aJobsLastRunIsFoundBehindNightsThatDidNotRunIt() {
     Journal journal = pool.journal();
     for (String id : List.of("older", "ran")) {
