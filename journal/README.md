@@ -230,6 +230,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [`load` cut nanoseconds, and turned half a character into `?`](bug-load-cuts-nanoseconds-and-half-characters.md)
 - [A load from a pipe replaced the table with no rows](bug-load-from-a-pipe-empties-the-table.md)
 - [`load` read `BST` as Bangladesh's time, and codes as dates](bug-load-guesses-a-wrong-time-for-bst-and-codes.md)
+- [With a `timestampFormat` that has `z`, `load` read `BST` as Bougainville's time](bug-load-guesses-a-zone-for-a-pattern.md)
 - [`load` refused valid JSON that had an object or an array in a column of strings](bug-load-refuses-a-json-object-for-a-string-column.md)
 - [A local property whose name was in one of Spark's own groups did not reach the tasks](bug-local-property-with-a-name-of-sparks-is-dropped.md)
 - [The log of a script's own reads was not verified](bug-log-of-a-scripts-reads-is-not-verified.md)

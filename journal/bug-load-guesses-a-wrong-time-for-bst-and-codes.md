@@ -8,7 +8,7 @@
 
 **Fix.** A time whose zone is an abbreviation other than `UTC` or `GMT` is inferred as a string, and is refused for a `TIMESTAMP`. The message says how to
 state the zone. `--schema` still admits `EST`, `MST`, `HST` and `JST`. Without `--schema`, a date must be written as in ISO 8601, or be in the years 1900 to 2099.
-A `timestampFormat` with the letter `z` is still read as Spark reads it.
+A `timestampFormat` with the letter `z` [was dealt with later](bug-load-guesses-a-zone-for-a-pattern.md).
 
 **Test.** `ExactLoadTest.neitherAZoneNorADateIsGuessed`.
 

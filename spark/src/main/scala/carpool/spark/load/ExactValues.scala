@@ -7,10 +7,12 @@ import java.time.temporal.ChronoField.NANO_OF_SECOND
 import java.util.Locale
 import java.util.regex.Pattern
 
+import scala.jdk.CollectionConverters._
 import scala.util.Try
 
 import org.apache.spark.sql.catalyst.expressions.ExprUtils
-import org.apache.spark.sql.catalyst.util.DateTimeUtils
+import org.apache.spark.sql.catalyst.util.{DateTimeUtils, LegacyDateFormats, TimestampFormatter}
+import org.apache.spark.sql.catalyst.util.DateTimeConstants.MICROS_PER_HOUR
 import org.apache.spark.sql.types._
 import org.apache.spark.unsafe.types.UTF8String
 
@@ -41,6 +43,18 @@ private final class ExactValues(options: Map[String, String], isChosen: Boolean)
   private val inZonedFormat = options.get("timestampformat").map(finerThanMicroseconds)
   private val inLocalFormat = options.get("timestampntzformat").map(finerThanMicroseconds)
 
+  private val hasZoneNames = options.get("timestampformat").exists(namesAZone)
+  private val mayFallBack =
+    options.get("enabledatetimeparsingfallback").exists(_.equalsIgnoreCase("true"))
+
+  private lazy val formatter = TimestampFormatter(
+    options("timestampformat"),
+    java.time.ZoneOffset.UTC,
+    locale.getOrElse(Locale.US),
+    LegacyDateFormats.FAST_DATE_FORMAT,
+    isParsing = true
+  )
+
   def changes(text: String, to: DataType): Boolean = to match {
     case ByteType | ShortType | IntegerType | LongType =>
       !isChosen && text.toLongOption.exists(_.toString != text)
@@ -52,7 +66,11 @@ private final class ExactValues(options: Map[String, String], isChosen: Boolean)
     case DateType =>
       !options.contains("dateformat") && (!Date.matches(text.trim) || mayBeCode(text)) &&
       (DateTimeUtils.stringToDate(legacy(text)).nonEmpty || text.toIntOption.nonEmpty)
-    case TimestampType => inZonedFormat.fold(changesTimestamp(text))(hasNanoseconds(text))
+    case TimestampType =>
+      inZonedFormat.fold(changesTimestamp(text)) { finer =>
+        hasNanoseconds(text)(finer) || hasMisreadZone(text) ||
+        fallsBack(text) && changesTimestamp(text)
+      }
     case TimestampNTZType => inLocalFormat.fold(changesTimestamp(text))(hasNanoseconds(text))
     case _ => false
   }
@@ -75,7 +93,7 @@ private final class ExactValues(options: Map[String, String], isChosen: Boolean)
           "--option locale=en for a decimal point"
       case _ if !isChosen && !new ExactValues(options, isChosen = true).changes(text, to) =>
         "state the type with --schema if that is what you want, or else load the table anew"
-      case TimestampType if hasUncertainZone(text) =>
+      case TimestampType if hasUncertainZone(text) || hasMisreadZone(text) =>
         "an abbreviation can stand for several zones or offsets, so load the column as a STRING, " +
           "or put the abbreviation in quotes in --option timestampFormat and give --option timeZone"
       case _ => "correct the value, or load the table anew with a --schema whose type holds it"
@@ -145,6 +163,26 @@ private final class ExactValues(options: Map[String, String], isChosen: Boolean)
     case AbbreviatedZone(zone) => !(UniversalZones(zone) || isChosen && FixedZones(zone))
     case _ => false
   }
+
+  /**
+   * For the pattern `z`, Java takes `BST` for Bougainville and `IST` for Abidjan, and goes by the date
+   * to tell `EST` from `EDT`. The zone is the word in whose place `UTC` could stand.
+   */
+  private def hasMisreadZone(text: String): Boolean = hasZoneNames &&
+    Word.findAllMatchIn(text).exists { word =>
+      val name = word.matched.toUpperCase(Locale.ROOT)
+      !UniversalZones(name) && parsed(s"${word.before}UTC${word.after}").exists { inUtc =>
+        parsed(text).exists { time =>
+          ZoneHours.get(name).fold(!Regions(name))(_ * MICROS_PER_HOUR != inUtc - time)
+        }
+      }
+    }
+
+  /** Whether Spark reads it as it would without the user's pattern. */
+  private def fallsBack(text: String): Boolean = mayFallBack && parsed(text).isEmpty
+
+  private def parsed(text: String): Option[Long] =
+    Try(formatter.parseOptional(text)).toOption.flatten
 }
 
 private object ExactValues {
@@ -178,6 +216,37 @@ private object ExactValues {
 
   /** Java gives each its usual meaning, and no summer time. */
   private val FixedZones = Set("EST", "MST", "HST", "JST")
+
+  /** The offsets of the abbreviations that have one usual meaning. */
+  private val ZoneHours: Map[String, Int] = Seq(
+    -10 -> "HST",
+    -9 -> "AKST",
+    -8 -> "PST AKDT",
+    -7 -> "MST PDT",
+    -6 -> "MDT",
+    -5 -> "EST CDT",
+    -4 -> "EDT",
+    0 -> "UT WET",
+    1 -> "CET MET WEST WAT",
+    2 -> "CEST MEST EET CAT SAST",
+    3 -> "EEST EAT MSK",
+    8 -> "AWST HKT SGT",
+    9 -> "JST KST",
+    10 -> "AEST",
+    11 -> "AEDT",
+    12 -> "NZST",
+    13 -> "NZDT"
+  ).flatMap { case (hours, names) => names.split(' ').map(_ -> hours) }.toMap
+
+  /** Some are a single word, as `Japan` is. */
+  private lazy val Regions =
+    java.time.ZoneId.getAvailableZoneIds.asScala.map(_.toUpperCase(Locale.ROOT)).toSet
+
+  private val Word = """\p{L}{2,}""".r
+
+  /** Four letters are for a zone's full name. */
+  private def namesAZone(pattern: String): Boolean =
+    "z+".r.findAllIn(pattern.replaceAll("'[^']*'", " ")).exists(_.length < 4)
 
   private def isCode(text: String) = Code.matches(text)
 

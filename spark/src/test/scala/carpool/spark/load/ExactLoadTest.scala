@@ -216,6 +216,30 @@ class ExactLoadTest {
     csv("9999-12-31").onto("id INT, v DATE").gives("1|9999-12-31")
   }
 
+  @Test def aZoneIsNotGuessedForAPatternEither(): Unit = {
+    val pattern = "timestampFormat=d MMM yyyy HH:mm z"
+    def csv(value: String) = folder("a.csv" -> s"id,v\n1,$value\n").option(pattern)
+    val time = "1 Jun 2026 10:00"
+    for (value <- Seq("BST", "bst", "IST", "CST", "CET", "EST").map(s"$time " + _)) {
+      csv(value).gives(s"1|$value")
+      csv(value).schema("id INT, v TIMESTAMP").isRefused(value, "timeZone")
+      val json = folder("a.json" -> s"""{"v": "$value"}""").option(pattern)
+      json.schema("v TIMESTAMP").isRefused(value)
+    }
+    for (zone <- Seq("+01:00", "Europe/London", "GMT+01:00", "Portugal", "WEST"))
+      csv(s"$time $zone").gives("1|2026-06-01 09:00:00")
+    csv(s"$time UTC").gives("1|2026-06-01 10:00:00")
+    csv(s"$time EDT").gives("1|2026-06-01 14:00:00")
+    csv("1 Jan 2026 10:00 EST").gives("1|2026-01-01 15:00:00")
+    // The hour that comes twice.
+    csv("1 Nov 2026 01:30 EST").schema("id INT, v TIMESTAMP").isRefused("EST")
+    for (value <- Seq("08:30", "2026-06-01 10:00:00 BST"))
+      csv(value)
+        .option("enableDateTimeParsingFallback=true")
+        .schema("id INT, v TIMESTAMP")
+        .isRefused(value)
+  }
+
   @Test def aValueThatItsColumnCannotHoldIsRefused(): Unit = {
     def csv(value: String) = folder("a.csv" -> s"v\n$value\n")
     def json(value: String) = folder("a.json" -> s"""{"v": $value}""")
