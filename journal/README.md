@@ -271,6 +271,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A jar's tasks did not see the job's own settings](bug-own-settings-are-missing-in-a-jars-tasks.md)
 - [Parquet files in different units were read as if all had the first one's](bug-parquet-files-are-mixed-in-different-units.md)
 - [An overwrite of a partition put other rows in the job's output](bug-partition-overwrite-puts-other-rows-in-the-output.md)
+- [A sorted DataFrame that was saved to Delta Lake with `partitionBy` lost its order](bug-partitioned-delta-write-loses-its-sort-order.md)
 - [A sorted DataFrame that was saved with `partitionBy` lost its order](bug-partitioned-save-loses-its-sort-order.md)
 - [A cache that was partly read doubled and lost rows once one of its files had changed](bug-partly-read-cache-doubles-and-loses-rows.md)
 - [A try that woke from a pause deleted its successor's files](bug-paused-try-wakes-and-deletes-its-successors-files.md)

@@ -7,7 +7,7 @@ import sys
 
 from pyspark import TaskContext
 from pyspark.errors import PySparkException
-from pyspark.sql import SparkSession, functions as F
+from pyspark.sql import DataFrame, SparkSession, functions as F
 
 spark = SparkSession.builder.config("spark.shuffle.spill.numElementsForceSpillThreshold", 100).getOrCreate()
 draws = spark.sparkContext.parallelize(range(100), 2).map(lambda _: random.randrange(10**9)).cache()
@@ -56,3 +56,14 @@ days.sortWithinPartitions("day", "id").write.partitionBy("day").csv(sys.argv[1] 
 for file in sorted(pathlib.Path(sys.argv[1]).glob("days/*/part-*")):
     ids = [int(line) for line in file.read_text().split()]
     print(file.parent.name, len(ids), ids == sorted(ids))
+
+# Delta Lake's writer adds a sort by the folders after planning, unless it sees that the rows have
+# that order, as it does in stock Spark. Nulls mix up Spark's sort as a spill does.
+days = days.selectExpr("int(day) AS day", "id")
+ordered = days.sortWithinPartitions("day", "id")
+plan = ordered._jdf.queryExecution().executedPlan()
+if plan.outputOrdering().isEmpty():
+    by_day = days.sortWithinPartitions("day")._jdf.queryExecution().analyzed().order()
+    plan = spark._jvm.org.apache.spark.sql.execution.SortExec(by_day, False, days._jdf.queryExecution().executedPlan(), 0)
+written = spark._jsparkSession.internalCreateDataFrame(plan.execute(), days._jdf.schema(), False)
+print(DataFrame(written, spark).collect() == ordered.collect())

@@ -15,6 +15,7 @@ import carpool.spark.programs.{
   DeltaOptimizedWrites,
   HadoopWrites,
   InputRecorder,
+  LibrarySorts,
   MapReduceRefusal,
   OwnReads,
   PortableEnums,
@@ -59,6 +60,7 @@ object ApplicationMain {
     sys.props ++= application.initialSettings
     MapReduceRefusal.install()
     DeltaOptimizedWrites.leaveOutShuffle(workspace.classLoader)
+    LibrarySorts.makeStable()
     SaveAsTable.install()
     AddedFiles.install()
     InputFiles.install()
