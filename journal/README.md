@@ -326,6 +326,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A node that was cut off while it caught up was shown up without its chunks](bug-returning-node-is-up-before-it-has-caught-up.md)
 - [The pool's own catalog was refused after a backup had been tried](bug-right-catalog-is-refused-after-a-refused-backup.md)
 - [`rotate-secret` in a copy of a pool's folder left the old secret in force](bug-rotate-secret-in-a-copy-leaves-the-old-secret-in-force.md)
+- [One frame of files gave its rows other ids, and other samples, in another query](bug-row-ids-differ-between-queries-on-one-frame.md)
 - [A save of long values ran the program out of memory](bug-save-of-long-values-runs-the-program-out-of-memory.md)
 - [Saved files were confirmed before they were on disk](bug-saved-files-are-not-synced.md)
 - [A save mixed up columns whose names differ in case](bug-saves-mix-up-columns-whose-names-differ-in-case.md)

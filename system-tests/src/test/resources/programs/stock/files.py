@@ -100,6 +100,15 @@ for change, partly in [("a", parts_as("value").cache()), ("b", parts_as("value")
     spark.catalog.clearCache()
 print(summary(parts_as(F.udf(touch_up)("value")).take(999)))
 
+# A row has the same id and is in the same sample, whatever else a query selects or has set.
+numbered = text.select("value", "day", file.alias("file"), F.monotonically_increasing_id().alias("id"))
+ids = {(row.id, row.value) for row in numbered.collect()}
+print(len(ids), ids == set(map(tuple, numbered.select("id", "value").collect())))
+first, second = parts_as("value").randomSplit([0.5, 0.5], seed=7)
+found = first.collect()
+spark.conf.set("spark.sql.sources.partitionOverwriteMode", "dynamic")
+print(summary(found + second.collect()))
+
 # With adaptive execution, the first row of a query that has an exchange needs the whole cache.
 calls = sc.accumulator(0)
 counted = F.udf(lambda n: calls.add(1) or n, "long")

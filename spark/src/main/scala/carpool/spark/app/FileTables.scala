@@ -19,7 +19,7 @@ import org.apache.spark.SparkContext
 import org.apache.spark.carpool.{EnterFile, Internals, TextSplits}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.expressions._
-import org.apache.spark.sql.catalyst.plans.logical.{Filter, LogicalPlan, Project}
+import org.apache.spark.sql.catalyst.plans.logical.{Filter, LogicalPlan, Project, Sample}
 import org.apache.spark.sql.catalyst.types.DataTypeUtils
 import org.apache.spark.sql.catalyst.util.CaseInsensitiveMap
 import org.apache.spark.sql.classic
@@ -50,7 +50,8 @@ private final class FileTables(application: Application) extends PredicateHelper
   /** Files that are left as they are, each task reads for itself. */
   def substitute(plan: LogicalPlan): LogicalPlan = {
     def uses(kind: Class[_]) = plan.exists(_.expressions.exists(_.exists(kind.isInstance)))
-    val withPaths = uses(classOf[InputFileName])
+    val tellsPaths = uses(classOf[InputFileName])
+    val showsPartitions = uses(classOf[Nondeterministic]) || plan.exists(_.isInstanceOf[Sample])
     plan.foreach {
       // A table format finds its files by itself, where the recorder does not see it.
       case LogicalRelation(files: HadoopFsRelation, _, _, _, _)
@@ -62,8 +63,9 @@ private final class FileTables(application: Application) extends PredicateHelper
     else
       plan.transformDown {
         case filter @ Filter(condition, scan: LogicalRelation) =>
-          filter.copy(child = stored(scan, splitConjunctivePredicates(condition), withPaths))
-        case scan: LogicalRelation => stored(scan, Nil, withPaths)
+          val conditions = splitConjunctivePredicates(condition)
+          filter.copy(child = stored(scan, conditions, tellsPaths, showsPartitions))
+        case scan: LogicalRelation => stored(scan, Nil, tellsPaths, showsPartitions)
       }
   }
 
@@ -134,10 +136,16 @@ private final class FileTables(application: Application) extends PredicateHelper
     origin = synchronized(origins(table.table.name))
   } yield new ChangedFiles(origin.read(scan.columns.toSeq), scan.getNumPartitions)
 
+  /**
+   * @param showsPartitions whether a row's place decides its id, its random numbers or its being in a
+   *   sample. All such queries read the copy that has the paths, since the files alone say where that
+   *   is cut. Any other copy is cut to suit its name and the nodes.
+   */
   private def stored(
       scan: LogicalRelation,
       conditions: Seq[Expression],
-      withPaths: Boolean
+      tellsPaths: Boolean,
+      showsPartitions: Boolean
   ): LogicalPlan =
     scan.relation match {
       case files: HadoopFsRelation if isLoadable(files) && scan.output.size == files.schema.size =>
@@ -148,9 +156,12 @@ private final class FileTables(application: Application) extends PredicateHelper
           condition.deterministic && condition.references.subsetOf(folderColumns) &&
           !condition.exists(e => e.isInstanceOf[PlanExpression[_]] || e.isInstanceOf[PythonUDF])
         }
+        def count = files.location.listFiles(onFolders, Nil).map(_.files.size).sum
+        val withPaths = tellsPaths || showsPartitions && count <= TextSplits.MostSplits
         asInTheJob(files, onFolders, withPaths)(tableOf(scan, files, onFolders, withPaths))
           .fold[LogicalPlan](scan) { table =>
-            if (withPaths) tellingPaths(table, scan.output) else StoredTable(table, scan.output)
+            if (withPaths) overPaths(table, scan.output, tellsPaths)
+            else StoredTable(table, scan.output)
           }
       case _ => scan
     }
@@ -304,8 +315,9 @@ private object FileTables {
   }
 
   /** Python's operators read many rows ahead, so each of the table's chunks must be from one file. */
-  private def tellingPaths(table: Snapshot, columns: Seq[Attribute]): LogicalPlan = {
+  private def overPaths(table: Snapshot, columns: Seq[Attribute], tellsPaths: Boolean) = {
     val path = DataTypeUtils.toAttribute(Source.PathColumn)
-    Project(columns, Filter(EnterFile(path), StoredTable(table, columns :+ path)))
+    val rows = StoredTable(table, columns :+ path)
+    Project(columns, if (tellsPaths) Filter(EnterFile(path), rows) else rows)
   }
 }

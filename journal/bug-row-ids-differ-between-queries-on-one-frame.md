@@ -1,0 +1,15 @@
+# One frame of files gave its rows other ids, and other samples, in another query
+
+**How it showed.** A program added `input_file_name()` and `monotonically_increasing_id()` to a frame of files. A query that left the file's name out gave most rows other ids. And on unequal nodes, if any SQL setting changed between the halves of a `randomSplit`, a tenth of the rows were in both and as many in neither.
+
+**Found by.** A tester, who compared programs with stock Spark.
+
+**Cause.** The two queries read two copies of the files. One with the paths is cut by files. One without is cut to suit the nodes and its name, which has the session's settings in it.
+
+**Fix.** A query that has a sample, random numbers, row ids or partition ids reads the copy with the paths. The files alone say where that is cut.
+
+**What it does not cover.** A query on over 50,000 files reads the other copy, and one that selects `input_file_block_start()` or `input_file_block_length()` reads Spark's own partitions.
+
+**Test.** `files.py` in `StockProgramsTest`.
+
+**Cost.** Such a query has a partition for each file, or each slice of a large one, so it codes less well and is slower on many small files. A program that also has other queries on those files loads them twice. Its seeded samples differ from an earlier build's.
