@@ -8,7 +8,7 @@
 
 **Fix.** A time of day gets the date of the night, in a literal and in a column (`WithDate`). So the job counts as one that reads the clock, and it gives the same rows on both sides of midnight.
 
-**What it does not cover.** A cast of a whole array, map or struct, `from_json` and `from_csv`, and a program's queries [still read the clock](bug-time-of-day-in-json-or-an-array-keeps-its-date.md) for such a text.
+**What it does not cover.** A cast of a whole array, map or struct, `from_json` and `from_csv`, and a program's queries [were dealt with later](bug-time-of-day-in-json-or-an-array-keeps-its-date.md).
 
 **Test.** Two tests of the night's clock in `SqlScriptTest`.
 

@@ -8,7 +8,7 @@ import carpool.pool.{ApplicationSpec, Names, UnavailableException, UserError}
 import carpool.spark.hadoop.FileContents
 import carpool.spark.hadoop.FileContents.Content
 import carpool.spark.load.{Source, SourceSplits, TableLoad, Workers}
-import carpool.spark.plan.{Snapshot, StoredTable}
+import carpool.spark.plan.{Snapshot, StoredTable, TodaysDate}
 import carpool.spark.programs.InputRecorder
 import carpool.spark.shipped.Request
 import carpool.spark.task.{BlockPartition, BlockRDD}
@@ -30,6 +30,7 @@ import org.apache.spark.sql.execution.datasources.json.JsonFileFormat
 import org.apache.spark.sql.execution.datasources.orc.OrcFileFormat
 import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat
 import org.apache.spark.sql.execution.datasources.text.TextFileFormat
+import org.apache.spark.sql.types.{StructType, TimestampType}
 import org.apache.spark.sql.vectorized.ColumnarBatch
 
 /**
@@ -196,7 +197,8 @@ private final class FileTables(application: Application) extends PredicateHelper
       if now.nonEmpty && now.map(_.status.getLen) == listed.map(_.getLen)
       source = Source.of(files, withTimesOf(now, folders), withPaths)
       if !withPaths || source.slices.size <= TextSplits.MostSplits
-      reading = Seq(files.fileFormat, source.schema.json, files.options.toSeq.sorted)
+      reading = Seq(files.fileFormat, source.schema.json, files.options.toSeq.sorted) ++
+        TodaysDate.ofFiles(files) ++ timesOf(folders, files.partitionSchema)
       name = nameOf(reading ++ Shipper.settingsOf(session) ++ now.map(_.identity))
       place = (files.location.rootPaths ++ onFolders.map(_.sql) :+ withPaths).mkString("\n")
       table <- tableNamed(name, place, session.sparkContext) { load =>
@@ -305,6 +307,11 @@ private object FileTables {
       files.fileFormat.isInstanceOf[JsonFileFormat]
     isParsed && files.dataSchema.names.exists(_.equalsIgnoreCase(name))
   }
+
+  /** A folder such as `at=08:30` got its date from the clock when it was listed. */
+  private def timesOf(folders: Seq[PartitionDirectory], columns: StructType): Seq[Any] =
+    if (columns.exists(_.dataType == TimestampType)) folders.map(_.values.toSeq(columns).toList)
+    else Nil
 
   /** Loading refuses a file whose time is not the one in its listing. */
   private def withTimesOf(now: Seq[Content], folders: Seq[PartitionDirectory]) = {

@@ -99,6 +99,7 @@ object JobPlan {
       job.kind match {
         case Job.SQL =>
           val now = clock.fold(Instant.now)(it => DateTimeUtils.microsToInstant(it.micros))
+          TodaysDate.setNight(session, now)
           val fixed = new SeedsAndClock(session, seed.getOrElse(Random.nextLong()), now)
           ofSql(session, job, tables, decide, fixed)
         case Job.STREAM =>
@@ -142,7 +143,8 @@ object JobPlan {
     new JobPlan(
       physical,
       decisions,
-      !script.dependsOnItsNight && script.sources.forall(isRepeatable),
+      !script.dependsOnItsNight && script.sources.forall(isRepeatable) &&
+        !TodaysDate.mayBeReadBy(physical),
       PartFormat.Parquet(ParquetPart.withDistinctNestedNames(physical.schema))
     )
   }

@@ -49,7 +49,11 @@ class Stage(
 ) {
   val schema: StructType = plan.schema
 
-  private val settings = JobSettings.of(plan.session)
+  /** The date goes with them, so that it is also in the code by which a program's stage is known. */
+  private val settings = JobSettings(
+    JobSettings.of(plan.session).values ++
+      TodaysDate.ofStage(plan, partitioning).map("carpool.today" -> _)
+  )
 
   val id: Digest = {
     val destination = partitioning.getOrElse(schema.json)

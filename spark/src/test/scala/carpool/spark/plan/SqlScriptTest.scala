@@ -149,6 +149,41 @@ class SqlScriptTest {
     assertEquals(Seq(true, false, false), modes.map(planAt(_, 1).isRepeatable))
   }
 
+  @Test def whatMayGiveTodaysDateToATimeOfDayIsNotKeptForAnotherNight(): Unit = {
+    def plans(query: String) = Seq(1L, 1L, 2L).map(
+      planAt(s"CREATE TEMP VIEW t AS SELECT id, id || ':30' AS at FROM range(9); $query", _)
+    )
+    val format = "'timestampFormat', 'HH:mm'"
+    val dated = Seq(
+      "from_json(at, 'a ARRAY<TIMESTAMP>')",
+      "from_json(at, 'MAP<STRING, TIMESTAMP>')",
+      "from_csv(at, 'a TIMESTAMP').a",
+      "string(from_csv(at, 'a VARIANT').a)",
+      s"from_csv(at, 'a TIMESTAMP', map($format, 'enableDateTimeParsingFallback', 'true'))",
+      "from_xml(at, 'a TIMESTAMP')",
+      "CAST(split(at, ',') AS ARRAY<TIMESTAMP>)",
+      "CAST(map(at, 1) AS MAP<TIMESTAMP, INT>)",
+      "try_cast(struct(id, at) AS STRUCT<id: INT, at: TIMESTAMP>)",
+      "parse_json(at)::TIMESTAMP",
+      "try_variant_get(parse_json(at), '$.a', 'ARRAY<TIMESTAMP>')",
+      "(SELECT max(from_csv(at, 'a TIMESTAMP').a) FROM t)"
+    ).map(value => s"SELECT $value AS v FROM t") ++ Seq(
+      "SELECT id FROM t DISTRIBUTE BY from_csv(at, 'a TIMESTAMP')",
+      "CACHE TABLE c AS SELECT from_csv(at, 'a TIMESTAMP') AS v FROM t; SELECT * FROM c"
+    )
+    val undated = Seq(
+      "from_json(at, 'a DATE, b TIMESTAMP_NTZ')",
+      s"from_csv(at, 'a TIMESTAMP', map($format))",
+      "CAST(struct(at, timestamp(id)) AS STRUCT<a: INT, b: TIMESTAMP>)",
+      "TIMESTAMP '2027-01-04' < CAST('2027-01-05' AS TIMESTAMP)"
+    ).map(value => s"SELECT $value AS v FROM t")
+    for (query <- dated ++ undated) {
+      val (nights, isKept) = (plans(query), undated.contains(query))
+      assertEquals(Seq(true, isKept), nights.tail.map(_.stages.id == nights.head.stages.id), query)
+      assertEquals(isKept, nights.head.isRepeatable, query)
+    }
+  }
+
   @Test def theSpecialDatesAreThoseOfTheNightInTheJobsTimeZone(): Unit = {
     val expected = Seq(
       "TIMESTAMP 'now'" -> "1970-01-02 08:00:00.000001",
