@@ -93,7 +93,6 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [an INSERT outside the pool commits apart from the rest of its statement](bug-insert-outside-the-pool-commits-by-itself.md)
 - [A job that crashes executors can fail a sound job that cannot be kept apart from it](bug-job-that-crashes-executors-fails-its-neighbours.md)
 - [A job that shared a scan maps again when it is run again by itself](bug-job-that-shared-a-scan-maps-again-alone.md)
-- [`toLocalIterator` can double and lose rows if one of its files changes meanwhile](bug-local-iterator-mixes-versions-of-a-file.md)
 - [A program fails if it changes exactly one byte of its copy of an added file](bug-one-changed-byte-of-an-added-file-passes-for-damage.md)
 - [other tools can see half of a killed save](bug-other-tools-see-half-of-a-killed-save.md)
 - [a task on a paused node can write after it wakes](bug-paused-task-writes-after-it-wakes.md)
@@ -231,6 +230,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [`load` read `BST` as Bangladesh's time, and codes as dates](bug-load-guesses-a-wrong-time-for-bst-and-codes.md)
 - [With a `timestampFormat` that has `z`, `load` read `BST` as Bougainville's time](bug-load-guesses-a-zone-for-a-pattern.md)
 - [`load` refused valid JSON that had an object or an array in a column of strings](bug-load-refuses-a-json-object-for-a-string-column.md)
+- [`toLocalIterator` doubled and lost rows if one of its files changed meanwhile](bug-local-iterator-mixes-versions-of-a-file.md)
 - [A local property whose name was in one of Spark's own groups did not reach the tasks](bug-local-property-with-a-name-of-sparks-is-dropped.md)
 - [The log of a script's own reads was not verified](bug-log-of-a-scripts-reads-is-not-verified.md)
 - [A lone keeper whose log had lost its end served without the latest writes](bug-lone-keeper-loses-the-end-of-its-log.md)

@@ -6,7 +6,7 @@
 
 **Cause.** The first partition came from the pool's copy of the files, and the others from Spark's own splits of the changed files. Those have their rows in other partitions.
 
-**Fix.** All the stages of one cache read the version of the files that the first one read (`Shipper.OneVersionOfFiles`). So do the rounds of a DataFrame's `take` or `tail`. [`toLocalIterator` and an RDD's `take`](bug-local-iterator-mixes-versions-of-a-file.md) are not covered.
+**Fix.** All the stages of one cache read the version of the files that the first one read (`Shipper.OneVersionOfFiles`). So do the rounds of a DataFrame's `take` or `tail`. [`toLocalIterator` and an RDD's `take`](bug-local-iterator-mixes-versions-of-a-file.md) were dealt with later.
 
 **Test.** `files.py` in `StockProgramsTest`.
 

@@ -99,6 +99,19 @@ for change, partly in [("a", parts_as("value").cache()), ("b", parts_as("value")
     print(summary(partly.collect()))
     spark.catalog.clearCache()
 print(summary(parts_as(F.udf(touch_up)("value")).take(999)))
+(parts / "0").write_text("d 0\n")
+print(summary(parts_as(F.udf(touch_up)("value")).rdd.take(999)))
+
+for change, rows in [("e", parts_as("value")), ("f", None)]:
+    rows = rows or parts_as("value").rdd
+    found = []
+    for row in rows.toLocalIterator():
+        if not found:
+            (parts / "0").write_text(f"{change} 0\n")
+            rows.first()
+            print(summary(rows.toLocalIterator()))
+        found.append(row)
+    print(summary(found), [row[0] for row in rows.toLocalIterator() if row[0][0] not in "12"])
 
 # A row has the same id and is in the same sample, whatever else a query selects or has set.
 numbered = text.select("value", "day", file.alias("file"), F.monotonically_increasing_id().alias("id"))

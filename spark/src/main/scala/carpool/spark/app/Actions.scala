@@ -24,6 +24,7 @@ private final class Actions(application: Application) extends Internals.Elsewher
   import application.{holdingFiles, host, shipper, workspace}
 
   private val count = new AtomicLong
+  private val partialReads = new PartialReads(() => new shipper.OneVersionOfFiles)
 
   /** The latest queries' shuffles, for later queries that have the same. */
   private val recent = java.util.Collections.synchronizedMap(
@@ -81,13 +82,16 @@ private final class Actions(application: Application) extends Internals.Elsewher
       requireIntactFiles()
       val bound = Stage.Bound(new ResultRDD(rdd, function, partitions), Router.InTurn(1))
       // It may be there for its side effects, so it runs even if the same action ran before.
-      val stage = shipper.ship(
+      def ship() = shipper.ship(
         Actions.brief(title),
         bound,
         Records.Schema,
         salt = s"${count.incrementAndGet()}",
         reruns = SideEffects.rerunsOfAction(title)
       )
+      val stage =
+        if (shipper.holdsAVersion || partitions.size == rdd.getNumPartitions) ship()
+        else partialReads.versionFor(rdd, partitions)(ship())
       Using.resource(stage) { _ =>
         val mostBytes = Internals.mostResultBytes(rdd.context)
         val bytes = perform(Request.Run(stage.number, mostBytes), stage, action)

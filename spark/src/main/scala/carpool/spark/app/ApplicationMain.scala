@@ -65,6 +65,7 @@ object ApplicationMain {
     AddedFiles.install()
     InputFiles.install()
     ListedColumns.install()
+    PartialReads.install()
     ProgramSecurity.enforce()
     val lease = watchWrites(application)
     CachedFrames.install()

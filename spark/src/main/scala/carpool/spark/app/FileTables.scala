@@ -74,13 +74,15 @@ private final class FileTables(application: Application) extends PredicateHelper
   def standIns(): RDD[_] => Option[StandIn] = {
     val found = mutable.WeakHashMap.empty[RDD[_], Option[StandIn]]
     rdd =>
-      found.getOrElseUpdate(
-        rdd,
-        rdd match {
-          case scan: BlockRDD => changedFiles(scan)
-          case _ => storedText(rdd)
-        }
-      )
+      found.synchronized {
+        found.getOrElseUpdate(
+          rdd,
+          rdd match {
+            case scan: BlockRDD => changedFiles(scan)
+            case _ => storedText(rdd)
+          }
+        )
+      }
   }
 
   /** Those of the tables that stand for files which have changed since they were loaded. */

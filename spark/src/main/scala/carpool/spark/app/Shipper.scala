@@ -90,6 +90,9 @@ private final class Shipper(host: HostLine, job: Job, standIns: () => RDD[_] => 
     }
   }
 
+  /** Whether this thread is within a [[OneVersionOfFiles]]. */
+  def holdsAVersion: Boolean = heldStandIns.get.nonEmpty
+
   /**
    * Its id is a digest of all that its tasks will see, so a later attempt finds its map outputs.
    *
