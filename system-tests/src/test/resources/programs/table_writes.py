@@ -50,6 +50,11 @@ def several_inserts():
     show(f"last fails, {outcome(lambda: sql(f'FROM range(1) {earlier} {failing}'), 'no row 0')}", "open", "archive")
     failing = f"INSERT OVERWRITE DIRECTORY '{sys.argv[1]}-export' USING json SELECT int(raise_error(concat('no row ', id))) n"
     show(f"export fails, {outcome(lambda: sql(f'FROM range(1) {earlier} {failing}'), 'no row 0')}", "open", "archive")
+    failing = f"INSERT OVERWRITE DIRECTORY '{sys.argv[1]}-export' USING json OPTIONS (timestampFormat 'yyyy-ppp') SELECT now()"
+    show(f"files fail, {outcome(lambda: sql(f'FROM range(1) {earlier} {failing}'), 'INVALID_DATETIME_PATTERN')}", "open", "archive")
+    # The export may have replaced the files that the first INSERT read, so that one must stay.
+    statement = f"FROM range(1) INSERT INTO archive SELECT 4, 4 {export} INSERT INTO open SELECT int(raise_error('no row')), id"
+    show(f"fails after an export, {outcome(lambda: sql(statement), 'no row')}", "archive")
     days("split")
     sql(
         "FROM range(1) INSERT OVERWRITE split PARTITION (day = 1) SELECT 7 INSERT INTO split SELECT 8, 2 "

@@ -135,6 +135,8 @@ class TableChangesTest {
             "two partitions: 7:1 8:5",
             "last fails, refused: 7:1 8:5 | 1:1",
             "export fails, refused: 7:1 8:5 | 1:1",
+            "files fail, refused: 7:1 8:5 | 1:1",
+            "fails after an export, refused: 1:1 4:4",
             "one segment twice: 7:1 9:2",
             "hive: 1:1 9:2 | 1:1 9:2",
             "dynamic option, replaceWhere refused: 1:1 9:2",

@@ -40,6 +40,12 @@ private final class Writes(application: Application) {
     var waiting = List.empty[String]
 
     def commit(): Unit = {
+      commitTables()
+      CacheRenewal(session, tables)
+    }
+
+    /** It plans no query, so it may run in the middle of a save. */
+    def commitTables(): Unit = {
       try Internals.withSpareIds(session.sparkContext)(batch.commit())
       catch {
         case e: UnavailableException =>
@@ -50,7 +56,6 @@ private final class Writes(application: Application) {
           )
       }
       waiting = Nil
-      CacheRenewal(session, tables)
     }
   }
 
@@ -151,13 +156,16 @@ private final class Writes(application: Application) {
       val staged =
         StagedCommitProtocol.withIntent(write, hasOutput = !ApplicationSpec.isServer(job))
       published(session, write.query, path.getName, isDeliveredByTasks = true) { parts =>
-        commitEarlierInserts() // Not sooner, so that a query that fails leaves nothing.
         val command = staged.copy(
           query = Writes.inWritingOrder(parts.plan, staged),
           options =
             staged.options ++ parts.writerOptions.filterNot(it => staged.options.contains(it._1))
         )
-        Locally(session.sessionState.executePlan(command).assertCommandExecuted())
+        // The statement's earlier INSERTs commit as late as they can, so that a save that fails
+        // leaves nothing. They can't wait for the renames, which may remove the rows that they copy.
+        StagedCommitProtocol.beforeRenames(() => statement.get.foreach(_.commitTables())) {
+          Locally(session.sessionState.executePlan(command).assertCommandExecuted())
+        }
       }
     } else giveWay(write, target)
   }

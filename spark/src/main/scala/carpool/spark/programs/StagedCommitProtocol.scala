@@ -69,7 +69,7 @@ final class StagedCommitProtocol(jobId: String, path: String, replacesPartitions
   override def commitJob(job: JobContext, tasks: Seq[TaskCommitMessage]): Unit = {
     val counted = tasks.map(_.obj.asInstanceOf[Counted])
     stock.commitJob(job, counted.map(_.message))
-    try staging.commit(counted.map(_.files).sum)
+    try staging.commit(counted.map(_.files).sum, whenReady.get())
     catch { case _: FileAlreadyExistsException if isNew(job) => throw pathExists(target) }
   }
 
@@ -115,6 +115,16 @@ object StagedCommitProtocol {
   private val HasOutputKey = "carpool.save.hasOutput"
 
   private final case class Counted(message: TaskCommitMessage, files: Int)
+
+  /** Spark commits a save on the thread that began it. */
+  private val whenReady = ThreadLocal.withInitial[() => Unit](() => () => ())
+
+  /** Runs `step` within `save`, once its files are complete and before its target changes. */
+  def beforeRenames(step: () => Unit)(save: => Unit): Unit = {
+    whenReady.set(step)
+    try save
+    finally whenReady.remove()
+  }
 
   /**
    * Spark tells a protocol nothing of the write's mode. It does pass on the write's options.

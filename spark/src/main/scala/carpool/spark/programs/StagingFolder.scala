@@ -67,14 +67,15 @@ final class StagingFolder(
    * When this returns, the files are on disk.
    *
    * @param expectedFiles how many data files the tasks have made, if that is known
+   * @param whenReady runs once only the renames are left. If it throws, the target is not changed.
    * @throws FileAlreadyExistsException if the target has appeared, and `ifExists` is `Fail`
    */
-  def commit(expectedFiles: Int = 0): Unit = {
+  def commit(expectedFiles: Int = 0, whenReady: () => Unit = () => ()): Unit = {
     HadoopWrites.unobserved {
       requireIntact(output, expectedFiles = 0)
       files.syncTree(output)
       val hold = acquire()
-      hold.showingLife(commitUnder(hold, expectedFiles))
+      hold.showingLife(commitUnder(hold, expectedFiles, whenReady))
       Try(files.delete(base, root))
     }
     if (mayHaveChangedTarget) pending.confirm() else pending.withdraw()
@@ -108,11 +109,15 @@ final class StagingFolder(
     }
   }
 
-  private def commitUnder(hold: CommitLock#Hold, expectedFiles: Int): Unit = {
+  private def commitUnder(
+      hold: CommitLock#Hold,
+      expectedFiles: Int,
+      whenReady: () => Unit
+  ): Unit = {
     val plan =
       try {
         recorder.requireCurrent()
-        Option.unless(isPreempted)(putInPlace(hold.folder, expectedFiles))
+        Option.unless(isPreempted)(putInPlace(hold.folder, expectedFiles, whenReady))
       } catch {
         case failure: Exception =>
           val wasInterrupted = Thread.interrupted() // A sync would fail.
@@ -132,12 +137,13 @@ final class StagingFolder(
     case _ => false
   }
 
-  private def putInPlace(folder: Path, expectedFiles: Int): CommitPlan = {
+  private def putInPlace(folder: Path, expectedFiles: Int, whenReady: () => Unit): CommitPlan = {
     val ready = below(folder, CommitPlan.NewFiles)
     files.move(base, output, ready)
     requireIntact(ready, expectedFiles)
     val plan =
       new CommitPlanner(files, folder, target, replacesPartitions, awaitCommitsIn).plan(replaced)
+    whenReady()
     InputRecorder.current.foreach(_.noteSaved(files.filesIn(ready).map(below(target, _)).toSeq))
     plan.store(below(root, CommitPlan.PlanFile))
     mayHaveChangedTarget = true
