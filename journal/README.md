@@ -346,6 +346,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A node on a small file system kept no finished maps for a rerun](bug-small-file-system-keeps-no-maps.md)
 - [Some sound files could not be loaded with any option](bug-some-sound-files-cannot-be-loaded.md)
 - [A sort into one partition was split](bug-sort-in-one-partition-is-split.md)
+- [Under `spark_catalog` a program missed the pool's tables, or found others](bug-spark-catalog-names-other-tables.md)
 - [A flipped bit in one of Spark's spills gave wrong rows](bug-spark-spills-are-not-verified.md)
 - [Two readers of a cached table saw other rows](bug-sql-cached-table-does-not-equal-itself.md)
 - [An SQL job could read Spark's secret](bug-sql-sandbox-leaks-sparks-secret.md)

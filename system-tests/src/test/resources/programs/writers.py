@@ -65,5 +65,10 @@ rows.write.format("Mail").mode("append").save()
 
 if os.path.exists(fate):
     spark.sql("CREATE TABLE spark_catalog.default.outbox (n INT) USING Mail")
+    try:
+        spark.sql("CREATE TABLE IF NOT EXISTS outbox (n INT)")
+        sys.exit("two tables have one name")
+    except Exception as refusal:
+        assert "spark_catalog.default.outbox" in str(refusal)
     spark.sql("FROM two_rows" + " INSERT INTO spark_catalog.default.outbox SELECT n" * 2)
     rows.write.jdbc("jdbc:none://host?password=hunter2", "invoices")

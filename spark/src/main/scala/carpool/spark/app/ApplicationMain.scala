@@ -61,6 +61,7 @@ object ApplicationMain {
     MapReduceRefusal.install()
     DeltaOptimizedWrites.leaveOutShuffle(workspace.classLoader)
     LibrarySorts.makeStable()
+    PoolCatalog.install()
     SaveAsTable.install()
     AddedFiles.install()
     InputFiles.install()

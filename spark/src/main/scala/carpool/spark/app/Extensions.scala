@@ -17,15 +17,20 @@ final class Extensions extends (SparkSessionExtensions => Unit) {
   import Extensions._
 
   override def apply(extensions: SparkSessionExtensions): Unit = {
-    extensions.injectHintResolutionRule(_ =>
-      rule(_.resolveOperators(PoolCatalog.Aliases.redirection))
-    )
+    extensions.injectHintResolutionRule { session =>
+      rule { plan =>
+        PoolCatalog.restoreAsDefault(session.sessionState.conf)
+        PoolCatalog.Aliases.redirected(plan)
+      }
+    }
     extensions.injectHintResolutionRule { session =>
       // Python that runs as a query is analysed looks only among its own session's artifacts.
       if (ApplicationSpec.isServer(Application.current.job))
         Plugin.linkShippedFiles(AddedFiles.folderOf(session))
       rule(_.resolveOperators(Commands.droppingViews(session)))
     }
+    // A name in IDENTIFIER(...) is known only now.
+    extensions.injectResolutionRule(_ => rule(PoolCatalog.Aliases.withTablesRedirected))
     extensions.injectResolutionRule(_ => rule(_.resolveOperators(Commands.NotingPartitions)))
     extensions.injectPostHocResolutionRule(_ => rule(bindTablesAndWrites))
     extensions.injectCheckRule(_ => refuseStreams)

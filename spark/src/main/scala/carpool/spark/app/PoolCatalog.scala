@@ -6,6 +6,7 @@ import scala.jdk.OptionConverters._
 import scala.util.Try
 
 import carpool.pool.{LegacyTables, Names, UserError}
+import carpool.spark.programs.Interception
 import carpool.spark.shipped.Request
 import carpool.spark.tables.{SessionCatalogNames, TableShape}
 import org.apache.spark.sql.SaveMode
@@ -15,6 +16,7 @@ import org.apache.spark.sql.catalyst.analysis.{
   NoSuchTableException
 }
 import org.apache.spark.sql.connector.catalog._
+import org.apache.spark.sql.internal.SQLConf
 import org.apache.spark.sql.util.CaseInsensitiveStringMap
 
 /** The pool's databases and tables, as a session's default catalog. */
@@ -38,9 +40,11 @@ final class PoolCatalog extends StagingTableCatalog with SupportsNamespaces with
       .toArray
   }
 
-  override def loadTable(id: Identifier): Table = Try(nameOf(id)).toOption
-    .flatMap(lookUp)
-    .fold(throw new NoSuchTableException(id))(table => PoolTable.Stored(tables.snapshotOf(table)))
+  override def loadTable(id: Identifier): Table =
+    find(id).map(table => PoolTable.Stored(tables.snapshotOf(table))).getOrElse {
+      Aliases.requireNotLeftToSpark(databaseOf(id.namespace).getOrElse(Namespace), id.name)
+      throw new NoSuchTableException(id)
+    }
 
   override def dropTable(id: Identifier): Boolean = tableExists(id) && tables.drop(nameOf(id))
 
@@ -115,6 +119,8 @@ final class PoolCatalog extends StagingTableCatalog with SupportsNamespaces with
   override def loadFunction(id: Identifier): functions.UnboundFunction =
     throw new NoSuchFunctionException(id)
 
+  private def find(id: Identifier) = Try(nameOf(id)).toOption.flatMap(lookUp)
+
   /** A program may skip its work for want of a table, so a retry must know of that too. */
   private def lookUp(name: String) = tables.find(name).orElse {
     Application.current.host(Request.ReadNothing(name, Nil))
@@ -143,8 +149,26 @@ private object PoolCatalog {
 
   val Aliases = new SessionCatalogNames(
     Name,
-    (database, table) => new PoolCatalog().tableExists(Identifier.of(Array(database), table))
+    database => new PoolCatalog().namespaceExists(Array(database)),
+    (database, table) => new PoolCatalog().find(Identifier.of(Array(database), table)).nonEmpty
   )
+
+  /**
+   * Keeps `spark_catalog` from becoming a session's current catalog, where short names would miss the
+   * pool's tables. `USE`, `SET CATALOG` and `setCurrentCatalog` all end in this method.
+   */
+  def install(): Unit = {
+    val manager = Class.forName("org.apache.spark.sql.connector.catalog.CatalogManager")
+    Interception.around(manager, Seq(manager.getMethod("setCurrentCatalog", classOf[String]))) {
+      call => call.proceed(Seq(Aliases.ofCatalog(call.arguments.head.asInstanceOf[String])))
+    }
+  }
+
+  /** The same for a session that names it in its settings. */
+  def restoreAsDefault(settings: SQLConf): Unit = {
+    val chosen = settings.getConf(SQLConf.DEFAULT_CATALOG)
+    if (Aliases.ofCatalog(chosen) != chosen) settings.setConf(SQLConf.DEFAULT_CATALOG, Name)
+  }
 
   /** `CREATE DATABASE IF NOT EXISTS pool` would seem to succeed, and share the default one's tables. */
   def requireCreatable(namespace: Seq[String]): Unit =

@@ -93,6 +93,8 @@ object TableShape {
   private val FileFormats = Set("parquet", "orc", "csv", "json", "text", "avro", "hive")
   private val FileLayouts = Set("bucket", "sorted_bucket", "cluster_by")
 
+  def isFileFormat(source: String): Boolean = FileFormats(source.toLowerCase(Locale.ROOT))
+
   def of(snapshot: Snapshot): TableShape = TableShape(
     snapshot.table.name,
     StructType(CharVarcharUtils.getRawSchema(snapshot.schema).map(withoutLegacyFlag)),
