@@ -106,6 +106,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 ### Fixed
 
 - [After `--accept-catalog`, a table could not be read although all its chunks were on the nodes](bug-accepted-catalog-cannot-find-chunks-that-have-moved.md)
+- [An `add` that waited for a large machine failed the programs of a healthy pod](bug-add-that-waits-for-a-large-machine-fails-programs.md)
 - [A file from `addFile` was not verified on the program's own node](bug-added-file-is-not-verified.md)
 - [An added folder did not reach the tasks](bug-added-folder-does-not-reach-the-tasks.md)
 - [An append added a file's rows again after it had grown or been touched](bug-append-adds-a-changed-file-twice.md)
@@ -263,6 +264,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [One job's long task stopped every other job of the pod](bug-one-hot-key-stalls-every-other-job.md)
 - [One notebook's oversized query ended the shared server and every `carpool connect`](bug-one-notebooks-large-query-ends-everyones-connect.md)
 - [One flipped bit in one keeper's log made the nodes delete a table](bug-one-rotten-bit-in-a-keeper-log-deletes-tables.md)
+- [A job completed with both copies on one machine while added machines were awaited](bug-output-stays-on-one-host-while-added-machines-are-awaited.md)
 - [An overwrite brought back rows that had been dropped](bug-overwrite-brings-back-dropped-rows.md)
 - [An overwrite ignored its own partitionOverwriteMode](bug-overwrite-ignores-its-dynamic-option.md)
 - [An overwrite deleted what a later run of a needed job had appended](bug-overwrite-loses-rows-of-a-needed-job-run-again.md)
@@ -328,6 +330,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [One frame of files gave its rows other ids, and other samples, in another query](bug-row-ids-differ-between-queries-on-one-frame.md)
 - [A save of long values ran the program out of memory](bug-save-of-long-values-runs-the-program-out-of-memory.md)
 - [Saved files were confirmed before they were on disk](bug-saved-files-are-not-synced.md)
+- [A save to a local path failed while `add` waited for a pool's second machine](bug-saves-fail-while-add-waits-for-a-second-machine.md)
 - [A save mixed up columns whose names differ in case](bug-saves-mix-up-columns-whose-names-differ-in-case.md)
 - [A save to a relative path vanished with the program](bug-saves-to-a-relative-path-vanish-with-the-program.md)
 - [Files on HDFS, and Delta Lake's data files, were confirmed before they were on disk](bug-saves-to-hdfs-and-delta-lake-are-not-synced.md)

@@ -3,13 +3,13 @@ package carpool.node;
 import carpool.link.MalformedException;
 import carpool.link.Threads;
 import carpool.pool.NodeSpec;
+import carpool.pool.PoolSpec;
 import carpool.pool.UserError;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -40,7 +40,8 @@ public final class SharedFolders {
   private SharedFolders() {}
 
   /**
-   * True if the pool has one machine, or if at least two see the folder and no node misses it.
+   * True if the pool has one machine, or if at least two see the folder and no node misses it. A
+   * machine whose node has never joined does not count.
    *
    * @param ask has the node with that id look for the folder
    * @param patience for how long to keep asking, so that a brief fault of the network fails no save
@@ -48,11 +49,12 @@ public final class SharedFolders {
    */
   public static boolean isShared(
       Path folder,
-      Collection<NodeSpec> nodes,
+      PoolSpec pool,
       Supplier<Set<Integer>> live,
       IntFunction<CompletableFuture<Boolean>> ask,
       Duration patience)
       throws InterruptedException {
+    List<NodeSpec> nodes = pool.joinedNodes();
     if (nodes.stream().map(NodeSpec::host).distinct().count() < 2) {
       return true;
     }

@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import carpool.link.UnreachableException;
+import carpool.pool.Changes;
 import carpool.pool.NodeSpec;
+import carpool.pool.PoolSpec;
 import carpool.pool.UserError;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -38,6 +41,11 @@ class SharedFoldersTest {
   }
 
   @Test
+  void aMachineWhoseNodeHasNeverJoinedIsNotWaitedFor() throws InterruptedException {
+    assertThat(isShared(List.of("a", "a", "b"), node -> LOST, Duration.ZERO, 2)).isTrue();
+  }
+
+  @Test
   void aBriefFaultOfTheNetworkIsWaitedOut() throws InterruptedException {
     var calls = new AtomicInteger();
     IntFunction<CompletableFuture<Boolean>> ask =
@@ -51,13 +59,18 @@ class SharedFoldersTest {
   }
 
   private static boolean isShared(
-      List<String> hosts, IntFunction<CompletableFuture<Boolean>> ask, Duration patience)
+      List<String> hosts,
+      IntFunction<CompletableFuture<Boolean>> ask,
+      Duration patience,
+      Integer... awaited)
       throws InterruptedException {
     List<NodeSpec> nodes =
         IntStream.range(0, hosts.size())
             .mapToObj(id -> new NodeSpec(id, "n", "mid", 0, hosts.get(id), "", 1, 1, 1, 1, "/"))
             .toList();
+    var changes = new Changes(1, 0, List.of(), List.of(awaited), Map.of(), List.of());
+    var pool = new PoolSpec("p", nodes, List.of(0), null, "", 0, true, changes, List.of());
     return SharedFolders.isShared(
-        Path.of("/data/staging"), nodes, () -> Set.of(0, 1, 2, 3), ask, patience);
+        Path.of("/data/staging"), pool, () -> Set.of(0, 1, 2, 3), ask, patience);
   }
 }

@@ -221,6 +221,11 @@ public record PoolSpec(
         .collect(Collectors.toMap(NodeSpec::id, NodeSpec::rack));
   }
 
+  /** All nodes but those that have been added and have never run. */
+  public List<NodeSpec> joinedNodes() {
+    return nodes.stream().filter(node -> !changes.awaited().contains(node.id())).toList();
+  }
+
   /** The nodes that copies are to be spread over: those that have joined and are not draining. */
   public List<NodeSpec> eligibleHolders() {
     return changes.awaited().isEmpty()

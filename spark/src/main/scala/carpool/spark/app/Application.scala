@@ -80,7 +80,7 @@ private final class Application {
   private def isShared(folder: Path): Boolean =
     SharedFolders.isShared(
       folder,
-      pool.spec.nodes,
+      pool.spec,
       () => pool.membership.live,
       store.seesFolder(_, folder),
       java.time.Duration.ofMinutes(2)

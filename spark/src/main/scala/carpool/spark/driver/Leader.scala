@@ -57,7 +57,8 @@ private final class Leader(cluster: Cluster, ownPods: Set[Int]) {
     else
       cluster.background(pool.membership.live.asScala.map(_.toInt).toSet).flatMap { live =>
         health = health.after(pool.spec, live, driven, cluster.loop.nowMillis)
-        def isStranded(job: JobRecord) = health.isToBeLeft(job.posting.pod)
+        def isStranded(job: JobRecord) =
+          health.isToBeLeft(job.posting.pod, ProgramTries.mayStart(job))
         val (toPost, posted) = open.partition(job => !job.posting.hasPod || isStranded(job))
         // One night at a time. Posting changes the journal, which brings the next look.
         toPost.headOption.filter(_ => health.liveCores.nonEmpty).fold(Future.unit) { first =>

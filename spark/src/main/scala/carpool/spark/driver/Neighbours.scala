@@ -16,7 +16,7 @@ private object Neighbours {
    */
   def of(spec: PoolSpec, pod: Int): Seq[NodeSpec] = {
     val (own, others) =
-      spec.nodes.asScala.toSeq.filter(node => spec.takesWork(node.id)).partition(_.pod == pod)
+      spec.eligibleHolders.asScala.toSeq.partition(_.pod == pod)
     val domainOf: NodeSpec => String = spec.failureDomains.domainOf
     val domains = own.map(domainOf).toSet
     val elsewhere = others

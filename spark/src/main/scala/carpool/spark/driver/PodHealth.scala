@@ -18,13 +18,18 @@ private final case class PodHealth(
 ) {
   def fit: Set[Int] = liveCores.keySet -- unfitSince.keySet
 
-  /** Jobs leave a failed pod for a fit one, or for any that has a driver if theirs has none. */
-  def isToBeLeft(pod: Int): Boolean = failed(pod) && (fit.nonEmpty || !liveCores.contains(pod))
+  /**
+   * Jobs leave a failed pod for a fit one, or for any that has a driver if theirs has none. A move
+   * can only fail a program that may not be started again, so that stays while it has a driver.
+   */
+  def isToBeLeft(pod: Int, mayStartAgain: Boolean = true): Boolean =
+    failed(pod) && (fit.nonEmpty && mayStartAgain || !liveCores.contains(pod))
 
   def after(spec: PoolSpec, live: Set[Int], driven: Set[Int], nowMillis: Long): PodHealth = {
     val nodes = spec.nodes.asScala.groupBy(_.pod)
     val cores = nodes.view.mapValues(_.filter(node => live(node.id)).map(_.cores).sum).toMap
-    val broken = nodes.keySet.filter(pod => 2 * cores(pod) < nodes(pod).map(_.cores).sum)
+    val joinedCores = spec.joinedNodes.asScala.groupMapReduce(_.pod)(_.cores)(_ + _)
+    val broken = joinedCores.keySet.filter(pod => 2 * cores(pod) < joinedCores(pod))
     val since = (broken ++ (nodes.keySet -- driven)).map { pod =>
       pod -> unfitSince.getOrElse(pod, nowMillis)
     }.toMap

@@ -2,7 +2,7 @@ package carpool.spark.driver
 
 import scala.jdk.CollectionConverters._
 
-import carpool.pool.{NodeSpec, PoolSpec}
+import carpool.pool.{Changes, NodeSpec, PoolSpec}
 import org.assertj.core.api.Assertions.assertThat
 import org.junit.jupiter.api.Test
 
@@ -21,11 +21,16 @@ class NeighboursTest {
     assertThat(Neighbours.of(pool, 0).map(_.rack).sorted.mkString).isEqualTo("bbbbbc")
   }
 
-  private def hostsAsked(own: String, others: String): String = {
+  @Test def aHostWhoseNodeHasNeverJoinedNeitherCountsNorIsAsked(): Unit =
+    assertThat(hostsAsked(own = "aade", others = "bcf", awaited = Seq(2, 3, 6))).isEqualTo("bc")
+
+  private def hostsAsked(own: String, others: String, awaited: Seq[Int] = Nil): String = {
     val nodes = (own + others).zipWithIndex.map { case (host, id) =>
       new NodeSpec(id, s"n$id", "", if (id < own.length) 0 else 1, s"$host", "", 0, 1, 1, 1, "")
     }
-    val pool = new PoolSpec("p", nodes.asJava, java.util.List.of(0), null, "", 0, true)
+    import java.util.List.of
+    val changes = new Changes(1, 0, of(), awaited.map(Int.box).asJava, java.util.Map.of(), of())
+    val pool = new PoolSpec("p", nodes.asJava, of(0), null, "", 0, true, changes, of())
     Neighbours.of(pool, 0).map(_.host).sorted.mkString
   }
 }
