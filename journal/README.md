@@ -269,6 +269,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [An overwrite ignored its own partitionOverwriteMode](bug-overwrite-ignores-its-dynamic-option.md)
 - [An overwrite deleted what a later run of a needed job had appended](bug-overwrite-loses-rows-of-a-needed-job-run-again.md)
 - [An overwrite of the partition of nulls removed the rows of the empty string](bug-overwrite-of-nulls-removes-empty-strings.md)
+- [An overwrite removed another partition whose value only compared as equal](bug-overwrite-removes-a-partition-that-only-compares-equal.md)
 - [A jar's tasks did not see the job's own settings](bug-own-settings-are-missing-in-a-jars-tasks.md)
 - [Parquet files in different units were read as if all had the first one's](bug-parquet-files-are-mixed-in-different-units.md)
 - [An overwrite of a partition put other rows in the job's output](bug-partition-overwrite-puts-other-rows-in-the-output.md)

@@ -91,6 +91,14 @@ def dynamic_overwrites():
     print("odd partitions:", rows(sql("SELECT id, hex(depot) FROM odd")))
     print("observed:", seen.get["rows"])
 
+    for table, kind, one, other in [("zeros", "DOUBLE", "0.0", "-0.0"), ("letters", "STRING COLLATE UTF8_LCASE", "a", "A")]:
+        sql(f"CREATE TABLE {table} (id INT) PARTITIONED BY (k {kind})")
+        sql(f"INSERT INTO {table} VALUES (1, CAST('{one}' AS {kind})), (2, CAST('{other}' AS {kind}))")
+        sql(f"INSERT OVERWRITE {table} VALUES (3, CAST('{one}' AS {kind}))")
+        after_dynamic = rows(spark.table(table))
+        sql(f"INSERT OVERWRITE {table} PARTITION (k = '{other}') VALUES (4)")
+        print(f"{table}:", after_dynamic, "|", rows(spark.table(table)))
+
 
 def column_names():
     spark.conf.set("spark.sql.caseSensitive", "true")

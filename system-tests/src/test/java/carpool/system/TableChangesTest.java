@@ -143,6 +143,8 @@ class TableChangesTest {
             "static option: 9:2",
             "odd partitions: 2:4DFC 2:None",
             "observed: 2",
+            "zeros: 2:-0.0 3:0.0 | 3:0.0 4:-0.0",
+            "letters: 2:A 3:a | 3:a 4:A",
             "cases: 1:2 | {\"id\":1,\"ID\":2}",
             "cases read: 1:2 | 1:2",
             "field ids: 1:2 2:1",

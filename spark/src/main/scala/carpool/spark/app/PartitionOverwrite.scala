@@ -93,12 +93,17 @@ private final class PartitionOverwrite(
     }
     val columns = StoredTable(snapshot).output
     val values = shape.partitionedBy.map(name => columns(shape.columns.fieldIndex(name)))
-    def keyOf(partition: Expression => Expression) =
-      CreateStruct(values.zipWithIndex.map { case (it, n) => Alias(partition(it), s"_$n")() })
-    val (key, storedKey) = (keyOf(TableShape.asPartitionValue), keyOf(TableShape.partitionOfStored))
+    def keyOf(partition: Seq[Expression]) = CreateStruct(partition.zipWithIndex.map {
+      case (it, n) => Alias(TableShape.partitionIdentity(it), s"_$n")()
+    })
+    val key = keyOf(values.map(TableShape.asPartitionValue))
+    val storedKey = keyOf(values.map(TableShape.partitionOfStored))
     write(query) { parts =>
       val found = if (values.isEmpty) Nil else parts.distinct(shape.partitionedBy)
-      val keys = found.map(Literal(_, key.dataType))
+      val keys = found.map { row =>
+        val types = values.map(_.dataType)
+        Literal(keyOf(row.toSeq(types).lazyZip(types).map(Literal(_, _))).eval(), key.dataType)
+      }
       val condition = if (values.isEmpty) Literal.TrueLiteral else In(key, keys)
       val hasNullText =
         values.indices.exists(n =>

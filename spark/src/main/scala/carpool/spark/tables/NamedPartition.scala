@@ -52,8 +52,10 @@ object NamedPartition {
       val value =
         Cast(Literal.create(text.orNull, StringType), column.dataType, zone, ansiEnabled = true)
       EqualNullSafe(
-        TableShape.partitionOfStored(column),
-        CharVarcharUtils.stringLengthCheck(value, table.columns(column.name).dataType)
+        TableShape.partitionIdentity(TableShape.partitionOfStored(column)),
+        TableShape.partitionIdentity(
+          CharVarcharUtils.stringLengthCheck(value, table.columns(column.name).dataType)
+        )
       )
     }
     tests.reduce[Expression](And)

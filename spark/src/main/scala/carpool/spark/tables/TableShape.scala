@@ -15,7 +15,7 @@ import org.apache.spark.sql.catalyst.util.CharVarcharUtils
 import org.apache.spark.sql.connector.catalog.{TableCatalog, TableInfo}
 import org.apache.spark.sql.connector.expressions.Transform
 import org.apache.spark.sql.internal.SQLConf
-import org.apache.spark.sql.types.{BinaryType, MetadataBuilder, StringType, StructField, StructType}
+import org.apache.spark.sql.types._
 
 /**
  * What a program knows of a table besides its rows.
@@ -111,6 +111,16 @@ object TableShape {
 
   /** The partition of a row that a table has. A loaded folder `key=` is not that of the nulls. */
   def partitionOfStored(value: Expression): Expression = nullIf(value, DEFAULT_PARTITION_NAME)
+
+  /**
+   * A value that is equal only for rows of one partition. Spark tells partitions apart by their
+   * folders' names, while SQL takes 0.0 for -0.0 and, under a collation, 'a' for 'A'.
+   */
+  def partitionIdentity(value: Expression): Expression = value.dataType match {
+    case FloatType | DoubleType => Cast(value, StringType)
+    case text: StringType if text != StringType => Cast(value, BinaryType)
+    case _ => value
+  }
 
   private def nullIf(value: Expression, texts: String*): Expression =
     if (!value.dataType.isInstanceOf[StringType]) value
