@@ -326,6 +326,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A retry of a night kept a program although a file that its own code read had changed](bug-retry-misses-what-a-programs-own-code-read.md)
 - [A node that had been away brought a complete run's map outputs into the next run](bug-returning-node-brings-rows-of-a-finished-run.md)
 - [A node that was cut off while it caught up was shown up without its chunks](bug-returning-node-is-up-before-it-has-caught-up.md)
+- [`aggregateByKey` on a partitioned RDD gave wrong totals if the program reused its value object](bug-reused-value-is-summed-wrongly-without-a-shuffle.md)
 - [The pool's own catalog was refused after a backup had been tried](bug-right-catalog-is-refused-after-a-refused-backup.md)
 - [`rotate-secret` in a copy of a pool's folder left the old secret in force](bug-rotate-secret-in-a-copy-leaves-the-old-secret-in-force.md)
 - [One frame of files gave its rows other ids, and other samples, in another query](bug-row-ids-differ-between-queries-on-one-frame.md)

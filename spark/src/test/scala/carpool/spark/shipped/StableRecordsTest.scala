@@ -29,6 +29,10 @@ private object StableRecordsTest {
 
   private val Operators = Map[String, RDD[(Int, Double)] => RDD[_]](
     "sums" -> (_.reduceByKey(One, _ + _)),
+    "sums of one reused object" -> { pairs =>
+      val box = Array(0.0)
+      pairs.mapValues { n => box(0) = n; box }.aggregateByKey(0.0, One)(_ + _(0), _ + _)
+    },
     "groups" -> (_.groupByKey(One).mapValues(_.toList)),
     "cogroup" -> (pairs => pairs.cogroup(pairs.map(identity), One).mapValues(g => g._1.zip(g._2))),
     "distinct" -> (_.distinct(1)),

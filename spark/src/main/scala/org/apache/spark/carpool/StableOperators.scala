@@ -2,9 +2,16 @@ package org.apache.spark.carpool
 
 import java.lang.invoke.SerializedLambda
 
-import org.apache.commons.lang3.reflect.FieldUtils
+import carpool.spark.shipped.Records.combine
+import org.apache.commons.lang3.reflect.{FieldUtils, MethodUtils}
 import org.apache.spark._
-import org.apache.spark.rdd.{CoGroupedRDD, CoGroupPartition, OrderedRDDFunctions, RDD}
+import org.apache.spark.rdd.{
+  CoGroupedRDD,
+  CoGroupPartition,
+  OrderedRDDFunctions,
+  PairRDDFunctions,
+  RDD
+}
 import org.apache.spark.util.collection.CompactBuffer
 
 /**
@@ -39,11 +46,28 @@ private object StableOperators {
         stock.mergeValue,
         stock.mergeCombiners
       ) {
+    private val keepsValues = isOfGroupByKey(stock.mergeValue)
+
+    /**
+     * As in Spark, each value is used as it arrives, since the program may fill the same object again.
+     * `groupByKey` only keeps its values, and a round of them might not fit in memory.
+     */
     override def combineValuesByKey(
         records: Iterator[_ <: Product2[Any, Any]],
         task: TaskContext
-    ): Iterator[(Any, Any)] = stably.combineValues(records, this)
+    ): Iterator[(Any, Any)] =
+      if (keepsValues) stably.combineValues(records, this)
+      else stably.combineCombiners(combine(records, this), this)
   }
+
+  private def isOfGroupByKey(function: AnyRef): Boolean =
+    function.getClass.isHidden &&
+      function.getClass.getName.startsWith(classOf[PairRDDFunctions[_, _]].getName) &&
+      MethodUtils
+        .invokeMethod(function, true, "writeReplace")
+        .asInstanceOf[SerializedLambda]
+        .getImplMethodName
+        .startsWith("$anonfun$groupByKey")
 
   private final class Distinct extends (Iterator[Any] => Iterator[Any]) with Serializable {
     override def apply(all: Iterator[Any]): Iterator[Any] =
