@@ -56,6 +56,7 @@ final class RetriedInputs {
   /** A detached night that has succeeded does not, though no client has recorded that. */
   private static boolean awaitsARetry(JobRecord program, Journal journal) {
     return program.program().origin().awaited()
+        || !program.program().origin().earlierNights().isEmpty()
         || journal.night(program.night()).stream()
             .flatMap(night -> night.jobs().stream())
             .flatMap(job -> journal.job(job.name()).stream())

@@ -77,6 +77,7 @@ final class Submitting {
       if (detach) {
         System.out.println(night.id());
         requireNoneRefused(pool, night);
+        successes.send(night.id(), () -> pool.journal().noteSuccess(night));
         return ExitCode.OK;
       }
       pool.journal().clock().follow(night);

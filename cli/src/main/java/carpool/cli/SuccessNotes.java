@@ -25,7 +25,7 @@ final class SuccessNotes {
       note.run();
     } catch (UnavailableException silent) {
       System.err.println(
-          "warning: all jobs are complete, but the pool stopped answering before it could note that."
+          "warning: this command succeeded, but the pool stopped answering before it could note that."
               + " If the next run has the same arguments and comes from another machine, give it"
               + " --again.");
       try {

@@ -1,6 +1,7 @@
 package carpool.pool;
 
 import carpool.pool.jobs.NeededRun;
+import carpool.pool.jobs.ProgramState;
 import carpool.pool.jobs.RestartOptions;
 import carpool.pool.jobs.Resubmission;
 import java.util.ArrayList;
@@ -30,6 +31,7 @@ public final class Journal {
   private final NightClock clock;
   private final Claims claims;
   private final Marks marks;
+  private final SharedRuns sharedRuns;
   private final Folder<JobStore.Head> heads;
   private final Set<String> stepsSeenWhole = new HashSet<>();
 
@@ -43,6 +45,7 @@ public final class Journal {
     logs = new JobLogs(session, documents);
     clock = new NightClock(session);
     marks = new Marks(session, documents);
+    sharedRuns = new SharedRuns(documents);
     heads = new Folder<>(session, documents, Paths.JOBS, JobStore.Head.class);
   }
 
@@ -94,20 +97,20 @@ public final class Journal {
   }
 
   /**
-   * Records that a client is about to report the night's success. Until then, a submission of the
+   * Records that a client is about to report the night's success, or the submission of a detached night. Until then, a submission of the
    * same night is a retry, which does not run its complete programs again.
    */
   public void noteSuccess(Night night) {
-    noteSuccess(night, record -> true);
+    noteSuccess(night, false);
   }
 
   /** The same for a note that comes late. It leaves alone what has been submitted again since. */
   public void noteEarlierSuccess(String id) {
-    night(id).ifPresent(night -> noteSuccess(night, record -> record.night().equals(id)));
+    night(id).ifPresent(night -> noteSuccess(night, true));
   }
 
   /** It waits for no witnesses, since a client that is killed before it exits will be retried. */
-  private void noteSuccess(Night night, Predicate<JobRecord> isMeant) {
+  private void noteSuccess(Night night, boolean isLate) {
     List<Job> programs = night.jobs().stream().filter(Job::isProgram).toList();
     if (programs.isEmpty()) {
       return;
@@ -117,13 +120,9 @@ public final class Journal {
         transaction -> {
           for (JobStore.Entry entry : store.read(programs.stream().map(Job::name).toList())) {
             JobRecord record = entry.record();
-            if (record.state() == JobRecord.State.COMPLETE
-                && programs.contains(record.job())
-                && isMeant.test(record)) {
-              store.put(
-                  transaction,
-                  entry,
-                  record.withProgram(record.program().afterItsNightSucceeded()));
+            if (programs.contains(record.job())) {
+              ProgramState noted = sharedRuns.afterSuccess(record, night, isLate);
+              store.put(transaction, entry, record.withProgram(noted));
             }
           }
           return null;
@@ -178,11 +177,16 @@ public final class Journal {
       boolean isUpset = upset.contains(names.get(i));
       JobRecord earlier = entry.record();
       JobRecord next = submitted(earlier, night.jobs().get(i), night, isUpset);
-      var since = new SinceCompletion(documents, earlier, latest, upset, startedAgain);
+      JobRecord seen = sharedRuns.asSeenBy(earlier, night, restarts.parameters(), latest);
+      var since = new SinceCompletion(documents, seen, latest, upset, startedAgain);
+      boolean joins = joins(earlier, night, isUpset);
       next =
-          joins(earlier, night, isUpset)
-              ? Resubmission.joining(next, night, restarts)
-              : Resubmission.starting(earlier, next, night, restarts, since);
+          joins
+              ? Resubmission.joining(next, restarts)
+              : Resubmission.starting(seen, next, night, restarts, since);
+      if (joins || next.state().finished()) {
+        next = sharedRuns.passedOn(earlier, next, night, restarts.parameters(), latest);
+      }
       if (next.job().isProgram() && next.state() != JobRecord.State.COMPLETE) {
         startedAgain.add(names.get(i));
       }

@@ -7,6 +7,7 @@ import static carpool.pool.CatalogWrites.OVERWRITE;
 import static carpool.pool.CatalogWrites.targets;
 
 import carpool.pool.jobs.ProgramState.OtherRun;
+import carpool.pool.jobs.ProgramState.SharingNight;
 import carpool.pool.jobs.Resubmission;
 import carpool.pool.jobs.WriteLog;
 import java.util.List;
@@ -207,10 +208,18 @@ record SinceCompletion(
     return Stream.concat(Stream.of(record), needed.flatMap(this::withNeeds));
   }
 
+  /** With those of the earlier nights that share the program's run. */
   private Stream<JobRecord> jobsOfItsNight() {
-    return documents.read(Paths.of(Paths.NIGHTS, program.night()), Night.class).optional().stream()
+    Stream<String> earlier =
+        Stream.ofNullable(program.program().origin())
+            .flatMap(origin -> origin.earlierNights().stream())
+            .map(SharingNight::id);
+    return Stream.concat(Stream.of(program.night()), earlier)
+        .flatMap(id -> documents.read(Paths.of(Paths.NIGHTS, id), Night.class).optional().stream())
         .flatMap(night -> night.jobs().stream())
-        .map(job -> latest.get(job.name()))
+        .map(Job::name)
+        .distinct()
+        .map(latest::get)
         .filter(Objects::nonNull);
   }
 }

@@ -508,6 +508,7 @@ class ResubmissionTest extends OneKeeper {
     String id = UUID.randomUUID().toString();
     var night = new Night(id, List.of(job), 0, true, false, 0, "", 0, Map.of(), true);
     pool.journal().submit(night, null, true, RestartOptions.NONE);
+    pool.journal().noteSuccess(night);
   }
 
   private void failAfterAWrite(Job job) {

@@ -22,7 +22,7 @@ import java.util.function.UnaryOperator;
  * @param interrupted whether it failed through a fault, and not by its own doing
  * @param functionSalt part of the name of each stage that holds the program's functions. These may
  *     read anything, so only an identical rerun of an interrupted program inherits it.
- * @param origin null once a client has reported that the run's whole night succeeded
+ * @param origin null once clients have reported the success of every night that had the run
  */
 public record ProgramState(
     boolean restartable,
@@ -64,22 +64,63 @@ public record ProgramState(
   }
 
   /**
-   * The submission that started a run, by which a retry of its night is recognised.
+   * The nights that have had a run, by which a retry of one of them is recognised.
    *
-   * @param parameters see {@link RestartOptions#parameters}
-   * @param awaited whether a client waited for the night
+   * @param parameters those of the record's night: see {@link RestartOptions#parameters}
+   * @param submittedAtMillis when the night that started the run was submitted
+   * @param awaited whether the client of the record's night has yet to report success
    * @param inputs null in what an earlier release wrote
+   * @param earlierNights those that had the run before the record's night, and may still be retried
    */
   public record Origin(
-      String parameters, long submittedAtMillis, boolean awaited, OutsideInputs inputs) {
+      String parameters,
+      long submittedAtMillis,
+      boolean awaited,
+      OutsideInputs inputs,
+      List<SharingNight> earlierNights) {
     private static final String UNKNOWN_PARAMETERS = "unknown";
+    private static final int MAX_EARLIER_NIGHTS = 10;
 
     public Origin {
       inputs = Objects.requireNonNullElse(inputs, OutsideInputs.UNKNOWN);
+      earlierNights = earlierNights == null ? List.of() : List.copyOf(earlierNights);
+    }
+
+    public Origin(String parameters, long submittedAtMillis, boolean awaited, OutsideInputs inputs) {
+      this(parameters, submittedAtMillis, awaited, inputs, List.of());
+    }
+
+    /** Give it the id of the record's night. */
+    public SharingNight lastNight(String id) {
+      return new SharingNight(id, parameters, awaited);
+    }
+
+    public Origin withLastNight(String itsParameters, boolean isAwaited) {
+      return new Origin(itsParameters, submittedAtMillis, isAwaited, inputs, earlierNights);
+    }
+
+    public Origin withEarlierNights(List<SharingNight> nights) {
+      return new Origin(
+          parameters, submittedAtMillis, awaited, inputs, last(MAX_EARLIER_NIGHTS, nights));
     }
 
     boolean mayHave(String otherParameters) {
-      return parameters.equals(otherParameters) || parameters.equals(UNKNOWN_PARAMETERS);
+      return mayBeEqual(parameters, otherParameters);
+    }
+
+    private static boolean mayBeEqual(String recorded, String parameters) {
+      return recorded.equals(parameters) || recorded.equals(UNKNOWN_PARAMETERS);
+    }
+  }
+
+  /** A night that has started, joined or kept a run. The fields are as in {@link Origin}. */
+  public record SharingNight(String id, String parameters, boolean awaited) {
+    public boolean mayHave(String otherParameters) {
+      return Origin.mayBeEqual(parameters, otherParameters);
+    }
+
+    public SharingNight unawaited() {
+      return new SharingNight(id, parameters, false);
     }
   }
 
@@ -141,9 +182,9 @@ public record ProgramState(
     return edited(draft -> draft.interrupted = value);
   }
 
-  /** A later submission of the same program is then a new run, and not a retry. */
-  public ProgramState afterItsNightSucceeded() {
-    return edited(draft -> draft.origin = null);
+  /** Without one, a later submission of the same program is a new run, and not a retry. */
+  public ProgramState withOrigin(Origin value) {
+    return edited(draft -> draft.origin = value);
   }
 
   /** Whether it was submitted to a release that recorded no origin, and has been given none. */
@@ -159,7 +200,7 @@ public record ProgramState(
             night.submittedAtMillis(),
             !night.detached(),
             OutsideInputs.UNKNOWN);
-    return edited(draft -> draft.origin = assumed);
+    return withOrigin(assumed);
   }
 
   public ProgramState withWrites(UnaryOperator<WriteLog> change) {
@@ -171,17 +212,15 @@ public record ProgramState(
   }
 
   public ProgramState withInputs(OutsideInputs value) {
-    return withOrigin(
-        it -> new Origin(it.parameters(), it.submittedAtMillis(), it.awaited(), value));
-  }
-
-  ProgramState withAwaited(boolean value) {
-    return withOrigin(
-        it -> new Origin(it.parameters(), it.submittedAtMillis(), value, it.inputs()));
-  }
-
-  private ProgramState withOrigin(UnaryOperator<Origin> change) {
-    return origin == null ? this : edited(draft -> draft.origin = change.apply(origin));
+    return origin == null
+        ? this
+        : withOrigin(
+            new Origin(
+                origin.parameters(),
+                origin.submittedAtMillis(),
+                origin.awaited(),
+                value,
+                origin.earlierNights()));
   }
 
   ProgramState withRestartable(boolean value) {

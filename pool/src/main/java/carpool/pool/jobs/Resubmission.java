@@ -91,7 +91,7 @@ public final class Resubmission {
   /**
    * A submission that joins an unfinished job starts nothing, but can make that job restartable.
    */
-  public static JobRecord joining(JobRecord unfinished, Night night, RestartOptions options) {
+  public static JobRecord joining(JobRecord unfinished, RestartOptions options) {
     if (options.keep().contains(unfinished.job().name())) {
       throw cannotKeep(unfinished.job());
     }
@@ -99,7 +99,7 @@ public final class Resubmission {
     if (options.restartable().contains(unfinished.job().name())) {
       state = state.withRestartable(true);
     }
-    return unfinished.withProgram(night.detached() ? state : state.withAwaited(true));
+    return unfinished.withProgram(state);
   }
 
   /**
@@ -181,7 +181,7 @@ public final class Resubmission {
                 ? new Origin(
                     options.parameters(),
                     night.submittedAtMillis(),
-                    !night.detached(),
+                    true,
                     OutsideInputs.NONE)
                 : null);
     if (!refused) {
@@ -417,7 +417,6 @@ public final class Resubmission {
   private static JobRecord kept(JobRecord complete, Night night) {
     return complete
         .withNight(night.id())
-        .withProgram(complete.program().withAwaited(!night.detached()))
         .withFigures(Figures.NONE)
         .withStages(List.of())
         .withSeconds(0)

@@ -1,0 +1,148 @@
+package carpool.pool;
+
+import carpool.pool.jobs.ProgramState;
+import carpool.pool.jobs.ProgramState.Origin;
+import carpool.pool.jobs.ProgramState.SharingNight;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Keeps track of the nights that share one run of a program, because they have joined it or kept
+ * it. Each of them may be retried, and the success of one says nothing about the others.
+ */
+final class SharedRuns {
+  private final Documents documents;
+
+  SharedRuns(Documents documents) {
+    this.documents = documents;
+  }
+
+  /**
+   * The record by which to judge a submission. Its origin has only the earlier nights that bear on
+   * it. If the submission is a retry of one of those, the origin has that night's parameters.
+   *
+   * @param latest the latest record of each job, by name
+   */
+  JobRecord asSeenBy(
+      JobRecord record, Night night, String parameters, Map<String, JobRecord> latest) {
+    Origin origin = record == null ? null : record.program().origin();
+    if (origin == null || origin.earlierNights().isEmpty()) {
+      return record;
+    }
+    Set<String> submitted = namesIn(night);
+    SharingNight last = origin.lastNight(record.night());
+    Set<String> added = new HashSet<>(submitted);
+    added.removeAll(namesIn(last));
+    List<SharingNight> open =
+        origin.earlierNights().stream().filter(it -> mayBeRetried(it, latest)).toList();
+    List<SharingNight> retried =
+        open.stream()
+            .filter(it -> it.mayHave(parameters))
+            .filter(
+                it ->
+                    submitted.containsAll(namesIn(it))
+                        || namesIn(it).stream().anyMatch(added::contains))
+            .toList();
+    boolean awaited = last.awaited() || retried.stream().anyMatch(SharingNight::awaited);
+    Origin seen =
+        retried.isEmpty()
+            ? origin.withEarlierNights(mayBeRetried(last, latest) ? open : List.of())
+            : origin.withLastNight(parameters, awaited).withEarlierNights(open);
+    return record.withProgram(record.program().withOrigin(seen));
+  }
+
+  /**
+   * For a submission that has joined, kept or refused the earlier record's run. It takes the place
+   * of each night whose parameters and jobs it has, and the others are remembered.
+   */
+  JobRecord passedOn(
+      JobRecord earlier,
+      JobRecord next,
+      Night night,
+      String parameters,
+      Map<String, JobRecord> latest) {
+    Origin origin = next.program().origin();
+    if (origin == null || earlier.program().origin() == null) {
+      return next;
+    }
+    // A client may still be waiting for a run that a detached night has joined.
+    boolean onlyJoinsDetached = night.detached() && !next.state().finished();
+    List<SharingNight> others =
+        nightsOf(earlier)
+            .filter(it -> mayBeRetried(it, latest))
+            .filter(
+                it ->
+                    !(it.mayHave(parameters) && namesIn(night).containsAll(namesIn(it)))
+                        || onlyJoinsDetached && read(it).filter(n -> !n.detached()).isPresent())
+            .toList();
+    Origin passed = origin.withLastNight(parameters, true).withEarlierNights(others);
+    return next.withProgram(next.program().withOrigin(passed));
+  }
+
+  /**
+   * The program's state once the night's client has reported success. That of a detached night has
+   * only reported the submission, so it is still retried if a job does not complete.
+   *
+   * @param isLate whether the note is from a client that has exited since. It then says nothing
+   *     about nights that may have come after it.
+   */
+  ProgramState afterSuccess(JobRecord record, Night night, boolean isLate) {
+    Origin origin = record.program().origin();
+    if (origin == null || !night.detached() && record.state() != JobRecord.State.COMPLETE) {
+      return record.program();
+    }
+    Optional<SharingNight> own = nightsOf(record).filter(it -> it.id().equals(night.id())).findAny();
+    Set<String> reported =
+        nightsOf(record)
+            .filter(
+                it ->
+                    it.id().equals(night.id())
+                        || !isLate
+                            && !night.detached()
+                            && namesIn(night).containsAll(namesIn(it))
+                            && own.map(SharingNight::parameters).map(it::mayHave).orElse(true))
+            .map(SharingNight::id)
+            .collect(Collectors.toSet());
+    List<SharingNight> others =
+        origin.earlierNights().stream()
+            .filter(it -> night.detached() || !reported.contains(it.id()))
+            .map(it -> reported.contains(it.id()) ? it.unawaited() : it)
+            .toList();
+    boolean isLast = reported.contains(record.night());
+    if (isLast && others.isEmpty() && !night.detached()) {
+      return record.program().withOrigin(null);
+    }
+    Origin after = origin.withLastNight(origin.parameters(), origin.awaited() && !isLast);
+    return record.program().withOrigin(after.withEarlierNights(others));
+  }
+
+  private static Stream<SharingNight> nightsOf(JobRecord record) {
+    Origin origin = record.program().origin();
+    return Stream.concat(
+        origin.earlierNights().stream(), Stream.of(origin.lastNight(record.night())));
+  }
+
+  private boolean mayBeRetried(SharingNight night, Map<String, JobRecord> latest) {
+    return namesIn(night).stream()
+        .map(latest::get)
+        .anyMatch(job -> night.awaited() || job != null && job.state() != JobRecord.State.COMPLETE);
+  }
+
+  /** Empty once the history has forgotten the night. */
+  private Set<String> namesIn(SharingNight night) {
+    return read(night).map(SharedRuns::namesIn).orElse(Set.of());
+  }
+
+  private static Set<String> namesIn(Night night) {
+    return night.jobs().stream().map(Job::name).collect(Collectors.toSet());
+  }
+
+  private Optional<Night> read(SharingNight night) {
+    return documents.read(Paths.of(Paths.NIGHTS, night.id()), Night.class).optional();
+  }
+}
