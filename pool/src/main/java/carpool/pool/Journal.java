@@ -7,6 +7,7 @@ import carpool.pool.jobs.Resubmission;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -170,27 +171,18 @@ public final class Journal {
         before.stream().map(JobRecord::night).collect(Collectors.toSet()));
     Map<String, JobRecord> latest =
         before.stream().collect(Collectors.toMap(record -> record.job().name(), record -> record));
-    // A night lists each job after those that it needs.
-    Set<String> startedAgain = new HashSet<>();
+    List<JobRecord> earlier = entries.stream().map(JobStore.Entry::record).toList();
+    // Whether a program may run again depends on the fate of those that need it, and theirs on its.
+    Set<String> heldBack = new HashSet<>();
+    Map<String, JobRecord> next;
+    int held;
+    do {
+      held = heldBack.size();
+      next = nextRecords(night, restarts, earlier, latest, upset, heldBack);
+    } while (heldBack.size() > held);
+    Resubmission.requireKeptProgramsSafe(next, restarts);
     for (int i = 0; i < names.size(); i++) {
-      JobStore.Entry entry = entries.get(i);
-      boolean isUpset = upset.contains(names.get(i));
-      JobRecord earlier = entry.record();
-      JobRecord next = submitted(earlier, night.jobs().get(i), night, isUpset);
-      JobRecord seen = sharedRuns.asSeenBy(earlier, night, restarts.parameters(), latest);
-      var since = new SinceCompletion(documents, seen, latest, upset, startedAgain);
-      boolean joins = joins(earlier, night, isUpset);
-      next =
-          joins
-              ? Resubmission.joining(next, restarts)
-              : Resubmission.starting(seen, next, night, restarts, since);
-      if (joins || next.state().finished()) {
-        next = sharedRuns.passedOn(earlier, next, night, restarts.parameters(), latest);
-      }
-      if (next.job().isProgram() && next.state() != JobRecord.State.COMPLETE) {
-        startedAgain.add(names.get(i));
-      }
-      store.put(transaction, entry, next);
+      store.put(transaction, entries.get(i), next.get(names.get(i)));
     }
     names.forEach(upset::remove);
     upset.addAll(strandedBy(night, before));
@@ -199,6 +191,59 @@ public final class Journal {
         store.put(transaction, orphan, ended(orphan.record(), JobRecord.State.CANCELLED, ORPHANED));
       }
     }
+  }
+
+  /**
+   * What becomes of the night's jobs, by name and in its order.
+   *
+   * @param replaced the record of each job, or null if it has none
+   * @param heldBack the programs that may not run again just for being restartable. This adds those
+   *     that would run again although a complete program that needs them would not.
+   */
+  private Map<String, JobRecord> nextRecords(
+      Night night,
+      RestartOptions restarts,
+      List<JobRecord> replaced,
+      Map<String, JobRecord> latest,
+      Set<String> upset,
+      Set<String> heldBack) {
+    Map<String, JobRecord> records = new LinkedHashMap<>();
+    Set<String> startedAgain = new HashSet<>();
+    Set<String> doomed = new HashSet<>();
+    List<SinceCompletion> restarted = new ArrayList<>();
+    // A night lists each job after those that it needs.
+    for (int i = 0; i < replaced.size(); i++) {
+      Job job = night.jobs().get(i);
+      boolean isUpset = upset.contains(job.name());
+      JobRecord earlier = replaced.get(i);
+      JobRecord next = submitted(earlier, job, night, isUpset);
+      JobRecord seen = sharedRuns.asSeenBy(earlier, night, restarts.parameters(), latest);
+      var since = new SinceCompletion(documents, seen, latest, upset, startedAgain, heldBack);
+      boolean joins = joins(earlier, night, isUpset);
+      next =
+          joins
+              ? Resubmission.joining(next, restarts)
+              : Resubmission.starting(seen, next, night, restarts, since);
+      if (joins || next.state().finished()) {
+        next = sharedRuns.passedOn(earlier, next, night, restarts.parameters(), latest);
+      } else if (earlier != null && restarts.restartable().contains(job.name())) {
+        restarted.add(since);
+      }
+      if (job.isProgram() && next.state() != JobRecord.State.COMPLETE) {
+        startedAgain.add(job.name());
+      }
+      if (next.state().endedShort() || job.needs().values().stream().anyMatch(doomed::contains)) {
+        doomed.add(job.name());
+      }
+      records.put(job.name(), next);
+    }
+    startedAgain.removeAll(doomed);
+    for (SinceCompletion since : restarted) {
+      if (!since.completeProgramsThatNeedIt().map(Job::name).allMatch(startedAgain::contains)) {
+        heldBack.add(since.program().job().name());
+      }
+    }
+    return records;
   }
 
   /** The jobs that the night replaces with others, and all that need them, however indirectly. */

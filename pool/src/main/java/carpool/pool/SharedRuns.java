@@ -3,6 +3,7 @@ package carpool.pool;
 import carpool.pool.jobs.ProgramState;
 import carpool.pool.jobs.ProgramState.Origin;
 import carpool.pool.jobs.ProgramState.SharingNight;
+import carpool.pool.jobs.Resubmission;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -48,11 +49,17 @@ final class SharedRuns {
                     submitted.containsAll(namesIn(it))
                         || namesIn(it).stream().anyMatch(added::contains))
             .toList();
-    boolean awaited = last.awaited() || retried.stream().anyMatch(SharingNight::awaited);
-    Origin seen =
-        retried.isEmpty()
-            ? origin.withEarlierNights(mayBeRetried(last, latest) ? open : List.of())
-            : origin.withLastNight(parameters, awaited).withEarlierNights(open);
+    Origin seen;
+    if (Resubmission.getsOtherArguments(record.job(), night)) {
+      // The run is about to be replaced, and must be remembered for the retry of any night.
+      seen = origin.withLastNight(last.parameters(), last.awaited() || anyAwaited(open));
+      seen = seen.withEarlierNights(open);
+    } else if (retried.isEmpty()) {
+      seen = origin.withEarlierNights(mayBeRetried(last, latest) ? open : List.of());
+    } else {
+      seen = origin.withLastNight(parameters, last.awaited() || anyAwaited(retried));
+      seen = seen.withEarlierNights(open);
+    }
     return record.withProgram(record.program().withOrigin(seen));
   }
 
@@ -119,6 +126,10 @@ final class SharedRuns {
     }
     Origin after = origin.withLastNight(origin.parameters(), origin.awaited() && !isLast);
     return record.program().withOrigin(after.withEarlierNights(others));
+  }
+
+  private static boolean anyAwaited(List<SharingNight> nights) {
+    return nights.stream().anyMatch(SharingNight::awaited);
   }
 
   private static Stream<SharingNight> nightsOf(JobRecord record) {

@@ -6,6 +6,7 @@ import static carpool.pool.CatalogWrites.DROP;
 import static carpool.pool.CatalogWrites.OVERWRITE;
 import static carpool.pool.CatalogWrites.targets;
 
+import carpool.pool.jobs.ProgramState;
 import carpool.pool.jobs.ProgramState.OtherRun;
 import carpool.pool.jobs.ProgramState.SharingNight;
 import carpool.pool.jobs.Resubmission;
@@ -23,13 +24,15 @@ import java.util.stream.Stream;
  * @param latest the latest record of each job, by name
  * @param upset the jobs that the submission replaces, and those that need them
  * @param startedAgain the programs before it in the submission that do not stay complete
+ * @param heldBack the programs whose new runs might undo the writes of one that would not start
  */
 record SinceCompletion(
     Documents documents,
     JobRecord program,
     Map<String, JobRecord> latest,
     Set<String> upset,
-    Set<String> startedAgain)
+    Set<String> startedAgain,
+    Set<String> heldBack)
     implements Resubmission.Since {
 
   @Override
@@ -59,8 +62,10 @@ record SinceCompletion(
   @Override
   public Stream<String> runningProgramsThatNeedIt() {
     return unfinishedJobsThatNeedIt()
-        .filter(name -> latest.get(name).job().isProgram())
-        .filter(name -> latest.get(name).state() == JobRecord.State.RUNNING);
+        .map(latest::get)
+        .filter(record -> record.job().isProgram())
+        .filter(record -> record.state() == JobRecord.State.RUNNING || record.hasStartedAsProgram())
+        .map(record -> record.job().name());
   }
 
   @Override
@@ -76,14 +81,14 @@ record SinceCompletion(
   @Override
   public Stream<Job> completeProgramsThatNeedIt() {
     return jobsOfItsNight()
-        .filter(record -> record.job().isProgram() && mayBeKept(record))
+        .filter(record -> record.job().isProgram() && hasCompleted(record))
         .filter(this::needsIt)
         .map(JobRecord::job);
   }
 
   @Override
-  public boolean isUpset(String name) {
-    return upset.contains(name);
+  public boolean mayUndoAProgramThatStays() {
+    return heldBack.contains(program.job().name());
   }
 
   @Override
@@ -152,11 +157,12 @@ record SinceCompletion(
     return withNeeds(record).skip(1).anyMatch(it -> it.job().equals(program.job()));
   }
 
-  /** A refusal leaves the complete run for {@code --keep} to bring back. */
-  private static boolean mayBeKept(JobRecord record) {
+  /** A refusal that lists no writes was for a complete run, and leaves that run's rows in place. */
+  private static boolean hasCompleted(JobRecord record) {
+    ProgramState state = record.program();
     return record.state() == JobRecord.State.COMPLETE
-        || record.program().refused()
-            && record.program().otherRuns().stream().anyMatch(OtherRun::keepable);
+        || state.refused()
+            && (state.writes().isEmpty() || state.otherRuns().stream().anyMatch(OtherRun::keepable));
   }
 
   /** A rename takes a table from one name and gives other rows to another, so it always counts. */

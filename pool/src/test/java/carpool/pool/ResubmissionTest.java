@@ -482,6 +482,122 @@ class ResubmissionTest extends OneKeeper {
   }
 
   @Test
+  void theSuccessOfAProgramByItselfDoesNotEndTheRetriesOfANightThatSharesItsRun() {
+    var file = new RestartOptions(Set.of(), false, "a night file's parameters");
+    for (boolean aloneFirst : List.of(true, false)) {
+      start(aloneFirst ? RestartOptions.NONE : file, aloneFirst ? jobs(monday) : jobs(monday, other));
+      Night first = pool.journal().lastNight().orElseThrow();
+      submit(aloneFirst ? file : RestartOptions.NONE, aloneFirst ? jobs(monday, other) : jobs(monday));
+      complete();
+      pool.journal().noteSuccess(aloneFirst ? first : pool.journal().lastNight().orElseThrow());
+      pool.journal().cancel(List.of("other"));
+
+      submit(file, monday, other);
+      assertThat(record().state()).isEqualTo(State.COMPLETE);
+
+      pool.journal().noteSuccess(pool.journal().lastNight().orElseThrow());
+      assertThat(record().program().origin()).isNull();
+    }
+  }
+
+  @Test
+  void aNightIsRememberedThoughItsProgramWasKeptByItselfAndThenGivenAnotherDate() {
+    start(RestartOptions.NONE, monday, other);
+    complete();
+    pool.journal().cancel(List.of("other"));
+    assertThat(stateAfter(RestartOptions.NONE, monday)).isEqualTo(State.COMPLETE);
+    pool.journal().noteSuccess(pool.journal().lastNight().orElseThrow());
+    start(program("tuesday", Map.of()));
+    complete();
+
+    submit(RestartOptions.NONE, monday, other);
+
+    assertThat(record().program().refused()).isTrue();
+  }
+
+  @Test
+  void aDetachedNightIsRetriedIfItsClientNeverReportedTheSubmission() {
+    var night = new Night("lost", List.of(monday), 0, true, false, 0, "", 0, Map.of(), true);
+    pool.journal().submit(night, null, true, RestartOptions.NONE);
+    completeUnstarted(monday);
+
+    submitDetached(monday);
+    assertThat(record().state()).isEqualTo(State.COMPLETE);
+
+    submitDetached(monday);
+    completeUnstarted(monday);
+    submitDetached(monday);
+    assertThat(record().state()).isEqualTo(State.QUEUED);
+  }
+
+  @Test
+  void aRestartableProgramStaysIfTheOneThatNeedsItIsEditedAndRefusedOrIsLeftOut() {
+    Job after = completeWithOneThatNeedsIt(OutsideInputs.NONE, OutsideInputs.NONE);
+    driver.update("q", after, now -> now.withProgram(now.program().withWrites(it -> it.begin(DELETE))));
+    pool.journal().cancel(List.of("other"));
+    var nextNight = new RestartOptions(Set.of("p"), false, "tuesday");
+    Job edited = ApplicationSpec.of(monday).toJob("q", Map.of("spark.x", "edited"));
+
+    submit(nextNight, monday, edited.withNeeds(after.needs()), other);
+
+    assertThat(record().program().refused()).isTrue();
+    assertThat(pool.journal().job("q").orElseThrow().program().refused()).isTrue();
+    for (int retry = 0; retry < 2; retry++) {
+      assertThat(stateAfter(nextNight, monday)).isEqualTo(State.FAILED);
+    }
+  }
+
+  @Test
+  void aRestartableProgramStaysIfTheOneThatNeedsItIsRefusedForAnEarlierDate() {
+    Job after = completeWithOneThatNeedsIt(OutsideInputs.NONE, OutsideInputs.NONE);
+    Job tuesday = ApplicationSpec.of(program("tuesday", Map.of())).toJob("q", Map.of()).withNeeds(after.needs());
+    submit(RESTARTABLE, monday, tuesday, other);
+    completeUnstarted(monday);
+    completeUnstarted(tuesday);
+
+    submit(RESTARTABLE, monday, after, other);
+
+    assertThat(record().state().finished()).isTrue();
+    assertThat(pool.journal().job("q").orElseThrow().program().refused()).isTrue();
+  }
+
+  @Test
+  void aProgramIsNotKeptUnaskedIfACompleteOneThatNeedsItGetsOtherArguments() {
+    Job after = completeWithOneThatNeedsIt(OutsideInputs.NONE, OutsideInputs.NONE);
+    Job tuesday = ApplicationSpec.of(program("tuesday", Map.of())).toJob("q", Map.of());
+
+    submit(RestartOptions.NONE, monday, tuesday.withNeeds(after.needs()), other);
+
+    assertThat(record().error()).contains("--keep p");
+  }
+
+  @Test
+  void noOptionStartsAProgramThatOneWhichIsKeptOnRequestNeeds() {
+    Job after = completeWithOneThatNeedsIt(DATABASE, OutsideInputs.NONE);
+    submit(RestartOptions.NONE, monday, after, other);
+
+    assertThatThrownBy(() -> submit(FORGET.withKeep(Set.of("q")), monday, after, other))
+        .hasMessageContainingAll("nothing was submitted", "--keep p too");
+
+    submit(FORGET.withKeep(Set.of("p", "q")), monday, after, other);
+    assertThat(record().state()).isEqualTo(State.COMPLETE);
+  }
+
+  @Test
+  void againDoesNotRunAProgramUnderOneThatHasStartedAndIsQueuedOnceMore() {
+    Job after = ApplicationSpec.of(monday).toJob("q", Map.of()).withNeeds(Map.of("p", "p"));
+    start(RestartOptions.NONE, monday, after);
+    complete();
+    JobRecord waiting = pool.journal().job("q").orElseThrow();
+    pool.journal().post(Map.of(waiting, new Posting(0, 2, 0, List.of())));
+    driver.update("q", after, now -> now.withStartedAtMillis(1));
+
+    var again = new Night("again", List.of(monday, after), 0, true, true, 0);
+    assertThatThrownBy(() -> pool.journal().submit(again, null, true, RestartOptions.NONE))
+        .hasMessageContainingAll("nothing was submitted", "--again", "program q");
+  }
+
+  @Test
   void theLogStaysSmallAndNeverForgetsThatThereWereWrites() {
     WriteLog log = WriteLog.EMPTY;
     for (int i = 0; i < 1000; i++) {
@@ -509,6 +625,17 @@ class ResubmissionTest extends OneKeeper {
     var night = new Night(id, List.of(job), 0, true, false, 0, "", 0, Map.of(), true);
     pool.journal().submit(night, null, true, RestartOptions.NONE);
     pool.journal().noteSuccess(night);
+  }
+
+  private static Job[] jobs(Job... jobs) {
+    return jobs;
+  }
+
+  private void completeUnstarted(Job job) {
+    JobRecord queued = pool.journal().job(job.name()).orElseThrow();
+    pool.journal().post(Map.of(queued, new Posting(0, 2, 0, List.of())));
+    var output = new Output("g", files("more", 1));
+    pool.journal().takeOver(0).update(queued, now -> completed(now, output));
   }
 
   private void failAfterAWrite(Job job) {

@@ -12,9 +12,11 @@ import carpool.pool.jobs.ProgramState.Origin;
 import carpool.pool.jobs.ProgramState.OtherRun;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -63,8 +65,8 @@ public final class Resubmission {
     /** Those in its night, however indirectly, and even if they were refused since. */
     Stream<Job> completeProgramsThatNeedIt();
 
-    /** Whether the submission replaces the job of this name, or any job that it needs. */
-    boolean isUpset(String name);
+    /** Whether running it again might undo the writes of one of those, which would not start. */
+    boolean mayUndoAProgramThatStays();
 
     /** Whether it, or a job that it needs, read a table to which others have added rows. */
     boolean tablesHaveNewRows();
@@ -224,6 +226,30 @@ public final class Resubmission {
         .withStartedAtMillis(earlier.startedAtMillis());
   }
 
+  /**
+   * @param next what a submission would make of its jobs, each after those that it needs
+   * @throws UserError if a program would start although one that needs it is kept on request
+   */
+  public static void requireKeptProgramsSafe(Map<String, JobRecord> next, RestartOptions options) {
+    // For each job, a program that starts and is that job or one that it needs.
+    Map<String, String> starting = new HashMap<>();
+    next.forEach(
+        (name, record) -> {
+          Optional<String> needed =
+              record.job().needs().values().stream()
+                  .map(starting::get)
+                  .filter(Objects::nonNull)
+                  .findFirst();
+          if (needed.isPresent() && options.keep().contains(name)) {
+            throw new UserError(
+                "nothing was submitted, because %1$s would run again, and may undo the writes of %2$s, which needs it. Give --keep %1$s too, or leave out --keep %2$s."
+                    .formatted(needed.get(), name));
+          }
+          boolean starts = record.job().isProgram() && !record.state().finished();
+          starting.put(name, starts ? name : needed.orElse(null));
+        });
+  }
+
   /** What a program has read, if it is complete and that night may be a retry which keeps it. */
   public static Optional<OutsideInputs> inputsToCompare(JobRecord earlier, Night night) {
     boolean mayBeKept =
@@ -277,6 +303,7 @@ public final class Resubmission {
       boolean isStale =
           since.needsAreReplaced()
               || since.neededProgramRunsAgain()
+              || since.completeProgramsThatNeedIt().anyMatch(it -> getsOtherArguments(it, night))
               || since.tablesHaveNewRows()
               || since.tablesHaveLostRows()
               || origin.inputs().doubt(options.listings()).isPresent() && !onlyJoins;
@@ -298,7 +325,7 @@ public final class Resubmission {
             && (complete.program().restartable() || !isForAnother);
     boolean isAsked =
         options.forgetWrites() && !isForAnother
-            || isRestartable && !mayUndoAKeptProgram(complete, night, options, since);
+            || isRestartable && !since.mayUndoAProgramThatStays();
     return night.again() || isAsked && !since.nightIsRunningWell() && !isInUse(complete, since);
   }
 
@@ -308,29 +335,8 @@ public final class Resubmission {
         && since.unfinishedJobsThatNeedIt().findAny().isPresent();
   }
 
-  /** If a program runs again, it may overwrite the rows of one that needs it and does not. */
-  private static boolean mayUndoAKeptProgram(
-      JobRecord earlier, Night night, RestartOptions options, Since since) {
-    boolean refusedOnesRun =
-        options.forgetWrites() && endedHalfway(earlier, night, since).findAny().isEmpty();
-    Predicate<String> runsAgain =
-        name ->
-            options.restartable().contains(name)
-                || refusedOnesRun && since.programsThatAwaitTheirUser().anyMatch(name::equals);
-    Origin origin = earlier.program().origin();
-    boolean isAnotherNight =
-        origin != null && !(origin.mayHave(options.parameters()) && isRecent(origin, night));
-    Predicate<Job> getsNewWork =
-        job -> getsOtherArguments(job, night) || isAnotherNight && since.isUpset(job.name());
-    return since
-        .completeProgramsThatNeedIt()
-        .anyMatch(
-            job ->
-                options.keep().contains(job.name())
-                    || !runsAgain.test(job.name()) && !getsNewWork.test(job));
-  }
-
-  private static boolean getsOtherArguments(Job program, Night night) {
+  /** Whether the night has a job of the program's name that is another run of it. */
+  public static boolean getsOtherArguments(Job program, Night night) {
     return night.jobs().stream()
         .filter(job -> job.name().equals(program.name()))
         .anyMatch(job -> !argumentsOf(job).equals(argumentsOf(program)));
@@ -349,7 +355,7 @@ public final class Resubmission {
     String name = earlier.job().name();
     boolean restartable =
         options.restartable().contains(name)
-            && !mayUndoAKeptProgram(earlier, night, options, since);
+            && !since.mayUndoAProgramThatStays();
     if (night.again() || restartable && earlier.program().restartable()) {
       return true;
     }
