@@ -51,8 +51,14 @@ final class Child {
     Path temp = Files.createTempDirectory("carpool-command");
     Path file = Files.writeString(temp.resolve("arguments"), ArgumentFiles.quote(arguments));
     List<String> command = new ArrayList<>(wrapper);
-    command.addAll(ParentCommand.tiedToThisProcess(carpool(List.of("@" + file))));
-    return run(command, temp);
+    List<String> java = carpool(List.of("@" + file));
+    java.add(1, PendingExit.flagForChild());
+    command.addAll(ParentCommand.tiedToThisProcess(java));
+    int status = run(command, temp);
+    // The command may halt, and so skip the hook that deletes these.
+    file.toFile().delete();
+    temp.toFile().delete();
+    return status;
   }
 
   /** Not with {@code onExit}, which after the child's end waits for whoever has its id by then. */

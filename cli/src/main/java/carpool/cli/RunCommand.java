@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -95,6 +96,16 @@ final class RunCommand extends PoolCommand {
       description =
           "A .sql file or a folder of them, a .py script or a jar. A job is named after its file. Or one night file, .toml. What follows -- is passed to the scripts and jars.")
   private List<String> words;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    var exit = new PendingExit(main.pool().dir());
+    int status = super.call();
+    if (status == ExitCode.OK) {
+      exit.end();
+    }
+    return status;
+  }
 
   @Override
   int run(LocalPool local) throws IOException, InterruptedException {

@@ -71,13 +71,14 @@ final class Submitting {
       // After Ctrl-C, the edited job need not wait until ZooKeeper has given this client up.
       Runtime.getRuntime().addShutdownHook(new Thread(pool::close));
       UnfinishedLoad.allOf(pool).forEach(load -> System.err.println("warning: " + load.toText()));
-      var successes = new SuccessNotes(local.dir());
-      successes.sendUnsent(pool.journal()::noteEarlierSuccess);
+      new SuccessNotes(local.dir()).sendUnsent(pool.journal()::noteEarlierSuccess);
+      List<String> names = order.jobs().stream().map(it -> it.job().name()).toList();
+      new PendingExit(local.dir()).takeBack(names, pool.journal()::restore);
       Night night = submit(pool, order, progress);
       if (detach) {
         System.out.println(night.id());
         requireNoneRefused(pool, night);
-        successes.send(night.id(), () -> pool.journal().noteSuccess(night));
+        noteSuccess(local, pool, night);
         return ExitCode.OK;
       }
       pool.journal().clock().follow(night);
@@ -89,10 +90,15 @@ final class Submitting {
       int status = night.deadlineMillis() == 0 ? ExitCode.OK : byDeadline(pool, night);
       // A scheduler retries any other status, and that must not run the programs again.
       if (status == ExitCode.OK) {
-        successes.send(night.id(), () -> pool.journal().noteSuccess(night));
+        noteSuccess(local, pool, night);
       }
       return status;
     }
+  }
+
+  private static void noteSuccess(LocalPool local, Pool pool, Night night) {
+    new PendingExit(local.dir()).begin(pool.journal().retryStates(night));
+    new SuccessNotes(local.dir()).send(night.id(), () -> pool.journal().noteSuccess(night));
   }
 
   Coding coding() {

@@ -4,6 +4,7 @@ import carpool.pool.jobs.NeededRun;
 import carpool.pool.jobs.ProgramState;
 import carpool.pool.jobs.RestartOptions;
 import carpool.pool.jobs.Resubmission;
+import carpool.pool.jobs.RetryState;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -98,8 +99,9 @@ public final class Journal {
   }
 
   /**
-   * Records that a client is about to report the night's success, or the submission of a detached night. Until then, a submission of the
-   * same night is a retry, which does not run its complete programs again.
+   * Records that a client is about to report the night's success, or the submission of a detached
+   * night. Until then, a submission of the same night is a retry, which does not run its complete
+   * programs again.
    */
   public void noteSuccess(Night night) {
     noteSuccess(night, false);
@@ -108,6 +110,33 @@ public final class Journal {
   /** The same for a note that comes late. It leaves alone what has been submitted again since. */
   public void noteEarlierSuccess(String id) {
     night(id).ifPresent(night -> noteSuccess(night, true));
+  }
+
+  /** What {@link #noteSuccess} would change, by the name of each program. */
+  public Map<String, RetryState> retryStates(Night night) {
+    Map<String, RetryState> states = new HashMap<>();
+    List<String> programs = night.jobs().stream().filter(Job::isProgram).map(Job::name).toList();
+    for (JobRecord record : store.briefRecords(programs)) {
+      if (record.program().origin() != null) {
+        states.put(record.job().name(), new RetryState(record.night(), record.program().origin()));
+      }
+    }
+    return states;
+  }
+
+  /** Takes back the note of a client that was killed before it could report the success. */
+  public void restore(Map<String, RetryState> states) {
+    documents.transact(
+        null,
+        transaction -> {
+          for (JobStore.Entry entry : store.read(List.copyOf(states.keySet()))) {
+            JobRecord record = entry.record();
+            if (record != null) {
+              store.put(transaction, entry, states.get(record.job().name()).restore(record));
+            }
+          }
+          return null;
+        });
   }
 
   /** It waits for no witnesses, since a client that is killed before it exits will be retried. */

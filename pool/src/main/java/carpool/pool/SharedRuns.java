@@ -103,7 +103,8 @@ final class SharedRuns {
     if (origin == null || !night.detached() && record.state() != JobRecord.State.COMPLETE) {
       return record.program();
     }
-    Optional<SharingNight> own = nightsOf(record).filter(it -> it.id().equals(night.id())).findAny();
+    Optional<SharingNight> own =
+        nightsOf(record).filter(it -> it.id().equals(night.id())).findAny();
     Set<String> reported =
         nightsOf(record)
             .filter(

@@ -162,7 +162,8 @@ record SinceCompletion(
     ProgramState state = record.program();
     return record.state() == JobRecord.State.COMPLETE
         || state.refused()
-            && (state.writes().isEmpty() || state.otherRuns().stream().anyMatch(OtherRun::keepable));
+            && (state.writes().isEmpty()
+                || state.otherRuns().stream().anyMatch(OtherRun::keepable));
   }
 
   /** A rename takes a table from one name and gives other rows to another, so it always counts. */

@@ -485,9 +485,11 @@ class ResubmissionTest extends OneKeeper {
   void theSuccessOfAProgramByItselfDoesNotEndTheRetriesOfANightThatSharesItsRun() {
     var file = new RestartOptions(Set.of(), false, "a night file's parameters");
     for (boolean aloneFirst : List.of(true, false)) {
-      start(aloneFirst ? RestartOptions.NONE : file, aloneFirst ? jobs(monday) : jobs(monday, other));
+      start(
+          aloneFirst ? RestartOptions.NONE : file, aloneFirst ? jobs(monday) : jobs(monday, other));
       Night first = pool.journal().lastNight().orElseThrow();
-      submit(aloneFirst ? file : RestartOptions.NONE, aloneFirst ? jobs(monday, other) : jobs(monday));
+      submit(
+          aloneFirst ? file : RestartOptions.NONE, aloneFirst ? jobs(monday, other) : jobs(monday));
       complete();
       pool.journal().noteSuccess(aloneFirst ? first : pool.journal().lastNight().orElseThrow());
       pool.journal().cancel(List.of("other"));
@@ -533,7 +535,8 @@ class ResubmissionTest extends OneKeeper {
   @Test
   void aRestartableProgramStaysIfTheOneThatNeedsItIsEditedAndRefusedOrIsLeftOut() {
     Job after = completeWithOneThatNeedsIt(OutsideInputs.NONE, OutsideInputs.NONE);
-    driver.update("q", after, now -> now.withProgram(now.program().withWrites(it -> it.begin(DELETE))));
+    driver.update(
+        "q", after, now -> now.withProgram(now.program().withWrites(it -> it.begin(DELETE))));
     pool.journal().cancel(List.of("other"));
     var nextNight = new RestartOptions(Set.of("p"), false, "tuesday");
     Job edited = ApplicationSpec.of(monday).toJob("q", Map.of("spark.x", "edited"));
@@ -550,7 +553,10 @@ class ResubmissionTest extends OneKeeper {
   @Test
   void aRestartableProgramStaysIfTheOneThatNeedsItIsRefusedForAnEarlierDate() {
     Job after = completeWithOneThatNeedsIt(OutsideInputs.NONE, OutsideInputs.NONE);
-    Job tuesday = ApplicationSpec.of(program("tuesday", Map.of())).toJob("q", Map.of()).withNeeds(after.needs());
+    Job tuesday =
+        ApplicationSpec.of(program("tuesday", Map.of()))
+            .toJob("q", Map.of())
+            .withNeeds(after.needs());
     submit(RESTARTABLE, monday, tuesday, other);
     completeUnstarted(monday);
     completeUnstarted(tuesday);
@@ -595,6 +601,22 @@ class ResubmissionTest extends OneKeeper {
     var again = new Night("again", List.of(monday, after), 0, true, true, 0);
     assertThatThrownBy(() -> pool.journal().submit(again, null, true, RestartOptions.NONE))
         .hasMessageContainingAll("nothing was submitted", "--again", "program q");
+  }
+
+  @Test
+  void aNoteOfSuccessCanBeTakenBackUntilTheProgramIsSubmittedAgain() {
+    start(monday);
+    complete();
+    Night night = pool.journal().lastNight().orElseThrow();
+    var before = pool.journal().retryStates(night);
+    pool.journal().noteSuccess(night);
+
+    pool.journal().restore(before);
+    assertThat(stateAfter(RestartOptions.NONE, monday)).isEqualTo(State.COMPLETE);
+
+    pool.journal().noteSuccess(pool.journal().lastNight().orElseThrow());
+    pool.journal().restore(before);
+    assertThat(stateAfter(RestartOptions.NONE, monday)).isEqualTo(State.QUEUED);
   }
 
   @Test

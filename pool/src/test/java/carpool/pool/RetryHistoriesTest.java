@@ -201,7 +201,8 @@ class RetryHistoriesTest extends OneKeeper {
     private void endClients() {
       // A detached night whose client has exited with 0 is over once its jobs are complete.
       for (Client client : List.copyOf(unwatched)) {
-        if (client.night().jobs().stream().allMatch(it -> record(it.name()).state() == State.COMPLETE)) {
+        if (client.night().jobs().stream()
+            .allMatch(it -> record(it.name()).state() == State.COMPLETE)) {
           unwatched.remove(client);
           open.forEach(
               (command, runs) -> {
@@ -216,7 +217,8 @@ class RetryHistoriesTest extends OneKeeper {
             client.night().jobs().stream().map(job -> record(job.name())).toList();
         boolean fails =
             records.stream()
-                .anyMatch(it -> it.state().endedShort() || !client.night().jobs().contains(it.job()));
+                .anyMatch(
+                    it -> it.state().endedShort() || !client.night().jobs().contains(it.job()));
         if (fails || random.nextInt(8) == 0) {
           waiting.remove(client);
         } else if (records.stream().allMatch(it -> it.state() == State.COMPLETE)) {
@@ -243,7 +245,8 @@ class RetryHistoriesTest extends OneKeeper {
   }
 
   private static Job program(String name, String argument, int version) {
-    return new ApplicationSpec(ApplicationSpec.Form.PYTHON, "p.py", List.of(argument), "python", "/")
+    return new ApplicationSpec(
+            ApplicationSpec.Form.PYTHON, "p.py", List.of(argument), "python", "/")
         .toJob(name, Map.of("spark.version", "" + version));
   }
 }

@@ -86,7 +86,8 @@ public record ProgramState(
       earlierNights = earlierNights == null ? List.of() : List.copyOf(earlierNights);
     }
 
-    public Origin(String parameters, long submittedAtMillis, boolean awaited, OutsideInputs inputs) {
+    public Origin(
+        String parameters, long submittedAtMillis, boolean awaited, OutsideInputs inputs) {
       this(parameters, submittedAtMillis, awaited, inputs, List.of());
     }
 

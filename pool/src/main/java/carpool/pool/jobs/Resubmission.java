@@ -181,10 +181,7 @@ public final class Resubmission {
             // A notebook's server is never a retry: each one that is asked for must start.
             job.isProgram() && !ApplicationSpec.isServer(job)
                 ? new Origin(
-                    options.parameters(),
-                    night.submittedAtMillis(),
-                    true,
-                    OutsideInputs.NONE)
+                    options.parameters(), night.submittedAtMillis(), true, OutsideInputs.NONE)
                 : null);
     if (!refused) {
       return queued.withProgram(state);
@@ -353,9 +350,7 @@ public final class Resubmission {
       return false;
     }
     String name = earlier.job().name();
-    boolean restartable =
-        options.restartable().contains(name)
-            && !since.mayUndoAProgramThatStays();
+    boolean restartable = options.restartable().contains(name) && !since.mayUndoAProgramThatStays();
     if (night.again() || restartable && earlier.program().restartable()) {
       return true;
     }
