@@ -315,10 +315,12 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A retry of a night repeated the appends of its complete programs](bug-rerun-of-a-night-repeats-finished-appends.md)
 - [A restarted SQL job mapped again after a sample, or after reading the clock through a variable or a literal](bug-restart-maps-again-with-samples-and-clocks.md)
 - [A program that was not restartable was started again after writing to its own database](bug-restart-repeats-writes-that-carpool-cannot-see.md)
+- [A restartable program ran again and wiped the rows of one that did not start](bug-restartable-program-wipes-rows-of-one-that-does-not-start.md)
 - [A report did not say that maps were given up, if their daemon had been restarted since](bug-restarted-daemon-forgets-its-evictions.md)
 - [A restarted program that skipped a step drew that step's random numbers again](bug-restarted-program-draws-a-skipped-steps-numbers.md)
 - [A restarted program mapped its earlier steps again](bug-restarted-program-maps-its-earlier-steps-again.md)
 - [A restarted program skipped the write tasks that its lost try had finished](bug-restarted-program-skips-finished-write-tasks.md)
+- [The retry of a `--detach` that had not exited with 0 repeated its programs](bug-retried-detach-repeats-its-programs.md)
 - [A retry of a night kept a complete program although the files that it read had changed](bug-retried-night-keeps-a-program-whose-files-changed.md)
 - [A retry of a night kept a complete program whose input table had been dropped](bug-retried-night-keeps-a-program-whose-table-was-dropped.md)
 - [A retry of a night that an upgrade had interrupted repeated its complete programs](bug-retry-after-an-upgrade-repeats-a-complete-programs-append.md)
@@ -366,6 +368,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A row with a line break reached a mapper as two lines](bug-streaming-row-with-a-line-break-is-two-lines.md)
 - [A struct with a repeated field gave a corrupt file](bug-struct-with-repeated-field-gives-corrupt-file.md)
 - [A stuck task of a small stage was awaited for ever](bug-stuck-task-of-a-small-stage-is-awaited-for-ever.md)
+- [The success of one night ended the retries of another that shared its program](bug-success-of-one-night-ends-anothers-retries.md)
 - [A table of many chunks could not be read](bug-table-of-many-chunks-cannot-be-read.md)
 - [An error in a task reached the program without its class](bug-task-errors-lose-their-class.md)
 - [A task that was too large for a small node was retried on small nodes only](bug-task-short-of-memory-never-reaches-a-large-node.md)
