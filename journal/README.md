@@ -382,3 +382,4 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [`up` on a full disk left a daemon that `down` missed](bug-up-on-a-full-disk-leaves-a-daemon-that-down-misses.md)
 - [After an upgrade, a job was completed from the earlier build's wrong map outputs](bug-upgrade-reuses-the-earlier-builds-wrong-map-outputs.md)
 - [A flipped bit in a window's overflow file gave wrong rows](bug-window-spill-is-not-verified.md)
+- [`insertInto`, `writeTo` and `REPLACE WHERE` did not find a Delta Lake table by its path](bug-writers-do-not-find-a-delta-path.md)

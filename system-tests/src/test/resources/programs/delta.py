@@ -21,3 +21,10 @@ merged = spark.sql(f"MERGE INTO delta.`{folder}` t USING (SELECT 61 AS id) s ON 
 assert merged.first().num_affected_rows == 2
 assert list(pathlib.Path(folder).glob("deletion_vector_*"))
 print(spark.read.format("delta").load(folder).where("id < 50").count())
+
+small = f"delta.`{folder}-small`"
+spark.range(1).write.format("delta").save(folder + "-small")
+spark.range(1, 2).writeTo(small).append()
+spark.range(2, 3).write.insertInto(small)
+spark.sql(f"INSERT INTO {small} REPLACE WHERE id < 1 VALUES (-1)")
+assert sorted(row.id for row in spark.table(small).collect()) == [-1, 1, 2]

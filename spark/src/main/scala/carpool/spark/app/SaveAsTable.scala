@@ -2,9 +2,9 @@ package carpool.spark.app
 
 import carpool.spark.programs.Interception
 import org.apache.commons.lang3.reflect.FieldUtils
-import org.apache.spark.sql.SaveMode
-import org.apache.spark.sql.catalyst.analysis.TableOutputResolver
-import org.apache.spark.sql.catalyst.plans.logical.{AppendData, LogicalPlan}
+import org.apache.spark.sql.{AnalysisException, SaveMode}
+import org.apache.spark.sql.catalyst.analysis.{TableOutputResolver, UnresolvedRelation}
+import org.apache.spark.sql.catalyst.plans.logical.{AppendData, InsertIntoStatement, LogicalPlan}
 import org.apache.spark.sql.catalyst.trees.TreeNodeTag
 import org.apache.spark.sql.catalyst.util.QuotingUtils.quoteIdentifier
 import org.apache.spark.sql.classic.{DataFrameWriter, Dataset}
@@ -20,6 +20,12 @@ import org.apache.spark.sql.internal.SQLConf
 private object SaveAsTable {
   private val Mode = TreeNodeTag[SaveMode]("carpool.saveMode")
 
+  /**
+   * Spark's `insertInto` reaches a table of its own catalog only while that is the current one, and
+   * otherwise fails with this error. The INSERT statement that it would have made works regardless.
+   */
+  private val NoCatalog = "_LEGACY_ERROR_TEMP_1310"
+
   /** Spark Connect calls these methods too. */
   def install(): Unit = {
     val writer = classOf[DataFrameWriter[_]]
@@ -29,18 +35,24 @@ private object SaveAsTable {
       def field[T](name: String) = FieldUtils.readField(call.receiver, name, true).asInstanceOf[T]
       val session = field[Dataset[_]]("df").sparkSession
       // A writer chooses its catalog before any rule of ours sees the name.
-      def commandFor(rename: Seq[String] => Seq[String]) = {
-        val written = call.arguments.head.asInstanceOf[String]
-        val name = rename(session.sessionState.sqlParser.parseMultipartIdentifier(written))
-        session.withActive {
-          call.proceed(Seq(name.map(quoteIdentifier).mkString("."))).asInstanceOf[LogicalPlan]
-        }
+      def commandFor(name: Seq[String]) = session.withActive {
+        call.proceed(Seq(name.map(quoteIdentifier).mkString("."))).asInstanceOf[LogicalPlan]
       }
-      if (call.method == inserting) commandFor(PoolCatalog.Aliases.ofExisting)
-      else {
+      val written = session.sessionState.sqlParser
+        .parseMultipartIdentifier(call.arguments.head.asInstanceOf[String])
+      if (call.method == inserting) {
+        val name = PoolCatalog.Aliases.ofExisting(written)
+        try commandFor(name)
+        catch {
+          case e: AnalysisException if e.getCondition == NoCatalog =>
+            val rows = field[Dataset[_]]("df").queryExecution.commandExecuted
+            val overwrite = field[SaveMode]("curmode") == SaveMode.Overwrite
+            InsertIntoStatement(UnresolvedRelation(name), Map.empty, Nil, rows, overwrite, false)
+        }
+      } else {
         val hasPath = field[Map[String, String]]("extraOptions").contains("path")
         val command =
-          commandFor(PoolCatalog.Aliases.ofNew(_, Option(field[String]("source")), hasPath))
+          commandFor(PoolCatalog.Aliases.ofNew(written, Option(field[String]("source")), hasPath))
         session.withActive(requireEveryColumn(command))
         command.setTagValue(Mode, field[SaveMode]("curmode"))
         command

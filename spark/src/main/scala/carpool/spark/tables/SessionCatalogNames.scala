@@ -46,7 +46,7 @@ final class SessionCatalogNames(
   def ofCatalog(name: String): String = if (isSessionCatalog(name)) catalog else name
 
   /** The name under which an existing table is found. */
-  def ofExisting(name: Seq[String]): Seq[String] = InPool.unapply(name).getOrElse(name)
+  def ofExisting(name: Seq[String]): Seq[String] = Moved.unapply(name).getOrElse(name)
 
   /** The name under which a table is made, unless it exists. */
   def ofNew(name: Seq[String], source: Option[String], hasPath: Boolean): Seq[String] = name match {
@@ -80,7 +80,7 @@ final class SessionCatalogNames(
       insert.copy(table = moved(name))
     case write: V2WriteCommand =>
       Some(write.table)
-        .collect { case name @ UnresolvedRelation(InPool(_), _, _) => moved(name) }
+        .collect { case name @ UnresolvedRelation(Moved(_), _, _) => moved(name) }
         .fold(write)(write.withNewTable)
     case name @ UnresolvedIdentifier(parts @ Seq(_, _), _) if isDeltaPath(parts) =>
       name.copy(nameParts = SessionCatalog +: parts)
