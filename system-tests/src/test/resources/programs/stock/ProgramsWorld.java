@@ -332,6 +332,13 @@ public class ProgramsWorld {
     System.out.println(lanes.values().collect() + " " + lanes.lookup(lane(4)));
     var scripts = numbers.mapToPair(n -> new Tuple2<>(Character.UnicodeScript.values()[n % 10], 1));
     System.out.println(scripts.reduceByKey(Integer::sum, 8).values().collect());
+    var days = numbers.mapToPair(n -> new Tuple2<>(new Tuple2<>(1, DayOfWeek.of(n % 6 + 1)), 1));
+    var byDay = days.reduceByKey(Integer::sum, 8);
+    var monday = new Tuple2<>(1, DayOfWeek.MONDAY);
+    System.out.println(byDay.values().collect() + " " + byDay.lookup(monday));
+    // Keys without an enum are in the partitions that Spark chooses.
+    var plain = numbers.mapToPair(n -> new Tuple2<>(new Tuple2<>(n % 9, "a"), n));
+    System.out.println(plain.groupByKey(4).glom().map(List::size).collect());
     for (Mode mode : Mode.values()) {
       System.out.println(modes.mapValues(all -> all.iterator().next()).lookup(mode));
     }
