@@ -421,3 +421,14 @@ Each of these ran once, on the default six nodes, at a load average of 80 to 200
 **The long load was at first too small.** A loader sends 24 MiB at a time, and nodes store nothing of it until all of it has been sent. So a table of 15 MB was stored only as its load ended,
 and in the first two runs at most one disk was wiped in time. A repeated load also found its chunks still there, and sent nothing. Now each load has 35 MB of its own rows, and
 its port slows down once the first 24 MB have left. In seed 60613 both disks were wiped during each load.
+
+## Following a failure's advice
+
+A program that is not restartable may now fail before its first write, so the checker had to accept more failures. It makes up for that: the pool must blame a fault and say how to go on,
+and the client does what it says, until a run completes. The table must then have the rows exactly once. A slow load that loses its copies is likewise run again, though none failed in these runs.
+
+| Build | Seed | Options | Faults | Commands | Violations | |
+|---|---|---|--:|--:|--:|---|
+| d465f757 | 60611 | `--python --minutes 20` | 80 | 875 | 0 | The run above, after its fix and before this check. All 18 kinds struck |
+| 82639b37 | 70601 | `--python --minutes 8` | 44 | 455 | 0 | All 18 kinds struck. Two programs failed before any write, and were run again |
+| 82639b37 | 70603 | `--python --only kill,partial_partition --on driver,worker,keeper` | 15 | 256 | 0 | Five nodes, and programs edited to sleep 20 s after their append. One failed there, and was undone and run again |
