@@ -80,6 +80,21 @@ class LostNodeTest {
     pool.carpool("drop", "doomed").succeeds();
   }
 
+  @Test
+  void aDriverWhoseScratchFolderIsGoneFailsNoJob() {
+    pool.load(Parcels.table(pool.oracle(), "few", 1_000, 0), 2);
+    String query =
+        "SELECT /*+ BROADCAST(b) */ count(*) AS n FROM few a JOIN few b ON a.id = b.id + 1";
+    TestNode driver = pool.nodes().stream().filter(TestNode::runsDriver).findAny().orElseThrow();
+    FileTree scratch = driver.folder().resolve("scratch/driver");
+    assertThat(scratch.root().toFile().renameTo(pool.folder().root().resolve("gone").toFile()))
+        .isTrue();
+
+    pool.carpool("run", pool.job("joined", query)).succeeds();
+
+    pool.oracle().assertAnswers(pool.get("joined"), query);
+  }
+
   private List<Path> blobs() {
     return pool.nodes().stream()
         .flatMap(node -> node.folder().resolve("blobs").files().stream())

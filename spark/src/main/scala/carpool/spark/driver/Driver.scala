@@ -1,5 +1,6 @@
 package carpool.spark.driver
 
+import java.io.IOException
 import java.net.InetAddress
 import java.nio.file.Path
 import java.util.concurrent.{Executors, TimeUnit}
@@ -10,7 +11,9 @@ import scala.concurrent.duration.Duration
 import carpool.link.Calls
 import carpool.node.{ExitStatus, MulticastCheck, StoreClient}
 import carpool.pool._
+import carpool.spark.Failures
 import carpool.spark.scheduler.HealthMonitor
+import org.apache.spark.carpool.BlockFolders
 import org.apache.spark.internal.Logging
 import org.apache.spark.scheduler.carpool.PinnedCluster
 import org.apache.spark.sql.SparkSession
@@ -25,6 +28,7 @@ final class Driver(
 ) extends Logging {
   private val address = InetAddress.getByName(site.address)
   private val threads = ExecutionContext.fromExecutor(Executors.newCachedThreadPool())
+  private val blockFolders = new BlockFolders(session.sparkContext)
 
   private[driver] val turns = new Turns
   private[driver] val programPlaces = new ProgramPlaces(this)
@@ -41,6 +45,7 @@ final class Driver(
 
   /** Runs the jobs of the pods that it has taken over. Never returns. */
   def serve(attempts: Seq[(Int, Attempt)]): Unit = {
+    every(Driver.ScratchCheckMillis)(blockFolders.loss.foreach(endForItsDisk))
     val url = PinnedCluster.driverUrl(session.sparkContext)
     def publish(attempt: Attempt, ready: Boolean) = attempt.publishDriver(
       new DriverAddress(attempt.epoch, home.fold(DriverAddress.CREW)(_.id), url, ready)
@@ -74,6 +79,17 @@ final class Driver(
     Runtime.getRuntime.halt(ExitStatus.TRY_ELSEWHERE)
   }
 
+  /** Ends this driver if its own disk may have caused a job's failure. Its successor resumes the job. */
+  def endIfItsDiskMayExplain(failure: Throwable): Unit = {
+    val isOfFiles = Failures.causes(failure).exists(_.isInstanceOf[IOException])
+    blockFolders.loss.orElse(if (isOfFiles) blockFolders.refusal else None).foreach(endForItsDisk)
+  }
+
+  private def endForItsDisk(reason: String): Unit = {
+    giveUpSeat(reason)
+    Cluster.abandon(new IOException(reason))
+  }
+
   /** From any thread. Runs `body` on a thread of its own, again and again. */
   def every(millis: Long)(body: => Unit): Unit = {
     val guarded: Runnable = () =>
@@ -83,4 +99,8 @@ final class Driver(
       .newSingleThreadScheduledExecutor()
       .scheduleWithFixedDelay(guarded, 0, millis, TimeUnit.MILLISECONDS)
   }
+}
+
+private object Driver {
+  private val ScratchCheckMillis = 500L
 }

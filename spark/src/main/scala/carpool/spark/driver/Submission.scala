@@ -111,6 +111,7 @@ private final class Submission(
   }
 
   private def finish(outcome: Try[Output], reports: Seq[StageReport], decisions: Decisions) = {
+    if (!cancelled) outcome.failed.foreach(cluster.driver.endIfItsDiskMayExplain)
     def charged(now: JobRecord) = now
       .withFigures(reports.map(_.figures).foldLeft(now.figures)(_.plus(_)))
       .withStages(reports.asJava)
