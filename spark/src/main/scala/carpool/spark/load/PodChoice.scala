@@ -5,7 +5,7 @@ import scala.jdk.OptionConverters._
 
 import carpool.coding.Layout
 import carpool.node.Volume
-import carpool.pool.{PoolSpec, Segment, Table, UserError}
+import carpool.pool.{NodeSpec, PoolSpec, Segment, Table, UserError}
 
 /**
  * Decides which pods store a load, and by which layouts.
@@ -34,25 +34,18 @@ final class PodChoice(
         throw new UserError(s"there is no pod $pod; `carpool status` lists them")
       }
       val layouts = named.distinct.map { pod =>
-        place(pod).fold(e => throw new UserError(s"in pod $pod, ${e.getMessage}"), identity)
+        place(pod).left
+          .flatMap(e => placeWithAbsentNodes(pod).toRight(e))
+          .fold(e => throw new UserError(s"in pod $pod, ${e.getMessage}"), identity)
       }
       commonestFirst(layouts ++ inAnotherDomain(layouts, pods.diff(named)))
   }
 
-  /**
-   * The layouts by which the pods that are down for a new table fetch it later. Their disks are taken
-   * to be as full as the fullest that is up.
-   */
+  /** The layouts by which the pods that are down for a new table fetch it later. */
   def catchingUpWith(placed: Seq[Layout]): Seq[Layout] = {
     val present = placed.map(layout => Segment.podOf(pool, layout) -> layout)
     val absent = pods.diff(present.map(_._1)).filter(isShortOfNodes)
-    val freeShare = rooms.map(room => room.freeBytes.toDouble / room.node.diskBytes).min
-    val guessed =
-      absent.flatMap(pool.nodesOf(_).asScala).filter(n => pool.takesWork(n.id)).map { node =>
-        val freeBytes = (freeShare * node.diskBytes).toLong
-        val beside = rooms.find(_.node.host == node.host)
-        Room(node, freeBytes, beside.fold(new Volume(node.id, freeBytes))(_.volume))
-      }
+    val guessed = absent.flatMap(workersOf).map(guessedRoom)
     val known = rooms.filterNot(room => absent.contains(room.node.pod))
     val onceBack = new PodChoice(pool, known ++ guessed, coding, tableBytes, code)
     val possible = absent.flatMap(pod => onceBack.place(pod).toOption.map(pod -> _))
@@ -75,7 +68,10 @@ final class PodChoice(
   /** A pod's last few nodes are given a table only if there are no others. */
   private def someOf(candidates: Seq[Int]): Map[Int, Layout] = {
     val tried = candidates.sortBy(pod => -roomsOf(pod).size).map(pod => pod -> place(pod))
-    val possible = tried.collect { case (pod, Right(layout)) => pod -> layout }
+    val complete = tried.collect { case (pod, Right(layout)) => pod -> layout }
+    val possible =
+      if (complete.nonEmpty) complete
+      else tried.flatMap { case (pod, _) => placeWithAbsentNodes(pod).map(pod -> _) }
     if (possible.isEmpty) tried.head._2.left.foreach(throw _)
     val sound = possible.filter { case (pod, _) => isMostlyUp(pod) }
     (if (sound.isEmpty) possible.take(1) else withinSharedDisks(sound)).toMap
@@ -120,6 +116,30 @@ final class PodChoice(
         Placement.choose(coding, tableBytes, roomsOf(pod), code, pool.pairsOf(pod).asScala.toSeq)
       )
     catch { case e: UserError => Left(e) }
+
+  /**
+   * For a pod that is mostly up, but has fewer nodes up than the table is to have copies. Those that
+   * are up store theirs now, and the others fetch theirs when they are back.
+   */
+  private def placeWithAbsentNodes(pod: Int): Option[Layout] = {
+    val up = roomsOf(pod)
+    if (Placement.hasEnoughNodes(coding, up.size) || up.size < 2 || !isMostlyUp(pod)) None
+    else {
+      val all = workersOf(pod).map(n => up.find(_.node.id == n.id).getOrElse(guessedRoom(n)))
+      new PodChoice(pool, all, coding, tableBytes, code).place(pod).toOption
+    }
+  }
+
+  /** The disk of a node that is down is taken to be as full as the fullest that is up. */
+  private def guessedRoom(node: NodeSpec): Room = {
+    val freeShare = rooms.map(room => room.freeBytes.toDouble / room.node.diskBytes).min
+    val freeBytes = (freeShare * node.diskBytes).toLong
+    val beside = rooms.find(_.node.host == node.host)
+    Room(node, freeBytes, beside.fold(new Volume(node.id, freeBytes))(_.volume))
+  }
+
+  private def workersOf(pod: Int): Seq[NodeSpec] =
+    pool.nodesOf(pod).asScala.toSeq.filter(node => pool.takesWork(node.id))
 
   private def roomsOf(pod: Int): Seq[Room] = rooms.filter(_.node.pod == pod)
 

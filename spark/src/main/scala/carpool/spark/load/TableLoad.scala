@@ -34,7 +34,11 @@ final class TableLoad(
 
   private[load] val existing = catalog.table(request.table).toScala
   private val extended = existing.filter(_ => request.append)
-  Placement.requireEnoughNodes(request.coding, pool.membership.live.size)
+  // Nodes that are down can fetch their copies later, as long as two store them now.
+  Placement.requireEnoughNodes(
+    request.coding.filter(_ > pool.spec.nodes.size),
+    pool.membership.live.size
+  )
 
   private[load] lazy val loaded = new LoadedFiles(extended, request.shard.map(_._1.index), workers)
 
@@ -232,9 +236,8 @@ final class TableLoad(
   private def upload(uploader: Uploader, layouts: Seq[Layout], onStored: Seq[Chunk] => Unit)(
       encode: (Chunk => CompletableFuture[StoredFile]) => Seq[CompletableFuture[StoredFile]]
   ): Seq[StoredFile] = {
-    // Only a partner can take a partner's place in the code, so one that is down fetches later.
-    val partners = layouts.flatMap(_.pairs.asScala).flatMap(_.nodes.asScala).toSet
-    val down = partners -- pool.membership.live.asScala
+    val needed = irreplaceableIn(layouts)
+    val down = needed -- pool.membership.live.asScala
     def store(chunks: Seq[Chunk]): Seq[StoredFile] = {
       val uploads = chunks.map { c =>
         val holders = c.holders.asScala
@@ -243,7 +246,7 @@ final class TableLoad(
           c.bytes,
           c.rows,
           holders.filterNot(down).asJava,
-          holders.filter(partners).asJava
+          holders.filter(needed).asJava
         )
       }
       val files = uploader.uploadAll(uploads.asJava).asScala.toSeq
@@ -255,6 +258,20 @@ final class TableLoad(
       uploads.flush()
       started.map(uploads.await(_))
     }
+  }
+
+  /**
+   * The nodes that fetch their copies later if they are down. Only a partner can take a partner's
+   * place in the code, and a layout with fewer nodes up than copies has none to spare.
+   */
+  private def irreplaceableIn(layouts: Seq[Layout]): Set[Integer] = {
+    val live = pool.membership.live
+    layouts.flatMap { layout =>
+      val members = layout.members.asScala.map(member => Int.box(member.node))
+      val isShort = members.count(live.contains) < layout.r
+      layout.pairs.asScala.flatMap(_.nodes.asScala) ++
+        members.filter(node => isShort && pool.spec.takesWork(node))
+    }.toSet
   }
 
   private def showStored(survey: Survey): Seq[Chunk] => Unit = {
@@ -311,10 +328,7 @@ final class TableLoad(
     val pods = pool.spec.pods.size
     val where = if (pods == 1) "" else s" in ${layouts.size} of $pods pods"
     val short = chunks.count(_.holders.size < layouts.map(_.r).sum)
-    val down = layouts
-      .flatMap(_.pairs.asScala)
-      .flatMap(_.nodes.asScala)
-      .toSet -- pool.membership.live.asScala
+    val down = irreplaceableIn(layouts) -- pool.membership.live.asScala
     val remarks = Seq(s"${layouts.head.family.toString.toLowerCase} code") ++
       request.coding.filter(_ > r).map(asked => s"too many nodes for r=$asked") ++
       Option.when(short > 0)(s"${Units.counted(short, "chunk")} missed a holder") ++

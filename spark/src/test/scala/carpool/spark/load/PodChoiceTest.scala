@@ -75,6 +75,27 @@ class PodChoiceTest {
       assertThat(oneDown.catchingUpWith(now).map(Segment.podOf(pods, _)).asJava).containsExactly(1)
     }
 
+  @Test def ifNoPodHasANodeUpForEachCopyThoseThatAreDownKeepTheirPlaces(): Unit =
+    for ((size, up) <- Seq(4 -> 3, 4 -> 2, 5 -> 3)) {
+      val small = (0 until 2 * size).map { id =>
+        new NodeSpec(id, s"n$id", "", id / size, "host", "", 0, 1, 1, 10 * TableBytes, "")
+      }
+      val pods = new PoolSpec("p", small.asJava, java.util.List.of(0), null, "", 0, true)
+      def choiceOf(upInEachPod: Int) = {
+        val rooms = small
+          .filter(_.id % size < upInEachPod)
+          .map(node => Room(node, node.diskBytes, new Volume(node.id, node.diskBytes)))
+        new PodChoice(pods, rooms, Some(4), TableBytes)
+      }
+      val whole = choiceOf(size).forTable(None).asJava
+      val table = new Table("t", "", List(new Segment("s", whole, java.util.List.of())).asJava)
+
+      assertThat(choiceOf(up).forTable(None).asJava).isEqualTo(whole)
+      assertThat(choiceOf(up).forTable(Some(Seq(0, 1))).asJava).isEqualTo(whole)
+      assertThat(choiceOf(up).forAppend(table)._1.asJava).isEqualTo(whole)
+      assertThatThrownBy(() => choiceOf(1).forTable(None)).isInstanceOf(classOf[UserError])
+    }
+
   @Test def everyPodsNodesGetTheirSharesOfTheSameChunks(): Unit = {
     val layouts = choice().forTable(None)
     val rows = 10_000_000L
