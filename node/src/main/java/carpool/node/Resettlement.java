@@ -112,7 +112,10 @@ public final class Resettlement {
             .toList();
     IntFunction<String> domains = domainsIn(spec, leaver.pod());
     UnaryOperator<Reshaping> withoutLeaver =
-        segment -> segment.without(leaver.id(), fitFor(segment, takers, leaver, heir), domains);
+        segment -> {
+          List<Integer> fit = fitFor(segment, takers, leaver, heir);
+          return withoutRetired(segment.without(leaver.id(), fit, domains), spec, fit, domains);
+        };
     var planner = new MirroredPlanner(spec, leaver.pod(), willing, domains);
     boolean reshaped =
         reshape(
@@ -133,6 +136,21 @@ public final class Resettlement {
                 || mover.carryOut(new SurplusCopies(pool, heir.get(), standIns).moves()));
     MirroredHolders.recordStandIns(pool, leaver.pod());
     return done;
+  }
+
+  /**
+   * A catalog from a backup may have layouts that name retired nodes, which would make the pod seem
+   * large enough for more copies than it can hold. Their chunks are left to the {@link Replicator}.
+   */
+  private static Reshaping withoutRetired(
+      Reshaping segment, PoolSpec spec, List<Integer> takers, IntFunction<String> domains) {
+    Reshaping bare = new Reshaping(segment.layout(), List.of());
+    for (Member member : segment.layout().members()) {
+      if (!spec.has(member.node()) && takers.size() >= 2) {
+        bare = bare.without(member.node(), takers, domains);
+      }
+    }
+    return new Reshaping(bare.layout(), segment.chunks());
   }
 
   /** The files that still list the node. */

@@ -195,6 +195,27 @@ class ResettlementTest {
   }
 
   @Test
+  void aDrainDoesNotCountOnARetiredNodeThatALayoutStillNames() throws Exception {
+    Layout layout = Layout.complete(loaded.layout().members(), 4);
+    try (Uploader uploader = new Uploader(pool)) {
+      StoredFile chunk =
+          uploader.upload("c", TestStore.randomBytes(CHUNK_BYTES, 99), 1, List.of(0, 1, 2, 4));
+      Segment restored = new Segment("restored", layout, List.of(chunk));
+      pool.catalog().commit(new Table("t", "{}", List.of(restored)), uploader.lease());
+    }
+    pool.lineup().drain(3, Optional.empty());
+    pool.lineup().retire(3);
+    pool.lineup().drain(2, Optional.empty());
+
+    assertThat(new Resettlement(pool, mover(tally -> {})).vacate(nodes.spec.node(2))).isTrue();
+
+    assertThat(segment().chunks().get(0).holders()).containsExactly(0, 1, 4);
+    assertThat(segment().layout().members())
+        .extracting(Member::node)
+        .containsExactlyInAnyOrder(0, 1, 4);
+  }
+
+  @Test
   void aMoveDoesNotCountOnAHolderThatIsDown() throws Exception {
     pool.lineup().assignRacks(spec -> Map.of(0, "a", 1, "b", 2, "c", 3, "d", 4, "a"), Set.of());
     List<Move> move = List.of(new Move(ship(0, 1, 3), 3, Optional.of(4)));
