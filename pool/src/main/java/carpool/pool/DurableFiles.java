@@ -1,5 +1,6 @@
 package carpool.pool;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.READ;
 
@@ -20,6 +21,25 @@ public final class DurableFiles {
   /** The same, and only its owner can read the new file. */
   public static void replacePrivately(Path file, byte[] content) throws IOException {
     replace(file, content, Files.createTempFile(file.toAbsolutePath().getParent(), ".carpool", ""));
+  }
+
+  /** The same, and a file that was there keeps its owner. */
+  static void replaceKeepingOwner(Path file, byte[] content) throws IOException {
+    Path temporary = Files.write(file.resolveSibling(file.getFileName() + ".new"), new byte[0]);
+    copyOwner(file, temporary);
+    replace(file, content, temporary);
+  }
+
+  /** An operator may be root, and the nodes run as the pool's own user. */
+  static void copyOwner(Path model, Path file) {
+    try {
+      Object owner = Files.getAttribute(model, "unix:uid");
+      if (!owner.equals(Files.getAttribute(file, "unix:uid", NOFOLLOW_LINKS))) {
+        Files.setAttribute(file, "unix:uid", owner, NOFOLLOW_LINKS);
+      }
+    } catch (IOException e) {
+      // There is no model yet, or this user may not give files away.
+    }
   }
 
   private static void replace(Path file, byte[] content, Path temporary) throws IOException {

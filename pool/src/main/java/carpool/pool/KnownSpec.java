@@ -63,9 +63,10 @@ final class KnownSpec implements Supplier<PoolSpec> {
 
   /** Synchronized, because a file's lock does not keep threads apart. */
   static synchronized void rewrite(Path poolDir, Function<PoolSpec, Optional<PoolSpec>> change) {
+    Path lockFile = poolDir.resolve("pool.lock");
     try (FileChannel lock =
-        FileChannel.open(
-            poolDir.resolve("pool.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+        FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      DurableFiles.copyOwner(PoolSpec.file(poolDir), lockFile);
       awaitLock(lock);
       change.apply(PoolSpec.read(poolDir)).ifPresent(changed -> changed.write(poolDir));
     } catch (IOException | UncheckedIOException | UserError e) {

@@ -118,7 +118,7 @@ public record PoolSpec(
   public void write(Path poolDir) {
     try {
       Files.createDirectories(poolDir);
-      DurableFiles.replace(
+      DurableFiles.replaceKeepingOwner(
           file(poolDir), (Json.pretty(this) + "\n").getBytes(StandardCharsets.UTF_8));
     } catch (IOException e) {
       throw new UncheckedIOException(e);

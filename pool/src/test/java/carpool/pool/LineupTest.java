@@ -10,12 +10,14 @@ import carpool.coding.Pair;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -119,6 +121,23 @@ class LineupTest {
 
     assertThat(Json.MAPPER.readTree(file.toFile())).isEqualTo(written);
     assertThat(written.required("pairs")).hasSize(2);
+  }
+
+  @Test
+  void aChangeByRootLeavesThePoolsFilesToTheirOwner() throws IOException {
+    Path file = PoolSpec.file(keepers.dir);
+    int user = 4711;
+    try {
+      Files.setAttribute(file, "unix:uid", user);
+    } catch (IOException e) {
+      Assumptions.abort("only root can give a file away");
+    }
+
+    pool.lineup().drain(3, Optional.empty());
+
+    assertThat(PoolSpec.read(keepers.dir).takesWork(3)).isFalse();
+    assertThat(List.of(file, keepers.dir.resolve("pool.lock")))
+        .allSatisfy(it -> assertThat(Files.getAttribute(it, "unix:uid")).isEqualTo(user));
   }
 
   @Test
