@@ -166,8 +166,10 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A Delta table on a disk that the machines did not share was scattered over them](bug-delta-table-on-a-local-disk-is-scattered.md)
 - [A stranger whom Spark dialled could have it deserialise any object](bug-dialled-spark-connections-are-not-guarded.md)
 - [`down` missed a pool's link and its dashboard's door if `run/` was lost](bug-down-misses-the-link-without-its-records.md)
+- [After an older catalog was accepted, a drain could never finish](bug-drain-counts-on-retired-nodes.md)
 - [Draining the driver's node killed the programs that had started meanwhile](bug-drain-kills-a-program-that-started-meanwhile.md)
 - [A drain put both copies of a file on one host](bug-drain-puts-both-copies-on-one-host.md)
+- [A driver whose scratch folder was gone failed sound jobs](bug-driver-that-lost-its-scratch-folder-fails-jobs.md)
 - [A dynamic overwrite kept the old rows of some partitions](bug-dynamic-overwrite-keeps-old-rows-of-odd-partitions.md)
 - [A client of an earlier build rewrote an upgraded pool's records](bug-earlier-client-erases-what-it-does-not-know.md)
 - [Keepers that had run without their disks replaced the catalog with an empty one](bug-empty-keepers-outrank-the-catalog.md)
@@ -230,6 +232,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A load from a pipe replaced the table with no rows](bug-load-from-a-pipe-empties-the-table.md)
 - [`load` read `BST` as Bangladesh's time, and codes as dates](bug-load-guesses-a-wrong-time-for-bst-and-codes.md)
 - [With a `timestampFormat` that has `z`, `load` read `BST` as Bougainville's time](bug-load-guesses-a-zone-for-a-pattern.md)
+- [A load with `--coding` failed while no pod had that many nodes up](bug-load-of-four-copies-fails-while-a-node-is-down.md)
 - [`load` refused valid JSON that had an object or an array in a column of strings](bug-load-refuses-a-json-object-for-a-string-column.md)
 - [`toLocalIterator` doubled and lost rows if one of its files changed meanwhile](bug-local-iterator-mixes-versions-of-a-file.md)
 - [A local property whose name was in one of Spark's own groups did not reach the tasks](bug-local-property-with-a-name-of-sparks-is-dropped.md)
@@ -330,6 +333,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A node that was cut off while it caught up was shown up without its chunks](bug-returning-node-is-up-before-it-has-caught-up.md)
 - [`aggregateByKey` on a partitioned RDD gave wrong totals if the program reused its value object](bug-reused-value-is-summed-wrongly-without-a-shuffle.md)
 - [The pool's own catalog was refused after a backup had been tried](bug-right-catalog-is-refused-after-a-refused-backup.md)
+- [A change of the pool by root left `pool.lock` and `pool.json` to root](bug-root-takes-the-pools-files.md)
 - [`rotate-secret` in a copy of a pool's folder left the old secret in force](bug-rotate-secret-in-a-copy-leaves-the-old-secret-in-force.md)
 - [One frame of files gave its rows other ids, and other samples, in another query](bug-row-ids-differ-between-queries-on-one-frame.md)
 - [A save of long values ran the program out of memory](bug-save-of-long-values-runs-the-program-out-of-memory.md)
