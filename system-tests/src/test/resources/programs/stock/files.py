@@ -121,6 +121,11 @@ first, second = parts_as("value").randomSplit([0.5, 0.5], seed=7)
 found = first.collect()
 spark.conf.set("spark.sql.sources.partitionOverwriteMode", "dynamic")
 print(summary(found + second.collect()))
+whole = spark.read.text(str(parts)).cache()
+first, second = whole.randomSplit([0.5, 0.5], seed=7)
+found = first.collect()
+whole.unpersist()
+print(summary(found + second.collect()))
 
 # With adaptive execution, the first row of a query that has an exchange needs the whole cache.
 calls = sc.accumulator(0)

@@ -32,6 +32,10 @@ import org.apache.spark.sql.vectorized.ColumnarBatch
  */
 private object CachedFrames extends SparkStrategy {
   private val frames = CacheBuilder.newBuilder.weakKeys.build[AnyRef, CachedFrame]()
+  private val planning = ThreadLocal.withInitial(() => false)
+
+  /** Whether this thread is planning the query that will fill a cache. */
+  def isBeingPlanned: Boolean = planning.get
 
   override def apply(plan: LogicalPlan): Seq[SparkPlan] = plan match {
     case PhysicalOperation(projections, filters, cached: InMemoryRelation) =>
@@ -84,6 +88,15 @@ private object CachedFrames extends SparkStrategy {
     // Spark would take the size of a loaded frame from its buffers, and find it empty.
     Interception.around(relation, Seq(relation.getMethod("computeStats"))) {
       _.receiver.asInstanceOf[InMemoryRelation].statsOfPlanToCache
+    }
+    val factories = InMemoryRelation.getClass.getMethods.toSeq.filter { method =>
+      method.getName == "apply" && method.getParameterTypes.contains(classOf[QueryExecution])
+    }
+    Interception.around(InMemoryRelation.getClass, factories) { call =>
+      val before = planning.get
+      planning.set(true)
+      try call.proceed()
+      finally planning.set(before)
     }
   }
 }

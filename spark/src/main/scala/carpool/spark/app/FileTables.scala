@@ -52,7 +52,9 @@ private final class FileTables(application: Application) extends PredicateHelper
   def substitute(plan: LogicalPlan): LogicalPlan = {
     def uses(kind: Class[_]) = plan.exists(_.expressions.exists(_.exists(kind.isInstance)))
     val tellsPaths = uses(classOf[InputFileName])
-    val showsPartitions = uses(classOf[Nondeterministic]) || plan.exists(_.isInstanceOf[Sample])
+    // A cache's readers are not known yet, and must see the partitions that they would without it.
+    val showsPartitions = uses(classOf[Nondeterministic]) || plan.exists(_.isInstanceOf[Sample]) ||
+      CachedFrames.isBeingPlanned
     plan.foreach {
       // A table format finds its files by itself, where the recorder does not see it.
       case LogicalRelation(files: HadoopFsRelation, _, _, _, _)
