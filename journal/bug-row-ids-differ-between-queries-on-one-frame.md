@@ -9,8 +9,9 @@
 **Fix.** A query that has a sample, random numbers, row ids or partition ids reads the copy with the paths. The files alone say where that is cut.
 
 That alone made the halves of a split overlap if the frame was cached or unpersisted between them, as a tester of the fix found. So a cache is filled from that copy too.
+The same tester found other ids in a query with `input_file_block_start()`, which read Spark's own partitions. The copy now has each slice's start and length as well, so a large file's blocks are Carpool's slices.
 
-**What it does not cover.** A query on over 50,000 files reads the other copy, and one that selects `input_file_block_start()` or `input_file_block_length()` reads Spark's own partitions.
+**What it does not cover.** A query on over 50,000 files reads the other copy.
 
 **Test.** `files.py` in `StockProgramsTest`.
 

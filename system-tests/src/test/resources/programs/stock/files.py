@@ -117,6 +117,9 @@ for change, rows in [("e", parts_as("value")), ("f", None)]:
 numbered = text.select("value", "day", file.alias("file"), F.monotonically_increasing_id().alias("id"))
 ids = {(row.id, row.value) for row in numbered.collect()}
 print(len(ids), ids == set(map(tuple, numbered.select("id", "value").collect())))
+placed = numbered.select("id", "value", F.input_file_block_start(), F.input_file_block_length()).collect()
+print(ids == {row[:2] for row in placed})
+print(sorted(map(tuple, spark.read.text(str(parts)).select(F.input_file_block_start(), F.input_file_block_length()).distinct().collect())))
 first, second = parts_as("value").randomSplit([0.5, 0.5], seed=7)
 found = first.collect()
 spark.conf.set("spark.sql.sources.partitionOverwriteMode", "dynamic")

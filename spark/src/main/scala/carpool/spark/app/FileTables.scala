@@ -51,7 +51,7 @@ private final class FileTables(application: Application) extends PredicateHelper
   /** Files that are left as they are, each task reads for itself. */
   def substitute(plan: LogicalPlan): LogicalPlan = {
     def uses(kind: Class[_]) = plan.exists(_.expressions.exists(_.exists(kind.isInstance)))
-    val tellsPaths = uses(classOf[InputFileName])
+    val tellsPaths = FileTables.Places.exists(place => uses(place().getClass))
     // A cache's readers are not known yet, and must see the partitions that they would without it.
     val showsPartitions = uses(classOf[Nondeterministic]) || plan.exists(_.isInstanceOf[Sample]) ||
       CachedFrames.isBeingPlanned
@@ -62,14 +62,12 @@ private final class FileTables(application: Application) extends PredicateHelper
         InputRecorder.current.foreach(_.notePaths(files.location.rootPaths, hadoopConfOf(files)))
       case _ =>
     }
-    if (uses(classOf[InputFileBlockStart]) || uses(classOf[InputFileBlockLength])) plan
-    else
-      plan.transformDown {
-        case filter @ Filter(condition, scan: LogicalRelation) =>
-          val conditions = splitConjunctivePredicates(condition)
-          filter.copy(child = stored(scan, conditions, tellsPaths, showsPartitions))
-        case scan: LogicalRelation => stored(scan, Nil, tellsPaths, showsPartitions)
-      }
+    plan.transformDown {
+      case filter @ Filter(condition, scan: LogicalRelation) =>
+        val conditions = splitConjunctivePredicates(condition)
+        filter.copy(child = stored(scan, conditions, tellsPaths, showsPartitions))
+      case scan: LogicalRelation => stored(scan, Nil, tellsPaths, showsPartitions)
+    }
   }
 
   /** It looks at each RDD's files only once, and does not keep the RDD from becoming garbage. */
@@ -260,6 +258,10 @@ private object FileTables {
   private val Prefix = Names.CACHED_FILES_PREFIX
   private val ReadThreads = 3
 
+  /** The functions that give the values of `Source.PathColumns`. */
+  private val Places: Seq[() => Expression] =
+    Seq(() => InputFileName(), () => InputFileBlockStart(), () => InputFileBlockLength())
+
   /** The scan that a table stands for, and its files as they were loaded. */
   private final case class Origin(
       scan: LogicalRelation,
@@ -272,7 +274,9 @@ private object FileTables {
     /** Those of the table's columns, from Spark's own readers. */
     def read(columns: Seq[Int]): RDD[ColumnarBatch] = {
       val session = scan.relation.sqlContext.sparkSession.asInstanceOf[classic.SparkSession]
-      val all = scan.output :+ Alias(InputFileName(), Source.PathColumn.name)()
+      val all = scan.output ++ Places
+        .lazyZip(Source.PathColumns)
+        .map((place, column) => Alias(place(), column.name)())
       val rows = Project(columns.map(all), onFolders.foldRight[LogicalPlan](scan)(Filter(_, _)))
       Locally(session.withActive {
         RowToColumnarExec(QueryExecution.prepareExecutedPlan(session, rows)).executeColumnar()
@@ -327,8 +331,11 @@ private object FileTables {
 
   /** Python's operators read many rows ahead, so each of the table's chunks must be from one file. */
   private def overPaths(table: Snapshot, columns: Seq[Attribute], tellsPaths: Boolean) = {
-    val path = DataTypeUtils.toAttribute(Source.PathColumn)
-    val rows = StoredTable(table, columns :+ path)
-    Project(columns, if (tellsPaths) Filter(EnterFile(path), rows) else rows)
+    val place = Source.PathColumns.map(DataTypeUtils.toAttribute)
+    val rows = StoredTable(table, columns ++ place)
+    Project(
+      columns,
+      if (tellsPaths) Filter(EnterFile(place(0), place(1), place(2)), rows) else rows
+    )
   }
 }

@@ -35,7 +35,7 @@ final class SliceReader(relation: HadoopFsRelation, schema: StructType, mode: St
     folderColumns.exists(sameName(column.name)) && schema.count(sameName(column.name)) < 2
   })
 
-  private val pathColumns = schema.filter(_ == Source.PathColumn)
+  private val pathColumns = schema.filter(Source.PathColumns.contains)
 
   private val rowReader = readerOf(fileColumns, mode)
 
@@ -110,8 +110,10 @@ final class SliceReader(relation: HadoopFsRelation, schema: StructType, mode: St
   private def withPath(rows: Iterator[InternalRow], slice: PartitionedFile) =
     if (pathColumns.isEmpty) rows
     else {
-      val (joined, path) = (new JoinedRow, InternalRow(UTF8String.fromString(slice.urlEncodedPath)))
-      rows.map(joined(_, path))
+      val joined = new JoinedRow
+      val place =
+        InternalRow(UTF8String.fromString(slice.urlEncodedPath), slice.start, slice.length)
+      rows.map(joined(_, place))
     }
 
   /** Readers put folder columns last, wherever the table has them. */

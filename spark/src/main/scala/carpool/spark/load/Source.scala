@@ -18,7 +18,7 @@ import org.apache.spark.sql.execution.datasources.json.JsonFileFormat
 import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat
 import org.apache.spark.sql.internal.SQLConf
 import org.apache.spark.sql.sources.DataSourceRegister
-import org.apache.spark.sql.types.{StringType, StructField, StructType}
+import org.apache.spark.sql.types.{LongType, StringType, StructField, StructType}
 
 import carpool.link.Digest
 import carpool.pool.PartitionFolder
@@ -188,8 +188,12 @@ object Source {
   private val UnrecordedOption =
     "(?i)paths?|basepath|ignoreinvalidpartitionpaths|__globpaths__|.*(secret|password|token|credential|[.]key|accesskey).*".r
 
-  /** As a source's last column, this has the path of each row's file. */
-  val PathColumn: StructField = StructField("_carpool_file", StringType, nullable = false)
+  /** As a source's last columns, these have each row's file, and its slice's start and length. */
+  val PathColumns: Seq[StructField] = Seq(
+    StructField("_carpool_file", StringType, nullable = false),
+    StructField("_carpool_start", LongType, nullable = false),
+    StructField("_carpool_length", LongType, nullable = false)
+  )
 
   def empty(session: SparkSession, columns: StructType): Source = ofParquet(session, Nil, columns)
 
@@ -215,7 +219,8 @@ object Source {
   ): Source = {
     val columns = relation.schema.toNullable
     val mode = Option.when(makesNullsOfBadFields(relation))(PermissiveMode.name)
-    new Source(relation, folders, if (withPaths) columns.add(PathColumn) else columns, mode)
+    val all = if (withPaths) StructType(columns ++ PathColumns) else columns
+    new Source(relation, folders, all, mode)
   }
 
   /** In any other case, what Spark makes of a malformed record depends on the columns that are read. */
