@@ -165,6 +165,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [Delta Lake's names for paths, `TRUNCATE … PARTITION` and a table function over no rows failed](bug-delta-path-and-truncate-partition-statements-fail.md)
 - [Delta Lake's `MERGE`, `UPDATE` and `DELETE` answered that they had changed no rows](bug-delta-statements-say-they-changed-no-rows.md)
 - [A Delta table on a disk that the machines did not share was scattered over them](bug-delta-table-on-a-local-disk-is-scattered.md)
+- [After a `--detach` had joined an interrupted night and succeeded, the next run wiped rows or did nothing](bug-detach-that-joins-an-interrupted-night-spoils-the-next.md)
 - [A stranger whom Spark dialled could have it deserialise any object](bug-dialled-spark-connections-are-not-guarded.md)
 - [`down` missed a pool's link and its dashboard's door if `run/` was lost](bug-down-misses-the-link-without-its-records.md)
 - [After an older catalog was accepted, a drain could never finish](bug-drain-counts-on-retired-nodes.md)
@@ -328,6 +329,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A retry of a night kept a complete program although the files that it read had changed](bug-retried-night-keeps-a-program-whose-files-changed.md)
 - [A retry of a night kept a complete program whose input table had been dropped](bug-retried-night-keeps-a-program-whose-table-was-dropped.md)
 - [A retry of a night that an upgrade had interrupted repeated its complete programs](bug-retry-after-an-upgrade-repeats-a-complete-programs-append.md)
+- [The retry of a failed night wiped the rows of the next night, which had succeeded](bug-retry-after-the-next-night-wipes-its-rows.md)
 - [A retry kept a program although a link that it had resolved led to other data](bug-retry-misses-a-repointed-link.md)
 - [A retry of a night kept a program although a file that its own code read had changed](bug-retry-misses-what-a-programs-own-code-read.md)
 - [A node that had been away brought a complete run's map outputs into the next run](bug-returning-node-brings-rows-of-a-finished-run.md)

@@ -201,15 +201,18 @@ public final class Journal {
     Map<String, JobRecord> latest =
         before.stream().collect(Collectors.toMap(record -> record.job().name(), record -> record));
     List<JobRecord> earlier = entries.stream().map(JobStore.Entry::record).toList();
+    // Read once, so that all programs agree on which nights a detached one takes the place of.
+    Set<String> stillAwaited = night.detached() ? Set.copyOf(claims.nights()) : Set.of();
     // Whether a program may run again depends on the fate of those that need it, and theirs on its.
     Set<String> heldBack = new HashSet<>();
     Map<String, JobRecord> next;
     int held;
     do {
       held = heldBack.size();
-      next = nextRecords(night, restarts, earlier, latest, upset, heldBack);
+      next = nextRecords(night, restarts, earlier, latest, upset, stillAwaited, heldBack);
     } while (heldBack.size() > held);
     Resubmission.requireKeptProgramsSafe(next, restarts);
+    Resubmission.requireRefusedProgramsSafe(next, latest);
     for (int i = 0; i < names.size(); i++) {
       store.put(transaction, entries.get(i), next.get(names.get(i)));
     }
@@ -235,6 +238,7 @@ public final class Journal {
       List<JobRecord> replaced,
       Map<String, JobRecord> latest,
       Set<String> upset,
+      Set<String> stillAwaited,
       Set<String> heldBack) {
     Map<String, JobRecord> records = new LinkedHashMap<>();
     Set<String> startedAgain = new HashSet<>();
@@ -254,7 +258,8 @@ public final class Journal {
               ? Resubmission.joining(next, restarts)
               : Resubmission.starting(seen, next, night, restarts, since);
       if (joins || next.state().finished()) {
-        next = sharedRuns.passedOn(earlier, next, night, restarts.parameters(), latest);
+        next =
+            sharedRuns.passedOn(earlier, next, night, restarts.parameters(), latest, stillAwaited);
       } else if (earlier != null && restarts.restartable().contains(job.name())) {
         restarted.add(since);
       }

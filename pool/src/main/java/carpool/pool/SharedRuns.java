@@ -66,26 +66,28 @@ final class SharedRuns {
   /**
    * For a submission that has joined, kept or refused the earlier record's run. It takes the place
    * of each night whose parameters and jobs it has, and the others are remembered.
+   *
+   * @param stillAwaited the ids of nights that stay even so, because their clients are waiting
    */
   JobRecord passedOn(
       JobRecord earlier,
       JobRecord next,
       Night night,
       String parameters,
-      Map<String, JobRecord> latest) {
+      Map<String, JobRecord> latest,
+      Set<String> stillAwaited) {
     Origin origin = next.program().origin();
     if (origin == null || earlier.program().origin() == null) {
       return next;
     }
-    // A client may still be waiting for a run that a detached night has joined.
-    boolean onlyJoinsDetached = night.detached() && !next.state().finished();
     List<SharingNight> others =
         nightsOf(earlier)
             .filter(it -> mayBeRetried(it, latest))
             .filter(
                 it ->
                     !(it.mayHave(parameters) && namesIn(night).containsAll(namesIn(it)))
-                        || onlyJoinsDetached && read(it).filter(n -> !n.detached()).isPresent())
+                        || stillAwaited.contains(it.id())
+                            && read(it).filter(n -> !n.detached()).isPresent())
             .toList();
     Origin passed = origin.withLastNight(parameters, true).withEarlierNights(others);
     return next.withProgram(next.program().withOrigin(passed));

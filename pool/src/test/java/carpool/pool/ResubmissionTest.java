@@ -533,6 +533,65 @@ class ResubmissionTest extends OneKeeper {
   }
 
   @Test
+  void aDetachedNightTakesThePlaceOfAnInterruptedOneThatItJoins() {
+    Job[] both = joinDetachedAndComplete(false);
+
+    submitDetached(both);
+
+    assertThat(record().state()).isEqualTo(State.QUEUED);
+    assertThat(pool.journal().job("q").orElseThrow().state().finished()).isFalse();
+  }
+
+  @Test
+  void aNightWhoseClientStillWaitedWhenADetachedOneJoinedItIsRetriedAsAWhole() {
+    Job[] both = joinDetachedAndComplete(true);
+
+    submit(RestartOptions.NONE, both);
+
+    assertThat(record().state()).isEqualTo(State.COMPLETE);
+    assertThat(pool.journal().job("q").orElseThrow().state()).isEqualTo(State.COMPLETE);
+  }
+
+  /** The night is joined between its two programs, and its own client never reports success. */
+  private Job[] joinDetachedAndComplete(boolean clientWaits) {
+    Job after = ApplicationSpec.of(monday).toJob("q", Map.of()).withNeeds(Map.of("p", "p"));
+    start(RestartOptions.NONE, monday, after);
+    complete();
+    pool.journal()
+        .post(Map.of(pool.journal().job("q").orElseThrow(), new Posting(0, 2, 0, List.of())));
+    driver.update("q", after, now -> now.withStartedAtMillis(1));
+    Subscription claim = pool.journal().claim(clientWaits ? record().night() : "another");
+    submitDetached(monday, after);
+    claim.close();
+    completeUnstarted(after);
+    return jobs(monday, after);
+  }
+
+  @Test
+  void theRetryOfAnEarlierNightDoesNotWipeTheRowsOfALaterOneThatSucceeded() {
+    Job first = program("4th", Map.of());
+    Job second = program("5th", Map.of());
+    Job ofFirst = ApplicationSpec.of(first).toJob("q", Map.of()).withNeeds(Map.of("p", "p"));
+    Job ofSecond = ApplicationSpec.of(second).toJob("q", Map.of()).withNeeds(Map.of("p", "p"));
+    var firstNight = new RestartOptions(Set.of("p"), false, "4th");
+    submit(firstNight, monday, ofFirst, other);
+    completeUnstarted(monday);
+    completeUnstarted(ofFirst);
+    pool.journal().cancel(List.of("other"));
+    submit(new RestartOptions(Set.of("p"), false, "5th"), monday, ofSecond, other);
+    List.of(monday, ofSecond, other).forEach(this::completeUnstarted);
+    pool.journal().noteSuccess(pool.journal().lastNight().orElseThrow());
+
+    assertThatThrownBy(() -> submit(firstNight, monday, ofFirst, other))
+        .hasMessageContainingAll("nothing was submitted", "p would run again", "--forget-writes");
+    assertThat(record().state()).isEqualTo(State.COMPLETE);
+
+    submit(new RestartOptions(Set.of("p"), true, "4th"), monday, ofFirst, other);
+    assertThat(record().state()).isEqualTo(State.QUEUED);
+    assertThat(pool.journal().job("q").orElseThrow().state().finished()).isFalse();
+  }
+
+  @Test
   void aRestartableProgramStaysIfTheOneThatNeedsItIsEditedAndRefusedOrIsLeftOut() {
     Job after = completeWithOneThatNeedsIt(OutsideInputs.NONE, OutsideInputs.NONE);
     driver.update(
@@ -642,9 +701,9 @@ class ResubmissionTest extends OneKeeper {
     pool.journal().submit(night(UUID.randomUUID().toString(), jobs), null, true, options);
   }
 
-  private void submitDetached(Job job) {
+  private void submitDetached(Job... jobs) {
     String id = UUID.randomUUID().toString();
-    var night = new Night(id, List.of(job), 0, true, false, 0, "", 0, Map.of(), true);
+    var night = new Night(id, List.of(jobs), 0, true, false, 0, "", 0, Map.of(), true);
     pool.journal().submit(night, null, true, RestartOptions.NONE);
     pool.journal().noteSuccess(night);
   }

@@ -247,6 +247,39 @@ public final class Resubmission {
         });
   }
 
+  /**
+   * @param next as for {@link #requireKeptProgramsSafe}
+   * @param latest the latest record of each job, by name
+   * @throws UserError if a complete program would run again unchanged, although one that needs it
+   *     and has completed too is refused
+   */
+  public static void requireRefusedProgramsSafe(
+      Map<String, JobRecord> next, Map<String, JobRecord> latest) {
+    // For each job, a program that is repeated and is that job or one that it needs.
+    Map<String, String> repeated = new HashMap<>();
+    next.forEach(
+        (name, record) -> {
+          Optional<String> needed =
+              record.job().needs().values().stream()
+                  .map(repeated::get)
+                  .filter(Objects::nonNull)
+                  .findFirst();
+          JobRecord earlier = latest.get(name);
+          boolean wasComplete = earlier != null && earlier.state() == JobRecord.State.COMPLETE;
+          if (needed.isPresent() && wasComplete && record.program().refused()) {
+            throw new UserError(
+                "nothing was submitted, because %1$s would run again, and may undo the writes of %2$s, which needs it. %2$s would not start, since a run with these arguments belongs to a night that did not succeed. To run both once more, which repeats their writes, give --forget-writes, or --again if that is refused too."
+                    .formatted(needed.get(), name));
+          }
+          boolean isRepeated =
+              wasComplete
+                  && record.job().isProgram()
+                  && !record.state().finished()
+                  && earlier.job().equals(record.job());
+          repeated.put(name, isRepeated ? name : needed.orElse(null));
+        });
+  }
+
   /** What a program has read, if it is complete and that night may be a retry which keeps it. */
   public static Optional<OutsideInputs> inputsToCompare(JobRecord earlier, Night night) {
     boolean mayBeKept =
