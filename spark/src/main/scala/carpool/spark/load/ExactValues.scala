@@ -2,8 +2,10 @@ package carpool.spark.load
 
 import java.math.{BigDecimal, MathContext, RoundingMode}
 import java.text.{DecimalFormatSymbols, ParsePosition}
+import java.time.{ZoneId, ZoneOffset}
 import java.time.format.{DateTimeFormatter, DateTimeFormatterBuilder}
 import java.time.temporal.ChronoField.NANO_OF_SECOND
+import java.time.temporal.TemporalQueries
 import java.util.Locale
 import java.util.regex.Pattern
 
@@ -13,6 +15,7 @@ import scala.util.Try
 import org.apache.spark.sql.catalyst.expressions.ExprUtils
 import org.apache.spark.sql.catalyst.util.{DateTimeUtils, LegacyDateFormats, TimestampFormatter}
 import org.apache.spark.sql.catalyst.util.DateTimeConstants.MICROS_PER_HOUR
+import org.apache.spark.sql.catalyst.util.DateTimeFormatterHelper
 import org.apache.spark.sql.types._
 import org.apache.spark.unsafe.types.UTF8String
 
@@ -49,11 +52,13 @@ private final class ExactValues(options: Map[String, String], isChosen: Boolean)
 
   private lazy val formatter = TimestampFormatter(
     options("timestampformat"),
-    java.time.ZoneOffset.UTC,
+    ZoneOffset.UTC,
     locale.getOrElse(Locale.US),
     LegacyDateFormats.FAST_DATE_FORMAT,
     isParsing = true
   )
+
+  private lazy val zones = new Zones(options("timestampformat"), locale.getOrElse(Locale.US))
 
   def changes(text: String, to: DataType): Boolean = to match {
     case ByteType | ShortType | IntegerType | LongType =>
@@ -94,8 +99,8 @@ private final class ExactValues(options: Map[String, String], isChosen: Boolean)
       case _ if !isChosen && !new ExactValues(options, isChosen = true).changes(text, to) =>
         "state the type with --schema if that is what you want, or else load the table anew"
       case TimestampType if hasUncertainZone(text) || hasMisreadZone(text) =>
-        "an abbreviation can stand for several zones or offsets, so load the column as a STRING, " +
-          "or put the abbreviation in quotes in --option timestampFormat and give --option timeZone"
+        "a zone's name or abbreviation can stand for several offsets, so load the column as a " +
+          "STRING, or put the name in quotes in --option timestampFormat and give --option timeZone"
       case _ => "correct the value, or load the table anew with a --schema whose type holds it"
     }
     new UserError(
@@ -152,7 +157,7 @@ private final class ExactValues(options: Map[String, String], isChosen: Boolean)
 
   private def changesTimestamp(text: String): Boolean =
     (!Timestamp.matches(text.trim) || mayBeCode(text) || hasUncertainZone(text)) &&
-      DateTimeUtils.stringToTimestamp(legacy(text), java.time.ZoneOffset.UTC).nonEmpty
+      DateTimeUtils.stringToTimestamp(legacy(text), ZoneOffset.UTC).nonEmpty
 
   /** Spark reads `1234-5-6` and `12345-01-02` as dates. */
   private def mayBeCode(text: String): Boolean =
@@ -165,18 +170,24 @@ private final class ExactValues(options: Map[String, String], isChosen: Boolean)
   }
 
   /**
-   * For the pattern `z`, Java takes `BST` for Bougainville and `IST` for Abidjan, and goes by the date
-   * to tell `EST` from `EDT`. The zone is the word in whose place `UTC` could stand.
+   * Java maps a zone's name to one region, and goes by the date to tell standard from summer time.
+   * So it takes `BST` for Bougainville, `British Summer Time` for Abidjan, and `EST` in June for
+   * `EDT`. An abbreviation is the word in whose place `UTC` could stand.
    */
-  private def hasMisreadZone(text: String): Boolean = hasZoneNames &&
-    Word.findAllMatchIn(text).exists { word =>
-      val name = word.matched.toUpperCase(Locale.ROOT)
-      !UniversalZones(name) && parsed(s"${word.before}UTC${word.after}").exists { inUtc =>
-        parsed(text).exists { time =>
-          ZoneHours.get(name).fold(!Regions(name))(_ * MICROS_PER_HOUR != inUtc - time)
+  private def hasMisreadZone(text: String): Boolean = hasZoneNames && parsed(text).exists { time =>
+    def has(name: String) = upper(text).contains(upper(name))
+    zones.in(text).filterNot(zone => has(zones.fullName(zone, time))).exists { zone =>
+      val hoursByWord = for {
+        word <- Word.findAllMatchIn(text).toSeq
+        inUtc <- parsed(s"${word.before}UTC${word.after}")
+      } yield upper(word.matched) -> (inUtc - time).toDouble / MICROS_PER_HOUR
+      if (hoursByWord.isEmpty) !has(zone.getId) || ZoneHours.contains(zone.getId)
+      else
+        hoursByWord.exists { case (name, hours) =>
+          !UniversalZones(name) && ZoneHours.get(name).fold(!Regions(name))(_ != hours)
         }
-      }
     }
+  }
 
   /** Whether Spark reads it as it would without the user's pattern. */
   private def fallsBack(text: String): Boolean = mayFallBack && parsed(text).isEmpty
@@ -239,14 +250,26 @@ private object ExactValues {
   ).flatMap { case (hours, names) => names.split(' ').map(_ -> hours) }.toMap
 
   /** Some are a single word, as `Japan` is. */
-  private lazy val Regions =
-    java.time.ZoneId.getAvailableZoneIds.asScala.map(_.toUpperCase(Locale.ROOT)).toSet
+  private lazy val Regions = ZoneId.getAvailableZoneIds.asScala.map(upper).toSet
 
   private val Word = """\p{L}{2,}""".r
 
-  /** Four letters are for a zone's full name. */
   private def namesAZone(pattern: String): Boolean =
-    "z+".r.findAllIn(pattern.replaceAll("'[^']*'", " ")).exists(_.length < 4)
+    pattern.replaceAll("'[^']*'", " ").exists(letter => letter == 'z' || letter == 'v')
+
+  private final class Zones(pattern: String, locale: Locale) extends DateTimeFormatterHelper {
+    private val parser = getOrCreateFormatter(pattern, locale, isParsing = true)
+    private val names = DateTimeFormatter.ofPattern("zzzz", locale)
+
+    /** The zone that Spark finds in a text which it can parse, unless that is a bare offset. */
+    def in(text: String): Option[ZoneId] =
+      Option(parser.parse(text).query(TemporalQueries.zoneId)).filterNot(_.isInstanceOf[ZoneOffset])
+
+    def fullName(zone: ZoneId, micros: Long): String =
+      names.format(DateTimeUtils.microsToInstant(micros).atZone(zone))
+  }
+
+  private def upper(text: String) = text.toUpperCase(Locale.ROOT)
 
   private def isCode(text: String) = Code.matches(text)
 

@@ -240,6 +240,40 @@ class ExactLoadTest {
         .isRefused(value)
   }
 
+  @Test def aZoneIsNotGuessedForAFullNameOrAfterOtherLetters(): Unit = {
+    def csv(pattern: String, time: String) =
+      folder("a.csv" -> s"id,v\n1,2026-06-01 $time\n")
+        .option(s"timestampFormat=yyyy-MM-dd $pattern")
+    val misread = Seq(
+      "HH:mm zzzz" -> "10:00 British Summer Time",
+      "HH:mm zzzz" -> "10:00 Eastern Standard Time",
+      "HH:mm zzzz" -> "10:00 CET",
+      "HH:mm:ss.SSS zzzz" -> "10:00:00.5 Irish Standard Time",
+      "HH:mm 'GMT'Z (zzzz)" -> "10:00 GMT+0100 (British Summer Time)",
+      "HH:mm vvvv" -> "10:00 British Summer Time",
+      "hh:mmaz" -> "10:00AMBST",
+      "hh:mmazzzz" -> "10:00AMCET"
+    )
+    for ((pattern, time) <- misread) {
+      csv(pattern, time).gives(s"1|2026-06-01 $time")
+      csv(pattern, time).schema("id INT, v TIMESTAMP").isRefused("timeZone")
+    }
+    val kept = Seq(
+      "HH:mm zzzz" -> "06:00 Eastern Daylight Time",
+      "HH:mm zzzz" -> "15:30 india standard time",
+      "HH:mm zzzz" -> "10:00 Greenwich Mean Time",
+      "HH:mm zzzz" -> "10:00 Coordinated Universal Time",
+      "HH:mm zzzz" -> "11:00 Europe/London",
+      "HH:mm zzzz" -> "11:00 GMT+01:00",
+      "HH:mm zzzz" -> "11:00 +01:00",
+      "HH:mm[ zzzz]" -> "10:00",
+      "HH:mmz" -> "10:00Z",
+      "hh:mmaz" -> "10:00AMUTC"
+    )
+    for ((pattern, time) <- kept) csv(pattern, time).gives("1|2026-06-01 10:00:00")
+    csv("HH:mm zzzz", "19:00 日本標準時").option("locale=ja").gives("1|2026-06-01 10:00:00")
+  }
+
   @Test def aValueThatItsColumnCannotHoldIsRefused(): Unit = {
     def csv(value: String) = folder("a.csv" -> s"v\n$value\n")
     def json(value: String) = folder("a.json" -> s"""{"v": $value}""")
