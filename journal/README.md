@@ -311,6 +311,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [Giving the same command while a night ran well failed that night](bug-rejoining-a-running-night-fails-it.md)
 - [A renamed column took another column's name](bug-renamed-column-takes-anothers-name.md)
 - [With a schema that renamed every column, an append ignored the order of its header](bug-renamed-csv-columns-are-appended-by-position.md)
+- [A renamed or cloned table of Spark's own catalog was hidden by a new table of the pool](bug-renamed-table-with-a-location-is-hidden-by-a-new-one.md)
 - [A repeated query got the first query's random ids](bug-repeated-query-gets-the-first-querys-random-ids.md)
 - [After a driver was lost, the report dropped the bytes already sent](bug-report-forgets-bytes-after-a-new-driver.md)
 - [The report left out most of a broadcast join's bytes](bug-report-leaves-out-broadcasts.md)
@@ -341,6 +342,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A change of the pool by root left `pool.lock` and `pool.json` to root](bug-root-takes-the-pools-files.md)
 - [`rotate-secret` in a copy of a pool's folder left the old secret in force](bug-rotate-secret-in-a-copy-leaves-the-old-secret-in-force.md)
 - [One frame of files gave its rows other ids, and other samples, in another query](bug-row-ids-differ-between-queries-on-one-frame.md)
+- [`saveAsTable` could not reach a table with a `LOCATION`](bug-save-as-table-cannot-reach-a-table-with-a-location.md)
 - [A save of long values ran the program out of memory](bug-save-of-long-values-runs-the-program-out-of-memory.md)
 - [Saved files were confirmed before they were on disk](bug-saved-files-are-not-synced.md)
 - [A save to a local path failed while `add` waited for a pool's second machine](bug-saves-fail-while-add-waits-for-a-second-machine.md)

@@ -26,5 +26,6 @@ small = f"delta.`{folder}-small`"
 spark.range(1).write.format("delta").save(folder + "-small")
 spark.range(1, 2).writeTo(small).append()
 spark.range(2, 3).write.insertInto(small)
+spark.range(3, 4).write.format("delta").saveAsTable(small, mode="append")
 spark.sql(f"INSERT INTO {small} REPLACE WHERE id < 1 VALUES (-1)")
-assert sorted(row.id for row in spark.table(small).collect()) == [-1, 1, 2]
+assert sorted(row.id for row in spark.table(small).collect()) == [-1, 1, 2, 3]

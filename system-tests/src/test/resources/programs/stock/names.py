@@ -1,5 +1,7 @@
 """The catalog describes databases, tables and columns as Spark's own does."""
 
+import sys
+
 from pyspark.errors import AnalysisException
 from pyspark.sql import SparkSession
 
@@ -49,3 +51,40 @@ print(catalog.tableExists("named"))
 sql("USE default")
 sql("DROP DATABASE IF EXISTS spark_catalog.depot")
 print(catalog.databaseExists("depot"))
+
+# A table with a path is found by its whole name, even after it has been renamed.
+draft, kept = "spark_catalog.default.draft", "spark_catalog.default.kept"
+folder = sys.argv[1] + "/kept"
+
+
+def report(what):
+    print(what, spark.table(kept).count(), spark.read.parquet(folder).count())
+
+
+sql(f"CREATE TABLE {draft} (id BIGINT) USING parquet LOCATION '{folder}'")
+sql(f"INSERT INTO {draft} VALUES (1), (2), (3)")
+sql("CREATE TABLE named USING parquet AS SELECT 1L AS id")
+sql(f"ALTER TABLE {draft} RENAME TO default.kept")
+for old, new in (kept, "named"), ("named", "kept"):
+    try:
+        sql(f"ALTER TABLE {old} RENAME TO {new}")
+    except Exception:
+        print("taken", new)
+sql(f"CREATE TABLE IF NOT EXISTS {kept} (id BIGINT) USING parquet")
+sql(f"CREATE TABLE IF NOT EXISTS {kept} USING parquet AS SELECT 9L AS id")
+report("renamed")
+for mode in "append", "ignore", "error":
+    try:
+        spark.range(1).write.saveAsTable(kept, mode=mode)
+        report(mode)
+    except AnalysisException as refusal:
+        print(mode, refusal.getCondition())
+spark.range(2).write.saveAsTable(kept, mode="overwrite", path=folder)
+report("overwritten at its path")
+spark.range(5).write.saveAsTable(kept, mode="overwrite")
+report("replaced")
+print(spark.table("kept").count())
+spark.range(6).write.saveAsTable(draft, path=sys.argv[1] + "/draft")
+print(spark.table(draft).count())
+for table in "named", kept, draft:
+    sql(f"DROP TABLE {table}")

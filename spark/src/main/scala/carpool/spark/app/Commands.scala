@@ -137,8 +137,9 @@ private object Commands {
           "a query that gives no rows"
       )
 
-    case create: CreateDataSourceTableCommand if isManaged(create.table) => refuseSessionCatalog()
-    case create: CreateDataSourceTableAsSelectCommand if isManaged(create.table) =>
+    case create: CreateDataSourceTableCommand if isNewAndManaged(create.table) =>
+      refuseSessionCatalog()
+    case create: CreateDataSourceTableAsSelectCommand if isNewAndManaged(create.table) =>
       refuseSessionCatalog()
     case _: CreateTableLikeCommand => refuseSessionCatalog()
     case view: CreateViewCommand if view.viewType == PersistedView => refuseSessionCatalog()
@@ -207,7 +208,12 @@ private object Commands {
     case _ => false
   }
 
-  private def isManaged(table: CatalogTable) = table.tableType == CatalogTableType.MANAGED
+  /** These commands never replace a table, so they make nothing if Spark has one of that name. */
+  private def isNewAndManaged(table: CatalogTable) =
+    table.tableType == CatalogTableType.MANAGED &&
+      !table.identifier.database.exists(
+        PoolCatalog.Aliases.isLeftToSpark(_, table.identifier.table)
+      )
 
   private def refuseSessionCatalog(): Nothing = throw new UserError(
     "this would be made in spark_catalog, and be lost when the program ends: use CREATE TABLE " +

@@ -54,6 +54,7 @@ final class PoolCatalog extends StagingTableCatalog with SupportsNamespaces with
     // A new name without a database stays in the old one.
     val namespace = if (to.namespace.isEmpty) from.namespace else to.namespace
     requireExisting(namespace)
+    Aliases.requireNotLeftToSpark(databaseOf(namespace).getOrElse(Namespace), to.name)
     tables.rename(nameOf(from), nameOf(Identifier.of(namespace, to.name)))
   }
 

@@ -1,8 +1,11 @@
 package carpool.spark.app
 
+import java.lang.invoke.MethodHandles
+
 import carpool.spark.programs.Interception
 import org.apache.commons.lang3.reflect.FieldUtils
 import org.apache.spark.sql.{AnalysisException, SaveMode}
+import org.apache.spark.sql.catalyst.TableIdentifier
 import org.apache.spark.sql.catalyst.analysis.{TableOutputResolver, UnresolvedRelation}
 import org.apache.spark.sql.catalyst.plans.logical.{AppendData, InsertIntoStatement, LogicalPlan}
 import org.apache.spark.sql.catalyst.trees.TreeNodeTag
@@ -21,8 +24,8 @@ private object SaveAsTable {
   private val Mode = TreeNodeTag[SaveMode]("carpool.saveMode")
 
   /**
-   * Spark's `insertInto` reaches a table of its own catalog only while that is the current one, and
-   * otherwise fails with this error. The INSERT statement that it would have made works regardless.
+   * Spark's writer reaches a table of its own catalog only while that is the current one, and
+   * otherwise fails with this error. The command that it would have made works regardless.
    */
   private val NoCatalog = "_LEGACY_ERROR_TEMP_1310"
 
@@ -31,6 +34,9 @@ private object SaveAsTable {
     val writer = classOf[DataFrameWriter[_]]
     val saving = writer.getMethod("saveAsTableCommand", classOf[String])
     val inserting = writer.getMethod("insertIntoCommand", classOf[String])
+    val savingInSpark = MethodHandles
+      .privateLookupIn(writer, MethodHandles.lookup)
+      .unreflect(writer.getDeclaredMethod("saveAsV1TableCommand", classOf[TableIdentifier]))
     Interception.around(writer, Seq(saving, inserting)) { call =>
       def field[T](name: String) = FieldUtils.readField(call.receiver, name, true).asInstanceOf[T]
       val session = field[Dataset[_]]("df").sparkSession
@@ -50,12 +56,28 @@ private object SaveAsTable {
             InsertIntoStatement(UnresolvedRelation(name), Map.empty, Nil, rows, overwrite, false)
         }
       } else {
-        val hasPath = field[Map[String, String]]("extraOptions").contains("path")
-        val command =
-          commandFor(PoolCatalog.Aliases.ofNew(written, Option(field[String]("source")), hasPath))
-        session.withActive(requireEveryColumn(command))
-        command.setTagValue(Mode, field[SaveMode]("curmode"))
-        command
+        session.withActive {
+          val hasPath = field[Map[String, String]]("extraOptions").contains("path")
+          val source = Option(field[String]("source"))
+          val mode = field[SaveMode]("curmode")
+          // Spark too drops it first, and leaves its files. The new one would be in its warehouse,
+          // which does not outlast the program.
+          if (
+            mode == SaveMode.Overwrite &&
+            PoolCatalog.Aliases.replacesExternal(written, source, hasPath)
+          ) session.sql("DROP TABLE " + written.map(quoteIdentifier).mkString("."))
+          val name = PoolCatalog.Aliases.ofNew(written, source, hasPath)
+          val command =
+            try commandFor(name)
+            catch {
+              case e: AnalysisException if e.getCondition == NoCatalog && name.size == 3 =>
+                val id = TableIdentifier(name(2), Some(name(1)), Some(name.head))
+                savingInSpark.invokeWithArguments(call.receiver, id).asInstanceOf[LogicalPlan]
+            }
+          requireEveryColumn(command)
+          command.setTagValue(Mode, mode)
+          command
+        }
       }
     }
   }

@@ -1,14 +1,15 @@
 package carpool.spark.tables
 
 import java.util.Locale
-import java.util.concurrent.ConcurrentHashMap
 
 import scala.util.chaining._
 
 import carpool.pool.UserError
+import org.apache.commons.lang3.reflect.FieldUtils
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.TableIdentifier
 import org.apache.spark.sql.catalyst.analysis._
+import org.apache.spark.sql.catalyst.catalog.{CatalogTable, CatalogTableType}
 import org.apache.spark.sql.catalyst.expressions.Expression
 import org.apache.spark.sql.catalyst.plans.logical._
 
@@ -32,9 +33,6 @@ final class SessionCatalogNames(
 ) {
   private val SessionCatalog = "spark_catalog"
 
-  /** The tables that statements have asked Spark's own catalog to make. */
-  private val leftToSpark = ConcurrentHashMap.newKeySet[TableIdentifier]
-
   def redirected(plan: LogicalPlan): LogicalPlan =
     withTablesRedirected(plan).resolveExpressions(ofColumns)
 
@@ -50,26 +48,47 @@ final class SessionCatalogNames(
 
   /** The name under which a table is made, unless it exists. */
   def ofNew(name: Seq[String], source: Option[String], hasPath: Boolean): Seq[String] = name match {
-    case InPool(parts) => parts
-    case Seq(first, database, table) if isSessionCatalog(first) =>
-      if (!hasPath && source.forall(TableShape.isFileFormat) && hasDatabase(database)) {
-        Seq(catalog, database, table)
-      } else {
-        leftToSpark.add(identifier(database, table))
-        name
-      }
+    case Moved(parts) => parts
+    case Seq(first, database, table)
+        if isSessionCatalog(first) && fitsPool(database, source, hasPath) &&
+          !isLeftToSpark(database, table) =>
+      Seq(catalog, database, table)
     case _ => name
   }
 
+  /** Whether a table that the pool can keep would replace one that Spark has at a `LOCATION`. */
+  def replacesExternal(name: Seq[String], source: Option[String], hasPath: Boolean): Boolean =
+    name match {
+      case Seq(first, database, table) if isSessionCatalog(first) =>
+        leftToSpark(database, table).exists(_.tableType == CatalogTableType.EXTERNAL) &&
+        !hasTable(database, table) && fitsPool(database, source, hasPath)
+      case _ => false
+    }
+
+  def isLeftToSpark(database: String, table: String): Boolean =
+    leftToSpark(database, table).nonEmpty
+
   /** Call it before answering that the pool has no such table. Spark would have found that one. */
-  def requireNotLeftToSpark(database: String, table: String): Unit = {
-    val id = identifier(database, table)
-    if (leftToSpark.contains(id) && SparkSession.active.sessionState.catalog.tableExists(id)) {
+  def requireNotLeftToSpark(database: String, table: String): Unit =
+    if (isLeftToSpark(database, table)) {
       throw new UserError(
         s"table $table is not kept in the pool, so write its whole name: " +
           s"$SessionCatalog.$database.$table"
       )
     }
+
+  private def fitsPool(database: String, source: Option[String], hasPath: Boolean) =
+    !hasPath && source.forall(TableShape.isFileFormat) && hasDatabase(database)
+
+  /** Spark's own catalog makes its warehouse folder as it starts, so this never starts it. */
+  private def leftToSpark(database: String, table: String): Option[CatalogTable] = {
+    val id = identifier(database, table)
+    SparkSession.getActiveSession
+      .orElse(SparkSession.getDefaultSession)
+      .filter(session => FieldUtils.readField(session.sharedState, "externalCatalog", true) != null)
+      .map(_.sessionState.catalog)
+      .filter(own => own.databaseExists(id.database.get) && own.tableExists(id))
+      .map(_.getTableMetadata(id))
   }
 
   private val ofTables: PartialFunction[LogicalPlan, LogicalPlan] = {
@@ -86,6 +105,10 @@ final class SessionCatalogNames(
       name.copy(nameParts = SessionCatalog +: parts)
     case drop @ DropTable(name @ UnresolvedIdentifier(Moved(parts), _), _, _) =>
       drop.copy(child = name.copy(nameParts = parts))
+    case RenameTable(UnresolvedTableOrView(Seq(first, database, table), _, _), to, _)
+        if isSessionCatalog(first) && isLeftToSpark(database, table) &&
+          hasTable(database, to.last) =>
+      throw new TableAlreadyExistsException(Seq(database, to.last))
     case it: CreateTable => it.copy(name = made(it.name, it.tableSpec))
     case it: ReplaceTable => it.copy(name = made(it.name, it.tableSpec))
     case it: CreateTableAsSelect => it.copy(name = made(it.name, it.tableSpec, it.writeOptions))
