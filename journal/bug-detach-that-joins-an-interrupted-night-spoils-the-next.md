@@ -6,7 +6,7 @@
 
 **Cause.** The detached night took the place of the interrupted one for the complete programs, but not for the unfinished ones, in case its client still waited. The programs then disagreed on whether the night had succeeded.
 
-**Fix.** The journal decides once for the whole submission. A detached night takes the earlier one's place for every program, unless a client still claims that night, and then for none.
+**Fix.** The journal decides once for the whole submission. A detached night takes the earlier one's place for every program, unless a client still claims that night while it is under way with no failed job, and then for none.
 
 **Test.** `ResubmissionTest.aDetachedNightTakesThePlace…` and `aNightWhoseClientStillWaited…`.
 

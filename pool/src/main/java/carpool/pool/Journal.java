@@ -201,15 +201,14 @@ public final class Journal {
     Map<String, JobRecord> latest =
         before.stream().collect(Collectors.toMap(record -> record.job().name(), record -> record));
     List<JobRecord> earlier = entries.stream().map(JobStore.Entry::record).toList();
-    // Read once, so that all programs agree on which nights a detached one takes the place of.
-    Set<String> stillAwaited = night.detached() ? Set.copyOf(claims.nights()) : Set.of();
+    Set<String> watched = night.detached() ? watchedNights(latest) : Set.of();
     // Whether a program may run again depends on the fate of those that need it, and theirs on its.
     Set<String> heldBack = new HashSet<>();
     Map<String, JobRecord> next;
     int held;
     do {
       held = heldBack.size();
-      next = nextRecords(night, restarts, earlier, latest, upset, stillAwaited, heldBack);
+      next = nextRecords(night, restarts, earlier, latest, upset, watched, heldBack);
     } while (heldBack.size() > held);
     Resubmission.requireKeptProgramsSafe(next, restarts);
     Resubmission.requireRefusedProgramsSafe(next, latest);
@@ -225,10 +224,30 @@ public final class Journal {
     }
   }
 
+  /** The ids of the nights that are under way, have no failed job, and have a client that waits. */
+  private Set<String> watchedNights(Map<String, JobRecord> latest) {
+    return nights(claims.nights().stream())
+        .filter(night -> !night.detached())
+        .filter(
+            night -> {
+              List<JobRecord.State> states =
+                  night.jobs().stream()
+                      .map(job -> latest.get(job.name()))
+                      .filter(Objects::nonNull)
+                      .map(JobRecord::state)
+                      .toList();
+              return !states.stream().allMatch(JobRecord.State::finished)
+                  && states.stream().noneMatch(JobRecord.State::endedShort);
+            })
+        .map(Night::id)
+        .collect(Collectors.toSet());
+  }
+
   /**
    * What becomes of the night's jobs, by name and in its order.
    *
    * @param replaced the record of each job, or null if it has none
+   * @param watched see {@link SharedRuns#passedOn}
    * @param heldBack the programs that may not run again just for being restartable. This adds those
    *     that would run again although a complete program that needs them would not.
    */
@@ -238,7 +257,7 @@ public final class Journal {
       List<JobRecord> replaced,
       Map<String, JobRecord> latest,
       Set<String> upset,
-      Set<String> stillAwaited,
+      Set<String> watched,
       Set<String> heldBack) {
     Map<String, JobRecord> records = new LinkedHashMap<>();
     Set<String> startedAgain = new HashSet<>();
@@ -258,8 +277,7 @@ public final class Journal {
               ? Resubmission.joining(next, restarts)
               : Resubmission.starting(seen, next, night, restarts, since);
       if (joins || next.state().finished()) {
-        next =
-            sharedRuns.passedOn(earlier, next, night, restarts.parameters(), latest, stillAwaited);
+        next = sharedRuns.passedOn(earlier, next, night, restarts.parameters(), latest, watched);
       } else if (earlier != null && restarts.restartable().contains(job.name())) {
         restarted.add(since);
       }

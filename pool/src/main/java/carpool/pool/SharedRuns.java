@@ -67,7 +67,9 @@ final class SharedRuns {
    * For a submission that has joined, kept or refused the earlier record's run. It takes the place
    * of each night whose parameters and jobs it has, and the others are remembered.
    *
-   * @param stillAwaited the ids of nights that stay even so, because their clients are waiting
+   * @param watched the ids of nights whose place it may not take, because it is detached and their
+   *     clients still wait. They must be the same for all its programs, or these would disagree on
+   *     whether the next submission is a retry.
    */
   JobRecord passedOn(
       JobRecord earlier,
@@ -75,7 +77,7 @@ final class SharedRuns {
       Night night,
       String parameters,
       Map<String, JobRecord> latest,
-      Set<String> stillAwaited) {
+      Set<String> watched) {
     Origin origin = next.program().origin();
     if (origin == null || earlier.program().origin() == null) {
       return next;
@@ -86,8 +88,7 @@ final class SharedRuns {
             .filter(
                 it ->
                     !(it.mayHave(parameters) && namesIn(night).containsAll(namesIn(it)))
-                        || stillAwaited.contains(it.id())
-                            && read(it).filter(n -> !n.detached()).isPresent())
+                        || watched.contains(it.id()))
             .toList();
     Origin passed = origin.withLastNight(parameters, true).withEarlierNights(others);
     return next.withProgram(next.program().withOrigin(passed));

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The journal's rule for programs that have run before. */
@@ -188,9 +189,22 @@ class ResubmissionTest extends OneKeeper {
     assertThat(record().state()).isEqualTo(State.COMPLETE);
     assertThat(pool.journal().job("q").orElseThrow().state()).isEqualTo(State.COMPLETE);
 
-    submit(RESTARTABLE, program("monday", Map.of("spark.x", "edited")), after, other);
-    assertThat(record().state()).isEqualTo(State.QUEUED);
-    assertThat(pool.journal().job("q").orElseThrow().program().refused()).isTrue();
+    Job edited = program("monday", Map.of("spark.x", "edited"));
+    assertThatThrownBy(() -> submit(RESTARTABLE, edited, after, other))
+        .hasMessageContaining("nothing was submitted");
+    submit(FORGET, edited, after, other);
+    assertThat(statesOf("p", "q")).containsOnly(State.QUEUED);
+  }
+
+  @Test
+  void anEditedProgramDoesNotStartUnderACompleteOneThatWasAlreadyRefused() {
+    Job after = completeWithOneThatNeedsIt(OutsideInputs.NONE, DATABASE);
+    submit(RESTARTABLE, monday, after, other);
+    assertThat(statesOf("p", "q")).containsExactly(State.COMPLETE, State.FAILED);
+
+    Job edited = program("monday", Map.of("spark.x", "edited"));
+    assertThatThrownBy(() -> submit(RESTARTABLE, edited, after, other))
+        .hasMessageContaining("nothing was submitted");
   }
 
   @Test
@@ -637,6 +651,62 @@ class ResubmissionTest extends OneKeeper {
   }
 
   @Test
+  void aRetryAfterTheNextNightsSuccessDoesNotStartAProgramUnderARefusedOne() {
+    Job after = completeWithOneThatNeedsIt(OutsideInputs.NONE, OutsideInputs.NONE);
+    pool.journal().cancel(List.of("other"));
+    Job tuesday = needingP("tuesday");
+    submit(RESTARTABLE, monday, tuesday);
+    Stream.of(monday, tuesday).forEach(this::completeUnstarted);
+    pool.journal().noteSuccess(pool.journal().lastNight().orElseThrow());
+
+    for (RestartOptions options : List.of(RESTARTABLE, RestartOptions.NONE)) {
+      assertThatThrownBy(() -> submit(options, monday, after, other))
+          .hasMessageContainingAll("nothing was submitted", "p would run", "--forget-writes");
+    }
+
+    submit(FORGET, monday, after, other);
+    assertThat(statesOf("p", "q")).containsOnly(State.QUEUED);
+  }
+
+  @Test
+  void noRetryOfAProgramThatWroteAndFailedWipesTheRowsOfItsLaterRun() {
+    Job after = needingP("monday");
+    start(RESTARTABLE, monday, after);
+    complete();
+    failAfterAWrite(after);
+    Job tuesday = needingP("tuesday");
+    submit(RESTARTABLE, monday, tuesday);
+    Stream.of(monday, tuesday).forEach(this::completeUnstarted);
+    pool.journal().noteSuccess(pool.journal().lastNight().orElseThrow());
+
+    assertThatThrownBy(() -> submit(RESTARTABLE, monday, after))
+        .hasMessageContaining("nothing was submitted");
+  }
+
+  @Test
+  void aDetachedNightTakesThePlaceOfOneThatItJoinsUnlessThatIsStillAwaited() {
+    Job after = needingP("monday");
+    for (boolean isAwaited : List.of(false, true)) {
+      start(FORGET, monday, after);
+      complete();
+      String joined = pool.journal().lastNight().orElseThrow().id();
+      Subscription claim = pool.journal().claim(isAwaited ? joined : "another");
+      submitDetached(monday, after);
+      claim.close();
+      completeUnstarted(after);
+
+      submitDetached(monday, after);
+
+      if (isAwaited) {
+        assertThat(statesOf("p", "q")).doesNotContain(State.QUEUED);
+      } else {
+        assertThat(statesOf("p", "q")).containsOnly(State.QUEUED);
+        Stream.of(monday, after).forEach(this::completeUnstarted);
+      }
+    }
+  }
+
+  @Test
   void noOptionStartsAProgramThatOneWhichIsKeptOnRequestNeeds() {
     Job after = completeWithOneThatNeedsIt(DATABASE, OutsideInputs.NONE);
     submit(RestartOptions.NONE, monday, after, other);
@@ -706,6 +776,16 @@ class ResubmissionTest extends OneKeeper {
     var night = new Night(id, List.of(jobs), 0, true, false, 0, "", 0, Map.of(), true);
     pool.journal().submit(night, null, true, RestartOptions.NONE);
     pool.journal().noteSuccess(night);
+  }
+
+  private static Job needingP(String argument) {
+    return ApplicationSpec.of(program(argument, Map.of()))
+        .toJob("q", Map.of())
+        .withNeeds(Map.of("p", "p"));
+  }
+
+  private List<State> statesOf(String... names) {
+    return Stream.of(names).map(name -> pool.journal().job(name).orElseThrow().state()).toList();
   }
 
   private static Job[] jobs(Job... jobs) {

@@ -29,11 +29,12 @@ import org.junit.jupiter.api.Test;
  *       program is restartable.
  *   <li>Being restartable does not start `p` again for an open command, unless `q` starts too or
  *       has not completed since `p` did.
+ *   <li>No command with both programs starts `p` alone while the rows of `q` stand.
  *   <li>If no command is open, every program starts.
  * </ol>
  */
 class RetryHistoriesTest extends OneKeeper {
-  private static final int HISTORIES = 12;
+  private static final int HISTORIES = Integer.getInteger("histories", 12);
   private static final int STEPS = 14;
 
   /** Its jobs are the first one, two or three of `p`, `q` and `o`. */
@@ -119,6 +120,9 @@ class RetryHistoriesTest extends OneKeeper {
           return;
         }
       } catch (UserError nothingWasSubmitted) {
+        assertThat(open)
+            .as("%s%n%s: %s", String.join("\n", story), command, nothingWasSubmitted)
+            .isNotEmpty();
         return;
       }
       given.add(command);
@@ -142,6 +146,9 @@ class RetryHistoriesTest extends OneKeeper {
 
     private void check(Command command, List<JobRecord> records, List<String> started) {
       String told = String.join("\n", story);
+      if (started.contains(p) && command.jobs() > 1 && rowsOfQStand) {
+        assertThat(started).as("%s%nwipes q", told).contains(q);
+      }
       for (JobRecord record : records.stream().filter(it -> it.job().isProgram()).toList()) {
         String name = record.job().name();
         boolean hasWritten =

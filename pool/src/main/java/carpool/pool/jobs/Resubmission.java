@@ -12,11 +12,14 @@ import carpool.pool.jobs.ProgramState.Origin;
 import carpool.pool.jobs.ProgramState.OtherRun;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -249,35 +252,41 @@ public final class Resubmission {
 
   /**
    * @param next as for {@link #requireKeptProgramsSafe}
-   * @param latest the latest record of each job, by name
-   * @throws UserError if a complete program would run again unchanged, although one that needs it
-   *     and has completed too is refused
+   * @param latest the record of each job before the submission, by name
+   * @throws UserError if a program would start although one that needs it is refused, and the rows
+   *     of a complete run of that one may stand
    */
   public static void requireRefusedProgramsSafe(
       Map<String, JobRecord> next, Map<String, JobRecord> latest) {
-    // For each job, a program that is repeated and is that job or one that it needs.
-    Map<String, String> repeated = new HashMap<>();
+    Map<String, String> starting = new HashMap<>();
+    Set<String> doomed = new HashSet<>();
     next.forEach(
         (name, record) -> {
+          Collection<String> needs = record.job().needs().values();
           Optional<String> needed =
-              record.job().needs().values().stream()
-                  .map(repeated::get)
-                  .filter(Objects::nonNull)
-                  .findFirst();
-          JobRecord earlier = latest.get(name);
-          boolean wasComplete = earlier != null && earlier.state() == JobRecord.State.COMPLETE;
-          if (needed.isPresent() && wasComplete && record.program().refused()) {
+              needs.stream().map(starting::get).filter(Objects::nonNull).findFirst();
+          if (needed.isPresent() && record.program().refused() && rowsMayStand(latest.get(name))) {
             throw new UserError(
-                "nothing was submitted, because %1$s would run again, and may undo the writes of %2$s, which needs it. %2$s would not start, since a run with these arguments belongs to a night that did not succeed. To run both once more, which repeats their writes, give --forget-writes, or --again if that is refused too."
+                "nothing was submitted, because %1$s would run again, and may undo the writes of %2$s, which needs it. %2$s would not start, because it has run with these arguments in a night that did not succeed. To run both, which repeats their writes, give --forget-writes. If another program has failed or was refused, give --again too."
                     .formatted(needed.get(), name));
           }
-          boolean isRepeated =
-              wasComplete
-                  && record.job().isProgram()
+          if (record.state().endedShort() || needs.stream().anyMatch(doomed::contains)) {
+            doomed.add(name);
+          }
+          boolean starts =
+              record.job().isProgram()
                   && !record.state().finished()
-                  && earlier.job().equals(record.job());
-          repeated.put(name, isRepeated ? name : needed.orElse(null));
+                  && record.firstNight().equals(record.night())
+                  && !doomed.contains(name);
+          starting.put(name, starts ? name : needed.orElse(null));
         });
+  }
+
+  /** A refusal leaves the rows of an earlier complete run in place. */
+  private static boolean rowsMayStand(JobRecord record) {
+    ProgramState state = record.program();
+    return record.state() == JobRecord.State.COMPLETE
+        || state.refused() && state.otherRuns().stream().anyMatch(OtherRun::completed);
   }
 
   /** What a program has read, if it is complete and that night may be a retry which keeps it. */
