@@ -143,6 +143,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A cancelled run completed in the name of its rerun](bug-cancelled-run-completes-for-its-rerun.md)
 - [A program failed if it changed its own copy of an added file](bug-changed-copy-of-an-added-file-fails-the-job.md)
 - [A file that was replaced with the same size and time was read from Carpool's old copy](bug-changed-file-is-read-from-an-old-copy.md)
+- [A client lived on for a third of a second after it had removed its pending exit](bug-client-lives-on-after-it-has-removed-its-pending-exit.md)
 - [A program that coalesced a shuffle after an action had read it fetched its rows more than once](bug-coalesce-after-an-action-fetches-shares-again.md)
 - [A coalesce of a shuffle and a table together fetched the shuffled rows again](bug-coalesce-of-a-table-and-a-shuffle-fetches-rows-again.md)
 - [A job that coalesced its partitions sent nine times its computed load](bug-coalesce-sends-the-shuffle-again.md)

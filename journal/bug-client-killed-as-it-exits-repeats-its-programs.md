@@ -8,7 +8,7 @@
 
 **Fix, for a retry that uses the same pool folder.** Before the note, the client writes what the note will change to a file in `pending-exits/` (`PendingExit`). Its outermost process deletes that file and halts the JVM, with nothing in between. A submission that finds the file takes the note back, and is a retry.
 
-**What is left, and why.** A retry with another copy of the pool's folder does not see the file. One with the same folder is still mistaken if the kill comes between the deletion and the end of the JVM's halt, which is a matter of milliseconds.
+**What is left, and why.** A retry with another copy of the pool's folder does not see the file. One with the same folder is still mistaken if the kill comes between the deletion and the end of the JVM's halt, which took 43 ms on a busy machine. [At first it took much longer](bug-client-lives-on-after-it-has-removed-its-pending-exit.md).
 
 Only the parent of a process learns whether it exited or was killed. Whatever the client's last step is, a kill just after it leaves the same traces as an exit, and the next command is the same for a retry and for a new night. So one of the two must be misjudged. Sending the note after the exit, from another process or with the next submission, would only choose the other error: a container that ends with its command would never send it, and the next night would pass for a retry and lose its writes.
 

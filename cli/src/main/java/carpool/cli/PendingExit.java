@@ -1,6 +1,7 @@
 package carpool.cli;
 
 import carpool.cli.host.Folders;
+import carpool.link.Threads;
 import carpool.pool.Journal;
 import carpool.pool.Json;
 import carpool.pool.jobs.RetryState;
@@ -56,6 +57,7 @@ final class PendingExit {
   void end() {
     Path file = folder.resolve(COMMAND);
     if (System.getProperty(PROPERTY) == null && Files.exists(file)) {
+      Threads.stopIo();
       System.out.flush();
       System.err.flush();
       Runtime runtime = Runtime.getRuntime();

@@ -2,13 +2,21 @@ package carpool.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import carpool.link.Meter;
+import carpool.link.PoolSecret;
+import carpool.link.TcpCalls;
 import carpool.pool.jobs.OutsideInputs;
 import carpool.pool.jobs.ProgramState.Origin;
 import carpool.pool.jobs.RetryState;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -22,7 +30,10 @@ class PendingExitTest {
   @TempDir Path dir;
 
   /** A client that notes a success, and ends as if it were killed unless `end` ends it. */
-  public static void main(String[] args) {
+  public static void main(String[] args) throws IOException {
+    if (Boolean.getBoolean("calls")) {
+      startIoAndHaltIfItLastsUntilTheFlush(Path.of(args[0], "secret"));
+    }
     var exit = new PendingExit(Path.of(args[0]));
     exit.begin(PROGRAMS);
     if (Boolean.parseBoolean(args[1])) {
@@ -49,10 +60,34 @@ class PendingExitTest {
   }
 
   @Test
+  void noThreadIsLeftInEpollForTheHaltToWaitFor() throws Exception {
+    assertThat(client(true, "-Dcalls=true")).isZero();
+  }
+
+  @Test
   void aChildLeavesTheLastStepToItsCommand() throws Exception {
     assertThat(client(true, PendingExit.flagForChild())).isEqualTo(KILLED);
 
     assertThat(takenBackBy("post")).containsExactly(PROGRAMS);
+  }
+
+  /** The flush is the last step before the file is deleted. */
+  private static void startIoAndHaltIfItLastsUntilTheFlush(Path secret) throws IOException {
+    var nobody = new InetSocketAddress(InetAddress.getLoopbackAddress(), 1);
+    try (var calls = new TcpCalls(PoolSecret.create(secret), null, node -> nobody)) {
+      calls.call(0, new byte[1], new Meter()).exceptionally(refused -> null).join();
+    }
+    System.setOut(
+        new PrintStream(OutputStream.nullOutputStream()) {
+          @Override
+          public void flush() {
+            if (Thread.getAllStackTraces().values().stream()
+                .flatMap(Arrays::stream)
+                .anyMatch(frame -> frame.getMethodName().startsWith("epollWait"))) {
+              Runtime.getRuntime().halt(KILLED);
+            }
+          }
+        });
   }
 
   private int client(boolean ends, String... flags) throws IOException, InterruptedException {

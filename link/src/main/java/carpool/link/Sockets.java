@@ -23,7 +23,7 @@ final class Sockets {
   /** Daemon threads that last as long as the process. */
   static final EventLoopGroup LOOPS =
       new MultiThreadIoEventLoopGroup(
-          IO_THREADS, new DefaultThreadFactory("calls-io", true), EpollIoHandler.newFactory());
+          IO_THREADS, new DefaultThreadFactory(Threads.IO, true), EpollIoHandler.newFactory());
 
   /** One arena for each I/O thread, growing by 1 MiB (8 KiB x 2^7) at a time. */
   static final ByteBufAllocator BUFFERS =

@@ -12,6 +12,8 @@ import java.util.concurrent.TimeUnit;
  * one supply, because Linux often allows a host only 32,768, and 600 daemons must fit in those.
  */
 public final class Threads {
+  static final String IO = "calls-io";
+
   private static final long IDLE_SECONDS = 2;
 
   /** The thread that became idle last is lent first, so the others soon end. */
@@ -34,6 +36,18 @@ public final class Threads {
     thread.setDaemon(true);
     thread.start();
     return thread;
+  }
+
+  /**
+   * Ends the threads that serve all calls, if there are any, for a process that is about to halt.
+   * HotSpot would first wait 300 ms for them, since they are in native code.
+   */
+  public static void stopIo() {
+    if (Thread.getAllStackTraces().keySet().stream().anyMatch(it -> it.getName().startsWith(IO))) {
+      Sockets.LOOPS
+          .shutdownGracefully(0, 1, TimeUnit.SECONDS)
+          .awaitUninterruptibly(2, TimeUnit.SECONDS);
+    }
   }
 
   /** Runs at most so many tasks at once, in their order, and has no threads while it is idle. */
