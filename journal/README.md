@@ -227,6 +227,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A killed map task could leave a short output, which a later run reused](bug-killed-map-task-leaves-a-short-output.md)
 - [A killed overwrite lost a partition's old and new files](bug-killed-overwrite-loses-old-and-new-files.md)
 - [With Kryo chosen, `collect` and broadcasts still used Java's serialisation](bug-kryo-is-not-used-for-results-and-broadcasts.md)
+- [A large `aggregateByKey` on a partitioned RDD no longer spilled, and ran out of memory](bug-large-aggregate-on-a-partitioned-rdd-no-longer-spills.md)
 - [Five of Spark's settings were refused as unknown](bug-lazily-declared-settings-are-refused.md)
 - [An RDD's save through LazyOutputFormat had none of the guarantees for files](bug-lazy-output-format-is-not-staged.md)
 - [A leftover `accept-catalog` file on a read-only disk made every `up` fail](bug-leftover-permission-on-a-read-only-disk-fails-up.md)

@@ -54,11 +54,7 @@ object Records {
   private def inRounds[T](input: Iterator[_])(round: => Iterator[T]): Iterator[T] =
     Iterator.continually(()).takeWhile(_ => input.hasNext).flatMap(_ => round)
 
-  /** Gives a key's total once for each round in which it has records. */
-  def combine(
-      records: Iterator[Product2[Any, Any]],
-      by: Aggregator[Any, Any, Any]
-  ): Iterator[Product2[Any, Any]] =
+  private def combine(records: Iterator[Product2[Any, Any]], by: Aggregator[Any, Any, Any]) =
     inRounds[Product2[Any, Any]](records) {
       val totals = new Totals(by.createCombiner, by.mergeValue)
       var count = 0

@@ -2,7 +2,6 @@ package org.apache.spark.carpool
 
 import java.lang.invoke.SerializedLambda
 
-import carpool.spark.shipped.Records.combine
 import org.apache.commons.lang3.reflect.{FieldUtils, MethodUtils}
 import org.apache.spark._
 import org.apache.spark.rdd.{
@@ -48,16 +47,13 @@ private object StableOperators {
       ) {
     private val keepsValues = isOfGroupByKey(stock.mergeValue)
 
-    /**
-     * As in Spark, each value is used as it arrives, since the program may fill the same object again.
-     * `groupByKey` only keeps its values, and a round of them might not fit in memory.
-     */
+    /** `groupByKey` keeps its values by reference in Spark too, so they need no copies. */
     override def combineValuesByKey(
         records: Iterator[_ <: Product2[Any, Any]],
         task: TaskContext
     ): Iterator[(Any, Any)] =
       if (keepsValues) stably.combineValues(records, this)
-      else stably.combineCombiners(combine(records, this), this)
+      else new ArrivalFold(stably, SparkEnv.get, this)(records)
   }
 
   private def isOfGroupByKey(function: AnyRef): Boolean =
