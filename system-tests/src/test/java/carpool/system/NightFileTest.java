@@ -10,7 +10,9 @@ import carpool.system.harness.Outcome;
 import carpool.system.harness.Parcels;
 import carpool.system.harness.Report;
 import carpool.system.harness.TestPool;
+import carpool.system.harness.Unchecked;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.List;
@@ -95,6 +97,7 @@ class NightFileTest {
 
   @Test
   void twoDatesOfOneNightTakeTurnsAndEachGetsItsOwnRows() {
+    Path said = pool.folder().write("tuesday.log", "");
     Path night =
         pool.folder()
             .write(
@@ -103,8 +106,9 @@ class NightFileTest {
                 name = "dated ${day}"
                 parameters.day = 0
                 jobs.day.sql = "SELECT ${day} AS day"
-                jobs.slow = { needs = "day", input = "day", mapper = "sleep 5; cat" }
-                """);
+                jobs.slow = { needs = "day", input = "day", mapper = "until [ -e %s/go ]; do sleep 0.2; done; sleep 5; cat" }
+                """
+                    .formatted(pool.folder().root()));
     var monday =
         CompletableFuture.supplyAsync(
             () -> {
@@ -113,7 +117,20 @@ class NightFileTest {
             });
     Meanwhile.await(
         "the first night", () -> pool.carpool("history", "--last", 1).out().contains("dated 1"));
-    pool.carpool("run", night, "--set", "day=2").succeeds();
+    // A night that comes after the first one's client has gone need not wait, so that is held up.
+    List<String> logged = List.of("sh", "-c", "exec \"$@\" 2>'%s'".formatted(said), "sh");
+    var tuesday =
+        CompletableFuture.supplyAsync(
+            () -> pool.carpoolUnder(logged, "run", night, "--set", "day=2"),
+            task -> new Thread(task).start());
+    try {
+      Meanwhile.await(
+          "the second night to wait",
+          () -> Unchecked.call(() -> Files.readString(said)).contains("Waiting for night"));
+    } finally {
+      pool.folder().write("go", "");
+    }
+    tuesday.join().succeeds();
 
     assertThat(monday.join().files().get(0)).hasContent("1");
     assertThat(pool.carpool("show", "slow").out()).isEqualTo("2\n");
