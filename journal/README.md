@@ -91,12 +91,12 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A drain of the second rack's last node puts all copies in one rack](bug-drain-gives-up-the-second-rack.md)
 - [A table that an earlier release loaded knows little of its files](bug-earlier-tables-know-little-of-their-files.md)
 - [A file in Hadoop's LZ4 or Snappy format that is cut between two blocks loads as a shorter file](bug-hadoop-file-cut-between-blocks-looks-whole.md)
-- [an INSERT outside the pool commits apart from the rest of its statement](bug-insert-outside-the-pool-commits-by-itself.md)
+- [An INSERT outside the pool commits apart from the rest of its statement](bug-insert-outside-the-pool-commits-by-itself.md)
 - [A job that crashes executors can fail a sound job that cannot be kept apart from it](bug-job-that-crashes-executors-fails-its-neighbours.md)
 - [A job that shared a scan maps again when it is run again by itself](bug-job-that-shared-a-scan-maps-again-alone.md)
 - [A program fails if it changes exactly one byte of its copy of an added file](bug-one-changed-byte-of-an-added-file-passes-for-damage.md)
-- [other tools can see half of a killed save](bug-other-tools-see-half-of-a-killed-save.md)
-- [a task on a paused node can write after it wakes](bug-paused-task-writes-after-it-wakes.md)
+- [Other tools can see half of a killed save](bug-other-tools-see-half-of-a-killed-save.md)
+- [A task on a paused node can write after it wakes](bug-paused-task-writes-after-it-wakes.md)
 - [A program sees no metrics of its shuffles, its caches or its plans' operators](bug-program-sees-no-shuffle-or-plan-metrics.md)
 - [A random script or function that runs only once gets no note that P1 cannot apply](bug-random-script-that-runs-once-gets-no-note.md)
 - [A restarted program maps again after `rand()` or a sample without a seed](bug-restarted-program-maps-again-with-bad-lines-or-rand.md)
@@ -267,7 +267,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A notebook could repeat its first statement on a server that had started again](bug-notebook-repeats-its-first-statement.md)
 - [While a notebook server ran, the stage files of failed jobs were never deleted](bug-notebook-server-stops-stage-sweep.md)
 - [Notebooks shared their modules](bug-notebook-sessions-share-their-modules.md)
-- [observe() counted no rows in a dynamic overwrite](bug-observe-counts-no-rows-in-a-dynamic-overwrite.md)
+- [`observe()` counted no rows in a dynamic overwrite](bug-observe-counts-no-rows-in-a-dynamic-overwrite.md)
 - [One bad disk kept `up` from starting any node](bug-one-bad-disk-keeps-up-from-starting-any-node.md)
 - [A CSV file of one column with NULLs could not be loaded whole](bug-one-column-csv-with-nulls-cannot-be-loaded.md)
 - [One job's long task stopped every other job of the pod](bug-one-hot-key-stalls-every-other-job.md)
