@@ -10,4 +10,4 @@
 
 **Test.** `StableRecordsTest.totalsThatDoNotFitSeeEachValueAsItArrivedAndAreNeverMerged`.
 
-**Cost.** Past that size, each mutable value is serialised twice, with all that it refers to, and takes more room in the sorter. A reused object's transient fields are not copied. If the values cannot be serialised, a partition's totals must fit in memory, where earlier releases needed its values to fit.
+**Cost.** Past that size, each mutable value is serialised twice, with all that it refers to, and takes more room in the sorter. A reused object's transient fields are not copied, which is [an open bug](bug-large-aggregate-loses-transient-fields-of-a-reused-value.md). If the values cannot be serialised, a partition's totals must fit in memory, where earlier releases needed its values to fit.
