@@ -101,6 +101,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A program sees no metrics of its shuffles, its caches or its plans' operators](bug-program-sees-no-shuffle-or-plan-metrics.md)
 - [A random script or function that runs only once gets no note that P1 cannot apply](bug-random-script-that-runs-once-gets-no-note.md)
 - [A restarted program maps again after `rand()` or a sample without a seed](bug-restarted-program-maps-again-with-bad-lines-or-rand.md)
+- [On over 50,000 files, a query that leaves out `input_file_name()` gives the rows other ids](bug-row-ids-differ-on-over-50000-files.md)
 - [Small shuffles send more than 1.5 times their computed load](bug-small-shuffles-exceed-their-load.md)
 - [`carpool reference` fails for a program that has removed the rows which it read](bug-some-programs-have-no-reference.md)
 - [A stuck task that may have side effects is awaited for ever](bug-stuck-task-with-side-effects-is-awaited-for-ever.md)

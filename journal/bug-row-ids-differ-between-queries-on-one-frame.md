@@ -11,7 +11,7 @@
 That alone made the halves of a split overlap if the frame was cached or unpersisted between them, as a tester of the fix found. So a cache is filled from that copy too.
 The same tester found other ids in a query with `input_file_block_start()`, which read Spark's own partitions. The copy now has each slice's start and length as well, so a large file's blocks are Carpool's slices.
 
-**What it does not cover.** A query on over 50,000 files reads the other copy.
+**What it does not cover.** A query on over 50,000 files reads the other copy, so its row ids can still differ. That is [an open bug](bug-row-ids-differ-on-over-50000-files.md).
 
 **Test.** `files.py` in `StockProgramsTest`.
 
