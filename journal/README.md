@@ -88,6 +88,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A client that is killed as it exits has its programs repeated by the retry](bug-client-killed-as-it-exits-repeats-its-programs.md)
 - [A CSV file's first line that could be a header or a row can be misjudged](bug-csv-first-line-that-could-be-either-is-misjudged.md)
 - [A program finds that its catalog is called `carpool`, and not `spark_catalog`](bug-default-catalog-is-called-carpool.md)
+- [After a `--detach` has joined the night of a client that was just killed, the next run does nothing](bug-detach-just-after-a-killed-client-spoils-the-next-run.md)
 - [A drain of the second rack's last node puts all copies in one rack](bug-drain-gives-up-the-second-rack.md)
 - [A table that an earlier release loaded knows little of its files](bug-earlier-tables-know-little-of-their-files.md)
 - [A file in Hadoop's LZ4 or Snappy format that is cut between two blocks loads as a shorter file](bug-hadoop-file-cut-between-blocks-looks-whole.md)
@@ -105,6 +106,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [Small shuffles send more than 1.5 times their computed load](bug-small-shuffles-exceed-their-load.md)
 - [`carpool reference` fails for a program that has removed the rows which it read](bug-some-programs-have-no-reference.md)
 - [A stuck task that may have side effects is awaited for ever](bug-stuck-task-with-side-effects-is-awaited-for-ever.md)
+- [A time of day with an offset of its own keeps an earlier date in a program that is run again](bug-time-of-day-with-an-offset-keeps-its-date.md)
 - [Nodes that were down refuse the right catalog after a backup has been tried](bug-two-nodes-that-were-down-refuse-the-right-catalog.md)
 
 ### Fixed
