@@ -597,7 +597,11 @@ class ResubmissionTest extends OneKeeper {
     pool.journal().noteSuccess(pool.journal().lastNight().orElseThrow());
 
     assertThatThrownBy(() -> submit(firstNight, monday, ofFirst, other))
-        .hasMessageContainingAll("nothing was submitted", "p would run again", "--forget-writes");
+        .hasMessageContainingAll(
+            "nothing was submitted",
+            "p would run again",
+            "--forget-writes",
+            "other complete programs");
     assertThat(record().state()).isEqualTo(State.COMPLETE);
 
     submit(new RestartOptions(Set.of("p"), true, "4th"), monday, ofFirst, other);

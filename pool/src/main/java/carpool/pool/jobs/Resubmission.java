@@ -267,7 +267,7 @@ public final class Resubmission {
               needs.stream().map(starting::get).filter(Objects::nonNull).findFirst();
           if (needed.isPresent() && record.program().refused() && rowsMayStand(latest.get(name))) {
             throw new UserError(
-                "nothing was submitted, because %1$s would run again, and may undo the writes of %2$s, which needs it. %2$s would not start, because it has run with these arguments in a night that did not succeed. To run both, which repeats their writes, give --forget-writes. If another program has failed or was refused, give --again too."
+                "nothing was submitted, because %1$s would run again, and may undo the writes of %2$s, which needs it. %2$s would not start, because it has run with these arguments in a night that did not succeed. To run both, which repeats their writes, give --forget-writes. If another program has failed or was refused, give --again too. Either option also repeats the night's other complete programs, except those that you name with --keep."
                     .formatted(needed.get(), name));
           }
           if (record.state().endedShort() || needs.stream().anyMatch(doomed::contains)) {
