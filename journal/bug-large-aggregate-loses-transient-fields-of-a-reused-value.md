@@ -1,15 +1,13 @@
-# Open: A large `aggregateByKey` on a partitioned RDD is wrong if its reused value has transient fields
+# A large `aggregateByKey` on a partitioned RDD folded copies of its values
 
-**How it shows.** A jar filled one object again for each of 20,000 records, and summed a transient field of it into totals of 8 KB each. The sum came out as 370,052,903 instead of 199,990,000. It was right with small totals, and with a new object for each record.
+**How it showed.** A jar's function read a transient field of its values, or compared a field with a constant by `==`. Once the totals were large, it counted 265,980 of 1,500,000 records. A reused object's transient field gave wrong sums too.
 
-**Found by.** A review of [the fix that made such an aggregation spill again](bug-large-aggregate-on-a-partitioned-rdd-no-longer-spills.md).
+**Found by.** A review and a tester of [the fix that made such an aggregation spill again](bug-large-aggregate-on-a-partitioned-rdd-no-longer-spills.md).
 
-**Cause.** Once a partition's totals reach 64 MB, or less on a small heap, values wait in a sorter, and are copied by serialising them. That leaves out transient fields.
+**Cause.** Values that waited in the sorter came back as serialised copies, which lack transient fields and identity. Spark never serialises them.
 
-**State.** Open. Two fixes were tried for reused values. [The first](bug-reused-value-is-summed-wrongly-without-a-shuffle.md) added every value at once, in rounds, and ran out of memory on large totals. The second, which stands, spills but leaves this case. Nothing was tried for transient fields themselves, for lack of time to test a third change, so a fix may well be possible.
+**Fix.** Only numbers, strings and tuples of those wait in the sorter. From the first other value, each is added as it arrives, and the totals stay in memory.
 
-The second fix has another limit: if the values cannot be serialised at all, a partition's totals must fit in memory.
+**Test.** `StableRecordsTest.totalsThatDoNotFitSeeEachValueAsItArrivedAndAreNeverMerged`.
 
-**For users.** Make a new object for each record, and keep what the aggregation reads in fields that are serialised.
-
-**Test.** `known-bugs/run large-aggregate-loses-transient-fields-of-a-reused-value` is expected to fail.
+**Cost.** With other values, a partition's totals must fit in memory, where Spark would spill them. Such a job now fails rather than answer wrongly, and needs more partitions.

@@ -6,8 +6,8 @@
 
 **Cause.** The first fix for [reused values](bug-reused-value-is-summed-wrongly-without-a-shuffle.md) folded in rounds that ended by counts alone, and then merged the rounds' totals. No release had it.
 
-**Fix.** `ArrivalFold` adds each value at once until the totals reach 64 MB, or less on a small heap. Later values wait in the sorter, which can spill, and are then added to the same totals in their order of arrival. A value that may be mutable is serialised as it arrives, and that copy is used if the object has changed by its turn. From the first value that cannot be serialised, all totals are kept in memory and each value is added at once.
+**Fix.** `ArrivalFold` adds each value at once until the totals reach 64 MB, or less on a small heap. Later values wait in the sorter, which can spill, and are then added to the same totals in their order of arrival. At first mutable values waited too, as copies, which [gave wrong totals](bug-large-aggregate-loses-transient-fields-of-a-reused-value.md). Now only immutable ones do.
 
 **Test.** `StableRecordsTest.totalsThatDoNotFitSeeEachValueAsItArrivedAndAreNeverMerged`.
 
-**Cost.** Past that size, each mutable value is serialised twice, with all that it refers to, and takes more room in the sorter. A reused object's transient fields are not copied, which is [an open bug](bug-large-aggregate-loses-transient-fields-of-a-reused-value.md). If the values cannot be serialised, a partition's totals must fit in memory, where earlier releases needed its values to fit.
+**Cost.** If the values may be mutable, a partition's totals must fit in memory.

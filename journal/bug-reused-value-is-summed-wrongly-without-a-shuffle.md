@@ -6,8 +6,8 @@
 
 **Cause.** To give [the same order whether or not it spills](rdd-order.md), `StableOperators.Combiner` put all the records into a sorter, by reference, and folded them only then.
 
-**Fix.** The first attempt folded in the rounds that the map side of a shuffle uses, and merged the rounds' totals. It [could not spill](bug-large-aggregate-on-a-partitioned-rdd-no-longer-spills.md). Now `ArrivalFold` adds each value at once while the totals are small, and copies the values that must wait. `groupByKey` is as before, since Spark keeps its values by reference too.
+**Fix.** The first attempt folded in the rounds that the map side of a shuffle uses, and merged the rounds' totals. It [could not spill](bug-large-aggregate-on-a-partitioned-rdd-no-longer-spills.md). Now `ArrivalFold` adds each value at once while the totals are small, and lets only immutable values wait. `groupByKey` is as before, since Spark keeps its values by reference too.
 
-**Test.** `StableRecordsTest.everyOperatorThatSpillsGivesTheSameSequenceAsWithAmpleMemory`.
+**Test.** `StableRecordsTest.totalsThatDoNotFitSeeEachValueAsItArrivedAndAreNeverMerged`.
 
 **Cost.** It is on [the page of the second attempt](bug-large-aggregate-on-a-partitioned-rdd-no-longer-spills.md).

@@ -44,10 +44,11 @@ class StableRecordsTest {
         assertThat(spilled).isEqualTo(spills)
       }
       val box = Array(0)
-      check(220000, spills = true) { n => box(0) = n; box }(_(0))
-      // These have no faithful copy.
+      check(220000, spills = true)(_.toString)(_.toInt)
+      // These may change, or have no faithful copy.
+      check(40000, spills = false) { n => box(0) = n; box }(_(0))
       check(40000, spills = false)(Unserialisable.holding)(_.number)
-      check(4000, spills = false)(new Forgetful(_))(_.number)
+      check(40000, spills = false)(new Forgetful(_))(_.number)
       check[Any](40000, spills = true)(n => if (n < 39000) n else Unserialisable.holding(n)) {
         case reused: Unserialisable.type => reused.number
         case plain => plain.asInstanceOf[Int]
@@ -69,10 +70,7 @@ private object StableRecordsTest {
 
   private val Operators = Map[String, RDD[(Int, Double)] => RDD[_]](
     "sums" -> (_.reduceByKey(One, _ + _)),
-    "sums of one reused object" -> { pairs =>
-      val box = Array(0.0)
-      pairs.mapValues { n => box(0) = n; box }.aggregateByKey(0.0, One)(_ + _(0), _ + _)
-    },
+    "aggregates" -> (_.aggregateByKey(0.0, One)(_ + _, _ + _)),
     "groups" -> (_.groupByKey(One).mapValues(_.toList)),
     "cogroup" -> (pairs => pairs.cogroup(pairs.map(identity), One).mapValues(g => g._1.zip(g._2))),
     "distinct" -> (_.distinct(1)),

@@ -1,12 +1,8 @@
 package org.apache.spark.carpool
 
-import java.nio.ByteBuffer
-
 import scala.collection.mutable
-import scala.util.control.NonFatal
 
 import org.apache.spark.{Aggregator, SparkEnv}
-import org.apache.spark.network.util.JavaUtils
 import org.apache.spark.util.collection.SizeTracker
 
 /**
@@ -14,8 +10,8 @@ import org.apache.spark.util.collection.SizeTracker
  * each value.
  *
  * While the totals are small, each value is added at once, as in Spark. Later values wait in a sorter,
- * which can spill, each with its bytes as it arrived. They are then added to the same totals, so the
- * result does not show where the change came.
+ * which can spill, if they are immutable. They are then added to the same totals, so the result does
+ * not show where the change came.
  */
 private final class ArrivalFold(
     stably: StableRecords,
@@ -23,8 +19,6 @@ private final class ArrivalFold(
     by: Aggregator[Any, Any, Any]
 ) {
   import ArrivalFold._
-
-  private lazy val serializer = env.serializer.newInstance()
 
   def apply(records: Iterator[Product2[Any, Any]]): Iterator[(Any, Any)] = {
     val (input, early) = (records.buffered, new Held)
@@ -35,7 +29,7 @@ private final class ArrivalFold(
       val folded = foldLater(early, input)
       if (!input.hasNext) folded
       else {
-        // A value that cannot be serialised can neither be copied nor spilled.
+        // Any other value may change while it waits, and a spill loses transient fields and identity.
         val all = new Held
         folded.foreach { case (key, total) => all.start(key, total) }
         input.foreach(all.add(_, by))
@@ -45,8 +39,8 @@ private final class ArrivalFold(
   }
 
   /**
-   * Reads up to the first value that cannot be serialised. The sorter gets plain pairs, since Kryo may
-   * refuse other classes: the place of an early total with null, or a value's bytes with the value.
+   * Reads up to the first value that may be mutable. The sorter gets plain pairs, since Kryo may
+   * refuse other classes: the place of an early total with null, or null with a value.
    */
   private def foldLater(
       early: Held,
@@ -54,38 +48,28 @@ private final class ArrivalFold(
   ): Iterator[(Any, Any)] = {
     val places = early.cells.iterator.zipWithIndex.map { case (cell, at) => (cell.key, (at, null)) }
     val later = Iterator.unfold(()) { _ =>
-      input.headOption.flatMap(record => withBytes(record._2)).map(v => ((input.next()._1, v), ()))
+      input.headOption.filter(record => isImmutable(record._2)).map { record =>
+        ((input.next()._1, (null, record._2)), ())
+      }
     }
     stably.fold[Any](places ++ later)(
       {
         case (at: Int, _) => early.cells(at).total
-        case value => by.createCombiner(asItArrived(value))
+        case waiting => by.createCombiner(valueOf(waiting))
       },
       {
         // Only a key that has changed since it arrived can have two totals.
         case (total, (at: Int, _)) => by.mergeCombiners(total, early.cells(at).total)
-        case (total, value) => by.mergeValue(total, asItArrived(value))
+        case (total, waiting) => by.mergeValue(total, valueOf(waiting))
       }
     )
   }
-
-  private def withBytes(value: Any): Option[(Array[Byte], Any)] =
-    if (isImmutable(value)) Some((null, value)) else bytesOf(value).map((_, value))
-
-  /** Prefers the object itself if it has not changed, since a copy loses its transient fields. */
-  private def asItArrived(kept: Any): Any = {
-    val (bytes, value) = kept.asInstanceOf[(Array[Byte], Any)]
-    if (bytes == null || bytesOf(value).exists(java.util.Arrays.equals(_, bytes))) value
-    else serializer.deserialize[Any](ByteBuffer.wrap(bytes))
-  }
-
-  private def bytesOf(value: Any): Option[Array[Byte]] =
-    try Some(JavaUtils.bufferToArray(serializer.serialize[Any](value)))
-    catch { case NonFatal(_) | _: StackOverflowError => None }
 }
 
 private object ArrivalFold {
   private val MostHeldBytes = 64L << 20
+
+  private def valueOf(waiting: Any): Any = waiting.asInstanceOf[(Any, Any)]._2
 
   private def isImmutable(value: Any): Boolean = value match {
     case null | _: String | _: Int | _: Long | _: Double | _: Float | _: Short | _: Byte | _: Char |
