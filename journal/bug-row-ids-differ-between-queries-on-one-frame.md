@@ -11,8 +11,6 @@
 That alone made the halves of a split overlap if the frame was cached or unpersisted between them, as a tester of the fix found. So a cache is filled from that copy too.
 The same tester found other ids in a query with `input_file_block_start()`, which read Spark's own partitions. The copy now has each slice's start and length as well, so a large file's blocks are Carpool's slices.
 
-**What it does not cover.** A query on over 50,000 files reads the other copy, so its row ids can still differ. That is [an open bug](bug-row-ids-differ-on-over-50000-files.md).
-
 **Test.** `files.py` in `StockProgramsTest`.
 
 **Cost.** Such a query, and a cached frame of files, has a partition for each file, or each slice of a large one, so it codes less well and saves a file for each. That is very slow on many small files: on 8,000 tiny ones and a busy machine, an aggregation took 43 s instead of 1.8, and a save was stopped after 100 s where it had taken 2.4. Join small files first, or `carpool load` them. A program that also has other queries on those files loads them twice. Its seeded samples differ from an earlier build's.

@@ -159,8 +159,7 @@ private final class FileTables(application: Application) extends PredicateHelper
           condition.deterministic && condition.references.subsetOf(folderColumns) &&
           !condition.exists(e => e.isInstanceOf[PlanExpression[_]] || e.isInstanceOf[PythonUDF])
         }
-        def count = files.location.listFiles(onFolders, Nil).map(_.files.size).sum
-        val withPaths = tellsPaths || showsPartitions && count <= TextSplits.MostSplits
+        val withPaths = tellsPaths || showsPartitions
         asInTheJob(files, onFolders, withPaths)(tableOf(scan, files, onFolders, withPaths))
           .fold[LogicalPlan](scan) { table =>
             if (withPaths) overPaths(table, scan.output, tellsPaths)
