@@ -95,14 +95,12 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [An INSERT outside the pool commits apart from the rest of its statement](bug-insert-outside-the-pool-commits-by-itself.md)
 - [A job that crashes executors can fail a sound job that cannot be kept apart from it](bug-job-that-crashes-executors-fails-its-neighbours.md)
 - [A job that shared a scan maps again when it is run again by itself](bug-job-that-shared-a-scan-maps-again-alone.md)
-- [A large `aggregateByKey` on a partitioned RDD is wrong if its reused value has transient fields](bug-large-aggregate-loses-transient-fields-of-a-reused-value.md)
 - [A program fails if it changes exactly one byte of its copy of an added file](bug-one-changed-byte-of-an-added-file-passes-for-damage.md)
 - [Other tools can see half of a killed save](bug-other-tools-see-half-of-a-killed-save.md)
 - [A task on a paused node can write after it wakes](bug-paused-task-writes-after-it-wakes.md)
 - [A program sees no metrics of its shuffles, its caches or its plans' operators](bug-program-sees-no-shuffle-or-plan-metrics.md)
 - [A random script or function that runs only once gets no note that P1 cannot apply](bug-random-script-that-runs-once-gets-no-note.md)
 - [A restarted program maps again after `rand()` or a sample without a seed](bug-restarted-program-maps-again-with-bad-lines-or-rand.md)
-- [On over 50,000 files, a query that leaves out `input_file_name()` gives the rows other ids](bug-row-ids-differ-on-over-50000-files.md)
 - [Small shuffles send more than 1.5 times their computed load](bug-small-shuffles-exceed-their-load.md)
 - [`carpool reference` fails for a program that has removed the rows which it read](bug-some-programs-have-no-reference.md)
 - [A stuck task that may have side effects is awaited for ever](bug-stuck-task-with-side-effects-is-awaited-for-ever.md)
@@ -115,6 +113,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [An `add` that waited for a large machine failed the programs of a healthy pod](bug-add-that-waits-for-a-large-machine-fails-programs.md)
 - [A file from `addFile` was not verified on the program's own node](bug-added-file-is-not-verified.md)
 - [An added folder did not reach the tasks](bug-added-folder-does-not-reach-the-tasks.md)
+- [The advice of a refused submission repeated programs that it did not name](bug-advice-of-a-refused-submission-repeats-other-programs.md)
 - [An append added a file's rows again after it had grown or been touched](bug-append-adds-a-changed-file-twice.md)
 - [An append beside an overwrite kept a part of its rows](bug-append-beside-an-overwrite-keeps-part-of-its-rows.md)
 - [An append brought back the days that `drop --before` had removed](bug-append-brings-back-dropped-days.md)
@@ -231,6 +230,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A killed map task could leave a short output, which a later run reused](bug-killed-map-task-leaves-a-short-output.md)
 - [A killed overwrite lost a partition's old and new files](bug-killed-overwrite-loses-old-and-new-files.md)
 - [With Kryo chosen, `collect` and broadcasts still used Java's serialisation](bug-kryo-is-not-used-for-results-and-broadcasts.md)
+- [A large `aggregateByKey` on a partitioned RDD folded copies of its values](bug-large-aggregate-loses-transient-fields-of-a-reused-value.md)
 - [A large `aggregateByKey` on a partitioned RDD no longer spilled, and ran out of memory](bug-large-aggregate-on-a-partitioned-rdd-no-longer-spills.md)
 - [Five of Spark's settings were refused as unknown](bug-lazily-declared-settings-are-refused.md)
 - [An RDD's save through LazyOutputFormat had none of the guarantees for files](bug-lazy-output-format-is-not-staged.md)
@@ -348,6 +348,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A change of the pool by root left `pool.lock` and `pool.json` to root](bug-root-takes-the-pools-files.md)
 - [`rotate-secret` in a copy of a pool's folder left the old secret in force](bug-rotate-secret-in-a-copy-leaves-the-old-secret-in-force.md)
 - [One frame of files gave its rows other ids, and other samples, in another query](bug-row-ids-differ-between-queries-on-one-frame.md)
+- [On over 50,000 files, a query that left out `input_file_name()` gave the rows other ids](bug-row-ids-differ-on-over-50000-files.md)
 - [`saveAsTable` could not reach a table with a `LOCATION`](bug-save-as-table-cannot-reach-a-table-with-a-location.md)
 - [A save of long values ran the program out of memory](bug-save-of-long-values-runs-the-program-out-of-memory.md)
 - [Saved files were confirmed before they were on disk](bug-saved-files-are-not-synced.md)
