@@ -95,6 +95,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [An INSERT outside the pool commits apart from the rest of its statement](bug-insert-outside-the-pool-commits-by-itself.md)
 - [A job that crashes executors can fail a sound job that cannot be kept apart from it](bug-job-that-crashes-executors-fails-its-neighbours.md)
 - [A job that shared a scan maps again when it is run again by itself](bug-job-that-shared-a-scan-maps-again-alone.md)
+- [A large aggregation of objects on a partitioned RDD runs out of memory](bug-large-aggregate-of-objects-on-a-partitioned-rdd-does-not-spill.md)
 - [A program fails if it changes exactly one byte of its copy of an added file](bug-one-changed-byte-of-an-added-file-passes-for-damage.md)
 - [Other tools can see half of a killed save](bug-other-tools-see-half-of-a-killed-save.md)
 - [A task on a paused node can write after it wakes](bug-paused-task-writes-after-it-wakes.md)

@@ -1,4 +1,4 @@
-# Nodes that were down refuse the right catalog after a backup has been tried
+# Open: Nodes that were down refuse the right catalog after a backup has been tried
 
 **How it showed.** With an external ZooKeeper, two of a pool's first three nodes were down during a backup and a later load. The backup was restored, and the other three nodes refused it. With the pool's own catalog back, `up` failed, since a node that had been down took it for an older one.
 
