@@ -38,6 +38,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -250,6 +251,22 @@ public final class Uploader implements Closeable {
     throw new UnavailableException(
         "nodes keep losing the copies that they were given: see `carpool status`, and run this again",
         null);
+  }
+
+  /**
+   * Calls {@code commit} with the {@link #lease}. If that ends before the commit is made, as when
+   * the session expires, this takes another, confirms the copies again, and calls it once more.
+   */
+  public <T> T commitWith(Function<Lease, T> commit) {
+    for (int pass = 1; ; pass++) {
+      try {
+        return commit.apply(lease());
+      } catch (Lease.Lost lost) {
+        if (pass == MAX_CONFIRMATIONS) {
+          throw lost;
+        }
+      }
+    }
   }
 
   private void renewLeaseIfLost() {

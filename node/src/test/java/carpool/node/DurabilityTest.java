@@ -74,6 +74,28 @@ class DurabilityTest {
   }
 
   @Test
+  void aCommitWhoseLeaseEndsAtTheLastMomentIsMadeOnceUnderAnother() {
+    load("t", 0, 1);
+    Table table = pool.catalog().table("t").orElseThrow();
+    List<Lease> leases = new ArrayList<>();
+    try (Uploader uploader = new Uploader(pool)) {
+      uploader.commitWith(
+          lease -> {
+            leases.add(lease);
+            if (leases.size() == 1) {
+              lease.close();
+              Eventually.holds(() -> assertThat(lease.isHeld()).isFalse());
+            }
+            pool.catalog().append(new Table("u", table.schemaJson(), table.segments()), lease);
+            return null;
+          });
+    }
+
+    assertThat(leases).hasSize(2).doesNotHaveDuplicates();
+    assertThat(pool.catalog().table("u").orElseThrow().segments()).hasSize(1);
+  }
+
+  @Test
   void aDeadHolderIsLeftOutOrReplacedButNeverLeavesOneCopy() {
     nodes.stop(3);
     assertThat(load("three", 1, 2, 3).holders()).containsExactly(1, 2);

@@ -8,6 +8,13 @@ import org.apache.zookeeper.data.Stat;
  * session, and a commit that names it succeeds only while it lasts.
  */
 public final class Lease implements AutoCloseable {
+  /** A commit was refused, and changed nothing, because its lease had ended. */
+  public static final class Lost extends UserError {
+    private Lost() {
+      super("this command was out of touch with the pool for too long: run it again");
+    }
+  }
+
   private final Session session;
   private final String path = Paths.of(Paths.LEASES, UUID.randomUUID().toString());
 
@@ -42,7 +49,7 @@ public final class Lease implements AutoCloseable {
   /** Makes the transaction depend on this lease. */
   void guard(Transaction transaction) {
     if (session.stat(path) == null) {
-      throw new UserError("this command was out of touch with the pool for too long: run it again");
+      throw new Lost();
     }
     transaction.add(session.check(path, -1));
   }

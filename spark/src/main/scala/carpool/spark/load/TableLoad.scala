@@ -152,23 +152,24 @@ final class TableLoad(
     Committing { use =>
       val uploader = use(new Uploader(pool))
       val drafts = uploadWith(uploader)
-      val lease = uploader.lease
-      val segments = drafts.map(segmentOf(_, uploader, lease))
-      val done =
-        if (existing.isEmpty) "loaded" else if (request.append) "appended to" else "replaced"
-      // Wording this asks the pool, and after the commit nothing may fail.
-      val line =
-        s"$done ${request.table}: ${summary(drafts.last, segments.last, uploader.wireBytes)}"
-      ParentCommand.haltIfGone()
-      val table = new Table(request.table, schemaJson, definition, segments.asJava)
-        .withHistory(seen)
-      request.overwrite match {
-        case _ if request.append =>
-          appending(catalog.append(table, request.replaced, request.condition, lease))
-        case Some(overwrite) => catalog.commit(table, overwrite, lease)
-        case None => catalog.commit(table, lease)
+      uploader.commitWith { lease =>
+        val segments = drafts.map(segmentOf(_, uploader, lease))
+        val done =
+          if (existing.isEmpty) "loaded" else if (request.append) "appended to" else "replaced"
+        // Wording this asks the pool, and after the commit nothing may fail.
+        val line =
+          s"$done ${request.table}: ${summary(drafts.last, segments.last, uploader.wireBytes)}"
+        ParentCommand.haltIfGone()
+        val table = new Table(request.table, schemaJson, definition, segments.asJava)
+          .withHistory(seen)
+        request.overwrite match {
+          case _ if request.append =>
+            appending(catalog.append(table, request.replaced, request.condition, lease))
+          case Some(overwrite) => catalog.commit(table, overwrite, lease)
+          case None => catalog.commit(table, lease)
+        }
+        line
       }
-      line
     }
 
   private[load] def segmentOf(draft: Draft, uploader: Uploader, lease: Lease): Segment =
