@@ -15,9 +15,13 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -154,10 +158,48 @@ public final class StoreClient {
     }
   }
 
-  /** A download is worth trying again unless every holder has denied having an intact copy. */
+  /**
+   * A {@link #download} for a program, which nobody is there to run again. While a holder does not
+   * answer, it asks again for a {@link RetryWindow}. Since only this node may be cut off from the
+   * holders, it also has other nodes fetch the file, one at a time, and reads it from them.
+   *
+   * @param live gives the nodes that are up
+   */
+  public void downloadForJob(StoredFile file, Path target, Supplier<Set<Integer>> live) {
+    RetryWindow window = new RetryWindow();
+    List<Integer> sources = new ArrayList<>(file.holders());
+    List<Integer> relays = new ArrayList<>();
+    while (true) {
+      try {
+        download(file.withHolders(sources), target);
+        return;
+      } catch (RefusedException gone) {
+        if (!mayStillExist(gone) || !window.awaitRetry()) {
+          throw gone;
+        }
+      }
+      if (relays.isEmpty()) {
+        live.get().stream().filter(node -> !sources.contains(node)).forEach(relays::add);
+        Collections.shuffle(relays);
+      }
+      if (!relays.isEmpty()) {
+        int relay = relays.remove(0);
+        if (Answers.await(copy(relay, file).handle((bytes, failure) -> failure == null))) {
+          sources.add(0, relay);
+        }
+      }
+    }
+  }
+
   static UserError asUserError(RefusedException gone, String message) {
-    boolean mayStillExist = gone.getSuppressed().length > 0;
-    return mayStillExist ? new UnavailableException(message, gone) : new UserError(message, gone);
+    return mayStillExist(gone)
+        ? new UnavailableException(message, gone)
+        : new UserError(message, gone);
+  }
+
+  /** A download is worth trying again unless every holder has denied having an intact copy. */
+  private static boolean mayStillExist(RefusedException gone) {
+    return gone.getSuppressed().length > 0;
   }
 
   private <T> CompletableFuture<T> ask(

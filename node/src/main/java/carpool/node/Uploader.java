@@ -36,7 +36,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -62,10 +61,6 @@ public final class Uploader implements Closeable {
   /** Without multicast, the client sends so many copies and the holders pass the blob on. */
   private static final int MOST_UNICASTS = 4;
 
-  /** How long a commit waits for silent holders, where it cannot do without them. */
-  private static final long SILENT_HOLDER_NANOS = TimeUnit.SECONDS.toNanos(30);
-
-  private static final long RETRY_MILLIS = 500;
   private static final int MAX_CONFIRMATIONS = 10;
   private static final int RECLAIMS_AT_ONCE = 6;
 
@@ -218,8 +213,13 @@ public final class Uploader implements Closeable {
    */
   public List<StoredFile> uploadAll(List<Upload> uploads) {
     List<Errand> errands = uploads.stream().map(this::errand).toList();
+    RetryWindow window = new RetryWindow();
     while (true) {
-      errands.forEach(this::addSubstituteIfNeeded);
+      List<Errand> stuck = errands.stream().filter(e -> !addSubstituteIfNeeded(e)).toList();
+      if (!stuck.isEmpty()) {
+        awaitSilentMembers(stuck, window);
+        continue;
+      }
       List<Errand> open = errands.stream().filter(e -> !e.waiting().isEmpty()).toList();
       if (open.isEmpty()) {
         break;
@@ -338,15 +338,36 @@ public final class Uploader implements Closeable {
     return pool.spec().node(node).host();
   }
 
-  private void addSubstituteIfNeeded(Errand errand) {
+  /** Returns false if the blob needs another holder, and every node has been tried. */
+  private boolean addSubstituteIfNeeded(Errand errand) {
     OutgoingBlob blob = errand.blob();
-    if (errand.waiting().isEmpty() && !placement().isSafe(blob.stored())) {
-      errand
-          .waiting()
-          .add(
-              substitute(blob.offer().digest(), blob.stored(), blob.failures().keySet())
-                  .orElseThrow(() -> noRoom(errand.upload().name(), blob.failures())));
+    if (!errand.waiting().isEmpty() || placement().isSafe(blob.stored())) {
+      return true;
     }
+    substitute(blob.offer().digest(), blob.stored(), blob.failures().keySet())
+        .ifPresent(errand.waiting()::add);
+    return !errand.waiting().isEmpty();
+  }
+
+  /** Pauses, and lets the silent members be tried again. Throws if that cannot help some blob. */
+  private void awaitSilentMembers(List<Errand> stuck, RetryWindow window) {
+    Set<Integer> live = pool.membership().live();
+    Optional<Errand> hopeless =
+        stuck.stream().filter(e -> silentAmong(live, e.blob().failures()).isEmpty()).findFirst();
+    if (hopeless.isPresent() || !window.awaitRetry()) {
+      Errand errand = hopeless.orElse(stuck.get(0));
+      throw noRoom(errand.upload().name(), errand.blob().failures());
+    }
+    for (Errand errand : stuck) {
+      Map<Integer, RuntimeException> failures = errand.blob().failures();
+      silentAmong(live, failures).forEach(failures::remove);
+    }
+  }
+
+  /** A node that gave no answer, although ZooKeeper hears from it, is worth asking again. */
+  private static List<Integer> silentAmong(
+      Set<Integer> live, Map<Integer, RuntimeException> failures) {
+    return live.stream().filter(n -> failures.get(n) instanceof UnreachableException).toList();
   }
 
   private void send(List<Errand> errands) {
@@ -386,7 +407,7 @@ public final class Uploader implements Closeable {
 
   /** Returns true if every blob has enough copies, and false once it has made up those lacking. */
   private boolean confirmCopies() {
-    long waitingSinceNanos = System.nanoTime();
+    RetryWindow window = new RetryWindow();
     while (true) {
       Placement placement = placement();
       Map<StoredFile, StoredFile> asked = new HashMap<>(uploaded);
@@ -412,10 +433,9 @@ public final class Uploader implements Closeable {
         reclaimAll(exposed);
         return false;
       } catch (UserError e) {
-        if (!hasSilentHolder || System.nanoTime() - waitingSinceNanos > SILENT_HOLDER_NANOS) {
+        if (!hasSilentHolder || !window.awaitRetry()) {
           throw e;
         }
-        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(RETRY_MILLIS));
       }
     }
   }
@@ -448,6 +468,7 @@ public final class Uploader implements Closeable {
     List<Integer> confirmed = new ArrayList<>();
     Map<Integer, RuntimeException> failures = new HashMap<>();
     List<Integer> asked = file.holders().stream().filter(node -> !suspected(node)).toList();
+    RetryWindow window = new RetryWindow();
     do {
       StoredFile source = confirmed.isEmpty() ? file : file.withHolders(confirmed);
       Map<Integer, CompletableFuture<Long>> copies = new HashMap<>();
@@ -463,10 +484,14 @@ public final class Uploader implements Closeable {
                 .sorted()
                 .toList());
       }
-      asked =
-          confirmed.isEmpty()
-              ? file.holders().stream().filter(node -> !failures.containsKey(node)).toList()
-              : substitute(file.digest(), confirmed, failures.keySet()).stream().toList();
+      asked = nextToAsk(file, confirmed, failures.keySet());
+      if (asked.isEmpty()) {
+        List<Integer> silent = silentAmong(pool.membership().live(), failures);
+        if (!silent.isEmpty() && window.awaitRetry()) {
+          silent.forEach(failures::remove);
+          asked = nextToAsk(file, confirmed, failures.keySet());
+        }
+      }
     } while (!asked.isEmpty());
     if (!confirmed.isEmpty()) {
       throw noRoom(file.name(), failures);
@@ -475,6 +500,12 @@ public final class Uploader implements Closeable {
         "no node has %s any more. Its holders were lost before it was committed%s"
             .formatted(file.name(), LOST_ADVICE),
         failures.values().stream().findAny().orElse(null));
+  }
+
+  private List<Integer> nextToAsk(StoredFile file, List<Integer> confirmed, Set<Integer> failed) {
+    return confirmed.isEmpty()
+        ? file.holders().stream().filter(node -> !failed.contains(node)).toList()
+        : substitute(file.digest(), confirmed, failed).stream().toList();
   }
 
   private Optional<RuntimeException> failureOf(int node, CompletableFuture<Long> copy) {

@@ -26,6 +26,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -107,6 +109,42 @@ class DurabilityTest {
     assertThatThrownBy(() -> load("one", 0, 1))
         .isInstanceOf(UserError.class)
         .hasMessageContaining("carpool up");
+  }
+
+  @Test
+  void anUploadWaitsForAMemberThatDoesNotAnswerIfItCannotDoWithout() throws Exception {
+    nodes.stop(1, 2, 3);
+    try (Uploader uploader = new Uploader(pool)) {
+      StoredFile chunk =
+          whileSilent(1, () -> uploader.upload("c", new byte[1000], 1, List.of(0, 1)));
+
+      assertThat(chunk.holders()).containsExactly(0, 1);
+      assertIntact(chunk);
+    }
+  }
+
+  @Test
+  void aNewLeaseWaitsForAHolderThatDoesNotAnswerIfItCannotDoWithout() throws Exception {
+    try (Uploader uploader = new Uploader(pool)) {
+      StoredFile chunk = uploader.upload("c", new byte[1000], 1, List.of(0, 1));
+      Lease lost = uploader.lease();
+      nodes.stop(1, 2, 3);
+      lost.close();
+      Eventually.holds(() -> assertThat(lost.isHeld()).isFalse());
+
+      assertThat(whileSilent(1, uploader::lease).isHeld()).isTrue();
+      assertIntact(chunk);
+    }
+  }
+
+  /** ZooKeeper lists the stopped node as live, but it answers only after two seconds. */
+  private <T> T whileSilent(int node, Callable<T> work) throws Exception {
+    Eventually.holds(() -> assertThat(pool.membership().live()).doesNotContain(node));
+    resources.add(pool.membership().join(nodes.spec.node(node)));
+    Future<T> result = resources.threads("work", 1).submit(work);
+    Thread.sleep(2000);
+    nodes.serve(node);
+    return result.get(60, TimeUnit.SECONDS);
   }
 
   @Test

@@ -11,9 +11,14 @@ import carpool.system.harness.Parcels;
 import carpool.system.harness.Report;
 import carpool.system.harness.TestNode;
 import carpool.system.harness.TestPool;
+import carpool.system.harness.Unchecked;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -25,6 +30,30 @@ import org.junit.jupiter.api.Test;
  * the nodes' loopback addresses, which ZooKeeper's connections do not come from.
  */
 class SickNodeTest {
+  /** Takes the step in its second argument between two files, which the test removes. */
+  private static final String HELD_STEP =
+      """
+      import os, sys, time
+      from pyspark.sql import SparkSession
+      spark = SparkSession.builder.getOrCreate()
+      folder = sys.argv[1]
+
+      def hold(name):
+          open(f"{folder}/{name}", "w").close()
+          while os.path.exists(f"{folder}/{name}"):
+              time.sleep(0.1)
+
+      rows = spark.range(0, 100, 1, 3)
+      rows.count()
+      hold("before")
+      exec(sys.argv[2])
+      hold("after")
+      print("sum", rows.groupBy().sum().first()[0])
+      """;
+
+  /** Twice as long as a call waits for a silent node. */
+  private static final Duration BRIEF_CUT = Duration.ofSeconds(9);
+
   private final TestPool pool = new TestPool("sick-node");
   private Path job;
   private FileTree reference;
@@ -129,6 +158,61 @@ class SickNodeTest {
     Meanwhile.await("another executor", () -> !List.of("", executor).contains(executorOf(sick)));
     awaitState(sick, "up");
     runAndCheck();
+  }
+
+  @Test
+  void aProgramsSaveOutlastsABriefCutFromEveryNode() {
+    String step = "rows.write.saveAsTable('saved'); rows = spark.table('saved')";
+    runCutOff("saves", step, pool.nodes(), BRIEF_CUT);
+  }
+
+  /** It has no rows to fetch, and one node to note its writes, but a table needs two. */
+  @Test
+  void aProgramsNewTableWaitsForASecondNodeToAnswer() {
+    String step = "spark.sql('CREATE TABLE made (id long) USING parquet')";
+    runCutOff("creates", step, allNodesButOne(), BRIEF_CUT.multipliedBy(2));
+  }
+
+  @Test
+  void aProgramThatStaysCutOffFromTheHoldersOfItsRowsGetsThemThroughAnotherNode() {
+    String step = "rows.write.parquet(folder + '/out'); rows = spark.read.parquet(folder + '/out')";
+    runCutOff("relays", step, allNodesButOne(), Duration.ofDays(1));
+  }
+
+  private List<TestNode> allNodesButOne() {
+    String spared = smallNodes().get(0).name();
+    return pool.nodes().stream().filter(node -> !node.name().equals(spared)).toList();
+  }
+
+  /** A program calls the nodes from 127.0.0.1. The cut ends with the step at the latest. */
+  private void runCutOff(String name, String step, List<TestNode> nodes, Duration longest) {
+    Path script = pool.folder().write(name + "/" + name + ".py", HELD_STEP);
+    Path before = script.resolveSibling("before");
+    Path after = script.resolveSibling("after");
+    TestNode any = driver();
+    String[] calls =
+        nodes.stream()
+            .map(
+                node ->
+                    "ip saddr 127.0.0.1 ip daddr %s tcp dport %d"
+                        .formatted(address(node), node.json().required("port").asInt()))
+            .toArray(String[]::new);
+    var run =
+        CompletableFuture.supplyAsync(
+            () -> pool.carpool("run", script, "--", script.getParent(), step),
+            work -> new Thread(work).start());
+    Meanwhile.await("the program", () -> run.isDone() || Files.exists(before));
+
+    drop(calls);
+    Instant end = Instant.now().plus(longest);
+    Unchecked.call(() -> Files.deleteIfExists(before));
+    Meanwhile.await(
+        "the cut's end", () -> run.isDone() || Files.exists(after) || Instant.now().isAfter(end));
+    onLink(any, "nft flush ruleset");
+
+    Meanwhile.await("the step", () -> run.isDone() || Files.exists(after));
+    Unchecked.call(() -> Files.deleteIfExists(after));
+    assertThat(run.join().succeeds().out()).contains("sum 4950");
   }
 
   private void runAndCheck() {

@@ -67,7 +67,7 @@ private final class Application {
   /** Copies one of the part files that it has published. */
   def downloadPart(file: StoredFile, copy: Path): Unit = launch.replay match {
     case Some(replay) => Files.copy(replay.writtenFile(file.digest), copy)
-    case None => store.download(file, copy)
+    case None => store.downloadForJob(file, copy, () => pool.membership.live)
   }
 
   /** In its log at once, and in its report when it is complete. */

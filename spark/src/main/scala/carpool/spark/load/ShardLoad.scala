@@ -89,7 +89,7 @@ final class ShardLoad(request: LoadRequest, shard: Shard, id: String, pool: Pool
       uploader: Uploader
   ) = {
     val (rows, bytes) = (survey.rows * shard.count, survey.estimatedBytes * shard.count)
-    val (layouts, later) = load.place(load.rooms(uploader.stores), bytes)
+    val (layouts, later) = load.place(uploader.stores, bytes)
     val seed = (load.seed, id).hashCode.toLong
     new Cutting(layouts.asJava, later.asJava, rows, bytes, seed, shard.index, stamp)
   }

@@ -4,15 +4,16 @@ import java.util.UUID
 import java.util.concurrent.CompletableFuture
 import java.util.concurrent.atomic.AtomicLong
 
+import scala.annotation.tailrec
 import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
-import scala.util.{Try, Using}
+import scala.util.{Failure, Try, Using}
 
 import org.apache.spark.sql.catalyst.util.CharVarcharUtils
 import org.apache.spark.sql.types.{DataType, StructField, StructType}
 
 import carpool.coding.{Chunking, Cut, Family, LargeTables, Layout, MirroredChunking, Stripes}
-import carpool.node.{ParentCommand, StoreClient, Uploader}
+import carpool.node.{ParentCommand, RetryWindow, StoreClient, Uploader}
 import carpool.node.Uploader.Upload
 import carpool.pool.{PartitionFolder, Catalog, Lease, Pool, Segment, StoredFile, Table}
 import carpool.pool.{UnavailableException, UserError}
@@ -103,7 +104,7 @@ final class TableLoad(
   /** Makes a new table, in which [[Splits.of]] finds each split again. */
   def run(splits: Splits): String =
     store(splits.schema.json, TableDefinition.PLAIN, LoadHistory.EMPTY) { uploader =>
-      val (layouts, later) = place(rooms(uploader.stores), splits.bytes.sum)
+      val (layouts, later) = place(uploader.stores, splits.bytes.sum)
       val cuts = inAll(layouts, Chunking.place(layouts.head, splits.bytes.toArray, seed), seed)
       val uploaded = upload(uploader, layouts, _ => ())(splits.cut(cuts, workers))
       Seq(Draft(layouts, later, uploaded, Nil))
@@ -111,7 +112,7 @@ final class TableLoad(
 
   private def draft(source: Source, uploader: Uploader): Draft = {
     val survey = surveyOf(source)
-    val (layouts, later) = place(rooms(uploader.stores), survey.estimatedBytes)
+    val (layouts, later) = place(uploader.stores, survey.estimatedBytes)
     val folderRows = survey.folders.map(_.rows).toArray
     val cuts = cut(layouts.head, survey.rows, survey.estimatedBytes, folderRows, seed, request.path)
     draft(source, survey, layouts, later, inAll(layouts, cuts, seed), uploader)
@@ -197,17 +198,37 @@ final class TableLoad(
         )
     }
 
-  /** The layouts to store by now, and those of the pods that are to catch up. */
-  private[load] def place(rooms: Seq[Room], bytes: Long): (Seq[Layout], Seq[Layout]) = {
+  /**
+   * The layouts to store by now, and those of the pods that are to catch up. A node that is a member
+   * but does not answer would only make a poor holder, so it is awaited only if the others won't do.
+   */
+  @tailrec private[load] def place(
+      store: StoreClient,
+      bytes: Long,
+      window: RetryWindow = new RetryWindow
+  ): (Seq[Layout], Seq[Layout]) = {
+    val members = pool.membership.live.asScala.toSeq.map(_.toInt).filter(pool.spec.takesWork).sorted
+    val rooms = for {
+      (id, answer) <- members.map(id => id -> store.stats(id))
+      stats <- Try(answer.join()).toOption
+    } yield Room(pool.spec.node(id), stats.freeBytes, stats.volume)
+    Try(placeAmong(rooms, bytes)) match {
+      case Failure(_: UserError) if rooms.size < members.size && window.awaitRetry() =>
+        place(store, bytes, window)
+      case outcome => outcome.get
+    }
+  }
+
+  private def placeAmong(rooms: Seq[Room], bytes: Long): (Seq[Layout], Seq[Layout]) = {
     val staysMirrored = request.code.family.isEmpty &&
       request.coding.forall(_ == Layout.MIRRORED_COPIES) &&
       extended.flatMap(_.segments.asScala.lastOption).exists(_.layout.family == Family.MIRRORED)
     val mirrored = CodeRequest(Some(Family.MIRRORED))
-    try place(rooms, bytes, if (staysMirrored) mirrored else request.code)
-    catch { case _: UserError if staysMirrored => place(rooms, bytes, request.code) }
+    try placeAmong(rooms, bytes, if (staysMirrored) mirrored else request.code)
+    catch { case _: UserError if staysMirrored => placeAmong(rooms, bytes, request.code) }
   }
 
-  private def place(rooms: Seq[Room], bytes: Long, code: CodeRequest) = {
+  private def placeAmong(rooms: Seq[Room], bytes: Long, code: CodeRequest) = {
     val choice = new PodChoice(pool.spec, rooms, request.coding, bytes, code)
     def forNewTable = {
       val now = choice.forTable(None)
@@ -219,18 +240,6 @@ final class TableLoad(
     catch {
       case e: UserError => throw new UserError(s"can't load ${request.table}: ${e.getMessage}")
     }
-  }
-
-  /** A node that is a member but does not answer would only make a poor holder. */
-  private[load] def rooms(store: StoreClient): Seq[Room] = {
-    val asked = pool.membership.live.asScala.toSeq
-      .filter(pool.spec.takesWork(_))
-      .sorted
-      .map(id => id -> store.stats(id))
-    for {
-      (id, answer) <- asked
-      stats <- Try(answer.join()).toOption
-    } yield Room(pool.spec.node(id), stats.freeBytes, stats.volume)
   }
 
   /** @param encode hands each chunk to the function that it is given */
