@@ -105,7 +105,6 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [Small shuffles send more than 1.5 times their computed load](bug-small-shuffles-exceed-their-load.md)
 - [`carpool reference` fails for a program that has removed the rows which it read](bug-some-programs-have-no-reference.md)
 - [A stuck task that may have side effects is awaited for ever](bug-stuck-task-with-side-effects-is-awaited-for-ever.md)
-- [A time of day with an offset of its own keeps an earlier date in a program that is run again](bug-time-of-day-with-an-offset-keeps-its-date.md)
 - [Nodes that were down refuse the right catalog after a backup has been tried](bug-two-nodes-that-were-down-refuse-the-right-catalog.md)
 
 ### Fixed
@@ -396,6 +395,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A program's tasks shared an attempt id, and a retry had the attempt number 0](bug-tasks-share-an-attempt-id.md)
 - [A program's threads could not overwrite different partitions of one table](bug-threads-cannot-overwrite-different-partitions.md)
 - [A time of day in `from_json`, `from_csv` or a nested cast kept an earlier night's date](bug-time-of-day-in-json-or-an-array-keeps-its-date.md)
+- [A time of day with an offset of its own kept an earlier date in a program that was run again](bug-time-of-day-with-an-offset-keeps-its-date.md)
 - [Two saves of one new table both added their rows](bug-two-saves-of-a-new-table-both-add-rows.md)
 - [Two saves to one new path both succeeded](bug-two-saves-to-a-new-path-both-succeed.md)
 - [Some compressed files were loaded as no rows, or as part of their rows](bug-unreadable-compressed-files-load-as-no-rows.md)

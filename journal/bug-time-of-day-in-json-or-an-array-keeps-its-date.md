@@ -8,7 +8,7 @@
 
 **Fix.** `TodaysDate` finds what may parse a timestamp without a format: casts at any depth, variants, `from_json`, `from_csv`, `from_xml`, `TRANSFORM` and the readers of files. Such a stage of an SQL job is named after its night. A program's stage, and its copy of such files, is named after the date in the parser's zone and in UTC.
 
-**What it does not cover.** As in Spark, a job that runs across midnight can give both dates. For a time of day with an offset of its own, such as `08:30+05:00`, a program can reuse what a run made earlier on the same day, although the date has changed at that offset. That is [an open bug](bug-time-of-day-with-an-offset-keeps-its-date.md).
+**What it does not cover.** As in Spark, a job that runs across midnight can give both dates. A time of day with an offset of its own, such as `08:30+05:00`, needed [another fix](bug-time-of-day-with-an-offset-keeps-its-date.md).
 
 **Test.** `SqlScriptTest.whatMayGiveTodaysDateToATimeOfDayIsNotKeptForAnotherNight`, and `TodaysDateTest` for programs.
 

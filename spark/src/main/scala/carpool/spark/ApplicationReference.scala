@@ -49,7 +49,7 @@ private final class ApplicationReference(record: JobRecord, reference: Reference
         Some(replay)
       )
     ProgramEnvironment.install()
-    val desk = new Desk(session, this, job, launch, decisions.salt, functionSalt = "")
+    val desk = new Desk(session, this, job, launch, decisions.salt)
     Using.resource(desk.transcript) { transcript =>
       try new ApplicationProcess(job, desk).await()
       catch { case failure: UserError => throw reference.outage.getOrElse(failure) }

@@ -9,6 +9,7 @@ import scala.util.Using
 import carpool.node.{SharedFolders, StoreClient}
 import carpool.pool.security.Redactor
 import carpool.pool.{ApplicationSpec, Job, Json, Pool, StoredFile}
+import carpool.spark.plan.TodaysDate
 import carpool.spark.programs.{LocalSaves, ProgramSettings}
 import carpool.spark.shipped.{Launch, Request, Workspace}
 import carpool.spark.stream.ShippedFiles
@@ -45,6 +46,8 @@ private final class Application {
   val actions = new Actions(this)
   val writes = new Writes(this)
   val settings = new ProgramSettings(Plugin.fixedFor(job), tell)
+
+  TodaysDate.setRun(launch.functionSalt, ApplicationSpec.isServer(job))
 
   LocalSaves.current = Some(
     new LocalSaves(Path.of(sys.props("java.io.tmpdir")), Path.of("").toAbsolutePath, isShared, tell)

@@ -36,13 +36,17 @@ import org.apache.spark.sql.vectorized.ColumnarBatch
 /**
  * Loads the files that a query or an RDD reads as a table, so that its first shuffle can be coded and no node
  * needs to reach them. The table is named after the job and the files' names and contents. So a
- * restart and the job's next run find the same chunks, unless a file has changed.
+ * restart and the job's next run find the same chunks, unless a file has changed. A copy that may
+ * hold [[TodaysDate]] serves only a restart.
  */
 private final class FileTables(application: Application) extends PredicateHelper {
   import FileTables._
   import application.{host, pool}
 
   private val jobPrefix = s"$Prefix${Digest.of(application.job.name.getBytes).hex.take(12)}_"
+  private val datedPrefix = s"${jobPrefix}run"
+  private val runPrefix =
+    s"$datedPrefix${Digest.of(application.launch.functionSalt.getBytes).hex.take(12)}_"
   private val contents = new FileContents
   private val used = new FileCopies(keepsAll = !ApplicationSpec.isServer(application.job))
   private val origins = mutable.Map.empty[String, Origin]
@@ -198,11 +202,14 @@ private final class FileTables(application: Application) extends PredicateHelper
       if now.nonEmpty && now.map(_.status.getLen) == listed.map(_.getLen)
       source = Source.of(files, withTimesOf(now, folders), withPaths)
       if !withPaths || source.slices.size <= TextSplits.MostSplits
+      today = TodaysDate.ofFiles(files)
       reading = Seq(files.fileFormat, source.schema.json, files.options.toSeq.sorted) ++
-        TodaysDate.ofFiles(files) ++ timesOf(folders, files.partitionSchema)
-      name = nameOf(reading ++ Shipper.settingsOf(session) ++ now.map(_.identity))
+        today ++ timesOf(folders, files.partitionSchema)
+      prefix = if (today.isEmpty) jobPrefix else runPrefix
+      name = nameOf(reading ++ Shipper.settingsOf(session) ++ now.map(_.identity), prefix)
       place = (files.location.rootPaths ++ onFolders.map(_.sql) :+ withPaths).mkString("\n")
       table <- tableNamed(name, place, session.sparkContext) { load =>
+        if (today.nonEmpty) dropDatedCopiesOfEarlierRuns()
         // The source holds each file to the version that it sees first, which must be this one.
         source.slices.foreach(source.whileUnchanged(_)(()))
         now.foreach(_.requireUnchanged(conf))
@@ -221,8 +228,16 @@ private final class FileTables(application: Application) extends PredicateHelper
       Using.resource(new Workers(ReadThreads))(_.map(paths.toIndexedSeq)(contents.of(_, conf)))
     }
 
-  private def nameOf(identity: Seq[Any]): String =
-    jobPrefix + Digest.of(identity.mkString("\n").getBytes).hex
+  /** No run can use them again, and runs that fail would otherwise leave one copy each. */
+  private def dropDatedCopiesOfEarlierRuns(): Unit =
+    if (!application.launch.isReference)
+      application.tables.all
+        .map(_.name)
+        .filter(name => name.startsWith(datedPrefix) && !name.startsWith(runPrefix))
+        .foreach(application.tables.drop)
+
+  private def nameOf(identity: Seq[Any], prefix: String = jobPrefix): String =
+    prefix + Digest.of(identity.mkString("\n").getBytes).hex
 
   /** @param place is the same for all versions of the same files */
   private def tableNamed(name: String, place: String, sc: SparkContext)(

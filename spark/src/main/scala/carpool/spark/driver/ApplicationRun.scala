@@ -52,10 +52,11 @@ private final class ApplicationRun(
     tryId,
     DriverAddress.connectAddress(PinnedCluster.driverUrl(cluster.session.sparkContext)),
     pins = None,
-    Some(mandate)
+    Some(mandate),
+    functionSalt = functionSalt
   )
   private lazy val desk =
-    new Desk(cluster.session, host, job, launch, s"${decided.salt} $name", functionSalt)
+    new Desk(cluster.session, host, job, launch, s"${decided.salt} $name")
 
   /** A server that starts again resumes nothing: its queries are new ones. */
   private def functionSalt =

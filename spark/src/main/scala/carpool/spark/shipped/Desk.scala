@@ -25,15 +25,13 @@ import org.apache.spark.sql.SparkSession
  * Answers one application's requests, and remembers what the job's record needs. Thread-safe.
  *
  * @param salt part of the name of every stage
- * @param functionSalt part of the name of those that hold the program's functions
  */
 final class Desk(
     session: SparkSession,
     host: Host,
     job: Job,
     launch: Launch,
-    salt: String,
-    functionSalt: String
+    salt: String
 ) {
   private val sc = session.sparkContext
   private val stages = new ConcurrentHashMap[Long, ShippedStage]
@@ -202,7 +200,7 @@ final class Desk(
   /** An action's tasks may write, and each try of the program needs all of those writes. */
   private def saltOf(spec: StageSpec): String =
     if (spec.isAction) s"$salt ${launch.run}"
-    else if (spec.holdsFunctions) s"$salt $functionSalt"
+    else if (spec.holdsFunctions) s"$salt ${launch.functionSalt}"
     else salt
 
   private def once[T <: AnyRef](kind: String, parts: Array[Byte]*)(make: => T): T = {

@@ -72,6 +72,7 @@ final case class Update(ids: IndexedSeq[Long], values: Array[Byte])
  * @param pins for the reference alone: the segments of each table that the job read
  * @param mandate for all but the reference
  * @param replay for the reference alone
+ * @param functionSalt is the same only for the tries that resume each other's work
  */
 final case class Launch(
     poolDir: String,
@@ -81,7 +82,8 @@ final case class Launch(
     connectAddress: InetSocketAddress,
     pins: Option[Map[String, Seq[String]]],
     mandate: Option[Mandate],
-    replay: Option[ReplayInputs] = None
+    replay: Option[ReplayInputs] = None,
+    functionSalt: String = ""
 ) {
 
   /** Begins the id of each segment that this try saves. The reference knows them by it. */

@@ -1,11 +1,12 @@
 package carpool.spark.plan
 
 import java.nio.file.{Files, Path}
+import java.time.Instant
 
 import org.apache.spark.sql.DataFrame
 import org.apache.spark.sql.execution.datasources.{HadoopFsRelation, LogicalRelation}
 import org.junit.jupiter.api.{AfterAll, Test, TestInstance}
-import org.junit.jupiter.api.Assertions.assertEquals
+import org.junit.jupiter.api.Assertions.{assertEquals, assertNotEquals}
 import org.junit.jupiter.api.io.TempDir
 
 /** For programs. `SqlScriptTest` has the SQL jobs, and more kinds of expression. */
@@ -37,5 +38,30 @@ class TodaysDateTest {
       assertEquals(dated.contains(frame), isStageDated(frame))
     }
     assertEquals(true, isStageDated(undated.head.selectExpr("timestamp(at)")))
+  }
+
+  @Test def aTimeOfDayWithAnOffsetIsKeptOnlyForARestart(@TempDir folder: Path): Unit = {
+    val file = Files.writeString(folder.resolve("opens"), "08:30:00+05:45\n").toString
+    val query = spark.session.read.schema("at TIMESTAMP").csv(file).queryExecution
+    val files = query.analyzed.collect { case scan: LogicalRelation => scan.relation }.head
+    def copy(run: String, time: String, isServer: Boolean = false) = {
+      TodaysDate.setRun(run, isServer)
+      TodaysDate.ofFiles(
+        files.asInstanceOf[HadoopFsRelation],
+        Instant.parse(s"2026-06-01T${time}Z")
+      )
+    }
+    def stage(run: String) = {
+      TodaysDate.setRun(run, isServer = false)
+      TodaysDate.ofStage(query.executedPlan, None)
+    }
+    try {
+      assertNotEquals(copy("first", "18:14:59"), copy("second", "18:15:00"))
+      assertNotEquals(stage("first"), stage("second"))
+      assertEquals(copy("first", "18:14:59"), copy("first", "23:00:00"))
+      def inNotebook(time: String) = copy("server", time, isServer = true)
+      assertNotEquals(inNotebook("18:14:59"), inNotebook("18:15:00"))
+      assertEquals(inNotebook("18:15:00"), inNotebook("18:29:59"))
+    } finally TodaysDate.setRun("", isServer = false)
   }
 }
