@@ -242,6 +242,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [`load` read `BST` as Bangladesh's time, and codes as dates](bug-load-guesses-a-wrong-time-for-bst-and-codes.md)
 - [With a `timestampFormat` that has `z`, `load` read `BST` as Bougainville's time](bug-load-guesses-a-zone-for-a-pattern.md)
 - [With a `timestampFormat` that has `zzzz`, `load` read `British Summer Time` as UTC](bug-load-guesses-an-offset-for-a-zones-full-name.md)
+- [With `zzzz`, `load` stored a time in the hour that the clocks skip an hour late](bug-load-moves-a-skipped-time-with-a-zones-full-name.md)
 - [A load with `--coding` failed while no pod had that many nodes up](bug-load-of-four-copies-fails-while-a-node-is-down.md)
 - [`load` refused valid JSON that had an object or an array in a column of strings](bug-load-refuses-a-json-object-for-a-string-column.md)
 - [`toLocalIterator` doubled and lost rows if one of its files changed meanwhile](bug-local-iterator-mixes-versions-of-a-file.md)

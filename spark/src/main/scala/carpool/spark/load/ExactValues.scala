@@ -4,7 +4,7 @@ import java.math.{BigDecimal, MathContext, RoundingMode}
 import java.text.{DecimalFormatSymbols, ParsePosition}
 import java.time.{ZoneId, ZoneOffset}
 import java.time.format.{DateTimeFormatter, DateTimeFormatterBuilder}
-import java.time.temporal.ChronoField.NANO_OF_SECOND
+import java.time.temporal.ChronoField.{HOUR_OF_DAY, MINUTE_OF_HOUR, NANO_OF_SECOND}
 import java.time.temporal.TemporalQueries
 import java.util.Locale
 import java.util.regex.Pattern
@@ -176,7 +176,9 @@ private final class ExactValues(options: Map[String, String], isChosen: Boolean)
    */
   private def hasMisreadZone(text: String): Boolean = hasZoneNames && parsed(text).exists { time =>
     def has(name: String) = upper(text).contains(upper(name))
-    zones.in(text).filterNot(zone => has(zones.fullName(zone, time))).exists { zone =>
+    def hasRightName(zone: ZoneId) =
+      has(zones.fullName(zone, time)) && !zones.isSkipped(text, zone, time)
+    zones.in(text).filterNot(hasRightName).exists { zone =>
       val hoursByWord = for {
         word <- Word.findAllMatchIn(text).toSeq
         inUtc <- parsed(s"${word.before}UTC${word.after}")
@@ -264,6 +266,13 @@ private object ExactValues {
     /** The zone that Spark finds in a text which it can parse, unless that is a bare offset. */
     def in(text: String): Option[ZoneId] =
       Option(parser.parse(text).query(TemporalQueries.zoneId)).filterNot(_.isInstanceOf[ZoneOffset])
+
+    /** Java moves a time that the zone's clocks skip forward, whichever offset its name stands for. */
+    def isSkipped(text: String, zone: ZoneId, micros: Long): Boolean = {
+      val (written, read) = (parser.parse(text), DateTimeUtils.microsToInstant(micros).atZone(zone))
+      Seq(HOUR_OF_DAY, MINUTE_OF_HOUR)
+        .exists(field => written.isSupported(field) && written.get(field) != read.get(field))
+    }
 
     def fullName(zone: ZoneId, micros: Long): String =
       names.format(DateTimeUtils.microsToInstant(micros).atZone(zone))

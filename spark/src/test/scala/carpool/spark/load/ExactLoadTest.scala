@@ -272,6 +272,12 @@ class ExactLoadTest {
     )
     for ((pattern, time) <- kept) csv(pattern, time).gives("1|2026-06-01 10:00:00")
     csv("HH:mm zzzz", "19:00 日本標準時").option("locale=ja").gives("1|2026-06-01 10:00:00")
+
+    def inSpring(time: String) = folder("a.csv" -> s"v\n2026-03-08 $time Eastern Daylight Time\n")
+      .option("timestampFormat=yyyy-MM-dd HH:mm zzzz")
+      .schema("v TIMESTAMP")
+    inSpring("02:30").isRefused("timeZone") // The region's clocks skip that hour.
+    inSpring("03:00").gives("2026-03-08 07:00:00")
   }
 
   @Test def aValueThatItsColumnCannotHoldIsRefused(): Unit = {
