@@ -268,6 +268,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A night file's numbers were changed](bug-night-file-changes-the-numbers-in-parameters.md)
 - [A night's name matched the id of another night](bug-night-name-matches-another-nights-id.md)
 - [A night read later rows through a job that was run again](bug-night-reads-rows-appended-after-its-submission.md)
+- [A node kept its pod although none of its drivers could reach ZooKeeper](bug-node-keeps-its-seat-while-its-drivers-cannot-reach-zookeeper.md)
 - [A notebook's server kept a copy of every version of a file that it had read](bug-notebook-keeps-every-version-of-a-file.md)
 - [A notebook could repeat its first statement on a server that had started again](bug-notebook-repeats-its-first-statement.md)
 - [While a notebook server ran, the stage files of failed jobs were never deleted](bug-notebook-server-stops-stage-sweep.md)

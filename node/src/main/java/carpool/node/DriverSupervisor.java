@@ -126,10 +126,15 @@ final class DriverSupervisor {
       if (status != ExitStatus.BLAMELESS && status != ExitStatus.TRY_ELSEWHERE) {
         coroner.report(child.pid(), ExitStatus.wasKilled(status) ? Marks.KILL : Marks.CRASH);
       }
-      failures = child.ageMillis() >= STEADY_MILLIS ? 1 : failures + 1;
+      boolean wasSteady = child.ageMillis() >= STEADY_MILLIS;
+      failures = wasSteady ? 1 : failures + 1;
       killDriver();
       if (status == ExitStatus.TRY_ELSEWHERE) {
         resign("finds this one unfit");
+      } else if (status == ExitStatus.BLAMELESS && wasSteady) {
+        // Each driver waits a minute for ZooKeeper, so these failures would never add up. This
+        // daemon's own session may well live on, as it does if only large packets are lost.
+        resign("was deposed, or lost ZooKeeper or its disk");
       } else if (failures >= MAX_FAILURES) {
         resign("keeps failing");
       }

@@ -101,6 +101,17 @@ class SupervisorTest {
   }
 
   @Test
+  void aNodeResignsIfItsDriverHasWaitedForZooKeeperInVain() {
+    DriverSupervisor supervisor = leading("exit " + ExitStatus.BLAMELESS);
+    supervisor.tick(0);
+    Eventually.holds(() -> assertThat(children).allMatch(Child::hasExited));
+
+    supervisor.tick(61_000);
+
+    assertThat(seat.standing).isFalse();
+  }
+
+  @Test
   void aDrainingNodeKeepsItsDriverButStartsNoOther() {
     DriverSupervisor supervisor = leading(RUNS);
     supervisor.tick(0);
