@@ -88,7 +88,6 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A client that is killed as it exits has its programs repeated by the retry](bug-client-killed-as-it-exits-repeats-its-programs.md)
 - [A CSV file's first line that could be a header or a row can be misjudged](bug-csv-first-line-that-could-be-either-is-misjudged.md)
 - [A program finds that its catalog is called `carpool`, and not `spark_catalog`](bug-default-catalog-is-called-carpool.md)
-- [After a `--detach` has joined the night of a client that was just killed, the next run does nothing](bug-detach-just-after-a-killed-client-spoils-the-next-run.md)
 - [A drain of the second rack's last node puts all copies in one rack](bug-drain-gives-up-the-second-rack.md)
 - [A table that an earlier release loaded knows little of its files](bug-earlier-tables-know-little-of-their-files.md)
 - [A file in Hadoop's LZ4 or Snappy format that is cut between two blocks loads as a shorter file](bug-hadoop-file-cut-between-blocks-looks-whole.md)
@@ -170,6 +169,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [Delta Lake's names for paths, `TRUNCATE … PARTITION` and a table function over no rows failed](bug-delta-path-and-truncate-partition-statements-fail.md)
 - [Delta Lake's `MERGE`, `UPDATE` and `DELETE` answered that they had changed no rows](bug-delta-statements-say-they-changed-no-rows.md)
 - [A Delta table on a disk that the machines did not share was scattered over them](bug-delta-table-on-a-local-disk-is-scattered.md)
+- [After a `--detach` had joined the night of a client that was just killed, the next run did nothing](bug-detach-just-after-a-killed-client-spoils-the-next-run.md)
 - [After a `--detach` had joined an interrupted night and succeeded, the next run wiped rows or did nothing](bug-detach-that-joins-an-interrupted-night-spoils-the-next.md)
 - [A stranger whom Spark dialled could have it deserialise any object](bug-dialled-spark-connections-are-not-guarded.md)
 - [`down` missed a pool's link and its dashboard's door if `run/` was lost](bug-down-misses-the-link-without-its-records.md)

@@ -10,4 +10,4 @@
 
 **Test.** `ResubmissionTest.aDetachedNightTakesThePlace…` and `aNightWhoseClientStillWaited…`.
 
-**Cost.** One more listing in ZooKeeper for a detached submission. A client that is killed outright keeps its claim until its session expires. If a detached night joins in that time, the next run still counts as a retry of the killed one, and keeps its programs. That is [an open bug](bug-detach-just-after-a-killed-client-spoils-the-next-run.md).
+**Cost.** One more listing in ZooKeeper for a detached submission. A client that is killed outright keeps its claim until its session expires. A detached night that joins in that time needed [a fix of its own](bug-detach-just-after-a-killed-client-spoils-the-next-run.md).

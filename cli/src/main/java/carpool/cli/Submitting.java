@@ -78,6 +78,7 @@ final class Submitting {
       if (detach) {
         System.out.println(night.id());
         requireNoneRefused(pool, night);
+        pool.journal().replaceLostClients(night);
         noteSuccess(local, pool, night);
         return ExitCode.OK;
       }

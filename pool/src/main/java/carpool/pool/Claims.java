@@ -1,7 +1,9 @@
 package carpool.pool;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import org.apache.zookeeper.ZooKeeper;
 
 /** Which nights a client is waiting for, or fetching an output of. Thread-safe. */
 final class Claims {
@@ -21,6 +23,11 @@ final class Claims {
   Subscription claim(String night) {
     String path = Paths.of(Paths.CLAIMS, night + SEPARATOR + UUID.randomUUID());
     return Presence.establish(session, documents, watches, path);
+  }
+
+  /** Twice the time for which the claim of a killed process lasts. */
+  Duration timeToLapse() {
+    return Duration.ofMillis(2L * session.retrying(ZooKeeper::getSessionTimeout));
   }
 
   /** Their ids. A night may be claimed before it is submitted. */

@@ -23,6 +23,7 @@ import java.util.stream.Stream;
 public final class Journal {
   private static final String ORPHANED =
       "another night replaced a job that it needs, or ran it again";
+  private static final long CLAIM_LOOK_MILLIS = 250;
 
   private final Session session;
   private final Documents documents;
@@ -110,6 +111,36 @@ public final class Journal {
   /** The same for a note that comes late. It leaves alone what has been submitted again since. */
   public void noteEarlierSuccess(String id) {
     night(id).ifPresent(night -> noteSuccess(night, true));
+  }
+
+  /**
+   * For a detached night that has just been submitted. It has spared the nights that it joined if
+   * they were claimed, but a killed client's claim lasts until its session expires. So this waits
+   * that long if there are such nights, and takes the place of those whose claims lapse.
+   */
+  public void replaceLostClients(Night night) throws InterruptedException {
+    List<String> programs = night.jobs().stream().filter(Job::isProgram).map(Job::name).toList();
+    session.sync();
+    Set<String> lost =
+        store.briefRecords(programs).stream()
+            .flatMap(record -> sharedRuns.sparedBy(night, record))
+            .collect(Collectors.toCollection(HashSet::new));
+    if (lost.isEmpty()) {
+      return;
+    }
+    long end = System.nanoTime() + claims.timeToLapse().toNanos();
+    while (claims.nights().stream().anyMatch(lost::contains) && System.nanoTime() - end < 0) {
+      Thread.sleep(CLAIM_LOOK_MILLIS);
+    }
+    claims.nights().forEach(lost::remove);
+    documents.transact(
+        null,
+        transaction -> {
+          for (JobStore.Entry entry : store.read(programs)) {
+            store.put(transaction, entry, SharedRuns.without(lost, entry.record()));
+          }
+          return null;
+        });
   }
 
   /** What {@link #noteSuccess} would change, by the name of each program. */

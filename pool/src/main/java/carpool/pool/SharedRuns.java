@@ -85,13 +85,36 @@ final class SharedRuns {
     List<SharingNight> others =
         nightsOf(earlier)
             .filter(it -> mayBeRetried(it, latest))
-            .filter(
-                it ->
-                    !(it.mayHave(parameters) && namesIn(night).containsAll(namesIn(it)))
-                        || watched.contains(it.id()))
+            .filter(it -> !covers(night, parameters, it) || watched.contains(it.id()))
             .toList();
     Origin passed = origin.withLastNight(parameters, true).withEarlierNights(others);
     return next.withProgram(next.program().withOrigin(passed));
+  }
+
+  /** The ids of the nights whose place this one has not taken only because they were watched. */
+  Stream<String> sparedBy(Night night, JobRecord record) {
+    Origin origin = record.program().origin();
+    if (origin == null || !record.night().equals(night.id())) {
+      return Stream.empty();
+    }
+    return origin.earlierNights().stream()
+        .filter(it -> covers(night, origin.parameters(), it))
+        .map(SharingNight::id);
+  }
+
+  /** The record once a later night has taken the place of these. */
+  static JobRecord without(Set<String> nights, JobRecord record) {
+    Origin origin = record.program().origin();
+    if (origin == null) {
+      return record;
+    }
+    List<SharingNight> others =
+        origin.earlierNights().stream().filter(it -> !nights.contains(it.id())).toList();
+    return record.withProgram(record.program().withOrigin(origin.withEarlierNights(others)));
+  }
+
+  private boolean covers(Night night, String parameters, SharingNight other) {
+    return other.mayHave(parameters) && namesIn(night).containsAll(namesIn(other));
   }
 
   /**

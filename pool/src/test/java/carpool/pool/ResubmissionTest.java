@@ -566,6 +566,31 @@ class ResubmissionTest extends OneKeeper {
     assertThat(pool.journal().job("q").orElseThrow().state()).isEqualTo(State.COMPLETE);
   }
 
+  @Test
+  void aDetachedNightTakesThePlaceOfOneWhoseClaimLapsesJustAfterTheJoin() throws Exception {
+    Job after = needingP("monday");
+    for (boolean lapses : List.of(true, false)) {
+      start(FORGET, monday, after);
+      complete();
+      Subscription claim = pool.journal().claim(record().night());
+      submitDetached(monday, after);
+      if (lapses) {
+        claim.close();
+      }
+      pool.journal().replaceLostClients(pool.journal().lastNight().orElseThrow());
+      completeUnstarted(after);
+
+      submit(RestartOptions.NONE, monday, after);
+
+      assertThat(statesOf("p", "q")).containsOnly(lapses ? State.QUEUED : State.COMPLETE);
+      if (lapses) {
+        Stream.of(monday, after).forEach(this::completeUnstarted);
+      } else {
+        claim.close();
+      }
+    }
+  }
+
   /** The night is joined between its two programs, and its own client never reports success. */
   private Job[] joinDetachedAndComplete(boolean clientWaits) {
     Job after = ApplicationSpec.of(monday).toJob("q", Map.of()).withNeeds(Map.of("p", "p"));
