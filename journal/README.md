@@ -126,6 +126,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A notebook's artifact with the name of a shipped file broke its session](bug-artifact-with-a-shipped-files-name-breaks-its-session.md)
 - [An asynchronous action could not be cancelled](bug-asynchronous-actions-block.md)
 - [A barrier stage ran as an ordinary one](bug-barrier-stages-run-without-a-barrier.md)
+- [A brief cut as a program started made it wait, and moved the driver](bug-brief-cut-at-a-programs-start-moves-the-driver.md)
 - [On a congested link a broadcast was cut off every 4 s and begun again](bug-broadcast-join-never-ends-on-a-slow-link.md)
 - [When the link got busier, healthy nodes were taken for cut off](bug-busy-link-makes-healthy-nodes-look-cut-off.md)
 - [A cache that referred to a constant which two classes keep failed its job when a node was lost](bug-cache-with-an-aliased-constant-fails-after-a-node-is-lost.md)

@@ -2,7 +2,7 @@
 
 **How it showed.** The driver's node began to lose its large packets. No job advanced for the five minutes that the fault lasted, and none failed.
 
-**Found by.** `carpool chaos --seed 8101 --only one_way,partial_partition,partition,large_packet_loss --on leader`, in one of 43 faults.
+**Found by.** `carpool chaos --seed 8101 --python PYTHON --only one_way,partial_partition,partition,large_packet_loss --on leader`, in one of 43 faults.
 
 **Cause.** The driver's connections to ZooKeeper and to its executors stalled. Its pings are small, so it saw no reason to hand over, and the daemon's own session lived on, so the node kept its seat.
 The driver ended after a minute without ZooKeeper. A node resigns after three failures in a row, but a driver that has lasted a minute clears that count. So the node started one driver after another.

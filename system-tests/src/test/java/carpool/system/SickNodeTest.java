@@ -179,31 +179,51 @@ class SickNodeTest {
     runCutOff("relays", step, allNodesButOne(), Duration.ofDays(1));
   }
 
+  @Test
+  void aBriefCutAsAProgramFetchesItsFilesDoesNotMoveIt() {
+    Path script = pool.folder().write("starts/starts.py", "print('hello')");
+    TestNode first = driver();
+    List<TestNode> nodes = pool.nodes();
+
+    pool.carpool("run", "--detach", script).succeeds();
+    drop(first, programsCallsTo(nodes));
+    Instant end = Instant.now().plus(BRIEF_CUT);
+    Meanwhile.await("the cut's end", () -> Instant.now().isAfter(end));
+    onLink(first, "nft flush ruleset");
+
+    assertThat(pool.carpool("logs", "--follow", "starts").succeeds().out())
+        .contains("hello")
+        .doesNotContain("cannot run on the driver's node");
+  }
+
+  /** A program calls the nodes from 127.0.0.1. */
+  private static String[] programsCallsTo(List<TestNode> nodes) {
+    return nodes.stream()
+        .map(
+            node ->
+                "ip saddr 127.0.0.1 ip daddr %s tcp dport %d"
+                    .formatted(address(node), node.json().required("port").asInt()))
+        .toArray(String[]::new);
+  }
+
   private List<TestNode> allNodesButOne() {
     String spared = smallNodes().get(0).name();
     return pool.nodes().stream().filter(node -> !node.name().equals(spared)).toList();
   }
 
-  /** A program calls the nodes from 127.0.0.1. The cut ends with the step at the latest. */
+  /** The cut ends with the step at the latest. */
   private void runCutOff(String name, String step, List<TestNode> nodes, Duration longest) {
     Path script = pool.folder().write(name + "/" + name + ".py", HELD_STEP);
     Path before = script.resolveSibling("before");
     Path after = script.resolveSibling("after");
     TestNode any = driver();
-    String[] calls =
-        nodes.stream()
-            .map(
-                node ->
-                    "ip saddr 127.0.0.1 ip daddr %s tcp dport %d"
-                        .formatted(address(node), node.json().required("port").asInt()))
-            .toArray(String[]::new);
     var run =
         CompletableFuture.supplyAsync(
             () -> pool.carpool("run", script, "--", script.getParent(), step),
             work -> new Thread(work).start());
     Meanwhile.await("the program", () -> run.isDone() || Files.exists(before));
 
-    drop(calls);
+    drop(any, programsCallsTo(nodes));
     Instant end = Instant.now().plus(longest);
     Unchecked.call(() -> Files.deleteIfExists(before));
     Meanwhile.await(
@@ -220,14 +240,18 @@ class SickNodeTest {
     pool.get("sums").assertIdenticalTo(reference);
   }
 
-  /** Replaces all rules in one step. */
   private void drop(String... conditions) {
+    drop(driver(), conditions);
+  }
+
+  /** Replaces all rules in one step. */
+  private static void drop(TestNode any, String... conditions) {
     List<String> rules = new ArrayList<>();
     for (String condition : conditions) {
       rules.add(condition + " drop;");
     }
     onLink(
-        driver(),
+        any,
         "nft 'flush ruleset; table inet faults { chain in { type filter hook input priority 0; %s }; }'"
             .formatted(String.join(" ", rules)));
   }

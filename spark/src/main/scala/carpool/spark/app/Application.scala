@@ -91,7 +91,7 @@ private final class Application {
 
   private def download(file: StoredFile): BlockSource = () => {
     val copy = Files.createTempFile("shipped", "")
-    store.download(file, copy)
+    store.downloadForJob(file, copy, () => pool.membership.live)
     Files.newInputStream(copy, DELETE_ON_CLOSE)
   }
 }
