@@ -354,7 +354,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [On over 50,000 files, a query that left out `input_file_name()` gave the rows other ids](bug-row-ids-differ-on-over-50000-files.md)
 - [`saveAsTable` could not reach a table with a `LOCATION`](bug-save-as-table-cannot-reach-a-table-with-a-location.md)
 - [A program's save failed if its node was cut off for a few seconds](bug-save-fails-if-its-node-is-briefly-cut-off.md)
-- [A save or a load failed if its session ended just before its commit](bug-save-fails-if-its-session-ends-just-before-its-commit.md)
+- [A save, a load or a submission failed if its session ended before its commit](bug-save-fails-if-its-session-ends-just-before-its-commit.md)
 - [A save of long values ran the program out of memory](bug-save-of-long-values-runs-the-program-out-of-memory.md)
 - [Saved files were confirmed before they were on disk](bug-saved-files-are-not-synced.md)
 - [A save to a local path failed while `add` waited for a pool's second machine](bug-saves-fail-while-add-waits-for-a-second-machine.md)

@@ -27,7 +27,7 @@ reference. `Collector` has the argument, and `CollectorTest` plays each of these
 - *The wrong ZooKeeper.* If the pool knows no file at all, blobs found at start wait 30 minutes.
 
 A lease alone is not enough: a paused loader loses it, its chunks go, and it wakes to commit. So the
-commit is one ZooKeeper write with a check on the lease (`DurabilityTest`).
+commit is one ZooKeeper write with a check on the lease (`DurabilityTest`). A loader that finds its chunks gone [stores them again](bug-save-fails-if-its-session-ends-just-before-its-commit.md).
 
 ## Replacing a holder
 

@@ -63,6 +63,29 @@ public final class Uploader implements Closeable {
 
   private static final int MAX_CONFIRMATIONS = 10;
   private static final int RECLAIMS_AT_ONCE = 6;
+  private static final int MAX_STORINGS = 3;
+
+  /** No holder of a blob could produce it. */
+  private static final class BlobLost extends UserError {
+    BlobLost(String message, Throwable cause) {
+      super(message, cause);
+    }
+  }
+
+  /**
+   * Nothing was committed, because a blob was gone after the lease had ended. The nodes collect a
+   * load's blobs within a second or two of that.
+   */
+  private static final class Collected extends UserError {
+    Collected(BlobLost lost) {
+      super(lost.getMessage(), lost);
+    }
+  }
+
+  /** Stores blobs with an uploader of its own, and changes nothing before {@link #commitWith}. */
+  public interface Storing<T> {
+    T run() throws IOException;
+  }
 
   /**
    * @param bytes not empty
@@ -116,12 +139,17 @@ public final class Uploader implements Closeable {
   /** Each file as it was returned, and as it is now. */
   private final Map<StoredFile, StoredFile> uploaded = new ConcurrentHashMap<>();
 
+  /** The keys of {@link #uploaded} that their holders must claim anew before the next commit. */
+  private final Set<StoredFile> unclaimed = ConcurrentHashMap.newKeySet();
+
+  private final Lease firstLease;
   private Lease lease;
 
   public Uploader(Pool pool) {
     PoolSpec spec = pool.spec();
     this.pool = pool;
-    this.lease = pool.catalog().lease();
+    this.firstLease = pool.catalog().lease();
+    this.lease = firstLease;
     this.calls = pool.newCalls(null);
     try {
       this.multicast = new MulticastCheck(pool::spec, pool.secret(), null).check();
@@ -265,20 +293,39 @@ public final class Uploader implements Closeable {
         if (pass == MAX_CONFIRMATIONS) {
           throw lost;
         }
+      } catch (BlobLost lost) {
+        throw firstLease.isHeld() ? lost : new Collected(lost);
       }
     }
   }
 
+  /** Runs {@code storing} again if its blobs were collected because its lease had ended. */
+  public static <T> T againIfCollected(Storing<T> storing) throws IOException {
+    for (int pass = 1; ; pass++) {
+      try {
+        return storing.run();
+      } catch (Collected collected) {
+        if (pass == MAX_STORINGS) {
+          throw collected;
+        }
+      }
+    }
+  }
+
+  /**
+   * Makes the next {@link #lease} have the holders claim these files anew, whoever uploaded them.
+   * They are then kept under that lease, and for as long as a job that is unfinished now remains
+   * so.
+   */
+  public void claimAtCommit(Collection<StoredFile> files) {
+    files.forEach(file -> uploaded.putIfAbsent(file, file));
+    unclaimed.addAll(files);
+  }
+
   private void renewLeaseIfLost() {
     if (!lease.isHeld()) {
-      Lease fresh = pool.catalog().lease();
-      try {
-        reclaimAll(uploaded.keySet());
-      } catch (RuntimeException e) {
-        fresh.close();
-        throw e;
-      }
-      lease = fresh;
+      unclaimed.addAll(uploaded.keySet());
+      lease = pool.catalog().lease();
     }
   }
 
@@ -405,7 +452,10 @@ public final class Uploader implements Closeable {
                             e -> blob.noteFailure(node, e), () -> blob.noteStored(node))));
   }
 
-  /** Returns true if every blob has enough copies, and false once it has made up those lacking. */
+  /**
+   * Returns true if every blob is claimed and has enough copies, and false once it has made up what
+   * was lacking.
+   */
   private boolean confirmCopies() {
     RetryWindow window = new RetryWindow();
     while (true) {
@@ -417,7 +467,8 @@ public final class Uploader implements Closeable {
       for (Map.Entry<StoredFile, StoredFile> entry : asked.entrySet()) {
         StoredFile file = entry.getValue();
         List<Integer> confirmed = copies.of(file);
-        if (confirmed.size() < file.holders().size() && !placement.isSafe(confirmed)) {
+        if (unclaimed.contains(entry.getKey())
+            || confirmed.size() < file.holders().size() && !placement.isSafe(confirmed)) {
           exposed.add(entry.getKey());
           hasSilentHolder |= file.holders().stream().anyMatch(copies::isSilent);
           file.holders().stream().filter(copies::isSilent).forEach(this::suspect);
@@ -431,6 +482,7 @@ public final class Uploader implements Closeable {
       exposed.sort(Comparator.comparing(file -> copies.of(asked.get(file)).isEmpty()));
       try {
         reclaimAll(exposed);
+        exposed.forEach(unclaimed::remove);
         return false;
       } catch (UserError e) {
         if (!hasSilentHolder || !window.awaitRetry()) {
@@ -496,7 +548,7 @@ public final class Uploader implements Closeable {
     if (!confirmed.isEmpty()) {
       throw noRoom(file.name(), failures);
     }
-    throw new UserError(
+    throw new BlobLost(
         "no node has %s any more. Its holders were lost before it was committed%s"
             .formatted(file.name(), LOST_ADVICE),
         failures.values().stream().findAny().orElse(null));

@@ -19,6 +19,7 @@ import carpool.pool.StoredFile;
 import carpool.pool.Table;
 import carpool.pool.UserError;
 import carpool.shuffle.worker.Folders;
+import java.lang.reflect.Field;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,6 +32,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.apache.curator.framework.CuratorFramework;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -95,6 +97,30 @@ class DurabilityTest {
 
     assertThat(leases).hasSize(2).doesNotHaveDuplicates();
     assertThat(pool.catalog().table("u").orElseThrow().segments()).hasSize(1);
+  }
+
+  @Test
+  void aCommitWhoseSessionExpiresAtTheLastMomentIsMadeOnceUnderAnotherLease() {
+    List<Lease> leases = new ArrayList<>();
+    // Another client's lease keeps the chunk from being collected in between.
+    resources.add(resources.add(Pool.connect(dir)).catalog().lease());
+    try (Uploader uploader = new Uploader(pool)) {
+      StoredFile chunk = uploader.upload("c", TestStore.randomBytes(1000, 0), 1, List.of(1, 2));
+      uploader.commitWith(
+          lease -> {
+            leases.add(lease);
+            if (leases.size() == 1) {
+              Eventually.holds(this::giveUpSession);
+              Eventually.holds(() -> assertThat(lease.isHeld()).isFalse());
+            }
+            pool.catalog().append(table("t", uploader.latest(chunk)), lease);
+            return null;
+          });
+    }
+
+    assertThat(leases).hasSize(2).doesNotHaveDuplicates();
+    assertThat(pool.catalog().table("t").orElseThrow().segments()).hasSize(1);
+    assertIntact(chunkOf("t"));
   }
 
   @Test
@@ -428,6 +454,18 @@ class DurabilityTest {
     Eventually.holds(() -> assertThat(pool.membership().live()).isEqualTo(Set.of(0, 1, 2, 3)));
     nodes.stop(2);
     Eventually.holds(() -> assertThat(pool.membership().live()).isEqualTo(Set.of(0, 1, 3)));
+  }
+
+  /** ZooKeeper then expires it. */
+  private void giveUpSession() throws Exception {
+    Object owner = pool;
+    for (String name : List.of("session", "curator")) {
+      Field field = owner.getClass().getDeclaredField(name);
+      field.setAccessible(true);
+      owner = field.get(owner);
+    }
+    CuratorFramework curator = (CuratorFramework) owner;
+    curator.getZookeeperClient().getZooKeeper().getTestable().injectSessionExpiration();
   }
 
   /** A table of one chunk. */

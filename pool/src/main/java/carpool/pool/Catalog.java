@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -128,21 +129,30 @@ public final class Catalog {
    */
   public void commit(Table table, Overwrite overwrite, Lease lease) {
     commitOrDefer(
-        table.name(),
-        current -> {
-          overwrite.require(current.optional(), table);
+        table,
+        (current, rows) -> {
+          overwrite.require(current.optional(), rows);
           String id = overwrite.makesNewTable() ? newId(current) : idOf(current);
-          return TableChange.whole(succeeding(current, table.withId(id), overwrite.kept()));
+          return TableChange.whole(succeeding(current, rows.withId(id), overwrite.kept()));
         },
         lease::guard);
   }
 
-  private void commitOrDefer(String name, CatalogBatch.Step step, Consumer<Transaction> guard) {
+  /** Whether appends and overwrites wait for the commit of a {@link CatalogBatch}. */
+  public boolean defersWrites() {
+    return batch != null;
+  }
+
+  private void commitOrDefer(
+      Table rows,
+      BiFunction<Document<Table>, Table, TableChange> change,
+      Consumer<Transaction> guard) {
+    CatalogBatch.Write write = new CatalogBatch.Write(rows, change);
     if (batch == null) {
-      commit(Map.of(name, step), guard);
+      commit(Map.of(rows.name(), write.step()), guard);
     } else {
       session.barrier();
-      batch.add(read(name), step);
+      batch.add(read(rows.name()), write);
     }
   }
 
@@ -205,10 +215,10 @@ public final class Catalog {
       AppendCondition condition,
       Consumer<Transaction> guard) {
     commitOrDefer(
-        addition.name(),
-        current -> {
+        addition,
+        (current, rows) -> {
           condition.require(current.optional());
-          return appended(current, addition, replaced);
+          return appended(current, rows, replaced);
         },
         guard);
   }

@@ -65,11 +65,12 @@ class CatalogTest extends OneKeeper {
       write.run();
       assertThat(waiting.table("db.t").orElseThrow().segments()).hasSize(3);
       catalog.append("db.u", SCHEMA, segment("unseen", 1));
-      assertThatThrownBy(batch::commit).hasMessageContaining("would lose them");
+      assertThatThrownBy(() -> batch.commit(lease, chunk -> chunk))
+          .hasMessageContaining("would lose them");
       assertThat(catalog.table("db.t").orElseThrow().segmentIds()).containsExactly("old");
 
       write.run();
-      batch.commit();
+      batch.commit(lease, chunk -> chunk);
     }
 
     assertThat(catalog.table("db.t").orElseThrow().segments())

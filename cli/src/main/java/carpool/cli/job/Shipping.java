@@ -5,7 +5,6 @@ import carpool.cli.night.NightOrder;
 import carpool.link.Digest;
 import carpool.node.Uploader;
 import carpool.pool.Job;
-import carpool.pool.Lease;
 import carpool.pool.Night;
 import carpool.pool.Pool;
 import carpool.pool.StoredFile;
@@ -21,6 +20,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 
 /** Stores the files that a night's jobs bring along, and then submits the night. */
@@ -29,6 +29,7 @@ public final class Shipping implements Closeable {
 
   private final Pool pool;
   private final Map<Digest, StoredFile> uploaded = new HashMap<>();
+  private final Map<Digest, Path> origins = new HashMap<>();
   private Uploader uploader;
 
   public Shipping(Pool pool) {
@@ -82,10 +83,35 @@ public final class Shipping implements Closeable {
   }
 
   /** Returns false, unless {@code replace}, if another night is in its way. */
-  public boolean submit(Night night, boolean replace, RestartOptions restarts) {
-    Lease lease = uploader == null ? null : uploader.lease();
-    List<Job> jobs = night.jobs().stream().map(this::withLatestHolders).toList();
-    return pool.journal().submit(night.withJobs(jobs), lease, replace, restarts);
+  public boolean submit(Night night, boolean replace, RestartOptions restarts) throws IOException {
+    if (uploader == null) {
+      return pool.journal().submit(night, null, replace, restarts);
+    }
+    AtomicBoolean isRepeated = new AtomicBoolean();
+    return Uploader.againIfCollected(
+        () -> {
+          if (isRepeated.getAndSet(true)) {
+            storeAllAgain();
+          }
+          return uploader.commitWith(
+              lease -> {
+                List<Job> jobs = night.jobs().stream().map(this::withLatestHolders).toList();
+                return pool.journal().submit(night.withJobs(jobs), lease, replace, restarts);
+              });
+        });
+  }
+
+  private void storeAllAgain() throws IOException {
+    uploader.close();
+    uploader = null;
+    Map<Digest, StoredFile> collected = Map.copyOf(uploaded);
+    uploaded.clear();
+    for (StoredFile file : collected.values()) {
+      Path origin = origins.get(file.digest());
+      if (!store(file.name(), origin).digest().equals(file.digest())) {
+        throw new UserError(origin + " changed while it was shipped. Run this again.");
+      }
+    }
   }
 
   /** Taking the lease replaces the holders that were lost since the upload. */
@@ -118,6 +144,7 @@ public final class Shipping implements Closeable {
         uploader = new Uploader(pool);
       }
       uploaded.put(digest, uploader.uploadShipped(name, bytes));
+      origins.put(digest, file);
     }
     List<Integer> holders = bytes.length > 0 ? uploaded.get(digest).holders() : List.of();
     return new StoredFile(name, digest, bytes.length, 0, holders);

@@ -4,8 +4,8 @@ import scala.collection.concurrent.TrieMap
 import scala.collection.mutable
 import scala.util.Using
 
-import carpool.pool.{ApplicationSpec, CatalogBatch, UnavailableException, UserError}
-import carpool.spark.load.Source
+import carpool.pool.{ApplicationSpec, CatalogBatch}
+import carpool.spark.load.{JointCommit, Source}
 import carpool.spark.load.TableLoad.Remainder
 import carpool.spark.output.ParquetPart
 import carpool.spark.programs.{StagedCommitProtocol, StagingFolder, WriteRecorder}
@@ -46,15 +46,7 @@ private final class Writes(application: Application) {
 
     /** It plans no query, so it may run in the middle of a save. */
     def commitTables(): Unit = {
-      try Internals.withSpareIds(session.sparkContext)(batch.commit())
-      catch {
-        case e: UnavailableException =>
-          throw new UserError(
-            s"it is not known whether the INSERTs were made: ${e.getMessage}. Before you repeat " +
-              "the statement, look at one of its tables.",
-            e
-          )
-      }
+      Internals.withSpareIds(session.sparkContext)(JointCommit(application.pool, batch))
       waiting = Nil
     }
   }

@@ -32,7 +32,7 @@ final class ShardLoad(request: LoadRequest, shard: Shard, id: String, pool: Pool
     def alreadyComplete = requireSameFiles(Set(stamp, ShardFiles.hashOf(stamps)))
     if (loads.completed(request.table, id).isPresent) alreadyComplete
     else
-      Using.resource(new Uploader(pool)) { uploader =>
+      withUploader { uploader =>
         val survey = load.surveyOf(source)
         lazy val ownCutting = proposeCutting(survey, stamp, uploader)
         val isCut = loads.unfinished(request.table, id).toScala.exists(_.cutting != null)
@@ -48,18 +48,21 @@ final class ShardLoad(request: LoadRequest, shard: Shard, id: String, pool: Pool
           val own = Map(Int.box(0) -> new ShardFiles.Contents(stamp, added.asJava))
           val files = new ShardFiles(id, java.util.List.of(stamps), own.asJava)
           val record = new LoadRecord(draft.load.estimatedBytes, draft.load.source, files)
-          val lease = uploader.lease
-          val segment = load.segmentOf(draft.copy(load = record), uploader, lease)
-          ParentCommand.haltIfGone()
-          if (!loads.store(agreed, shard.index, segment, source.history, lease))
-            alreadyComplete
-          else {
-            val stored = load.summary(draft, segment, uploader.wireBytes)
-            s"stored $name: $stored\n${complete(agreed, uploader)}"
+          val stored = uploader.commitWith { lease =>
+            val segment = load.segmentOf(draft.copy(load = record), uploader, lease)
+            ParentCommand.haltIfGone()
+            Option.when(loads.store(agreed, shard.index, segment, source.history, lease))(segment)
+          }
+          stored.fold(alreadyComplete) { segment =>
+            val summary = load.summary(draft, segment, uploader.wireBytes)
+            s"stored $name: $summary\n${complete(agreed, uploader)}"
           }
         }
       }
   }
+
+  private def withUploader(store: Uploader => String): String =
+    Uploader.againIfCollected(() => Using.resource(new Uploader(pool))(store))
 
   private def propose(source: Source, cuttingOrNull: Cutting): ShardedLoad = {
     val options = Map(

@@ -149,10 +149,12 @@ final class TableLoad(
   /** Commits all the drafts in one step, and sums up the last. */
   private def store(schemaJson: String, definition: TableDefinition, seen: LoadHistory)(
       uploadWith: Uploader => Seq[Draft]
-  ): String =
+  ): String = Uploader.againIfCollected { () =>
     Committing { use =>
       val uploader = use(new Uploader(pool))
       val drafts = uploadWith(uploader)
+      // Nothing can store these again at the batch's commit, so they must outlive a lost lease.
+      if (catalog.defersWrites) uploader.claimAtCommit(drafts.flatMap(_.uploaded).asJava)
       uploader.commitWith { lease =>
         val segments = drafts.map(segmentOf(_, uploader, lease))
         val done =
@@ -172,6 +174,7 @@ final class TableLoad(
         line
       }
     }
+  }
 
   private[load] def segmentOf(draft: Draft, uploader: Uploader, lease: Lease): Segment =
     new Segment(

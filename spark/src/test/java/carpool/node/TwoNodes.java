@@ -1,0 +1,84 @@
+package carpool.node;
+
+import carpool.link.PoolSecret;
+import carpool.pool.NodeSpec;
+import carpool.pool.Pool;
+import carpool.pool.PoolSpec;
+import carpool.shuffle.worker.Folders;
+import java.io.IOException;
+import java.lang.reflect.Field;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import org.apache.curator.framework.CuratorFramework;
+
+/** Two real nodes in this JVM, without children, and a client whose session can be expired. */
+public final class TwoNodes implements AutoCloseable {
+  public final Pool pool;
+  private final Resources resources = new Resources();
+
+  public TwoNodes(Path dir) throws Exception {
+    Random random = new Random();
+    String network = random.nextInt(100, 250) + "." + random.nextInt(250) + ".";
+    List<NodeSpec> nodes = new ArrayList<>();
+    for (int id = 0; id < 2; id++) {
+      String address = "127." + network + (id + 1);
+      String folder = dir.resolve("n" + id).toString();
+      nodes.add(
+          new NodeSpec(
+              id, "n" + id, "small", 0, "host", address, 21_300, 1, 1L << 30, 1L << 30, folder));
+    }
+    new PoolSpec("test", nodes, List.of(0), null, "239." + network + 1, 21_299, false).write(dir);
+    PoolSecret.create(PoolSpec.secretDir(dir));
+    Node first = resources.add(Node.serve(dir, 0, Patience.DEFAULT));
+    Node second = resources.add(Node.serve(dir, 1, Patience.DEFAULT));
+    first.join();
+    second.join();
+    pool = resources.add(Pool.connect(dir));
+    await(() -> pool.membership().live().size() == 2);
+  }
+
+  /** The client gives up its session. Returns once ZooKeeper has expired it, with its leases. */
+  public void expireSession() throws Exception {
+    Set<String> leases = new HashSet<>(pool.catalog().leases());
+    CuratorFramework curator = (CuratorFramework) field(field(pool, "session"), "curator");
+    curator.getZookeeperClient().getZooKeeper().getTestable().injectSessionExpiration();
+    await(() -> pool.catalog().leases().stream().noneMatch(leases::contains));
+  }
+
+  /** The files of all blobs on both nodes. */
+  public List<Path> blobs() throws IOException {
+    List<Path> files = new ArrayList<>();
+    for (NodeSpec node : pool.spec().nodes()) {
+      files.addAll(Folders.list(node.blobs()));
+    }
+    return files;
+  }
+
+  /** The limit is there to end a hang. */
+  public static void await(Callable<Boolean> condition) throws Exception {
+    long start = System.nanoTime();
+    while (!condition.call()) {
+      if (System.nanoTime() - start > TimeUnit.SECONDS.toNanos(90)) {
+        throw new AssertionError("it never held");
+      }
+      Thread.sleep(20);
+    }
+  }
+
+  @Override
+  public void close() {
+    resources.close();
+  }
+
+  private static Object field(Object owner, String name) throws ReflectiveOperationException {
+    Field field = owner.getClass().getDeclaredField(name);
+    field.setAccessible(true);
+    return field.get(owner);
+  }
+}
