@@ -221,6 +221,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [Jobs that ran out of memory killed executors until a sound job beside them failed](bug-job-out-of-memory-fails-its-neighbours.md)
 - [Every job and load failed while `add` waited for a pool's second machine](bug-jobs-fail-while-add-waits-for-a-second-machine.md)
 - [At r=2 the two sides of a join went to different partners, so one side was sent again](bug-join-sides-go-to-different-partners.md)
+- [A statement with several INSERTs committed chunks that no node had](bug-joint-inserts-commit-chunks-that-no-node-has.md)
 - [JSON values whose key was spelt in another case became NULL](bug-json-keys-in-another-case-become-null.md)
 - [With an encoding, a JSON load kept only the first record of a file or line](bug-json-with-an-encoding-keeps-only-the-first-record.md)
 - [`--keep` ran a restartable program again, which wiped the kept program's rows](bug-keep-reruns-the-program-that-wipes-the-kept-rows.md)

@@ -12,8 +12,9 @@ Renewing seldom helped anyway, because the nodes collect a load's chunks within 
 The first fix stopped there, and failed when a test let the nodes collect. Now a load, a save, a shard or a submission whose blobs are gone stores them again, up to twice (`Uploader.againIfCollected`).
 
 An earlier `INSERT` of a statement cannot be stored again. Its chunks are claimed as a job's files are, which keeps them until the program ends. `JointCommit` has them claimed once more under a lease of its own.
-That also mends a worse fault: nothing confirmed those chunks at the joint commit, so a statement could commit chunks that no node had any more.
+That also mends [a worse fault](bug-joint-inserts-commit-chunks-that-no-node-has.md).
 
 **Test.** `ExpiredSessionTest`, `ShippingTest` and `DurabilityTest.aCommitWhoseSessionExpiresAtTheLastMomentIsMadeOnceUnderAnotherLease`, which all expire a real session.
 
 **Cost.** The holders read the chunks of a statement with several `INSERT`s twice more. If it fails, its chunks stay until the jobs that were unfinished then have ended.
+A notebook is no such job. If its session expires during such a statement, the statement can still fail, with nothing changed.
