@@ -88,7 +88,6 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A client that is killed as it exits has its programs repeated by the retry](bug-client-killed-as-it-exits-repeats-its-programs.md)
 - [A CSV file's first line that could be a header or a row can be misjudged](bug-csv-first-line-that-could-be-either-is-misjudged.md)
 - [A program finds that its catalog is called `carpool`, and not `spark_catalog`](bug-default-catalog-is-called-carpool.md)
-- [A drain of the second rack's last node puts all copies in one rack](bug-drain-gives-up-the-second-rack.md)
 - [A table that an earlier release loaded knows little of its files](bug-earlier-tables-know-little-of-their-files.md)
 - [A file in Hadoop's LZ4 or Snappy format that is cut between two blocks loads as a shorter file](bug-hadoop-file-cut-between-blocks-looks-whole.md)
 - [An INSERT outside the pool commits apart from the rest of its statement](bug-insert-outside-the-pool-commits-by-itself.md)
@@ -175,6 +174,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A stranger whom Spark dialled could have it deserialise any object](bug-dialled-spark-connections-are-not-guarded.md)
 - [`down` missed a pool's link and its dashboard's door if `run/` was lost](bug-down-misses-the-link-without-its-records.md)
 - [After an older catalog was accepted, a drain could never finish](bug-drain-counts-on-retired-nodes.md)
+- [A drain of the second rack's last node put all copies in one rack](bug-drain-gives-up-the-second-rack.md)
 - [Draining the driver's node killed the programs that had started meanwhile](bug-drain-kills-a-program-that-started-meanwhile.md)
 - [A drain put both copies of a file on one host](bug-drain-puts-both-copies-on-one-host.md)
 - [A driver whose scratch folder was gone failed sound jobs](bug-driver-that-lost-its-scratch-folder-fails-jobs.md)

@@ -23,8 +23,13 @@ final class DrainCommand extends ChangeCommand {
   @Option(names = "--cancel", description = "Keep a node whose drain has not finished.")
   private boolean cancel;
 
+  @Option(
+      names = "--give-up-rack",
+      description = "Go ahead although all copies will then be in one rack.")
+  private boolean giveUpRack;
+
   @Override
   Moved change(PoolChange pool) throws IOException, InterruptedException {
-    return cancel ? pool.cancelDrain(name) : pool.drain(name);
+    return cancel ? pool.cancelDrain(name) : pool.drain(name, giveUpRack);
   }
 }

@@ -131,10 +131,20 @@ public final class Lineup {
    * @throws UserError if the pool cannot do without it
    */
   public PoolSpec drain(int node, Optional<Integer> heir) {
+    return drain(node, heir, false);
+  }
+
+  /**
+   * @param mayGiveUpRack whether to go ahead if that leaves a pool of two racks with one
+   */
+  public PoolSpec drain(int node, Optional<Integer> heir, boolean mayGiveUpRack) {
     return change(
         (pool, draft) -> {
           if (pool.takesWork(node)) {
             requireSpare(pool, pool.node(node));
+            if (!mayGiveUpRack) {
+              requireTwoRacksWithout(pool, pool.node(node));
+            }
             draft.draining.add(node);
           }
           heir.ifPresent(id -> draft.heirs.put(node, id));
@@ -212,6 +222,18 @@ public final class Lineup {
     }
     if (pool.keepers().contains(node.id()) && pool.spareKeepers(node.id()).isEmpty()) {
       throw new UserError("no other node could keep ZooKeeper for " + node.name() + remedy);
+    }
+  }
+
+  /** Once the node is draining its rack no longer counts, so no move would seem less safe. */
+  private static void requireTwoRacksWithout(PoolSpec pool, NodeSpec node) {
+    List<NodeSpec> others =
+        pool.eligibleHolders().stream().filter(other -> other.id() != node.id()).toList();
+    if (pool.failureDomains() == FailureDomains.RACKS
+        && FailureDomains.of(others) != FailureDomains.RACKS) {
+      throw new UserError(
+          "without %s all copies would be in one rack. First `carpool add` a node in rack %s or a new one, or use `carpool drain --give-up-rack %s`."
+              .formatted(node.name(), node.rack(), node.name()));
     }
   }
 

@@ -14,7 +14,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -52,6 +54,20 @@ class LineupTest {
     keepers.spec.write(keepers.dir);
     keepers.connect();
     assertThat(PoolSpec.read(keepers.dir)).isEqualTo(changed);
+  }
+
+  @Test
+  void theLastNodeOfTheSecondRackIsDrainedOnlyIfTheRackMayBeGivenUp() {
+    pool.lineup().assignRacks(spec -> Map.of(0, "a", 1, "a", 2, "a", 3, "b", 4, "b"), Set.of());
+    pool.lineup().drain(3, Optional.empty());
+
+    assertThatThrownBy(() -> pool.lineup().drain(4, Optional.empty()))
+        .hasMessageContaining("--give-up-rack n4");
+    assertThat(pool.lineup().fresh().takesWork(4)).isTrue();
+
+    assertThat(pool.lineup().drain(4, Optional.empty(), true).takesWork(4)).isFalse();
+    // An interrupted drain is simply run again.
+    pool.lineup().drain(4, Optional.empty());
   }
 
   @Test

@@ -42,9 +42,12 @@ class DrainedDriverTest {
       pool.carpool("up").succeeds();
     }
 
+    Outcome refused = pool.carpool("drain", "leaver");
+    assertThat(refused.err()).contains("all copies would be in one rack");
+
     var first = run("first");
     Meanwhile.await("the first program", () -> first.isDone() || hasBegun("first"));
-    var drain = inBackground("drain", "leaver");
+    var drain = inBackground("drain", "--give-up-rack", "leaver");
     Meanwhile.await("the drain to begin", () -> drain.isDone() || statusHas("draining"));
     assertThat(drain.getNow(null)).as("the drain, which must wait for the first program").isNull();
     var second = run("second");

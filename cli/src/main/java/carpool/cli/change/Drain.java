@@ -37,8 +37,10 @@ final class Drain {
     this.progress = progress;
   }
 
-  void run(Optional<Integer> heir) throws InterruptedException {
-    pool.lineup().drain(node.id(), heir);
+  void run(Optional<Integer> heir, boolean giveUpRack) throws InterruptedException {
+    // A pool that has lost one of its two racks completes no job until those nodes are drained.
+    boolean isLost = !pool.membership().live().contains(node.id());
+    pool.lineup().drain(node.id(), heir, giveUpRack || isLost);
     progress.print(node.name() + " gets no new work or data.");
     new ZooKeeperServers(pool, progress, this::unfinished).moveFrom(node, heir);
     vacate();

@@ -71,8 +71,8 @@ public final class PoolChange implements AutoCloseable {
     return moved("%s is in pod %d.".formatted(node.name(), node.pod()));
   }
 
-  public Moved drain(String name) throws IOException, InterruptedException {
-    return takeOut(leaver(name), Optional.empty());
+  public Moved drain(String name, boolean giveUpRack) throws IOException, InterruptedException {
+    return takeOut(leaver(name), Optional.empty(), giveUpRack);
   }
 
   public Moved cancelDrain(String name) throws InterruptedException {
@@ -96,7 +96,7 @@ public final class PoolChange implements AutoCloseable {
               .formatted(heir.name(), name));
     }
     RackRules.checkReplacement(pool.spec(), leaver, heir);
-    return takeOut(leaver, Optional.of(heir.id()));
+    return takeOut(leaver, Optional.of(heir.id()), false);
   }
 
   @Override
@@ -111,10 +111,10 @@ public final class PoolChange implements AutoCloseable {
     return pool.spec().retired(name).orElseGet(() -> pool.spec().node(name));
   }
 
-  private Moved takeOut(NodeSpec node, Optional<Integer> heir)
+  private Moved takeOut(NodeSpec node, Optional<Integer> heir, boolean giveUpRack)
       throws IOException, InterruptedException {
     if (pool.spec().has(node.id())) {
-      new Drain(pool, mover, node, progress).run(heir);
+      new Drain(pool, mover, node, progress).run(heir, giveUpRack);
     }
     // Any daemon ends when it learns that it has retired, but a paused one would not learn.
     if (node.isOnLoopback()) {
