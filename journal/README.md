@@ -103,6 +103,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [Small shuffles send more than 1.5 times their computed load](bug-small-shuffles-exceed-their-load.md)
 - [`carpool reference` fails for a program that has removed the rows which it read](bug-some-programs-have-no-reference.md)
 - [A stuck task that may have side effects is awaited for ever](bug-stuck-task-with-side-effects-is-awaited-for-ever.md)
+- [`TRUNCATE TABLE ... PARTITION` accepts a partition that does not exist](bug-truncate-accepts-a-partition-that-does-not-exist.md)
 - [Nodes that were down refuse the right catalog after a backup has been tried](bug-two-nodes-that-were-down-refuse-the-right-catalog.md)
 
 ### Fixed
