@@ -344,6 +344,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A retry of a night kept a complete program whose input table had been dropped](bug-retried-night-keeps-a-program-whose-table-was-dropped.md)
 - [A retry of a night that an upgrade had interrupted repeated its complete programs](bug-retry-after-an-upgrade-repeats-a-complete-programs-append.md)
 - [The retry of a failed night wiped the rows of the next night, which had succeeded](bug-retry-after-the-next-night-wipes-its-rows.md)
+- [A retry from another working folder repeated a night's complete programs](bug-retry-from-another-folder-repeats-its-programs.md)
 - [A retry kept a program although a link that it had resolved led to other data](bug-retry-misses-a-repointed-link.md)
 - [A retry of a night kept a program although a file that its own code read had changed](bug-retry-misses-what-a-programs-own-code-read.md)
 - [A node that had been away brought a complete run's map outputs into the next run](bug-returning-node-brings-rows-of-a-finished-run.md)

@@ -127,7 +127,7 @@ public record JobRecord(
     return job.equals(other.job) && firstNight.equals(other.firstNight);
   }
 
-  JobRecord withJob(Job job) {
+  public JobRecord withJob(Job job) {
     return edited(draft -> draft.job = job);
   }
 
@@ -182,7 +182,7 @@ public record JobRecord(
   }
 
   /** Such a job keeps its tables and the runs of its needs if a later night joins it. */
-  boolean hasStartedAsProgram() {
+  public boolean hasStartedAsProgram() {
     return job.isProgram() && (startedAtMillis > 0 || program.tryId() != null);
   }
 

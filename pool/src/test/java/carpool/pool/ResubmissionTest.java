@@ -762,6 +762,57 @@ class ResubmissionTest extends OneKeeper {
   }
 
   @Test
+  void aRetryFromAnotherFolderRepeatsNothingAndCanKeepItsProgram() {
+    start(monday);
+    driver.update("p", monday, now -> now.withStartedAtMillis(1));
+    assertThatThrownBy(() -> submit(RestartOptions.NONE, mondayFrom("/second")))
+        .hasMessageContainingAll("nothing was submitted", "the folder /");
+    complete();
+    Output output = record().output();
+
+    assertThat(stateAfter(RestartOptions.NONE, mondayFrom("/second"))).isEqualTo(State.FAILED);
+    assertThat(record().error()).contains("the folder /", "--keep p");
+    assertThat(stateAfter(RestartOptions.NONE, mondayFrom("/third"))).isEqualTo(State.FAILED);
+    assertThat(stateAfter(RestartOptions.NONE.withKeep(Set.of("p")), mondayFrom("/fourth")))
+        .isEqualTo(State.COMPLETE);
+    assertThat(record().job()).isEqualTo(mondayFrom("/fourth"));
+    assertThat(record().output()).isEqualTo(output);
+
+    pool.journal().noteSuccess(pool.journal().lastNight().orElseThrow());
+    assertThat(stateAfter(RestartOptions.NONE, mondayFrom("/fifth"))).isEqualTo(State.QUEUED);
+  }
+
+  @Test
+  void aChainThatIsRetriedFromAnotherFolderIsRefusedAndKeptAsAWhole() {
+    Job after = completeWithOneThatNeedsIt(OutsideInputs.NONE, OutsideInputs.NONE);
+    pool.journal().cancel(List.of("other"));
+    Job first = mondayFrom("/second");
+    Job second = ApplicationSpec.of(first).toJob("q", Map.of()).withNeeds(after.needs());
+
+    submit(RestartOptions.NONE, first, second, other);
+    assertThat(statesOf("p", "q")).containsOnly(State.FAILED);
+
+    submit(RestartOptions.NONE.withKeep(Set.of("p", "q")), first, second, other);
+    assertThat(statesOf("p", "q")).containsOnly(State.COMPLETE);
+  }
+
+  @Test
+  void anEditedProgramDoesNotRepeatTheWritesOfANightWhoseClientWasLost() {
+    begin(start(monday));
+    complete();
+
+    submit(RestartOptions.NONE, program("monday", Map.of("spark.x", "edited")));
+
+    assertThat(record().program().refused()).isTrue();
+  }
+
+  private static Job mondayFrom(String folder) {
+    return new ApplicationSpec(
+            ApplicationSpec.Form.PYTHON, "p.py", List.of("monday"), folder + "/python", folder)
+        .toJob("p", Map.of());
+  }
+
+  @Test
   void aNoteOfSuccessCanBeTakenBackUntilTheProgramIsSubmittedAgain() {
     start(monday);
     complete();

@@ -55,7 +55,7 @@ public record ProgramState(
    * @param completed whether it completed, in a night that did not succeed. Otherwise it wrote and
    *     never completed.
    * @param keepable whether the job's record still has its code and its output, because all later
-   *     submissions were of the same job and were refused
+   *     submissions were of the same job, wherever they came from, and were refused
    */
   public record OtherRun(String arguments, WriteLog writes, boolean completed, boolean keepable) {
     OtherRun superseded() {

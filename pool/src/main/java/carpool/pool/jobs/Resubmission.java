@@ -135,6 +135,12 @@ public final class Resubmission {
     }
     String arguments = argumentsOf(job);
     boolean restartable = options.restartable().contains(job.name());
+    boolean isMoved = earlier != null && isMoved(earlier.job(), job);
+    if (isMoved && !restartable && !earlier.state().finished() && earlier.hasStartedAsProgram()) {
+      throw new UserError(
+          "nothing was submitted, because this would stop the running job %s and start it again.%s Give the command in the same way to join it, or cancel it."
+              .formatted(job.name(), whereFrom(earlier.job())));
+    }
     ProgramState before = earlier == null ? ProgramState.NONE : earlier.program();
     List<OtherRun> runs = new ArrayList<>(before.otherRuns());
     for (OtherRun last : toRemember(earlier, since).stream().toList()) {
@@ -165,7 +171,7 @@ public final class Resubmission {
     if (!repeatsComplete) {
       runs.removeAll(same);
     }
-    if (!refused || !earlier.job().equals(job)) {
+    if (!refused || !earlier.job().equals(job) && !isMoved) {
       runs.replaceAll(OtherRun::superseded);
     }
     boolean resumes = before.interrupted() && earlier.job().equals(job);
@@ -199,7 +205,7 @@ public final class Resubmission {
         inputsToCompare(earlier, night)
             .flatMap(inputs -> inputs.doubt(options.listings()))
             .map(" "::concat)
-            .orElse("");
+            .orElse(isMoved ? whereFrom(earlier.job()) : "");
     String keeping =
         runs.stream().anyMatch(OtherRun::keepable)
             ? " To finish the night with what that run did, give --keep %s.".formatted(job.name())
@@ -331,11 +337,15 @@ public final class Resubmission {
   private static Verdict judge(
       JobRecord earlier, Job job, Night night, RestartOptions options, Since since) {
     Origin origin = earlier.program().origin();
+    boolean mayBeARetry = origin.mayHave(options.parameters()) && isRecent(origin, night);
     if (!earlier.job().equals(job)) {
-      boolean isNewWork = earlier.program().writes().isEmpty() || !since.nightIsIncomplete();
-      return isNewWork ? Verdict.RUN_ANEW : Verdict.REFUSE;
+      boolean mayRepeat =
+          earlier.program().writes().isEmpty()
+              ? mayBeARetry && isMoved(earlier.job(), job)
+              : mayBeARetry || since.nightIsIncomplete();
+      return mayRepeat ? Verdict.REFUSE : Verdict.RUN_ANEW;
     }
-    if (origin.mayHave(options.parameters()) && isRecent(origin, night)) {
+    if (mayBeARetry) {
       // Such a submission waits for the night's own result, as it does for a running program's.
       boolean onlyJoins =
           origin.inputs().changed(options.listings()).isEmpty() && since.nightIsRunningWell();
@@ -418,11 +428,11 @@ public final class Resubmission {
    * A refusal leaves the complete run's output and decisions in the record, so it can be undone.
    */
   private static JobRecord keptOnRequest(JobRecord earlier, Job job, Night night) {
-    if (earlier == null || !earlier.job().equals(job)) {
+    if (earlier == null || !earlier.job().equals(job) && !isMoved(earlier.job(), job)) {
       throw cannotKeep(job);
     }
     if (earlier.state() == JobRecord.State.COMPLETE) {
-      return kept(earlier, night);
+      return kept(earlier.withJob(job), night);
     }
     ProgramState refusal = earlier.program();
     List<OtherRun> others = new ArrayList<>(refusal.otherRuns());
@@ -444,10 +454,36 @@ public final class Resubmission {
             refusal.origin());
     return kept(
         earlier
+            .withJob(job)
             .withState(JobRecord.State.COMPLETE)
             .withError(null)
             .withProgram(state.withInputs(OutsideInputs.KEPT_ON_REQUEST)),
         night);
+  }
+
+  /**
+   * Whether a program differs only in the folder that it was submitted from, or in its interpreter.
+   * A scheduler may change those for each try. But a relative path then names other files, so such
+   * a program is neither kept nor run again unasked.
+   */
+  private static boolean isMoved(Job earlier, Job job) {
+    if (!earlier.isProgram() || !job.isProgram() || ApplicationSpec.isServer(job)) {
+      return false;
+    }
+    ApplicationSpec was = ApplicationSpec.of(earlier);
+    ApplicationSpec is = ApplicationSpec.of(job);
+    var movedBack =
+        new ApplicationSpec(is.form(), is.main(), is.arguments(), was.python(), was.folder());
+    return !is.equals(was)
+        && movedBack.equals(was)
+        && new Job(job.name(), job.kind(), earlier.text(), job.settings(), job.files(), job.needs())
+            .equals(earlier);
+  }
+
+  private static String whereFrom(Job program) {
+    ApplicationSpec spec = ApplicationSpec.of(program);
+    return " It was last submitted from the folder %s, with the interpreter %s."
+        .formatted(spec.folder(), spec.python());
   }
 
   private static UserError cannotKeep(Job job) {
