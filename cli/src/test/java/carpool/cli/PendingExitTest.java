@@ -1,6 +1,7 @@
 package carpool.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import carpool.link.Meter;
 import carpool.link.PoolSecret;
@@ -19,6 +20,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -36,6 +40,11 @@ class PendingExitTest {
     }
     var exit = new PendingExit(Path.of(args[0]));
     exit.begin(PROGRAMS);
+    if (Boolean.getBoolean("slow")) {
+      System.out.write(0);
+      System.out.flush();
+      System.in.readAllBytes();
+    }
     if (Boolean.parseBoolean(args[1])) {
       exit.end();
     }
@@ -57,6 +66,25 @@ class PendingExitTest {
     assertThat(client(true)).isZero();
 
     assertThat(takenBackBy("post")).isEmpty();
+  }
+
+  @Test
+  void aSubmissionWaitsToSeeHowAClientThatIsStillAliveEnds() throws Exception {
+    for (boolean exits : List.of(true, false)) {
+      Process client = start(exits, "-Dslow=true");
+      var taken = new FutureTask<>(() -> takenBackBy("post"));
+      try {
+        assertThat(client.getInputStream().read()).isZero();
+        assertThat(takenBackBy("unrelated")).isEmpty();
+        new Thread(taken).start();
+        assertThatThrownBy(() -> taken.get(300, TimeUnit.MILLISECONDS))
+            .isInstanceOf(TimeoutException.class);
+      } finally {
+        client.getOutputStream().close();
+      }
+
+      assertThat(taken.get()).isEqualTo(exits ? List.of() : List.of(PROGRAMS));
+    }
   }
 
   @Test
@@ -91,15 +119,20 @@ class PendingExitTest {
   }
 
   private int client(boolean ends, String... flags) throws IOException, InterruptedException {
+    return start(ends, flags).waitFor();
+  }
+
+  private Process start(boolean ends, String... flags) throws IOException {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(List.of(flags));
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), getClass().getName()));
     command.addAll(List.of(dir.toString(), String.valueOf(ends)));
-    return new ProcessBuilder(command).start().waitFor();
+    return new ProcessBuilder(command).start();
   }
 
-  private List<Map<String, RetryState>> takenBackBy(String job) throws IOException {
+  private List<Map<String, RetryState>> takenBackBy(String job)
+      throws IOException, InterruptedException {
     List<Map<String, RetryState>> restored = new ArrayList<>();
     new PendingExit(dir).takeBack(List.of(job), restored::add);
     return restored;
