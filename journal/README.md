@@ -100,6 +100,8 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A program sees no metrics of its shuffles, its caches or its plans' operators](bug-program-sees-no-shuffle-or-plan-metrics.md)
 - [A random script or function that runs only once gets no note that P1 cannot apply](bug-random-script-that-runs-once-gets-no-note.md)
 - [A restarted program maps again after `rand()` or a sample without a seed](bug-restarted-program-maps-again-with-bad-lines-or-rand.md)
+- [A retry keeps a program although others have emptied the table that it created or overwrote](bug-retry-keeps-a-program-whose-new-table-was-emptied.md)
+- [A retry repeats a program that another command has run anew since the night failed](bug-retry-repeats-a-program-that-another-night-ran-anew.md)
 - [Small shuffles send more than 1.5 times their computed load](bug-small-shuffles-exceed-their-load.md)
 - [`carpool reference` fails for a program that has removed the rows which it read](bug-some-programs-have-no-reference.md)
 - [A stuck task that may have side effects is awaited for ever](bug-stuck-task-with-side-effects-is-awaited-for-ever.md)
@@ -345,8 +347,11 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A retry of a night that an upgrade had interrupted repeated its complete programs](bug-retry-after-an-upgrade-repeats-a-complete-programs-append.md)
 - [The retry of a failed night wiped the rows of the next night, which had succeeded](bug-retry-after-the-next-night-wipes-its-rows.md)
 - [A retry from another working folder repeated a night's complete programs](bug-retry-from-another-folder-repeats-its-programs.md)
+- [A retry kept a stale program if a job that it needs had been run by itself](bug-retry-keeps-a-program-whose-needed-job-ran-alone.md)
+- [A retry kept a program although the table that it saved had been replaced](bug-retry-keeps-a-program-whose-saved-rows-were-replaced.md)
 - [A retry kept a program although a link that it had resolved led to other data](bug-retry-misses-a-repointed-link.md)
 - [A retry of a night kept a program although a file that its own code read had changed](bug-retry-misses-what-a-programs-own-code-read.md)
+- [The retry of a detached night repeated its programs once its failed job had been run by itself](bug-retry-of-a-detached-night-repeats-programs-once-its-failed-job-ran-alone.md)
 - [A node that had been away brought a complete run's map outputs into the next run](bug-returning-node-brings-rows-of-a-finished-run.md)
 - [A node that was cut off while it caught up was shown up without its chunks](bug-returning-node-is-up-before-it-has-caught-up.md)
 - [`aggregateByKey` on a partitioned RDD gave wrong totals if the program reused its value object](bug-reused-value-is-summed-wrongly-without-a-shuffle.md)

@@ -1,6 +1,7 @@
 package carpool.pool;
 
 import carpool.pool.jobs.NeededRun;
+import carpool.pool.jobs.OutsideInputs;
 import carpool.pool.jobs.ProgramState;
 import carpool.pool.jobs.RestartOptions;
 import carpool.pool.jobs.Resubmission;
@@ -246,11 +247,59 @@ public final class Journal {
     for (int i = 0; i < names.size(); i++) {
       store.put(transaction, entries.get(i), next.get(names.get(i)));
     }
+    noteInProgramsLeftOut(transaction, next, latest, upset);
     names.forEach(upset::remove);
     upset.addAll(strandedBy(night, before));
     for (JobStore.Entry orphan : store.read(List.copyOf(upset))) {
       if (!orphan.record().runState().finished()) {
         store.put(transaction, orphan, ended(orphan.record(), JobRecord.State.CANCELLED, ORPHANED));
+      }
+    }
+  }
+
+  /**
+   * A retry judges a complete program by the latest records of the other jobs of its night. A
+   * submission that replaces those and leaves the program out must therefore keep what they showed:
+   * that the night had failed, or that the program is stale.
+   */
+  private void noteInProgramsLeftOut(
+      Transaction transaction,
+      Map<String, JobRecord> next,
+      Map<String, JobRecord> latest,
+      Set<String> upset) {
+    Set<String> failedNights =
+        next.keySet().stream()
+            .map(latest::get)
+            .filter(record -> record != null && record.state().endedShort())
+            .map(JobRecord::night)
+            .collect(Collectors.toSet());
+    Set<String> startedAgain =
+        next.values().stream()
+            .filter(record -> record.job().isProgram() && !record.state().finished())
+            .map(record -> record.job().name())
+            .collect(Collectors.toSet());
+    for (JobRecord record : latest.values()) {
+      String name = record.job().name();
+      if (next.containsKey(name)
+          || record.state() != JobRecord.State.COMPLETE
+          || record.program().origin() == null) {
+        continue;
+      }
+      var since = new SinceCompletion(documents, record, latest, upset, startedAgain, Set.of());
+      boolean isStale =
+          since.needsAnyOf(next.keySet())
+              && (since.needsAreReplaced()
+                  || since.neededProgramRunsAgain()
+                  || since.tablesHaveNewRows()
+                  || since.tablesHaveLostRows());
+      if (isStale || failedNights.contains(record.night())) {
+        JobStore.Entry entry = store.read(name);
+        ProgramState state = entry.record().program();
+        if (state.origin() != null && failedNights.contains(record.night())) {
+          state = state.withOrigin(state.origin().withLastNight(state.origin().parameters(), true));
+        }
+        state = isStale ? state.withInputs(OutsideInputs.NEED_RAN_AGAIN) : state;
+        store.put(transaction, entry, entry.record().withProgram(state));
       }
     }
   }

@@ -131,7 +131,10 @@ record SinceCompletion(
                         .filter(ids -> !ids.containsAll(read.getValue()))
                         .isPresent())
             .map(Map.Entry::getKey);
+    Stream<String> replaced =
+        targets(writes, CREATE, OVERWRITE).filter(this::holdsOnlyRowsOfOthers);
     return gone.anyMatch(table -> !itsNightMayHaveDone(table, DROP))
+        || replaced.anyMatch(table -> !itsNightMayHaveDone(table))
         || Stream.concat(withoutItsAppend, withoutWhatWasRead)
             .anyMatch(table -> !itsNightMayHaveDone(table, DROP, OVERWRITE));
   }
@@ -151,6 +154,29 @@ record SinceCompletion(
         .filter(record -> record.state().endedShort())
         .filter(record -> record.program().interrupted() || !record.program().writes().isEmpty())
         .map(record -> record.job().name());
+  }
+
+  /** However indirectly. */
+  boolean needsAnyOf(Set<String> jobs) {
+    return withNeeds(program).skip(1).anyMatch(record -> jobs.contains(record.job().name()));
+  }
+
+  /**
+   * Whether a table that it saved has rows, none of them its night's. An empty one proves nothing,
+   * since the program may have saved no rows.
+   */
+  private boolean holdsOnlyRowsOfOthers(String table) {
+    Set<String> ids = segmentsOf(table).orElse(Set.of());
+    return !ids.isEmpty()
+        && jobsOfItsNight()
+            .filter(record -> record.job().isProgram())
+            .noneMatch(
+                record ->
+                    record.output() != null
+                            && ids.stream()
+                                .anyMatch(id -> id.startsWith(record.output().fingerprint() + "-"))
+                        || !record.job().equals(program.job())
+                            && CatalogWrites.hasSavedTo(record.program().writes(), table));
   }
 
   private boolean needsIt(JobRecord record) {

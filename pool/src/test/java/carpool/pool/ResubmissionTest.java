@@ -806,6 +806,51 @@ class ResubmissionTest extends OneKeeper {
     assertThat(record().program().refused()).isTrue();
   }
 
+  @Test
+  void aDetachedNightIsStillRetriedOnceItsFailedJobHasRunByItself() {
+    submitDetached(monday, other);
+    completeUnstarted(monday);
+    pool.journal().cancel(List.of("other"));
+    submit(RestartOptions.NONE, other);
+    completeUnstarted(other);
+
+    submitDetached(monday, other);
+    assertThat(record().state()).isEqualTo(State.COMPLETE);
+
+    completeUnstarted(other);
+    submitDetached(monday, other);
+    assertThat(record().state()).isEqualTo(State.QUEUED);
+  }
+
+  @Test
+  void aProgramIsNotKeptIfAJobThatItNeedsWasEditedAndRunByItself() {
+    Job needing = monday.withNeeds(Map.of("other", "other"));
+    submit(RestartOptions.NONE, other, needing);
+    Stream.of(other, needing).forEach(this::completeUnstarted);
+
+    for (Job alone : List.of(other, Samples.job("other", 20))) {
+      submit(RestartOptions.NONE, alone);
+      completeUnstarted(alone);
+      submit(RestartOptions.NONE, alone, needing);
+      completeUnstarted(alone);
+
+      assertThat(record().state()).isEqualTo(alone == other ? State.COMPLETE : State.FAILED);
+    }
+    assertThat(record().error()).contains("a job that it needs", "--keep p");
+  }
+
+  @Test
+  void aProgramIsNotKeptIfOthersHaveReplacedTheTableThatItSaved() {
+    var saved = new Table("t", Samples.SCHEMA, List.of(Samples.segment("f-0", 1)));
+    pool.catalog().under(start(monday)).commit(saved);
+    complete();
+    assertThat(stateAfter(RestartOptions.NONE, monday)).isEqualTo(State.COMPLETE);
+
+    pool.catalog().commit(table("t", 2));
+
+    assertThat(stateAfter(RestartOptions.NONE, monday)).isEqualTo(State.FAILED);
+  }
+
   private static Job mondayFrom(String folder) {
     return new ApplicationSpec(
             ApplicationSpec.Form.PYTHON, "p.py", List.of("monday"), folder + "/python", folder)

@@ -14,6 +14,9 @@ import java.util.TreeMap;
 public record OutsideInputs(Map<String, String> listings, String incomparable) {
   public static final OutsideInputs NONE = new OutsideInputs(Map.of(), null);
 
+  public static final OutsideInputs NEED_RAN_AGAIN =
+      new OutsideInputs(Map.of(), "a job that it needs has since been run without it");
+
   static final OutsideInputs UNKNOWN =
       new OutsideInputs(Map.of(), "inputs that an earlier release did not record");
 
