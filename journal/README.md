@@ -400,6 +400,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A struct with a repeated field gave a corrupt file](bug-struct-with-repeated-field-gives-corrupt-file.md)
 - [A stuck task of a small stage was awaited for ever](bug-stuck-task-of-a-small-stage-is-awaited-for-ever.md)
 - [A submission took back the note of a client that went on to exit with 0](bug-submission-takes-back-the-success-of-a-live-client.md)
+- [A subquery was run again at each of its uses, so a join lost rows when its value changed](bug-subquery-is-run-again-at-each-of-its-uses.md)
 - [The success of one night ended the retries of another that shared its program](bug-success-of-one-night-ends-anothers-retries.md)
 - [A table of many chunks could not be read](bug-table-of-many-chunks-cannot-be-read.md)
 - [An error in a task reached the program without its class](bug-task-errors-lose-their-class.md)

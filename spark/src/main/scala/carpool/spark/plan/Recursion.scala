@@ -41,13 +41,16 @@ final class Recursion(
   import Recursion._
 
   /** Blocks. Each loop becomes the union of its levels. The plan's session must be active. */
-  def unroll(plan: SparkPlan): SparkPlan = plan.transformUpWithSubqueries {
-    case loop: UnionLoopExec =>
-      scansOf(levelsOf(loop), loop.output) match {
+  def unroll(plan: SparkPlan): SparkPlan = {
+    // The planner copies a subquery, with its loop, and counts on all copies having the same rows.
+    val levels = mutable.Map.empty[SparkPlan, Seq[Level]]
+    plan.transformUpWithSubqueries { case loop: UnionLoopExec =>
+      scansOf(levels.getOrElseUpdate(loop.canonicalized, levelsOf(loop)), loop.output) match {
         case Seq() => LocalTableScanExec(loop.output, Nil, None)
         case Seq(only) => only
         case several => UnionExec(several)
       }
+    }
   }
 
   private def levelsOf(loop: UnionLoopExec): Seq[Level] = {

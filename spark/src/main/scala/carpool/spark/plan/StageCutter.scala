@@ -37,20 +37,21 @@ private final class StageCutter(salt: String, shortcut: ShuffleExchangeExec => O
   }
 
   private val cutSubquery: Subqueries.Rewrite = { case subquery: ExecSubqueryExpression =>
-    val rows = StageScan(gather(cut(JobPlan.prepare(subquery.plan.child))))
+    val rows = StageScan(once(subquery.plan)(gather(cut(JobPlan.prepare(subquery.plan.child)))))
     subquery.withNewPlan(SubqueryExec("value", rows))
   }
 
   /**
-   * Spark counts on reusing equal exchanges, so that all readers of a CTE see the same rows. Equal
-   * stages mostly have equal ids, but a user's function may have no fingerprint.
+   * Spark counts on reusing equal exchanges and subqueries, so that all readers of a CTE see the same
+   * rows, and all copies of a subquery the same value. Equal stages mostly have equal ids, but a
+   * user's function may have no fingerprint.
    */
-  private def once(exchange: Exchange)(stage: => Stage): Stage =
-    if (!UserFunctions.areIn(exchange)) stage
+  private def once(shared: SparkPlan)(stage: => Stage): Stage =
+    if (!UserFunctions.areIn(shared)) stage
     else
       withFunctions.getOrElse(
-        exchange.canonicalized,
-        stage.tap(withFunctions(exchange.canonicalized) = _)
+        shared.canonicalized,
+        stage.tap(withFunctions(shared.canonicalized) = _)
       )
 
   private def gather(plan: SparkPlan): Stage = new Stage(plan, Some(SinglePartition), None, salt)

@@ -1,0 +1,55 @@
+package carpool.spark.plan
+
+import scala.collection.mutable
+
+import carpool.spark.task.CountExec
+import org.apache.spark.sql.functions.udf
+import org.junit.jupiter.api.{AfterAll, Test, TestInstance}
+import org.junit.jupiter.api.Assertions.assertEquals
+
+/** What Spark computes once for a query is one stage, even if it has no fingerprint. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class ComputedOnceTest {
+  private val spark = new LocalSpark("spark.sql.execution.reuseSubquery" -> "false")
+
+  {
+    val calls = spark.session.sparkContext.longAccumulator
+    spark.session.udf.register("counted", udf((n: Long) => { calls.add(1); n }))
+  }
+
+  @AfterAll def stop(): Unit = spark.close()
+
+  private def value(rows: Int) = s"(SELECT counted(id) FROM range($rows))"
+
+  private def stagesWithFunctions(sql: String) =
+    JobPlan.stagesOf(spark.stockPlan(sql), "").lineage.count { stage =>
+      stage.plan.exists(_.expressions.exists(_.toString.contains("counted(")))
+    }
+
+  @Test def theCopiesOfASubqueryAreOneStage(): Unit = {
+    val queries = Seq(
+      s"SELECT /*+ MERGE(a) */ * FROM range(9) a JOIN range(9) b ON a.id + ${value(1)} = b.id",
+      s"SELECT * FROM (SELECT id, ${value(1)} AS mark FROM range(9)) WHERE id = mark",
+      s"SELECT * FROM range(9) ORDER BY id + ${value(1)}"
+    )
+    for (sql <- queries) assertEquals(1, stagesWithFunctions(sql), sql)
+  }
+
+  @Test def otherSubqueriesStayApart(): Unit =
+    assertEquals(2, stagesWithFunctions(s"SELECT ${value(1)}, ${value(2)}"))
+
+  @Test def aRecursionInASubqueryIsRunOnceForAllItsCopies(): Unit = {
+    val plan = spark.stockPlan(
+      """WITH RECURSIVE r(n) AS (SELECT counted(id) FROM range(1) UNION ALL SELECT n + 1 FROM r WHERE n < 3)
+        |SELECT * FROM (SELECT id, (SELECT max(n) FROM r) AS mark FROM range(9)) WHERE id = mark""".stripMargin
+    )
+    val fetched = mutable.Buffer.empty[Stage]
+    val recursion = new Recursion(
+      "",
+      level => spark.session.sessionState.executePlan(level).executedPlan,
+      stage => { fetched += stage; Array.emptyByteArray }
+    )
+    recursion.unroll(plan)
+    assertEquals(1, fetched.count(_.plan.isInstanceOf[CountExec]))
+  }
+}
