@@ -255,6 +255,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [The log of a script's own reads was not verified](bug-log-of-a-scripts-reads-is-not-verified.md)
 - [A lone keeper whose log had lost its end served without the latest writes](bug-lone-keeper-loses-the-end-of-its-log.md)
 - [A sum of 300 columns failed with a bare StackOverflowError, although Spark runs it](bug-long-expression-overflows-the-stack.md)
+- [A query of more than 32 stages ran a stage again, and mixed the rows of both runs](bug-long-query-runs-a-shared-stage-again.md)
 - [The loss of a node repeated the tasks that had finished there](bug-lost-node-repeats-finished-writes.md)
 - [One lost result repeated all the tasks of an action](bug-lost-result-repeats-all-tasks-of-an-action.md)
 - [An action failed if a large result was lost and came out shorter](bug-lost-result-that-comes-out-shorter-fails-its-action.md)

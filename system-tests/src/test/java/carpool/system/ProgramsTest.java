@@ -125,6 +125,22 @@ class ProgramsTest {
   }
 
   @Test
+  void aLongQueryRunsEachOfItsStagesOnce() {
+    String script =
+        """
+        import uuid
+        from pyspark.sql import SparkSession
+        spark = SparkSession.builder.getOrCreate()
+        spark.udf.register("label", lambda _: uuid.uuid4().hex)
+        levels = "SELECT label(id), 0 FROM range(200) UNION ALL SELECT n, d + 1 FROM t WHERE d < 17"
+        query = f"WITH RECURSIVE t(n, d) AS ({levels}) SELECT count(DISTINCT n) FROM t"
+        print(spark.sql(query).first()[0])
+        """;
+    Outcome run = pool.carpool("run", pool.folder().write("deep.py", script)).succeeds();
+    assertThat(run.out()).isEqualTo("200\n");
+  }
+
+  @Test
   void aHiveScriptHasItsDatabasesPartitionsAndHadoopSettings() {
     FileTree folder = pool.folder().resolve("warehouse");
     String settings =

@@ -177,10 +177,13 @@ private final class Actions(application: Application) extends Internals.Elsewher
   private def shipped(stage: Stage, changes: Changes): Shipped = {
     val sc = stage.plan.session.sparkContext
     val key = (stage.id, LocalProperties.of(sc).own, AddedFiles.of(sc), changes)
-    Option(recent.get(key)).getOrElse {
-      val fresh = ship(stage, changes)
-      recent.put(key, fresh)
-      fresh
+    // A long query outlasts `recent`, and a second run of the stage could give it other rows.
+    stage.runFor(key) {
+      Option(recent.get(key)).getOrElse {
+        val fresh = ship(stage, changes)
+        recent.put(key, fresh)
+        fresh
+      }
     }
   }
 

@@ -1,5 +1,7 @@
 package carpool.spark.plan
 
+import scala.collection.concurrent.TrieMap
+
 import carpool.link.Digest
 import carpool.pool.{StoredFile, UserError}
 import carpool.shuffle.tasks.Reruns
@@ -66,6 +68,12 @@ class Stage(
       ) ++ settings.identity ++ sample.map(_.id.hex)
     Digest.parse(Fingerprint.of(plan, extra).take(2 * Digest.BYTES))
   }
+
+  private val runs = TrieMap.empty[Any, AnyRef]
+
+  /** What stands for this stage's rows, the same for each key as long as its query has the stage. */
+  def runFor[T <: AnyRef](key: Any)(start: => T): T =
+    runs.getOrElseUpdate(key, start).asInstanceOf[T]
 
   def shortId: String = id.hex.take(6)
 
