@@ -280,6 +280,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [While a notebook server ran, the stage files of failed jobs were never deleted](bug-notebook-server-stops-stage-sweep.md)
 - [Notebooks shared their modules](bug-notebook-sessions-share-their-modules.md)
 - [`observe()` counted no rows in a dynamic overwrite](bug-observe-counts-no-rows-in-a-dynamic-overwrite.md)
+- [A shuffle of an observed frame was computed for each of its readers](bug-observed-frame-that-is-read-twice-is-computed-twice.md)
 - [One bad disk kept `up` from starting any node](bug-one-bad-disk-keeps-up-from-starting-any-node.md)
 - [A CSV file of one column with NULLs could not be loaded whole](bug-one-column-csv-with-nulls-cannot-be-loaded.md)
 - [One job's long task stopped every other job of the pod](bug-one-hot-key-stalls-every-other-job.md)

@@ -38,6 +38,10 @@ observed = few.observe(seen, F.count("*").alias("rows"), F.size(F.collect_set("i
 observed.groupBy(F.col("id") % 2).count().toDF("odd", "n").write.saveAsTable("halves")
 assert seen.get == {"rows": 100, "ids": 100}, seen.get
 
+seen = Observation()
+twice = labelled.observe(seen, F.count("*").alias("rows")).repartition(2)
+assert len(set(twice.union(twice).collect())) == 100 and seen.get == {"rows": 100}, seen.get
+
 tagged = spark.table("halves").select(F.udf(label).asNondeterministic()("odd").alias("label")).cache()
 assert tagged.distinct().count() == 2
 spark.table("halves").write.mode("append").saveAsTable("halves")

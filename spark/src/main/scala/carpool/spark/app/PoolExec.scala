@@ -23,10 +23,11 @@ private final case class PoolExec(@transient query: SparkPlan) extends SparkPlan
   override val output: Seq[Attribute] = query.output
 
   /** Where Spark looks for what `observe()` found. They never run. */
-  @transient override val children: Seq[SparkPlan] = query.collectWithSubqueries {
-    case observer: ObserveExec => Seq(observer.shown)
-    case cached: CachedScanExec => cached.frame.plan.children
-  }.flatten
+  @transient override val children: Seq[SparkPlan] =
+    ObserveExec.shown(query.collectWithSubqueries { case observer: ObserveExec => observer }) ++
+      query.collectWithSubqueries { case cached: CachedScanExec =>
+        cached.frame.plan.children
+      }.flatten
 
   override protected def withNewChildrenInternal(others: IndexedSeq[SparkPlan]): SparkPlan = this
 
