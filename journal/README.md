@@ -195,6 +195,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A loop of small queries on local data failed, because finished queries still counted against the limit](bug-finished-queries-use-up-the-local-data-limit.md)
 - [A notebook's query kept failing after the nodes were back](bug-finished-stage-stays-failed.md)
 - [`take`, `first` and `show` computed partitions that Spark would skip](bug-first-rows-need-every-partition.md)
+- [A filter on a partition folder made a shuffle that a query reads twice run twice](bug-folder-filter-makes-a-shared-shuffle-run-twice.md)
 - [A folder's name replaced the values of a file's own column](bug-folder-name-overwrites-a-files-own-column.md)
 - [The folders `v=1` and `v=1.` became one value](bug-folder-with-a-trailing-point-joins-its-number.md)
 - [Folders whose values were equal as numbers became one partition](bug-folders-that-are-equal-as-numbers-become-one.md)

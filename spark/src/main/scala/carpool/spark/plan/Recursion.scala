@@ -44,8 +44,9 @@ final class Recursion(
   def unroll(plan: SparkPlan): SparkPlan = {
     // The planner copies a subquery, with its loop, and counts on all copies having the same rows.
     val levels = mutable.Map.empty[SparkPlan, Seq[Level]]
+    val canonical = new CanonicalPlans
     plan.transformUpWithSubqueries { case loop: UnionLoopExec =>
-      scansOf(levels.getOrElseUpdate(loop.canonicalized, levelsOf(loop)), loop.output) match {
+      scansOf(levels.getOrElseUpdate(canonical.of(loop), levelsOf(loop)), loop.output) match {
         case Seq() => LocalTableScanExec(loop.output, Nil, None)
         case Seq(only) => only
         case several => UnionExec(several)

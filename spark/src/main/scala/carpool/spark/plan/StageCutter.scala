@@ -19,6 +19,7 @@ import org.apache.spark.sql.execution.exchange._
 private final class StageCutter(salt: String, shortcut: ShuffleExchangeExec => Option[SparkPlan]) {
   import StageCutter._
 
+  private val canonical = new CanonicalPlans
   private val withFunctions = mutable.Map.empty[SparkPlan, Stage]
 
   def lastStage(plan: SparkPlan): Stage = new Stage(cut(plan), None, None, salt)
@@ -48,11 +49,10 @@ private final class StageCutter(salt: String, shortcut: ShuffleExchangeExec => O
    */
   private def once(shared: SparkPlan)(stage: => Stage): Stage =
     if (!UserFunctions.areIn(shared)) stage
-    else
-      withFunctions.getOrElse(
-        shared.canonicalized,
-        stage.tap(withFunctions(shared.canonicalized) = _)
-      )
+    else {
+      val key = canonical.of(shared)
+      withFunctions.getOrElse(key, stage.tap(withFunctions(key) = _))
+    }
 
   private def gather(plan: SparkPlan): Stage = new Stage(plan, Some(SinglePartition), None, salt)
 

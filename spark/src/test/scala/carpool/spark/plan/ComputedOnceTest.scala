@@ -2,8 +2,11 @@ package carpool.spark.plan
 
 import scala.collection.mutable
 
+import carpool.pool.Table
 import carpool.spark.task.CountExec
+import org.apache.spark.sql.execution.{RangeExec, UnionExec}
 import org.apache.spark.sql.functions.udf
+import org.apache.spark.sql.types.StructType
 import org.junit.jupiter.api.{AfterAll, Test, TestInstance}
 import org.junit.jupiter.api.Assertions.assertEquals
 
@@ -37,6 +40,20 @@ class ComputedOnceTest {
 
   @Test def otherSubqueriesStayApart(): Unit =
     assertEquals(2, stagesWithFunctions(s"SELECT ${value(1)}, ${value(2)}"))
+
+  @Test def twoSnapshotsOfTheSameChunksShareAShuffle(): Unit = {
+    def shuffleOf(name: String) = {
+      val table = new Table(name, StructType.fromDDL("id LONG").json, java.util.List.of())
+      spark.stockPlan("SELECT /*+ REPARTITION(2) */ counted(id) FROM range(9)").transformUp {
+        case range: RangeExec => ChunkScan(new Snapshot(table), Seq(0), range.output)
+      }
+    }
+    val last = JobPlan.stagesOf(UnionExec(Seq("t", "t", "other").map(shuffleOf)), "")
+    assertEquals(
+      Seq("t", "other"),
+      last.inputs.distinctBy(_.id).map(_.scans.head.snapshot.toString)
+    )
+  }
 
   @Test def aRecursionInASubqueryIsRunOnceForAllItsCopies(): Unit = {
     val plan = spark.stockPlan(
