@@ -363,6 +363,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [`rotate-secret` in a copy of a pool's folder left the old secret in force](bug-rotate-secret-in-a-copy-leaves-the-old-secret-in-force.md)
 - [One frame of files gave its rows other ids, and other samples, in another query](bug-row-ids-differ-between-queries-on-one-frame.md)
 - [On over 50,000 files, a query that left out `input_file_name()` gave the rows other ids](bug-row-ids-differ-on-over-50000-files.md)
+- [A running program's output was not mended when a disk lost a file](bug-running-programs-output-is-not-mended-after-disk-damage.md)
 - [`saveAsTable` could not reach a table with a `LOCATION`](bug-save-as-table-cannot-reach-a-table-with-a-location.md)
 - [A program's save failed if its node was cut off for a few seconds](bug-save-fails-if-its-node-is-briefly-cut-off.md)
 - [A save, a load or a submission failed if its session ended before its commit](bug-save-fails-if-its-session-ends-just-before-its-commit.md)

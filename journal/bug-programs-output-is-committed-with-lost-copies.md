@@ -18,5 +18,5 @@ ordinary repair see it, but needs a new kind of record.
 **Test.** `ProgramWritesTest.whatARunningProgramHasWrittenOutlivesBothOfItsFirstHolders`.
 
 **Cost.** A program that has written takes a lease and one round of calls at its end, and the same whenever a node of its pod leaves or returns.
-A copy that vanishes under a running daemon is noticed only at those times.
+A copy that vanishes under a running daemon was noticed only at those times, [at first](bug-running-programs-output-is-not-mended-after-disk-damage.md).
 With a keeper paused, programs took 24 and 33 s to end instead of 2. In a pool of two racks, one that ends while a whole rack is down fails after a minute, although its writes stand.

@@ -136,6 +136,9 @@ class ProgramWritesTest {
     assertThat(copies).hasSize(2);
     Path name = copies.get(0).getFileName();
 
+    Files.delete(copies.get(0));
+    Meanwhile.await("the copy that a disk lost", () -> Files.exists(copies.get(0)));
+
     pool.nodes().stream()
         .filter(node -> !node.runsDriver())
         .filter(node -> copies.stream().anyMatch(copy -> copy.startsWith(node.folder().root())))

@@ -26,6 +26,7 @@ private final class OutputRepair(cluster: Cluster, written: () => Seq[StoredFile
   @volatile private var isClosed = false
 
   cluster.loop.execute(() => watch(repairedAt = health))
+  cluster.loop.execute(() => checkRegularly())
 
   /**
    * Blocks until enough holders have confirmed each file, and gives the files with those.
@@ -35,8 +36,7 @@ private final class OutputRepair(cluster: Cluster, written: () => Seq[StoredFile
    */
   def confirmed(printed: Option[StoredFile] = None): Seq[StoredFile] = synchronized {
     val files = written() ++ printed
-    def key(file: StoredFile) = (file.digest, file.holders)
-    def latest = files.map(file => holders.get(key(file)).fold(file)(file.withHolders))
+    def latest = files.map(withLatestHolders)
     def remember(now: java.util.List[StoredFile]): Unit =
       holders ++= files.map(key).zip(now.asScala.map(_.holders))
     if (files.nonEmpty)
@@ -45,6 +45,31 @@ private final class OutputRepair(cluster: Cluster, written: () => Seq[StoredFile
   }
 
   override def close(): Unit = isClosed = true
+
+  private def key(file: StoredFile) = (file.digest, file.holders)
+
+  private def withLatestHolders(file: StoredFile) =
+    holders.get(key(file)).fold(file)(file.withHolders)
+
+  /** Blocks. It takes no lease, since each of those makes every node review its store. */
+  private def lacksACopy: Boolean = synchronized(written().map(withLatestHolders))
+    .flatMap(file => file.holders.asScala.map(_ -> file.digest))
+    .groupMap(_._1)(_._2)
+    .map { case (node, digests) => Try(cluster.store.lacking(node, digests.asJava)) }
+    .exists(_.flatMap(answer => Try(answer.join())).toOption.exists(!_.isEmpty))
+
+  /** A disk can lose or damage a file while its node stays up. */
+  private def checkRegularly(): Unit = cluster.loop.schedule(
+    OutputRepair.CheckMillis,
+    () =>
+      if (!isClosed) cluster.background(Try(if (lacksACopy) confirmed(): Unit)).foreach { outcome =>
+        outcome.failed.foreach(warn)
+        checkRegularly()
+      }
+  )
+
+  private def warn(failure: Throwable): Unit =
+    logWarning(s"could not repair a running program's output, and will try again: $failure")
 
   /** Changes whenever a node leaves or returns. */
   private def health: Seq[(Int, Boolean)] =
@@ -59,7 +84,7 @@ private final class OutputRepair(cluster: Cluster, written: () => Seq[StoredFile
       cluster.background(Try(confirmed())).foreach {
         case Success(_) => watch(now)
         case Failure(e) =>
-          logWarning(s"could not repair a running program's output, and will try again: $e")
+          warn(e)
           cluster.loop.schedule(OutputRepair.RetryMillis, () => watch(repairedAt = Nil))
       }
   }
@@ -67,5 +92,6 @@ private final class OutputRepair(cluster: Cluster, written: () => Seq[StoredFile
 
 private object OutputRepair {
   private val PollMillis = 250L
+  private val CheckMillis = 10000L
   private val RetryMillis = 5000L
 }
