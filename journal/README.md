@@ -287,6 +287,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [One job's long task stopped every other job of the pod](bug-one-hot-key-stalls-every-other-job.md)
 - [One notebook's oversized query ended the shared server and every `carpool connect`](bug-one-notebooks-large-query-ends-everyones-connect.md)
 - [One flipped bit in one keeper's log made the nodes delete a table](bug-one-rotten-bit-in-a-keeper-log-deletes-tables.md)
+- [A join without equal keys computed the broadcast side that it keeps more than once](bug-outer-join-on-a-range-computes-its-small-side-twice.md)
 - [A job completed with both copies on one machine while added machines were awaited](bug-output-stays-on-one-host-while-added-machines-are-awaited.md)
 - [An overwrite brought back rows that had been dropped](bug-overwrite-brings-back-dropped-rows.md)
 - [An overwrite ignored its own partitionOverwriteMode](bug-overwrite-ignores-its-dynamic-option.md)

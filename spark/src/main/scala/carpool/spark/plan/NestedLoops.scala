@@ -30,9 +30,13 @@ private object NestedLoops {
       case _ => false
     }
 
+  /** It broadcasts the very rows that are numbered, since computing them again may give others. */
   private def streamed(join: BroadcastNestedLoopJoinExec): SparkPlan = {
     val keepingStream = if (join.buildSide == BuildLeft) RightOuter else LeftOuter
-    join.copy(joinType = if (join.joinType == FullOuter) keepingStream else Inner)
+    val joinType = if (join.joinType == FullOuter) keepingStream else Inner
+    if (join.buildSide == BuildLeft)
+      join.copy(left = join.left.mapChildren(gathered), joinType = joinType)
+    else join.copy(right = join.right.mapChildren(gathered), joinType = joinType)
   }
 
   private def unmatched(join: BroadcastNestedLoopJoinExec): SparkPlan = {

@@ -10,6 +10,7 @@ import org.apache.spark.sql.catalyst.expressions.{ScalarSubquery => _, _}
 import org.apache.spark.sql.catalyst.plans.physical._
 import org.apache.spark.sql.execution._
 import org.apache.spark.sql.execution.exchange._
+import org.apache.spark.util.AccumulatorV2
 
 /**
  * Cuts a plan into stages at its exchanges.
@@ -45,10 +46,10 @@ private final class StageCutter(salt: String, shortcut: ShuffleExchangeExec => O
   /**
    * Spark counts on reusing equal exchanges and subqueries, so that all readers of a CTE see the same
    * rows, and all copies of a subquery the same value. Equal stages mostly have equal ids, but a
-   * user's function may have no fingerprint.
+   * user's function may have no fingerprint, and `observe()` has none.
    */
   private def once(shared: SparkPlan)(stage: => Stage): Stage =
-    if (!UserFunctions.areIn(shared)) stage
+    if (!UserFunctions.areIn(shared) && !holdsAnAccumulator(shared)) stage
     else {
       val key = canonical.of(shared)
       withFunctions.getOrElse(key, stage.tap(withFunctions(key) = _))
@@ -90,6 +91,10 @@ private object StageCutter {
 
   /** The driver holds a sample of keys for each range, and each range becomes a file. */
   private val MaxRanges = 16384
+
+  private def holdsAnAccumulator(plan: SparkPlan): Boolean = plan
+    .collectWithSubqueries { case operator => operator }
+    .exists(_.productIterator.exists(_.isInstanceOf[AccumulatorV2[_, _]]))
 
   /**
    * A chunk does not say which file a row was loaded from, unless a program had the paths stored with
