@@ -52,8 +52,13 @@ def several_inserts():
     show(f"export fails, {outcome(lambda: sql(f'FROM range(1) {earlier} {failing}'), 'no row 0')}", "open", "archive")
     failing = f"INSERT OVERWRITE DIRECTORY '{sys.argv[1]}-export' USING json OPTIONS (timestampFormat 'yyyy-ppp') SELECT now()"
     show(f"files fail, {outcome(lambda: sql(f'FROM range(1) {earlier} {failing}'), 'INVALID_DATETIME_PATTERN')}", "open", "archive")
-    # The export may have replaced the files that the first INSERT read, so that one must stay.
     statement = f"FROM range(1) INSERT INTO archive SELECT 4, 4 {export} INSERT INTO open SELECT int(raise_error('no row')), id"
+    show(f"append fails after an export, {outcome(lambda: sql(statement), 'no row')}", "archive")
+    days("copied")
+    sql(f"FROM copied {export} INSERT INTO copied SELECT 3, 3 WHERE id = 1")
+    print("append after an export:", rows(spark.read.parquet(f"{sys.argv[1]}-export")), "|", rows(spark.table("copied")))
+    # The export may have replaced the files that the first INSERT read, so that one must stay.
+    statement = f"FROM range(1) INSERT INTO archive SELECT 4, 4 {export} INSERT OVERWRITE open SELECT int(raise_error('no row')), id"
     show(f"fails after an export, {outcome(lambda: sql(statement), 'no row')}", "archive")
     days("split")
     sql(

@@ -136,6 +136,8 @@ class TableChangesTest {
             "last fails, refused: 7:1 8:5 | 1:1",
             "export fails, refused: 7:1 8:5 | 1:1",
             "files fail, refused: 7:1 8:5 | 1:1",
+            "append fails after an export, refused: 1:1",
+            "append after an export: 1:1 2:2 | 1:1 2:2 3:3",
             "fails after an export, refused: 1:1 4:4",
             "one segment twice: 7:1 9:2",
             "hive: 1:1 9:2 | 1:1 9:2",

@@ -5,7 +5,10 @@ import carpool.spark.plan.{Snapshot, StoredTable}
 import org.apache.spark.sql.catalyst.optimizer.InlineCTE
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.execution.command.InsertIntoDataSourceDirCommand
-import org.apache.spark.sql.execution.datasources.InsertIntoDataSourceCommand
+import org.apache.spark.sql.execution.datasources.{
+  InsertIntoDataSourceCommand,
+  InsertIntoHadoopFsRelationCommand
+}
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation
 
 /**
@@ -14,13 +17,35 @@ import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation
  */
 private object MultiInsert {
   val Binding: PartialFunction[LogicalPlan, LogicalPlan] = {
-    case union: Union if isOne(union) => bound(union)
+    case union: Union if isOne(union) => bound(withPathLast(union))
     case whole @ WithCTE(union: Union, _) if isOne(union) && whole.resolved =>
       Binding(InlineCTE(alwaysInline = true)(whole))
   }
 
   private def isOne(union: Union) =
     union.childrenResolved && union.children.forall(_.isInstanceOf[Command])
+
+  /**
+   * If the only write outside the pool is to a path, the appends after it go first. They commit once
+   * its files are complete, so a failure of any of them leaves nothing. An overwrite must stay behind
+   * it, since it may remove the rows that the path is to keep.
+   */
+  private def withPathLast(union: Union): Union = {
+    val (first, rest) = union.children.span {
+      case write: V2WriteCommand => stored(write.table).nonEmpty
+      case _ => false
+    }
+    def isAppend(insert: LogicalPlan) = insert match {
+      case append: AppendData => stored(append.table).nonEmpty
+      case _ => false
+    }
+    rest match {
+      case (path @ (_: InsertIntoDataSourceDirCommand | _: InsertIntoHadoopFsRelationCommand)) +:
+          appends if appends.nonEmpty && appends.forall(isAppend) =>
+        union.copy(children = first ++ appends :+ path)
+      case _ => union
+    }
+  }
 
   private def bound(union: Union): LogicalPlan = union.withNewChildren(
     union.children.zipWithIndex.map { case (insert, index) =>
