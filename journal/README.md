@@ -192,6 +192,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A refused `up` deleted a running pool's catalog](bug-failed-up-deletes-a-running-pools-catalog.md)
 - [Three failures did not say what to change](bug-failures-that-gave-no-useful-advice.md)
 - [A file that was replaced during a load gave rows of both versions](bug-file-replaced-during-a-load-is-mixed.md)
+- [A program read its old copy of some files after a Hadoop setting had changed how they are read](bug-files-are-read-from-an-old-copy-after-a-hadoop-setting.md)
 - [A loop of small queries on local data failed, because finished queries still counted against the limit](bug-finished-queries-use-up-the-local-data-limit.md)
 - [A notebook's query kept failing after the nodes were back](bug-finished-stage-stays-failed.md)
 - [`take`, `first` and `show` computed partitions that Spark would skip](bug-first-rows-need-every-partition.md)

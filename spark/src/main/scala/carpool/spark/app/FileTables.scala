@@ -1,6 +1,7 @@
 package carpool.spark.app
 
 import scala.collection.mutable
+import scala.jdk.CollectionConverters._
 import scala.util.Using
 
 import carpool.link.Digest
@@ -204,7 +205,7 @@ private final class FileTables(application: Application) extends PredicateHelper
       if !withPaths || source.slices.size <= TextSplits.MostSplits
       today = TodaysDate.ofFiles(files)
       reading = Seq(files.fileFormat, source.schema.json, files.options.toSeq.sorted) ++
-        today ++ timesOf(folders, files.partitionSchema)
+        today ++ timesOf(folders, files.partitionSchema) ++ readersSettings(conf)
       prefix = if (today.isEmpty) jobPrefix else runPrefix
       name = nameOf(reading ++ Shipper.settingsOf(session) ++ now.map(_.identity), prefix)
       place = (files.location.rootPaths ++ onFolders.map(_.sql) :+ withPaths).mkString("\n")
@@ -312,6 +313,20 @@ private object FileTables {
   private val Indexes = Set[Class[_]](classOf[InMemoryFileIndex])
 
   def owns(table: String): Boolean = table.startsWith(Prefix)
+
+  private val ReadersPrefixes =
+    Seq("orc.", "parquet.", "hive.", "io.compress", "mapreduce.input.", "textinputformat.")
+
+  /**
+   * The Hadoop settings that may change the rows which a reader finds in a file. Hadoop's defaults
+   * are left out, since they appear only as its classes are loaded.
+   */
+  def readersSettings(conf: Configuration): Seq[(String, String)] = {
+    def isDefault(key: String) =
+      Option(conf.getPropertySources(key)).exists(_.exists(_.endsWith("-default.xml")))
+    val keys = conf.asScala.map(_.getKey).filter(key => ReadersPrefixes.exists(key.startsWith))
+    keys.filterNot(isDefault).toSeq.sorted.map(key => key -> conf.get(key))
+  }
 
   private def hadoopConfOf(files: HadoopFsRelation): Configuration =
     files.sparkSession.sessionState.newHadoopConfWithOptions(files.options)
