@@ -278,6 +278,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A night read later rows through a job that was run again](bug-night-reads-rows-appended-after-its-submission.md)
 - [A node kept its pod although none of its drivers could reach ZooKeeper](bug-node-keeps-its-seat-while-its-drivers-cannot-reach-zookeeper.md)
 - [A notebook's server kept a copy of every version of a file that it had read](bug-notebook-keeps-every-version-of-a-file.md)
+- [One query of a notebook read two versions of a table that someone else was changing](bug-notebook-query-reads-two-versions-of-one-table.md)
 - [A notebook could repeat its first statement on a server that had started again](bug-notebook-repeats-its-first-statement.md)
 - [While a notebook server ran, the stage files of failed jobs were never deleted](bug-notebook-server-stops-stage-sweep.md)
 - [Notebooks shared their modules](bug-notebook-sessions-share-their-modules.md)

@@ -180,14 +180,12 @@ private final class Tables(
    * As in Spark, a view or a frame that is older than the program's own writes sees them too. A
    * server's, which may be days old, sees anyone's.
    */
-  def upToDate(plan: LogicalPlan): LogicalPlan = plan.transformWithSubqueries {
-    case scan @ StoredTable(old, _) if isFollowed(old) =>
-      successorOf(old).fold(scan)(StoredTable(_, scan.output))
-  }
+  def upToDate(plan: LogicalPlan): LogicalPlan =
+    Tables.withSuccessors(plan, all)(isFollowed, successorOf)
 
   /** A table that the plan reads, but that has since been dropped, renamed or replaced. */
   def lostBy(plan: LogicalPlan): Option[String] = plan.collectWithSubqueries {
-    case StoredTable(old, _) if isFollowed(old) && successorOf(old).isEmpty => old.table.name
+    case StoredTable(old, _) if isFollowed(old) && successorOf(old, all).isEmpty => old.table.name
   }.headOption
 
   /**
@@ -212,8 +210,9 @@ private final class Tables(
     (isServer || changed.contains(old.table.name)) &&
       (snapshots.getIfPresent(Tables.contentOf(old.table)) eq old)
 
-  private def successorOf(old: Snapshot): Option[Snapshot] =
-    find(old.table.name)
+  private def successorOf(old: Snapshot, tables: Seq[Table]): Option[Snapshot] =
+    tables
+      .find(_.name.equalsIgnoreCase(old.table.name))
       .filter(_.id == old.table.id)
       .map(snapshotOf)
       .filter(_.schema.sql == old.schema.sql)
@@ -269,6 +268,18 @@ private object Tables {
   def workersFor(sources: Seq[Source]) = new Workers(
     if (sources.exists(_.hasLongRows)) 1 else LoadThreads
   )
+
+  /** The catalog is read at most once, so that no commit falls between two of the plan's scans. */
+  def withSuccessors(plan: LogicalPlan, catalog: => Seq[Table])(
+      isFollowed: Snapshot => Boolean,
+      successorOf: (Snapshot, Seq[Table]) => Option[Snapshot]
+  ): LogicalPlan = {
+    lazy val tables = catalog
+    plan.transformWithSubqueries {
+      case scan @ StoredTable(old, _) if isFollowed(old) =>
+        successorOf(old, tables).fold(scan)(StoredTable(_, scan.output))
+    }
+  }
 
   /** All that a query can see of a table: it without its segments or history, and their ids. */
   private final case class Content(outline: Table, segmentIds: Seq[String])
