@@ -108,8 +108,9 @@ final class Candidacy implements Subscription {
       check = null;
     }
     boolean ledLast = ours.equals(term.value());
-    if (ledLast && session.owns(seat)) {
-      return Outcome.KEPT;
+    if (session.owns(seat)) {
+      // If it is not this candidacy's, then an earlier one has resigned, and is about to vacate it.
+      return ledLast ? Outcome.KEPT : Outcome.LOST;
     }
     // A node runs one daemon, so a seat in our node's name is left from an earlier session.
     boolean ourNodes = term.value() != null && term.value().node() == ours.node();

@@ -75,6 +75,21 @@ class CandidacyTest extends OneKeeper {
     assertThat(events).containsExactly("1 won", "2 won");
   }
 
+  /** A resignation can take so long to reach ZooKeeper that the node stands again first. */
+  @Test
+  void aNodeThatStandsAgainDoesNotTakeOverTheSeatThatItIsGivingUp() {
+    Subscription earlier = stand(pool, 1);
+    await("1 leads", () -> events.contains("1 won"));
+    var neverPasses = new Membership.Preference(Duration.ZERO, CompletableFuture::new);
+    pool.membership().elect(0, 1, Duration.ZERO, neverPasses, () -> events.add("again"), () -> {});
+    stand(keepers.connect(), 2);
+
+    earlier.close();
+
+    await("another leads", () -> events.contains("2 won") || events.contains("again"));
+    assertThat(events).containsExactly("1 won", "2 won");
+  }
+
   @Test
   void aLeaderWhoseSessionExpiresKeepsItsDriverIfItIsBackWithinTheGrace() {
     Pool first = keepers.connect(wire);
