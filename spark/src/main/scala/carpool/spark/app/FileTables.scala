@@ -314,8 +314,9 @@ private object FileTables {
 
   def owns(table: String): Boolean = table.startsWith(Prefix)
 
+  /** Not all of `hive.`, since Spark puts the warehouse folder there, which differs in each try. */
   private val ReadersPrefixes =
-    Seq("orc.", "parquet.", "hive.", "io.compress", "mapreduce.input.", "textinputformat.")
+    Seq("orc.", "parquet.", "hive.exec.orc.", "io.compress", "mapreduce.input.", "textinputformat.")
 
   /**
    * The Hadoop settings that may change the rows which a reader finds in a file. Hadoop's defaults

@@ -9,6 +9,7 @@ class ReadersSettingsTest {
   @Test def aCopyOfFilesIsNamedAfterTheHadoopSettingsOfItsReaderAlone(): Unit = {
     val conf = new JobConf
     conf.set("spark.app.id", "differs in each try")
+    conf.set("hive.metastore.warehouse.dir", "differs in each try")
     assertEquals(Nil, FileTables.readersSettings(new Configuration(conf)))
 
     val chosen = Seq(
