@@ -48,6 +48,7 @@ public final class StoreClient {
   public static final int DISK_ERROR = 500;
 
   private static final int DIGESTS_PER_CALL = 10_000;
+  private static final int RELAYS_A_TRY = 5;
 
   private final Calls calls;
 
@@ -168,7 +169,6 @@ public final class StoreClient {
   public void downloadForJob(StoredFile file, Path target, Supplier<Set<Integer>> live) {
     RetryWindow window = new RetryWindow();
     List<Integer> sources = new ArrayList<>(file.holders());
-    List<Integer> relays = new ArrayList<>();
     while (true) {
       try {
         download(file.withHolders(sources), target);
@@ -178,14 +178,13 @@ public final class StoreClient {
           throw gone;
         }
       }
-      if (relays.isEmpty()) {
-        live.get().stream().filter(node -> !sources.contains(node)).forEach(relays::add);
-        Collections.shuffle(relays);
-      }
-      if (!relays.isEmpty()) {
-        int relay = relays.remove(0);
+      List<Integer> others = new ArrayList<>(live.get());
+      others.removeAll(sources);
+      Collections.shuffle(others);
+      for (int relay : others.subList(0, Math.min(RELAYS_A_TRY, others.size()))) {
         if (Answers.await(copy(relay, file).handle((bytes, failure) -> failure == null))) {
           sources.add(0, relay);
+          break;
         }
       }
     }
