@@ -94,11 +94,13 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A job that crashes executors can fail a sound job that cannot be kept apart from it](bug-job-that-crashes-executors-fails-its-neighbours.md)
 - [A job that shared a scan maps again when it is run again by itself](bug-job-that-shared-a-scan-maps-again-alone.md)
 - [A large aggregation of objects on a partitioned RDD runs out of memory](bug-large-aggregate-of-objects-on-a-partitioned-rdd-does-not-spill.md)
+- [A notebook's statement with several INSERTs fails if its server's session expires while it runs](bug-notebooks-joint-inserts-fail-if-their-session-ends.md)
 - [A program fails if it changes exactly one byte of its copy of an added file](bug-one-changed-byte-of-an-added-file-passes-for-damage.md)
 - [Other tools can see half of a killed save](bug-other-tools-see-half-of-a-killed-save.md)
 - [A task on a paused node can write after it wakes](bug-paused-task-writes-after-it-wakes.md)
 - [A program sees no metrics of its shuffles, its caches or its plans' operators](bug-program-sees-no-shuffle-or-plan-metrics.md)
 - [A random script or function that runs only once gets no note that P1 cannot apply](bug-random-script-that-runs-once-gets-no-note.md)
+- [A program that is run again after a cancel, or after its own failure, maps again whatever parses a timestamp](bug-rerun-maps-again-whatever-parses-a-timestamp.md)
 - [A restarted program maps again after `rand()` or a sample without a seed](bug-restarted-program-maps-again-with-bad-lines-or-rand.md)
 - [A retry keeps a program although others have emptied the table that it created or overwrote](bug-retry-keeps-a-program-whose-new-table-was-emptied.md)
 - [A retry repeats a program that another command has run anew since the night failed](bug-retry-repeats-a-program-that-another-night-ran-anew.md)
