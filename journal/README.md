@@ -103,8 +103,8 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A program that is run again after a cancel, or after its own failure, maps again whatever parses a timestamp](bug-rerun-maps-again-whatever-parses-a-timestamp.md)
 - [A restarted program maps again after `rand()` or a sample without a seed](bug-restarted-program-maps-again-with-bad-lines-or-rand.md)
 - [After one retry from another folder, a program that only reads is refused in every later night](bug-retry-from-another-folder-stops-a-reading-program-in-every-later-night.md)
-- [A retry keeps a program although others have emptied the table that it created or overwrote](bug-retry-keeps-a-program-whose-new-table-was-emptied.md)
-- [A retry repeats a program that another command has run anew since the night failed](bug-retry-repeats-a-program-that-another-night-ran-anew.md)
+- [A retry kept a program although others had emptied the table that it created or overwrote](bug-retry-keeps-a-program-whose-new-table-was-emptied.md)
+- [A retry repeated a program that another command had run anew since the night failed](bug-retry-repeats-a-program-that-another-night-ran-anew.md)
 - [Small shuffles send more than 1.5 times their computed load](bug-small-shuffles-exceed-their-load.md)
 - [`carpool reference` fails for a program that has removed the rows which it read](bug-some-programs-have-no-reference.md)
 - [A stuck task that may have side effects is awaited for ever](bug-stuck-task-with-side-effects-is-awaited-for-ever.md)

@@ -6,7 +6,7 @@
 
 **Cause.** `SinceCompletion.tablesHaveLostRows` looked for the program's own rows only in the tables to which it had appended.
 
-**Fix.** It is also refused if a table that it created or overwrote has rows, none of them its night's, and no other program of that night has saved to it. [A table that was emptied](bug-retry-keeps-a-program-whose-new-table-was-emptied.md) is not noticed.
+**Fix.** It is also refused if a table that it created or overwrote has rows, none of them its night's, and no other program of that night has saved to it. [A table that was emptied](bug-retry-keeps-a-program-whose-new-table-was-emptied.md) has its own page.
 
 **Test.** `ResubmissionTest.aProgramIsNotKeptIfOthersHaveReplaced…`.
 

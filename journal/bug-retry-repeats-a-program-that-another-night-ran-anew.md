@@ -1,13 +1,15 @@
-# Open: A retry repeats a program that another command has run anew since the night failed
+# A retry repeated a program that another command had run anew since the night failed
 
-**How it shows.** A night has a program that appends, and another job that fails. Another command runs that program anew with the same arguments, as with `--again`, and succeeds. The night's retry then appends a third time.
+**How it showed.** A night had a program that appends, and another job that failed. Another command ran that program anew with the same arguments, as with `--again`, and succeeded. The night's retry then appended a third time.
 
 **Found by.** A review of the code.
 
-**Cause.** A program's record lists the nights that share its latest run (`SharedRuns`). A new run starts with an empty list, so the failed night is forgotten.
+**Cause.** A program's record lists the nights that share its latest run (`SharedRuns`). A new run started with an empty list, so the failed night was forgotten.
 
-**State.** Open. No fix has been written. To hand the list on to the new run is not enough: the retry would keep a run that was not its own, and that may have wiped the rows of a program which needs it. The list would have to say which nights had an earlier run, so that their retries are refused.
+**Fix.** The new run takes over the list, with each night marked as `outrun`. The retry of such a night is refused, since the new run is not its own, and its user chooses between `--keep` and `--forget-writes`. Other submissions ignore those nights.
 
-**For users.** Give the retry `--keep` with the program's name.
+**Limits.** A new run that is restartable takes over nothing, since it is safe to repeat. And since a night may never be retried, a further new run forgets those that are over 20 hours old. A retry after that repeats the program.
 
-**Test.** `known-bugs/run retry-repeats-a-program-that-another-night-ran-anew` is expected to fail.
+**Test.** `ResubmissionTest.aRetryIsRefusedOnceAnotherCommand…`, `aRetryIsRefusedAlsoIf…` and `theNextNightRunsOnceEachJob…`.
+
+**Cost.** One more field in a program's record, which is false in those of earlier releases. While a job of the failed night is not complete, the next night's plain run is refused, as it is without the command in between.

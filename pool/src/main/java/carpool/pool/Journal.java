@@ -360,6 +360,8 @@ public final class Journal {
         next = sharedRuns.passedOn(earlier, next, night, restarts.parameters(), latest, watched);
       } else if (earlier != null && restarts.restartable().contains(job.name())) {
         restarted.add(since);
+      } else if (earlier != null) {
+        next = sharedRuns.outrunning(earlier, next, night, restarts.parameters(), latest);
       }
       if (job.isProgram() && next.state() != JobRecord.State.COMPLETE) {
         startedAgain.add(job.name());

@@ -40,7 +40,9 @@ final class SharedRuns {
     Set<String> added = new HashSet<>(submitted);
     added.removeAll(namesIn(last));
     List<SharingNight> open =
-        origin.earlierNights().stream().filter(it -> mayBeRetried(it, latest)).toList();
+        origin.earlierNights().stream()
+            .filter(it -> mayBeRetried(it.outrun() ? aged(it, night) : it, latest))
+            .toList();
     List<SharingNight> retried =
         open.stream()
             .filter(it -> it.mayHave(parameters))
@@ -50,17 +52,70 @@ final class SharedRuns {
                         || namesIn(it).stream().anyMatch(added::contains))
             .toList();
     Origin seen;
+    boolean isOutrun = false;
     if (Resubmission.getsOtherArguments(record.job(), night)) {
       // The run is about to be replaced, and must be remembered for the retry of any night.
       seen = origin.withLastNight(last.parameters(), last.awaited() || anyAwaited(open));
       seen = seen.withEarlierNights(open);
     } else if (retried.isEmpty()) {
-      seen = origin.withEarlierNights(mayBeRetried(last, latest) ? open : List.of());
+      List<SharingNight> sharing = open.stream().filter(it -> !it.outrun()).toList();
+      seen = origin.withEarlierNights(mayBeRetried(last, latest) ? sharing : List.of());
     } else {
       seen = origin.withLastNight(parameters, last.awaited() || anyAwaited(retried));
       seen = seen.withEarlierNights(open);
+      isOutrun = retried.stream().anyMatch(SharingNight::outrun);
     }
-    return record.withProgram(record.program().withOrigin(seen));
+    boolean isOver = seen.earlierNights().isEmpty() && hasSucceeded(record);
+    JobRecord judged = record.withProgram(record.program().withOrigin(isOver ? null : seen));
+    return isOutrun ? Resubmission.asOutrun(judged) : judged;
+  }
+
+  /**
+   * For a submission that starts a program anew. The nights that had a complete run with these
+   * arguments are remembered, so that their retries do not repeat it unasked. A further new run
+   * forgets those that are no longer recent, since a night may never be retried.
+   */
+  JobRecord outrunning(
+      JobRecord earlier,
+      JobRecord next,
+      Night night,
+      String parameters,
+      Map<String, JobRecord> latest) {
+    Origin origin = next.program().origin();
+    if (origin == null || earlier.program().origin() == null) {
+      return next;
+    }
+    boolean hadCompleted = Resubmission.rowsMayStand(earlier) && !hasSucceeded(earlier);
+    List<SharingNight> outrun =
+        nightsOf(earlier)
+            .filter(it -> it.outrun() ? isRecent(it, night) : hadCompleted)
+            .filter(it -> mayBeRetried(aged(it, night), latest) && !covers(night, parameters, it))
+            .filter(
+                it ->
+                    read(it).stream()
+                        .noneMatch(had -> Resubmission.getsOtherArguments(next.job(), had)))
+            .map(SharingNight::asOutrun)
+            .toList();
+    return next.withProgram(next.program().withOrigin(origin.withEarlierNights(outrun)));
+  }
+
+  /** Whether every night that had this very run has succeeded, and its client has said so. */
+  private boolean hasSucceeded(JobRecord record) {
+    Origin origin = record.program().origin();
+    return !origin.awaited()
+        && origin.earlierNights().stream().allMatch(SharingNight::outrun)
+        && read(origin.lastNight(record.night())).filter(it -> !it.detached()).isPresent();
+  }
+
+  /** One that is not recent may be retried only while it has a job that is not complete. */
+  private SharingNight aged(SharingNight earlier, Night night) {
+    return isRecent(earlier, night) ? earlier : earlier.unawaited();
+  }
+
+  private boolean isRecent(SharingNight earlier, Night night) {
+    return read(earlier)
+        .filter(it -> Resubmission.isRecent(it.submittedAtMillis(), night))
+        .isPresent();
   }
 
   /**

@@ -132,7 +132,8 @@ record SinceCompletion(
                         .isPresent())
             .map(Map.Entry::getKey);
     Stream<String> replaced =
-        targets(writes, CREATE, OVERWRITE).filter(this::holdsOnlyRowsOfOthers);
+        targets(writes, CREATE, OVERWRITE)
+            .filter(table -> holdsOnlyRowsOfOthers(table) || wasEmptied(table));
     return gone.anyMatch(table -> !itsNightMayHaveDone(table, DROP))
         || replaced.anyMatch(table -> !itsNightMayHaveDone(table))
         || Stream.concat(withoutItsAppend, withoutWhatWasRead)
@@ -161,10 +162,12 @@ record SinceCompletion(
     return withNeeds(program).skip(1).anyMatch(record -> jobs.contains(record.job().name()));
   }
 
-  /**
-   * Whether a table that it saved has rows, none of them its night's. An empty one proves nothing,
-   * since the program may have saved no rows.
-   */
+  /** Even a save of no rows leaves a segment, so only {@code carpool drop} leaves none. */
+  private boolean wasEmptied(String table) {
+    return segmentsOf(table).filter(Set::isEmpty).isPresent();
+  }
+
+  /** Whether a table that it saved has segments, none of them its night's. */
   private boolean holdsOnlyRowsOfOthers(String table) {
     Set<String> ids = segmentsOf(table).orElse(Set.of());
     return !ids.isEmpty()

@@ -851,6 +851,75 @@ class ResubmissionTest extends OneKeeper {
     assertThat(stateAfter(RestartOptions.NONE, monday)).isEqualTo(State.FAILED);
   }
 
+  @Test
+  void aProgramIsNotKeptIfOthersHaveEmptiedTheTableThatItSaved() {
+    var saved = new Table("t", Samples.SCHEMA, List.of(Samples.segment("f-0", 1)));
+    Catalog catalog = pool.catalog().under(start(monday));
+    catalog.commit(saved);
+    catalog.commit(new Table("blank", Samples.SCHEMA, List.of(Samples.segment("f-1", 0))));
+    complete();
+    assertThat(stateAfter(RestartOptions.NONE, monday)).isEqualTo(State.COMPLETE);
+
+    pool.catalog().expireSegments("t", saved.segmentIds());
+
+    assertThat(stateAfter(RestartOptions.NONE, monday)).isEqualTo(State.FAILED);
+  }
+
+  @Test
+  void aRetryIsRefusedOnceAnotherCommandHasRunItsProgramAnew() {
+    failANightAndStartItsProgramAnew();
+    succeedAlone(monday);
+    assertThat(stateAfter(RestartOptions.NONE, monday)).as("by itself").isEqualTo(State.QUEUED);
+    succeedAlone(monday);
+
+    submit(RestartOptions.NONE, monday, other);
+    assertThat(record().error()).contains("run it anew", "--keep p");
+
+    submit(RestartOptions.NONE.withKeep(Set.of("p")), monday, other);
+    assertThat(record().state()).isEqualTo(State.COMPLETE);
+    succeedAlone(other);
+    submit(RestartOptions.NONE, monday, other);
+    assertThat(record().state()).isEqualTo(State.QUEUED);
+  }
+
+  @Test
+  void aRetryIsRefusedAlsoIfTheNewRunOfItsProgramHasFailed() {
+    failANightAndStartItsProgramAnew();
+    pool.journal().cancel(List.of("p"));
+
+    for (int retry = 0; retry < 2; retry++) {
+      submit(RestartOptions.NONE, monday, other);
+      assertThat(record().program().refused()).isTrue();
+    }
+
+    submit(FORGET, monday, other);
+    assertThat(record().state()).isEqualTo(State.QUEUED);
+  }
+
+  @Test
+  void theNextNightRunsOnceEachJobOfAFailedOneHasBeenRunByItself() {
+    failANightAndStartItsProgramAnew();
+    succeedAlone(monday);
+    submit(RestartOptions.NONE, other);
+    succeedAlone(other);
+
+    pool.journal().submit(new Night("next", List.of(monday, other), 0, true, false, DAY_MILLIS));
+
+    assertThat(record().state()).isEqualTo(State.QUEUED);
+  }
+
+  private void failANightAndStartItsProgramAnew() {
+    start(RestartOptions.NONE, monday, other);
+    complete();
+    pool.journal().cancel(List.of("other"));
+    assertThat(stateAfter(FORGET, monday)).isEqualTo(State.QUEUED);
+  }
+
+  private void succeedAlone(Job job) {
+    completeUnstarted(job);
+    pool.journal().noteSuccess(pool.journal().lastNight().orElseThrow());
+  }
+
   private static Job mondayFrom(String folder) {
     return new ApplicationSpec(
             ApplicationSpec.Form.PYTHON, "p.py", List.of("monday"), folder + "/python", folder)

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * The part of a job's record that decides whether a program may be started again. A <i>try</i> is
@@ -93,7 +94,7 @@ public record ProgramState(
 
     /** Give it the id of the record's night. */
     public SharingNight lastNight(String id) {
-      return new SharingNight(id, parameters, awaited);
+      return new SharingNight(id, parameters, awaited, false);
     }
 
     public Origin withLastNight(String itsParameters, boolean isAwaited) {
@@ -114,14 +115,23 @@ public record ProgramState(
     }
   }
 
-  /** A night that has started, joined or kept a run. The fields are as in {@link Origin}. */
-  public record SharingNight(String id, String parameters, boolean awaited) {
+  /**
+   * A night that has started, joined or kept a run. The other fields are as in {@link Origin}.
+   *
+   * @param outrun whether it had not this run, but a complete one with the same arguments, which
+   *     another command has replaced
+   */
+  public record SharingNight(String id, String parameters, boolean awaited, boolean outrun) {
     public boolean mayHave(String otherParameters) {
       return Origin.mayBeEqual(parameters, otherParameters);
     }
 
     public SharingNight unawaited() {
-      return new SharingNight(id, parameters, false);
+      return new SharingNight(id, parameters, false, outrun);
+    }
+
+    public SharingNight asOutrun() {
+      return new SharingNight(id, parameters, awaited, true);
     }
   }
 
@@ -224,6 +234,11 @@ public record ProgramState(
                 origin.earlierNights()));
   }
 
+  ProgramState withOtherRun(OtherRun run) {
+    return edited(
+        draft -> draft.otherRuns = Stream.concat(otherRuns.stream(), Stream.of(run)).toList());
+  }
+
   ProgramState withRestartable(boolean value) {
     return edited(draft -> draft.restartable = value);
   }
@@ -240,7 +255,7 @@ public record ProgramState(
         draft.tryId,
         draft.runningAt,
         draft.writes,
-        otherRuns,
+        draft.otherRuns,
         draft.stagingFolders,
         refused,
         draft.begun,
@@ -254,6 +269,7 @@ public record ProgramState(
     String tryId = tryId();
     Site runningAt = runningAt();
     WriteLog writes = writes();
+    List<OtherRun> otherRuns = otherRuns();
     List<String> stagingFolders = stagingFolders();
     boolean begun = begun();
     boolean interrupted = interrupted();

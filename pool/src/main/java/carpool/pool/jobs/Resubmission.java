@@ -289,7 +289,7 @@ public final class Resubmission {
   }
 
   /** A refusal leaves the rows of an earlier complete run in place. */
-  private static boolean rowsMayStand(JobRecord record) {
+  public static boolean rowsMayStand(JobRecord record) {
     ProgramState state = record.program();
     return record.state() == JobRecord.State.COMPLETE
         || state.refused() && state.otherRuns().stream().anyMatch(OtherRun::completed);
@@ -306,8 +306,26 @@ public final class Resubmission {
         .map(Origin::inputs);
   }
 
+  /** The record for the retry of a night whose complete run another command has replaced. */
+  public static JobRecord asOutrun(JobRecord record) {
+    ProgramState state = record.program();
+    if (record.state().endedShort()) {
+      var run = new OtherRun(argumentsOf(record.job()), WriteLog.EMPTY, true, false);
+      return record.withProgram(state.withOtherRun(run));
+    }
+    var inputs =
+        new OutsideInputs(
+            state.origin().inputs().listings(), "another command has since run it anew");
+    return record.withProgram(state.withInputs(inputs));
+  }
+
   private static boolean isRecent(Origin origin, Night night) {
-    return night.submittedAtMillis() - origin.submittedAtMillis() < RETRY_WINDOW.toMillis();
+    return isRecent(origin.submittedAtMillis(), night);
+  }
+
+  /** Whether the night comes soon enough to be the retry of one that was submitted then. */
+  public static boolean isRecent(long submittedAtMillis, Night night) {
+    return night.submittedAtMillis() - submittedAtMillis < RETRY_WINDOW.toMillis();
   }
 
   /**
