@@ -152,6 +152,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A program failed if it changed its own copy of an added file](bug-changed-copy-of-an-added-file-fails-the-job.md)
 - [A file that was replaced with the same size and time was read from Carpool's old copy](bug-changed-file-is-read-from-an-old-copy.md)
 - [A client lived on for a third of a second after it had removed its pending exit](bug-client-lives-on-after-it-has-removed-its-pending-exit.md)
+- [The retry of a client that was lost just after a `--detach` had joined its night repeated its programs](bug-client-lost-just-after-a-detach-joined-repeats-its-programs.md)
 - [A program that coalesced a shuffle after an action had read it fetched its rows more than once](bug-coalesce-after-an-action-fetches-shares-again.md)
 - [A coalesce of a shuffle and a table together fetched the shuffled rows again](bug-coalesce-of-a-table-and-a-shuffle-fetches-rows-again.md)
 - [A job that coalesced its partitions sent nine times its computed load](bug-coalesce-sends-the-shuffle-again.md)
@@ -360,6 +361,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A retry kept a program although the table that it saved had been replaced](bug-retry-keeps-a-program-whose-saved-rows-were-replaced.md)
 - [A retry kept a program although a link that it had resolved led to other data](bug-retry-misses-a-repointed-link.md)
 - [A retry of a night kept a program although a file that its own code read had changed](bug-retry-misses-what-a-programs-own-code-read.md)
+- [The retry of a detached night repeated a program that was still running when the failed job was run by itself](bug-retry-of-a-detached-night-repeats-a-program-that-was-running-when-its-failed-job-ran-alone.md)
 - [The retry of a detached night repeated its programs once its failed job had been run by itself](bug-retry-of-a-detached-night-repeats-programs-once-its-failed-job-ran-alone.md)
 - [A node that had been away brought a complete run's map outputs into the next run](bug-returning-node-brings-rows-of-a-finished-run.md)
 - [A node that was cut off while it caught up was shown up without its chunks](bug-returning-node-is-up-before-it-has-caught-up.md)

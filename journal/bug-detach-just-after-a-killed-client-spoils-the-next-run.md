@@ -10,4 +10,4 @@
 
 **Test.** `ResubmissionTest.aDetachedNightTakesThePlaceOfOneWhoseClaimLapses…`.
 
-**Cost.** A `--detach` that joins the programs of a client that still waits returns after two session timeouts, which is twelve seconds. Any other makes one more read. An election in ZooKeeper renews every session, so one within those seconds can still make a killed client pass for one that waits.
+**Cost.** A `--detach` that joins the programs of a client that [does not answer](bug-client-lost-just-after-a-detach-joined-repeats-its-programs.md) returns after up to two session timeouts, which is twelve seconds. Any other makes one more read. An election in ZooKeeper renews every session, so one within those seconds can still make a killed client pass for one that waits.

@@ -24,7 +24,6 @@ import java.util.stream.Stream;
 public final class Journal {
   private static final String ORPHANED =
       "another night replaced a job that it needs, or ran it again";
-  private static final long CLAIM_LOOK_MILLIS = 250;
 
   private final Session session;
   private final Documents documents;
@@ -116,24 +115,20 @@ public final class Journal {
 
   /**
    * For a detached night that has just been submitted. It has spared the nights that it joined if
-   * they were claimed, but a killed client's claim lasts until its session expires. So this waits
-   * that long if there are such nights, and takes the place of those whose claims lapse.
+   * they were claimed, but a killed client's claim lasts until its session expires. So this asks
+   * their clients, and takes the place of the nights whose claims lapse without an answer.
    */
   public void replaceLostClients(Night night) throws InterruptedException {
     List<String> programs = night.jobs().stream().filter(Job::isProgram).map(Job::name).toList();
     session.sync();
-    Set<String> lost =
+    Set<String> spared =
         store.briefRecords(programs).stream()
             .flatMap(record -> sharedRuns.sparedBy(night, record))
-            .collect(Collectors.toCollection(HashSet::new));
-    if (lost.isEmpty()) {
+            .collect(Collectors.toSet());
+    if (spared.isEmpty()) {
       return;
     }
-    long end = System.nanoTime() + claims.timeToLapse().toNanos();
-    while (claims.nights().stream().anyMatch(lost::contains) && System.nanoTime() - end < 0) {
-      Thread.sleep(CLAIM_LOOK_MILLIS);
-    }
-    claims.nights().forEach(lost::remove);
+    Set<String> lost = claims.lost(spared);
     documents.transact(
         null,
         transaction -> {
@@ -281,13 +276,14 @@ public final class Journal {
     for (JobRecord record : latest.values()) {
       String name = record.job().name();
       if (next.containsKey(name)
-          || record.state() != JobRecord.State.COMPLETE
+          || record.state().endedShort()
           || record.program().origin() == null) {
         continue;
       }
       var since = new SinceCompletion(documents, record, latest, upset, startedAgain, Set.of());
       boolean isStale =
-          since.needsAnyOf(next.keySet())
+          record.state() == JobRecord.State.COMPLETE
+              && since.needsAnyOf(next.keySet())
               && (since.needsAreReplaced()
                   || since.neededProgramRunsAgain()
                   || since.tablesHaveNewRows()

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -906,6 +907,44 @@ class ResubmissionTest extends OneKeeper {
     pool.journal().submit(new Night("next", List.of(monday, other), 0, true, false, DAY_MILLIS));
 
     assertThat(record().state()).isEqualTo(State.QUEUED);
+  }
+
+  @Test
+  void aDetachedNightIsStillRetriedIfItsFailedJobRanByItselfBeforeItsProgramEnded() {
+    submitDetached(monday, other);
+    pool.journal().cancel(List.of("other"));
+    submit(RestartOptions.NONE, other);
+    Stream.of(other, monday).forEach(this::completeUnstarted);
+
+    submitDetached(monday, other);
+
+    assertThat(record().state()).isEqualTo(State.COMPLETE);
+  }
+
+  @Test
+  void aClientThatEndsAfterAnsweringADetachedNightIsStillRetried() throws Exception {
+    Job after = needingP("monday");
+    start(RestartOptions.NONE, monday, after);
+    complete();
+    Subscription claim = pool.journal().claim(record().night());
+    submitDetached(monday, after);
+    Night detached = pool.journal().lastNight().orElseThrow();
+    var asking =
+        new FutureTask<>(
+            () -> {
+              pool.journal().replaceLostClients(detached);
+              return null;
+            });
+    var thread = new Thread(asking);
+    thread.start();
+    thread.join(6_000);
+    claim.close();
+    asking.get();
+    completeUnstarted(after);
+
+    submit(RestartOptions.NONE, monday, after);
+
+    assertThat(statesOf("p", "q")).containsOnly(State.COMPLETE);
   }
 
   private void failANightAndStartItsProgramAnew() {
