@@ -103,8 +103,6 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A program that is run again after a cancel, or after its own failure, maps again whatever parses a timestamp](bug-rerun-maps-again-whatever-parses-a-timestamp.md)
 - [A restarted program maps again after `rand()` or a sample without a seed](bug-restarted-program-maps-again-with-bad-lines-or-rand.md)
 - [After one retry from another folder, a program that only reads is refused in every later night](bug-retry-from-another-folder-stops-a-reading-program-in-every-later-night.md)
-- [A retry kept a program although others had emptied the table that it created or overwrote](bug-retry-keeps-a-program-whose-new-table-was-emptied.md)
-- [A retry repeated a program that another command had run anew since the night failed](bug-retry-repeats-a-program-that-another-night-ran-anew.md)
 - [Small shuffles send more than 1.5 times their computed load](bug-small-shuffles-exceed-their-load.md)
 - [`carpool reference` fails for a program that has removed the rows which it read](bug-some-programs-have-no-reference.md)
 - [A stuck task that may have side effects is awaited for ever](bug-stuck-task-with-side-effects-is-awaited-for-ever.md)
@@ -358,11 +356,13 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [The retry of a failed night wiped the rows of the next night, which had succeeded](bug-retry-after-the-next-night-wipes-its-rows.md)
 - [A retry from another working folder repeated a night's complete programs](bug-retry-from-another-folder-repeats-its-programs.md)
 - [A retry kept a stale program if a job that it needs had been run by itself](bug-retry-keeps-a-program-whose-needed-job-ran-alone.md)
+- [A retry kept a program although others had emptied the table that it created or overwrote](bug-retry-keeps-a-program-whose-new-table-was-emptied.md)
 - [A retry kept a program although the table that it saved had been replaced](bug-retry-keeps-a-program-whose-saved-rows-were-replaced.md)
 - [A retry kept a program although a link that it had resolved led to other data](bug-retry-misses-a-repointed-link.md)
 - [A retry of a night kept a program although a file that its own code read had changed](bug-retry-misses-what-a-programs-own-code-read.md)
 - [The retry of a detached night repeated a program that was still running when the failed job was run by itself](bug-retry-of-a-detached-night-repeats-a-program-that-was-running-when-its-failed-job-ran-alone.md)
 - [The retry of a detached night repeated its programs once its failed job had been run by itself](bug-retry-of-a-detached-night-repeats-programs-once-its-failed-job-ran-alone.md)
+- [A retry repeated a program that another command had run anew since the night failed](bug-retry-repeats-a-program-that-another-night-ran-anew.md)
 - [A node that had been away brought a complete run's map outputs into the next run](bug-returning-node-brings-rows-of-a-finished-run.md)
 - [A node that was cut off while it caught up was shown up without its chunks](bug-returning-node-is-up-before-it-has-caught-up.md)
 - [`aggregateByKey` on a partitioned RDD gave wrong totals if the program reused its value object](bug-reused-value-is-summed-wrongly-without-a-shuffle.md)
