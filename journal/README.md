@@ -281,6 +281,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A node kept its pod although none of its drivers could reach ZooKeeper](bug-node-keeps-its-seat-while-its-drivers-cannot-reach-zookeeper.md)
 - [A notebook's server kept a copy of every version of a file that it had read](bug-notebook-keeps-every-version-of-a-file.md)
 - [One query of a notebook read two versions of a table that someone else was changing](bug-notebook-query-reads-two-versions-of-one-table.md)
+- [A notebook's `WITH RECURSIVE` read another version of a table at each level](bug-notebook-recursion-reads-several-versions-of-one-table.md)
 - [A notebook could repeat its first statement on a server that had started again](bug-notebook-repeats-its-first-statement.md)
 - [While a notebook server ran, the stage files of failed jobs were never deleted](bug-notebook-server-stops-stage-sweep.md)
 - [Notebooks shared their modules](bug-notebook-sessions-share-their-modules.md)
@@ -423,6 +424,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A time of day with an offset of its own kept an earlier date in a program that was run again](bug-time-of-day-with-an-offset-keeps-its-date.md)
 - [Two saves of one new table both added their rows](bug-two-saves-of-a-new-table-both-add-rows.md)
 - [Two saves to one new path both succeeded](bug-two-saves-to-a-new-path-both-succeed.md)
+- [Two uses of a recursive DataFrame with a random function gave the same rows](bug-two-uses-of-a-random-recursive-frame-give-the-same-rows.md)
 - [Some compressed files were loaded as no rows, or as part of their rows](bug-unreadable-compressed-files-load-as-no-rows.md)
 - [Files that only the program's node had were taken for deleted](bug-unshared-files-pass-for-missing.md)
 - [`up` on a full disk left a daemon that `down` missed](bug-up-on-a-full-disk-leaves-a-daemon-that-down-misses.md)

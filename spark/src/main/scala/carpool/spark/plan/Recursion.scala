@@ -14,12 +14,15 @@ import org.apache.spark.sql.catalyst.plans.logical.{
 }
 import org.apache.spark.sql.catalyst.plans.physical.{RoundRobinPartitioning, SinglePartition}
 import org.apache.spark.sql.execution.{
+  BaseSubqueryExec,
+  ExecSubqueryExpression,
   LocalLimitExec,
   LocalTableScanExec,
   SparkPlan,
   UnionExec,
   UnionLoopExec
 }
+import org.apache.spark.sql.execution.exchange.Exchange
 import org.apache.spark.sql.internal.SQLConf
 
 import carpool.pool.UserError
@@ -42,16 +45,35 @@ final class Recursion(
 
   /** Blocks. Each loop becomes the union of its levels. The plan's session must be active. */
   def unroll(plan: SparkPlan): SparkPlan = {
-    // The planner copies a subquery, with its loop, and counts on all copies having the same rows.
-    val levels = mutable.Map.empty[SparkPlan, Seq[Level]]
+    // Spark runs equal exchanges and subqueries once, with their loops, and counts on all copies
+    // having the same rows. It runs any other loop at each of its uses.
+    val shared = mutable.Map.empty[(SparkPlan, Int), Seq[Level]]
     val canonical = new CanonicalPlans
-    plan.transformUpWithSubqueries { case loop: UnionLoopExec =>
-      scansOf(levels.getOrElseUpdate(canonical.of(loop), levelsOf(loop)), loop.output) match {
-        case Seq() => LocalTableScanExec(loop.output, Nil, None)
-        case Seq(only) => only
-        case several => UnionExec(several)
+
+    def unrollPart(part: SparkPlan): SparkPlan = {
+      lazy val form = canonical.of(part)
+      val places = Iterator.from(0)
+      def visit(operator: SparkPlan): SparkPlan = operator match {
+        case exchange: Exchange if exchange ne part => unrollPart(exchange)
+        case loop: UnionLoopExec =>
+          val levels = shared.getOrElseUpdate((form, places.next()), levelsOf(loop))
+          val union = scansOf(levels, loop.output) match {
+            case Seq() => LocalTableScanExec(loop.output, Nil, None)
+            case Seq(only) => only
+            case several => UnionExec(several)
+          }
+          union.copyTagsFrom(loop)
+          union
+        case _ =>
+          operator.mapChildren(visit).transformExpressionsUp {
+            case subquery: ExecSubqueryExpression =>
+              subquery.withNewPlan(unrollPart(subquery.plan).asInstanceOf[BaseSubqueryExec])
+          }
       }
+      visit(part)
     }
+
+    if (isIn(plan)) unrollPart(plan) else plan
   }
 
   private def levelsOf(loop: UnionLoopExec): Seq[Level] = {
@@ -87,7 +109,7 @@ final class Recursion(
       }
 
   private def run(query: LogicalPlan, rowsWanted: Option[Long]): Level = unroll(
-    JobPlan.prepare(planOf(query))
+    JobPlan.prepare(planOf(withFixedTables(query)))
   ) match {
     case local: LocalTableScanExec => Few(local.executeCollect().toSeq)
     case plan =>
@@ -113,6 +135,23 @@ object Recursion {
 
   def isIn(plan: SparkPlan): Boolean =
     plan.collectWithSubqueries { case loop: UnionLoopExec => loop }.nonEmpty
+
+  /**
+   * Planning brings a notebook's tables up to date, but all levels must read the query's version.
+   * A copy of a snapshot does not follow the table's later changes.
+   */
+  private def withFixedTables(level: LogicalPlan): LogicalPlan = {
+    val copies = mutable.Map.empty[Snapshot, Snapshot]
+    val fixed = level.transformUpWithSubqueries { case StoredTable(old, columns) =>
+      def copy = new Snapshot(old.table, old.places, old.rejectedFolders)
+      StoredTable(copies.getOrElseUpdate(old, copy), columns)
+    }
+    // Spark marks what it has optimized, since the analyzer may refuse that. A copy lacks the mark.
+    def stepsOf(plan: LogicalPlan) = plan.collectWithSubqueries { case step => step }
+    for ((old, copy) <- stepsOf(level).zip(stepsOf(fixed)) if old.analyzed)
+      classOf[LogicalPlan].getMethod("setAnalyzed").invoke(copy)
+    fixed
+  }
 
   private sealed trait Level { def count: Long }
   private final case class Few(rows: Seq[InternalRow]) extends Level {

@@ -4,11 +4,12 @@ import scala.collection.mutable
 
 import carpool.pool.Table
 import carpool.spark.task.CountExec
-import org.apache.spark.sql.execution.{RangeExec, UnionExec}
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
+import org.apache.spark.sql.execution._
 import org.apache.spark.sql.functions.udf
 import org.apache.spark.sql.types.StructType
 import org.junit.jupiter.api.{AfterAll, Test, TestInstance}
-import org.junit.jupiter.api.Assertions.assertEquals
+import org.junit.jupiter.api.Assertions.{assertEquals, assertNotSame, assertTrue}
 
 /** What Spark computes once for a query is one stage, even if it has no fingerprint. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -18,6 +19,7 @@ class ComputedOnceTest {
   {
     val calls = spark.session.sparkContext.longAccumulator
     spark.session.udf.register("counted", udf((n: Long) => { calls.add(1); n }))
+    spark.session.udf.register("drawn", udf((n: Long) => n).asNondeterministic())
   }
 
   @AfterAll def stop(): Unit = spark.close()
@@ -60,6 +62,40 @@ class ComputedOnceTest {
       """WITH RECURSIVE r(n) AS (SELECT counted(id) FROM range(1) UNION ALL SELECT n + 1 FROM r WHERE n < 3)
         |SELECT * FROM (SELECT id, (SELECT max(n) FROM r) AS mark FROM range(9)) WHERE id = mark""".stripMargin
     )
+    assertEquals(1, runsOfRecursions(plan))
+  }
+
+  @Test def aRandomRecursionIsRunOnceForOneClauseAndTwiceForTwoUsesOfAFrame(): Unit = {
+    val clause =
+      "WITH RECURSIVE r(n) AS (SELECT drawn(id) FROM range(1) UNION ALL SELECT n + 1 FROM r WHERE n < 3)"
+    val readTwice = spark.stockPlan(s"$clause SELECT * FROM r UNION ALL SELECT * FROM r")
+    assertEquals(1, runsOfRecursions(readTwice))
+    val frame = spark.session.sql(s"$clause SELECT * FROM r")
+    assertEquals(2, runsOfRecursions(frame.union(frame).queryExecution.executedPlan))
+  }
+
+  /** The session's rules know by reference which snapshots follow their table. */
+  @Test def aLevelIsPlannedWithASnapshotThatDoesNotFollowItsTable(): Unit = {
+    val followed =
+      new Snapshot(new Table("t", StructType.fromDDL("id LONG").json, java.util.List.of()))
+    val anchor = spark.session.sessionState.executePlan(StoredTable(followed)).analyzed
+    val plan = spark
+      .stockPlan(
+        "WITH RECURSIVE r(n) AS (SELECT id FROM range(1) UNION ALL SELECT n + 1 FROM r WHERE n < 3) SELECT * FROM r"
+      )
+      .transformUp { case loop: UnionLoopExec => loop.copy(anchor = anchor) }
+    val read = mutable.Buffer.empty[Snapshot]
+    def planOf(level: LogicalPlan) = {
+      assertTrue(level.analyzed, "the analyzer would refuse some optimized plans")
+      read ++= level.collect { case scan: StoredTable => scan.snapshot }
+      LocalTableScanExec(level.output, Nil, None)
+    }
+    new Recursion("", planOf, _ => Array.emptyByteArray).unroll(plan)
+    assertEquals(Seq(followed.table), read.map(_.table).toSeq)
+    assertNotSame(followed, read.head)
+  }
+
+  private def runsOfRecursions(plan: SparkPlan): Int = {
     val fetched = mutable.Buffer.empty[Stage]
     val recursion = new Recursion(
       "",
@@ -67,6 +103,6 @@ class ComputedOnceTest {
       stage => { fetched += stage; Array.emptyByteArray }
     )
     recursion.unroll(plan)
-    assertEquals(1, fetched.count(_.plan.isInstanceOf[CountExec]))
+    fetched.count(_.plan.isInstanceOf[CountExec])
   }
 }
