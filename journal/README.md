@@ -278,6 +278,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A night file's numbers were changed](bug-night-file-changes-the-numbers-in-parameters.md)
 - [A night's name matched the id of another night](bug-night-name-matches-another-nights-id.md)
 - [A night read later rows through a job that was run again](bug-night-reads-rows-appended-after-its-submission.md)
+- [A night refused an edited program that only reads, once that had been tried by itself](bug-night-refuses-an-edited-program-that-only-reads-once-it-was-tried-alone.md)
 - [A node kept its pod although none of its drivers could reach ZooKeeper](bug-node-keeps-its-seat-while-its-drivers-cannot-reach-zookeeper.md)
 - [A notebook's server kept a copy of every version of a file that it had read](bug-notebook-keeps-every-version-of-a-file.md)
 - [One query of a notebook read two versions of a table that someone else was changing](bug-notebook-query-reads-two-versions-of-one-table.md)
@@ -361,6 +362,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A retry kept a program although the table that it saved had been replaced](bug-retry-keeps-a-program-whose-saved-rows-were-replaced.md)
 - [A retry kept a program although a link that it had resolved led to other data](bug-retry-misses-a-repointed-link.md)
 - [A retry of a night kept a program although a file that its own code read had changed](bug-retry-misses-what-a-programs-own-code-read.md)
+- [The retry of a detached night repeated a program, once each of its jobs had been run by itself](bug-retry-of-a-detached-night-repeats-a-program-once-each-job-ran-alone.md)
 - [The retry of a detached night repeated a program that was still running when the failed job was run by itself](bug-retry-of-a-detached-night-repeats-a-program-that-was-running-when-its-failed-job-ran-alone.md)
 - [The retry of a detached night repeated its programs once its failed job had been run by itself](bug-retry-of-a-detached-night-repeats-programs-once-its-failed-job-ran-alone.md)
 - [A retry repeated a program that another command had run anew since the night failed](bug-retry-repeats-a-program-that-another-night-ran-anew.md)

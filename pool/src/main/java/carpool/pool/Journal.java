@@ -3,6 +3,7 @@ package carpool.pool;
 import carpool.pool.jobs.NeededRun;
 import carpool.pool.jobs.OutsideInputs;
 import carpool.pool.jobs.ProgramState;
+import carpool.pool.jobs.ProgramState.Origin;
 import carpool.pool.jobs.RestartOptions;
 import carpool.pool.jobs.Resubmission;
 import carpool.pool.jobs.RetryState;
@@ -288,11 +289,12 @@ public final class Journal {
                   || since.neededProgramRunsAgain()
                   || since.tablesHaveNewRows()
                   || since.tablesHaveLostRows());
-      if (isStale || failedNights.contains(record.night())) {
+      Origin seen = record.program().origin();
+      if (isStale || !seen.awaiting(failedNights, record.night()).equals(seen)) {
         JobStore.Entry entry = store.read(name);
         ProgramState state = entry.record().program();
-        if (state.origin() != null && failedNights.contains(record.night())) {
-          state = state.withOrigin(state.origin().withLastNight(state.origin().parameters(), true));
+        if (state.origin() != null) {
+          state = state.withOrigin(state.origin().awaiting(failedNights, record.night()));
         }
         state = isStale ? state.withInputs(OutsideInputs.NEED_RAN_AGAIN) : state;
         store.put(transaction, entry, entry.record().withProgram(state));

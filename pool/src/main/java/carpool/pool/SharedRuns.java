@@ -85,7 +85,10 @@ final class SharedRuns {
     if (origin == null || earlier.program().origin() == null) {
       return next;
     }
-    boolean hadCompleted = Resubmission.rowsMayStand(earlier) && !hasSucceeded(earlier);
+    boolean hadCompleted =
+        Resubmission.rowsMayStand(earlier)
+            && !hasSucceeded(earlier)
+            && !Resubmission.isEditOfAReader(earlier, next.job());
     List<SharingNight> outrun =
         nightsOf(earlier)
             .filter(it -> it.outrun() ? isRecent(it, night) : hadCompleted)

@@ -947,6 +947,35 @@ class ResubmissionTest extends OneKeeper {
     assertThat(statesOf("p", "q")).containsOnly(State.COMPLETE);
   }
 
+  @Test
+  void aDetachedNightsRetryIsRefusedOnceEachOfItsJobsHasRunByItself() {
+    submitDetached(monday, other);
+    completeUnstarted(monday);
+    pool.journal().cancel(List.of("other"));
+    submit(FORGET, monday);
+    succeedAlone(monday);
+    submit(RestartOptions.NONE, other);
+    succeedAlone(other);
+
+    submit(RestartOptions.NONE, monday, other);
+
+    assertThat(record().program().refused()).isTrue();
+  }
+
+  @Test
+  void aRetryRunsAnEditedProgramWithoutWritesAlsoAfterItWasTriedByItself() {
+    start(RestartOptions.NONE, monday, other);
+    complete();
+    pool.journal().cancel(List.of("other"));
+    Job edited = program("monday", Map.of("spark.sql.shuffle.partitions", "7"));
+    submit(RestartOptions.NONE, edited);
+    succeedAlone(edited);
+
+    submit(RestartOptions.NONE, edited, other);
+
+    assertThat(record().state()).isEqualTo(State.QUEUED);
+  }
+
   private void failANightAndStartItsProgramAnew() {
     start(RestartOptions.NONE, monday, other);
     complete();

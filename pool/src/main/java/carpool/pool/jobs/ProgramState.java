@@ -3,6 +3,7 @@ package carpool.pool.jobs;
 import carpool.pool.Night;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -106,6 +107,15 @@ public record ProgramState(
           parameters, submittedAtMillis, awaited, inputs, last(MAX_EARLIER_NIGHTS, nights));
     }
 
+    /** With those of its nights that have these ids marked as awaited. */
+    public Origin awaiting(Set<String> ids, String lastId) {
+      return withLastNight(parameters, awaited || ids.contains(lastId))
+          .withEarlierNights(
+              earlierNights.stream()
+                  .map(it -> ids.contains(it.id()) ? it.asAwaited() : it)
+                  .toList());
+    }
+
     boolean mayHave(String otherParameters) {
       return mayBeEqual(parameters, otherParameters);
     }
@@ -128,6 +138,10 @@ public record ProgramState(
 
     public SharingNight unawaited() {
       return new SharingNight(id, parameters, false, outrun);
+    }
+
+    SharingNight asAwaited() {
+      return new SharingNight(id, parameters, true, outrun);
     }
 
     public SharingNight asOutrun() {

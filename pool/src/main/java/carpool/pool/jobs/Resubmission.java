@@ -306,6 +306,14 @@ public final class Resubmission {
         .map(Origin::inputs);
   }
 
+  /** Whether the job edits a complete program that made no write, so that a retry runs it anew. */
+  public static boolean isEditOfAReader(JobRecord earlier, Job job) {
+    return earlier.state() == JobRecord.State.COMPLETE
+        && earlier.program().writes().isEmpty()
+        && !earlier.job().equals(job)
+        && !isMoved(earlier.job(), job);
+  }
+
   /** The record for the retry of a night whose complete run another command has replaced. */
   public static JobRecord asOutrun(JobRecord record) {
     ProgramState state = record.program();
