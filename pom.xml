@@ -16,6 +16,7 @@
     <module>pool</module>
     <module>dashboard</module>
     <module>node</module>
+    <module>local-s3</module>
     <module>spark</module>
     <module>cli</module>
     <module>system-tests</module>
