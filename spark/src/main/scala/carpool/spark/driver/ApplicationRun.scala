@@ -18,7 +18,7 @@ import org.apache.spark.scheduler.carpool.PinnedCluster
 
 /** One try at an application: from the start of its process to an output that is fit to commit. */
 private final class ApplicationRun(
-    cluster: Cluster,
+    cluster: HostContext,
     runs: StageRuns,
     record: JobRecord,
     decided: Decisions,
@@ -44,9 +44,9 @@ private final class ApplicationRun(
 
   /** With its files where they are when its process starts. From then on a drain waits for it. */
   private lazy val job =
-    record.job.withFiles(record.job.files.asScala.map(new Whereabouts(cluster.pool).of).asJava)
+    record.job.withFiles(record.job.files.asScala.map(new Whereabouts(cluster).of).asJava)
   private lazy val launch = Launch(
-    cluster.driver.poolDir.toString,
+    cluster.poolDir.toString,
     Json.toBytes(job),
     decided.partitions,
     tryId,
@@ -102,7 +102,7 @@ private final class ApplicationRun(
     }
     var files = Seq.empty[StoredFile]
     try {
-      cluster.driver.programPlaces.run(record, ended.future, waiting) {
+      cluster.programPlaces.run(record, ended.future, waiting) {
         requireWanted() // It may have been cancelled while it waited.
         obstacle = None
         Using.Manager { closeLater =>

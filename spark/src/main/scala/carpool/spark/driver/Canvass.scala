@@ -8,7 +8,7 @@ import scala.concurrent.duration._
 import org.apache.spark.scheduler.carpool.{PinnedCluster, Pins}
 
 /** Puts one question to the executors of all the pod's nodes. */
-private final class Canvass(cluster: Cluster) {
+private final class Canvass(cluster: HostContext) {
   import cluster.onLoop
 
   /** Blocks. True as soon as one says yes, and also if any fails to answer. */

@@ -1,6 +1,7 @@
 package carpool.spark.driver
 
 import java.io.IOException
+import java.nio.file.Path
 
 import scala.concurrent.{ExecutionContext, Future}
 import scala.jdk.CollectionConverters._
@@ -14,25 +15,20 @@ import org.apache.spark.scheduler.carpool.PinnedCluster
 import org.apache.spark.internal.Logging
 import org.apache.spark.sql.SparkSession
 
-/**
- * What a driver has to work with in one pod. This package keeps its state on the pod's loop: methods
- * are called there unless they say not, and whatever blocks goes to the [[background]].
- */
-final class Cluster(val driver: Driver, val podId: Int, val attempt: Attempt) {
-  val pool: Pool = driver.pool
-  val session: SparkSession = driver.session
-  val store: StoreClient = driver.store
+/** Connects one pod's jobs and stages to the real Spark, ZooKeeper and nodes. */
+final class Cluster(val driver: Driver, val podId: Int, val attempt: Attempt) extends NightContext {
+  override val pool: Pool = driver.pool
+  override val session: SparkSession = driver.session
+  override val store: StoreClient = driver.store
   val multicast: MulticastCheck = driver.multicast
 
   private var followed = pool.spec
   @volatile private var members = followed.nodesOf(podId).asScala.toSeq
 
-  /** From any thread. They change as nodes are added and retired. */
-  def nodes: Seq[NodeSpec] = members
-  def cores: Int = nodes.map(_.cores).sum
+  override def nodes: Seq[NodeSpec] = members
 
-  val loop: Loop = Loop.onThread(s"pod-$podId")
-  val pod = new Pod(
+  override val loop: Loop = Loop.onThread(s"pod-$podId")
+  override val pod: Pod = new Pod(
     nodes.map(seen).asJava,
     Neighbours.of(followed, podId).map(seen).asJava,
     attempt.epoch,
@@ -41,18 +37,38 @@ final class Cluster(val driver: Driver, val podId: Int, val attempt: Attempt) {
     new java.security.SecureRandom
   )
 
-  implicit val onLoop: ExecutionContext = ExecutionContext.fromExecutor(loop, Cluster.abandon)
+  override implicit val onLoop: ExecutionContext =
+    ExecutionContext.fromExecutor(loop, Cluster.abandon)
 
-  val link = new LinkRate(this)
-  private[driver] val pairs = new MirroredPairs(pool, podId, pod)
-  private[driver] val quarantine = new Quarantine(this)
+  override val tasks: TaskLauncher = new SparkTaskLauncher(session.sparkContext)
+  override val stageJournal: StageJournal = new FencedStageJournal(attempt, podId)
+  override val files: StageFiles = new PoolStageFiles(pool.holdings, store)
 
-  def background[T](body: => T): Future[T] = driver.background(body)
+  private val link = new LinkRate(this)
+  private val pairs = new MirroredPairs(pool, podId, pod)
+  override private[driver] val quarantine = new Quarantine(this)
 
-  def every(millis: Long)(body: => Unit): Unit = driver.every(millis)(body)
+  override def poolDir: Path = driver.poolDir
+  override def site: SparkSite = driver.site
+  override def home: Option[NodeSpec] = driver.home
+  override private[driver] def turns = driver.turns
+  override private[driver] def programPlaces = driver.programPlaces
 
-  /** From any thread. */
-  def nodesWithExecutors: Set[Int] = {
+  override def background[T](body: => T): Future[T] = driver.background(body)
+
+  override def every(millis: Long)(body: => Unit): Unit = driver.every(millis)(body)
+
+  override def refreshPairs(): Unit = pairs.refresh()
+
+  override def hasMulticast: Boolean = multicast.works
+
+  override def linkBytesPerSecond(bytesToRead: Long): Future[Double] =
+    link.bytesPerSecond(bytesToRead)
+
+  override def endIfItsDiskMayExplain(failure: Throwable): Unit =
+    driver.endIfItsDiskMayExplain(failure)
+
+  override def nodesWithExecutors: Set[Int] = {
     val hasExecutor = PinnedCluster.hasExecutor(session.sparkContext)
     nodes.map(_.id).filter(hasExecutor).toSet
   }

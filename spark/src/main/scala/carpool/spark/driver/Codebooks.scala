@@ -31,7 +31,7 @@ private object Codebooks {
 
   /** None if the stage is better off with ordinary blocks. */
   def train(
-      cluster: Cluster,
+      cluster: StageContext,
       stage: Stage,
       inputs: StageInputs,
       label: String,
@@ -74,7 +74,7 @@ private object Codebooks {
   }
 
   /** The part of the stage's bytes that would cross the link at the highest r of its tables. */
-  private def leastLoad(cluster: Cluster, inputs: StageInputs): Double =
+  private def leastLoad(cluster: StageContext, inputs: StageInputs): Double =
     inputs.layouts.values.maxByOption(_.r).fold(1 - 2.0 / cluster.nodes.size) { layout =>
       layout.theoryLoad(layout.r, new CodingRules(cluster.nodes).keyShares)
     }

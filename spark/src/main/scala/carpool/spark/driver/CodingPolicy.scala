@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory
  * Chooses each stage's r. Unless it is forced, a few chunks are mapped on trial, and r is the one
  * at which the stage would occupy the link and the cores least. See journal/choosing-r.md.
  */
-private final class CodingPolicy(cluster: Cluster) {
+private final class CodingPolicy(cluster: StageContext) {
   import CodingPolicy._
   import cluster.onLoop
 
@@ -29,7 +29,7 @@ private final class CodingPolicy(cluster: Cluster) {
     val layout = inputs.layouts.values.maxByOption(_.r)
     val tableBytes = inputs.layouts.keys.toSeq.map(inputs.bytes).sum
     rules
-      .withoutTrial(stage, layout, tableBytes, forced, cluster.multicast.works, prices)
+      .withoutTrial(stage, layout, tableBytes, forced, cluster.hasMulticast, prices)
       .fold(byTrial(stage, inputs, codebook, tableBytes, tactics, sampling))(Future.successful)
   }
 

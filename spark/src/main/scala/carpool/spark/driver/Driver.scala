@@ -31,11 +31,12 @@ final class Driver(
   private val blockFolders = new BlockFolders(session.sparkContext)
 
   private[driver] val turns = new Turns
-  private[driver] val programPlaces = new ProgramPlaces(this)
   val store = new StoreClient(calls)
 
   /** The node that it runs on, unless it is a crew's. */
   val home: Option[NodeSpec] = Some(site).collect { case node: NodeSpec => node }
+
+  private[driver] val programPlaces = new ProgramPlaces(pool, home, giveUpSeat)
 
   val multicast: MulticastCheck = home
     .map(MulticastCheck.inPodOf(_, () => pool.spec, pool.secret))
@@ -55,7 +56,10 @@ final class Driver(
     clusters.foreach(new HealthMonitor(_).start())
     val runners = clusters.map(new NightRunner(_))
     new Lookout(this, clusters.zip(runners)).serve(url)
-    runners.map(runner => background(runner.prepare())).foreach(Await.result(_, Duration.Inf))
+    clusters
+      .lazyZip(runners)
+      .map((cluster, runner) => background(PodStartup.await(cluster, runner)))
+      .foreach(Await.result(_, Duration.Inf))
     runners.head.warmUp()
     runners.foreach(_.serve())
     new Leader(clusters.head, clusters.map(_.podId).toSet).serve()

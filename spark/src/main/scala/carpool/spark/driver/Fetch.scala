@@ -7,7 +7,6 @@ import scala.util.Using
 import carpool.shuffle.coordinator.Shuffle
 import carpool.shuffle.health.StageFailure
 import carpool.shuffle.health.StageFailure.Blame
-import carpool.spark.task.LocalNode
 
 /**
  * Brings the driver a stage of one partition. Its own node is tried first, because that spares the
@@ -17,14 +16,14 @@ import carpool.spark.task.LocalNode
  * @param most so many bytes from `offset` on: whole windows of a read
  */
 private final class Fetch(
-    cluster: Cluster,
+    cluster: StageContext,
     from: Shuffle,
     offset: Long = 0,
     most: Int = Int.MaxValue
 ) {
   import cluster.onLoop
 
-  private val home = cluster.driver.home.map(_.id)
+  private val home = cluster.home.map(_.id)
   private val nodes = (home.toSeq ++ (from.owner(0) +: cluster.nodes.map(_.id))).distinct
 
   def blocks(tries: Int = 0): Future[Array[Byte]] = {
@@ -48,7 +47,7 @@ private final class Fetch(
       if (home.exists(_ != node) || isPastTheEnd) from.read(node, 0, offset, most).asScala
       else
         cluster.background(
-          Using.resource(LocalNode.of(node).exchange.open(partition)) { in =>
+          Using.resource(cluster.files.openLocal(node, partition)) { in =>
             in.skipNBytes(offset)
             in.readNBytes(most)
           }

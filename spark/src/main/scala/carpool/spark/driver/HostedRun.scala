@@ -9,7 +9,7 @@ import carpool.shuffle.health.StageFailure.Blame
 
 /** One try at a job that finds its stages as it runs, and hands them to a [[PodHost]]. */
 private abstract class HostedRun(
-    cluster: Cluster,
+    cluster: HostContext,
     runs: StageRuns,
     name: String,
     decided: Decisions,

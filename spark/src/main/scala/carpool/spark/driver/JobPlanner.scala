@@ -18,7 +18,7 @@ import carpool.spark.plan.{JobPlan, Snapshot}
 import org.apache.spark.internal.Logging
 
 /** Plans jobs on the tables as their nights found them, and tells which need not run at all. */
-private final class JobPlanner(cluster: Cluster) extends Logging {
+private final class JobPlanner(cluster: NightContext) extends Logging {
   import cluster.onLoop
 
   private val journal = cluster.pool.journal
@@ -27,7 +27,7 @@ private final class JobPlanner(cluster: Cluster) extends Logging {
   /** A job that can't be planned fails alone. */
   def plan(night: Night, records: Seq[JobRecord]): Future[Seq[Try[JobPlan]]] =
     cluster
-      .background(JobPlanner.tablesOfEach(cluster.pool, records)(JobPlanner.asSeenBy(cluster, _)))
+      .background(JobPlanner.tablesOfEach(cluster.pool, records)(cluster.viewOf))
       .flatMap { loaded =>
         quarantine.each(Phase.PLANNING, records) { record =>
           val tables = journal.tablesOf(record.job, loaded(record.job.name).asJava).asScala.toSeq
@@ -161,8 +161,4 @@ private object JobPlanner {
       record.job.name -> tables.map(table => converted.getOrElseUpdate(table, convert(table)))
     }.toMap
   }
-
-  /** Of a table that the pod does not store, its nodes borrow the chunks that they need. */
-  def asSeenBy(cluster: Cluster, table: Table): Table =
-    table.inPod(cluster.pool.spec, cluster.podId).orElse(table)
 }

@@ -1,14 +1,13 @@
 package carpool.spark.driver
 
-import java.util.concurrent.{CompletableFuture, CompletionException}
+import java.util.concurrent.CompletableFuture
 
 import scala.collection.concurrent.TrieMap
 import scala.concurrent.{Future, Promise}
 import scala.jdk.CollectionConverters._
 import scala.jdk.FutureConverters._
 
-import carpool.link.{Digest, RefusedException}
-import carpool.node.StoreClient
+import carpool.link.Digest
 import carpool.pool.{Decisions, Output, StageReport, StageSize, StoredFile}
 import carpool.shuffle.coordinator.{OutputCommitter, Part, PartitionAssignment, ReplicaWriterInput}
 import carpool.shuffle.health.StageFailure
@@ -22,7 +21,7 @@ import carpool.spark.task.{PartWriter, Written}
  * @param isClaimed whether the caller answers for the stages before the last
  */
 private final class JobRun(
-    cluster: Cluster,
+    cluster: StageContext,
     runs: StageRuns,
     plan: JobPlan,
     last: Stage,
@@ -113,7 +112,13 @@ private final class JobRun(
       printout = Some(inputs.printout)
       val startMillis = cluster.loop.nowMillis
       publication = Some(
-        new OutputCommitter(cluster.pod, work, twinning(inputs), Store, tactics(last).isNeeded)
+        new OutputCommitter(
+          cluster.pod,
+          work,
+          twinning(inputs),
+          cluster.files,
+          tactics(last).isNeeded
+        )
       )
       publication.get.start().asScala.map { parts =>
         seconds = (cluster.loop.nowMillis - startMillis) / 1000.0
@@ -174,25 +179,4 @@ private final class JobRun(
 
   private def file(name: String, part: Part, holders: java.util.List[Integer]) =
     new StoredFile(name, part.digest, part.bytes, part.rows, holders)
-
-  private object Store extends OutputCommitter.Copier {
-    override def copy(
-        node: Int,
-        part: Part,
-        sources: java.util.List[Integer]
-    ): CompletableFuture[java.lang.Long] =
-      cluster.store.copy(node, file("output", part, sources)).exceptionally { failure =>
-        val blame = failure.getCause match {
-          case refused: RefusedException if refused.code == StoreClient.GONE => Blame.INPUT
-          case _ => Blame.NODE
-        }
-        throw new CompletionException(StageFailure.of(failure, blame))
-      }
-
-    override def lacking(
-        node: Int,
-        parts: java.util.List[Digest]
-    ): CompletableFuture[java.util.List[Digest]] =
-      cluster.store.lacking(node, parts)
-  }
 }

@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory
  * with the lowest pod acts. It knows of jobs and pods only, and keeps nothing that its successor
  * would miss. See journal/pods.md.
  */
-private final class Leader(cluster: Cluster, ownPods: Set[Int]) {
+private final class Leader(cluster: NightContext, ownPods: Set[Int]) {
   import Leader._
   import cluster.{onLoop, pool}
 
@@ -85,7 +85,7 @@ private final class Leader(cluster: Cluster, ownPods: Set[Int]) {
     for {
       tries <- planner.plan(night, jobs)
       plans = jobs.zip(tries).collect { case (job, Success(plan)) => job -> plan }
-      rate <- cluster.link.bytesPerSecond(NightPlan.scannedBytes(plans.map(_._2)))
+      rate <- cluster.linkBytesPerSecond(NightPlan.scannedBytes(plans.map(_._2)))
       (nightPlan, _) <- planner.arrange(night, plans, new Prices(rate, cluster.cores))
       pods = health.liveCores.keySet
       storing <- cluster.background(JobPlanner.tablesOfEach(pool, jobs) { table =>

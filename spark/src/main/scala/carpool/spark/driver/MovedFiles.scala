@@ -9,7 +9,7 @@ import carpool.link.Digest
  * time when it started, but makes its lost outputs again for as long as a program keeps them.
  * Drains and repairs may have moved every copy by then.
  */
-private final class MovedFiles(cluster: Cluster, chunks: Set[Digest]) {
+private final class MovedFiles(cluster: StageContext, chunks: Set[Digest]) {
   import cluster.onLoop
 
   @volatile private var found = Map.empty[Digest, Seq[Int]]
@@ -28,7 +28,8 @@ private final class MovedFiles(cluster: Cluster, chunks: Set[Digest]) {
   }
 
   private def read(): Map[Digest, Seq[Int]] =
-    cluster.pool.holdings.all.asScala.toSeq
+    cluster.files
+      .all()
       .collect { case held if held.isShipped || chunks(held.file.digest) => held.file }
       .groupMap(_.digest)(_.holders.asScala.map(_.toInt))
       .transform((_, lists) => lists.flatten.distinct)

@@ -4,26 +4,24 @@ import scala.collection.mutable
 import scala.concurrent.{Await, Future}
 import scala.concurrent.duration.Duration
 import scala.jdk.CollectionConverters._
-import scala.jdk.FutureConverters._
 import scala.util.{Failure, Success}
 
 import carpool.planner.{Limits, Prices}
 import carpool.pool.{JobRecord, Night}
 import carpool.pool.Marks.Phase
 import carpool.spark.plan.JobPlan
-import org.slf4j.LoggerFactory
 
 /**
  * Runs whatever the journal says is unfinished and posted to its pod, whoever submitted it and whether or not a client
  * is still waiting. A new night and one that an earlier driver left take the same path.
  */
-final class NightRunner(cluster: Cluster) {
+final class NightRunner(cluster: NightContext) {
   import NightRunner._
   import cluster.{onLoop, quarantine}
 
   private val journal = cluster.pool.journal
   private val planner = new JobPlanner(cluster)
-  private val turns = cluster.driver.turns
+  private val turns = cluster.turns
   private val runs = new StageRuns(cluster)
   private val inCare = mutable.Map.empty[String, Submission]
   private val latestEfforts = mutable.Map.empty[String, Double]
@@ -32,41 +30,15 @@ final class NightRunner(cluster: Cluster) {
   private var isServing = false
   private val reading = new Reading(cluster)(() => read())
 
-  /**
-   * Blocks until the nodes that are up have executors, or have had their chance. While jobs wait, that
-   * chance is short once most nodes are ready: a stage can do without the last few.
-   */
-  def prepare(): Unit = {
-    reading.request() // What an earlier driver left is planned meanwhile.
-    val start = System.nanoTime()
-    def waitedMillis = (System.nanoTime() - start) / 1000000
-    def fromLoop[T](value: => T) = Await.result(Future(value), Duration.Inf)
-    def jobsWait = fromLoop(waiting.nonEmpty)
-    var mostReadyMillis = Option.empty[Long]
-    def isWorthWaiting = {
-      val live = cluster.pool.membership.live
-      val expected = fromLoop(cluster.nodes.map(_.id).filterNot(cluster.pod.isExcluded))
-      val (ready, missing) = expected.filter(live.contains(_)).partition(cluster.nodesWithExecutors)
-      if (ready.size > missing.size) mostReadyMillis = mostReadyMillis.orElse(Some(waitedMillis))
-      val isLate = mostReadyMillis.exists(at => waitedMillis > at + MinExecutorGraceMillis.max(at))
-      missing.nonEmpty && waitedMillis < MostExecutorWaitMillis && !(isLate && jobsWait)
-    }
-    while (cluster.nodesWithExecutors.isEmpty || isWorthWaiting) Thread.sleep(100)
-    val present = cluster.nodesWithExecutors
-    val absent = cluster.nodes.filterNot(node => present(node.id)).map(_.name)
-    if (absent.nonEmpty) {
-      log.info(s"After $waitedMillis ms, work starts with no executor on ${absent.mkString(", ")}")
-    }
-    cluster.multicast.check()
-    Thread.sleep(2 * Cluster.ExecutorPollMillis)
-    val introduced = Future(cluster.pod.introduce().asScala).flatten
-    while (!introduced.isCompleted && !jobsWait) Thread.sleep(20)
-  }
+  /** From any thread. Plans the unfinished jobs. None starts before [[serve]] is called. */
+  def planAhead(): Unit = reading.request()
+
+  def hasWaitingJobs: Boolean = waiting.nonEmpty
 
   /** Blocks. The pod that is likely to lead also gauges the link. */
   def warmUp(): Unit = {
     if (cluster.podId == cluster.pool.spec.pods.get(0)) {
-      Await.ready(Future(cluster.link.bytesPerSecond(0)).flatten, Duration.Inf)
+      Await.ready(Future(cluster.linkBytesPerSecond(0)).flatten, Duration.Inf)
     }
     if (WarmUp.isWanted(cluster)) new WarmUp(cluster, runs).run()
   }
@@ -208,7 +180,7 @@ final class NightRunner(cluster: Cluster) {
   /** By the share of the link that the leader gave the pod, unless it has the link to itself. */
   private def pricesFor(jobs: Seq[Submission], bytesToRead: Long): Future[Prices] = {
     val share = jobs.map(_.record.posting.linkBytesPerSecond).max
-    val rate = if (share > 0) Future.successful(share) else cluster.link.bytesPerSecond(bytesToRead)
+    val rate = if (share > 0) Future.successful(share) else cluster.linkBytesPerSecond(bytesToRead)
     rate.map { bytesPerSecond =>
       cluster.pod.setLink(bytesPerSecond)
       new Prices(bytesPerSecond, cluster.cores)
@@ -267,9 +239,6 @@ final class NightRunner(cluster: Cluster) {
 }
 
 private object NightRunner {
-  private val log = LoggerFactory.getLogger(classOf[NightRunner])
-  private val MostExecutorWaitMillis = 45000L
-  private val MinExecutorGraceMillis = 2000L
   private val ProgressMillis = 5000L
   private val SweepMillis = 10000L
 }

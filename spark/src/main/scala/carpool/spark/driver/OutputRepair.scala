@@ -15,7 +15,7 @@ import org.apache.spark.internal.Logging
  *
  * @param written gives those files, with the holders that they were written to
  */
-private final class OutputRepair(cluster: Cluster, written: () => Seq[StoredFile])
+private final class OutputRepair(cluster: HostContext, written: () => Seq[StoredFile])
     extends AutoCloseable
     with Logging {
   import cluster.onLoop

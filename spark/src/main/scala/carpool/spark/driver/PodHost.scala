@@ -26,7 +26,7 @@ import carpool.spark.task.{BlockSource, ChunkSource}
  * @param onVoid told of a failure that the program must not catch, for all its work is void
  */
 private final class PodHost(
-    cluster: Cluster,
+    cluster: HostContext,
     runs: StageRuns,
     job: String,
     decisions: Decisions,
@@ -45,10 +45,10 @@ private final class PodHost(
   private var wasRepeatable = true
   private var isClosed = false
 
-  override def view(table: Table): Table = JobPlanner.asSeenBy(cluster, table)
+  override def view(table: Table): Table = cluster.viewOf(table)
 
   override def source(file: StoredFile): BlockSource =
-    ChunkSource(new Whereabouts(cluster.pool).of(file))
+    ChunkSource(new Whereabouts(cluster).of(file))
 
   override def log(lines: String): Unit = cluster.pool.journal.logs.append(job, lines)
 

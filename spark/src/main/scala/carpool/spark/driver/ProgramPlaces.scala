@@ -5,15 +5,17 @@ import java.util.concurrent.Semaphore
 import scala.concurrent.Future
 import scala.jdk.CollectionConverters._
 
-import carpool.pool.{ApplicationSpec, JobRecord}
+import carpool.pool.{ApplicationSpec, JobRecord, NodeSpec, Pool}
 
 /**
  * Decides when a program's process may start beside this driver. A program ends with the driver's
  * node, so none starts on a node that is draining. It waits until those that are running have ended,
  * and the driver then leaves the pod to another node. A program that needs another node waits in the
  * same way, but holds up no other. Thread-safe.
+ *
+ * @param giveUpSeat ends the driver for the given reason, and leaves the pod to another node
  */
-private final class ProgramPlaces(driver: Driver) {
+private final class ProgramPlaces(pool: Pool, home: Option[NodeSpec], giveUpSeat: String => Unit) {
   private val places = new Semaphore(ProgramPlaces.Count, true)
 
   // Each completes when the journal has the outcome of one that was let in.
@@ -25,7 +27,7 @@ private final class ProgramPlaces(driver: Driver) {
 
   /** If that job is posted here again, the driver moves to another node before it starts. */
   def recordMisfit(job: String, reason: String): Unit =
-    if (driver.home.nonEmpty) synchronized { misfits += job -> reason }
+    if (home.nonEmpty) synchronized { misfits += job -> reason }
 
   /**
    * Blocks, and runs `body` once it has a place.
@@ -53,11 +55,11 @@ private final class ProgramPlaces(driver: Driver) {
     def tryToAdmit() = synchronized {
       // A notebooks' server starts again by itself, so it may run on a draining node.
       val mayStart = misfit.isEmpty &&
-        (isServer || driver.home.forall(node => driver.pool.lineup.fresh.takesWork(node.id)))
+        (isServer || home.forall(node => pool.lineup.fresh.takesWork(node.id)))
       if (mayStart && isServer) servers = ended :: running(servers)
       else if (mayStart) programs = ended :: running(programs)
       else if (running(programs).isEmpty && !queriesAreRunning)
-        driver.giveUpSeat(misfit.getOrElse("it is draining"))
+        giveUpSeat(misfit.getOrElse("it is draining"))
       mayStart
     }
     def tryToTakeAPlace() = {
@@ -78,7 +80,7 @@ private final class ProgramPlaces(driver: Driver) {
 
   private def running(all: List[Future[Unit]]) = all.filterNot(_.isCompleted)
 
-  private def leases: Set[String] = driver.pool.catalog.leases.asScala.toSet
+  private def leases: Set[String] = pool.catalog.leases.asScala.toSet
 }
 
 private object ProgramPlaces {

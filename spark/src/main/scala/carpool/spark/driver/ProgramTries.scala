@@ -17,9 +17,9 @@ import org.apache.spark.internal.Logging
  * A driver's side of the rule that a program which has begun is not started again, unless its
  * user allows it. See journal/restarting-programs.md.
  */
-private final class ProgramTries(cluster: Cluster) extends Logging {
+private final class ProgramTries(cluster: HostContext) extends Logging {
   private val here =
-    new ProgramState.Site(cluster.podId, cluster.driver.home.fold(DriverAddress.CREW)(_.id))
+    new ProgramState.Site(cluster.podId, cluster.home.fold(DriverAddress.CREW)(_.id))
 
   /**
    * Blocks until an earlier try on another node must have stopped itself. That node may be cut off

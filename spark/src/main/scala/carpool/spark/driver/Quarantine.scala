@@ -13,12 +13,12 @@ import carpool.pool.Marks.{Mark, Phase}
  * successor. The jobs that a driver died with are therefore kept apart, and one that keeps killing
  * drivers fails. See journal/deadly-jobs.md.
  */
-private final class Quarantine(cluster: Cluster) {
+private final class Quarantine(cluster: NightContext) {
   import Quarantine._
   import cluster.onLoop
 
   private val pen =
-    cluster.attempt.pen(Marks.driver(cluster.driver.site, ProcessHandle.current.pid))
+    cluster.attempt.pen(Marks.driver(cluster.site, ProcessHandle.current.pid))
   private var lastNote: Future[Unit] = Future.unit
 
   /** Runs `plan`, which blocks, for each job, and gives the outcomes in their order. */

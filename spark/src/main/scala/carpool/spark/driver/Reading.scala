@@ -3,7 +3,7 @@ package carpool.spark.driver
 import scala.concurrent.Future
 
 /** Runs `pass` once at a time, and once more if it was asked for meanwhile. A failure is fatal. */
-private final class Reading(cluster: Cluster)(pass: () => Future[Unit]) {
+private final class Reading(cluster: Timers)(pass: () => Future[Unit]) {
   import cluster.onLoop
 
   private var isUnderWay = false

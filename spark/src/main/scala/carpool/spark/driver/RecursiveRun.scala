@@ -8,7 +8,7 @@ import carpool.spark.plan.{JobPlan, Stage}
 
 /** One try at an SQL job with a recursion, whose levels are planned one by one. */
 private final class RecursiveRun(
-    cluster: Cluster,
+    cluster: HostContext,
     runs: StageRuns,
     name: String,
     plan: JobPlan,

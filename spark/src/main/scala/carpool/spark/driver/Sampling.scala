@@ -12,7 +12,7 @@ import carpool.shuffle.tasks.{SamplingRun, Work}
  *
  * @param meter counts the rows and codebooks that they send
  */
-private final class Sampling(cluster: Cluster, stage: Future[_], val meter: Meter) {
+private final class Sampling(cluster: StageContext, stage: Future[_], val meter: Meter) {
   import cluster.onLoop
 
   def run[R](work: Work[R], inputs: Seq[Int]): Future[java.util.Map[Integer, R]] = {

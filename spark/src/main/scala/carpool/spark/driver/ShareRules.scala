@@ -67,7 +67,7 @@ private[spark] final class ShareRules(members: Seq[Member], pairs: Seq[Seq[Int]]
 }
 
 private[spark] object ShareRules {
-  def of(cluster: Cluster): ShareRules = new ShareRules(
+  def of(cluster: StageContext): ShareRules = new ShareRules(
     cluster.pod.members.asScala.toSeq,
     cluster.pod.pairs.asScala.toSeq.map(_.asScala.toSeq.map(_.toInt))
   )

@@ -15,8 +15,8 @@ import carpool.shuffle.health.StageFailure.Blame
 import carpool.shuffle.tasks.{Reruns, Task, Work}
 import carpool.spark.columnar.BlockSizeSample
 import carpool.spark.task.{InputWriter, Outcome, TaskRDD}
-import carpool.spark.{Failures, Settings}
-import org.apache.spark.scheduler.carpool.{PinnedCluster, PinnedJob, Pins}
+import carpool.spark.Failures
+import org.apache.spark.scheduler.carpool.Pins
 import org.slf4j.LoggerFactory
 
 /**
@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory
  * @param meter counts the copies of the writer's codebook
  */
 private final class SparkWork[W, R](
-    cluster: Cluster,
+    cluster: StageContext,
     title: String,
     urgency: Int,
     stage: StageInputs,
@@ -125,7 +125,7 @@ private final class SparkWork[W, R](
   }
 
   private def where(task: Task[R]) = {
-    def name(node: Int) = cluster.pool.spec.node(node).name
+    def name(node: Int) = cluster.spec.node(node).name
     val inputs = task.inputs.asScala.toSeq.map(_.toInt)
     val batches = inputs.flatMap(stage.batchesOf).distinct.map(_.map(name).mkString("+"))
     val batch = if (batches.isEmpty) "" else batches.mkString(" batch=", ",", "")
@@ -153,51 +153,44 @@ private final class SparkWork[W, R](
     CompletableFuture.allOf(deliveries.toSeq: _*)
   }
 
-  private def submit(tasks: IndexedSeq[Task[R]], isSupplied: Int => Boolean): Future[PinnedJob] = {
+  private def submit(
+      tasks: IndexedSeq[Task[R]],
+      isSupplied: Int => Boolean
+  ): Future[LaunchedTasks] = {
     val submitted = cluster.background {
-      val sc = cluster.session.sparkContext
-      val pinned = PinnedCluster.pin(sc, pins(tasks, isSupplied))
-      sc.setLocalProperty(Settings.TimeZoneKey, Settings.Sql(Settings.TimeZoneKey))
-      sc.setCallSite(title)
       val inputs = tasks.map { task =>
         task.node -> task.inputs.asScala.toSeq.map(input => input.toInt -> task.failuresOf(input))
       }
       val holders = stage.latestHolders(inputs.flatMap(_._2).map(_._1))
-      val job = sc.submitJob(
-        new TaskRDD(sc, stage.bound.rows, writer, stage.codebooksRead, holders, inputs),
-        new TaskRDD.First[Outcome[W]],
-        tasks.indices,
-        (index, outcome: Outcome[W]) => {
-          // Decoding a large stage's results takes seconds in all, which the loop cannot spare.
-          val decoded = outcome.copy(results = outcome.results.map(read))
-          val task = tasks(index)
-          Future {
-            stage.noteFetches(task.node, task.inputs.asScala.map(_.toInt), outcome.fetchedChunks)
-            report(task, decoded)
-          }.failed.foreach(Cluster.abandon)
-        },
-        ()
-      )
-      sc.clearCallSite()
-      job.onComplete(_ => pinned.close())
+      val sc = cluster.session.sparkContext
+      val rdd = new TaskRDD(sc, stage.bound.rows, writer, stage.codebooksRead, holders, inputs)
+      val job = cluster.tasks.launch(title, rdd, pins(tasks, isSupplied)) { (index, outcome) =>
+        // Decoding a large stage's results takes seconds in all, which the loop cannot spare.
+        val decoded = outcome.copy(results = outcome.results.map(read))
+        val task = tasks(index)
+        Future {
+          stage.noteFetches(task.node, task.inputs.asScala.map(_.toInt), outcome.fetchedChunks)
+          report(task, decoded)
+        }.failed.foreach(onLoop.reportFailure)
+      }
       // Spark would wait for ever for the tasks that were withdrawn or lost.
       anyGivenUp(tasks).foreach(_ => job.cancel())
-      (pinned, job)
+      job
     }
-    submitted.flatMap(_._2).failed.foreach { e =>
+    submitted.flatMap(_.completion).failed.foreach { e =>
       // Spark has given up all these tasks, and some of them may have written their rows.
       val blame = if (stage.reruns == Reruns.NEVER) Blame.FINAL else Blame.JOB
       lazy val failure = new StageFailure(blame, Failures.explain(e))
       tasks.filterNot(_.outcome.isDone).foreach(_.failed(failure))
     }
-    submitted.map(_._1)
+    submitted
   }
 
   private def pins(tasks: IndexedSeq[Task[R]], isSupplied: Int => Boolean): Pins = new Pins {
     // A small stage holds up its job for longer than it would hold up anything else.
     override val priority: Int = if (isSmall) -1 else urgency
     override def node(task: Int): Int = tasks(task).node
-    override def cores(node: Int): Int = cluster.pool.spec.node(node).cores
+    override def cores(node: Int): Int = cluster.spec.node(node).cores
     override def isReady(node: Int): Boolean = isSupplied(node)
     override def mayLaunch(task: Int): Boolean = tasks(task).started()
     override def isPreemptible(task: Int): Boolean =

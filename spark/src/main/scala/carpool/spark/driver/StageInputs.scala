@@ -17,7 +17,7 @@ import carpool.spark.task._
  * off the loop, and works out beforehand what the loop will ask about each of up to 100,000 inputs.
  */
 private final class StageInputs(
-    cluster: Cluster,
+    cluster: StageContext,
     stage: Stage,
     earlier: Map[Stage, Shuffled],
     fetched: Map[Stage, Array[Byte]],
@@ -25,7 +25,7 @@ private final class StageInputs(
 ) {
   import StageInputs._
 
-  private val whereabouts = new Whereabouts(cluster.pool)
+  private val whereabouts = new Whereabouts(cluster)
   private val partCopies = new PartCopies(cluster.nodes)
 
   /** By the file that the plan has. */
@@ -52,11 +52,11 @@ private final class StageInputs(
 
   /** A job may have been planned hours ago, and all the holders that it knows of have left since. */
   private def segmentsThenAndNow(table: Table): Seq[(Segment, Segment)] = {
-    val spec = cluster.pool.spec
+    val spec = cluster.spec
     // The latest tables come first, and then the snapshots, which may have what was dropped since.
     lazy val stored =
-      cluster.pool.holdings.tables.asScala.toSeq.filter(_.name == table.name).flatMap { all =>
-        all.inPod(spec, cluster.podId).orElse(all).segments.asScala
+      cluster.files.tables().filter(_.name == table.name).flatMap { all =>
+        cluster.viewOf(all).segments.asScala
       }
     table.segments.asScala.toSeq.map { before =>
       if (spec.changes.count == 0) before -> before
@@ -110,7 +110,7 @@ private final class StageInputs(
    * across the link, except in a pool on one host, whose link is the loopback device.
    */
   def noteTaskOn(node: Int): Unit = {
-    val home = cluster.driver.home
+    val home = cluster.home
     if (!home.exists(own => own.id == node && !own.isOnLoopback)) {
       val executor = if (home.isEmpty) DriverAddress.CREW else node
       val bytes = bound.broadcasts.map(_.ofTaskIn(executor)).sum
@@ -131,7 +131,7 @@ private final class StageInputs(
   def tables: Seq[String] = stage.scans.map(_.snapshot.table.name).distinct
 
   private def holdersHere(file: StoredFile): Seq[Int] =
-    file.holders.asScala.toSeq.map(_.toInt).filter(cluster.pool.spec.node(_).pod == cluster.podId)
+    file.holders.asScala.toSeq.map(_.toInt).filter(cluster.spec.node(_).pod == cluster.podId)
 
   /** The layouts of the inputs that are chunks of one batch of this pod's and nothing else. Only they can be coded. */
   val layouts: Map[Int, Layout] = reads.zipWithIndex.flatMap {

@@ -10,7 +10,7 @@ import carpool.spark.plan.Stage
  * Knows which stages will read each claimed stage, and chooses its [[Destinations]] from them. The
  * choice is made once, when the stage or one that is read with it is first prepared.
  */
-private final class StageReaders(cluster: Cluster) {
+private final class StageReaders(cluster: StageContext) {
   import cluster.onLoop
 
   private final class Entry(val partitions: Int) {
@@ -40,7 +40,7 @@ private final class StageReaders(cluster: Cluster) {
   }
 
   private def turnsByNode: Map[Int, Int] = {
-    cluster.pairs.refresh()
+    cluster.refreshPairs()
     ShareRules.of(cluster).firstTurns
   }
 

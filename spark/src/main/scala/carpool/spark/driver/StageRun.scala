@@ -1,13 +1,11 @@
 package carpool.spark.driver
 
-import java.util.Optional
-
 import scala.concurrent.{Future, Promise}
 import scala.jdk.CollectionConverters._
 import scala.jdk.FutureConverters._
 import scala.jdk.OptionConverters._
 
-import carpool.link.{Digest, WireReader, WireWriter}
+import carpool.link.Digest
 import carpool.planner.BlockSizes
 import carpool.pool.{Figures, StageReport, StageSize}
 import carpool.shuffle.coordinator.{AcceptedChecksums, Shuffle, ShuffleMetrics}
@@ -21,7 +19,7 @@ import org.slf4j.LoggerFactory
 
 /** A stage that shuffles, run once for all the jobs that need it. */
 private final class StageRun(
-    cluster: Cluster,
+    cluster: StageContext,
     stage: Stage,
     tactics: Tactics,
     policy: CodingPolicy,
@@ -184,27 +182,20 @@ private object StageRun {
 
   private type Digests = java.util.List[Digest]
 
-  def keyPrefix(cluster: Cluster): String = s"${cluster.podId}-"
+  private final class JournalledRoots(cluster: StageContext, id: Digest) extends AcceptedChecksums {
+    private val journal = cluster.stageJournal
 
-  def keyOf(cluster: Cluster, id: Digest): String = keyPrefix(cluster) + id.hex
+    override def read() = inJournal(journal.checksums(id).map(_.asJava).toJava)
 
-  /** Keyed by the pod and the stage's name on its nodes. */
-  private final class JournalledRoots(cluster: Cluster, id: Digest) extends AcceptedChecksums {
-    override def read() = inJournal(
-      cluster.attempt.decided(keyOf(cluster, id)).map(decode): Optional[Digests]
+    override def propose(roots: Digests) = inJournal(
+      journal.propose(id, roots.asScala.toVector).asJava
     )
 
-    override def propose(roots: Digests) = inJournal {
-      val bytes = new WireWriter().list(roots, (out: WireWriter, root: Digest) => out.digest(root))
-      decode(cluster.attempt.decide(keyOf(cluster, id), bytes.toBytes))
-    }
-
     override def forget() = inJournal[Void] {
-      cluster.attempt.forget(keyOf(cluster, id))
+      journal.forget(id)
       null
     }
 
-    private def decode(bytes: Array[Byte]): Digests = new WireReader(bytes).list(_.digest)
     private def inJournal[T](body: => T) = cluster.background(body).asJava.toCompletableFuture
   }
 }

@@ -9,7 +9,7 @@ import carpool.pool.StageReport
 import carpool.spark.plan.Stage
 
 /** The stages that unfinished jobs need. Each runs once, and its data goes when its last job does. */
-private final class StageRuns(cluster: Cluster) {
+private final class StageRuns(cluster: StageContext) {
   import cluster.onLoop
 
   private final class Entry(val tactics: Tactics) {
@@ -106,7 +106,7 @@ private final class StageRuns(cluster: Cluster) {
         val (earlier, fetched) = (needed.zip(shuffles).toMap, stage.fetched.zip(bytes).toMap)
         regroup(stage, earlier).flatMap { regrouped =>
           cluster.background {
-            cluster.pairs.refresh()
+            cluster.refreshPairs()
             val inputs = new StageInputs(cluster, stage, regrouped, fetched, destinations)
             inputs.shares.qualify(name.finish()) -> inputs
           }

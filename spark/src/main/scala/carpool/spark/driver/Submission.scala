@@ -17,7 +17,7 @@ import org.apache.spark.internal.Logging
 
 /** An unfinished job in this driver's care, and all that is written to the journal about it. */
 private final class Submission(
-    cluster: Cluster,
+    cluster: NightContext,
     planner: JobPlanner,
     val record: JobRecord,
     night: Night
@@ -111,7 +111,7 @@ private final class Submission(
   }
 
   private def finish(outcome: Try[Output], reports: Seq[StageReport], decisions: Decisions) = {
-    if (!cancelled) outcome.failed.foreach(cluster.driver.endIfItsDiskMayExplain)
+    if (!cancelled) outcome.failed.foreach(cluster.endIfItsDiskMayExplain)
     def charged(now: JobRecord) = now
       .withFigures(reports.map(_.figures).foldLeft(now.figures)(_.plus(_)))
       .withStages(reports.asJava)
@@ -165,7 +165,7 @@ private final class Submission(
           case Supplies.Hopeless(reason) => failed(new StageFailure(Blame.FINAL, reason))
           case Supplies.Coming if moves < MostRedos => recalled(failure)
           case _ if moves < MostRedos && blameOf(failure).contains(Blame.HOME) =>
-            cluster.driver.programPlaces.recordMisfit(name, explain(failure))
+            cluster.programPlaces.recordMisfit(name, explain(failure))
             recalled(failure)
           case _ if moves < mostMoves => recalled(failure)
           case _ => failed(failure)

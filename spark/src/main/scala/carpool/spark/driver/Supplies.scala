@@ -11,7 +11,7 @@ import carpool.pool.JobRecord.State
  * Looks into a failure that another pod or node might cure. None would if the job's own files, or
  * the outputs that it needs, are out of reach. See journal/out-of-reach.md.
  */
-private final class Supplies(cluster: Cluster, planner: JobPlanner) {
+private final class Supplies(cluster: NightContext, planner: JobPlanner) {
   import Supplies._
   import cluster.{onLoop, pool}
 

@@ -19,7 +19,7 @@ import carpool.shuffle.protocol.Eviction
  *
  * @param inUse the names of the data of the stages that running jobs have claimed
  */
-private final class UnusedStages(cluster: Cluster, inUse: () => Seq[Digest]) {
+private final class UnusedStages(cluster: StageContext, inUse: () => Seq[Digest]) {
   import UnusedStages._
   import cluster.onLoop
 
@@ -40,7 +40,7 @@ private final class UnusedStages(cluster: Cluster, inUse: () => Seq[Digest]) {
     if (unwanted.nonEmpty) cluster.pod.drop(false, unwanted.asJava)
     if (unwanted.size < stages.size) sweepSoon()
     cluster.background(
-      unwanted.foreach(name => cluster.attempt.forget(StageRun.keyOf(cluster, name)))
+      unwanted.foreach(cluster.stageJournal.forget)
     )
   }
 
@@ -59,13 +59,12 @@ private final class UnusedStages(cluster: Cluster, inUse: () => Seq[Digest]) {
     if (periodicSweeps % SweepsBetweenListings != 0) sweepSoon()
     else
       for {
-        keys <- cluster.background(cluster.attempt.decidedKeys.asScala.toSet)
+        journalled <- cluster.background(cluster.stageJournal.stages())
         listed <- cluster.pod.sweepAndList(inUse().asJava, keepMillis).asScala
         kept <- listed.toScala
       } {
-        val ours = keys.filter(_.startsWith(StageRun.keyPrefix(cluster)))
-        val stale = ours -- (kept.asScala ++ inUse()).map(StageRun.keyOf(cluster, _))
-        cluster.background(stale.foreach(cluster.attempt.forget))
+        val stale = journalled -- kept.asScala -- inUse()
+        cluster.background(stale.foreach(cluster.stageJournal.forget))
       }
   }
 
@@ -81,7 +80,11 @@ private object UnusedStages {
     .fold(1.day)(_.max(1).seconds)
 
   /** A sentence for each reason that nodes had to evict a stage. */
-  def explain(cluster: Cluster, stage: String, evictions: Seq[(Integer, Eviction)]): Seq[String] =
+  def explain(
+      cluster: StageContext,
+      stage: String,
+      evictions: Seq[(Integer, Eviction)]
+  ): Seq[String] =
     evictions.groupBy(_._2.getReason).toSeq.sortBy(_._1.ordinal).map { case (reason, same) =>
       val (node, first) = same.minBy(_._2.getAtMillis)
       val nodes = cluster.pod.name(node) + (if (same.size > 1) s" and ${same.size - 1} more"

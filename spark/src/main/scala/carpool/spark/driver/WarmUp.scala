@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory
  * Runs the [[Exercises]] on an idle pod, so that its first night finds classes loaded and common
  * code compiled. It keeps no output and records no job. See journal/jvm-and-warm-up.md.
  */
-private final class WarmUp(cluster: Cluster, runs: StageRuns) {
+private final class WarmUp(cluster: NightContext, runs: StageRuns) {
   import WarmUp._
   import cluster.onLoop
 
@@ -37,7 +37,7 @@ private final class WarmUp(cluster: Cluster, runs: StageRuns) {
 
   /** A shared executor is warmed once, however many nodes it stands for. */
   private val cores =
-    if (cluster.driver.home.isEmpty) cluster.cores.min(MaxSharedCores) else cluster.cores
+    if (cluster.home.isEmpty) cluster.cores.min(MaxSharedCores) else cluster.cores
 
   private val ended = Promise[String]()
   private var claims = List.empty[Seq[Stage]]
@@ -95,8 +95,8 @@ private object WarmUp {
    * Not if the operator says no, nor where the nodes on the driver's machine claim more than twice
    * the processors that it has: it would run out of time with little done.
    */
-  def isWanted(cluster: Cluster): Boolean = {
-    val claimed = cluster.driver.home.fold(cluster.driver.site.cores) { home =>
+  def isWanted(cluster: NightContext): Boolean = {
+    val claimed = cluster.home.fold(cluster.site.cores) { home =>
       cluster.pool.spec.nodes.asScala.filter(_.host == home.host).map(_.cores).sum
     }
     Variable.CARPOOL_WARM_UP.value.orElse("") != "0" &&

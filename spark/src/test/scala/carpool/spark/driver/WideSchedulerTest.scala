@@ -74,7 +74,7 @@ class WideSchedulerTest {
       println(probe.report())
       val holders = Future((0 until cores / 16).flatMap(shuffled.holders(_).asScala).toSet)
       assertFalse(Await.result(holders, 1.minute).exists(Set(first, second).contains(_)))
-      val decided = cluster.attempt.decided(StageRun.keyOf(cluster, shuffled.id)).orElseThrow
+      val decided = cluster.attempt.decided(s"0-${shuffled.id.hex}").orElseThrow
       assertEquals(chunks, decided.length / Digest.BYTES)
     }
   }

@@ -1,0 +1,24 @@
+package carpool.spark.driver
+
+import java.nio.file.Path
+
+import carpool.node.StoreClient
+import carpool.pool.{Attempt, Pool, PoolSpec}
+
+/** What hosting a program needs, besides running its stages: the pool's journal and its store. */
+trait HostContext extends StageContext {
+  def pool: Pool
+  def poolDir: Path
+
+  /** This driver's right to write the records of the pod's jobs. */
+  def attempt: Attempt
+
+  def store: StoreClient
+
+  /** From any thread. */
+  def nodesWithExecutors: Set[Int]
+
+  private[driver] def programPlaces: ProgramPlaces
+
+  final override def spec: PoolSpec = pool.spec
+}

@@ -1,0 +1,46 @@
+package carpool.spark.driver
+
+import scala.concurrent.{Await, Future}
+import scala.concurrent.duration.Duration
+import scala.jdk.FutureConverters._
+
+import org.slf4j.LoggerFactory
+
+/** Decides when a driver that has just taken over a pod may start its jobs. */
+private object PodStartup {
+  private val log = LoggerFactory.getLogger(classOf[Driver])
+  private val MaxExecutorWaitMillis = 45000L
+  private val MinExecutorGraceMillis = 2000L
+
+  /**
+   * Blocks until the nodes that are up have executors, or have had their chance. While jobs wait, that
+   * chance is short once most nodes are ready: a stage can do without the last few.
+   */
+  def await(cluster: Cluster, runner: NightRunner): Unit = {
+    import cluster.onLoop
+    runner.planAhead() // What an earlier driver left is planned meanwhile.
+    val start = System.nanoTime()
+    def waitedMillis = (System.nanoTime() - start) / 1000000
+    def fromLoop[T](value: => T) = Await.result(Future(value), Duration.Inf)
+    def jobsWait = fromLoop(runner.hasWaitingJobs)
+    var mostReadyMillis = Option.empty[Long]
+    def isWorthWaiting = {
+      val live = cluster.pool.membership.live
+      val expected = fromLoop(cluster.nodes.map(_.id).filterNot(cluster.pod.isExcluded))
+      val (ready, missing) = expected.filter(live.contains(_)).partition(cluster.nodesWithExecutors)
+      if (ready.size > missing.size) mostReadyMillis = mostReadyMillis.orElse(Some(waitedMillis))
+      val isLate = mostReadyMillis.exists(at => waitedMillis > at + MinExecutorGraceMillis.max(at))
+      missing.nonEmpty && waitedMillis < MaxExecutorWaitMillis && !(isLate && jobsWait)
+    }
+    while (cluster.nodesWithExecutors.isEmpty || isWorthWaiting) Thread.sleep(100)
+    val present = cluster.nodesWithExecutors
+    val absent = cluster.nodes.filterNot(node => present(node.id)).map(_.name)
+    if (absent.nonEmpty) {
+      log.info(s"After $waitedMillis ms, work starts with no executor on ${absent.mkString(", ")}")
+    }
+    cluster.multicast.check()
+    Thread.sleep(2 * Cluster.ExecutorPollMillis)
+    val introduced = Future(cluster.pod.introduce().asScala).flatten
+    while (!introduced.isCompleted && !jobsWait) Thread.sleep(20)
+  }
+}

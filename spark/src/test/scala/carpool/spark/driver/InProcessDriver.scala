@@ -1,0 +1,103 @@
+package carpool.spark.driver
+
+import java.nio.file.Path
+import java.util.concurrent.{ConcurrentLinkedQueue, Executors, TimeUnit}
+
+import scala.concurrent.{Await, ExecutionContext, Future}
+import scala.concurrent.duration._
+import scala.jdk.CollectionConverters._
+import scala.util.Try
+
+import carpool.node.{StoreClient, TwoNodes}
+import carpool.pool.{Attempt, NodeSpec, Pool, SparkSite}
+import carpool.shuffle.health.{Loop, Pod}
+import org.apache.spark.sql.SparkSession
+
+/**
+ * A driver for the first pod of a pool whose nodes run in this JVM. Unlike a real one it can be closed,
+ * and it collects the errors for which a real one would end its process.
+ */
+private final class InProcessDriver(
+    override val poolDir: Path,
+    override val session: SparkSession,
+    override val tasks: TaskLauncher
+) extends NightContext
+    with AutoCloseable {
+  private val threads = Executors.newCachedThreadPool()
+  private val timers = Executors.newScheduledThreadPool(2)
+  @volatile private var isClosed = false
+
+  val fatalErrors = new ConcurrentLinkedQueue[Throwable]
+
+  override val podId = 0
+  override val pool: Pool = Pool.connect(poolDir)
+  override val attempt: Attempt = pool.journal.takeOver(podId)
+  override val nodes: Seq[NodeSpec] = pool.spec.nodesOf(podId).asScala.toSeq
+  override val home: Option[NodeSpec] = nodes.headOption
+  override val site: SparkSite = nodes.head
+
+  override val loop: Loop = new Loop {
+    private val real = Loop.onThread("pod")
+
+    override def nowMillis(): Long = real.nowMillis
+    override def execute(action: Runnable): Unit = schedule(0, action)
+    override def schedule(delayMillis: Long, action: Runnable): Unit =
+      real.schedule(delayMillis, () => guarded(action.run()))
+  }
+
+  override implicit val onLoop: ExecutionContext =
+    ExecutionContext.fromExecutor(loop, fatalErrors.add(_))
+
+  private val calls = pool.newCalls(null)
+
+  override val pod: Pod = new Pod(
+    nodes.map(node => new Pod.Node(node.member, node.name, node.host)).asJava,
+    attempt.epoch,
+    loop,
+    calls,
+    new java.util.Random
+  )
+
+  override val store = new StoreClient(calls)
+  override val stageJournal: StageJournal = new FencedStageJournal(attempt, podId)
+  override val files: StageFiles = new PoolStageFiles(pool.holdings, store)
+  override private[driver] val turns = new Turns
+  override private[driver] val quarantine = new Quarantine(this)
+  override private[driver] val programPlaces = new ProgramPlaces(pool, home, sys.error)
+
+  ask(nodes.foreach(node => pod.setHasExecutor(node.id, true)))
+  TwoNodes.await(() => ask(pod.availableMembers.size) == nodes.size)
+
+  /** Runs the pod's unfinished jobs, and those that are submitted later. */
+  def serve(): Unit = {
+    new NightRunner(this).serve()
+    new Leader(this, Set(podId)).serve()
+    pool.membership.drive(podId, attempt.epoch)
+  }
+
+  /** Evaluates `value` on the loop. */
+  def ask[T](value: => T): T = Await.result(Future(value), 1.minute)
+
+  override def background[T](body: => T): Future[T] =
+    Future(body)(ExecutionContext.fromExecutor(threads))
+
+  override def every(millis: Long)(body: => Unit): Unit =
+    timers.scheduleWithFixedDelay(() => guarded(body), 0, millis, TimeUnit.MILLISECONDS)
+
+  override def nodesWithExecutors: Set[Int] = nodes.map(_.id).toSet
+  override def refreshPairs(): Unit = ()
+  override def hasMulticast: Boolean = false
+  override def linkBytesPerSecond(bytesToRead: Long): Future[Double] = Future.successful(1e8)
+  override def endIfItsDiskMayExplain(failure: Throwable): Unit = ()
+
+  private def guarded(body: => Unit): Unit =
+    if (!isClosed) Try(body).failed.filter(_ => !isClosed).foreach(fatalErrors.add)
+
+  /** Stops without tidying up, as a driver that is killed does. */
+  override def close(): Unit = if (!isClosed) {
+    isClosed = true
+    timers.shutdownNow()
+    calls.close()
+    pool.close()
+  }
+}
