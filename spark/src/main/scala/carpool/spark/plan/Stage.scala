@@ -146,9 +146,7 @@ class Stage(
   def bind(binder: Binder): Stage.Bound = plan.session.withActive {
     def rowsOf(stage: Stage) = RowsBroadcast.decode(binder.fetch(stage), stage.schema)
     val values = Subqueries.withValues(rowsOf)
-    val withValues = Subqueries.withJoinKeysInBroadcasts(plan.transformUp { case operator =>
-      operator.transformExpressionsUp(values)
-    })
+    val withValues = Subqueries.withResults(plan, rowsOf)
     val broadcasts = Seq.newBuilder[BroadcastCost]
     val bound = withValues.transformUp {
       case ChunkScan(snapshot, columns, output) =>
@@ -170,7 +168,11 @@ class Stage(
     // These change no row, which is why the id need not know of them.
     val faster = UtcArithmetic(CompiledWindows(RedundantSteps(bound)))
     val withRows = ApplyColumnarRulesAndInsertTransitions(Nil, outputsColumnar = false)(faster)
-    val rows = CollapseCodegenStages()(withRows).execute()
+    val compiled = CollapseCodegenStages()(withRows)
+    // Metrics are created lazily and need the session, which a task does not have. Some operators,
+    // such as that of MERGE, first use theirs in a task.
+    compiled.foreach(_.metrics)
+    val rows = compiled.execute()
     val hotKeys = fetched.filter(_.plan.exists(_.isInstanceOf[HotKeysExec])).map { stage =>
       rowsOf(stage).head.getArray(0).toIntArray().toSeq
     }

@@ -6,6 +6,7 @@ import org.apache.spark.sql.catalyst.expressions.{ScalarSubquery => _, _}
 import org.apache.spark.sql.catalyst.expressions.codegen.{CodegenContext, ExprCode}
 import org.apache.spark.sql.catalyst.plans.physical.{BroadcastDistribution, Partitioning}
 import org.apache.spark.sql.execution._
+import org.apache.spark.sql.execution.datasources.v2.BatchScanExec
 import org.apache.spark.sql.execution.joins.BroadcastHashJoinExec
 import org.apache.spark.sql.types.DataType
 
@@ -42,8 +43,29 @@ private object Subqueries {
       InSet(in.child, values.toSet[Any])
   }
 
+  /** The plan with each subquery replaced by its result. */
+  def withResults(plan: SparkPlan, rowsOf: Stage => Array[InternalRow]): SparkPlan = {
+    val values = withValues(rowsOf)
+    withJoinKeysInBroadcasts(plan.transformUp {
+      case scan: BatchScanExec =>
+        scan.transformExpressionsUp(asRuntimeFilter(rowsOf).orElse(values))
+      case operator => operator.transformExpressionsUp(values)
+    })
+  }
+
+  /**
+   * Spark pushes a runtime filter down to a data source, such as Iceberg, only while it is an
+   * `InSubqueryExec`. The scan runs the filter's plan when it starts, so that plan must hold the
+   * rows. A preset result would be overwritten, and a MERGE would then lose updates.
+   */
+  private def asRuntimeFilter(rowsOf: Stage => Array[InternalRow]): Rewrite = {
+    case in: InSubqueryExec =>
+      val rows = LocalTableScanExec(in.plan.output, rowsOf(stageOf(in)).toSeq, None)
+      in.withNewPlan(SubqueryExec("runtime filter", rows))
+  }
+
   /** A broadcast has its own copy of its join's keys, which no rewrite of expressions reaches. */
-  def withJoinKeysInBroadcasts(plan: SparkPlan): SparkPlan = plan.transformUp {
+  private def withJoinKeysInBroadcasts(plan: SparkPlan): SparkPlan = plan.transformUp {
     case join: BroadcastHashJoinExec =>
       join.withNewChildren(join.children.zip(join.requiredChildDistribution).map {
         case (side: StageBroadcast, BroadcastDistribution(mode)) => side.copy(mode = mode)

@@ -1,0 +1,34 @@
+package carpool.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import carpool.system.harness.Host;
+import carpool.system.harness.Outcome;
+import carpool.system.harness.TestPool;
+import carpool.system.lake.Iceberg;
+import carpool.system.lake.StockSpark;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+
+class IcebergTest {
+  private static final Path PROGRAM =
+      Host.ROOT.resolve("system-tests/src/test/resources/programs/lake/iceberg_changes.py");
+
+  @Test
+  void rowLevelChangesGiveStockSparksRowsAndRewriteTheSameFiles() {
+    try (var pool = new TestPool("iceberg")) {
+      Path folder = pool.folder().root();
+      var stock = StockSpark.submit(Iceberg.options("hadoop"), PROGRAM, folder.resolve("stock"));
+      pool.up("--nodes", "0,3,0");
+
+      Outcome ours =
+          pool.carpool("run", Iceberg.options("hadoop"), PROGRAM, "--", folder.resolve("ours"));
+
+      assertThat(ours.succeeds().out())
+          .isEqualTo(stock.join().succeeds().out())
+          .contains("copy-on-write UPDATE rewrote 1 of 9 files")
+          .contains("copy-on-write MERGE rewrote 2 of 9 files")
+          .contains("merge-on-read MERGE rewrote 0 of 10 files");
+    }
+  }
+}
