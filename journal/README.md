@@ -73,6 +73,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [Racks as failure domains](racks.md)
 - [A window operator in generated code](window-operator.md)
 - [ZooKeeper: what it doesn't give, and what we added](zookeeper.md)
+- [A ZooKeeper server restarts while another is down](zookeeper-restart-with-a-server-down.md)
 - [A save to a path that is whole](saving-to-paths.md)
 
 ## Bugs

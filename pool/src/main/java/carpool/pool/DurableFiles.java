@@ -2,9 +2,12 @@ package carpool.pool;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,6 +31,19 @@ public final class DurableFiles {
     Path temporary = Files.write(file.resolveSibling(file.getFileName() + ".new"), new byte[0]);
     copyOwner(file, temporary);
     replace(file, content, temporary);
+  }
+
+  /**
+   * Writes over the start of a small file, which costs one sync and no new block. The content needs
+   * a checksum of its own, since a power loss may tear it.
+   */
+  public static void overwrite(Path file, byte[] content) throws IOException {
+    try (FileChannel channel = FileChannel.open(file, CREATE, WRITE)) {
+      for (ByteBuffer rest = ByteBuffer.wrap(content); rest.hasRemaining(); ) {
+        channel.write(rest);
+      }
+      channel.force(false);
+    }
   }
 
   /** An operator may be root, and the nodes run as the pool's own user. */

@@ -28,11 +28,13 @@ public final class Keeper implements Closeable {
   private static final Duration RESTART_PAUSE = Duration.ofSeconds(2);
   private static final Duration REMIND_EVERY = Duration.ofSeconds(10);
   private static final Duration MOST_PORT_WAIT = Duration.ofSeconds(10);
+  private static final Duration ANNOUNCE_EVERY = Duration.ofSeconds(2);
   private static final Duration PURGE_EVERY = Duration.ofMinutes(5);
 
   private final NodeSpec node;
   private final KeeperFolder folder;
   private final StatusPort status;
+  private final DiskVerifier verifier;
   private final CountDownLatch closed = new CountDownLatch(1);
   private final Thread supervisor = new Thread(this::supervise, "keeper");
   private final CompletableFuture<UserError> refusal = new CompletableFuture<>();
@@ -51,11 +53,12 @@ public final class Keeper implements Closeable {
     folder = new KeeperFolder(node);
     status =
         new StatusPort(spec, node, secret, () -> Optional.ofNullable(peer).map(Peer::position));
+    verifier = status.verifier();
     admission = newAdmission();
   }
 
   /**
-   * Returns at once. The member serves only after it has heard from all the other keepers.
+   * Returns at once. The member serves only when {@link Admission} allows it.
    *
    * @throws UserError if one of its ports is in use
    */
@@ -164,9 +167,10 @@ public final class Keeper implements Closeable {
     Peer current = loadCatalogOrNothing();
     try {
       distrustIfChanged(current.position());
+      verifier.inspect(spec, current);
       peer = current;
       if (awaitFloor()) {
-        current.serve(admission, leader -> hasOtherCatalog(leader, current.position()));
+        current.serve(admission, verifier, leader -> hasOtherCatalog(leader, current.position()));
         tend(current);
       }
     } finally {
@@ -180,12 +184,13 @@ public final class Keeper implements Closeable {
    * The disk may have been wiped, rolled back or exchanged since the server's last life. What the
    * others said before then does not cover the writes that this member has acknowledged since.
    */
-  private void distrustIfChanged(Position loaded) {
+  private void distrustIfChanged(Position loaded) throws IOException {
     if (!loaded.reaches(reached) || loaded.isForeignTo(reached)) {
       if (spec.keepers().size() == 1) {
         throw loneKeeperFailed("has lost writes while the node ran", null);
       }
       LOG.warn("keeper {} finds that its disk has lost writes, and will ask the others", node.id());
+      verifier.distrust();
       hasServed = false;
       admission = newAdmission();
     }
@@ -255,9 +260,10 @@ public final class Keeper implements Closeable {
     return true;
   }
 
-  /** The two others agree on a catalog, and this member has another. */
+  /** A majority of the servers agree on a catalog, and this member has another. */
   private void requireNotOutvoted() {
-    if (foreignOrigins.size() > 1 && Set.copyOf(foreignOrigins.values()).size() == 1) {
+    if (2 * foreignOrigins.size() > spec.keepers().size()
+        && Set.copyOf(foreignOrigins.values()).size() == 1) {
       throw new UserError(
           ("%s holds another pool's catalog than the other keepers have. It was left as it is."
                   + " Give node %s its own folder or an empty one.")
@@ -295,6 +301,7 @@ public final class Keeper implements Closeable {
 
   private void tend(Peer current) throws IOException, InterruptedException {
     long purgeAt = System.nanoTime();
+    long announceAt = System.nanoTime();
     while (pause(POLL) && !isOutdated()) {
       if (!current.isHealthy()) {
         throw new IOException("ZooKeeper's server stopped; is its disk full?");
@@ -305,6 +312,10 @@ public final class Keeper implements Closeable {
       if (current.isServing()) {
         hasServed = true;
         folder.caughtUp();
+        if (System.nanoTime() - announceAt > 0) {
+          status.announce(current.position());
+          announceAt = System.nanoTime() + ANNOUNCE_EVERY.toNanos();
+        }
         if (System.nanoTime() - purgeAt > 0) {
           folder.purge();
           purgeAt = System.nanoTime() + PURGE_EVERY.toNanos();
@@ -325,7 +336,12 @@ public final class Keeper implements Closeable {
   private Admission newAdmission() {
     foreignOrigins.clear();
     return new Admission(
-        node.id(), spec.keepers(), folder.isDamaged(), this::askOthers, folder::isColdStartAllowed);
+            node.id(),
+            spec.keepers(),
+            folder.isDamaged(),
+            this::askOthers,
+            folder::isColdStartAllowed)
+        .orVerifiedMajority(verifier::hasVerifiedMajority);
   }
 
   private static void requireFree(NodeSpec node, KeeperPort port) {

@@ -2,7 +2,6 @@ package carpool.pool;
 
 import java.io.File;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.concurrent.ConcurrentHashMap;
@@ -71,16 +70,22 @@ final class KeeperLog extends FileTxnSnapLog {
             "the log has lost transaction 0x%x"
                 .formatted(missing == null ? truncatedAtZxid : missing));
       }
-      folder.logEnd().requireReachedBy(restored);
-      // Among several keepers a leader may cut a log short, and the others know how far it went.
-      if (!isAlone && Files.deleteIfExists(folder.logEnd().file())) {
-        folder.sync();
+      // One of several servers gets the lost end back from the others: see DiskVerifier.
+      if (isAlone) {
+        folder.logEnd().requireReachedBy(restored);
       }
       durableZxid.set(restored);
       isWhole = true;
       return restored;
     } finally {
       failed |= !isWhole;
+    }
+  }
+
+  /** Records how far the files go, so that the next start notices if they have lost their end. */
+  void noteEnd() throws IOException {
+    synchronized (folder) {
+      folder.logEnd().write(durableZxid.get());
     }
   }
 
@@ -122,10 +127,8 @@ final class KeeperLog extends FileTxnSnapLog {
         folder.sync();
         newFile = false;
       }
-      long durable = durableZxid.accumulateAndGet(appendedZxid, Math::max);
-      if (isAlone) {
-        folder.logEnd().write(durable);
-      }
+      durableZxid.accumulateAndGet(appendedZxid, Math::max);
+      noteEnd();
     } catch (IOException e) {
       failed = true;
       throw e;
@@ -148,6 +151,7 @@ final class KeeperLog extends FileTxnSnapLog {
     try {
       folder.removeMilestonesAfter(zxid);
       truncatedAtZxid = durableZxid.accumulateAndGet(zxid, Math::min);
+      noteEnd();
       boolean truncated = super.truncateLog(zxid);
       appendedZxid = Math.min(appendedZxid, zxid);
       rolledAtZxid = appendedZxid;

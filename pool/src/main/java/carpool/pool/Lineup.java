@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
  * The pool's nodes and keepers as they are now. ZooKeeper has the truth from the first change on.
@@ -187,6 +188,21 @@ public final class Lineup {
         });
   }
 
+  /**
+   * Takes a ZooKeeper server from a pool that has become too small for five. As for {@link
+   * #moveKeeper}, the others must have been seen to serve under {@code seen}.
+   */
+  public PoolSpec removeKeeper(PoolSpec seen, int node) {
+    return change(
+        (pool, draft) -> {
+          requireUnchanged(pool, seen);
+          if (!pool.canSpareKeeper()) {
+            throw new IllegalStateException("a pool keeps at least three ZooKeeper servers");
+          }
+          draft.keepers.remove(Integer.valueOf(node));
+        });
+  }
+
   /** Takes a draining node out for good. It must be no keeper, and should hold nothing. */
   public PoolSpec retire(int node) {
     return change(
@@ -208,8 +224,9 @@ public final class Lineup {
         });
   }
 
-  private static void requireUnchanged(PoolSpec pool, PoolSpec seen, int newKeeper) {
-    if (!pool.keepers().equals(seen.keepers()) || !pool.takesWork(newKeeper)) {
+  private static void requireUnchanged(PoolSpec pool, PoolSpec seen, int... newKeepers) {
+    if (!pool.keepers().equals(seen.keepers())
+        || !IntStream.of(newKeepers).allMatch(pool::takesWork)) {
       throw new UserError("another command is changing the pool's keepers: try again.");
     }
   }
@@ -220,7 +237,9 @@ public final class Lineup {
       throw new UserError(
           "without " + node.name() + " its pod could not keep two copies of anything" + remedy);
     }
-    if (pool.keepers().contains(node.id()) && pool.spareKeepers(node.id()).isEmpty()) {
+    if (pool.keepers().contains(node.id())
+        && pool.spareKeepers(node.id()).isEmpty()
+        && pool.keepers().stream().filter(pool::takesWork).count() <= PoolSpec.KEEPERS) {
       throw new UserError("no other node could keep ZooKeeper for " + node.name() + remedy);
     }
   }

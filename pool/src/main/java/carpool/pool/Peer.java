@@ -74,6 +74,7 @@ final class Peer extends QuorumPeer {
   private final KeeperFolder folder;
   private final KeeperLog log;
   private volatile Admission admission;
+  private volatile DiskVerifier verifier;
   private volatile IntPredicate hasOtherCatalog;
   private final int fatalErrorsAtBirth = FATAL_ERRORS.get();
 
@@ -133,8 +134,11 @@ final class Peer extends QuorumPeer {
   }
 
   /** Opens the ports and looks for a leader, which must not be one that has another catalog. */
-  void serve(Admission rules, IntPredicate hasOtherCatalog) throws IOException {
+  void serve(Admission rules, DiskVerifier verifier, IntPredicate hasOtherCatalog)
+      throws IOException {
     admission = rules;
+    this.verifier = verifier;
+    verifier.deleteMarkerIfUnverified();
     this.hasOtherCatalog = hasOtherCatalog;
     ServerCnxnFactory clients = ServerCnxnFactory.createFactory();
     clients.configure(KeeperPort.CLIENT.address(node), 0, -1, true);
@@ -166,6 +170,10 @@ final class Peer extends QuorumPeer {
     return getZabState() == ZabState.BROADCAST && server != null && server.isRunning();
   }
 
+  boolean isLeading() {
+    return getPeerState() == ServerState.LEADING;
+  }
+
   boolean isHealthy() {
     return isAlive() && !log.failed() && FATAL_ERRORS.get() == fatalErrorsAtBirth;
   }
@@ -181,6 +189,7 @@ final class Peer extends QuorumPeer {
   @Override
   public void setAcceptedEpoch(long epoch) throws IOException {
     super.setAcceptedEpoch(epoch);
+    log.noteEnd(); // So that no restore can take the promise back without touching the note.
     folder.sync();
   }
 
@@ -189,7 +198,9 @@ final class Peer extends QuorumPeer {
   public void setCurrentEpoch(long epoch) throws IOException {
     folder.addMilestone(log.durableZxid());
     super.setCurrentEpoch(epoch);
+    log.noteEnd();
     folder.sync();
+    verifier.caughtUp();
   }
 
   @Override

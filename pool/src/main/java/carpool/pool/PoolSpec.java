@@ -43,7 +43,9 @@ public record PoolSpec(
     List<List<Integer>> pairs)
     implements Serializable {
 
-  private static final int KEEPERS = 3;
+  static final int KEEPERS = 3;
+  private static final int KEEPERS_OF_LARGE_POOL = 5;
+  private static final int MIN_NODES_OF_LARGE_POOL = 16;
 
   public PoolSpec {
     nodes = List.copyOf(nodes);
@@ -126,14 +128,14 @@ public record PoolSpec(
   }
 
   /**
-   * The nodes that should embed ZooKeeper: three, in as many racks, hosts and pods as possible and
-   * of middling size, or all if there are fewer than three nodes. A small node has no memory to
-   * spare, and the loss of a large one costs enough without an election.
+   * The nodes that should embed ZooKeeper: five in a large pool, otherwise three, or all if there
+   * are fewer. They are in as many racks, hosts and pods as possible, and of middling size. A small
+   * node has no memory to spare, and the loss of a large one costs enough without an election.
    */
   public static List<Integer> chooseKeepers(List<NodeSpec> nodes) {
     List<NodeSpec> chosen = new ArrayList<>();
     List<NodeSpec> left = new ArrayList<>(nodes);
-    while (chosen.size() < Math.min(KEEPERS, nodes.size())) {
+    while (chosen.size() < serversFor(nodes.size())) {
       left.sort(fitnessAsKeeper(nodes, chosen));
       chosen.add(left.remove(0));
     }
@@ -142,10 +144,25 @@ public record PoolSpec(
 
   /**
    * How many keepers the pool should have. It may have fewer if it has grown, or if an earlier
-   * release made it with two nodes.
+   * release made it. One that has shrunk keeps its five for as long as it has five nodes.
    */
   public int wantedKeepers() {
-    return keepers.isEmpty() ? 0 : Math.min(KEEPERS, working().size());
+    int size = working().size();
+    if (keepers.size() > KEEPERS && size >= KEEPERS_OF_LARGE_POOL) {
+      return KEEPERS_OF_LARGE_POOL;
+    }
+    // A node that only waits for its replacement must not make the pool large.
+    int replaced = (int) changes.heirs().keySet().stream().filter(this::takesWork).count();
+    return keepers.isEmpty() ? 0 : Math.max(Math.min(KEEPERS, size), serversFor(size - replaced));
+  }
+
+  private static int serversFor(int nodes) {
+    return nodes >= MIN_NODES_OF_LARGE_POOL ? KEEPERS_OF_LARGE_POOL : Math.min(KEEPERS, nodes);
+  }
+
+  /** Whether ZooKeeper could give up a server, and still survive the loss of another. */
+  public boolean canSpareKeeper() {
+    return keepers.size() > KEEPERS;
   }
 
   /** The nodes that could take the place of a keeper, best first. */

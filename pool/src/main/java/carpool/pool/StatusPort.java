@@ -6,6 +6,7 @@ import carpool.link.PoolSecret;
 import carpool.link.TcpCalls;
 import carpool.link.WireReader;
 import carpool.link.WireWriter;
+import carpool.pool.ServerStatus.DiskVersion;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.HashMap;
@@ -16,14 +17,19 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
-/** Where keepers ask each other for their {@link Position}, whether ZooKeeper runs or not. */
+/** Where ZooKeeper servers exchange their {@link ServerStatus}, whether they serve or not. */
 final class StatusPort implements Closeable {
   private static final long TIMEOUT_MILLIS = 5_000;
 
   private final CallServer server;
   private final TcpCalls calls;
   private final int self;
+  private final Supplier<Optional<Position>> own;
+  private final DiskVerifier verifier;
+  private final Map<Integer, Announcement> announcements = new HashMap<>();
   private volatile PoolSpec spec;
+
+  private record Announcement(DiskVersion disk, CompletableFuture<ServerStatus> reply) {}
 
   /**
    * @param own empty while it is not known
@@ -32,16 +38,13 @@ final class StatusPort implements Closeable {
       throws IOException {
     this.self = node.id();
     this.spec = spec;
+    this.own = own;
+    verifier = new DiskVerifier(spec, node);
     server =
         CallServer.tcp(
             secret,
             KeeperPort.STATUS.address(node),
-            request ->
-                CompletableFuture.completedFuture(
-                    own.get()
-                        .filter(position -> mayJoin(new WireReader(request)))
-                        .map(Position::toBytes)
-                        .orElse(Session.EMPTY)));
+            request -> CompletableFuture.completedFuture(answer(new WireReader(request))));
     calls =
         new TcpCalls(
             secret,
@@ -54,33 +57,79 @@ final class StatusPort implements Closeable {
     spec = latest;
   }
 
+  /** Knows what this server has told the others of its disk, and what they have told it. */
+  DiskVerifier verifier() {
+    return verifier;
+  }
+
+  /** The caller's disk is on record before it gets the answer that may let it vote. */
+  private byte[] answer(WireReader request) {
+    int theirChanges = request.varint32();
+    ServerStatus theirs = ServerStatus.parse(request.bytes());
+    Optional<Position> position = own.get();
+    if (position.isEmpty() || !mayJoin(theirs.disk().server(), theirChanges)) {
+      return Session.EMPTY;
+    }
+    if (!position.get().isForeignTo(theirs.position())) {
+      verifier.observe(theirs);
+    }
+    return verifier.status(position.get()).toBytes();
+  }
+
   /**
-   * A keeper serves only once all the others have answered it. So a new one waits until both others
-   * have given up the old, and one that missed a change until it has learnt of it. That keeps the
-   * old keepers and the new from having a quorum each.
+   * A new server needs answers from a majority, not counting itself. So it waits until that many
+   * have given up the old set of servers, and one that missed a change waits until it has learnt of
+   * it. That keeps the old set and the new from having a quorum each.
    */
-  private boolean mayJoin(WireReader request) {
+  private boolean mayJoin(int caller, int theirChanges) {
     PoolSpec ours = spec;
-    return ours.keepers().contains(request.varint32())
-        && request.varint32() >= ours.changes().ofKeepers();
+    return ours.keepers().contains(caller) && theirChanges >= ours.changes().ofKeepers();
   }
 
   /** Leaves out those that don't answer, or don't know. */
   Map<Integer, Position> ask(List<Integer> keepers) {
-    byte[] request = new WireWriter().varint(self).varint(spec.changes().ofKeepers()).toBytes();
-    Map<Integer, CompletableFuture<Position>> replies = new HashMap<>();
-    for (int keeper : keepers) {
-      replies.put(
-          keeper,
-          calls
-              .call(keeper, request, new Meter())
-              .thenApply(Position::parse)
-              .orTimeout(TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
-              .exceptionally(failure -> null));
-    }
+    ServerStatus sent = verifier.status(own.get().orElse(Position.EMPTY));
+    Map<Integer, CompletableFuture<ServerStatus>> replies = new HashMap<>();
+    keepers.forEach(keeper -> replies.put(keeper, call(keeper, sent)));
     Map<Integer, Position> positions = new HashMap<>();
-    replies.forEach((keeper, reply) -> positions.compute(keeper, (k, none) -> reply.join()));
-    return positions;
+    boolean wasClaimTrue = true;
+    for (int keeper : keepers) {
+      ServerStatus answer = replies.get(keeper).join();
+      if (answer != null) {
+        positions.put(keeper, answer.position());
+        if (!sent.position().isForeignTo(answer.position())) {
+          wasClaimTrue &= verifier.recordAnswer(sent, answer);
+        }
+      }
+    }
+    // The others must learn that this disk is unverified before their answers count.
+    return wasClaimTrue ? positions : ask(keepers);
+  }
+
+  /** Tells the other servers how far this one's log goes, if they don't know. Awaits no answer. */
+  void announce(Position position) {
+    ServerStatus status = verifier.status(position);
+    for (int keeper : spec.keepers()) {
+      Announcement last = announcements.get(keeper);
+      boolean isDue =
+          last == null
+              || last.reply.isDone()
+                  && (last.reply.join() == null || !last.disk.equals(status.disk()));
+      if (keeper != self && isDue) {
+        announcements.put(keeper, new Announcement(status.disk(), call(keeper, status)));
+      }
+    }
+  }
+
+  /** Completes with null if there is no answer. */
+  private CompletableFuture<ServerStatus> call(int keeper, ServerStatus status) {
+    byte[] request =
+        new WireWriter().varint(spec.changes().ofKeepers()).bytes(status.toBytes()).toBytes();
+    return calls
+        .call(keeper, request, new Meter())
+        .thenApply(ServerStatus::parse)
+        .orTimeout(TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+        .exceptionally(failure -> null);
   }
 
   @Override

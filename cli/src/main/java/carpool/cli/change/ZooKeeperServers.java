@@ -14,7 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 
-/** Adds embedded ZooKeeper servers, and moves them from node to node, one at a time. */
+/** Adds, moves and removes embedded ZooKeeper servers, one at a time. */
 final class ZooKeeperServers {
   private static final long POLL_MILLIS = 1_000;
   private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
@@ -49,7 +49,9 @@ final class ZooKeeperServers {
       throw unfinished.apply(NO_SUCCESSOR);
     }
     spec = pool.lineup().fresh();
-    if (spec.keepers().contains(node.id())) {
+    if (spec.keepers().contains(node.id()) && hasTooMany(spec)) {
+      remove(spec, node);
+    } else if (spec.keepers().contains(node.id())) {
       awaitServers(spec, node.id());
       NodeSpec successor =
           successor(spec, node.id(), replacement).orElseThrow(() -> unfinished.apply(NO_SUCCESSOR));
@@ -63,12 +65,46 @@ final class ZooKeeperServers {
    */
   void spread() throws InterruptedException {
     PoolSpec spec = pool.lineup().fresh();
-    while (spec.keepers().size() < spec.wantedKeepers() && addServer(spec)) {
+    while (spec.keepers().size() < spec.wantedKeepers() && canGrow(spec) && addServer(spec)) {
+      spec = pool.lineup().fresh();
+    }
+    while (hasTooMany(spec)) {
+      remove(spec, leastNeeded(spec));
       spec = pool.lineup().fresh();
     }
     for (int keeper : spec.keepers()) {
       moveIfCrowded(keeper);
     }
+  }
+
+  /**
+   * Adding a server needs all the others. A pool that works with one of them down must not wait for
+   * it here, since the calling command may be about to replace it.
+   */
+  private boolean canGrow(PoolSpec spec) {
+    return spec.keepers().size() <= 2 || pool.membership().live().containsAll(spec.keepers());
+  }
+
+  private static boolean hasTooMany(PoolSpec spec) {
+    return spec.canSpareKeeper() && spec.keepers().size() > spec.wantedKeepers();
+  }
+
+  /** A server that is down or draining, or else one that shares its rack or host with the most. */
+  private NodeSpec leastNeeded(PoolSpec spec) {
+    Set<Integer> live = pool.membership().live();
+    return spec.keepers().stream()
+        .map(spec::node)
+        .max(
+            Comparator.comparing(
+                    (NodeSpec it) -> !live.contains(it.id()) || !spec.takesWork(it.id()))
+                .thenComparing(leastCrowded(spec, NOBODY)))
+        .orElseThrow();
+  }
+
+  private void remove(PoolSpec spec, NodeSpec node) throws InterruptedException {
+    awaitServers(spec, node.id());
+    awaitServers(pool.lineup().removeKeeper(spec, node.id()), NOBODY);
+    progress.print(node.name() + " no longer runs a ZooKeeper server.");
   }
 
   /** Returns false if no node that is up can run another server. */

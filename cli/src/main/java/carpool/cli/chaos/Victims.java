@@ -118,7 +118,8 @@ final class Victims {
   }
 
   private boolean leavesAQuorum(List<NodeSpec> lost) {
-    return lost.stream().filter(node -> observer.keepers().contains(node.id())).count() <= 1;
+    return lost.stream().filter(node -> observer.keepers().contains(node.id())).count()
+        <= Math.max(1, (observer.keepers().size() - 1) / 2);
   }
 
   private Victim allOf(String name, List<NodeSpec> nodes) {

@@ -60,8 +60,8 @@ record ZooKeeperFindings(PoolSpec spec, Consumer<Finding> findings) {
             CHECK,
             found,
             List.of(spec.node(spec.keepers().get(index))),
-            "Most keepers must be up, and after a full stop all of them. Start it, or if it is lost"
-                + " for good,\n`carpool replace` it before another keeper restarts.");
+            "Most keepers must be up, with their disks as they left them. Start it, or if it is lost"
+                + " for good,\n`carpool replace` it before another keeper fails.");
   }
 
   private void warn(String found, String advice) {

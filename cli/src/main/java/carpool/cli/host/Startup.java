@@ -62,7 +62,8 @@ public final class Startup {
   private static final int MOST_NAMES = 12;
   private static final long POLL_MILLIS = 200;
   private static final long ANSWER_SECONDS = 5;
-  private static final String QUORUM = "ZooKeeper (after a full stop it needs all its keepers)";
+  private static final String QUORUM =
+      "ZooKeeper (it needs most of its keepers, with their disks as they left them)";
   private static final String USER_ERROR_PREFIX = "carpool: ";
 
   private final LocalPool local;
@@ -264,7 +265,7 @@ public final class Startup {
     if (forQuorum.hasPassed()) {
       throw new UserError(
           failure(keepers.get(0))
-              + " It is a keeper, and after a full stop ZooKeeper needs all of them. If its disk is lost for good, run `carpool up --force-quorum`.");
+              + " It is a keeper, and too few of the others have verified disks to go on without it. If its disk is lost for good, run `carpool up --force-quorum`.");
     }
   }
 

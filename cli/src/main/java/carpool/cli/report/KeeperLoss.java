@@ -22,9 +22,11 @@ public record KeeperLoss(String found, String consequence) {
           new KeeperLoss(
               "the pool has %d of the %d keepers that it should have"
                   .formatted(keepers, spec.wantedKeepers()),
-              (keepers == 1
-                      ? "All tables and outputs would be lost with that node's disk."
-                      : "The pool stops without either.")
+              switch (keepers) {
+                    case 1 -> "All tables and outputs would be lost with that node's disk.";
+                    case 2 -> "The pool stops without either.";
+                    default -> "The pool stops if two of them are down.";
+                  }
                   + " Start all nodes, and run `carpool up` to add the rest."));
     }
     if (spec.failureDomains() == FailureDomains.RACKS || spec.failureDomainCount() < 2) {

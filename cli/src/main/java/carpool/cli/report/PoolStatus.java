@@ -240,7 +240,7 @@ public record PoolStatus(
       return "The pool is down: `carpool up` starts it.";
     }
     if (!quorum) {
-      return "ZooKeeper does not answer: most keepers must be up, and after a full stop all of them."
+      return "ZooKeeper does not answer: most keepers must be up, with their disks as they left them."
           + " `carpool up` restarts those on this machine.";
     }
     return driverReady ? "The pool takes jobs." : "No driver is ready yet: jobs will wait for one.";

@@ -35,8 +35,8 @@ public final class PoolFile {
           List<Node> nodes,
       @JsonPropertyDescription("The first of each node's 12 ports. Default: 7400.") Integer port,
       @JsonPropertyDescription(
-              "An external ZooKeeper, as \"zk1:2181,zk2:2181\". Default: three of the nodes keep"
-                  + " one.")
+              "An external ZooKeeper, as \"zk1:2181,zk2:2181\". Default: three of the nodes run"
+                  + " it, or five from 16 nodes on.")
           String zookeeper,
       @JsonPropertyDescription("False sends every frame by unicast. Default: true.")
           Boolean multicast,

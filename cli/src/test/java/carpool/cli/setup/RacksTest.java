@@ -63,6 +63,21 @@ class RacksTest {
   }
 
   @Test
+  void aLargePoolHasFiveZooKeeperServersInAsManyRacksAsItCan() throws IOException {
+    String[] nodes =
+        IntStream.range(0, 16).mapToObj(i -> "h%d r%d".formatted(i, i / 4)).toArray(String[]::new);
+    PoolSpec pool = pool(nodes);
+
+    assertThat(pool.keepers())
+        .map(pool::failureDomain)
+        .hasSize(5)
+        .containsOnly("r0", "r1", "r2", "r3");
+    assertThat(KeeperLoss.of(pool)).isEmpty();
+    assertThat(KeeperLoss.of(withKeepers(pool, 0, 4, 8)).orElseThrow().toText())
+        .contains("3 of the 5 keepers", "carpool up");
+  }
+
+  @Test
   void partnersAndZooKeepersServersAreInDifferentRacksAndPodsSpanThem() throws IOException {
     String[] nodes =
         IntStream.range(0, 12).mapToObj(i -> "h%d r%d".formatted(i, i / 4)).toArray(String[]::new);
