@@ -52,13 +52,10 @@ final class Child {
     Path file = Files.writeString(temp.resolve("arguments"), ArgumentFiles.quote(arguments));
     List<String> command = new ArrayList<>(wrapper);
     List<String> java = carpool(List.of("@" + file));
-    java.add(1, PendingExit.flagForChild());
+    // In the link's user namespace every account is called root.
+    java.add(1, "-Duser.name=" + System.getProperty("user.name"));
     command.addAll(ParentCommand.tiedToThisProcess(java));
-    int status = run(command, temp);
-    // The command may halt, and so skip the hook that deletes these.
-    file.toFile().delete();
-    temp.toFile().delete();
-    return status;
+    return run(command, temp);
   }
 
   /** Not with {@code onExit}, which after the child's end waits for whoever has its id by then. */

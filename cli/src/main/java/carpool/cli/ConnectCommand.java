@@ -76,7 +76,7 @@ final class ConnectCommand extends PoolCommand {
 
   @Override
   int run(LocalPool local) throws IOException, InterruptedException {
-    for (String option : List.of("--detach", "--replace", "--no-share")) {
+    for (String option : List.of("--detach", "--replace", "--no-share", "--run-id")) {
       if (isGiven(option)) {
         throw new UserError(
             option + " does not apply to `connect`: its one server runs as long as this command.");

@@ -8,7 +8,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -17,7 +16,7 @@ import picocli.CommandLine.Parameters;
     name = "run",
     description = {
       "Run SQL queries, PySpark scripts and Spark jars as one night, and wait for them.",
-      "Running them again resumes what is unfinished. Interrupting this command does not stop them.",
+      "Running them again with the same --run-id resumes what is unfinished. Interrupting this command does not stop them.",
       "If an earlier night is still at work on other jobs of the same names, this one waits its turn."
     },
     footerHeading = "%nExamples:%n",
@@ -34,7 +33,7 @@ import picocli.CommandLine.Parameters;
       "0:Every job is complete.",
       "1:A job failed or was cancelled, or the request is wrong.",
       "2:The command line is wrong.",
-      "3:The pool is down or silent. It is safe to try again: a program that has completed meanwhile is not run twice.",
+      "3:The pool is down or silent. Try again with the same --run-id, and a program that has completed meanwhile is not run twice.",
       "4:Every job is complete, but after the deadline."
     })
 final class RunCommand extends PoolCommand {
@@ -59,8 +58,8 @@ final class RunCommand extends PoolCommand {
       names = "--restartable",
       description =
           "The programs are safe to start again from their first line, whatever they have written."
-              + " The pool then does so if their node fails, and this command does so after any"
-              + " earlier run.")
+              + " The pool then does so if their node fails, and this command does so wherever"
+              + " it cannot keep an earlier run.")
   private boolean restartable;
 
   /**
@@ -76,18 +75,18 @@ final class RunCommand extends PoolCommand {
   private boolean forgetWrites;
 
   /**
-   * Lets the retry of a night go on without running these complete programs again. No program is
-   * kept by default unless its inputs are known to be unchanged, because its results may be stale.
-   * Name one if you know that they are still right. The gain was not measured. See
-   * journal/bug-retry-misses-what-a-programs-own-code-read.md.
+   * Lets the retry of a night go on without running these complete programs again. By default a
+   * program is not kept if an output that it needs has changed, because its results may be stale.
+   * Name one if you know that they are still right. There is no gain to measure. See
+   * journal/run-ids.md.
    */
   @Option(
       names = "--keep",
       split = ",",
       paramLabel = "PROGRAM",
       description =
-          "Keep what these programs did in an earlier attempt at the night, although their inputs"
-              + " may have changed since. They are not run again.")
+          "Keep what these programs did in an earlier attempt at the night, although the outputs"
+              + " that they need have changed since. They are not run again.")
   private Set<String> keep = new HashSet<>();
 
   @Parameters(
@@ -96,16 +95,6 @@ final class RunCommand extends PoolCommand {
       description =
           "A .sql file or a folder of them, a .py script or a jar. A job is named after its file. Or one night file, .toml. What follows -- is passed to the scripts and jars.")
   private List<String> words;
-
-  @Override
-  public Integer call() throws IOException, InterruptedException {
-    var exit = new PendingExit(main.pool().dir());
-    int status = super.call();
-    if (status == ExitCode.OK) {
-      exit.end();
-    }
-    return status;
-  }
 
   @Override
   int run(LocalPool local) throws IOException, InterruptedException {

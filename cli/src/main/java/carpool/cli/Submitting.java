@@ -15,6 +15,7 @@ import carpool.pool.Night;
 import carpool.pool.Pool;
 import carpool.pool.Subscription;
 import carpool.pool.UserError;
+import carpool.pool.Variable;
 import java.io.IOException;
 import java.util.List;
 import java.util.UUID;
@@ -24,6 +25,17 @@ import picocli.CommandLine.Option;
 
 /** The options and the work that all commands which submit a night have in common. */
 final class Submitting {
+  /** Twice what Airflow allows, so that a task's name fits beside its run id. */
+  private static final int MAX_RUN_ID_CHARS = 500;
+
+  @Option(
+      names = "--run-id",
+      paramLabel = "ID",
+      description =
+          "Names this run. The same id is a retry, which keeps the complete jobs. Another id is new"
+              + " work. A scheduler should always give one.")
+  private String runId;
+
   @Option(
       names = "--coding",
       paramLabel = "auto|1..4",
@@ -60,26 +72,23 @@ final class Submitting {
    */
   @Option(
       names = "--replace",
-      description = "Don't wait for a night that has other jobs of the same names: replace them.")
+      description =
+          "Replace other jobs of the same names, even if their night is still running or another person submitted them.")
   private boolean replace;
 
   /** Returns the exit status. */
   int run(LocalPool local, NightOrder order) throws IOException, InterruptedException {
+    requireValidRunId();
     requireEnoughNodes(local);
     try (Pool pool = PoolCommand.connect(local);
         var progress = new Progress()) {
       // After Ctrl-C, the edited job need not wait until ZooKeeper has given this client up.
       Runtime.getRuntime().addShutdownHook(new Thread(pool::close));
       UnfinishedLoad.allOf(pool).forEach(load -> System.err.println("warning: " + load.toText()));
-      new SuccessNotes(local.dir()).sendUnsent(pool.journal()::noteEarlierSuccess);
-      List<String> names = order.jobs().stream().map(it -> it.job().name()).toList();
-      new PendingExit(local.dir()).takeBack(names, pool.journal()::restore);
       Night night = submit(pool, order, progress);
       if (detach) {
         System.out.println(night.id());
         requireNoneRefused(pool, night);
-        pool.journal().replaceLostClients(night);
-        noteSuccess(local, pool, night);
         return ExitCode.OK;
       }
       pool.journal().clock().follow(night);
@@ -88,18 +97,20 @@ final class Submitting {
       if (night.jobs().size() == 1) {
         Printed.show(pool, night.jobs().get(0));
       }
-      int status = night.deadlineMillis() == 0 ? ExitCode.OK : byDeadline(pool, night);
-      // A scheduler retries any other status, and that must not run the programs again.
-      if (status == ExitCode.OK) {
-        noteSuccess(local, pool, night);
-      }
-      return status;
+      return night.deadlineMillis() == 0 ? ExitCode.OK : byDeadline(pool, night);
     }
   }
 
-  private static void noteSuccess(LocalPool local, Pool pool, Night night) {
-    new PendingExit(local.dir()).begin(pool.journal().retryStates(night));
-    new SuccessNotes(local.dir()).send(night.id(), () -> pool.journal().noteSuccess(night));
+  /** An unset shell variable would otherwise make every night a retry of the first. */
+  private void requireValidRunId() {
+    if (runId != null
+        && (runId.isBlank()
+            || runId.length() > MAX_RUN_ID_CHARS
+            || runId.chars().anyMatch(Character::isISOControl))) {
+      throw new UserError(
+          "--run-id needs 1 to %d characters on one line, such as billing-2027-01-04."
+              .formatted(MAX_RUN_ID_CHARS));
+    }
   }
 
   Coding coding() {
@@ -164,6 +175,7 @@ final class Submitting {
   private static List<String> unfinishedWithOtherOptions(Pool pool, Night night) {
     return pool.journal().jobs().stream()
         .filter(record -> !record.state().finished() && night.jobs().contains(record.job()))
+        .filter(record -> !record.hasCompleted() && record.mayServe(night))
         .filter(record -> record.job().isProgram() || !night.again())
         .filter(
             record ->
@@ -196,12 +208,13 @@ final class Submitting {
                 order.name(),
                 order.deadlineMillis(),
                 order.priorities(),
-                detach);
-        var restarts =
-            order.restarts().withListings(RetriedInputs.listingsFor(night, pool.journal()));
+                detach,
+                runId,
+                Variable.CARPOOL_USER.value().orElse(System.getProperty("user.name")));
+        night = pool.journal().withOriginalFolders(night);
         Subscription claim = pool.journal().claim(night.id());
         List<String> joined = unfinishedWithOtherOptions(pool, night);
-        if (shipping.submit(night, replace, restarts)) {
+        if (shipping.submit(night, replace, order.restarts())) {
           if (!joined.isEmpty()) {
             System.err.printf(
                 "Joining %s, under way since an earlier run. That run's --coding, --no-share and --again stay in force; to change them, use `carpool cancel` first.%n",

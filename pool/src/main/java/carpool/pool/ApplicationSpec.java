@@ -1,5 +1,6 @@
 package carpool.pool;
 
+import carpool.link.Digest;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +42,26 @@ public record ApplicationSpec(
    */
   public static boolean isServer(Job job) {
     return job.isProgram() && of(job).form() == Form.CONNECT;
+  }
+
+  /** Whether two jobs are the same program, whatever their working folders and interpreters. */
+  public static boolean isSameProgram(Job one, Job other) {
+    return one.isProgram()
+        && other.isProgram()
+        && withoutLocation(one).equals(withoutLocation(other));
+  }
+
+  private static Job withoutLocation(Job job) {
+    ApplicationSpec spec = of(job);
+    return new ApplicationSpec(spec.form, spec.main, spec.arguments, "", "")
+        .toJob(job.name(), job.settings())
+        .withFiles(job.files())
+        .withNeeds(job.needs());
+  }
+
+  /** A digest, since arguments may be long or hold a password. A jar's class counts as one. */
+  public String argumentsDigest() {
+    return Digest.of(Json.toBytes(List.of(form == Form.JAR ? main : "", arguments))).hex();
   }
 
   public Job toJob(String name, Map<String, String> settings) {

@@ -70,7 +70,7 @@ public final class Attempt {
    *
    * @param change may run several times; its last result counts
    * @return false, with nothing changed, if the job has been started anew since {@code run} was
-   *     read, was cancelled, or is another pod's
+   *     read, was cancelled, has already ended in another state, or is another pod's
    */
   public boolean update(JobRecord run, UnaryOperator<JobRecord> change) {
     return update(run.job().name(), run::isSameRunAs, change);
@@ -94,10 +94,14 @@ public final class Attempt {
                   || !isMeant.test(current)
                   || current.state() == JobRecord.State.CANCELLED
                   || current.recomputation() == Recomputation.CANCELLED
+                  || current.recomputation() == Recomputation.LOST
                   || !mayWrite(current.posting())) {
                 return false;
               }
               JobRecord next = Recomputation.applyToRun(current, change);
+              if (!current.state().mayBecome(next.state())) {
+                return false;
+              }
               if (!next.job().equals(current.job())) {
                 throw new IllegalArgumentException("only a submission can change a job");
               }

@@ -26,11 +26,6 @@ final class CatalogWrites {
     return new Write(RENAME, from + " to " + to);
   }
 
-  /** The old and the new names of the tables that a program has renamed. */
-  static Stream<String> renamed(WriteLog log) {
-    return targets(log, RENAME).flatMap(names -> Stream.of(names.split(" to ")));
-  }
-
   /** The tables to which a program has done any of those operations. */
   static Stream<String> targets(WriteLog log, String... operations) {
     return log.entries().stream()

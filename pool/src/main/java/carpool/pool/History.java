@@ -10,6 +10,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -60,9 +61,14 @@ public final class History {
     return latest.stream()
         .map(JobStore.Entry::record)
         .filter(Objects::nonNull)
-        .map(job -> job.night().equals(night.id()) ? job : replaced.get(job.job().name()))
+        .map(job -> job.night().equals(night.id()) ? job : asFiled(replaced.get(job.job().name())))
         .filter(Objects::nonNull)
         .toList();
+  }
+
+  /** A record that was unfinished when it was filed has been taken over. Null for null. */
+  private static JobRecord asFiled(JobRecord filed) {
+    return filed == null || filed.state().finished() ? filed : filed.asTakenOver();
   }
 
   /**
@@ -104,9 +110,27 @@ public final class History {
     return found;
   }
 
-  /** Whether this record from {@link #jobsOf} is unfinished only because the job moved on. */
-  public static boolean wasTakenOver(JobRecord record) {
-    return record.notes().contains(TAKEN_OVER);
+  /**
+   * Tells whether nights that share a run have succeeded between them. Each job counts as the last
+   * of them that had it left it.
+   *
+   * @param ids the nights' ids, oldest first
+   * @return the last of them that has left a job incomplete, if any has
+   */
+  Optional<Night> lastIncompleteAmong(List<String> ids) {
+    Set<String> counted = new HashSet<>();
+    for (int i = ids.size() - 1; i >= 0; i--) {
+      Optional<Night> night =
+          documents.read(Paths.of(Paths.NIGHTS, ids.get(i)), Night.class).optional();
+      for (JobRecord job : night.map(this::jobsOf).orElse(List.of())) {
+        String name = job.job().name();
+        JobRecord outcome = job.takenOver() ? store.read(name).record() : job;
+        if (counted.add(name) && !outcome.hasSucceeded()) {
+          return night;
+        }
+      }
+    }
+    return Optional.empty();
   }
 
   /**

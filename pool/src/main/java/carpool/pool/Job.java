@@ -2,6 +2,7 @@ package carpool.pool;
 
 import static java.util.Objects.requireNonNullElse;
 
+import carpool.pool.security.CodeInSql;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +53,11 @@ public record Job(
   @JsonIgnore
   public boolean isProgram() {
     return kind.equals(APPLICATION);
+  }
+
+  /** False for plain SQL, whose rows depend only on its text, its settings and its tables. */
+  public boolean mayRunUsersCode() {
+    return !kind.equals(SQL) || CodeInSql.isAllowed(this);
   }
 
   public Job withFiles(List<StoredFile> files) {

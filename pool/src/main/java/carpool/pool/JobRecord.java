@@ -2,7 +2,9 @@ package carpool.pool;
 
 import carpool.pool.jobs.NeededRun;
 import carpool.pool.jobs.ProgramState;
+import carpool.pool.jobs.RunIdentity;
 import carpool.pool.security.Redactor;
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -28,6 +30,10 @@ import java.util.function.Consumer;
  *     indirectly.
  * @param recomputation of a complete job's output, if that was lost
  * @param program what it has written, if it is a program, and whether it may be started again
+ * @param identity the run ids of this run, and who submitted it
+ * @param restarts how often this run has started afresh because lost rows could not be reproduced
+ * @param takenOver whether a later night took the job over unfinished. Only {@link History} sets
+ *     it.
  */
 public record JobRecord(
     Job job,
@@ -47,14 +53,40 @@ public record JobRecord(
     String snapshotNight,
     Map<String, NeededRun> neededRuns,
     Recomputation recomputation,
-    ProgramState program) {
+    ProgramState program,
+    RunIdentity identity,
+    int restarts,
+    boolean takenOver) {
 
+  /**
+   * These are all the transitions within one night. {@link JobStore} refuses any other.
+   *
+   * <pre>
+   * QUEUED  -> RUNNING    a driver starts the job
+   * QUEUED  -> COMPLETE   its earlier output or run is kept
+   * QUEUED  -> FAILED     it cannot be planned, it is refused, or a job that it needs has failed
+   * RUNNING -> QUEUED     it moves to another pod, or starts afresh
+   * RUNNING -> COMPLETE   its output is committed
+   * RUNNING -> FAILED     by its own error, or by a fault
+   * QUEUED, RUNNING -> CANCELLED
+   * </pre>
+   *
+   * <p>Only a new submission takes a job out of a finished state. A complete job whose output is
+   * lost stays complete, and its {@link Recomputation} goes through these states instead.
+   */
   public enum State {
     QUEUED,
     RUNNING,
     COMPLETE,
     FAILED,
     CANCELLED;
+
+    public boolean mayBecome(State next) {
+      return switch (this) {
+        case QUEUED, RUNNING -> true;
+        case COMPLETE, FAILED, CANCELLED -> next == this;
+      };
+    }
 
     public boolean finished() {
       return this == COMPLETE || endedShort();
@@ -81,6 +113,9 @@ public record JobRecord(
     snapshotNight = Objects.requireNonNullElse(snapshotNight, night);
     neededRuns = neededRuns == null ? Map.of() : Map.copyOf(neededRuns);
     recomputation = Objects.requireNonNullElse(recomputation, Recomputation.NONE);
+    if (identity == null) {
+      identity = RunIdentity.ofNights(firstNight, night);
+    }
     if (program == null) {
       boolean mayHaveWritten = job.isProgram() && state == State.RUNNING;
       program = mayHaveWritten ? ProgramState.UNKNOWN : ProgramState.NONE;
@@ -107,7 +142,28 @@ public record JobRecord(
         night,
         Map.of(),
         Recomputation.NONE,
-        ProgramState.NONE);
+        ProgramState.NONE,
+        null,
+        0,
+        false);
+  }
+
+  /** Whether it is complete, and its night has not found its output lost. */
+  public boolean hasSucceeded() {
+    return state == State.COMPLETE && recomputation != Recomputation.LOST;
+  }
+
+  /** Whether it is complete, or is a program whose complete run a retry may still keep. */
+  public boolean hasCompleted() {
+    return state == State.COMPLETE || program.pendingKeep() != ProgramState.PendingKeep.NONE;
+  }
+
+  /**
+   * Whether it is a program that has started and has not ended, even if it is between two tries.
+   */
+  @JsonIgnore
+  public boolean isRunningProgram() {
+    return hasStartedAsProgram() && !state.finished() && !hasCompleted();
   }
 
   /**
@@ -118,8 +174,18 @@ public record JobRecord(
     return switch (recomputation) {
       case QUEUED -> State.QUEUED;
       case RUNNING -> State.RUNNING;
-      case NONE, CANCELLED, DIFFERED -> state;
+      case NONE, CANCELLED, DIFFERED, LOST -> state;
     };
+  }
+
+  /**
+   * False if this is a run of users' code, and the night has a run id that the run lacks. Plain SQL
+   * gives the same rows under any id.
+   */
+  public boolean mayServe(Night other) {
+    return other.runId() == null
+        || !job.mayRunUsersCode()
+        || identity.runIds().contains(other.runId());
   }
 
   /** False once the job has been started anew, even with the same text. */
@@ -186,7 +252,7 @@ public record JobRecord(
     return job.isProgram() && (startedAtMillis > 0 || program.tryId() != null);
   }
 
-  JobRecord withRecomputation(Recomputation recomputation) {
+  public JobRecord withRecomputation(Recomputation recomputation) {
     return edited(draft -> draft.recomputation = recomputation);
   }
 
@@ -239,6 +305,18 @@ public record JobRecord(
     return edited(draft -> draft.program = program);
   }
 
+  public JobRecord withIdentity(RunIdentity identity) {
+    return edited(draft -> draft.identity = identity);
+  }
+
+  public JobRecord withAnotherRestart() {
+    return edited(draft -> draft.restarts = restarts + 1);
+  }
+
+  JobRecord asTakenOver() {
+    return edited(draft -> draft.takenOver = true);
+  }
+
   private JobRecord edited(Consumer<Draft> change) {
     Draft draft = new Draft();
     change.accept(draft);
@@ -264,6 +342,9 @@ public record JobRecord(
     Map<String, NeededRun> neededRuns = neededRuns();
     Recomputation recomputation = recomputation();
     ProgramState program = program();
+    RunIdentity identity = identity();
+    int restarts = restarts();
+    boolean takenOver = takenOver();
 
     JobRecord toRecord() {
       return new JobRecord(
@@ -284,7 +365,10 @@ public record JobRecord(
           snapshotNight,
           neededRuns,
           recomputation,
-          program);
+          program,
+          identity,
+          restarts,
+          takenOver);
     }
   }
 }

@@ -89,6 +89,11 @@ final class JobStore {
   }
 
   private void put(Transaction transaction, Entry entry, JobRecord next, KeptOutput output) {
+    JobRecord old = entry.record();
+    if (old != null && old.night().equals(next.night()) && !old.state().mayBecome(next.state())) {
+      throw new IllegalStateException(
+          "job %s cannot go from %s to %s".formatted(next.job().name(), old.state(), next.state()));
+    }
     // Equal jobs may differ in who holds their files.
     boolean moved =
         entry.text().optional().filter(job -> !job.files().equals(next.job().files())).isPresent();
@@ -100,7 +105,6 @@ final class JobStore {
                 : putIfChanged(transaction, entry.text(), next.job()),
             putIfChanged(transaction, entry.output(), output));
     putIfChanged(transaction, entry.head(), head);
-    JobRecord old = entry.record();
     transaction.rename(
         old == null ? null : JobTag.of(old, old.output()).path(),
         JobTag.of(next, output == null ? null : output.output()).path());

@@ -19,6 +19,8 @@ import java.util.stream.Collectors;
  * @param deadlineMillis when it should have ended, since the epoch, or 0 for no deadline
  * @param priorities by job, where not 0. Higher goes first. See {@link #HIGHEST_PRIORITY}.
  * @param detached whether it is wanted although no client waits for it
+ * @param runId the {@code --run-id} that it shares with its retries, or null if it was given none
+ * @param submitter the person who submitted it, or null if an earlier release did
  */
 public record Night(
     String id,
@@ -30,7 +32,9 @@ public record Night(
     String name,
     long deadlineMillis,
     Map<String, Integer> priorities,
-    boolean detached) {
+    boolean detached,
+    String runId,
+    String submitter) {
   /** The lowest is its negative. */
   public static final int HIGHEST_PRIORITY = 9;
 
@@ -44,6 +48,33 @@ public record Night(
         throw new UserError("two jobs are named '" + job.name() + "': rename one of their files");
       }
     }
+  }
+
+  /** With no run id or submitter. */
+  public Night(
+      String id,
+      List<Job> jobs,
+      int coding,
+      boolean share,
+      boolean again,
+      long submittedAtMillis,
+      String name,
+      long deadlineMillis,
+      Map<String, Integer> priorities,
+      boolean detached) {
+    this(
+        id,
+        jobs,
+        coding,
+        share,
+        again,
+        submittedAtMillis,
+        name,
+        deadlineMillis,
+        priorities,
+        detached,
+        null,
+        null);
   }
 
   /** With no name, deadline or priorities. */
@@ -63,14 +94,32 @@ public record Night(
         name,
         deadlineMillis,
         priorities,
-        detached);
+        detached,
+        runId,
+        submitter);
   }
 
-  /** The names that stand for one job here and for another there. */
+  /** The run id that retries this night. If it was given none, that is its own id. */
+  public String effectiveRunId() {
+    return requireNonNullElse(runId, id);
+  }
+
+  boolean hasJobsOf(Night other) {
+    return Set.copyOf(jobs).equals(Set.copyOf(other.jobs));
+  }
+
+  /**
+   * The names that stand for one job here and for another there, or for another run of users' code.
+   */
   public List<String> clashesWith(Night other) {
     Map<String, Job> theirs = other.jobs.stream().collect(Collectors.toMap(Job::name, job -> job));
+    boolean isOtherWork =
+        runId != null
+            ? !runId.equals(other.effectiveRunId())
+            : other.runId != null && !hasJobsOf(other);
     return jobs.stream()
-        .filter(job -> !theirs.getOrDefault(job.name(), job).equals(job))
+        .filter(job -> theirs.containsKey(job.name()))
+        .filter(job -> !theirs.get(job.name()).equals(job) || isOtherWork && job.mayRunUsersCode())
         .map(Job::name)
         .toList();
   }

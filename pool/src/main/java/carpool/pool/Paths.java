@@ -34,6 +34,9 @@ final class Paths {
   /** By night: what {@link History} keeps of its jobs. */
   static final String REPLACED = "/replaced";
 
+  /** By job: an {@link carpool.pool.jobs.EarlierRun.Log}. */
+  static final String EARLIER_RUNS = "/earlier-runs";
+
   /** By job: see {@link JobLogs}. */
   static final String LOGS = "/logs";
 
@@ -125,6 +128,7 @@ final class Paths {
           LEASES,
           LAST,
           REPLACED,
+          EARLIER_RUNS,
           LOGS,
           MARKS,
           CLAIMS,

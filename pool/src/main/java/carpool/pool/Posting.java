@@ -29,7 +29,7 @@ public record Posting(
   }
 
   /** For the job's next run. It has no pod yet, and would best have the same one. */
-  Posting forRerun() {
+  public Posting forRerun() {
     return new Posting(-1, 0, 0, List.of(), hasPod() ? Integer.valueOf(pod) : preferredPod);
   }
 

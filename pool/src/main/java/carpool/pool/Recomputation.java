@@ -3,12 +3,15 @@ package carpool.pool;
 import carpool.link.Digest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 
 /**
- * Whether a complete job is running again, because another job needs its output and can reach no
- * copy. That output was confirmed and may have been read. So the job stays complete whatever
- * becomes of this run, and its files are replaced only by files with the same bytes.
+ * Whether a complete job is running again, because another job or its own night needs its output
+ * and can reach no copy. That output was confirmed and may have been read. So the job stays
+ * complete whatever becomes of this run, and its files are replaced only by files with the same
+ * bytes.
  */
 public enum Recomputation {
   NONE,
@@ -17,10 +20,47 @@ public enum Recomputation {
   /** The run was cancelled. No other is started until the job is submitted again. */
   CANCELLED,
   /** The run gave other bytes, as a script's random numbers would, and they were discarded. */
-  DIFFERED;
+  DIFFERED,
+  /** The output could not be made again, and its night has failed for that reason. */
+  LOST;
 
   public boolean isUnderWay() {
     return this == QUEUED || this == RUNNING;
+  }
+
+  /** Blocks. Says why a complete job's output cannot be made again, if it cannot. */
+  public static Optional<String> obstacle(Pool pool, JobRecord complete) {
+    if (complete.job().isProgram()) {
+      return Optional.of("a program is not run twice unasked");
+    }
+    if (complete.output().varies()) {
+      return Optional.of("another run would differ");
+    }
+    return switch (complete.recomputation()) {
+      case DIFFERED -> Optional.of("another run gave other bytes");
+      case CANCELLED -> Optional.of("making it again was cancelled");
+      case LOST -> Optional.of("it could not be made again");
+      case NONE, QUEUED, RUNNING -> {
+        List<Table> loaded = pool.snapshots().read().tablesFor(complete);
+        yield pool.journal()
+                .inputs()
+                .areUnchanged(complete.job(), complete.decisions(), loaded, table -> true)
+            ? Optional.empty()
+            : Optional.of("its input has changed since");
+      }
+    };
+  }
+
+  public static String describeLoss(PoolSpec spec, StoredFile file) {
+    String holders =
+        file.holders().stream()
+            .map(node -> spec.node(node).name())
+            .collect(Collectors.joining(" or "));
+    return "no intact copy of %s can be had from %s".formatted(file.name(), holders);
+  }
+
+  static JobRecord lost(JobRecord complete, String reason) {
+    return ended(complete, LOST, "its output was lost before its night ended: " + reason);
   }
 
   static JobRecord begin(JobRecord complete) {

@@ -6,6 +6,7 @@ import java.util.Optional;
 /** The environment variables that change what Carpool does. docs/settings.md is made from this. */
 public enum Variable {
   CARPOOL_DIR("The pool's folder, unless `--dir` is given. Default: `~/.carpool`."),
+  CARPOOL_USER("Who submits a job, and so owns its output. Default: the name of your account."),
   CARPOOL_WARM_UP("`0`: a new driver does not spend up to 10 seconds on warming its pod's JVMs."),
   CARPOOL_KEEP_STAGES_SECONDS(
       "For how long after their last use the nodes keep the map outputs of a job that did not complete."

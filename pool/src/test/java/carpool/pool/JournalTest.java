@@ -75,7 +75,7 @@ class JournalTest extends OneKeeper {
         JobRecord.queued(a, "one")
             .withDecisions(new Decisions(8, "salt", Map.of("t", List.of("first"))));
 
-    assertThat(pool.journal().tablesAsDecided(planned, List.of(table)))
+    assertThat(pool.journal().inputs().tablesAsDecided(planned, List.of(table)))
         .containsExactly(new Table("t", Samples.SCHEMA, definition, List.of(first)));
   }
 

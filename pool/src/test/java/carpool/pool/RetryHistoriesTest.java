@@ -1,259 +1,156 @@
 package carpool.pool;
 
-import static carpool.pool.Samples.completed;
-import static carpool.pool.Samples.files;
+import static carpool.pool.SimulatedNights.edited;
+import static carpool.pool.SimulatedNights.needing;
+import static carpool.pool.SimulatedNights.programIn;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import carpool.pool.JobRecord.State;
-import carpool.pool.jobs.RestartOptions;
-import carpool.pool.jobs.WriteLog.Write;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.Set;
-import java.util.UUID;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
- * Plays random histories of submissions, completions, failures and lost clients. The jobs are the
- * program `p`, the program `q`, which needs it, and the query `o`. A command is <i>open</i> from
- * its submission until its client, or that of a command with the same parameters and at least its
- * jobs, has reported success. Every submission is checked against these rules:
+ * Plays random histories of submissions, writes, completions, failures and cancels. The jobs are a
+ * query, the program `p`, which needs it, and the program `q`, which needs `p`. Submissions edit
+ * jobs, leave some out, and come from several folders. These rules must hold:
  *
  * <ol>
- *   <li>Giving an open command again does not start a program that has written for it, unless that
- *       program is restartable.
- *   <li>Being restartable does not start `p` again for an open command, unless `q` starts too or
- *       has not completed since `p` did.
- *   <li>No command with both programs starts `p` alone while the rows of `q` stand.
- *   <li>If no command is open, every program starts.
+ *   <li>No program writes twice under one run id, unless it is restartable.
+ *   <li>A new run id is never refused, and starts every job.
+ *   <li>`p`, which overwrites, does not write again under an id under which `q` has completed.
+ *   <li>Without ids, no program writes twice between two nights that succeed, unless it is
+ *       restartable. After a success every program starts.
  * </ol>
  */
 class RetryHistoriesTest extends OneKeeper {
   private static final int HISTORIES = Integer.getInteger("histories", 12);
-  private static final int STEPS = 14;
-
-  /** Its jobs are the first one, two or three of `p`, `q` and `o`. */
-  private record Command(int jobs, String date, int versionOfQ) {
-    boolean covers(Command other) {
-      return date.equals(other.date) && jobs >= other.jobs;
-    }
-  }
-
-  private record Client(Command command, Night night) {}
+  private static final int STEPS = 40;
 
   @Test
   void noRetryRepeatsOrWipesAWriteAndEveryNewRunStarts() {
-    Attempt driver = pool.journal().takeOver(0);
+    var nights = new SimulatedNights(pool);
+    int writes = 0;
     for (int seed = 0; seed < HISTORIES; seed++) {
-      new Play(seed, driver).run();
+      writes += new Play(seed, nights).run();
     }
+    assertThat(writes).isGreaterThan(HISTORIES);
   }
 
   private final class Play {
+    private final int seed;
     private final Random random;
-    private final Attempt driver;
-    private final String p;
-    private final String q;
-    private final String o;
-    private final boolean restartable;
-    private final boolean qTakesTheDate;
+    private final SimulatedNights nights;
+    private final boolean hasIds;
+    private final boolean pIsRestartable;
     private final List<String> story = new ArrayList<>();
-    private final List<Client> waiting = new ArrayList<>();
-    private final List<Client> unwatched = new ArrayList<>();
-    private final List<Command> given = new ArrayList<>();
 
-    /** For each open command, the runs that it has had, by their first nights. */
-    private final Map<Command, Set<String>> open = new HashMap<>();
+    /** Each holds a job's name and a run's number. */
+    private final Set<List<Object>> written = new HashSet<>();
 
-    /** The runs that have written, with the name and the arguments of each. */
-    private final Map<String, String> written = new HashMap<>();
+    private final Set<List<Object>> completed = new HashSet<>();
 
-    private boolean rowsOfQStand;
+    private List<Job> jobs = List.of();
+    private int runs;
+    private int currentRun;
 
-    Play(int seed, Attempt driver) {
-      this.driver = driver;
+    Play(int seed, SimulatedNights nights) {
+      this.seed = seed;
+      this.nights = nights;
       random = new Random(seed * 7919L);
-      p = "p" + seed;
-      q = "q" + seed;
-      o = "o" + seed;
-      restartable = seed % 2 == 1;
-      qTakesTheDate = seed % 4 >= 2;
-      story.add("restartable=%s qTakesTheDate=%s".formatted(restartable, qTakesTheDate));
+      hasIds = seed % 3 > 0;
+      pIsRestartable = seed % 2 == 1;
     }
 
-    void run() {
+    int run() {
       for (int step = 0; step < STEPS; step++) {
-        if (given.isEmpty() || random.nextInt(5) < 2 || !advance()) {
-          submit(choose());
+        if (random.nextInt(6) == 0 || !advance()) {
+          submit();
         }
-        endClients();
       }
+      return written.size();
     }
 
-    private Command choose() {
-      if (!given.isEmpty() && random.nextBoolean()) {
-        return given.get(random.nextInt(given.size()));
-      }
-      String date = random.nextInt(3) == 0 ? "tuesday" : "monday";
-      return new Command(1 + random.nextInt(3), date, random.nextInt(6) == 0 ? 1 : 0);
-    }
-
-    private void submit(Command command) {
-      List<Job> jobs =
-          List.of(
-                  program(p, "", 0),
-                  program(q, qTakesTheDate ? command.date() : "", command.versionOfQ())
-                      .withNeeds(Map.of("p", p)),
-                  Samples.job(o, 10))
-              .subList(0, command.jobs());
-      boolean detached = random.nextInt(5) == 0;
-      String id = UUID.randomUUID().toString();
-      var night = new Night(id, jobs, 0, true, false, 0, "", 0, Map.of(), detached);
-      var options = new RestartOptions(restartable ? Set.of(p) : Set.of(), false, command.date());
+    private void submit() {
+      String folder = "/try" + random.nextInt(2);
+      Job query = Samples.job("o" + seed, 10);
+      Job p = needing(programIn(folder, "p" + seed), query);
+      Job q = needing(programIn(folder, "q" + seed), p);
+      boolean isNew =
+          hasIds
+              ? runs == 0 || random.nextInt(4) == 0
+              : jobs.stream().allMatch(job -> nights.record(job).state() == State.COMPLETE);
+      int run = isNew ? runs : hasIds && random.nextInt(3) == 0 ? random.nextInt(runs) : currentRun;
+      // A restartable program that is submitted without its dependent is meant to run without it.
+      int count = hasIds && !pIsRestartable && random.nextInt(5) == 0 ? 2 : 3;
+      List<Job> next =
+          List.of(query, p, q).subList(0, count).stream()
+              .map(job -> random.nextInt(8) == 0 ? edited(job) : job)
+              .toList();
+      story.add("seed %d: submit run %d with %d jobs".formatted(seed, run, count));
+      var command = nights.run(hasIds ? "run " + run : null);
       try {
-        if (!pool.journal().submit(night, null, false, options)) {
+        if ((pIsRestartable ? command.restartable(p.name()) : command)
+            .submit(next.toArray(Job[]::new))
+            .isEmpty()) {
+          story.add("it waits");
           return;
         }
-      } catch (UserError nothingWasSubmitted) {
-        assertThat(open)
-            .as("%s%n%s: %s", String.join("\n", story), command, nothingWasSubmitted)
-            .isNotEmpty();
+      } catch (UserError refusal) {
+        story.add(refusal.getMessage());
+        check(!isNew);
         return;
       }
-      given.add(command);
-      List<JobRecord> records = jobs.stream().map(job -> record(job.name())).toList();
-      List<String> started =
-          records.stream()
-              .filter(it -> it.state() == State.QUEUED && it.firstNight().equals(id))
-              .map(it -> it.job().name())
-              .toList();
-      story.add("%s detached=%s starts %s".formatted(command, detached, started));
-      check(command, records, started);
-      Set<String> runs = open.computeIfAbsent(command, it -> new HashSet<>());
-      records.forEach(it -> runs.add(runOf(it)));
-      if (!detached) {
-        waiting.add(new Client(command, night));
-      } else if (random.nextBoolean()) {
-        pool.journal().noteSuccess(night);
-        unwatched.add(new Client(command, night));
+      jobs = next;
+      currentRun = run;
+      if (isNew) {
+        runs++;
+        jobs.stream()
+            .map(nights::record)
+            .forEach(it -> check(it.state() == State.QUEUED && !it.hasCompleted()));
       }
     }
 
-    private void check(Command command, List<JobRecord> records, List<String> started) {
-      String told = String.join("\n", story);
-      if (started.contains(p) && command.jobs() > 1 && rowsOfQStand) {
-        assertThat(started).as("%s%nwipes q", told).contains(q);
-      }
-      for (JobRecord record : records.stream().filter(it -> it.job().isProgram()).toList()) {
-        String name = record.job().name();
-        boolean hasWritten =
-            open.getOrDefault(command, Set.of()).stream()
-                .map(written::get)
-                .anyMatch(workOf(record)::equals);
-        if (hasWritten && started.contains(name)) {
-          assertThat(restartable && name.equals(p)).as("%s%nrepeats %s", told, name).isTrue();
-          assertThat(rowsOfQStand && !started.contains(q)).as("%s%nwipes q", told).isFalse();
-        }
-        if (open.isEmpty()) {
-          assertThat(started).as(told).contains(name);
-        }
-      }
-      // A deliberate new run takes the place of the earlier one with those arguments.
-      records.stream()
-          .filter(it -> started.contains(it.job().name()))
-          .forEach(it -> written.values().removeIf(workOf(it)::equals));
-      rowsOfQStand &= !started.contains(p) && !started.contains(q);
-    }
-
-    /** Ends a job that can run. Returns false if there is none. */
+    /** Takes one step of the first unfinished job, if there is one. */
     private boolean advance() {
-      List<JobRecord> ready =
-          Stream.of(p, q, o)
-              .flatMap(name -> pool.journal().job(name).stream())
-              .filter(it -> !it.state().finished())
-              .filter(it -> !it.job().name().equals(q) || record(p).state().finished())
-              .toList();
-      if (ready.isEmpty()) {
-        return false;
-      }
-      JobRecord job = ready.get(random.nextInt(ready.size()));
-      String name = job.job().name();
-      boolean runs = !name.equals(q) || record(p).state() == State.COMPLETE;
-      boolean completes = runs && random.nextInt(name.equals(o) ? 2 : 5) > 0;
-      boolean writes = job.job().isProgram() && (completes || runs && random.nextInt(3) == 0);
-      pool.journal().post(Map.of(job, new Posting(0, story.size(), 0, List.of())));
-      driver.update(
-          job,
-          now -> {
-            var write = new Write("delete", "file:/out");
-            JobRecord ran =
-                writes ? now.withProgram(now.program().withWrites(log -> log.begin(write))) : now;
-            return completes
-                ? completed(ran, new Output("f", files("out", 1)))
-                : ran.withState(State.FAILED);
-          });
-      if (writes) {
-        written.put(runOf(job), workOf(job));
-      }
-      rowsOfQStand |= completes && name.equals(q);
-      story.add(name + (completes ? " completes" : writes ? " writes and fails" : " fails"));
-      return true;
-    }
-
-    private void endClients() {
-      // A detached night whose client has exited with 0 is over once its jobs are complete.
-      for (Client client : List.copyOf(unwatched)) {
-        if (client.night().jobs().stream()
-            .allMatch(it -> record(it.name()).state() == State.COMPLETE)) {
-          unwatched.remove(client);
-          open.forEach(
-              (command, runs) -> {
-                if (client.command().covers(command)) {
-                  runs.clear();
-                }
-              });
+      boolean needsAreComplete = true;
+      for (Job job : jobs) {
+        JobRecord record = nights.record(job);
+        if (record.state().finished()) {
+          needsAreComplete &= record.state() == State.COMPLETE;
+          continue;
         }
-      }
-      for (Client client : List.copyOf(waiting)) {
-        List<JobRecord> records =
-            client.night().jobs().stream().map(job -> record(job.name())).toList();
-        boolean fails =
-            records.stream()
-                .anyMatch(
-                    it -> it.state().endedShort() || !client.night().jobs().contains(it.job()));
-        if (fails || random.nextInt(8) == 0) {
-          waiting.remove(client);
-        } else if (records.stream().allMatch(it -> it.state() == State.COMPLETE)) {
-          waiting.remove(client);
-          pool.journal().noteSuccess(client.night());
-          open.keySet().removeIf(client.command()::covers);
-          story.add(client.command() + " succeeds");
+        if (!needsAreComplete || random.nextInt(16) == 0) {
+          pool.journal().cancel(List.of(job.name()));
+        } else if (record.hasCompleted()) {
+          nights.resolve(job);
+        } else if (random.nextInt(12) == 0) {
+          nights.failThroughAFault(job);
+        } else if (job.isProgram() && record.state() == State.QUEUED) {
+          write(job);
+        } else {
+          nights.complete(job, random.nextInt(4) == 0 ? "other rows" : "rows");
+          completed.add(List.of(job.name(), currentRun));
         }
+        story.add(job.name() + " is " + nights.record(job).state());
+        return true;
       }
+      return false;
     }
 
-    private JobRecord record(String name) {
-      return pool.journal().job(name).orElseThrow();
+    private void write(Job program) {
+      story.add(program.name() + " writes");
+      boolean isP = program.name().equals("p" + seed);
+      check(written.add(List.of(program.name(), currentRun)) || isP && pIsRestartable);
+      check(!isP || !completed.contains(List.<Object>of("q" + seed, currentRun)));
+      nights.write(program);
     }
-  }
 
-  private static String runOf(JobRecord record) {
-    return record.job().name() + " " + record.firstNight();
-  }
-
-  private static String workOf(JobRecord record) {
-    Job job = record.job();
-    return job.name() + (job.isProgram() ? ApplicationSpec.of(job).arguments() : "");
-  }
-
-  private static Job program(String name, String argument, int version) {
-    return new ApplicationSpec(
-            ApplicationSpec.Form.PYTHON, "p.py", List.of(argument), "python", "/")
-        .toJob(name, Map.of("spark.version", "" + version));
+    private void check(boolean rule) {
+      assertThat(rule).as(String.join("\n", story)).isTrue();
+    }
   }
 }

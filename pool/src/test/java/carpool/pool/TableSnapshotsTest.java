@@ -336,7 +336,7 @@ class TableSnapshotsTest extends OneKeeper {
     var output = new Output("f", Samples.files("c", 1), SCHEMA, Map.of());
     attempt.update("t", program("t"), it -> completed(it, output));
 
-    assertThat(describe(journal.tablesOf(reader, tablesFor("reader"))))
+    assertThat(describe(journal.inputs().tablesOf(reader, tablesFor("reader"))))
         .isEqualTo("fresh=" + output.idOfParts() + " t=abc");
   }
 

@@ -41,7 +41,10 @@ object ReferenceMain {
         import process.{scratch, session}
         val pinned = record.withDecisions(decisions.ofUnchangedTables)
         val tables =
-          pool.journal.tablesAsDecided(pinned, pool.snapshots.read.tablesFor(record)).asScala.toSeq
+          pool.journal.inputs
+            .tablesAsDecided(pinned, pool.snapshots.read.tablesFor(record))
+            .asScala
+            .toSeq
         val reference = new Reference(process.store.downloadForCommand, scratch)
         val folder = Files.createDirectories(Path.of(args(2)))
         if (record.job.kind == Job.APPLICATION) {

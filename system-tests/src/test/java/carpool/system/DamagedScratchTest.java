@@ -69,7 +69,6 @@ class DamagedScratchTest {
           entry(DRIVER + "(printed\\d+|local-data\\d+\\.tmp)", "ProgramFilesTest"),
           entry(PROGRAM + "(arguments\\d+|application\\d+/.*)", HERE),
           entry(PROGRAM + "shipped\\d+", "ProgramFilesTest"),
-          entry(PROGRAM + "reads\\d+", "InputRecorderTest"),
           entry(PROGRAM + "written\\d+/.*", "ScratchFilesTest"),
           entry(PROGRAM + "lease\\d+", "none: it holds a time, and is rewritten every few seconds"),
           entry(SPARK + "pyspark-[^/]*/tmp[^/]*", HERE),

@@ -56,12 +56,12 @@ class StreamTest {
     String mapper =
         "python3 -c 'import sys, random\n"
             + "for line in sys.stdin: print(random.getrandbits(20), line, sep=\"\\t\", end=\"\")'";
-    stream("random", mapper, "--reducer", "cut -f2-").succeeds();
+    stream("random", mapper, "--reducer", "cut -f2-", "--run-id", "monday").succeeds();
 
     assertThat(pool.report().job("random").json().required("notes").toString()).contains("P1");
     assertThat(lines(pool.get("random"))).isEqualTo(shell("cat"));
 
-    stream("random", mapper, "--reducer", "cut -f2-").succeeds();
+    stream("random", mapper, "--reducer", "cut -f2-", "--run-id", "monday").succeeds();
     assertThat(pool.report().job("random").json().required("notes").toString())
         .contains("its output stands", "P1");
   }

@@ -22,8 +22,8 @@ public record Lookup(Journal journal) {
   }
 
   /**
-   * @param wanted its name, or at least the first eight characters of its id, or null. The latest
-   *     such night is taken.
+   * @param wanted its name, its run id, at least the first eight characters of its id, or null. The
+   *     latest such night is taken.
    */
   public Night night(String wanted) {
     if (wanted == null) {
@@ -38,7 +38,11 @@ public record Lookup(Journal journal) {
   /** A name such as 7 also begins one id in 16, so names come first and short ids do not count. */
   static Night among(List<Night> latestFirst, String wanted) {
     return Stream.concat(
-            latestFirst.stream().filter(night -> !wanted.isEmpty() && night.name().equals(wanted)),
+            latestFirst.stream()
+                .filter(
+                    night ->
+                        !wanted.isEmpty() && night.name().equals(wanted)
+                            || wanted.equals(night.runId())),
             latestFirst.stream()
                 .filter(night -> wanted.length() >= MIN_ID_CHARS && night.id().startsWith(wanted)))
         .findFirst()

@@ -38,10 +38,13 @@ public final class NightWatch {
 
   private final LocalPool local;
   private final Pool pool;
+  private final Night night;
   private final Progress progress;
   private final Set<Job> jobs;
   private final List<Job> unfinished;
   private final List<Job> complete = new ArrayList<>();
+  private final OutputCheck outputs;
+  private boolean outputsAreConfirmed;
   private int failed;
   private int cancelled;
   private Deadline driverDue = Deadline.after(PATIENCE);
@@ -49,23 +52,25 @@ public final class NightWatch {
   public NightWatch(LocalPool local, Pool pool, Night night, Progress progress) {
     this.local = local;
     this.pool = pool;
+    this.night = night;
     this.progress = progress;
+    this.outputs = new OutputCheck(pool, night, progress);
     this.jobs = Set.copyOf(night.jobs());
     this.unfinished = new ArrayList<>(night.jobs());
   }
 
   /**
-   * Returns once every job is complete.
+   * Returns once every job is complete and its output can be fetched.
    *
-   * @throws UserError when all have ended and some are not complete, or if the pool stops, or has
-   *     had no driver for minutes
+   * @throws UserError when all have ended and some are not complete, if an output is lost, or if
+   *     the pool stops, or has had no driver for minutes
    */
   public void await() throws InterruptedException {
     var watchdog = Executors.newSingleThreadScheduledExecutor();
     watchdog.scheduleWithFixedDelay(this::hangUpIfDown, 1, 1, TimeUnit.SECONDS);
     var changes = new Semaphore(0);
     try (var watch = pool.journal().watch(changes::release)) {
-      while (!unfinished.isEmpty()) {
+      while (!unfinished.isEmpty() || failed + cancelled == 0 && !outputsAreConfirmed) {
         requireHope();
         Thread.sleep(LEAST_PAUSE_MILLIS);
         changes.tryAcquire(MOST_PAUSE_MILLIS, TimeUnit.MILLISECONDS);
@@ -108,14 +113,14 @@ public final class NightWatch {
     }
   }
 
-  private void look() {
+  private void look() throws InterruptedException {
     Map<String, JobRecord> records = stillOurs();
     if (unfinished.stream()
         .map(job -> records.get(job.name()))
         .anyMatch(record -> record != null && record.state() == State.COMPLETE)) {
       pool.witnesses().confirm();
     }
-    recheck(records.keySet());
+    recheck(records);
     List<String> running = new ArrayList<>();
     for (Job job : List.copyOf(unfinished)) {
       Optional<JobRecord> record = Optional.ofNullable(records.get(job.name()));
@@ -141,10 +146,13 @@ public final class NightWatch {
         }
       }
     }
-    if (pool.membership().drivers().values().stream().anyMatch(DriverAddress::ready)) {
+    if (complete.size() == jobs.size() && outputs.confirm(records.values())) {
+      outputsAreConfirmed = true;
+    } else if (pool.membership().drivers().values().stream().anyMatch(DriverAddress::ready)) {
       driverDue = Deadline.after(PATIENCE);
+      String idle = unfinished.isEmpty() ? "confirming the outputs" : "queued";
       progress.update(
-          tally() + (running.isEmpty() ? "queued" : "running " + String.join(", ", running)));
+          tally() + (running.isEmpty() ? idle : "running " + String.join(", ", running)));
     } else {
       progress.update(tally() + "waiting for a driver");
     }
@@ -154,7 +162,7 @@ public final class NightWatch {
   private Map<String, JobRecord> stillOurs() {
     Map<String, JobRecord> ours = new HashMap<>();
     pool.journal().jobs().stream()
-        .filter(record -> jobs.contains(record.job()))
+        .filter(record -> jobs.contains(record.job()) && record.mayServe(night))
         .forEach(record -> ours.put(record.job().name(), record));
     for (boolean shrank = true; shrank; ) {
       Set<String> names = Set.copyOf(ours.keySet());
@@ -164,12 +172,16 @@ public final class NightWatch {
   }
 
   /** A night succeeds only if all its outputs are there together, whatever came in between. */
-  private void recheck(Set<String> stillOurs) {
+  private void recheck(Map<String, JobRecord> stillOurs) {
     for (Job job : List.copyOf(complete)) {
-      if (!stillOurs.contains(job.name())) {
+      if (!stillOurs.containsKey(job.name())) {
         complete.remove(job);
         failed++;
         progress.print(tally() + job.name() + " was complete, but another run has replaced it.");
+      } else if (stillOurs.get(job.name()).state() != State.COMPLETE) {
+        // Another night has submitted the same job, and `get` fails until that one completes.
+        complete.remove(job);
+        unfinished.add(job);
       }
     }
   }
@@ -185,8 +197,8 @@ public final class NightWatch {
 
   private UserError abandoned(String why) {
     return new UnavailableException(
-        "%s, with %d of %d jobs unfinished. After `carpool up`, run this again to resume them."
-            .formatted(why, unfinished.size(), jobs.size()),
+        "%s, with %d of %d jobs unfinished. After `carpool up`, run this again with --run-id %s to resume them."
+            .formatted(why, unfinished.size(), jobs.size(), night.effectiveRunId()),
         null);
   }
 }

@@ -67,7 +67,9 @@ public final class PlanRecorder {
     begun.add(name);
     List<Input> inputs = new ArrayList<>();
     for (Table table :
-        pool.journal().tablesAsDecided(record, pool.snapshots().read().tablesFor(record))) {
+        pool.journal()
+            .inputs()
+            .tablesAsDecided(record, pool.snapshots().read().tablesFor(record))) {
       inputs.add(inputOf(table, record));
     }
     List<ShippedFile> files = new ArrayList<>();

@@ -40,13 +40,16 @@ public record PastNights(List<Entry> nights) {
 
     private String state() {
       if (jobs.stream().anyMatch(job -> !job.state().finished())) {
-        return jobs.stream().anyMatch(History::wasTakenOver) ? "taken over" : "running";
+        return jobs.stream().anyMatch(JobRecord::takenOver) ? "taken over" : "running";
       }
       if (count(State.FAILED) > 0) {
         return "failed";
       }
       if (count(State.CANCELLED) > 0) {
         return "cancelled";
+      }
+      if (!jobs.stream().allMatch(JobRecord::hasSucceeded)) {
+        return "failed";
       }
       return !hasEveryJob() ? "unknown" : secondsLate() > 0 ? "late" : "complete";
     }
@@ -107,6 +110,8 @@ public record PastNights(List<Entry> nights) {
       list.addObject()
           .put("id", night.id())
           .put("name", night.name())
+          .put("run_id", night.effectiveRunId())
+          .put("submitter", night.submitter())
           .put("submitted", instant(night.submittedAtMillis()))
           .put("deadline", night.deadlineMillis() == 0 ? null : instant(night.deadlineMillis()))
           .put("state", entry.state())

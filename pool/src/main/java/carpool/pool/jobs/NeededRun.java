@@ -1,8 +1,15 @@
 package carpool.pool.jobs;
 
+import carpool.pool.Job;
 import carpool.pool.JobRecord;
 import carpool.pool.Output;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
 
 /**
  * The run of a needed job that a program began with.
@@ -14,6 +21,33 @@ public record NeededRun(String snapshotNight, String outputId) {
   public static NeededRun of(JobRecord needed) {
     Output output = needed.output();
     return new NeededRun(needed.snapshotNight(), output == null ? null : output.idOfParts());
+  }
+
+  /**
+   * A version of each result that a job depends on, by the name of the job that made it. An output
+   * is known by its bytes. A program that has written is known by its try, since a new try may
+   * write other rows. A job sees such writes even if it needs the program only indirectly.
+   */
+  public static Map<String, String> versionsFor(Job job, Function<String, JobRecord> jobs) {
+    Map<String, String> versions = new HashMap<>();
+    Set<String> visited = new HashSet<>();
+    var toVisit = new ArrayDeque<>(job.needs().values());
+    while (!toVisit.isEmpty()) {
+      String name = toVisit.remove();
+      JobRecord needed = visited.add(name) ? jobs.apply(name) : null;
+      if (needed == null || needed.output() == null) {
+        continue;
+      }
+      toVisit.addAll(needed.job().needs().values());
+      // A program that gives no table is needed only for its effects, which may be unseen.
+      if (needed.job().isProgram()
+          && (!needed.program().writes().isEmpty() || needed.output().schemaJson() == null)) {
+        versions.put(name, needed.output().fingerprint());
+      } else if (job.needs().containsValue(name)) {
+        versions.put(name, needed.output().idOfParts());
+      }
+    }
+    return versions;
   }
 
   /**

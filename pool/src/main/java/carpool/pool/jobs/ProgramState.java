@@ -1,12 +1,9 @@
 package carpool.pool.jobs;
 
-import carpool.pool.Night;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 
 /**
  * The part of a job's record that decides whether a program may be started again. A <i>try</i> is
@@ -16,31 +13,41 @@ import java.util.stream.Stream;
  * @param tryId the only try that may write, or null if none may
  * @param runningAt where the last try ran, or null if its processes are known to have ended
  * @param writes those of all its tries since it last completed, with these arguments
- * @param otherRuns earlier runs under the same name that a new submission must not repeat unasked
+ * @param otherRuns the earlier runs that release 0.3.0 kept here. The next run moves them to the
+ *     {@link EarlierRun.Log}.
  * @param stagingFolders the folders in which tries have prepared files, and which they have not
  *     removed. A later try removes them before it writes, so that they can never be committed.
  * @param refused whether the last submission was refused, because it would repeat an earlier run
  * @param begun whether a try of this submission has reached the program's own code
  * @param interrupted whether it failed through a fault, and not by its own doing
- * @param functionSalt part of the name of each stage that holds the program's functions. These may
- *     read anything, so only an identical rerun of an interrupted program inherits it.
- * @param origin null once clients have reported the success of every night that had the run
+ * @param functionSalt part of the name of each stage that holds users' code, also in a streaming or
+ *     SQL job. Such code may read anything, so only a retry or a rerun after a fault inherits it.
  */
 public record ProgramState(
     boolean restartable,
     String tryId,
     Site runningAt,
     WriteLog writes,
-    List<OtherRun> otherRuns,
+    List<EarlierRun> otherRuns,
     List<String> stagingFolders,
     boolean refused,
     Boolean begun,
     boolean interrupted,
     String functionSalt,
-    Origin origin) {
+    PendingKeep pendingKeep) {
   public static final ProgramState NONE =
       new ProgramState(
-          false, null, null, WriteLog.EMPTY, List.of(), List.of(), false, false, false, "", null);
+          false,
+          null,
+          null,
+          WriteLog.EMPTY,
+          List.of(),
+          List.of(),
+          false,
+          false,
+          false,
+          "",
+          PendingKeep.NONE);
 
   /** For a program that an older release began. That release did not record writes. */
   public static final ProgramState UNKNOWN =
@@ -53,106 +60,21 @@ public record ProgramState(
   public record Site(int pod, int node) {}
 
   /**
-   * @param arguments a digest of them
-   * @param completed whether it completed, in a night that did not succeed. Otherwise it wrote and
-   *     never completed.
-   * @param keepable whether the job's record still has its code and its output, because all later
-   *     submissions were of the same job, wherever they came from, and were refused
+   * Whether the record still holds a complete run that a retry may keep, although the job's state
+   * is not complete, and what to do if the outputs that it needs have changed. See {@link
+   * KeptProgram}.
    */
-  public record OtherRun(String arguments, WriteLog writes, boolean completed, boolean keepable) {
-    OtherRun superseded() {
-      return new OtherRun(arguments, writes, completed, false);
-    }
-  }
-
-  /**
-   * The nights that have had a run, by which a retry of one of them is recognised.
-   *
-   * @param parameters those of the record's night: see {@link RestartOptions#parameters}
-   * @param submittedAtMillis when the night that started the run was submitted
-   * @param awaited whether the client of the record's night has yet to report success
-   * @param inputs null in what an earlier release wrote
-   * @param earlierNights those that had the run before the record's night, and may still be retried
-   */
-  public record Origin(
-      String parameters,
-      long submittedAtMillis,
-      boolean awaited,
-      OutsideInputs inputs,
-      List<SharingNight> earlierNights) {
-    private static final String UNKNOWN_PARAMETERS = "unknown";
-    private static final int MAX_EARLIER_NIGHTS = 10;
-
-    public Origin {
-      inputs = Objects.requireNonNullElse(inputs, OutsideInputs.UNKNOWN);
-      earlierNights = earlierNights == null ? List.of() : List.copyOf(earlierNights);
-    }
-
-    public Origin(
-        String parameters, long submittedAtMillis, boolean awaited, OutsideInputs inputs) {
-      this(parameters, submittedAtMillis, awaited, inputs, List.of());
-    }
-
-    /** Give it the id of the record's night. */
-    public SharingNight lastNight(String id) {
-      return new SharingNight(id, parameters, awaited, false);
-    }
-
-    public Origin withLastNight(String itsParameters, boolean isAwaited) {
-      return new Origin(itsParameters, submittedAtMillis, isAwaited, inputs, earlierNights);
-    }
-
-    public Origin withEarlierNights(List<SharingNight> nights) {
-      return new Origin(
-          parameters, submittedAtMillis, awaited, inputs, last(MAX_EARLIER_NIGHTS, nights));
-    }
-
-    /** With those of its nights that have these ids marked as awaited. */
-    public Origin awaiting(Set<String> ids, String lastId) {
-      return withLastNight(parameters, awaited || ids.contains(lastId))
-          .withEarlierNights(
-              earlierNights.stream()
-                  .map(it -> ids.contains(it.id()) ? it.asAwaited() : it)
-                  .toList());
-    }
-
-    boolean mayHave(String otherParameters) {
-      return mayBeEqual(parameters, otherParameters);
-    }
-
-    private static boolean mayBeEqual(String recorded, String parameters) {
-      return recorded.equals(parameters) || recorded.equals(UNKNOWN_PARAMETERS);
-    }
-  }
-
-  /**
-   * A night that has started, joined or kept a run. The other fields are as in {@link Origin}.
-   *
-   * @param outrun whether it had not this run, but a complete one with the same arguments, which
-   *     another command has replaced
-   */
-  public record SharingNight(String id, String parameters, boolean awaited, boolean outrun) {
-    public boolean mayHave(String otherParameters) {
-      return Origin.mayBeEqual(parameters, otherParameters);
-    }
-
-    public SharingNight unawaited() {
-      return new SharingNight(id, parameters, false, outrun);
-    }
-
-    SharingNight asAwaited() {
-      return new SharingNight(id, parameters, true, outrun);
-    }
-
-    public SharingNight asOutrun() {
-      return new SharingNight(id, parameters, awaited, true);
-    }
+  public enum PendingKeep {
+    NONE,
+    OR_RUN_ANEW,
+    OR_REFUSE
   }
 
   public ProgramState {
     // Older releases recorded neither. Any try of theirs may have reached the program's code.
     begun = Objects.requireNonNullElse(begun, tryId != null);
     functionSalt = Objects.requireNonNullElse(functionSalt, "");
+    pendingKeep = Objects.requireNonNullElse(pendingKeep, PendingKeep.NONE);
     otherRuns = List.copyOf(otherRuns);
     stagingFolders = List.copyOf(stagingFolders);
   }
@@ -164,6 +86,9 @@ public record ProgramState(
 
   /** The error of a job that ends without completing: the reason, and what it had written. */
   public String explain(String reason) {
+    if (pendingKeep != PendingKeep.NONE) {
+      return reason + "\nIt had completed in an earlier attempt, which a retry can still keep.";
+    }
     if (writes.isEmpty() && interrupted && !restartable && begun) {
       return """
           %s
@@ -207,25 +132,20 @@ public record ProgramState(
     return edited(draft -> draft.interrupted = value);
   }
 
-  /** Without one, a later submission of the same program is a new run, and not a retry. */
-  public ProgramState withOrigin(Origin value) {
-    return edited(draft -> draft.origin = value);
-  }
-
-  /** Whether it was submitted to a release that recorded no origin, and has been given none. */
-  public boolean predatesOrigins() {
-    return origin == null && functionSalt.isEmpty();
-  }
-
-  /** For one that {@link #predatesOrigins}, in a night that has not succeeded. */
-  public ProgramState withOriginIn(Night night) {
-    var assumed =
-        new Origin(
-            Origin.UNKNOWN_PARAMETERS,
-            night.submittedAtMillis(),
-            !night.detached(),
-            OutsideInputs.UNKNOWN);
-    return withOrigin(assumed);
+  /** The state of a new run, which must still wait for the last try and clean up after it. */
+  ProgramState forNewRun(boolean isRestartable, WriteLog inheritedWrites, String salt) {
+    return new ProgramState(
+        isRestartable,
+        null,
+        runningAt,
+        inheritedWrites,
+        List.of(),
+        stagingFolders,
+        false,
+        false,
+        false,
+        salt,
+        PendingKeep.NONE);
   }
 
   public ProgramState withWrites(UnaryOperator<WriteLog> change) {
@@ -236,21 +156,12 @@ public record ProgramState(
     return edited(draft -> draft.stagingFolders = folders);
   }
 
-  public ProgramState withInputs(OutsideInputs value) {
-    return origin == null
-        ? this
-        : withOrigin(
-            new Origin(
-                origin.parameters(),
-                origin.submittedAtMillis(),
-                origin.awaited(),
-                value,
-                origin.earlierNights()));
+  ProgramState withRefused(boolean value) {
+    return edited(draft -> draft.refused = value);
   }
 
-  ProgramState withOtherRun(OtherRun run) {
-    return edited(
-        draft -> draft.otherRuns = Stream.concat(otherRuns.stream(), Stream.of(run)).toList());
+  ProgramState withPendingKeep(PendingKeep value) {
+    return edited(draft -> draft.pendingKeep = value);
   }
 
   ProgramState withRestartable(boolean value) {
@@ -269,13 +180,13 @@ public record ProgramState(
         draft.tryId,
         draft.runningAt,
         draft.writes,
-        draft.otherRuns,
+        otherRuns,
         draft.stagingFolders,
-        refused,
+        draft.refused,
         draft.begun,
         draft.interrupted,
         functionSalt,
-        draft.origin);
+        draft.pendingKeep);
   }
 
   private final class Draft {
@@ -283,10 +194,10 @@ public record ProgramState(
     String tryId = tryId();
     Site runningAt = runningAt();
     WriteLog writes = writes();
-    List<OtherRun> otherRuns = otherRuns();
+    boolean refused = refused();
     List<String> stagingFolders = stagingFolders();
     boolean begun = begun();
     boolean interrupted = interrupted();
-    Origin origin = origin();
+    PendingKeep pendingKeep = pendingKeep();
   }
 }

@@ -16,7 +16,6 @@ import zlib
 import carpool_checks
 import carpool_classes
 import carpool_keys
-import carpool_reads
 from py4j.java_gateway import JavaPackage
 from pyspark import SparkContext
 from pyspark.sql import SparkSession
@@ -155,6 +154,5 @@ carpool_classes.install_in_script()
 carpool_keys.install()
 if sys.argv[3:]:
     guard_effects(sys.argv[3])
-    carpool_reads.install_in_script(sys.argv[4], globals())
 sys.argv[:] = [sys.argv[1], *read_arguments(sys.argv[2])]
 run(sys.argv[0])

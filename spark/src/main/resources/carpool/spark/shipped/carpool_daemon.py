@@ -11,7 +11,6 @@ import sys
 import carpool_checks
 import carpool_classes
 import carpool_keys
-import carpool_reads
 import carpool_spills
 from pyspark import SparkFiles, daemon, worker_util
 
@@ -45,7 +44,6 @@ os.chdir(FOLDER)
 carpool_checks.install()
 carpool_classes.install_in_worker()
 carpool_keys.install()
-carpool_reads.install_in_worker()
 daemon.worker_main = run_task
 worker_util.add_path = add_path
 SparkFiles.getRootDirectory = classmethod(lambda _: FOLDER)

@@ -14,10 +14,8 @@ import carpool.pool.security.Redactor
 import carpool.spark.programs.{
   DeltaOptimizedWrites,
   HadoopWrites,
-  InputRecorder,
   LibrarySorts,
   MapReduceRefusal,
-  OwnReads,
   PortableEnums,
   ProgramThreads,
   TryLease,
@@ -82,16 +80,7 @@ object ApplicationMain {
     }
     Try(atExit.remove()) // It throws if another of the program's threads is exiting already.
     application.requireIntactFiles()
-    if (status == 0) {
-      for (recorder <- InputRecorder.current) {
-        // A read by Java code cannot be told from one by Spark.
-        if (application.job.files.asScala.exists(_.name.endsWith(".jar")))
-          recorder.noteOther("whatever the code in its jars has read")
-        workspace.readByWorkers.foreach(recorder.noteReadByTask)
-        recorder.finish(OwnReads.parse(script.readsLog))
-      }
-      application.fileTables.dropUnused()
-    }
+    if (status == 0) application.fileTables.dropUnused()
     status
   }
 
@@ -120,9 +109,6 @@ object ApplicationMain {
         () => application.requireIntactFiles()
       )
       WriteRecorder.current = Some(recorder)
-      InputRecorder.current = Option.when(application.spec.form != Form.CONNECT)(
-        new InputRecorder(change => journal.update(change(_)))
-      )
       lease
     }
     HadoopWrites.install()

@@ -10,7 +10,6 @@ import carpool.spark.hadoop.FileContents
 import carpool.spark.hadoop.FileContents.Content
 import carpool.spark.load.{Source, SourceSplits, TableLoad, Workers}
 import carpool.spark.plan.{Snapshot, StoredTable, TodaysDate}
-import carpool.spark.programs.InputRecorder
 import carpool.spark.shipped.Request
 import carpool.spark.task.{BlockPartition, BlockRDD}
 import com.google.common.cache.CacheBuilder
@@ -60,13 +59,6 @@ private final class FileTables(application: Application) extends PredicateHelper
     // A cache's readers are not known yet, and must see the partitions that they would without it.
     val showsPartitions = uses(classOf[Nondeterministic]) || plan.exists(_.isInstanceOf[Sample]) ||
       CachedFrames.isBeingPlanned
-    plan.foreach {
-      // A table format finds its files by itself, where the recorder does not see it.
-      case LogicalRelation(files: HadoopFsRelation, _, _, _, _)
-          if !Indexes(files.location.getClass) =>
-        InputRecorder.current.foreach(_.notePaths(files.location.rootPaths, hadoopConfOf(files)))
-      case _ =>
-    }
     plan.transformDown {
       case filter @ Filter(condition, scan: LogicalRelation) =>
         val conditions = splitConjunctivePredicates(condition)

@@ -39,7 +39,6 @@ private final class Lineage(
 ) {
   private val strangers = mutable.LinkedHashSet.empty[String]
   private val outside = mutable.LinkedHashSet.empty[RDD[_]]
-  private val fileless = mutable.LinkedHashSet.empty[String]
 
   private val outsideOfLast = mutable.ListBuffer.empty[(RDD[_], Int)]
 
@@ -70,9 +69,6 @@ private final class Lineage(
   /** The RDDs of those kinds. */
   def outsideRdds: Seq[RDD[_]] = outside.toSeq
 
-  /** The kinds that read something other than files, such as a database. */
-  def sourcesWithoutFiles: Seq[String] = fileless.toSeq
-
   private def readsOf(rdd: RDD[_], index: Int, seen: mutable.Set[(Int, Int)]): Seq[NamedSource] =
     if (!seen.add(rdd.id -> index)) Nil
     else cacheOf(rdd).fold(computed(rdd, index, seen))(c => Seq(c.kept.source(index)))
@@ -99,10 +95,7 @@ private final class Lineage(
           outsideOfLast += rdd -> index
         }
         if (standIn.nonEmpty) strangers += "changed files"
-        else if (!Internals.isLiteral(rdd)) {
-          strangers += rdd.getClass.getSimpleName
-          if (!TextSplits.readsFiles(rdd)) fileless += rdd.getClass.getSimpleName
-        }
+        else if (!Internals.isLiteral(rdd)) strangers += rdd.getClass.getSimpleName
         Nil
     }
 }

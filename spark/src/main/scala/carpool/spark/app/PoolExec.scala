@@ -3,7 +3,6 @@ package carpool.spark.app
 import java.util.UUID
 
 import carpool.spark.plan.{JobPlan, Recursion, Stage, UserFunctions}
-import carpool.spark.programs.InputRecorder
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.Attribute
@@ -53,8 +52,6 @@ private final case class PoolExec(@transient query: SparkPlan) extends SparkPlan
       query
         .collectWithSubqueries { case cached: CachedScanExec => cached.frame }
         .foreach(_.keepWhole())
-    for (recorder <- InputRecorder.current if UserFunctions.areUnwatchedIn(query))
-      recorder.noteOther("whatever its TRANSFORM script or its reflect() has read")
     // Queries share the stages whose ids are equal, but a function may give each of them other rows.
     val own = Option.when(UserFunctions.areIn(query))(UUID.randomUUID)
     val salt = (Shipper.settingsOf(session) ++ own).mkString

@@ -19,9 +19,6 @@ import org.apache.spark.carpool.PythonZone
 /** Runs a PySpark script against this JVM, as `spark-submit` would. */
 private final class PythonProgram(workspace: Workspace) {
 
-  /** For `OwnReads`. */
-  lazy val readsLog: Path = Files.createTempFile("reads", "")
-
   /** Gives its exit status. */
   def run(script: String, arguments: Seq[String], lease: Option[TryLease]): Int = {
     requirePySpark()
@@ -35,7 +32,7 @@ private final class PythonProgram(workspace: Workspace) {
         PythonProgram.Launcher,
         s"${workspace.folder.resolve(script)}",
         s"$argumentFile"
-      ) ++ lease.toSeq.flatMap(it => Seq(s"${it.file}", s"$readsLog"))
+      ) ++ lease.map(it => s"${it.file}")
     )
     val checksum = new CRC32
     checksum.update(argumentBytes)

@@ -12,7 +12,7 @@ import carpool.link.Digest
 import carpool.pool.{ApplicationSpec, Job, Json, UserError}
 import carpool.shuffle.tasks.Reruns
 import carpool.spark.plan.{Snapshot, Stage}
-import carpool.spark.programs.{InputRecorder, LocalProperties, ProgramSettings}
+import carpool.spark.programs.{LocalProperties, ProgramSettings}
 import carpool.spark.shipped._
 import carpool.spark.task.Router
 import org.apache.spark.{ShuffleDependency, SparkContext}
@@ -136,9 +136,7 @@ private final class Shipper(host: HostLine, job: Job, standIns: () => RDD[_] => 
     val settings = SparkSession.getActiveSession.orElse(SparkSession.getDefaultSession)
     val properties = LocalProperties.of(bound.rows.context)
     val taskSettings = settings.toSeq.flatMap(Shipper.settingsOf) ++ properties.own
-    val outsideReads =
-      InputRecorder.current.filter(_ => holdsFunctions).map(_.readsOfTasks(bound.rows.context))
-    val code = pack(Code(bound.rows, taskSettings, files, outsideReads))
+    val code = pack(Code(bound.rows, taskSettings, files))
     val router = pack(bound.router)
     val contextSettings = ProgramSettings.forTasks(bound.rows.context.getConf.getAll.toSeq)
     val added = handFiles(AddedFiles.of(bound.rows.context))
@@ -155,9 +153,6 @@ private final class Shipper(host: HostLine, job: Job, standIns: () => RDD[_] => 
       for ((key, value) <- contextSettings if !ProgramSettings.Labels(key))
         id.putString(key).putString(value)
     }
-    InputRecorder.current.foreach(recorder =>
-      lineage.sourcesWithoutFiles.foreach(kind => recorder.noteOther(s"its $kind"))
-    )
     // Outside data may have changed, unless its versions say otherwise.
     lineage.outsideRdds.foreach { rdd =>
       val mayBeReused =

@@ -60,13 +60,13 @@ private final class Tables(
 
   /** The program goes on reading these, even if a later night runs the jobs that it needs again. */
   private val outputs =
-    (if (launch.isReference) pool.journal.outputsFor(job)
-     else pool.journal.outputsAtStart(job)).asScala.toSeq
+    (if (launch.isReference) pool.journal.inputs.outputsFor(job)
+     else pool.journal.inputs.outputsAtStart(job)).asScala.toSeq
 
   def all: Seq[Table] = {
     val loaded = stored
     // While an output is unchanged, the journal knows best which nodes have it.
-    val latest = pool.journal.outputsFor(job).asScala
+    val latest = pool.journal.inputs.outputsFor(job).asScala
     val needed = outputs.map { first =>
       latest.find(it => it.name == first.name && it.segmentIds == first.segmentIds).getOrElse(first)
     }

@@ -26,6 +26,11 @@ private final class Gate(journal: Journal) {
     obstacles.headOption.foreach { case (other, fate) =>
       journal.fail(record, s"it needs the output of ${other.job.name}, which $fate")
     }
-    obstacles.isEmpty && needed.forall(_.runState == State.COMPLETE)
+    val isReady = obstacles.isEmpty && needed.forall(_.runState == State.COMPLETE)
+    // If a complete program must run anew, the change to its record brings another look.
+    if (isReady && record.job.isProgram && record.hasCompleted) {
+      journal.resolvePendingKeep(record.job.name)
+      false
+    } else isReady
   }
 }

@@ -30,12 +30,21 @@ private final class JobPlanner(cluster: NightContext) extends Logging {
       .background(JobPlanner.tablesOfEach(cluster.pool, records)(cluster.viewOf))
       .flatMap { loaded =>
         quarantine.each(Phase.PLANNING, records) { record =>
-          val tables = journal.tablesOf(record.job, loaded(record.job.name).asJava).asScala.toSeq
+          val tables =
+            journal.inputs.tablesOf(record.job, loaded(record.job.name).asJava).asScala.toSeq
           val seed = Digest.of(s"${night.id} ${record.job.name}".getBytes(UTF_8)).low
           val clock = clockOf(night, record)
           def decisions(read: Seq[Snapshot]) =
             decide(night, record, JobPlan.segmentsOf(read), read, clock)
-          JobPlan(cluster.session, record.job, tables, decisions, Some(seed), Some(clock))
+          JobPlan(
+            cluster.session,
+            record.job,
+            tables,
+            decisions,
+            Some(seed),
+            Some(clock),
+            record.program.functionSalt
+          )
         }
       }
 
@@ -126,22 +135,15 @@ private final class JobPlanner(cluster: NightContext) extends Logging {
    */
   def inputsAreUnchanged(record: JobRecord, decisions: Decisions, loadedToo: Boolean): Boolean = {
     val job = record.job
-    val outputs = journal.outputsFor(job).asScala.map(_.name).toSet
-    job.needs.values.asScala.forall(journal.job(_).get.state == JobRecord.State.COMPLETE) &&
+    val outputs = journal.inputs.outputsFor(job).asScala.map(_.name).toSet
+    job.needs.values.asScala.forall(journal.job(_).get.hasCompleted) &&
     // A program may itself have changed the other tables that it read.
-    tablesAreUnchanged(record, decisions) { table =>
-      outputs(table) || loadedToo && !job.isProgram
-    }
-  }
-
-  /** Blocks. Are those of the job's tables that matter as they were when it was planned? */
-  def tablesAreUnchanged(record: JobRecord, decisions: Decisions)(
-      matters: String => Boolean
-  ): Boolean = {
-    val now = journal.tablesOf(record.job, cluster.pool.snapshots.read.tablesFor(record)).asScala
-    decisions.tableSegments.asScala.view.filterKeys(matters).forall { case (name, ids) =>
-      now.exists(table => table.name == name && table.segments.asScala.map(_.id) == ids.asScala)
-    }
+    journal.inputs.areUnchanged(
+      job,
+      decisions,
+      cluster.pool.snapshots.read.tablesFor(record),
+      table => outputs(table) || loadedToo && !job.isProgram
+    )
   }
 }
 

@@ -104,7 +104,7 @@ private final class Leader(cluster: NightContext, ownPods: Set[Int]) {
 
   /** Blocks. The pod with the outputs that it needs, unless they are too small to go there for. */
   private def homeOf(job: JobRecord, prices: Prices): Option[Int] = {
-    val outputs = pool.journal.outputsFor(job.job).asScala.toSeq
+    val outputs = pool.journal.inputs.outputsFor(job.job).asScala.toSeq
     val bytes = outputs.flatMap(_.chunks.asScala).map(_.bytes).sum
     PartCopies.bestPod(pool.spec, outputs).filterNot(_ => prices.isTooSmallToCode(bytes.toDouble))
   }

@@ -110,7 +110,7 @@ private object ProgramTries {
       reason: String,
       isFault: Boolean
   ): JobRecord = {
-    val program = record.program.withInterrupted(isFault && record.job.isProgram)
+    val program = record.program.withInterrupted(isFault)
     record.withState(State.FAILED).withError(program.explain(reason)).withProgram(program)
   }
 }

@@ -157,11 +157,11 @@ private final class Submission(
         val notes = record.notes.asScala :+ s"started again: ${explain(outcome.failed.get)}"
         write(
           requeue(explain(outcome.failed.get))(
-            queuedAgain(_).withDecisions(afresh).withNotes(notes.asJava)
+            queuedAgain(_).withDecisions(afresh).withNotes(notes.asJava).withAnotherRestart
           )
         )
       case Failure(failure) if isFault =>
-        new Supplies(cluster, planner).restore(name, run.toSeq.flatMap(_.plannedChunks)).flatMap {
+        new Supplies(cluster).restore(name, run.toSeq.flatMap(_.plannedChunks)).flatMap {
           case Supplies.Hopeless(reason) => failed(new StageFailure(Blame.FINAL, reason))
           case Supplies.Coming if moves < MostRedos => recalled(failure)
           case _ if moves < MostRedos && blameOf(failure).contains(Blame.HOME) =>
@@ -194,7 +194,7 @@ private final class Submission(
   }
 
   /** An output that is made again must have the same bytes, which a fresh start would not give. */
-  private def mayStartAfresh = record.notes.size < MostRedos && !record.recomputation.isUnderWay
+  private def mayStartAfresh = record.restarts < MostRedos && !record.recomputation.isUnderWay
 
   private def failedWith(now: JobRecord, decisions: Decisions, reason: String, isFault: Boolean) =
     ProgramTries.failed(
@@ -239,7 +239,7 @@ private object Submission {
   private val MostRedos = 3
   private val InputChanged =
     "it ran to its end, but a job that it needs has been run again meanwhile."
-  val NotRepeatable =
+  private val NotRepeatable =
     "its logic is not deterministic, so its output can't be compared with the reference (P1)"
 
   private def known(failure: Throwable) =

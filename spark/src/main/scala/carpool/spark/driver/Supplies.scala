@@ -3,6 +3,7 @@ package carpool.spark.driver
 import scala.concurrent.Future
 import scala.jdk.CollectionConverters._
 import scala.jdk.FutureConverters._
+import scala.jdk.OptionConverters._
 
 import carpool.pool.{JobRecord, Recomputation, StoredFile}
 import carpool.pool.JobRecord.State
@@ -11,7 +12,7 @@ import carpool.pool.JobRecord.State
  * Looks into a failure that another pod or node might cure. None would if the job's own files, or
  * the outputs that it needs, are out of reach. See journal/out-of-reach.md.
  */
-private final class Supplies(cluster: NightContext, planner: JobPlanner) {
+private final class Supplies(cluster: NightContext) {
   import Supplies._
   import cluster.{onLoop, pool}
 
@@ -31,9 +32,10 @@ private final class Supplies(cluster: NightContext, planner: JobPlanner) {
       val lost = outputs.flatten
       val reasons = shipped.map(file => s"${whereIs(file)}, and it came with the job") ++
         lost.flatMap { case (other, file) =>
-          obstacle(other).map(why =>
-            s"it needs the output of ${other.job.name}, but ${whereIs(file)}, and $why"
-          )
+          Recomputation
+            .obstacle(pool, other)
+            .toScala
+            .map(why => s"it needs the output of ${other.job.name}, but ${whereIs(file)}, and $why")
         }
       if (reasons.nonEmpty) Hopeless(s"${reasons.head}. $Remedy")
       else {
@@ -69,26 +71,12 @@ private final class Supplies(cluster: NightContext, planner: JobPlanner) {
     Future.traverse(blobs)(isShown).map(blobs.zip(_).collectFirst { case (file, false) => file })
   }
 
-  /** Blocks. Its output was confirmed, and may have been read, so only the same bytes will do. */
-  private def obstacle(other: JobRecord): Option[String] =
-    if (other.job.isProgram) Some("a program is not run twice unasked")
-    else if (other.notes.contains(Submission.NotRepeatable)) Some("another run would differ")
-    else if (other.recomputation == Recomputation.DIFFERED) Some("another run gave other bytes")
-    else if (other.recomputation == Recomputation.CANCELLED) Some("making it again was cancelled")
-    else
-      Option.unless(planner.tablesAreUnchanged(other, other.decisions)(_ => true))(
-        "its input has changed since"
-      )
-
   private def makeAgain(other: JobRecord, reason: String): Unit = {
     pool.journal.recompute(other)
     pool.journal.logs.append(other.job.name, s"its output is being made again: $reason")
   }
 
-  private def whereIs(file: StoredFile) = {
-    val holders = file.holders.asScala.map(pool.spec.node(_).name).mkString(" or ")
-    s"no intact copy of ${file.name} can be had from $holders"
-  }
+  private def whereIs(file: StoredFile) = Recomputation.describeLoss(pool.spec, file)
 }
 
 private object Supplies {

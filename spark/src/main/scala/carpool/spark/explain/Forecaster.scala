@@ -45,7 +45,7 @@ private final class Forecaster(pool: Pool, poolDir: Path, process: OneProcess, f
       job.needs.values.asScala.find(pool.journal.job(_).map(_.output).isEmpty).foreach { needed =>
         throw new UserError(s"it needs the output of $needed, which has not run yet")
       }
-      val tables = pool.journal.tablesOf(job, loaded.asJava).asScala.toSeq
+      val tables = pool.journal.inputs.tablesOf(job, loaded.asJava).asScala.toSeq
       val plan = JobPlan(process.session, job, tables, decide)
       if (plan.isRecursive)
         throw new UserError("a recursion's shuffles are known only once it has run")
@@ -88,7 +88,7 @@ private final class Forecaster(pool: Pool, poolDir: Path, process: OneProcess, f
     val read = plan.decisions.tableSegments.keySet.asScala.diff(job.needs.keySet.asScala)
     val tables = stored.filter(table => read(table.name))
     val home = PartCopies
-      .bestPod(pool.spec, pool.journal.outputsFor(job).asScala.toSeq)
+      .bestPod(pool.spec, pool.journal.inputs.outputsFor(job).asScala.toSeq)
       .filter(home => tables.forall(_.inPod(pool.spec, home).isPresent))
     pool.spec.nodesOf(home.getOrElse[Int](pod)).asScala.toSeq
   }

@@ -8,7 +8,7 @@ import scala.util.Random
 
 import carpool.pool.{Decisions, Job, Table, UserError}
 import carpool.spark.output.ParquetPart
-import carpool.spark.stream.{PipeExec, StreamPlan}
+import carpool.spark.stream.StreamPlan
 import carpool.spark.task.PartFormat
 import org.apache.spark.sql.{classic, AnalysisException, SparkSession}
 import org.apache.spark.sql.catalyst.expressions.Alias
@@ -24,12 +24,14 @@ import org.apache.spark.sql.internal.SQLConf
  * A job, as far as Spark plans it.
  *
  * @param isRepeatable false if the job's own logic can give other rows each time
+ * @param codeSalt part of the name of each of its stages, if it runs users' code
  */
 final class JobPlan private (
     val physical: SparkPlan,
     val decisions: Decisions,
     val isRepeatable: Boolean,
-    val format: PartFormat
+    val format: PartFormat,
+    codeSalt: Option[String] = None
 ) {
 
   /** The last of the stages that the job has by itself. Its id names the job's output. */
@@ -43,7 +45,7 @@ final class JobPlan private (
    * map outputs that a failed run of this one has left.
    */
   def mayShareStages: Boolean =
-    !physical.exists(_.isInstanceOf[PipeExec]) && !HiddenRandomness.isIn(physical)
+    codeSalt.isEmpty && !HiddenRandomness.isIn(physical)
 
   /** Whether [[stages]] can't be run as they are, and say nothing of what the recursion reads. */
   val isRecursive: Boolean = Recursion.isIn(physical)
@@ -69,12 +71,14 @@ final class JobPlan private (
           beforeLevel()
           physical.session.sessionState.executePlan(level).executedPlan
         }
-        val whole = new Recursion(decisions.salt, planOf, fetch).unroll(physical)
-        new StageCutter(decisions.salt, _ => None).lastStage(whole)
+        val whole = new Recursion(salted(decisions.salt), planOf, fetch).unroll(physical)
+        new StageCutter(salted(decisions.salt), _ => None).lastStage(whole)
       }
 
   def cut(salt: String, shortcut: ShuffleExchangeExec => Option[SparkPlan]): Stage =
-    physical.session.withActive(new StageCutter(salt, shortcut).lastStage(physical))
+    physical.session.withActive(new StageCutter(salted(salt), shortcut).lastStage(physical))
+
+  private def salted(salt: String) = salt + codeSalt.getOrElse("")
 }
 
 object JobPlan {
@@ -85,6 +89,7 @@ object JobPlan {
    * @param decide is told which tables the job reads
    * @param seed for samples and random functions that have none of their own
    * @param clock the time that the job sees, instead of the real one
+   * @param codeSalt keeps a job that runs users' code from reusing a run that had another
    */
   def apply(
       root: SparkSession,
@@ -92,7 +97,8 @@ object JobPlan {
       tables: Seq[Table],
       decide: Seq[Snapshot] => Decisions,
       seed: Option[Long] = None,
-      clock: Option[Decisions.Clock] = None
+      clock: Option[Decisions.Clock] = None,
+      codeSalt: String = ""
   ): JobPlan = {
     val session = root.newSession().asInstanceOf[classic.SparkSession]
     session.withActive {
@@ -101,22 +107,27 @@ object JobPlan {
           val now = clock.fold(Instant.now)(it => DateTimeUtils.microsToInstant(it.micros))
           TodaysDate.setNight(session, now)
           val fixed = new SeedsAndClock(session, seed.getOrElse(Random.nextLong()), now)
-          ofSql(session, job, tables, decide, fixed)
+          ofSql(session, job, tables, decide, fixed, codeSalt)
         case Job.STREAM =>
           job.settings.forEach(JobSettings.set(session, _, _))
-          ofStream(new StreamPlan(job), tables, decide)
+          ofStream(new StreamPlan(job), tables, decide, codeSalt)
         case other => throw new UserError(s"this pool can't run a job of the kind '$other'")
       }
     }
   }
 
-  private def ofStream(job: StreamPlan, tables: Seq[Table], decide: Seq[Snapshot] => Decisions) = {
+  private def ofStream(
+      job: StreamPlan,
+      tables: Seq[Table],
+      decide: Seq[Snapshot] => Decisions,
+      codeSalt: String
+  ) = {
     val inputs = job.inputs.map { name =>
       new Snapshot(tables.find(_.name == name).getOrElse(throw noSuchTable(name)))
     }
     val decisions = decide(inputs)
     val physical = prepare(job.physical(inputs, partitions(SparkSession.active, decisions)))
-    new JobPlan(physical, decisions, isRepeatable = true, PartFormat.Text)
+    new JobPlan(physical, decisions, isRepeatable = true, PartFormat.Text, Some(codeSalt))
   }
 
   private def ofSql(
@@ -124,7 +135,8 @@ object JobPlan {
       job: Job,
       tables: Seq[Table],
       decide: Seq[Snapshot] => Decisions,
-      fixed: SeedsAndClock
+      fixed: SeedsAndClock,
+      codeSalt: String
   ) = {
     session.experimental.extraStrategies = Seq(StoredTable.Strategy, CachedTables.Strategy)
     session.experimental.extraOptimizations = Seq(DistinctsInQueryOrder, PruneFolders)
@@ -145,7 +157,8 @@ object JobPlan {
       decisions,
       !script.dependsOnItsNight && script.sources.forall(isRepeatable) &&
         !TodaysDate.mayBeReadBy(physical),
-      PartFormat.Parquet(ParquetPart.withDistinctNestedNames(physical.schema))
+      PartFormat.Parquet(ParquetPart.withDistinctNestedNames(physical.schema)),
+      Option.when(script.sources.exists(UserFunctions.areCalledBy))(codeSalt)
     )
   }
 

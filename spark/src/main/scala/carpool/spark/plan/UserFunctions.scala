@@ -3,6 +3,7 @@ package carpool.spark.plan
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.aggregate.V2Aggregator
 import org.apache.spark.sql.catalyst.expressions.objects.StaticInvoke
+import org.apache.spark.sql.catalyst.plans.logical.{LogicalPlan, ScriptTransformation}
 import org.apache.spark.sql.execution._
 import org.apache.spark.sql.execution.aggregate.TypedAggregateExpression
 import org.apache.spark.sql.types.ObjectType
@@ -26,11 +27,14 @@ object UserFunctions {
     .collectWithSubqueries { case operator => operator }
     .exists(operator => runsOne(operator) || operator.expressions.exists(_.exists(isOne)))
 
-  /** Whether SQL runs a script or a Java method of its choice, whose reads nobody watches. */
-  def areUnwatchedIn(plan: SparkPlan): Boolean =
+  /** Whether SQL runs a script or a Java method of its choice, with `TRANSFORM` or `reflect`. */
+  def areCalledBy(plan: LogicalPlan): Boolean =
     plan.collectWithSubqueries { case operator => operator }.exists { operator =>
-      operator.isInstanceOf[BaseScriptTransformationExec] ||
-      operator.expressions.exists(_.exists(_.isInstanceOf[CallMethodViaReflection]))
+      operator.isInstanceOf[ScriptTransformation] ||
+      operator.expressions.exists(_.exists {
+        case _: CallMethodViaReflection | _: TryReflect => true
+        case _ => false
+      })
     }
 
   private def runsOne(operator: SparkPlan): Boolean = operator match {

@@ -144,7 +144,6 @@ final class StagingFolder(
     val plan =
       new CommitPlanner(files, folder, target, replacesPartitions, awaitCommitsIn).plan(replaced)
     whenReady()
-    InputRecorder.current.foreach(_.noteSaved(files.filesIn(ready).map(below(target, _)).toSeq))
     plan.store(below(root, CommitPlan.PlanFile))
     mayHaveChangedTarget = true
     plan.carryOut()

@@ -79,7 +79,6 @@ object UnfinishedSaves {
       for (some <- paths.groupBy(path => (path.toUri.getScheme, path.toUri.getAuthority)).values) {
         settle(some.head.getFileSystem(conf), some, recorder.stagingPrefix)
       }
-      InputRecorder.current.foreach(_.notePaths(paths, conf))
     }
     call.proceed()
   }

@@ -28,15 +28,11 @@ import org.apache.spark.util.CollectionAccumulator
 
 /**
  * What a stage computes. `settings` become its tasks' local properties.
- *
- * @param outsideReads for what its Python functions read. An accumulator's updates are kept with a map
- *   output, so the program hears of that even if the output is reused.
  */
 final case class Code(
     rows: RDD[InternalRow],
     settings: Seq[(String, String)],
-    files: LocalInputs,
-    outsideReads: Option[CollectionAccumulator[String]]
+    files: LocalInputs
 )
 
 /** One of the partitions that a stage computes, with some of the local files that it reads. */
@@ -107,8 +103,6 @@ private final class ShippedRDD(
 
       /** The input's metrics, and then its updates to accumulators, if there are any. */
       override lazy val memo: Option[Array[Byte]] = {
-        for (reads <- opened.outsideReads if unpack.usesPython)
-          cargo.current.readByWorkers.foreach(reads.add)
         val metrics = meter.finish(count, TaskNotes.cpuNanos - startCpuNanos)
         Some(metrics.encoded ++ unpack.updates.getOrElse(Array.emptyByteArray))
       }

@@ -64,11 +64,6 @@ final class Workspace(
     Option(synchronized(damage)).foreach(throw _)
   }
 
-  /** Something outside the job's files that one of its Python workers has read, if any has. */
-  def readByWorkers: Option[String] = Some(folder.resolve(".read")).filter(Files.exists(_)).map {
-    word => Files.readString(word).linesIterator.nextOption().getOrElse("something").take(300)
-  }
-
   /** This one, or after damage another that unpacks the same files afresh. */
   def intact(): Workspace = {
     try latest.verify()
@@ -95,7 +90,7 @@ object Workspace {
 
   /** Spark starts the first in place of PySpark's own daemon: see `Settings.Applications`. */
   private val Modules =
-    Seq("daemon", "checks", "spills", "classes", "keys", "reads").map { module =>
+    Seq("daemon", "checks", "spills", "classes", "keys").map { module =>
       val name = s"carpool_$module.py"
       name -> Using.resource(getClass.getResourceAsStream(name))(_.readAllBytes())
     }

@@ -12,10 +12,8 @@ import scala.util.Using
 import scala.util.chaining._
 
 import carpool.shuffle.worker.Folders
-import carpool.spark.programs.{InputRecorder, Interception}
+import carpool.spark.programs.Interception
 import org.apache.commons.lang3.reflect.FieldUtils
-import org.apache.hadoop.conf.Configuration
-import org.apache.hadoop.fs.{Path => HadoopPath}
 import org.apache.spark.executor.Executor
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.{JobArtifactSet, JobArtifactState, SparkContext, SparkFiles, TaskContext}
@@ -44,11 +42,6 @@ object AddedFiles {
       else if (call.method.getName == "fetchFile") {
         val source = new URI(s"${call.arguments.head}")
         val name = Utils.decodeFileNameInURI(source)
-        for (recorder <- InputRecorder.current) {
-          val path = new HadoopPath(source.getScheme, source.getAuthority, source.getPath)
-          if (name.endsWith(".jar")) recorder.noteOther("whatever the code in its jars has read")
-          else recorder.notePaths(Seq(path), call.arguments(3).asInstanceOf[Configuration])
-        }
         fetching(place.resolve(name))(call.proceed())
       } else {
         added.filterInPlace((file, _) => !file.startsWith(place))

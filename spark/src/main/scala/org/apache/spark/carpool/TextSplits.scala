@@ -109,13 +109,6 @@ object TextSplits {
       .filter(_.fitsATable)
   }
 
-  /** Whether it is one of Spark's own RDDs that read files, of text or not. */
-  def readsFiles(rdd: RDD[_]): Boolean = rdd match {
-    case _: HadoopRDD[_, _] => classOf[mapred.FileInputFormat[_, _]].isAssignableFrom(formatOf(rdd))
-    case _: NewHadoopRDD[_, _] => classOf[FileInputFormat[_, _]].isAssignableFrom(formatOf(rdd))
-    case _ => rdd.isInstanceOf[FileScanRDD]
-  }
-
   /**
    * For `run_script.py`: the `minPartitions` of a script that names none. A split is coded whole, and
    * Spark's default of two would leave most of the code's batches empty.

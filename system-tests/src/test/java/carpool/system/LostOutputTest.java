@@ -1,0 +1,84 @@
+package carpool.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import carpool.system.harness.Meanwhile;
+import carpool.system.harness.Outcome;
+import carpool.system.harness.TestPool;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** A night does not succeed while one of its outputs is lost. */
+class LostOutputTest {
+  /** `late` stands for the rest of the night. It does not read the output of `early`. */
+  private static final String NIGHT =
+      """
+      [jobs.early]
+      sql = "%1$s"
+      [jobs.late]
+      input = "grams"
+      mapper = "touch %2$s.reached; while [ -e %2$s ]; do sleep 0.1; done"
+      needs = ["early"]
+      """;
+
+  private final TestPool pool = new TestPool("lost-output");
+
+  @BeforeAll
+  void start() {
+    pool.up("--nodes", "3,0,0");
+    pool.carpool("load", "grams", pool.folder().write("grams.txt", "1\n2\n")).succeeds();
+  }
+
+  @AfterAll
+  void stop() {
+    pool.close();
+  }
+
+  @Test
+  void anOutputThatIsLostDuringItsNightIsMadeAgain() throws IOException {
+    Outcome run = runLosingTheOutputOf("steady", "SELECT count(*) AS n FROM grams");
+
+    assertThat(run.succeeds().err()).contains("The output of early is being made again");
+    pool.oracle().assertAnswers(pool.get("early"), "SELECT 2::BIGINT AS n");
+  }
+
+  @Test
+  void theNightFailsIfAnotherRunWouldGiveOtherRows() throws IOException {
+    Outcome run = runLosingTheOutputOf("random", "SELECT uuid() AS id");
+
+    run.failsSaying("the output of early is lost", "another run would differ");
+    assertThat(pool.carpool("history", "--json").json().at("/nights/0/state").asText())
+        .isEqualTo("failed");
+  }
+
+  private Outcome runLosingTheOutputOf(String name, String sql) throws IOException {
+    Path gate = pool.folder().write(name + ".gate", "");
+    Path night = pool.folder().write(name + ".toml", NIGHT.formatted(sql, gate));
+    var run = CompletableFuture.supplyAsync(() -> pool.carpool("run", night));
+    Meanwhile.await("the gate", () -> Files.exists(Path.of(gate + ".reached")) || run.isDone());
+
+    List<Path> parts = pool.get("early").files();
+    List<Path> blobs =
+        pool.nodes().stream()
+            .flatMap(node -> node.folder().resolve("blobs").files().stream())
+            .toList();
+    int deleted = 0;
+    for (Path blob : blobs) {
+      for (Path part : parts) {
+        if (Files.exists(blob) && Files.mismatch(blob, part) < 0) {
+          Files.delete(blob);
+          deleted++;
+        }
+      }
+    }
+    assertThat(deleted).isGreaterThanOrEqualTo(2);
+    Files.delete(gate);
+    return run.join();
+  }
+}

@@ -1,0 +1,201 @@
+package carpool.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import carpool.system.harness.FileTree;
+import carpool.system.harness.Outcome;
+import carpool.system.harness.TestPool;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** The same run id is a retry, and another id is new work. */
+class RetriesTest {
+  private static final String APPEND =
+      """
+      import sys
+      from pyspark.sql import SparkSession
+      SparkSession.builder.getOrCreate().table(sys.argv[1]).write.mode("append").saveAsTable(sys.argv[2])
+      """;
+  private static final int LATE = 4;
+
+  private final TestPool pool = new TestPool("retries");
+
+  @BeforeAll
+  void start() {
+    pool.up("--nodes", "0,3,0");
+    load("grams", "1\n1\n");
+    pool.folder().write("append.py", APPEND);
+  }
+
+  @AfterAll
+  void stop() {
+    pool.close();
+  }
+
+  @Test
+  void aRetryKeepsACompleteProgramUntilTheOutputThatItNeedsChanges() {
+    load("scans", "a\nb\n");
+    Path night =
+        pool.folder()
+            .write(
+                "billing.toml",
+                """
+            jobs.picked.sql = "SELECT value FROM scans"
+            jobs.billing = { file = "append.py", args = ["picked", "invoices"], needs = ["picked"] }
+            jobs.summary.sql = "SELECT count(*) AS n FROM depots"
+            """);
+    pool.carpool("run", night).failsSaying("no table");
+    String id = pool.carpool("history", "--json").json().at("/nights/0/run_id").asText();
+    load("depots", "oslo\n");
+
+    pool.carpool("run", night).failsSaying("create table invoices", "--run-id " + id, "new work");
+    pool.carpoolUnder(List.of("env", "-C", "/"), "run", "--run-id", id, night).succeeds();
+    assertThat(rowsOf("invoices")).isEqualTo(2);
+
+    load("scans", "a\nb\nc\n");
+    pool.carpool("run", "--run-id", id, night).failsSaying("another result", "--keep billing");
+    pool.carpool("run", "--run-id", id, "--keep", "billing", night).succeeds();
+    assertThat(rowsOf("invoices")).isEqualTo(2);
+
+    pool.carpool("run", "--run-id", id, "--forget-writes", night).succeeds();
+    assertThat(rowsOf("invoices")).isEqualTo(5);
+  }
+
+  @Test
+  void theRunAfterALateNightIsNewWorkUnlessItHasTheSameId() {
+    Path night =
+        pool.folder()
+            .write(
+                "hourly.toml",
+                """
+            deadline = "1s"
+            jobs.snapshot = { file = "append.py", args = ["grams", "snapshots"] }
+            """);
+
+    assertThat(pool.carpool("run", "--run-id", "noon", night).status()).isEqualTo(LATE);
+    pool.carpool("run", "--run-id", "noon", night);
+    assertThat(rowsOf("snapshots")).isEqualTo(2);
+
+    assertThat(pool.carpool("run", night).status()).isEqualTo(LATE);
+    assertThat(rowsOf("snapshots")).isEqualTo(4);
+  }
+
+  @Test
+  void aMapperSeesAChangedFileUnlessItsJobIsRetried() throws IOException {
+    Path rate = pool.folder().write("rate", "5\n");
+    Object[] fees = {"stream", "fees", "--input", "grams", "--mapper", "cat " + rate};
+    pool.carpool(fees).succeeds();
+
+    pool.folder().write("rate", "7\n");
+    pool.carpool(fees).succeeds();
+    assertThat(lines(pool.get("fees"))).containsOnly("7");
+
+    pool.folder().write("rate", "8\n");
+    pool.carpool(fees, "--run-id", "monday").succeeds();
+    pool.folder().write("rate", "9\n");
+    pool.carpool(fees, "--run-id", "monday").succeeds();
+    assertThat(lines(pool.get("fees"))).containsOnly("8");
+  }
+
+  @Test
+  void aFailedStreamingJobMapsAgainWithoutAnId() throws IOException {
+    Path rate = pool.folder().write("checked-rate", "500\n");
+    Object[] checked = {
+      "stream",
+      "checked",
+      "--input",
+      "grams",
+      "--mapper",
+      "cat " + rate,
+      "--reducer",
+      "awk '$1 > 9 { exit 1 } 1'"
+    };
+    pool.carpool(checked).failsSaying("checked failed");
+
+    pool.folder().write("checked-rate", "7\n");
+    pool.carpool(checked).succeeds();
+
+    assertThat(lines(pool.get("checked"))).containsOnly("7");
+  }
+
+  @Test
+  void sqlRunsAnewOnlyIfItCallsCode() {
+    Path rate = pool.folder().write("sql-rate", "5\n");
+    String piped =
+        "SELECT TRANSFORM(value) USING 'cat >/dev/null; cat %s' AS (rate INT) FROM grams"
+            .formatted(rate);
+    Object[] run = {
+      "run",
+      "--conf",
+      "spark.carpool.sql.allowCode=true",
+      pool.job("in_view", "CREATE TEMP VIEW v AS " + piped + "; SELECT max(rate) AS rate FROM v"),
+      pool.job("in_cache", "CACHE TABLE c AS " + piped + "; SELECT max(rate) AS rate FROM c"),
+      pool.job("in_subquery", "SELECT (SELECT max(rate) FROM (" + piped + ")) AS rate"),
+      pool.job(
+          "reflects",
+          "SELECT DISTINCT try_reflect('java.lang.System', 'getenv', value) AS v FROM grams"),
+      pool.job("plain", "SELECT DISTINCT value FROM grams")
+    };
+    pool.carpool(run).succeeds();
+
+    pool.folder().write("sql-rate", "7\n");
+    pool.carpool(run).succeeds();
+
+    for (String job : List.of("in_view", "in_cache", "in_subquery")) {
+      pool.oracle().assertAnswers(pool.get(job), "SELECT 7 AS rate");
+    }
+    assertThat(pool.report().job("reflects").figure("maps_run")).isPositive();
+    assertThat(pool.report().job("plain").figure("maps_run")).isZero();
+  }
+
+  @Test
+  void anotherPersonsOutputIsReplacedOnlyOnRequest() {
+    runAs("ann", pool.job("daily", "SELECT 1 AS n")).succeeds();
+    Path bobs = pool.job("daily", "SELECT 2 AS n");
+
+    runAs("bob", bobs).failsSaying("daily (submitted by ann)", "--replace");
+    pool.oracle().assertAnswers(pool.get("daily"), "SELECT 1 AS n");
+
+    runAs("bob", "--replace", bobs).succeeds();
+    pool.oracle().assertAnswers(pool.get("daily"), "SELECT 2 AS n");
+  }
+
+  @Test
+  void anEmptyIdIsRefused() {
+    pool.carpool("run", "--run-id", "", pool.job("any", "SELECT 1")).failsSaying("--run-id needs");
+  }
+
+  private Outcome runAs(String user, Object... arguments) {
+    return pool.carpoolUnder(List.of("env", "CARPOOL_USER=" + user), "run", arguments);
+  }
+
+  private void load(String table, String lines) {
+    pool.carpool("load", table, pool.folder().write(table + ".txt", lines)).succeeds();
+  }
+
+  private long rowsOf(String table) {
+    return pool.carpool("tables", "--json")
+        .json()
+        .required("tables")
+        .valueStream()
+        .filter(it -> it.required("name").asText().equals(table))
+        .mapToLong(it -> it.required("rows").asLong())
+        .sum();
+  }
+
+  private static List<String> lines(FileTree output) throws IOException {
+    List<String> lines = new ArrayList<>();
+    for (Path file : output.files()) {
+      if (file.getFileName().toString().startsWith("part-")) {
+        lines.addAll(Files.readAllLines(file));
+      }
+    }
+    return lines;
+  }
+}
