@@ -256,7 +256,6 @@ class TableSnapshotsTest extends OneKeeper {
     // A retry is refused. The snapshots must protect the program even if one gets through.
     Runnable retry = () -> journal.submit(night("two", jobs), null, false, restartable);
     assertThatThrownBy(retry::run).hasMessageContainingAll("nothing was submitted", "job compact");
-    journal.noteSuccess(night("one", jobs));
     retry.run();
     Attempt attempt = takeAllJobs();
     catalog.under(beginTry(attempt, "ingest")).append("t", SCHEMA, segment("d", 1));

@@ -111,6 +111,7 @@ class UnusedStagesTest {
     Path reduce = pool.folder().write(name + "/reduce.sh", "wc -l && test -e " + ready);
     Object[] scripts = {"--mapper", "sh map.sh", "--reducer", "sh reduce.sh"};
     Object[] files = {"--files", map + "," + reduce};
-    return pool.carpool("stream", name, "--input", "parcels", "--coding", 2, files, scripts);
+    return pool.carpool(
+        "stream", name, "--run-id", name, "--input", "parcels", "--coding", 2, files, scripts);
   }
 }

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
  *
  * @param runIds the {@link Night#effectiveRunId} of each of those nights
  * @param nights their own ids, oldest first
- * @param parameters see {@link RestartOptions#parameters}. Null if an earlier release ran the job.
+ * @param parameters see {@link RestartOptions#parameters}. Empty if an earlier release ran the job.
  * @param submitter the person who owns the output. Null if an earlier release ran the job.
  * @param neededOutputs for a program, the {@link NeededRun#versionsFor versions} of the jobs that
  *     it needs, as they were when it was given to a pod
@@ -45,7 +45,7 @@ public record RunIdentity(
   /** For a record that has no identity. Its nights had no run ids, so their own ids serve. */
   public static RunIdentity ofNights(String firstNight, String lastNight) {
     List<String> ids = Stream.of(firstNight, lastNight).distinct().toList();
-    return new RunIdentity(ids, ids, null, null, Map.of());
+    return new RunIdentity(ids, ids, "", null, Map.of());
   }
 
   RunIdentity sharedWith(Night night) {
@@ -65,9 +65,9 @@ public record RunIdentity(
     return new RunIdentity(runIds, nights, parameters, submitter, versions);
   }
 
-  /** Whether the run has these parameters, or its own are unknown. */
+  /** Whether the run has these parameters, or has none recorded. */
   public boolean mayHaveParameters(String others) {
-    return parameters == null || parameters.equals(others);
+    return parameters.isEmpty() || parameters.equals(others);
   }
 
   /** A full list keeps its first id, which is the one that a scheduler will retry with. */

@@ -6,7 +6,7 @@ import carpool.pool.StoredFile
 import carpool.spark.plan.Snapshot
 import carpool.spark.task.BlockPartition
 import org.apache.spark.{NarrowDependency, ShuffleDependency}
-import org.apache.spark.carpool.{Internals, NamedSource, RecordShuffle, TextSplits}
+import org.apache.spark.carpool.{Internals, NamedSource, RecordShuffle}
 import org.apache.spark.rdd.RDD
 
 /** Blocks that a task reads. Only the key travels with its code. */

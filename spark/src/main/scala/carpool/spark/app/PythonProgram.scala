@@ -2,7 +2,7 @@ package carpool.spark.app
 
 import java.lang.ProcessBuilder.Redirect
 import java.nio.charset.StandardCharsets.UTF_8
-import java.nio.file.{Files, Path}
+import java.nio.file.Files
 import java.util.zip.CRC32
 
 import scala.io.Source

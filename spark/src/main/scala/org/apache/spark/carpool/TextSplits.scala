@@ -11,13 +11,12 @@ import org.apache.hadoop.{mapred, mapreduce}
 import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.Path
 import org.apache.hadoop.io.{LongWritable, Text}
-import org.apache.hadoop.mapreduce.lib.input.{CombineFileSplit, FileInputFormat, FileSplit}
+import org.apache.hadoop.mapreduce.lib.input.{CombineFileSplit, FileSplit}
 import org.apache.spark.{Partition, SparkContext, TaskContext}
 import org.apache.spark.api.java.JavaSparkContext
 import org.apache.spark.input.WholeTextFileInputFormat
 import org.apache.spark.rdd._
 import org.apache.spark.sql.catalyst.InternalRow
-import org.apache.spark.sql.execution.datasources.FileScanRDD
 import org.apache.spark.sql.types.{BinaryType, LongType, StructType}
 
 /**
