@@ -5,6 +5,8 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 
 - [Users' own Spark programs](applications.md)
 - [Starting a program again after it has written](restarting-programs.md)
+- [A retry says that it is one](run-ids.md)
+- [A night does not succeed while one of its outputs is lost](lost-outputs.md)
 - [Byte-identical output](byte-identical-output.md)
 - [Range bounds by row number, and a reference with no pool](recorded-plans.md)
 - [Settings that take effect or are refused](spark-settings.md)

@@ -148,6 +148,10 @@ public final class Pool implements Closeable {
     return shardedLoads;
   }
 
+  Documents documents() {
+    return documents;
+  }
+
   public Journal journal() {
     return journal;
   }

@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import carpool.pool.catalog.TableDefinition;
 import carpool.pool.jobs.RestartOptions;
+import carpool.pool.jobs.RunIdentity;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +58,7 @@ class JournalTest extends OneKeeper {
             JobRecord.queued(a, "two").withDecisions(decisions).withOutput(output),
             JobRecord.queued(b, "one")
                 .withNight("two")
+                .withIdentity(RunIdentity.ofNights("one", "two"))
                 .withLatestInputs()
                 .withState(RUNNING)
                 .withProgress("mapping"));
@@ -159,7 +161,11 @@ class JournalTest extends OneKeeper {
     journal.post(Map.of(seenByTheLeader, posting));
 
     assertThat(journal.job("child"))
-        .contains(JobRecord.queued(child, "one").withNight("two").withLatestInputs());
+        .contains(
+            JobRecord.queued(child, "one")
+                .withNight("two")
+                .withIdentity(RunIdentity.ofNights("one", "two"))
+                .withLatestInputs());
   }
 
   @Test

@@ -253,10 +253,17 @@ class TableSnapshotsTest extends OneKeeper {
     complete(ingest);
     beginTry(journal.takeOver(0), "compact");
 
-    // A retry is refused. The snapshots must protect the program even if one gets through.
-    Runnable retry = () -> journal.submit(night("two", jobs), null, false, restartable);
-    assertThatThrownBy(retry::run).hasMessageContainingAll("nothing was submitted", "job compact");
-    retry.run();
+    // A retry keeps `ingest`. The snapshots must protect the program even if it did run again.
+    journal.submit(night("two", jobs), null, false, restartable);
+    assertThat(journal.job("ingest").orElseThrow().state()).isEqualTo(JobRecord.State.COMPLETE);
+    var store = new JobStore(pool.documents());
+    pool.documents()
+        .transact(
+            null,
+            transaction -> {
+              store.put(transaction, store.read("ingest"), JobRecord.queued(ingest, "two"));
+              return null;
+            });
     Attempt attempt = takeAllJobs();
     catalog.under(beginTry(attempt, "ingest")).append("t", SCHEMA, segment("d", 1));
     pool.snapshots().releaseUnused();

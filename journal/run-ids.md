@@ -1,0 +1,45 @@
+# A retry says that it is one
+
+**The problem.** A scheduler gives the same command for a retry and for the next run. Keeping a program that should have run loses its writes, and running one that
+should have been kept doubles them. Release 0.3.0 guessed which was meant. A command was a retry if it came within 20 hours of a `run` that had not exited with 0, and a program
+was kept if everything that it was seen to read was unchanged. Each hole in that guess got a fix of its own (the `bug-retry-*` and `bug-detach-*` pages), and four were still open:
+
+| Case | What happened |
+|---|---|
+| An hourly snapshot misses its deadline once, and exits with 4 | The next run was taken for a retry. Three runs left two snapshots, with status 0. |
+| A streaming job's installed mapper is corrected from a rate of 5 to 7 | The old output stood: 500 for 700, with status 0. |
+| The client is killed between noting its success and exiting | The retry appended again. A process's exit and the journal cannot change in one step. |
+| A night is retried once from another folder | A program that only reads was refused in every later night. |
+
+**The options.**
+
+| Option | Result |
+|---|---|
+| Record more inputs, such as the clock, and trace what mappers read | Not built. A database or a jar can never be compared, and no input tells a killed client from a new night. |
+| Always run users' code anew | Simple, but every retry doubles the appends of its complete programs, and P5 is lost for scripts. |
+| Require an id | Breaks every existing command, including those of plain SQL, which never needed one. |
+| **Take an id, and without one refuse what is in doubt** | Chosen. Schedulers already have such an id. |
+
+[The guide](../docs/nights.md#running-a-night-again) has the rules, and `RetryRules` the code.
+
+**Decisions within it.**
+
+- **A night without an id gets its own id as its run id.** So a refusal can name the exact retry, and the nights of earlier releases can be retried with no migration of their records.
+- **Success is read from the journal.** A night has succeeded if its jobs are complete, whatever became of its client. The note of success and the client's files are gone.
+  The price is that a retry without an id, after a killed client or status 3, is new work if the night has completed meanwhile.
+- **Without an id the whole submission is refused, and not one job.** The first design refused one job, as 0.3.0 did. The night's other programs would then complete under a second id,
+  and the retry that the message advised would have repeated them.
+- **The very same command is refused even for a complete program with no recorded write.** It may have written to a database of its own. A night with other parameters runs it, so a
+  reading program holds up no later date.
+- **Keeping a program is decided late.** Whether a needed SQL job gives the same bytes is known only once the retry has planned or run it. The program waits in the queue with its
+  complete run intact (`KeptProgram`). A needed program that has written counts as changed whenever it runs again, since its output says nothing about its tables.
+- **A retry does not compare loaded tables or outside files for a program.** The id is the user's word that this is the same work. The working folder and the interpreter do not count either,
+  since Airflow starts each try in a new folder.
+- **Earlier runs are in a document of their own.** The job's record is sent with every progress update, and held only 30. An hourly schedule needs more, so `/earlier-runs` keeps the last 1,000 that wrote.
+- **Streaming jobs and SQL that calls code get the salt that programs' functions had.** It is part of every stage's name in such a job, including stages without code. Salting only some stages
+  would save a little in rare jobs. The setting that allows code does not decide it, because a night may give that to all its jobs: the analysed plan does.
+- **A name belongs to whoever submitted its run.** This guards against mistakes and is no access control. An operator's retry under the same id leaves the owner as it was, or the scheduler's next night would be refused.
+
+**What is left.** Under the same id, a complete program with no recorded write runs anew if it was edited, or if a later run has replaced its output. That repeats the writes that Carpool cannot see.
+
+**Tests.** `RunIdTest` has each rule, `RetryHistoriesTest` plays random histories against four invariants, and `RetriesTest` goes through the command line.
