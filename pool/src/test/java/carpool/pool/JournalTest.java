@@ -55,7 +55,10 @@ class JournalTest extends OneKeeper {
     client.submit(night("two", a, b));
     assertThat(journal.jobs())
         .containsExactly(
-            JobRecord.queued(a, "two").withDecisions(decisions).withOutput(output),
+            JobRecord.queued(a, "two")
+                .withIdentity(RunIdentity.ofNights("one", "two"))
+                .withDecisions(decisions)
+                .withOutput(output),
             JobRecord.queued(b, "one")
                 .withNight("two")
                 .withIdentity(RunIdentity.ofNights("one", "two"))

@@ -257,13 +257,16 @@ class TableSnapshotsTest extends OneKeeper {
     journal.submit(night("two", jobs), null, false, restartable);
     assertThat(journal.job("ingest").orElseThrow().state()).isEqualTo(JobRecord.State.COMPLETE);
     var store = new JobStore(pool.documents());
-    pool.documents()
-        .transact(
-            null,
-            transaction -> {
-              store.put(transaction, store.read("ingest"), JobRecord.queued(ingest, "two"));
-              return null;
-            });
+    // A complete job can be queued only together with a change of its night.
+    for (String night : List.of("one", "two")) {
+      pool.documents()
+          .transact(
+              null,
+              transaction -> {
+                store.put(transaction, store.read("ingest"), JobRecord.queued(ingest, night));
+                return null;
+              });
+    }
     Attempt attempt = takeAllJobs();
     catalog.under(beginTry(attempt, "ingest")).append("t", SCHEMA, segment("d", 1));
     pool.snapshots().releaseUnused();

@@ -184,7 +184,8 @@ public final class RetryRules {
 
   private JobRecord queued(SubmittedJob job, RunIdentity identity, WriteLog writes) {
     ProgramState before = job.earlier() == null ? ProgramState.NONE : job.earlier().program();
-    String salt = reusesUsersCode(job) ? before.functionSalt() : night.id();
+    boolean needsNewSalt = job.job().mayRunUsersCode() && !reusesUsersCode(job);
+    String salt = needsNewSalt ? night.id() : before.functionSalt();
     return job.next()
         .withIdentity(identity)
         .withProgram(before.forNewRun(isRestartable(job), writes, salt));
