@@ -19,30 +19,32 @@ final class EarlyFetches {
   /** Each fetch costs a call to every owner, so outputs wait until they come to this much. */
   private static final long MIN_BYTES = 16 << 20;
 
-  private final Pushes.Context stage;
-  private final Deliveries deliveries;
+  /** How long accepted outputs wait before they are fetched. */
+  enum Pace {
+    /** Until they come to {@link #MIN_BYTES}. */
+    IN_BATCHES,
+    /** Only for the fetch that is under way. */
+    AT_ONCE
+  }
+
+  private final MappedStage stage;
+  private final Pace pace;
   private final Map<Integer, List<Integer>> shares;
   private final Map<Integer, BiPredicate<Integer, Digest>> heldByOwner = new HashMap<>();
   private final Map<Integer, List<Integer>> dueByOwner = new TreeMap<>();
   private final Map<Integer, BitSet> fetchedByOwner = new HashMap<>();
   private final List<CompletableFuture<?>> fetching = new ArrayList<>();
   private long dueBytes;
-  private boolean isEager;
   private boolean isFinishing;
 
   /**
    * @param shares each owning node's partitions
    */
-  EarlyFetches(Pushes.Context stage, Deliveries deliveries, Map<Integer, List<Integer>> shares) {
+  EarlyFetches(MappedStage stage, Map<Integer, List<Integer>> shares, Pace pace) {
     this.stage = stage;
-    this.deliveries = deliveries;
+    this.pace = pace;
     this.shares = shares;
     shares.forEach((owner, share) -> heldByOwner.put(owner, stage.earlier().heldBy(owner, share)));
-  }
-
-  /** Outputs then wait only for the fetch that is under way. Call it before any add. */
-  void fetchEagerly() {
-    isEager = true;
   }
 
   void add(MapReport report, List<Integer> mappers) {
@@ -57,7 +59,7 @@ final class EarlyFetches {
             stage.metrics().computedBytes += bytes;
           }
         });
-    if (isEager ? fetching.isEmpty() : dueBytes >= MIN_BYTES) {
+    if (pace == Pace.AT_ONCE ? fetching.isEmpty() : dueBytes >= MIN_BYTES) {
       fetchDue();
     }
   }
@@ -71,7 +73,8 @@ final class EarlyFetches {
 
   private void fetch(int owner, List<Integer> inputs) {
     CompletableFuture<?> fetched =
-        deliveries
+        stage
+            .deliveries()
             .fetch(owner, shares.get(owner), inputs)
             .thenRun(() -> inputs.forEach(fetchedBy(owner)::set))
             .exceptionally(failure -> null);
@@ -79,7 +82,7 @@ final class EarlyFetches {
     fetched.thenRun(
         () -> {
           fetching.remove(fetched);
-          if (isEager && !isFinishing && fetching.isEmpty()) {
+          if (pace == Pace.AT_ONCE && !isFinishing && fetching.isEmpty()) {
             fetchDue();
           }
         });
@@ -89,6 +92,19 @@ final class EarlyFetches {
   CompletableFuture<Void> await() {
     isFinishing = true;
     return CompletableFuture.allOf(fetching.toArray(CompletableFuture<?>[]::new));
+  }
+
+  /**
+   * Has the node fetch all inputs but those in {@link #fetchedBy}. Completes when it has these
+   * partitions whole.
+   *
+   * @param pushed the inputs that frames should have brought it
+   */
+  CompletableFuture<Void> fetchTheRest(int node, List<Integer> partitions, BitSet pushed) {
+    BitSet lacking = new BitSet();
+    lacking.set(0, stage.outputs().inputs());
+    lacking.andNot(fetchedBy(node));
+    return stage.deliveries().deliver(node, partitions, lacking.stream().boxed().toList(), pushed);
   }
 
   /** The inputs of which the owner has verified its partitions. */

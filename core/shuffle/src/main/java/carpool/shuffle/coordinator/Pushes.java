@@ -10,7 +10,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
@@ -22,8 +21,8 @@ import java.util.concurrent.CompletableFuture;
  * partners listen, because one frame then reaches both, and on a wide pod, which must do without a
  * connection between every two nodes. Otherwise the owners fetch them: see {@link EarlyFetches}.
  */
-final class Pushes {
-  /** What the parts of one stage's delivery share. */
+final class Pushes implements ShuffleDelivery {
+  /** What the rounds of one stage share. */
   record Context(
       Pod pod,
       Shuffle.Plan plan,
@@ -54,58 +53,49 @@ final class Pushes {
   private final BitSet pushed = new BitSet();
   private final Map<Integer, BitSet> receivedByNode = new HashMap<>();
   private final Map<Integer, Integer> roundsByNode = new HashMap<>();
-  private boolean isFetchOnly;
 
   /** By partition. It is known once the rounds have shown which partners listened. */
   private final Map<Integer, List<Integer>> holders = new HashMap<>();
 
   /**
-   * @param mappersByInput the nodes that are expected to map each input
+   * @param pairs the partners that both receive each other's partitions
    */
-  Pushes(
-      Context stage,
-      Deliveries deliveries,
-      PartitionAssignment assignment,
-      SortedMap<Integer, List<Integer>> mappersByInput) {
-    this.stage = stage;
-    this.deliveries = deliveries;
+  Pushes(MappedStage mapped, PartitionAssignment assignment, List<List<Integer>> pairs) {
+    List<Owner> owners = Owner.all(assignment, mapped.pod().members(), pairs);
+    this.stage =
+        new Context(
+            mapped.pod(),
+            mapped.plan(),
+            mapped.outputs(),
+            mapped.metrics(),
+            mapped.earlier(),
+            owners);
+    this.deliveries = mapped.deliveries();
     this.assignment = assignment;
     this.forecast = new LoadForecast(stage.pod, assignment, stage.metrics);
-    this.earlyFetches = new EarlyFetches(stage, deliveries, assignment.shares());
+    this.earlyFetches = new EarlyFetches(mapped, assignment.shares(), EarlyFetches.Pace.IN_BATCHES);
     this.pushesUncoded =
         stage.owners.stream().anyMatch(owner -> owner.nodes().size() > 1)
             || stage.pod.isWide() && stage.plan.partitions() > 1;
     this.roundsByInput = new PendingRound[stage.outputs.inputs()];
-    for (List<Integer> inputs : RoundCutter.cut(mappersByInput)) {
+    for (List<Integer> inputs : RoundCutter.cut(mapped.mappersByInput())) {
       PendingRound round = new PendingRound();
       round.awaited = inputs.size();
       inputs.forEach(input -> roundsByInput[input] = round);
     }
   }
 
-  /** Holds no round, whose calls and frames would outweigh a few rows. Call it before any add. */
-  void fetchOnly() {
-    isFetchOnly = true;
-  }
-
-  /** Has the owners fetch each output as soon as it is accepted. Call it before any add. */
-  void fetchEagerly() {
-    fetchOnly();
-    earlyFetches.fetchEagerly();
-  }
-
-  /** Call it once for each input, when its output has been accepted. */
-  void add(int input) {
+  @Override
+  public void add(int input) {
     AcceptedOutput output = stage.outputs.of(input).accepted();
     List<Integer> mappers = stage.outputs.of(input).nodes();
-    Layout layout =
-        stage.plan.layout(input).filter(any -> mappers.size() > 1 && !isFetchOnly).orElse(null);
+    Layout layout = stage.plan.layout(input).filter(any -> mappers.size() > 1).orElse(null);
     MapReport report = output.report().orElse(null);
     if (report != null) {
       forecast.add(report, layout, mappers);
     }
     PendingRound round = roundsByInput[input];
-    if (layout != null || pushesUncoded && !isFetchOnly || report == null) {
+    if (layout != null || pushesUncoded || report == null) {
       round.pushed.set(input);
       output.forgetSizes();
     } else {
@@ -126,11 +116,8 @@ final class Pushes {
         });
   }
 
-  /**
-   * Call it when all inputs are added. Completes when every owner has verified its partitions, or
-   * has failed to.
-   */
-  CompletableFuture<Void> finish() {
+  @Override
+  public CompletableFuture<Void> finish() {
     rounds.add(earlyFetches.await());
     return all(rounds)
         .thenCompose(
@@ -196,14 +183,13 @@ final class Pushes {
                 done.or(received);
                 done.or(mapped);
               }
-              done.flip(0, stage.outputs.inputs());
-              return deliveries.deliver(node, partitions, done.stream().boxed().toList(), pushed);
+              return earlyFetches.fetchTheRest(node, partitions, pushed);
             })
         .exceptionally(failure -> null);
   }
 
-  /** The nodes that the partition was sent to. The one that it was assigned to is first. */
-  List<Integer> holders(int partition) {
+  @Override
+  public List<Integer> holders(int partition) {
     return holders.getOrDefault(partition, List.of(assignment.owners().get(partition)));
   }
 

@@ -31,17 +31,11 @@ import java.util.stream.Stream;
 
 /**
  * Coordinates one stage's shuffle, in the driver. In order, it finds what earlier attempts left,
- * has the other inputs mapped on r nodes each, accepts one output for every input, pushes the rows
- * to their owners, makes the accepted checksums durable, and has the owners verify what they got.
- * After that any node can be given any partition.
+ * has the other inputs mapped on r nodes each, accepts one output for every input, has its {@link
+ * DeliveryStrategy} move the rows to their owners, makes the accepted checksums durable, and has
+ * the owners verify what they got. After that any node can be given any partition.
  */
 public final class Shuffle {
-  /** Owners are chosen once this part of the inputs has shown how large the partitions are. */
-  private static final int SAMPLE_ONE_IN = 8;
-
-  /** The driver keeps the sample's piece sizes until then, so its size is bounded. */
-  private static final int MAX_SAMPLE_INPUTS = 2048;
-
   /**
    * @param r how many nodes map each input that has a layout
    * @param priority of its frames; lower goes first
@@ -127,6 +121,7 @@ public final class Shuffle {
   private final ShuffleMetrics metrics;
   private final MapOutputTracker outputs;
   private final Deliveries deliveries;
+  private final DeliveryStrategy strategy;
   private final CompletableFuture<Void> ready = new CompletableFuture<>();
   private final SortedMap<Integer, List<Integer>> mappersByInput = new TreeMap<>();
   private final List<Integer> accepted = new ArrayList<>();
@@ -141,7 +136,7 @@ public final class Shuffle {
 
   private Map<Integer, Eviction> evictions = Map.of();
   private EarlierDeliveries earlier;
-  private Pushes pushes;
+  private ShuffleDelivery delivery;
   private Map<Integer, BitSet> mappedByNode;
 
   public Shuffle(Pod pod, Plan plan, Work<MapReport> work, AcceptedChecksums journal) {
@@ -162,6 +157,7 @@ public final class Shuffle {
     this.outputs =
         new MapOutputTracker(pod, work, metrics, this::onAccepted, ready::completeExceptionally);
     this.deliveries = new Deliveries(pod, plan.id(), pod.newId(), outputs, metrics);
+    this.strategy = DeliveryStrategy.of(plan, work.reruns());
     this.partitionBytes = new long[plan.partitions()];
     this.partitionChecksums = Stream.generate(ChecksumSum::new).limit(plan.partitions()).toList();
     if (outputsMayChange()) {
@@ -262,32 +258,24 @@ public final class Shuffle {
     if (outputsMayChange()) {
       changeableSizes.put(input, pieceBytes);
     }
-    if (pushes != null) {
-      pushes.add(input);
-    } else if (work.reruns() != Reruns.FREELY && plan.partitions() == 1) {
-      // A result that stayed with its task's node could be lost there, and the task has written.
-      PartitionAssignment owner = PartitionAssignment.choose(pod, plan, partitionBytes);
-      pushes = pushesTo(owner, List.of(), deliveries, metrics);
-      pushes.fetchEagerly();
-      pushes.add(input);
-    } else if (accepted.size() == inputs.size() && isSmallSoFar()) {
-      pushes = pushesTo(PartitionAssignment.toOneNode(pod, plan), List.of(), deliveries, metrics);
-      pushes.fetchOnly();
-      accepted.forEach(pushes::add);
-    } else if (accepted.size() * SAMPLE_ONE_IN >= inputs.size() && !isSmallSoFar()
-        || accepted.size() == MAX_SAMPLE_INPUTS) {
-      PartitionAssignment assignment =
-          PartitionAssignment.choose(pod, plan, partitionBytes)
-              .orResumed(pod, plan, earlier, inputs.size());
-      pushes =
-          pushesTo(
-              assignment, plan.partnersListen(pod) ? pod.pairs() : List.of(), deliveries, metrics);
-      accepted.forEach(pushes::add);
+    if (delivery != null) {
+      delivery.add(input);
+    } else {
+      tryToStartDelivery();
     }
     if (accepted.size() == inputs.size()) {
       CompletableFuture<Void> durable =
           outputsMayChange() ? CompletableFuture.completedFuture(null) : makeDurable();
-      orFail(CompletableFuture.allOf(durable, pushes.finish()).thenAccept(ready::complete));
+      orFail(CompletableFuture.allOf(durable, delivery.finish()).thenAccept(ready::complete));
+    }
+  }
+
+  private void tryToStartDelivery() {
+    DeliveryStrategy.Progress progress =
+        new DeliveryStrategy.Progress(inputs.size(), accepted.size(), partitionBytes);
+    delivery = strategy.tryToStart(mappedStage(deliveries, metrics), progress).orElse(null);
+    if (delivery != null) {
+      accepted.forEach(delivery::add);
     }
   }
 
@@ -316,19 +304,8 @@ public final class Shuffle {
     }
   }
 
-  /** Owners are not chosen while this holds, because the last inputs may have nearly all rows. */
-  private boolean isSmallSoFar() {
-    return Arrays.stream(partitionBytes).sum() < plan.maxGatheredBytes();
-  }
-
-  private Pushes pushesTo(
-      PartitionAssignment assignment,
-      List<List<Integer>> pairs,
-      Deliveries through,
-      ShuffleMetrics counts) {
-    List<Owner> owners = Owner.all(assignment, pod.members(), pairs);
-    Pushes.Context context = new Pushes.Context(pod, plan, outputs, counts, earlier, owners);
-    return new Pushes(context, through, assignment, mappersByInput);
+  private MappedStage mappedStage(Deliveries through, ShuffleMetrics costs) {
+    return new MappedStage(pod, plan, outputs, mappersByInput, earlier, through, costs);
   }
 
   private CompletableFuture<Void> makeDurable() {
@@ -407,7 +384,7 @@ public final class Shuffle {
 
   /** The nodes that the partition was sent to: one, or both partners of a pair. */
   public List<Integer> holders(int partition) {
-    return pushes.holders(partition);
+    return delivery.holders(partition);
   }
 
   /** Sends every partition once more, to other nodes. Completes with what this cost. */
@@ -415,7 +392,7 @@ public final class Shuffle {
     ShuffleMetrics apart = new ShuffleMetrics();
     apart.isForReplicaWriters = true;
     Deliveries theirs = new Deliveries(pod, plan.id(), deliveries.session(), outputs, apart);
-    Pushes again = pushesTo(replicaWriters, List.of(), theirs, apart);
+    ShuffleDelivery again = new Pushes(mappedStage(theirs, apart), replicaWriters, List.of());
     inputs.forEach(again::add);
     return again.finish().thenApply(ignored -> apart);
   }
