@@ -12,10 +12,9 @@ import carpool.spark.plan.Stage
 private final class StageRuns(cluster: StageContext) {
   import cluster.onLoop
 
-  private final class Entry(val tactics: Tactics) {
+  private final class Entry(val id: Digest, val tactics: Tactics) {
     var users = 0
     var mostUsers = 0
-    var keepsData = false
     var run = Option.empty[StageRun]
 
     /** By their ids. Later actions may read them again, so they are kept as long as this stage. */
@@ -34,7 +33,7 @@ private final class StageRuns(cluster: StageContext) {
 
   /** A job says what it will need, which may be long before it starts. */
   def claim(stages: Seq[Stage], tactics: Stage => Tactics): Unit = stages.foreach { stage =>
-    val entry = entries.getOrElseUpdate(stage.id, new Entry(tactics(stage)))
+    val entry = entries.getOrElseUpdate(stage.id, new Entry(stage.id, tactics(stage)))
     readers.add(stage, tactics(stage).readers)
     entry.users += 1
     entry.mostUsers = math.max(entry.mostUsers, entry.users)
@@ -47,20 +46,18 @@ private final class StageRuns(cluster: StageContext) {
   def release(stages: Seq[Stage], keepData: Boolean): (Seq[StageReport], Seq[Digest]) = {
     val mine = stages.map(stage => entries(stage.id))
     val reports = mine.flatMap(entry => entry.run.flatMap(_.charge(entry.users, entry.mostUsers)))
-    mine.foreach { entry =>
-      entry.users -= 1
-      entry.keepsData ||= keepData
-    }
+    mine.foreach(_.users -= 1)
+    val unwanted =
+      mine.distinct.filter(entry => unusedStages.release(entry.id, keepData, entry.users))
     entries.filterInPlace((_, entry) => entry.users > 0)
     readers.retain(entries.contains)
     val unused = mine.filter(_.users == 0)
     unused.flatMap(_.run).foreach(_.cancel())
-    if (unused.exists(_.keepsData)) unusedStages.sweepSoon()
-    val deletable = unused.filterNot(_.keepsData).flatMap(_.run).flatMap(_.storedAs)
+    val deletable = unwanted.flatMap(_.run).flatMap(_.storedAs)
     val ofRegrouped =
       unused
         .filter(_.regrouped.nonEmpty)
-        .map(it => release(it.regrouped.values.toSeq, it.keepsData))
+        .map(it => release(it.regrouped.values.toSeq, keepData = !unwanted.contains(it)))
     (reports ++ ofRegrouped.flatMap(_._1), deletable ++ ofRegrouped.flatMap(_._2))
   }
 

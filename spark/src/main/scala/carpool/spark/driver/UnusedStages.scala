@@ -11,11 +11,12 @@ import scala.jdk.OptionConverters._
 import carpool.link.Digest
 import carpool.pool.{JobRecord, Variable}
 import carpool.shuffle.protocol.Eviction
+import carpool.shuffle.retention.StageRetention
+import carpool.shuffle.retention.StageRetention.Verdict
 
 /**
- * The driver's side of the rule that stage files are a cache. It tells the nodes which stages are in
- * use, and they keep the others for a job that is started again, until their time is up or a disk
- * needs the room. See journal/stage-cache.md.
+ * Carries out what [[StageRetention]] decides: deletes stages from the nodes and the journal, and
+ * tells the nodes which stages are in use and how long to keep the others.
  *
  * @param inUse the names of the data of the stages that running jobs have claimed
  */
@@ -23,20 +24,29 @@ private final class UnusedStages(cluster: StageContext, inUse: () => Seq[Digest]
   import UnusedStages._
   import cluster.onLoop
 
-  private var ofFailedJobs = Set.empty[String]
-  private var mayExpire = false
+  private val retention = new StageRetention(KeptFor.toMillis)
   private var isSweepDue = false
   private var periodicSweeps = 0L
 
   /** @param isResuming whether a job of an earlier driver's may have stages left to find */
   def follow(records: Seq[JobRecord], isResuming: Boolean): Unit = {
-    ofFailedJobs = records.filter(_.state.endedShort).flatMap(_.stages.asScala).map(_.id).toSet
-    mayExpire = !isResuming
+    val ofFailedJobs = records.filter(_.state.endedShort).flatMap(_.stages.asScala).map(_.id)
+    retention.recordJobs(ofFailedJobs.toSet.asJava, isResuming)
   }
 
-  /** Deletes the data of these stages, unless a running job or a failed one has the same stage. */
+  /**
+   * Records that one job has stopped using a stage. Returns true if its data should be passed to
+   * [[delete]] once the job's outcome is in the journal.
+   */
+  def release(stage: Digest, mayTryAgain: Boolean, usersLeft: Int): Boolean = {
+    val verdict = retention.release(stage, mayTryAgain, usersLeft)
+    if (verdict == Verdict.KEEP) sweepSoon()
+    verdict == Verdict.DELETE
+  }
+
+  /** Deletes the data of these stages, unless it is still wanted. */
   def delete(stages: Seq[Digest]): Unit = {
-    val unwanted = stages.diff(inUse()).filterNot(stage => ofFailedJobs(stage.hex))
+    val unwanted = retention.deletable(stages.asJava, inUse().toSet.asJava).asScala
     if (unwanted.nonEmpty) cluster.pod.drop(false, unwanted.asJava)
     if (unwanted.size < stages.size) sweepSoon()
     cluster.background(
@@ -49,7 +59,7 @@ private final class UnusedStages(cluster: StageContext, inUse: () => Seq[Digest]
     isSweepDue = true
     cluster.loop.execute { () =>
       isSweepDue = false
-      cluster.pod.sweep(inUse().asJava, keepMillis)
+      cluster.pod.sweep(inUse().asJava, retention.keepMillis)
     }
   }
 
@@ -60,15 +70,13 @@ private final class UnusedStages(cluster: StageContext, inUse: () => Seq[Digest]
     else
       for {
         journalled <- cluster.background(cluster.stageJournal.stages())
-        listed <- cluster.pod.sweepAndList(inUse().asJava, keepMillis).asScala
+        listed <- cluster.pod.sweepAndList(inUse().asJava, retention.keepMillis).asScala
         kept <- listed.toScala
       } {
         val stale = journalled -- kept.asScala -- inUse()
         cluster.background(stale.foreach(cluster.stageJournal.forget))
       }
   }
-
-  private def keepMillis = if (mayExpire) KeptFor.toMillis else 0L
 }
 
 private object UnusedStages {

@@ -6,12 +6,12 @@ import carpool.shuffle.protocol.DiskCache;
 import carpool.shuffle.protocol.Eviction;
 import carpool.shuffle.protocol.Messages;
 import carpool.shuffle.protocol.SweepStages;
+import carpool.shuffle.retention.StageRetention;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -26,14 +26,10 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The stages that a node holds. Those that no running job uses are a cache, for a job that is
- * started again. They are evicted, the oldest first, when their time is up or the node needs the
- * room. No answer depends on that, since a stage's name rules out stale rows. Thread-safe.
+ * started again. {@link StageRetention} says which of them to evict. Thread-safe.
  */
 final class StageCache implements DiskCache {
   private static final Logger LOG = LoggerFactory.getLogger(StageCache.class);
-
-  /** Each stage has an open file here, and a record in ZooKeeper. */
-  static final int MAX_UNUSED_STAGES = 1000;
 
   private static final int MAX_REMEMBERED_STAGES = 4096;
 
@@ -132,14 +128,8 @@ final class StageCache implements DiskCache {
         touch(stage, nowMillis);
       }
     }
-    for (Digest stage : unusedOldestFirst()) {
-      long keepMillis = sweep.getKeepMillis();
-      if (keepMillis > 0 && nowMillis - unusedSinceMillis.get(stage) > keepMillis) {
-        evict(stage, Eviction.Reason.EXPIRED, nowMillis);
-      } else if (unusedSinceMillis.size() > MAX_UNUSED_STAGES) {
-        evict(stage, Eviction.Reason.MEMORY, nowMillis);
-      }
-    }
+    StageRetention.dueForEviction(unused(), sweep.getKeepMillis(), nowMillis)
+        .forEach((stage, reason) -> evict(stage, reason, nowMillis));
   }
 
   @Override
@@ -154,16 +144,18 @@ final class StageCache implements DiskCache {
 
   private synchronized boolean evictOldest(Eviction.Reason reason) {
     Optional<Digest> oldest =
-        unusedOldestFirst().stream().filter(it -> stores.get(it).diskBytes() > 0).findFirst();
+        StageRetention.evictionOrder(unused()).stream()
+            .filter(it -> stores.get(it).diskBytes() > 0)
+            .findFirst();
     oldest.ifPresent(stage -> evict(stage, reason, System.currentTimeMillis()));
     return oldest.isPresent();
   }
 
-  private List<Digest> unusedOldestFirst() {
-    return stores.keySet().stream()
-        .filter(unusedSinceMillis::containsKey)
-        .sorted(Comparator.comparing(unusedSinceMillis::get))
-        .toList();
+  /** In the order in which they were opened, which decides between equally old ones. */
+  private Map<Digest, Long> unused() {
+    Map<Digest, Long> unused = new LinkedHashMap<>();
+    stores.keySet().forEach(stage -> unused.computeIfAbsent(stage, unusedSinceMillis::get));
+    return unused;
   }
 
   private void evict(Digest stage, Eviction.Reason reason, long nowMillis) {

@@ -7,6 +7,7 @@ import carpool.shuffle.protocol.DiskBudget;
 import carpool.shuffle.protocol.Eviction;
 import carpool.shuffle.protocol.Messages;
 import carpool.shuffle.protocol.SweepStages;
+import carpool.shuffle.retention.StageRetention;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -143,14 +144,14 @@ class StageCacheTest {
   @Test
   void theNumberOfUnusedStagesIsBounded() throws IOException {
     cache.sweep(inUse(RUNNING), 1_000);
-    for (int i = 0; i < StageCache.MAX_UNUSED_STAGES; i++) {
+    for (int i = 0; i < StageRetention.MAX_UNUSED_STAGES; i++) {
       cache.findOrCreate(new Digest(9, i)).close();
     }
 
     cache.sweep(inUse(RUNNING), 2_000);
 
     assertThat(cache.all()).containsKey(RUNNING).doesNotContainKeys(OLD, NEW);
-    assertThat(cache.all()).hasSize(StageCache.MAX_UNUSED_STAGES + 1);
+    assertThat(cache.all()).hasSize(StageRetention.MAX_UNUSED_STAGES + 1);
   }
 
   private SweepStages inUse(Digest... stages) {
