@@ -10,9 +10,6 @@ import java.util.Optional;
 
 /** How far a {@link TaskScheduler} has come with one input, and where it should be tried next. */
 final class InputState<R> {
-  private static final long FIRST_BACKOFF_MILLIS = 125;
-  private static final long LONGEST_BACKOFF_MILLIS = 8_000;
-
   final List<Task<R>> running = new ArrayList<>(0);
   boolean hasResult;
   boolean settled;
@@ -50,7 +47,7 @@ final class InputState<R> {
 
   long nextCopyAtMillis = Long.MIN_VALUE;
 
-  private long disappointedAtMillis;
+  long disappointedAtMillis;
 
   void disappointedBy(int node, long nowMillis) {
     disappointments.add(node);
@@ -96,12 +93,5 @@ final class InputState<R> {
         .min(
             Comparator.comparing((Integer node) -> Collections.frequency(disappointments, node))
                 .thenComparing(node -> !pod.isAvailable(node)));
-  }
-
-  /** A node that has failed it gets time to recover, or a brief fault would use up every try. */
-  boolean mayTry(int node, long nowMillis) {
-    long backoffMillis =
-        Math.min(LONGEST_BACKOFF_MILLIS, FIRST_BACKOFF_MILLIS << Math.min(failures, 16));
-    return trusts(node) || failures == 0 || nowMillis >= disappointedAtMillis + backoffMillis;
   }
 }
