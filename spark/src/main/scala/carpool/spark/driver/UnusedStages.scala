@@ -59,7 +59,7 @@ private final class UnusedStages(cluster: StageContext, inUse: () => Seq[Digest]
     isSweepDue = true
     cluster.loop.execute { () =>
       isSweepDue = false
-      cluster.pod.sweep(inUse().asJava, retention.keepMillis)
+      cluster.pod.sweeper.sweep(inUse().asJava, retention.keepMillis)
     }
   }
 
@@ -70,7 +70,7 @@ private final class UnusedStages(cluster: StageContext, inUse: () => Seq[Digest]
     else
       for {
         journalled <- cluster.background(cluster.stageJournal.stages())
-        listed <- cluster.pod.sweepAndList(inUse().asJava, retention.keepMillis).asScala
+        listed <- cluster.pod.sweeper.sweepAndList(inUse().asJava, retention.keepMillis).asScala
         kept <- listed.toScala
       } {
         val stale = journalled -- kept.asScala -- inUse()

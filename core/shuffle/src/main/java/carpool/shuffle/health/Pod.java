@@ -6,16 +6,12 @@ import carpool.link.Digest;
 import carpool.link.Meter;
 import carpool.link.TcpCalls;
 import carpool.shuffle.protocol.DropStages;
-import carpool.shuffle.protocol.KeptStages;
 import carpool.shuffle.protocol.Messages;
 import carpool.shuffle.protocol.Probe;
 import carpool.shuffle.protocol.ShuffleRequest;
-import carpool.shuffle.protocol.SweepStages;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
@@ -23,27 +19,16 @@ import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The driver's view of its nodes. It may be wrong in either direction: that costs time only, since
  * nothing is taken from a node or denied to it for being suspected.
+ *
+ * <p>It combines what its parts know. {@link PodMembership} lists the nodes, {@link Reachability}
+ * and {@link SlowNodeDetector} judge their networks, and {@link ExclusionPolicy} judges their
+ * tasks.
  */
 public final class Pod {
-  private static final Logger LOG = LoggerFactory.getLogger(Pod.class);
-  private static final long FIRST_BENCH_MILLIS = 30_000;
-  private static final long LONGEST_BENCH_MILLIS = 600_000;
-  private static final double MAX_CAPACITY_BENCHED = 0.25;
-  private static final long MAX_LAG_MILLIS_PER_CORE = 3_000;
-  private static final int MAX_FAILURES_IN_A_ROW = 3;
-
-  /** Failures this close count as one: a crash fails many tasks before it is noticed. */
-  private static final long BURST_MILLIS = 1_000;
-
-  /** How long a node may have tasks in its queue while it runs none. */
-  private static final long MAX_IDLE_WITH_QUEUE_MILLIS = 10_000;
-
   /** A little longer than it takes a driver that is cut off to give up. */
   private static final long MAX_DOUBT_MILLIS = 8_000;
 
@@ -53,22 +38,10 @@ public final class Pod {
   public record Node(Member member, String name, String host) {}
 
   private static final class State {
-    volatile Node node;
-    volatile boolean isMember;
-    volatile boolean hasRetired;
-    boolean isDraining;
-    boolean isAwaited;
     Reachability reachability;
     boolean hasExecutor;
     boolean isExecutorSilent;
-    long ranTaskAtMillis = Long.MIN_VALUE;
-    long lagMillis;
     long pieceBudgetBytes;
-    String benchedBecause;
-    int failuresInARow;
-    long failedAtMillis;
-    long benchedUntilMillis = Long.MIN_VALUE;
-    long nextBenchMillis = FIRST_BENCH_MILLIS;
   }
 
   private final Loop loop;
@@ -76,13 +49,10 @@ public final class Pod {
   private final RandomGenerator random;
   private final long epoch;
   private final Map<Integer, State> states = new ConcurrentHashMap<>();
-
-  // These three follow from the states. They are asked for so often that they are kept.
-  private volatile List<Integer> watched = List.of();
-  private volatile List<Member> members = List.of();
-  private volatile boolean isOnOneHost;
-
+  private final PodMembership membership = new PodMembership();
+  private final ExclusionPolicy exclusions = new ExclusionPolicy(membership);
   private final Meter control = new Meter();
+  private final StageSweeper sweeper = new StageSweeper(this, control);
   private final ExecutorHeaps heaps = new ExecutorHeaps();
   private final IsolatedNodes isolatedNodes = new IsolatedNodes();
   private final CoreUse cores = new CoreUse(this);
@@ -94,7 +64,6 @@ public final class Pod {
   private long strandedAtMillis = Long.MIN_VALUE;
   private Long mostSilentSinceMillis;
   private volatile List<List<Integer>> pairs = List.of();
-  private long sweeps;
   private Integer home;
   private boolean sharesAnExecutor;
   private boolean hasMulticast = true;
@@ -122,8 +91,8 @@ public final class Pod {
     this.epoch = epoch;
     nodes.forEach(node -> watch(node, true));
     neighbours.forEach(node -> watch(node, false));
-    summarize();
-    loop.execute(() -> watched.forEach(node -> states.get(node).reachability.beat()));
+    loop.execute(
+        () -> membersAndNeighbours().forEach(node -> states.get(node).reachability.beat()));
     loop.execute(this::tick);
   }
 
@@ -152,24 +121,9 @@ public final class Pod {
   /** A neighbour is not told our epoch, which would fence its own pod's driver. */
   private void watch(Node node, boolean isMember) {
     State state = new State();
-    state.node = node;
-    state.isMember = isMember;
     state.reachability = new Reachability(this, node.member.node(), isMember ? epoch : 0, control);
     states.put(node.member.node(), state);
-  }
-
-  /** Call after a node has been added or retired. */
-  private void summarize() {
-    watched = states.keySet().stream().sorted().toList();
-    List<State> all = watched.stream().map(states::get).toList();
-    members = all.stream().filter(it -> it.isMember).map(it -> it.node.member).toList();
-    isOnOneHost =
-        all.stream()
-                .filter(it -> !it.hasRetired && !it.isAwaited)
-                .map(it -> it.node.host)
-                .distinct()
-                .count()
-            <= 1;
+    membership.add(node, isMember);
   }
 
   /** Makes a node a member, unless it is known. Stages that start later give it its share. */
@@ -185,7 +139,6 @@ public final class Pod {
   private void begin(Node node, boolean isMember) {
     if (!states.containsKey(node.member.node())) {
       watch(node, isMember);
-      summarize();
       states.get(node.member.node()).reachability.beat();
     }
   }
@@ -196,29 +149,22 @@ public final class Pod {
    * @param awaited nodes that have never joined. No output waits for a copy in their domains.
    */
   public void setFailureDomains(IntFunction<String> domainOf, List<Integer> awaited) {
-    states.forEach(
-        (id, state) -> {
-          state.node = new Node(state.node.member, state.node.name, domainOf.apply(id));
-          state.isAwaited = awaited.contains(id);
-        });
-    summarize();
+    membership.setFailureDomains(domainOf, awaited);
   }
 
   /** A node that drains is given only the work that no other can do, and no copies. */
   public void setDraining(int node, boolean isDraining) {
-    states.get(node).isDraining = isDraining;
+    membership.setDraining(node, isDraining);
   }
 
   public boolean isDraining(int node) {
-    return states.get(node).isDraining;
+    return membership.isDraining(node);
   }
 
   /** From now on it is no member, and never reachable. Stages under way may still name it. */
   public void retire(int node) {
-    states.get(node).isMember = false;
-    states.get(node).hasRetired = true;
+    membership.retire(node);
     states.get(node).reachability.end();
-    summarize();
   }
 
   public Loop loop() {
@@ -254,15 +200,15 @@ public final class Pod {
 
   /** From any thread. */
   public List<Member> members() {
-    return members;
+    return membership.members();
   }
 
   boolean isMember(int node) {
-    return states.containsKey(node) && states.get(node).isMember;
+    return membership.isMember(node);
   }
 
   public List<Integer> membersAndNeighbours() {
-    return watched;
+    return membership.membersAndNeighbours();
   }
 
   List<Integer> reachableMembers() {
@@ -275,17 +221,16 @@ public final class Pod {
   }
 
   public double capacity(int node) {
-    return states.get(node).node.member.capacity();
+    return membership.capacity(node);
   }
 
   public String name(int node) {
-    return states.containsKey(node) ? states.get(node).node.name : "node " + node;
+    return membership.name(node);
   }
 
   /** From any thread. Would copies on these two nodes outlive the loss of any one machine? */
   public boolean areApart(int one, int other) {
-    return one != other
-        && (isOnOneHost || !states.get(one).node.host.equals(states.get(other).node.host));
+    return membership.areApart(one, other);
   }
 
   /** Does its daemon answer, and is it not known to be cut off from the others or too slow? */
@@ -445,6 +390,10 @@ public final class Pod {
     return cores;
   }
 
+  public StageSweeper sweeper() {
+    return sweeper;
+  }
+
   public PassQueue passQueue() {
     return passQueue;
   }
@@ -474,7 +423,7 @@ public final class Pod {
     return canWork(node)
         && !states.get(node).isExecutorSilent
         && !slowNodes.isTolerated(node)
-        && !isBenched(node)
+        && !exclusions.isExcluded(node, loop.nowMillis())
         && !isDraining(node);
   }
 
@@ -494,11 +443,7 @@ public final class Pod {
     } else if (states.get(node).isExecutorSilent) {
       return "its executor does not answer";
     }
-    return canWork(node) ? states.get(node).benchedBecause : "it has no executor";
-  }
-
-  private boolean isBenched(int node) {
-    return loop.nowMillis() < states.get(node).benchedUntilMillis;
+    return canWork(node) ? exclusions.reason(node) : "it has no executor";
   }
 
   /** Changes whenever the node may have been restarted, perhaps with another disk. */
@@ -519,7 +464,7 @@ public final class Pod {
   }
 
   public void recordRunningTask(int node) {
-    states.get(node).ranTaskAtMillis = loop.nowMillis();
+    exclusions.recordRunningTask(node, loop.nowMillis());
   }
 
   /**
@@ -527,69 +472,35 @@ public final class Pod {
    * something. That does not hold where other pods can keep a shared executor busy.
    */
   public void recordQueuedTask(int node, long queuedAtMillis) {
-    long idleMillis = loop.nowMillis() - Math.max(queuedAtMillis, states.get(node).ranTaskAtMillis);
-    if (idleMillis > MAX_IDLE_WITH_QUEUE_MILLIS && !sharesAnExecutor) {
-      bench(node, "its tasks do not start");
+    if (!sharesAnExecutor) {
+      exclusions.recordQueuedTask(node, queuedAtMillis, loop.nowMillis());
     }
   }
 
   public void succeeded(int node) {
-    states.get(node).failuresInARow = 0;
+    exclusions.recordSuccess(node);
   }
 
   /** Takes note of a task's failure. A node that looks well but finishes nothing is benched. */
   public void failed(int node, String reason) {
-    State state = states.get(node);
-    long now = loop.nowMillis();
-    if (canWork(node)
-        && (state.failuresInARow == 0 || now >= state.failedAtMillis + BURST_MILLIS)) {
-      state.failedAtMillis = now;
-      if (++state.failuresInARow >= MAX_FAILURES_IN_A_ROW) {
-        bench(node, "its tasks keep failing: " + reason);
-      }
+    if (canWork(node)) {
+      exclusions.recordFailure(node, reason, loop.nowMillis());
     }
   }
 
   /** Takes note that a task ran this much longer than it was allowed, or shorter if negative. */
   public void lagged(int node, long millis) {
-    State state = states.get(node);
-    state.lagMillis = Math.max(0, state.lagMillis + millis);
-    if (state.lagMillis > MAX_LAG_MILLIS_PER_CORE * capacity(node)) {
-      bench(node, "it is much slower than its peers");
-    }
+    exclusions.recordLag(node, millis, loop.nowMillis());
   }
 
   /** Gives a node no work for a while that others can do, and for longer each time. */
   public void bench(int node, String reason) {
-    State state = states.get(node);
-    state.lagMillis = 0;
-    double all = 0;
-    double benched = 0;
-    for (Member each : members()) {
-      all += each.capacity();
-      benched += isBenched(each.node()) ? each.capacity() : 0;
-    }
-    if (!isBenched(node)
-        && (benched == 0 || benched + capacity(node) <= MAX_CAPACITY_BENCHED * all)) {
-      LOG.warn(
-          "{} gets no new work for {} s: {}", name(node), state.nextBenchMillis / 1000, reason);
-      if (state.benchedUntilMillis + LONGEST_BENCH_MILLIS < loop.nowMillis()) {
-        state.nextBenchMillis = FIRST_BENCH_MILLIS;
-      }
-      state.benchedBecause = reason;
-      state.benchedUntilMillis = loop.nowMillis() + state.nextBenchMillis;
-      state.nextBenchMillis = Math.min(LONGEST_BENCH_MILLIS, 2 * state.nextBenchMillis);
-    }
+    exclusions.exclude(node, reason, loop.nowMillis());
   }
 
   /** Forgets how the nodes have done so far: a slow start says nothing of them. */
   public void pardonAll() {
-    for (State state : states.values()) {
-      state.lagMillis = 0;
-      state.failuresInARow = 0;
-      state.benchedUntilMillis = Long.MIN_VALUE;
-      state.nextBenchMillis = FIRST_BENCH_MILLIS;
-    }
+    exclusions.readmitAll();
   }
 
   /** Has the nodes that answer delete these stages, or all but these. */
@@ -597,46 +508,5 @@ public final class Pod {
     DropStages.Builder drop = DropStages.newBuilder().setEpoch(epoch).setAllBut(allBut);
     stages.forEach(stage -> drop.addStages(Messages.bytes(stage)));
     reachableMembers().forEach(node -> call(node, Messages.request().setDropStages(drop), control));
-  }
-
-  /**
-   * Tells the nodes that answer which stages are in use. They may evict any other.
-   *
-   * @param keepMillis for how long after its last use a stage is kept, or 0 for no limit
-   */
-  public void sweep(List<Digest> inUse, long keepMillis) {
-    sendSweep(inUse, keepMillis, false);
-  }
-
-  /**
-   * Like {@link #sweep}, and completes with the stages that are left, unless too few nodes answer.
-   */
-  public CompletableFuture<Optional<Set<Digest>>> sweepAndList(
-      List<Digest> inUse, long keepMillis) {
-    Set<Digest> kept = new HashSet<>();
-    boolean isMostlyUp = 2 * reachableMembers().size() > members().size();
-    return CompletableFuture.allOf(
-            sendSweep(inUse, keepMillis, true).stream()
-                .map(call -> call.thenApply(answer -> Messages.parse(KeptStages.parser(), answer)))
-                .map(call -> call.thenApply(KeptStages::getStagesList))
-                .map(
-                    call ->
-                        call.thenAccept(ids -> ids.forEach(id -> kept.add(Messages.digest(id)))))
-                .toArray(CompletableFuture<?>[]::new))
-        .handle((done, failure) -> Optional.of(kept).filter(it -> isMostlyUp && failure == null));
-  }
-
-  private List<CompletableFuture<byte[]>> sendSweep(
-      List<Digest> inUse, long keepMillis, boolean listsKept) {
-    SweepStages.Builder sweep =
-        SweepStages.newBuilder()
-            .setEpoch(epoch)
-            .setSequence(++sweeps)
-            .addAllInUse(inUse.stream().map(Messages::bytes).toList())
-            .setKeepMillis(keepMillis)
-            .setListsKept(listsKept);
-    return reachableMembers().stream()
-        .map(node -> call(node, Messages.request().setSweepStages(sweep), control))
-        .toList();
   }
 }
