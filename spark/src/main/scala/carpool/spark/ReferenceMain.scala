@@ -133,8 +133,8 @@ private class Reference(download: (StoredFile, Path) => Unit, scratch: Path) ext
   /** Maps the inputs whose sources are wanted, and gives those with what each took. */
   protected def shuffle(
       stage: Stage,
-      isWanted: Seq[BlockSource] => Boolean
-  ): Seq[(Seq[BlockSource], Sample)] = {
+      isWanted: Seq[RowSource] => Boolean
+  ): Seq[(Seq[RowSource], Sample)] = {
     val bound = bind(stage)
     val (schema, router, prefix) = (stage.schema, bound.router, prefixOf(stage))
     val grouped = shares(stage)

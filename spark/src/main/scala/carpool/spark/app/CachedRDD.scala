@@ -7,7 +7,7 @@ import scala.reflect.ClassTag
 
 import carpool.spark.programs.WholeObjects
 import carpool.spark.shipped.Records
-import carpool.spark.task.BlockSource
+import carpool.spark.task.RowSource
 import org.apache.spark.{Partition, Partitioner, SparkContext, SparkEnv, TaskContext}
 import org.apache.spark.carpool.Internals
 import org.apache.spark.rdd.RDD
@@ -21,7 +21,7 @@ private final class CachedRDD[T: ClassTag] private (
     sc: SparkContext,
     @transient val kept: Cache,
     @transient val isUnpersisted: () => Boolean,
-    sources: IndexedSeq[BlockSource],
+    sources: IndexedSeq[RowSource],
     packing: CachedRDD.Packing,
     override val partitioner: Option[Partitioner]
 ) extends RDD[T](sc, Nil) {

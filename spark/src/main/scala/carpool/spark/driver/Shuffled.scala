@@ -1,12 +1,15 @@
 package carpool.spark.driver
 
+import java.util.concurrent.CompletableFuture
+
 import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 
+import carpool.link.Digest
 import carpool.shuffle.coordinator.Shuffle
 import carpool.spark.columnar.Shares
 import carpool.spark.columnar.codebook.Codebook
-import carpool.spark.task.PartitionSource
+import carpool.spark.task.{PartitionSource, ShufflePartition}
 
 /**
  * A stage whose rows have been shuffled, as the stages that read it see it. They ask by reduce
@@ -23,6 +26,9 @@ private final case class Shuffled(
 ) {
   private val receivers = mutable.Set.empty[(Int, Int)]
 
+  /** The name of its data on the nodes. */
+  def id: Digest = exchange.id
+
   val totalBytes: Long = (0 until shares.count).map(exchange.bytes).sum
 
   /**
@@ -33,7 +39,14 @@ private final case class Shuffled(
     if (!holders(partition).contains(node) && receivers.add(node -> partition))
       exchange.addReceiver(node, bytes(partition))
 
-  def source(partition: Int): PartitionSource = {
+  /** Completes when a task on the node can read these partitions' [[source]]s. */
+  def deliver(node: Int, partitions: Seq[Int]): CompletableFuture[Void] =
+    exchange.deliver(node, partitions.map(shares.shareOf).distinct.map(Int.box).asJava)
+
+  /** A task found its partition damaged or missing, so the next delivery to the node checks again. */
+  def distrust(node: Int): Unit = exchange.distrust(node)
+
+  def source(partition: Int): ShufflePartition = {
     val share = shares.shareOf(partition)
     val slot = shares.slotToRead(partition)
     PartitionSource(

@@ -60,7 +60,7 @@ private final class SparkWork[W, R](
   /** Judged by the tasks that have finished, on however many nodes each input ran. */
   def size(outputBytes: Long): StageSize = new StageSize(
     stage.tables.asJava,
-    stage.alignedShuffles.toSeq.flatten.map(_.exchange.id.hex).asJava,
+    stage.alignedShuffles.toSeq.flatten.map(_.id.hex).asJava,
     outputBytes,
     cpuNanos / 1e9 * stage.count / math.max(1, inputsTimed)
   )
@@ -147,8 +147,7 @@ private final class SparkWork[W, R](
     } from.addReceiver(task.node, partition)
     val deliveries =
       tasks.flatMap(partitionsOf).groupMap(_._1)(_._2).map { case (from, partitions) =>
-        val shares = partitions.map(from.shares.shareOf).distinct
-        from.exchange.deliver(tasks.head.node, shares.map(Int.box).asJava)
+        from.deliver(tasks.head.node, partitions)
       }
     CompletableFuture.allOf(deliveries.toSeq: _*)
   }
@@ -219,7 +218,7 @@ private final class SparkWork[W, R](
       task.finished(outcome.results.asJava)
     case Some(failure) =>
       if (failure.blame == Blame.INPUT)
-        partitionsOf(task).foreach(_._1.exchange.distrust(task.node))
+        partitionsOf(task).foreach(_._1.distrust(task.node))
       if (failure.blame == Blame.GONE) stage.moved.look()
       task.failed(failure)
   }

@@ -78,9 +78,9 @@ private final class StageInputs(
     override def fetch(from: Stage) = fetched(from)
   })
 
-  private val shuffles = earlier.values.map(from => from.exchange.id -> from).toMap
+  private val shuffles = earlier.values.map(from => from.id -> from).toMap
 
-  private val reads: IndexedSeq[Seq[BlockSource]] =
+  private val reads: IndexedSeq[Seq[RowSource]] =
     bound.rows.partitions.indices.map(BlockPartition.sourcesOf(bound.rows, _))
 
   val printout = new Printout(describe)
@@ -141,15 +141,15 @@ private final class StageInputs(
     case _ => None
   }.toMap
 
-  private def isBeside(file: StoredFile)(source: BlockSource): Boolean = source match {
+  private def isBeside(file: StoredFile)(source: RowSource): Boolean = source match {
     case ChunkSource(other) => holdersHere(other).toSet == holdersHere(file).toSet
     case _ => false
   }
 
-  val readsPartitions: Boolean = reads.exists(_.exists(_.isInstanceOf[PartitionSource]))
+  val readsPartitions: Boolean = reads.exists(_.exists(_.isInstanceOf[ShufflePartition]))
 
   def partitionsOf(input: Int): Seq[(Shuffled, Int)] = reads(input).collect {
-    case read: PartitionSource => shuffles(read.share.stage) -> read.partition
+    case read: ShufflePartition => shuffles(read.stage) -> read.partition
   }
 
   /**
@@ -165,7 +165,7 @@ private final class StageInputs(
     }.toSet
 
   private lazy val hasRepeatedReads = {
-    val all = reads.indices.flatMap(partitionsOf).map { case (from, p) => from.exchange.id -> p }
+    val all = reads.indices.flatMap(partitionsOf).map { case (from, p) => from.id -> p }
     all.distinct.size < all.size
   }
 

@@ -8,7 +8,7 @@ import carpool.pool.StoredFile
 import carpool.spark.{OneProcess, Reference}
 import carpool.spark.columnar.Shares
 import carpool.spark.plan.{Snapshot, Stage}
-import carpool.spark.task.{BlockSource, Sample}
+import carpool.spark.task.{BlockSource, RowSource, Sample}
 
 /**
  * Runs stages as the reference does, but on a few of each table's chunks, and fetches no others.
@@ -23,7 +23,7 @@ private final class Sampling(
       process.store.downloadForCommand,
       Files.createTempDirectory(process.scratch, "sample")
     ) {
-  private val runs = mutable.Map.empty[String, Seq[(Seq[BlockSource], Sample)]]
+  private val runs = mutable.Map.empty[String, Seq[(Seq[RowSource], Sample)]]
   private var skipped = Set.empty[StoredFile]
 
   def bytes(stage: Stage): Long = run(stage).map(_._2.outputBytes).sum

@@ -27,7 +27,7 @@ import org.apache.spark.sql.types.StructType
 /** Gives a stage the data that it names. Stages it asks about have been run, or are run now. */
 trait Binder {
   def chunk(file: StoredFile): BlockSource
-  def partition(stage: Stage, partition: Int): BlockSource
+  def partition(stage: Stage, partition: Int): RowSource
 
   /** The blocks of a stage that has one partition. */
   def fetch(stage: Stage): Array[Byte]

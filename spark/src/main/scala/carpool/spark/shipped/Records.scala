@@ -6,7 +6,7 @@ import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 
 import carpool.spark.columnar.BlockDecoder
-import carpool.spark.task.{BlockSource, Router}
+import carpool.spark.task.{RowSource, Router}
 import org.apache.spark.{Aggregator, Partitioner, ShuffleDependency, TaskContext}
 import org.apache.spark.carpool.Totals
 import org.apache.spark.rdd.RDD
@@ -41,7 +41,7 @@ object Records {
     }
   }
 
-  def batches(source: BlockSource, task: TaskContext): Iterator[(Int, Array[Byte])] =
+  def batches(source: RowSource, task: TaskContext): Iterator[(Int, Array[Byte])] =
     source.rows(Schema, task).map(batchOf)
 
   def newDecoder() = new BlockDecoder(Schema, Array(0, 1))

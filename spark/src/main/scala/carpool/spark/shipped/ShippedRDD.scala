@@ -8,7 +8,7 @@ import carpool.shuffle.worker.MissingPieceException
 import carpool.spark.Failures
 import carpool.spark.programs.{LocalProperties, SettingsTurns, SyncOnClose}
 import carpool.spark.scratch.DamagedFileException
-import carpool.spark.task.{BlockSource, OutOfHeap, Router, RowsWithMemo, TaskNotes}
+import carpool.spark.task.{OutOfHeap, ReadsBlocks, Router, RowSource, RowsWithMemo, TaskNotes}
 import org.apache.spark.{Partition, SparkContext, TaskContext, TaskKilledException}
 import org.apache.spark.broadcast.Broadcast
 import org.apache.spark.carpool.{
@@ -51,12 +51,14 @@ final case class Cargo(
   /** A task keeps to one copy of the program's files, even if another task finds it damaged. */
   @transient lazy val current: Workspace = workspace.value.intact()
 
-  def unpacker(sources: Map[String, BlockSource]): Unpacker =
+  def unpacker(sources: Map[String, RowSource]): Unpacker =
     new Unpacker(current, values, sources)
 }
 
-final case class ShippedInput(index: Int, split: HeldBytes, sources: Map[String, BlockSource])
-    extends Partition
+final case class ShippedInput(index: Int, split: HeldBytes, sources: Map[String, RowSource])
+    extends ReadsBlocks {
+  override def reads: Seq[RowSource] = sources.values.toSeq
+}
 
 /** Unpacks the code anew for each input, so that its accumulators count that input alone. */
 private final class ShippedRDD(

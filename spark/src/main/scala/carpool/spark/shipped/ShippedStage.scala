@@ -6,7 +6,7 @@ import carpool.link.Digest
 import carpool.pool.StoredFile
 import carpool.shuffle.tasks.Reruns
 import carpool.spark.plan._
-import carpool.spark.task.BlockSource
+import carpool.spark.task.RowSource
 import org.apache.spark.SparkContext
 import org.apache.spark.broadcast.Broadcast
 import org.apache.spark.carpool.PackedValue
@@ -88,7 +88,7 @@ final class ShippedStage(
 
   override def bind(binder: Binder): Stage.Bound = {
     val chunks = chunksByTable
-    def sourceOf(read: Read): BlockSource = read match {
+    def sourceOf(read: Read): RowSource = read match {
       case Read.Chunk(table, name, digest) => binder.chunk(chunks(table)((name, digest)))
       case Read.Partition(stage, partition) => binder.partition(earlier(stage), partition)
     }

@@ -83,7 +83,7 @@ private final class PartRDD(
     Array.tabulate(parts.size)(index => BlockPartition(index, parts(index)))
 
   override def compute(split: Partition, task: TaskContext): Iterator[InternalRow] = {
-    val rows = read(split.asInstanceOf[BlockPartition].source, task).tapEach(_ =>
+    val rows = read(split.asInstanceOf[BlockPartition[BlockSource]].source, task).tapEach(_ =>
       Tasks.countRowsRead(task, 1)
     )
     new InterruptibleIterator(task, rows.map(UnsafeProjection.create(columns)))

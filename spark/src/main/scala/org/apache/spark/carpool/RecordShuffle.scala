@@ -3,7 +3,7 @@ package org.apache.spark.carpool
 import java.io.ByteArrayInputStream
 
 import carpool.spark.shipped.Records
-import carpool.spark.task.BlockSource
+import carpool.spark.task.RowSource
 import org.apache.spark.{InterruptibleIterator, ShuffleDependency, SparkConf, TaskContext}
 import org.apache.spark.shuffle._
 import org.apache.spark.shuffle.sort.SortShuffleManager
@@ -32,7 +32,7 @@ object RecordShuffle {
 
   private[carpool] final class Handle(
       stock: BaseShuffleHandle[_, _, _],
-      sources: Map[String, BlockSource]
+      sources: Map[String, RowSource]
   ) extends ShuffleHandle(stock.shuffleId) {
 
     def read(partitions: Range, task: TaskContext): Iterator[Product2[Any, Any]] = {

@@ -9,7 +9,7 @@ import scala.jdk.CollectionConverters._
 import scala.util.Using
 
 import carpool.spark.shipped.{Request, Workspace}
-import carpool.spark.task.{BlockSource, RowsBroadcast}
+import carpool.spark.task.{BlockSource, RowSource, RowsBroadcast}
 import org.apache.spark.TaskContext
 import org.apache.spark.api.python.{PythonBroadcast, SimplePythonFunction}
 import org.apache.spark.broadcast.Broadcast
@@ -21,7 +21,7 @@ import org.apache.spark.util.{AccumulatorV2, Utils}
 final class Unpacker(
     workspace: Workspace,
     values: Map[String, Broadcast[PackedValue]],
-    sources: Map[String, BlockSource]
+    sources: Map[String, RowSource]
 ) {
   private val accumulators = mutable.Buffer.empty[AccumulatorV2[_, _]]
   private val metrics = mutable.Buffer.empty[SQLMetric]
@@ -94,7 +94,7 @@ class NamedSource(val key: String) extends BlockSource {
 }
 
 /** Stands for all the blocks of the input that it is unpacked for. */
-private final class InputsSources(val byKey: Map[String, BlockSource]) extends Serializable
+private final class InputsSources(val byKey: Map[String, RowSource]) extends Serializable
 
 /** The value of one of an application's broadcasts. Each executor opens it once. */
 final class PackedValue(stretches: Seq[BlockSource]) extends Serializable {
