@@ -420,18 +420,21 @@ public final class Pod {
   }
 
   public boolean isAvailable(int node) {
+    return isHealthy(node) && !isDraining(node);
+  }
+
+  private boolean isHealthy(int node) {
     return canWork(node)
         && !states.get(node).isExecutorSilent
         && !slowNodes.isTolerated(node)
-        && !exclusions.isExcluded(node, loop.nowMillis())
-        && !isDraining(node);
+        && !exclusions.isExcluded(node, loop.nowMillis());
   }
 
-  /** Why each member that is not available is not, for the operator. */
+  /** What is wrong with each unhealthy member, for the operator. Draining is no fault. */
   public Map<Integer, String> troubles() {
     return members().stream()
         .map(Member::node)
-        .filter(node -> !isAvailable(node))
+        .filter(node -> !isHealthy(node))
         .collect(Collectors.toMap(node -> node, this::trouble));
   }
 
