@@ -60,6 +60,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [Losing a node of a wide pod](wide-pod-faults.md)
 - [Sick nodes, and losing the driver](sick-nodes.md)
 - [Simulating the exchange](simulation.md)
+- [Where the driver and the shuffle can be extended](driver-interfaces.md)
 - [Skew](skew.md)
 - [Loading and checking in shards](shards.md)
 - [Catalogs of a million chunks](large-catalogs.md)

@@ -3,6 +3,7 @@
 A stage's files are deleted when its last job completes. Any other stage that no running job uses is kept for a day, in case its job is started again,
 and is evicted sooner only when a node needs the room. No answer depends on a deletion: a stage's [name](fingerprints.md) rules out stale rows.
 
+- **`StageRetention` has the rules.** The classes below only carry them out.
 - **The driver says which stages are in use** (`UnusedStages`): every ten seconds, and at once when a stage that is kept goes out of use.
 - **Each node evicts by itself** (`StageCache`), the oldest stage first. `Disk` asks it to when a reservation does not fit, when spills overfill the budget, and
   when the file system has under four reserves left (at most 1 GB, and [less on a small one](bug-small-file-system-keeps-no-maps.md)), since other nodes may share that. So a load or a repair never waits for a driver.
