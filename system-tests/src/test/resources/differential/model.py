@@ -14,7 +14,7 @@ class Step:
     """
 
     carpool: object
-    stock: list = None
+    stock: list | None = None
     changes_tables: bool = False
     on_accepted: Callable = lambda: None
 
@@ -36,7 +36,7 @@ class Table:
     partitions: list
     source: object = None
     had: set = field(default_factory=set)
-    last_append: list = None
+    last_append: list | None = None
     is_always_dynamic: bool = False
 
 

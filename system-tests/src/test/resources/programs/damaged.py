@@ -41,7 +41,7 @@ def broadcast(how):
         strike("broadcast", how, glob.glob(".broadcast*"))
         try:
             return sum(map(int, rates.value[len(how) :]))
-        except:  # A program that catches everything must not get away with it.
+        except BaseException:  # A program that catches everything must not get away with it.
             return -1
 
     return in_a_task(total)

@@ -24,6 +24,7 @@ class DifferentialTest {
 
   @Test
   void everyStepAgreesWithStockSparkOrIsRefusedAndChangesNothing() {
+    Host.reportIfSmall("2 sequences run at once, not 4");
     try (var pool = new TestPool("differential")) {
       pool.up("--nodes", "0,3,0");
       Outcome run =

@@ -31,6 +31,9 @@ class NightTest {
 
   @BeforeAll
   void runTheNight() {
+    Host.reportIfSmall(
+        "the night runs on 5 nodes at r=3, not on 15 at r=4,"
+            + " and 6 of its 40 outputs are compared with the reference");
     int coding = Host.IS_BIG ? 4 : 3;
     pool.up("--nodes", Host.IS_BIG ? "2,10,3" : "2,3,0");
     pool.oracle().makeNight(1_000_000).forEach(table -> pool.load(table, coding));

@@ -158,6 +158,7 @@ class SqlTest {
 
   @BeforeAll
   void runAllTogether() {
+    Host.reportIfSmall("fewer outputs are compared with the reference");
     pool.up("--nodes", "1,3,0");
     pool.load(pool.oracle().makeTable("orders", ORDERS), 3);
     pool.load(pool.oracle().makeTable("shops", "SELECT i::INTEGER AS shop FROM range(50) t(i)"), 2);

@@ -22,9 +22,9 @@ patterns = context.parallelize(["blocked/*/*.txt", "unpacked/*/*.txt"], 2)
 print(patterns.map(lambda it: [open(name).read() for name in glob.glob(SparkFiles.get(it))]).collect())
 
 # Of two added zips with the same module, the later one prevails, in the script and in its tasks.
-for name, rate in [("base", 5), ("patch", 7)]:
+for name, tariff in [("base", 5), ("patch", 7)]:
     with zipfile.ZipFile(folder / f"{name}.zip", "w") as library:
-        library.writestr("tariff.py", f"RATE = {rate}")
+        library.writestr("tariff.py", f"RATE = {tariff}")
     context.addPyFile(str(folder / f"{name}.zip"))
 rate = lambda _: __import__("tariff").RATE
 print(rate(0), patterns.map(rate).collect())

@@ -104,7 +104,7 @@ print(summary(parts_as(F.udf(touch_up)("value")).rdd.take(999)))
 
 for change, rows in [("e", parts_as("value")), ("f", None)]:
     rows = rows or parts_as("value").rdd
-    found = []
+    found: list = []
     for row in rows.toLocalIterator():
         if not found:
             (parts / "0").write_text(f"{change} 0\n")

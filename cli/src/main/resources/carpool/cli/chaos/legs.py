@@ -8,10 +8,10 @@ import uuid
 
 from pyspark.sql import SparkSession
 
-folder, results, buckets, gate, traces = sys.argv[1:]
+folder, results, bucket_count, gate, traces = sys.argv[1:]
 this_try = uuid.uuid4().hex
 open(f"{traces}/tries/{this_try}.started", "w").close()
-buckets = int(buckets)
+buckets = int(bucket_count)
 spark = SparkSession.builder.getOrCreate()
 lines = spark.sparkContext.accumulator(0)
 

@@ -15,7 +15,7 @@ MOST_SESSIONS = 10
 table, queries, *carpool = sys.argv[1:]
 
 # Kept, because PySpark 4.1 can deadlock if it collects an old session during a new one's query.
-lost = []
+lost: list = []
 
 
 def audited(seals):

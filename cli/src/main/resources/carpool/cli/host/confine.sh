@@ -1,3 +1,4 @@
+# shellcheck shell=sh
 # ROOT ADDRESSES HOSTS SHARED... -- COMMAND...
 #
 # Runs in new user, mount and network namespaces. Builds a copy-on-write view of this machine's

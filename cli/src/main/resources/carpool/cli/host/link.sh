@@ -1,3 +1,4 @@
+# shellcheck shell=sh
 # Run in a fresh network namespace, with $1 the rate in Mbit/s (0 counts without limiting).
 #
 # Leads every loopback packet through the device link0, which the kernel shapes and meters. A

@@ -132,7 +132,7 @@ def run(path):
         with open(path, "rb") as script:
             exec(compile(script.read(), os.path.basename(path), "exec"), vars(main))
     except Exception as failure:
-        frames = failure.__traceback__.tb_next
+        frames = failure.__traceback__ and failure.__traceback__.tb_next
         sys.excepthook(type(failure), failure.with_traceback(frames), frames)
         sys.exit(1)
 

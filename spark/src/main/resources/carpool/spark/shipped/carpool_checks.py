@@ -92,7 +92,7 @@ def values_of_group(group, stock=shuffle.ExternalListOfList.__iter__):
     """Each block of a large group's file has zlib's checksum, but PySpark would miss a lost block."""
     count = 0
     try:
-        for count, value in enumerate(stock(group), 1):
+        for count, value in enumerate(stock(group), 1):  # noqa: B007
             yield value
     except zlib.error as failure:
         raise damaged("the values of a group have changed") from failure
@@ -110,5 +110,5 @@ def install():
     Broadcast.dump, Broadcast.load_from_path = dump_broadcast, load_broadcast
     SparkContext._serialize_to_jvm = send_collection
     shuffle.ExternalListOfList.__iter__ = values_of_group
-    importlib.machinery.SourceFileLoader.set_data = cache_bytecode
+    importlib.machinery.SourceFileLoader.set_data = cache_bytecode  # type: ignore[assignment]
     shutil.rmtree(os.path.join(FOLDER, "__pycache__"), ignore_errors=True)

@@ -18,7 +18,7 @@ IDS = cloudpickle._DYNAMIC_CLASS_TRACKER_BY_CLASS
 STOCK_REDUCER = cloudpickle.Pickler.reducer_override
 IMMUTABLE_TYPE, HEAP_TYPE = 1 << 8, 1 << 9
 
-pickled_in_this_task = {}
+pickled_in_this_task: dict = {}
 
 
 class DefinitionPickler(pickle._Pickler):
@@ -30,11 +30,12 @@ class DefinitionPickler(pickle._Pickler):
         self.dispatch_table = self.stock.dispatch_table
 
     def save(self, value, save_persistent_id=True):
-        super().save(sys.intern(value) if type(value) is str else value, save_persistent_id)
+        super().save(sys.intern(value) if type(value) is str else value, save_persistent_id)  # type: ignore[misc]
 
     def reducer_override(self, value):
         if isinstance(value, type) and is_by_value(value):
-            copyreg._slotnames(value)  # Else the first instance that is pickled adds to the class.
+            # Else the first instance that is pickled adds to the class.
+            copyreg._slotnames(value)  # type: ignore[attr-defined]
             for each in filter(is_by_value, value.__mro__):
                 each.__module__ = sys.intern(each.__module__)
         return STOCK_REDUCER(self.stock, value)
@@ -56,7 +57,7 @@ class ClassIds:
 
     def __init__(self, tells_twins_apart):
         self.tells_twins_apart = tells_twins_apart
-        self.twins = collections.Counter()
+        self.twins: collections.Counter = collections.Counter()
         self.lock = threading.RLock()
         self.is_digesting = False
 

@@ -22,7 +22,7 @@ def end_if_idle(*_):
     try:
         os.waitpid(-1, os.WNOHANG)
     except ChildProcessError:
-        raise SystemExit
+        raise SystemExit from None
 
 
 def run_task(*streams, stock=daemon.worker_main):

@@ -10,6 +10,7 @@ import itertools
 import os
 import tempfile
 import zlib
+from typing import Any
 
 import carpool_checks
 from pyspark import shuffle
@@ -68,7 +69,7 @@ class Runs:
     """Sorted runs, in one file of the executor's that goes when this object does."""
 
     def __init__(self):
-        self.file = None
+        self.file: Any = None
         self.runs = []
         self.serializer = CPickleSerializer()
 
@@ -105,7 +106,8 @@ class Sorter:
         self.most_bytes = limit_megabytes * 2**20
 
     def sorted(self, records, key=None, reverse=False):
-        runs, held = Runs(), []
+        runs = Runs()
+        held: list = []
         for part in rounds(records, self.most_bytes):
             if held:
                 runs.add(held)
@@ -152,7 +154,8 @@ class Merger:
             yield from self._gather(alike).items()
 
     def _gather(self, pairs):
-        totals, merge = {}, self.aggregator.mergeCombiners
+        totals: dict = {}
+        merge = self.aggregator.mergeCombiners
         for key, total in pairs:
             totals[key] = merge(totals[key], total) if key in totals else total
         return totals
@@ -168,7 +171,7 @@ class GroupBy(Merger):
         return in_pieces(super()._run())
 
     def _gather(self, pairs):
-        groups = {}
+        groups: dict = {}
         for key, piece in pairs:
             if key in groups:
                 groups[key].append(piece)

@@ -25,6 +25,16 @@ public final class Host {
 
   private Host() {}
 
+  /**
+   * Prints how a test differs here, unless the host {@link #IS_BIG}. Every test that reads that
+   * flag calls this. {@code tools/test} repeats the line beside the class's result.
+   */
+  public static void reportIfSmall(String difference) {
+    if (!IS_BIG) {
+      System.out.println("SMALL HOST: with under 16 cores, " + difference + ".");
+    }
+  }
+
   private static boolean canInNamespace(String script) {
     String shell = "PATH=$PATH:/usr/sbin:/sbin unshare --map-root-user --net sh -c \"$0\"";
     return Outcome.of(List.of("sh", "-c", shell, script), Map.of()).status() == 0;

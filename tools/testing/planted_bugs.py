@@ -1,0 +1,73 @@
+"""Bugs that the tests must catch. `tools/test planted` tries each of them alone. See journal/simulation.md."""
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True)
+class PlantedBug:
+    """Replaces the first `old` in a Java file by `new`. The test must then fail, and print `invariant`.
+
+    The file is the one that contains `old`. If several do, it is that of the class `target`.
+    """
+
+    name: str
+    invariant: str
+    target: str
+    old: str
+    new: str
+    test: str = "SimulationTest"
+    method: str | None = "everyPromiseHoldsUnderEverySeed"
+
+
+BUGS = [
+    PlantedBug(
+        "owner-does-not-verify-a-bundle", "P3 a reducer sees only", "BundleFetcher",
+        ".filter(found -> found.checksum().equals(item.checksum))",
+        ".map(found -> new Bundle(found.pieces().stream().map(p -> p.withChecksum(item.checksum)).toList()))"),
+    PlantedBug(
+        "tag-of-a-pushed-bundle-ignores-its-bytes", "P3 a reducer sees only", "Bundle",
+        "hasher.putLong(piece.length()).putDigest(piece.digest());", "hasher.putLong(piece.length());",
+        method="allPromisesHoldOnMirroredPairs"),
+    PlantedBug(
+        "reader-does-not-verify-a-piece", "P3 a reducer sees only", "PieceStream",
+        "!found.equals(expected)", "false"),
+    PlantedBug(
+        "unit-is-delivered-twice", "P3 a reducer sees only", "PieceStream",
+        "new ArrayDeque<>(pieces);", "new ArrayDeque<>(pieces); pieces.stream().limit(1).forEach(this.pieces::add);"),
+    PlantedBug(
+        "reader-does-not-check-that-it-has-every-piece", "P3 a reducer sees only", "LocalShuffle",
+        "!sum.value().equals(handle.checksum())", "false"),
+    PlantedBug(
+        "node-obeys-a-deposed-driver", "P5 finished map outputs are reused", "ShuffleWorker",
+        "drop.getEpoch() < latestEpoch.get()", "false"),
+    PlantedBug(
+        "model-of-the-journal-has-no-fence", "P4 a deposed driver writes nothing", "Journal",
+        "writer != epoch", "false"),
+    PlantedBug(
+        "real-journal-has-no-fence", "aDeposedAttemptCanWriteNothing", "Writer",
+        "fence.version()", "-1",
+        test="AttemptTest", method=None),
+    PlantedBug(
+        "both-copies-may-be-on-one-host", "P2 a part is synced in two places", "PodMembership",
+        "!domainOf(one).equals(domainOf(other))", "true"),
+    PlantedBug(
+        "earlier-map-outputs-are-ignored", "P5 finished map outputs are reused", "Shuffle",
+        "report.input() < inputs.size()", "false"),
+    PlantedBug(
+        "frames-are-decoded-wrongly", "P6 nothing is sent twice", "RoundMember",
+        "xorKnownUnits(group.get(), split, sender, span.offset(), coded);", ""),
+    PlantedBug(
+        "both-partners-send-every-frame", "aPairsRowsCrossTheLinkOnce", "RoundSender",
+        "whoseTurn(member, order.turnOf(group.group)) == sender", "true",
+        test="MirroredPairsTest", method=None),
+    PlantedBug(
+        "pair-cancels-what-only-one-partner-has-mapped", "P6 nothing is sent twice", "RoundPlan",
+        "nodes.containsAll(participants.get(number).getNodesList())", "true",
+        method="allPromisesHoldOnMirroredPairs"),
+    PlantedBug(
+        "pass-leaves-out-what-it-had-in-memory", "P6 nothing is sent twice", "UnitRepairer",
+        "!buffered.isEmpty()", "false",
+        method="roundsInPassesKeepThePromises"),
+    PlantedBug(
+        "failed-task-is-never-tried-again", "P4 every run ends", "TaskSet",
+        "changed.addAll(unplaced);", ""),
+]
