@@ -3,7 +3,7 @@ import re
 from dataclasses import dataclass
 from pathlib import Path
 
-from .project import TestClass
+from .project import TEST_ANNOTATION, TestClass
 
 RECORDED = Path(__file__).with_name("costs.tsv")
 HEADER = "# Job, seconds, average cores, peak GiB. Written by `tools/test --record`.\n"
@@ -21,12 +21,14 @@ class Cost:
 
 
 def estimate(test: TestClass) -> Cost:
-    """For a class that was never measured. A system test is taken to be long, so that it starts early."""
+    """For a class that was never measured. A system test's cost grows with its methods and its pool."""
     if not test.is_system_test:
         return Cost(10, 2, 1)
-    pools = re.findall(r'"--nodes",[^;]*?"(\d+),(\d+),(\d+)"', test.source.read_text(encoding="utf-8"))
+    source = test.source.read_text(encoding="utf-8")
+    methods = len(TEST_ANNOTATION.findall(source))
+    pools = re.findall(r'"--nodes",[^;]*?"(\d+),(\d+),(\d+)"', source)
     nodes = max((sum(map(int, pool)) for pool in pools), default=DEFAULT_NODES)
-    return Cost(200 + 10 * nodes, 2 + nodes / 8, 3 + 1.1 * nodes)
+    return Cost(100 + 20 * methods + 10 * nodes, 2 + nodes / 8, 2.5 + 1.1 * nodes)
 
 
 def read(file: Path) -> dict[str, Cost]:
