@@ -11,7 +11,8 @@ import org.apache.spark.util.TaskCompletionListener;
 /**
  * The rows of one window partition at a time: {@link #clear}, {@link #add} them all, and then read
  * them through cursors. They lie end to end in one array that every partition reuses. A partition
- * that outgrows it overflows, whole, into an {@link OverflowFile}.
+ * that outgrows it overflows, whole, into an {@link OverflowFile}. Row indexes have 64 bits,
+ * because one key can have more rows than an int can count.
  */
 public final class PartitionRows {
   /** The task's memory does not count these. */
@@ -20,28 +21,37 @@ public final class PartitionRows {
   private static final int MAX_ARRAY_ROWS = 1 << 19;
 
   private final int fields;
+  private final long firstIndex;
   private final List<Cursor> cursors = new ArrayList<>();
   private byte[] bytes = new byte[4 << 10];
 
   /** Row {@code i} ends where row {@code i + 1} starts. */
   private int[] starts = new int[128];
 
-  private int size;
+  private int arrayRows;
+  private long endIndex;
 
   /** Null while the partition fits the array. */
   private OverflowFile overflow;
 
-  public PartitionRows(int fields) {
+  /**
+   * @param firstIndex the index of each partition's first row
+   */
+  public PartitionRows(int fields, long firstIndex) {
     this.fields = fields;
+    this.firstIndex = firstIndex;
+    this.endIndex = firstIndex;
     TaskContext.get().addTaskCompletionListener((TaskCompletionListener) task -> clear());
   }
 
-  public int size() {
-    return size;
+  /** The index after the last row. */
+  public long endIndex() {
+    return endIndex;
   }
 
   public void clear() {
-    size = 0;
+    arrayRows = 0;
+    endIndex = firstIndex;
     if (overflow != null) {
       overflow.delete();
       overflow = null;
@@ -52,24 +62,26 @@ public final class PartitionRows {
   /** Copies the row. */
   public void add(UnsafeRow row) {
     int length = row.getSizeInBytes();
-    if (overflow == null && (length > bytes.length - starts[size] || size + 1 == starts.length)) {
+    if (overflow == null
+        && (length > bytes.length - starts[arrayRows] || arrayRows + 1 == starts.length)) {
       makeRoom(length);
     }
     if (overflow == null) {
-      row.writeToMemory(bytes, Platform.BYTE_ARRAY_OFFSET + starts[size]);
-      starts[size + 1] = starts[size] + length;
+      row.writeToMemory(bytes, Platform.BYTE_ARRAY_OFFSET + starts[arrayRows]);
+      starts[arrayRows + 1] = starts[arrayRows] + length;
+      arrayRows++;
     } else {
       overflow.add(row);
     }
-    size++;
+    endIndex++;
   }
 
   private void makeRoom(int length) {
-    long neededBytes = (long) starts[size] + length;
-    if (neededBytes > MAX_ARRAY_BYTES || size + 1 == MAX_ARRAY_ROWS) {
+    long neededBytes = (long) starts[arrayRows] + length;
+    if (neededBytes > MAX_ARRAY_BYTES || arrayRows + 1 == MAX_ARRAY_ROWS) {
       overflow = new OverflowFile(fields);
       UnsafeRow row = new UnsafeRow(fields);
-      for (int index = 0; index < size; index++) {
+      for (int index = 0; index < arrayRows; index++) {
         overflow.add(point(row, index));
       }
       return;
@@ -77,7 +89,7 @@ public final class PartitionRows {
     if (neededBytes > bytes.length) {
       bytes = Arrays.copyOf(bytes, (int) Math.min(MAX_ARRAY_BYTES, 2 * neededBytes));
     }
-    if (size + 1 == starts.length) {
+    if (arrayRows + 1 == starts.length) {
       starts = Arrays.copyOf(starts, 2 * starts.length);
     }
   }
@@ -107,7 +119,7 @@ public final class PartitionRows {
 
     // The rest serves an overflow, which can only be read in order.
     private OverflowFile.Reader unread;
-    private int rowsRead;
+    private long nextIndex = firstIndex;
     private UnsafeRow lastRead;
 
     /** Copies of the latest rows read. */
@@ -118,35 +130,35 @@ public final class PartitionRows {
     }
 
     /** The row is valid until this cursor's next call, or until the partition is cleared. */
-    public UnsafeRow at(int index) {
-      return overflow == null ? point(pointer, index) : fromOverflow(index);
+    public UnsafeRow at(long index) {
+      return overflow == null ? point(pointer, (int) (index - firstIndex)) : fromOverflow(index);
     }
 
     /** Promises that no earlier row of this partition will be asked for. */
-    public void forgetBefore(int index) {
-      int unwanted = Math.min(kept.size(), index - (rowsRead - kept.size()));
+    public void forgetBefore(long index) {
+      long unwanted = Math.min(kept.size(), index - (nextIndex - kept.size()));
       // In bulk, so that each row is moved a constant number of times.
       if (unwanted > kept.size() / 2) {
-        kept.subList(0, unwanted).clear();
+        kept.subList(0, (int) unwanted).clear();
       }
     }
 
-    private UnsafeRow fromOverflow(int index) {
+    private UnsafeRow fromOverflow(long index) {
       if (unread == null) {
         unread = overflow.newReader();
       }
-      for (; rowsRead <= index; rowsRead++) {
+      for (; nextIndex <= index; nextIndex++) {
         lastRead = unread.next();
         if (looksBack) {
           kept.add(lastRead.copy());
         }
       }
-      return looksBack ? kept.get(kept.size() - (rowsRead - index)) : lastRead;
+      return looksBack ? kept.get(kept.size() - Math.toIntExact(nextIndex - index)) : lastRead;
     }
 
     private void rewind() {
       unread = null;
-      rowsRead = 0;
+      nextIndex = firstIndex;
       kept.clear();
     }
   }

@@ -1,6 +1,6 @@
 package carpool.spark.window
 
-import carpool.spark.plan.StableSortExec
+import carpool.spark.plan.{GroupSizeLimits, StableSortExec}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions._
@@ -17,12 +17,14 @@ import org.apache.spark.sql.execution.window._
  * therefore a [[StableSortExec]], whose sorter it reads, or a [[CodegenBreakExec]].
  *
  * @param rowLimit each partition's later rows are dropped before anything is computed
+ * @param firstIndex see [[CompiledWindows.apply]]
  */
 case class CompiledWindowExec(
     windowExpression: Seq[NamedExpression],
     partitionSpec: Seq[Expression],
     orderSpec: Seq[SortOrder],
     rowLimit: Option[Int],
+    firstIndex: Long,
     child: SparkPlan
 ) extends WindowExecBase
     with CodegenSupport {
@@ -33,7 +35,10 @@ case class CompiledWindowExec(
       WindowGroupLimitExec(partitionSpec, orderSpec, RowNumber(), _, Final, child)
     }
     if (windowExpression.isEmpty) limited.execute()
-    else WindowExec(windowExpression, partitionSpec, orderSpec, limited).execute()
+    else {
+      val window = WindowExec(windowExpression, partitionSpec, orderSpec, limited)
+      GroupSizeLimits.guard(window, firstIndex).execute()
+    }
   }
 
   override def inputRDDs(): Seq[RDD[InternalRow]] = child.asInstanceOf[CodegenSupport].inputRDDs()
@@ -42,14 +47,23 @@ case class CompiledWindowExec(
 
   override protected def canCheckLimitNotReached: Boolean = true
 
+  /** Spark defines the ranking functions with INT counters. Other functions have no such limit. */
+  private def tooManyRows: Option[String] =
+    Call.allIn(windowExpression).map(_.windowFunction).collectFirst {
+      case ranking: AggregateWindowFunction =>
+        s"a window partition has over 2.1 billion rows, and ${ranking.prettyName}() counts rows " +
+          "in an INT. Add a column to PARTITION BY, or number the rows with " +
+          "count(*) OVER (... ROWS UNBOUNDED PRECEDING), which is a BIGINT"
+    }
+
   override protected def doProduce(ctx: CodegenContext): String = {
     val (open, nextRow) = child match {
       case sort: StableSortExec => sort.produceOnDemand(ctx)
       case _: InputAdapter => ("", "inputs[0].hasNext() ? (UnsafeRow) inputs[0].next() : null")
     }
-    val partition = new PartitionCode(ctx, child.output)
-    val load = partition.loader(nextRow, partitionSpec, rowLimit)
-    val position = partition.field("int", "position")
+    val partition = new PartitionCode(ctx, child.output, firstIndex)
+    val load = partition.loader(nextRow, partitionSpec, rowLimit, tooManyRows)
+    val position = ctx.addMutableState("long", "position", v => s"$v = ${partition.first};", true)
     val (index, row) = (ctx.freshName("index"), ctx.freshName("row"))
     val functions = new FunctionsCode(partition, windowExpression, orderSpec, index, row)
     val emit =
@@ -57,11 +71,11 @@ case class CompiledWindowExec(
       else consume(ctx, child.output.map(partition.evaluate(_, row)) ++ functions.columns)
     s"""$open
        |while ($limitNotReachedCond $position >= 0) {
-       |  if ($position == ${partition.size}) {
-       |    $position = $load() ? 0 : -1;
+       |  if ($position == ${partition.end}) {
+       |    $position = $load() ? ${partition.first} : -1L;
        |    if ($position < 0) break;
        |  }
-       |  int $index = $position++;
+       |  long $index = $position++;
        |  UnsafeRow $row = ${partition.cursor(looksBack = false)}.at($index);
        |  ${functions.advance}
        |  $emit

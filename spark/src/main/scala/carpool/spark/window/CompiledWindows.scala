@@ -13,16 +13,20 @@ import org.apache.spark.sql.types._
  */
 object CompiledWindows {
 
-  def apply(plan: SparkPlan): SparkPlan = plan.transformUp {
+  /**
+   * @param firstIndex where each partition's row indexes start. Tests start near 2^31, to cross that
+   *   limit with a few rows.
+   */
+  def apply(plan: SparkPlan, firstIndex: Long = 0): SparkPlan = plan.transformUp {
     case limit @ WindowGroupLimitExec(keys, order, _: RowNumber, rows, _, child)
         if rows > 0 && hasPlainKeys(limit, keys) =>
-      CompiledWindowExec(Nil, keys, order, Some(rows), pulled(child))
+      CompiledWindowExec(Nil, keys, order, Some(rows), firstIndex, pulled(child))
     case window @ WindowExec(columns, keys, order, child)
         if hasPlainKeys(window, keys) && Call.allIn(columns).forall(Call.of(_, order).isDefined) =>
       child match {
-        case limit @ CompiledWindowExec(Seq(), `keys`, `order`, _, _) =>
+        case limit @ CompiledWindowExec(Seq(), `keys`, `order`, _, _, _) =>
           limit.copy(windowExpression = columns)
-        case _ => CompiledWindowExec(columns, keys, order, None, pulled(child))
+        case _ => CompiledWindowExec(columns, keys, order, None, firstIndex, pulled(child))
       }
   }
 

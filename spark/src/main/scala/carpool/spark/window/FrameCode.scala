@@ -18,43 +18,43 @@ private final class FrameCode(
   private val cursor = partition.cursor(looksBack = frame.first.isDefined)
 
   /** The index after the frame's last row. */
-  private val end = partition.field("int", "frameEnd")
+  private val end = partition.field("long", "frameEnd")
 
   private val reset = aggregates.map(_.reset).mkString("\n")
   private val finish = aggregates.map(_.finish).mkString("\n")
   private val canGrow =
-    s"$end < ${partition.size}" + frame.last.fold("")(last => s" && ${comparer(last)(end)} <= 0")
+    s"$end < ${partition.end}" + frame.last.fold("")(last => s" && ${comparer(last)(end)} <= 0")
 
   /** A method to call with each row and its index in turn. It sets the aggregates' results. */
-  val advance: String = partition.method("void", "advanceFrame", "UnsafeRow current, int index") {
+  val advance: String = partition.method("void", "advanceFrame", "UnsafeRow current, long index") {
     frame.first.fold(growing)(sliding)
   }
 
   private def growing: String =
-    s"""if (index == 0) {
-       |  $end = 0;
+    s"""if (index == ${partition.first}) {
+       |  $end = index;
        |  $reset
        |}
-       |int oldEnd = $end;
+       |long oldEnd = $end;
        |for (; $canGrow; $end++) {
        |  ${add(end)}
        |}
-       |if (index == 0 || $end != oldEnd) {
+       |if (index == ${partition.first} || $end != oldEnd) {
        |  $finish
        |}""".stripMargin
 
   private def sliding(first: Bound): String = {
-    val start = partition.field("int", "frameStart")
+    val start = partition.field("long", "frameStart")
     val againstFirst = comparer(first)
-    s"""if (index == 0) $start = $end = 0;
-       |int oldStart = $start;
-       |int next = $end;
+    s"""if (index == ${partition.first}) $start = $end = index;
+       |long oldStart = $start;
+       |long next = $end;
        |while ($start < $end && ${againstFirst(start)} < 0) $start++;
        |for (; $canGrow; $end++) {
        |  if (${againstFirst(end)} < 0) $cursor.forgetBefore(++$start);
        |}
        |$cursor.forgetBefore($start);
-       |if (index == 0 || $start != oldStart) {
+       |if (index == ${partition.first} || $start != oldStart) {
        |  $reset
        |  next = $start;
        |} else if (next == $end) {
@@ -101,7 +101,9 @@ private final class AggregateCode(partition: PartitionCode, function: Declarativ
 
   private val partitionSize = function match {
     case sized: SizeBasedWindowFunction =>
-      Seq(sized.n -> ExprCode.forNonNullValue(JavaCode.expression(partition.size, IntegerType)))
+      // The cast is exact: the loader refuses a larger partition for every ranking function.
+      val size = JavaCode.expression(s"(int) ${partition.size}", IntegerType)
+      Seq(sized.n -> ExprCode.forNonNullValue(size))
     case _ => Nil
   }
 

@@ -57,8 +57,8 @@ private final class FunctionsCode(
   private def rowAt(offset: Int): String = {
     val (shifted, place) = (ctx.freshName("shiftedRow"), s"$index + (${offset}L)")
     statements +=
-      s"""UnsafeRow $shifted = $place < 0 || $place >= ${partition.size}
-         |  ? null : ${partition.cursor(looksBack = false)}.at((int) ($place));""".stripMargin
+      s"""UnsafeRow $shifted = $place < ${partition.first} || $place >= ${partition.end}
+         |  ? null : ${partition.cursor(looksBack = false)}.at($place);""".stripMargin
     shifted
   }
 

@@ -1,16 +1,33 @@
 package carpool.spark.window
 
+import carpool.pool.UserError
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.codegen._
 import org.apache.spark.sql.types.{DataType, DecimalType}
 
 /** Generates the code that holds a window's current partition, and evaluates things on its rows. */
-private final class PartitionCode(val ctx: CodegenContext, val input: Seq[Attribute]) {
+private final class PartitionCode(
+    val ctx: CodegenContext,
+    val input: Seq[Attribute],
+    firstIndex: Long
+) {
+
+  /** Java for the index of the first row. */
+  val first: String = s"${firstIndex}L"
+
   private val rowsClass = classOf[PartitionRows].getName
   private val rows =
-    ctx.addMutableState(rowsClass, "rows", v => s"$v = new $rowsClass(${input.size});", true)
+    ctx.addMutableState(
+      rowsClass,
+      "rows",
+      v => s"$v = new $rowsClass(${input.size}, $first);",
+      true
+    )
 
-  val size: String = s"$rows.size()"
+  /** Java for the index after the last row. */
+  val end: String = s"$rows.endIndex()"
+
+  val size: String = s"($end - $first)"
 
   def cursor(looksBack: Boolean): String =
     ctx.addMutableState(
@@ -58,8 +75,18 @@ private final class PartitionCode(val ctx: CodegenContext, val input: Seq[Attrib
    * A method that reads the next partition, or returns false if there is none.
    *
    * @param nextRow Java for the next row or null. A row must stay valid until the next is asked for.
+   * @param tooManyRows the error for a partition of more rows than an INT can count, if that is one
    */
-  def loader(nextRow: String, keys: Seq[Expression], rowLimit: Option[Int]): String = {
+  def loader(
+      nextRow: String,
+      keys: Seq[Expression],
+      rowLimit: Option[Int],
+      tooManyRows: Option[String]
+  ): String = {
+    val checkSize = tooManyRows.fold("") { message =>
+      val error = s"new ${classOf[UserError].getName}(${ctx.addReferenceObj("message", message)})"
+      s"if ($end > Integer.MAX_VALUE) throw $error;"
+    }
     val current = keys.map(key => variable(key.dataType))
     val remember = keys.zip(current).map { case (key, variable) =>
       val value = evaluate(key, "row")
@@ -84,6 +111,7 @@ private final class PartitionCode(val ctx: CodegenContext, val input: Seq[Attrib
          |${remember.mkString("\n")}
          |while (true) {
          |  ${rowLimit.fold("")(limit => s"if ($size < $limit)")} $rows.add(row);
+         |  $checkSize
          |  row = $nextRow;
          |  if (row == null) break;
          |  ${compare.mkString("\n")}

@@ -21,6 +21,25 @@ class CompiledWindowTest {
     assertThat(compiled).isGreaterThan(100)
   }
 
+  /** An int index turns negative at 2^31, and is zero again at 2^32. */
+  @Test
+  def rowIndexesBeyondAnIntGiveTheSameRows(): Unit = withTable(rows = 20000) { spark =>
+    val w = "PARTITION BY b ORDER BY id"
+    // The wider rows make the partitions overflow to disk.
+    for (width <- Seq(8, 1200); firstIndex <- Seq((1L << 31) - 100, (1L << 32) - 100)) {
+      val sql =
+        s"""SELECT id, hash(lag(wide, 2) OVER ($w)), lead(s, 3) OVER ($w), count(*) OVER ($w),
+           |  count(*) OVER ($w ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING),
+           |  sum(l) OVER ($w ROWS UNBOUNDED PRECEDING),
+           |  min(s) OVER ($w ROWS BETWEEN 5 PRECEDING AND 2 FOLLOWING),
+           |  sum(l) OVER ($w RANGE BETWEEN 9 FOLLOWING AND 11 FOLLOWING)
+           |FROM (SELECT id, b, s, l, rpad(id, $width, 'x') wide FROM t)""".stripMargin
+      val (compiled, spilled) = SpillCounter.watch(compare(spark, sql, firstIndex))
+      assertThat(compiled).isTrue
+      assertThat(spilled).isEqualTo(width > 8)
+    }
+  }
+
   @Test
   def withoutGeneratedCodeSparksOperatorsRun(): Unit =
     withTable(rows = 100, "spark.sql.codegen.wholeStage" -> "false") { spark =>
@@ -129,9 +148,9 @@ private object CompiledWindowTest {
     }
 
   /** Asserts that the outcome is Spark's, and says whether an operator was replaced. */
-  private def compare(spark: LocalSpark, sql: String): Boolean = {
+  private def compare(spark: LocalSpark, sql: String, firstIndex: Long = 0): Boolean = {
     val stock = spark.repeatablePlan(sql)
-    val compiled = CompiledWindows(spark.repeatablePlan(sql))
+    val compiled = CompiledWindows(spark.repeatablePlan(sql), firstIndex)
     assertThat(run(spark, compiled) == run(spark, stock)).as(sql).isTrue
     compiled.exists(_.isInstanceOf[CompiledWindowExec])
   }
