@@ -17,6 +17,8 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [Choosing r, and the order of the night](choosing-r.md)
 - [Where the night's time goes, and the order of its work](night-order.md)
 - [The codes](codes.md)
+- [Counts have 64 bits](64-bit-counts.md)
+- [The memory of broadcast joins](broadcast-tables.md)
 - [The block format of chunks and pieces](columnar-encoding.md)
 - [Shares: encoding an owner's partitions together](shares.md)
 - [Codebooks: one model for all of a stage's blocks](codebooks.md)

@@ -50,7 +50,10 @@ private final class JobRun(
   override def output: Future[Output] = result.future
 
   override def start(): Unit = if (!result.isCompleted) {
-    result.completeWith(runs.prepare(last).flatMap { case (_, inputs) => publish(inputs) })
+    result.completeWith(runs.prepare(last).flatMap { case (_, inputs) =>
+      output.onComplete(_ => cluster.background(inputs.bound.unpersistBroadcasts()))
+      publish(inputs)
+    })
   }
 
   override def progress: String = s"${earlier.count(runs.isReady)} of ${earlier.size + 1} stages"

@@ -144,6 +144,7 @@ private final class StageRun(
   def cancel(): Unit = {
     result.tryFailure(StageRun.cancellation)
     shuffle.foreach(_.cancel())
+    for ((_, inputs) <- prepared) cluster.background(inputs.bound.unpersistBroadcasts())
   }
 
   /** One job's share of what no job has been charged yet, so that a night's jobs add up. */

@@ -21,7 +21,7 @@ object Choices {
     s"Spark $SPARK_VERSION, format ${Digest.of(Settings.Identity.getBytes(UTF_8)).hex.take(8)}"
 
   def of(plan: JobPlan, stages: Seq[(Stage, Stage.Bound)]): PlanChoices = {
-    val bounds = stages.collect { case (stage, Stage.Bound(_, range: Router.ByRange, _, _)) =>
+    val bounds = stages.collect { case (stage, Stage.Bound(_, range: Router.ByRange, _, _, _)) =>
       new Choice(s"$stage", plan.physical.session.withActive(shown(range)).asJava)
     }
     val splits = for {

@@ -9,6 +9,7 @@ import carpool.spark.Settings
 import carpool.spark.stream.PipeExec
 import carpool.spark.task._
 import carpool.spark.window.CompiledWindows
+import org.apache.spark.broadcast.Broadcast
 import org.apache.spark.carpool.Internals
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
@@ -148,6 +149,7 @@ class Stage(
     val values = Subqueries.withValues(rowsOf)
     val withValues = Subqueries.withResults(plan, rowsOf)
     val broadcasts = Seq.newBuilder[BroadcastCost]
+    val tables = Seq.newBuilder[Broadcast[_]]
     val bound = withValues.transformUp {
       case ChunkScan(snapshot, columns, output) =>
         val chunks = snapshot.chunks.map(binder.chunk)
@@ -161,12 +163,13 @@ class Stage(
       case StageBroadcast(stage, mode, output) =>
         val blocks = plan.session.sparkContext.broadcast(binder.fetch(stage))
         broadcasts += new BroadcastCost(Internals.sentBytes(blocks))
+        tables += blocks
         RowsBroadcastExec(output, new RowsBroadcast(blocks, stage.schema, mode))
       case pipe @ PipeExec(script, _, _) =>
         pipe.copy(script = script.copy(files = script.files.from(binder.chunk)))
     }
     // These change no row, which is why the id need not know of them.
-    val faster = UtcArithmetic(CompiledWindows(RedundantSteps(bound)))
+    val faster = UtcArithmetic(GroupSizeLimits(CompiledWindows(RedundantSteps(bound))))
     val withRows = ApplyColumnarRulesAndInsertTransitions(Nil, outputsColumnar = false)(faster)
     val compiled = CollapseCodegenStages()(withRows)
     // Metrics are created lazily and need the session, which a task does not have. Some operators,
@@ -178,7 +181,13 @@ class Stage(
     }
     val keys = partitioning.map(Subqueries.inKeys(_)(values))
     val route = router(keys, sample.map(rowsOf))
-    Stage.Bound(Stage.withAnInput(settings.around(rows)), route, hotKeys, broadcasts.result())
+    Stage.Bound(
+      Stage.withAnInput(settings.around(rows)),
+      route,
+      hotKeys,
+      broadcasts.result(),
+      tables.result()
+    )
   }
 
   private def router(keys: Option[Partitioning], samples: Option[Array[InternalRow]]): Router =
@@ -201,13 +210,19 @@ object Stage {
    * The partitions of `rows` are the stage's inputs.
    *
    * @param hotKeys for each of its [[SkewedJoins]], the hashes of the keys that are split
+   * @param joinTables the broadcasts that were made for this stage alone
    */
   final case class Bound(
       rows: RDD[InternalRow],
       router: Router,
       hotKeys: Seq[Seq[Int]] = Nil,
-      broadcasts: Seq[BroadcastCost] = Nil
-  )
+      broadcasts: Seq[BroadcastCost] = Nil,
+      joinTables: Seq[Broadcast[_]] = Nil
+  ) {
+
+    /** Frees the executors' copies. A task that is still running can fetch them again. */
+    def unpersistBroadcasts(): Unit = joinTables.foreach(_.unpersist(blocking = false))
+  }
 
   /** A stage needs one, if only to write its empty output. */
   def withAnInput(rows: RDD[InternalRow]): RDD[InternalRow] =

@@ -18,6 +18,7 @@ import carpool.spark.shipped.Request._
 import carpool.spark.stream.ShippedFiles
 import carpool.spark.task.BlockSource
 import com.google.common.cache.CacheBuilder
+import org.apache.spark.broadcast.Broadcast
 import org.apache.spark.carpool.{AttachedBroadcast, Internals, PackedValue}
 import org.apache.spark.sql.SparkSession
 
@@ -123,7 +124,14 @@ final class Desk(
   }
 
   /** Call it once the application has ended. */
-  def close(): Unit = localData.close()
+  def close(): Unit = {
+    localData.close()
+    // Otherwise executors keep the program's broadcasts until the driver next collects its garbage.
+    if (!sc.isStopped) shared.asMap.values.forEach {
+      case sent: Broadcast[_] if sent.value.isInstanceOf[PackedValue] => sent.unpersist(false)
+      case _ =>
+    }
+  }
 
   private def done[A](stage: ShippedStage)(run: ShippedStage => A): Done[A] = {
     val value = run(stage)

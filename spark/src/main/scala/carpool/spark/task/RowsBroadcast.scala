@@ -2,8 +2,8 @@ package carpool.spark.task
 
 import java.io.ByteArrayInputStream
 
-import scala.collection.mutable
 import scala.jdk.CollectionConverters._
+import scala.util.Using
 
 import carpool.pool.UserError
 import carpool.shuffle.health.StageFailure
@@ -16,6 +16,8 @@ import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.{Attribute, UnsafeProjection}
 import org.apache.spark.sql.catalyst.plans.physical.BroadcastMode
 import org.apache.spark.sql.execution.LeafExecNode
+import org.apache.spark.sql.execution.carpool.JoinTables
+import org.apache.spark.sql.execution.joins.HashedRelationBroadcastMode
 import org.apache.spark.sql.types.StructType
 
 /** The build side of a broadcast join, whose rows the driver already has. */
@@ -36,11 +38,7 @@ final class RowsBroadcast(blocks: Broadcast[Array[Byte]], schema: StructType, mo
 
   override protected def getValue(): Any = {
     val bytes = blocks.value
-    bytes.synchronized {
-      RowsBroadcast.built
-        .computeIfAbsent(bytes, _ => mutable.Map.empty)
-        .getOrElseUpdate(mode, mode.transform(RowsBroadcast.decode(bytes, schema)))
-    }
+    BroadcastTables.getOrBuild(bytes, mode)(RowsBroadcast.build(bytes, schema, mode))
   }
 
   override protected def doUnpersist(blocking: Boolean): Unit = blocks.unpersist(blocking)
@@ -49,38 +47,57 @@ final class RowsBroadcast(blocks: Broadcast[Array[Byte]], schema: StructType, mo
 }
 
 object RowsBroadcast {
-  private val MostBytes = Runtime.getRuntime.maxMemory / 4
-  private val RowOverheadBytes = 64
+  private val MaxBytes = Runtime.getRuntime.maxMemory / 4
 
-  /** Tables live as long as Spark keeps the blocks. Joins may build them on different keys. */
-  private val built = java.util.Collections.synchronizedMap(
-    new java.util.WeakHashMap[Array[Byte], mutable.Map[BroadcastMode, Any]]
-  )
+  /** What a row takes beside its own bytes, as an object in an array. */
+  private val RowObjectBytes = 64
 
   /** Rows that every process must hold may not take a process down, and other jobs with it. */
-  def requireSmall(bytes: Long): Unit = if (bytes > MostBytes) {
-    val message = s"the job broadcasts over ${MostBytes >> 20} MB, too much for a node's memory: " +
-      "remove its BROADCAST hint, or give the join an equality and a MERGE hint"
+  def requireSmall(bytes: Long, maxBytes: Long = MaxBytes): Unit = if (bytes > maxBytes) {
+    val message = s"the job broadcasts over ${maxBytes >> 20} MB, too much for a node's memory. " +
+      "If it has a BROADCAST hint, remove that. Spark always broadcasts the subquery of NOT IN: " +
+      "use NOT EXISTS, which gives the same rows if the keys have no nulls. Give any other join " +
+      "an equality and a MERGE hint"
     // A task can be tried on a node with more.
     throw if (TaskContext.get() == null) new UserError(message)
     else new StageFailure(Blame.MEMORY, message)
   }
 
-  def decode(blocks: Array[Byte], schema: StructType): Array[InternalRow] = {
-    val decoder = new BlockDecoder(schema, schema.indices.toArray)
+  /**
+   * Builds what a join looks its rows up in. The rows may take `maxBytes`. A hash table may take
+   * twice that, which includes its index and the old array that it holds while it doubles one.
+   */
+  private[task] def build(
+      blocks: Array[Byte],
+      schema: StructType,
+      mode: BroadcastMode,
+      maxBytes: Long = MaxBytes
+  ): Any = mode match {
+    case hashed: HashedRelationBroadcastMode =>
+      withRows(blocks, schema, overheadBytes = 0, maxBytes) { rows =>
+        JoinTables.build(rows, hashed)(requireSmall(_, 2 * maxBytes))
+      }
+    case _ => mode.transform(decode(blocks, schema))
+  }
+
+  def decode(blocks: Array[Byte], schema: StructType): Array[InternalRow] =
+    withRows(blocks, schema, RowObjectBytes, MaxBytes)(_.map(_.copy()).toArray)
+
+  /** Each row is valid until the next. It counts towards `maxBytes` with `overheadBytes` added. */
+  private def withRows[T](
+      blocks: Array[Byte],
+      schema: StructType,
+      overheadBytes: Int,
+      maxBytes: Long
+  )(
+      use: Iterator[InternalRow] => T
+  ): T = Using.resource(new BlockDecoder(schema, schema.indices.toArray)) { decoder =>
     val toUnsafe = UnsafeProjection.create(schema)
     var bytes = 0L
-    try
-      decoder
-        .batches(new ByteArrayInputStream(blocks))
-        .flatMap(_.rowIterator.asScala)
-        .map[InternalRow] { row =>
-          val copy = toUnsafe(row).copy()
-          bytes += copy.getSizeInBytes + RowOverheadBytes
-          requireSmall(bytes)
-          copy
-        }
-        .toArray
-    finally decoder.close()
+    val rows = decoder.batches(new ByteArrayInputStream(blocks)).flatMap(_.rowIterator.asScala)
+    use(rows.map(toUnsafe(_)).tapEach { row =>
+      bytes += row.getSizeInBytes + overheadBytes
+      requireSmall(bytes, maxBytes)
+    })
   }
 }
