@@ -38,6 +38,7 @@ mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the 
 - [What other users see, and what a job's text can do](safe-by-default.md)
 - [What a connection may do before it has authenticated](unauthenticated-connections.md)
 - [Loading](load.md)
+- [A table knows its files: safe appends, syncs and drops](append-and-sync.md)
 - [What a table stores about itself, and what we leave to other formats](table-definitions.md)
 - [Comparing tables and statements with stock Spark](differential-test.md)
 - [Night files: dependencies, history, and jobs that kill drivers](nights.md)
@@ -92,10 +93,7 @@ One page for each bug. [The README](../README.md#known-issues) says how to avoid
 - [A jar's cache holds copies of its objects, and not the objects themselves](bug-cached-objects-are-copies.md)
 - [A checkpoint does not free the stages before it](bug-checkpoints-do-not-free-earlier-stages.md)
 - [A client that is killed as it exits has its programs repeated by the retry](bug-client-killed-as-it-exits-repeats-its-programs.md)
-- [A CSV file's first line that could be a header or a row can be misjudged](bug-csv-first-line-that-could-be-either-is-misjudged.md)
 - [A program finds that its catalog is called `carpool`, and not `spark_catalog`](bug-default-catalog-is-called-carpool.md)
-- [A table that an earlier release loaded knows little of its files](bug-earlier-tables-know-little-of-their-files.md)
-- [A file in Hadoop's LZ4 or Snappy format that is cut between two blocks loads as a shorter file](bug-hadoop-file-cut-between-blocks-looks-whole.md)
 - [An INSERT outside the pool commits apart from the rest of its statement](bug-insert-outside-the-pool-commits-by-itself.md)
 - [A job that crashes executors can fail a sound job that cannot be kept apart from it](bug-job-that-crashes-executors-fails-its-neighbours.md)
 - [A job that shared a scan maps again when it is run again by itself](bug-job-that-shared-a-scan-maps-again-alone.md)

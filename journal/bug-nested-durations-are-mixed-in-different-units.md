@@ -7,7 +7,7 @@ So it was at any depth for files that pyarrow wrote without pandas, and for a ta
 
 **Fix.** `DurationUnits` also reads the Arrow schema in the footer. The units are kept by path in the table's history (`FileConventions`), and are compared
 again when an append or a sharded load commits. For a table of an earlier release, units of durations and of times are compared with a file that it was loaded from,
-if [that is still there](bug-earlier-tables-know-little-of-their-files.md).
+if [that is still there](append-and-sync.md#tables-of-earlier-releases).
 
 **Test.** `LoadedFilesTest.durationsHaveOneUnitAtAnyDepthAndInEveryAppend`, `nanosecondsAndPlainNumbersAreNotMixedInATableOfAnEarlierRelease`, and
 `ShardedLoadsTest.shardsAndAppendsMustAgreeOnHeadingsAndUnits`.

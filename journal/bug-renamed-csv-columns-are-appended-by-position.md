@@ -7,7 +7,7 @@ the same `--schema`, and its values were swapped. Shards could do the same.
 
 **Fix.** The table's history now says which column each heading went to (`FileConventions`). The loader compares new files with it, and so does the
 transaction that commits an append or completes a sharded load. For a table of an earlier release, the loader reads the header of a file that it was loaded from,
-if [that is still there](bug-earlier-tables-know-little-of-their-files.md).
+if [that is still there](append-and-sync.md#tables-of-earlier-releases).
 
 **Test.** `LoadedFilesTest.anAppendKeepsEachHeadingWithItsColumn` and `ShardedLoadsTest.shardsAndAppendsMustAgreeOnHeadingsAndUnits`.
 

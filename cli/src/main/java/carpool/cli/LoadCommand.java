@@ -32,6 +32,7 @@ import picocli.CommandLine.Parameters;
       "  carpool load --format csv --schema 'id BIGINT, city STRING' depots depots.csv",
       "  carpool load --pods 0,1 audits data/audits",
       "  carpool load --append scans data/scans/day=2026-03-08",
+      "  carpool load --sync scans data/scans",
       "  carpool load --append --chunk-size 256m scans data/scans/day=2026-03-09",
       "  carpool load --shard 17/200 --load-id 2026-03-09 scans /data/scans",
       "  carpool load scans hdfs://namenode:8020/logs/scans"
@@ -39,7 +40,7 @@ import picocli.CommandLine.Parameters;
     exitCodeListHeading = "%nExit status:%n",
     exitCodeList = {
       "0:The rows are stored. With --shard, jobs see them once all shards are.",
-      "1:The files or the request are wrong, or it is not known whether an append took effect.",
+      "1:The files or the request are wrong, or it is not known whether --again took effect.",
       "2:The command line is wrong.",
       "3:The pool is down or silent. It is safe to try again."
     })
@@ -95,8 +96,34 @@ final class LoadCommand extends PoolCommand {
 
   @Option(
       names = "--append",
-      description = "Add these rows to the table. Files in key=value folders are added only once.")
+      description = {
+        "Add the files that the table has not had.",
+        "It is refused if they may repeat rows of files that were rewritten, compacted or renamed."
+      })
   private boolean append;
+
+  @Option(
+      names = "--confirm-new",
+      description = "With --append: the files that the table has not had hold only new rows.")
+  private boolean confirmNew;
+
+  @Option(
+      names = "--again",
+      description =
+          "With --append: add all the files, even those that the table has had or dropped.")
+  private boolean again;
+
+  @Option(
+      names = "--sync",
+      description =
+          "Replace the partitions whose files differ from PATH's, and add its new ones, in one step.")
+  private boolean sync;
+
+  @Option(
+      names = "--delete",
+      description =
+          "With --sync: also remove the partitions that PATH lacks, and rows from elsewhere in those that it replaces.")
+  private boolean delete;
 
   @Option(
       names = "--pods",
@@ -160,6 +187,7 @@ final class LoadCommand extends PoolCommand {
       throw new UserError(
           "give --shard and --load-id together: the id keeps the shards of two loads apart.");
     }
+    requireOneMode();
     requireRunning(local);
     String source = Location.toHadoop(path);
     var arguments = new ArrayList<>(List.of(local.dir().toString(), name, source));
@@ -168,7 +196,7 @@ final class LoadCommand extends PoolCommand {
     int copies = followsPlan ? planned.map(Storage::copies).orElse(0) : coding.r();
     // More rows go where the rest of the table is.
     List<Integer> where =
-        append || !pods.isEmpty() ? pods : planned.map(Storage::pods).orElse(pods);
+        append || sync || !pods.isEmpty() ? pods : planned.map(Storage::pods).orElse(pods);
     arguments.addAll(List.of("--coding", Integer.toString(copies)));
     if (followsPlan && code == Code.auto) {
       arguments.add("--planned");
@@ -185,14 +213,22 @@ final class LoadCommand extends PoolCommand {
     if (schema != null) {
       arguments.addAll(List.of("--schema", schema));
     }
-    if (append) {
-      arguments.add("--append");
-    }
+    Map.of(
+            "--append",
+            append,
+            "--confirm-new",
+            confirmNew,
+            "--again",
+            again,
+            "--sync",
+            sync,
+            "--delete",
+            delete,
+            "--follow-links",
+            followLinks)
+        .forEach((flag, isGiven) -> arguments.addAll(isGiven ? List.of(flag) : List.of()));
     if (shard != null) {
       arguments.addAll(List.of("--shard", shard.toString(), loadId));
-    }
-    if (followLinks) {
-      arguments.add("--follow-links");
     }
     if (!where.isEmpty()) {
       arguments.add("--pods");
@@ -204,5 +240,20 @@ final class LoadCommand extends PoolCommand {
     size.ifPresent(s -> arguments.addAll(List.of("--chunk-bytes", Long.toString(s.bytes()))));
     long extraHeapBytes = size.map(ChunkSize::loaderHeapBytes).orElse(0L);
     return Child.runWithHadoop("carpool.spark.load.LoadMain", extraHeapBytes, arguments);
+  }
+
+  private void requireOneMode() {
+    if (sync && (append || shard != null)) {
+      throw new UserError("--sync cannot be combined with --append or --shard.");
+    }
+    if (delete && !sync) {
+      throw new UserError("--delete needs --sync.");
+    }
+    if ((confirmNew || again) && !append) {
+      throw new UserError("--confirm-new and --again need --append.");
+    }
+    if (again && shard != null) {
+      throw new UserError("--again cannot be combined with --shard.");
+    }
   }
 }

@@ -9,8 +9,8 @@ import carpool.pool.catalog.Overwrite;
 import carpool.pool.catalog.ReplacedSegments;
 import carpool.pool.catalog.TableDefinition;
 import carpool.pool.jobs.WriteLog.Write;
-import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -253,33 +253,48 @@ public final class Catalog {
           "part of %s was dropped or overwritten meanwhile: run this again"
               .formatted(table.name()));
     }
-    List<Segment> segments = new ArrayList<>(table.withoutSegments(replaced.stored()).segments());
-    segments.addAll(addition.segments());
-    LoadHistory history =
-        table
-            .history()
-            .withLoadsOf(table.segmentsIn(replaced.stored()))
-            .withConventionsOf(addition.history());
+    LoadHistory history = table.history().withLoadsOf(table.segmentsIn(replaced.stored()));
     Table after =
-        table.withSegments(segments).withHistory(history).withSeen(addition.history().roots());
+        table.withoutSegments(replaced.stored()).withHistory(history).followedBy(addition);
     return TableChange.partial(after, addition, replaced.all());
   }
 
-  /** Two loads that overlap have both found that the table lacks a file, in any version of it. */
+  /**
+   * Two loads that overlap have both found that the table lacks a file. In a partition folder that
+   * goes for any version of the file. Elsewhere one name may bring new rows each day.
+   */
   private static void requireNewFiles(Table table, Table addition) {
     Set<Long> incoming = addition.loadedStamps();
     boolean overlaps = !Collections.disjoint(table.loadedStamps(), incoming);
+    Set<Long> inPartitions = new HashSet<>();
+    addition
+        .loadedFolders()
+        .filter(folder -> !folder.path().isEmpty())
+        .forEach(folder -> inPartitions.addAll(folder.fileStamps()));
     for (LoadHistory.Root root : addition.history().roots()) {
-      Map<Long, List<SeenFile>> known = table.history().filesIn(root.names());
-      overlaps |=
-          root.files().stream()
-              .anyMatch(file -> incoming.contains(file.stamp()) && known.containsKey(file.path()));
+      List<SeenFile> files =
+          root.files().stream().filter(file -> inPartitions.contains(file.stamp())).toList();
+      if (!files.isEmpty()) {
+        Map<Long, List<SeenFile>> known = table.history().filesIn(root.names());
+        overlaps |= files.stream().anyMatch(file -> known.containsKey(file.path()));
+      }
     }
     if (overlaps) {
-      throw new UserError(
-          "another load has just appended some of these files to %s: run this again for the rest"
-              .formatted(table.name()));
+      throw AppendCondition.overtaken(table.name());
     }
+  }
+
+  /**
+   * Changes a table's rows in one step, while the lease is held.
+   *
+   * @param seen the table as the caller has read it
+   * @param change is given the latest version of that table. It may run several times.
+   * @throws UserError if the table has been dropped, renamed or redefined since
+   */
+  public void edit(Table seen, UnaryOperator<Table> change, Lease lease) {
+    CatalogBatch.Step step =
+        current -> TableChange.whole(change.apply(seen.requireSameAs(current.optional())));
+    commit(Map.of(seen.name(), step), lease::guard);
   }
 
   /**

@@ -5,6 +5,7 @@ import carpool.link.Digest;
 import carpool.pool.catalog.LoadRecord;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -88,9 +89,40 @@ public record Segment(
         id, layouts, newChunks, loadedAtMillis, folders, cores, load, inheritedFolders);
   }
 
+  /** Unlike {@link #id}, this stays the same when a sync or a drop removes some partitions. */
+  public String originId() {
+    return load == null || load.originId() == null ? id : load.originId();
+  }
+
+  /** Whether a program saved its rows, so that no source file may have them. */
+  public boolean isWrittenByProgram() {
+    if (load == null) {
+      return folders.isEmpty();
+    }
+    boolean isLoaded = load.source() != null || load.shards() != null || load.hasTooManyFiles();
+    return !isLoaded && (folders.isEmpty() || !load.hasDigests());
+  }
+
+  public long rows() {
+    return chunks.stream().mapToLong(StoredFile::rows).sum();
+  }
+
   /** The name of a loaded chunk that begins at this row of its segment. */
   public static String chunkName(long firstRow) {
     return "row-" + firstRow;
+  }
+
+  /** The same chunks, with the names that they have in this order in one segment. */
+  public static List<StoredFile> renumbered(List<StoredFile> chunks) {
+    List<StoredFile> named = new ArrayList<>();
+    long row = 0;
+    for (StoredFile chunk : chunks) {
+      named.add(
+          new StoredFile(
+              chunkName(row), chunk.digest(), chunk.bytes(), chunk.rows(), chunk.holders()));
+      row += chunk.rows();
+    }
+    return named;
   }
 
   /** Like filtering {@link #chunks}, but quick for a million of them. */

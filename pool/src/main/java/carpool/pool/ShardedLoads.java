@@ -145,6 +145,10 @@ public final class ShardedLoads {
           try {
             if (load.append()) {
               catalog.append(transaction, table, ReplacedSegments.NONE);
+              List<Table> parts = stored.stream().map(Document::value).toList();
+              catalog
+                  .table(load.table())
+                  .ifPresent(latest -> ShardMerger.requireNoneOutdated(load, parts, latest));
             } else {
               catalog.replace(transaction, table);
             }

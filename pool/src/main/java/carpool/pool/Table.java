@@ -25,14 +25,14 @@ public record Table(
   public Table {
     name = Names.table(name);
     id = id == null ? name : id;
-    history = history == null ? LoadHistory.EMPTY : history;
+    history = LoadHistory.upgraded(history, segments);
     segments = List.copyOf(segments);
     definition = definition == null ? LegacyTables.definitionOf(schemaJson, segments) : definition;
   }
 
   /** A new table. */
   public Table(String name, String schemaJson, TableDefinition definition, List<Segment> segments) {
-    this(name, schemaJson, definition, segments, null, null);
+    this(name, schemaJson, definition, segments, null, LoadHistory.EMPTY);
   }
 
   /** A new table without partition columns. To change a table, use {@link #withSegments}. */
@@ -62,6 +62,15 @@ public record Table(
   /** The stamps of those files. */
   public Set<Long> loadedStamps() {
     return loadedFolders().flatMap(it -> it.fileStamps().stream()).collect(Collectors.toSet());
+  }
+
+  /**
+   * This table followed by the segments of a load, with what that load found out about its files.
+   */
+  public Table followedBy(Table addition) {
+    return withSegments(Stream.concat(segments.stream(), addition.segments.stream()).toList())
+        .withHistory(history.withConventionsOf(addition.history))
+        .withSeen(addition.history.roots());
   }
 
   Table withSeen(List<LoadHistory.Root> seen) {

@@ -95,7 +95,7 @@ class LoadHistoryTest extends OneKeeper {
     var record = new LoadRecord(1, null, new ShardFiles(id, List.of(List.of(stamp)), Map.of()));
     var segment =
         new Segment(id, plain.layouts(), plain.chunks(), 0, List.of(folder), 1, record, List.of());
-    var root = new Root(ROOT, List.of(new SeenFile(path, 0, stamp)));
+    var root = new Root(ROOT, List.of(new SeenFile(path, 0, stamp)), "file:/scans");
     return new Table("t", SCHEMA, List.of(segment)).withHistory(LoadHistory.of(List.of(root)));
   }
 

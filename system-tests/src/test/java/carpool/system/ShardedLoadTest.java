@@ -110,7 +110,7 @@ class ShardedLoadTest {
     Path days = pool.folder().root().resolve("expiring");
     Object[] shard = {"load", "--append", "--load-id", "a", "--shard", "0/1", "expiring", days};
     pool.carpool(shard).succeeds();
-    pool.carpool("drop", "expiring", "--before", "2999-01-01").succeeds();
+    pool.carpool("drop", "expiring", "--loaded-before", "2999-01-01").succeeds();
 
     assertThat(pool.carpool(shard).succeeds().out()).contains("nothing to load");
     pool.folder().write("expiring/day=2/a.csv", "id\n2\n");

@@ -168,7 +168,7 @@ class SnapshotsTest {
             """);
     CompletableFuture<Outcome> client = runUntil(gate, night);
 
-    pool.carpool("load", "--append", "ledger", rows).succeeds();
+    pool.carpool("load", "--append", "--again", "ledger", rows).succeeds();
     pool.folder().write("hatch", "");
 
     client.join().succeeds();
@@ -356,7 +356,7 @@ class SnapshotsTest {
   /** Returns the id of the first load's segment. */
   private String loadTwice(String table) {
     pool.carpool("load", "--coding", 2, table, rows).succeeds();
-    pool.carpool("load", "--coding", 2, "--append", table, rows).succeeds();
+    pool.carpool("load", "--coding", 2, "--append", "--again", table, rows).succeeds();
     return pool.carpool("tables", table, "--json").json().at("/segments/0/id").asText();
   }
 

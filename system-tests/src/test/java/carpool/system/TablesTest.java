@@ -104,6 +104,22 @@ class TablesTest {
   }
 
   @Test
+  void aFileThatIsStillOpenInHdfsIsRefused() throws IOException {
+    var file = new org.apache.hadoop.fs.Path("/open/lines.txt");
+    try (var out = hdfs.files().create(file)) {
+      for (int line = 0; line < 1000; line++) {
+        out.writeBytes(line + "\n");
+        if (line % 100 == 0) {
+          out.hsync();
+        }
+      }
+      pool.carpool("load", "lines", "hdfs://lake/open").failsSaying("lines.txt is still open");
+    }
+    assertThat(pool.carpool("load", "lines", "hdfs://lake/open").succeeds().out())
+        .contains("1,000 rows");
+  }
+
+  @Test
   void aProgramsWritesToHdfsAreStagedAndRecorded() throws IOException {
     Path script = Path.of("src/test/resources/programs/writers.py").toAbsolutePath();
 

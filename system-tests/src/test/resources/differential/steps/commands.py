@@ -44,8 +44,7 @@ class Commands(Steps):
         ]
         path = self.random.choice([source.path, source.path] + [file.parent for file in added[:1]])
         named = [file for file in source.files if path in file.parents]
-        # Only files in partition folders are remembered.
-        new = [file for file in named if not (source.partitions and file in table.had)]
+        new = [file for file in named if file not in table.had]
 
         def accepted():
             table.had.update(new)
@@ -71,7 +70,7 @@ class Commands(Steps):
         stock = [uncaching(name), sql(f"TRUNCATE TABLE {name}")]
         if not files:
             # The table goes on remembering its files.
-            expiring = command + ["--before", "2999-01-01"]
+            expiring = command + ["--loaded-before", "2999-01-01"]
             return Step(expiring, stock, True, lambda: self.model.touch(name))
 
         def accepted():

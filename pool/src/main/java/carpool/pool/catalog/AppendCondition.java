@@ -1,6 +1,7 @@
 package carpool.pool.catalog;
 
 import carpool.pool.Table;
+import carpool.pool.UserError;
 import java.util.Optional;
 
 /** What must be true of a table at the moment when rows are added to it. */
@@ -15,4 +16,11 @@ public interface AppendCondition {
    * @param table empty if there is no such table
    */
   void require(Optional<Table> table);
+
+  /** The refusal of an append whose files another load has added first. */
+  static UserError overtaken(String table) {
+    return new UserError(
+        "another load has just appended some of these files to %s: run this again for the rest"
+            .formatted(table));
+  }
 }

@@ -8,9 +8,22 @@ package carpool.pool.catalog;
  * @param source null if a program wrote the rows, or they came from too many files to list
  * @param shards null unless it was loaded in shards
  * @param hasDigests false if an earlier release loaded it, which knew files by their times
+ * @param hasTooManyFiles whether that is why {@code source} is null
+ * @param originId the id that the segment had before it lost partitions, or null if it has lost
+ *     none
  */
 public record LoadRecord(
-    long estimatedBytes, SourceFiles source, ShardFiles shards, boolean hasDigests) {
+    long estimatedBytes,
+    SourceFiles source,
+    ShardFiles shards,
+    boolean hasDigests,
+    boolean hasTooManyFiles,
+    String originId) {
+  public LoadRecord(
+      long estimatedBytes, SourceFiles source, ShardFiles shards, boolean hasDigests) {
+    this(estimatedBytes, source, shards, hasDigests, false, null);
+  }
+
   public LoadRecord(long estimatedBytes, SourceFiles source, ShardFiles shards) {
     this(estimatedBytes, source, shards, true);
   }

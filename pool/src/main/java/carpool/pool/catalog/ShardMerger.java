@@ -1,7 +1,8 @@
 package carpool.pool.catalog;
 
+import carpool.pool.PartitionFolder;
 import carpool.pool.Segment;
-import carpool.pool.StoredFile;
+import carpool.pool.Table;
 import carpool.pool.UserError;
 import carpool.pool.catalog.ShardFiles.Contents;
 import java.util.ArrayList;
@@ -9,6 +10,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Makes one segment of a load's shards, as if one loader had read them all in order. */
 public final class ShardMerger {
@@ -40,7 +44,7 @@ public final class ShardMerger {
     return new Segment(
         load.key(),
         first.layouts(),
-        renumbered(filled),
+        Segment.renumbered(filled.stream().flatMap(it -> it.chunks().stream()).toList()),
         shards.stream().mapToLong(Segment::loadedAtMillis).max().orElseThrow(),
         shards.stream().flatMap(it -> it.folders().stream()).toList(),
         first.cores(),
@@ -50,6 +54,46 @@ public final class ShardMerger {
             new ShardFiles(load.id(), stamps, contents),
             hasDigests),
         shards.stream().flatMap(it -> it.inheritedFolders().stream()).toList());
+  }
+
+  /**
+   * A stored shard may wait for days. If the table has meanwhile gained files from the same
+   * folders, they may be a newer version of the shard's files, and only the shard's machine can
+   * tell.
+   *
+   * @param shards all of them, by index, each with its history
+   * @throws UserError that names the shards to run again
+   */
+  public static void requireNoneOutdated(ShardedLoad load, List<Table> shards, Table table) {
+    List<Integer> outdated =
+        IntStream.range(0, shards.size())
+            .filter(index -> isOutdated(shards.get(index), table))
+            .boxed()
+            .toList();
+    if (!outdated.isEmpty()) {
+      throw new UserError(
+          ("load %s cannot be completed, because %s has gained files from the same folders since"
+                  + " some shards were stored. Run these shards again: %s")
+              .formatted(load.id(), table.name(), outdated));
+    }
+  }
+
+  private static boolean isOutdated(Table shard, Table table) {
+    Segment own = shard.segments().get(0);
+    Set<String> folders =
+        own.loadedFolders().stream().map(PartitionFolder::path).collect(Collectors.toSet());
+    Set<Long> gained =
+        table.segments().stream()
+            .filter(it -> it.loadedAtMillis() > own.loadedAtMillis() && !it.isWrittenByProgram())
+            .flatMap(segment -> segment.loadedFolders().stream())
+            .filter(folder -> folders.contains(folder.path()))
+            .flatMap(folder -> folder.fileStamps().stream())
+            .collect(Collectors.toSet());
+    return !gained.isEmpty()
+        && shard.history().roots().stream()
+            .flatMap(root -> table.history().filesIn(root.names()).values().stream())
+            .flatMap(List::stream)
+            .anyMatch(file -> gained.contains(file.stamp()));
   }
 
   /** The refusal of two shards that would load the same rows twice. */
@@ -72,20 +116,6 @@ public final class ShardMerger {
         }
       }
     }
-  }
-
-  private static List<StoredFile> renumbered(List<Segment> shards) {
-    List<StoredFile> chunks = new ArrayList<>();
-    long row = 0;
-    for (Segment shard : shards) {
-      for (StoredFile chunk : shard.chunks()) {
-        String name = Segment.chunkName(row);
-        chunks.add(
-            new StoredFile(name, chunk.digest(), chunk.bytes(), chunk.rows(), chunk.holders()));
-        row += chunk.rows();
-      }
-    }
-    return chunks;
   }
 
   /** Null unless one reader could read them all again: alike, and each under a path of its own. */

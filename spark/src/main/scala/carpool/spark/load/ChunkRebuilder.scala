@@ -125,10 +125,7 @@ final class ChunkRebuilder(
     catch { case _: FileNotFoundException => None }
   }
 
-  private def named(files: Seq[PartitionedFile]): String = {
-    val first = files.take(3).map(file => ReadErrors.shown(file.toPath.toString)).mkString(", ")
-    if (files.size > 3) s"$first and ${files.size - 3} more" else first
-  }
+  private def named(files: Seq[PartitionedFile]): String = Units.listedPaths(files.map(_.toPath))
 
   private def changed(how: String) =
     new UserError(s"the source files of table $table have changed since it was loaded: $how")

@@ -38,8 +38,11 @@ private object CsvSource extends SourceFormat {
           "Excel; delete that line, which would be taken for the header"
       )
     val known = knownHeadings(wanted, files.conf)
+    val isHeaderGuessed = !chosen.contains("header")
+    val hasHeader = !isHeaderGuessed ||
+      wanted.schema.forall(it => CsvHeader.namesColumns(firsts, it ++ files.folderColumns, known))
     val options =
-      Map("header" -> hasHeader(firsts, chosen, wanted, known, files).toString) ++ dialect.options
+      Map("header" -> hasHeader.toString) ++ dialect.options
     val settings = new CSVOptions(options, false, "UTC")
     val header = firsts.headOption.filter(_ => settings.headerFlag)
     // With this option the user has said that the headers do not matter.
@@ -59,13 +62,21 @@ private object CsvSource extends SourceFormat {
       val columns = columnsOf(firsts.head._2, settings, wanted, files.folderColumns)
       val own = checked.fold(FileConventions.NONE)(first => conventionsOf(first._2, columns))
       known.`with`(own, shown(firsts.head._1))
-      val values = new Values(files, options, columns, header.map(_._2))
+      val mayBeHeader = Option.when(settings.headerFlag || isHeaderGuessed)(firsts.head._2)
+      val values = new Values(files, options, columns, mayBeHeader.getOrElse(Nil))
       values.requireFolderValues()
-      if (wanted.columns.nonEmpty) Reading(options, values.checked(wanted), own)
-      else {
-        if (!chosen.contains("header")) requireNames(firsts.head, values, settings)
-        Reading(options, values.inferred, own)
+      def firstLine =
+        new CsvHeader(firsts, values.sparkTypes.map(_.dataType), values.likeness, settings)
+      val isInDoubt =
+        if (wanted.columns.isEmpty) isHeaderGuessed && !firstLine.isClearlyHeader
+        // Above a column of another type, a heading is refused as malformed.
+        else !hasHeader && columns.forall(_.dataType == StringType) && !firstLine.isClearlyRow
+      if (isInDoubt) {
+        // A malformed row shows no types, and is the more useful thing to name.
+        values.requireWellFormed()
+        throw CsvHeader.headerOrRow(firsts.head)
       }
+      Reading(options, if (wanted.columns.isEmpty) values.inferred else values.checked(wanted), own)
     }
   }
 
@@ -92,74 +103,7 @@ private object CsvSource extends SourceFormat {
         }
         .getOrElse(FileConventions.NONE)
 
-  /**
-   * Without `--schema`, the first line is the header. With it, it is if at least half of its fields
-   * are the columns' names. It is a row if it has none of them, no heading of an earlier file, and
-   * not just common names of columns, and if the files do not all begin with it. A wrong guess would lose a row, or add one.
-   */
-  private def hasHeader(
-      firsts: Seq[(Path, Seq[String])],
-      chosen: Map[String, String],
-      wanted: Wanted,
-      known: FileConventions,
-      files: NewFiles
-  ): Boolean = chosen.contains("header") || wanted.schema.forall { schema =>
-    def names(fields: Seq[String]) =
-      fields.count(field => named(schema ++ files.folderColumns, field.trim).nonEmpty)
-    val isHeader = firsts.exists { case (_, fields) => 2 * names(fields) >= fields.size }
-    def mayBeHeader(fields: Seq[String]) = names(fields) > 0 || ColumnNames.areCommon(fields) ||
-      fields.exists(field => known.headings.containsKey(plain(field)))
-    // Above a column of another type, a heading is refused as malformed.
-    val beginAlike = firsts.size > 1 && firsts.forall(_._2 == firsts.head._2) &&
-      schema.forall(_.dataType == StringType)
-    for (first <- firsts if !isHeader && (beginAlike || mayBeHeader(first._2)))
-      throw headerOrRow(first)
-    isHeader
-  }
-
-  /**
-   * Refuses a first line that nothing shows to be a header. Text above numbers or dates shows it,
-   * unless other fields, apart from years, fit the numbers or dates below them.
-   * So do common names of columns, unless Spark named the file, or the rows have such words too.
-   */
-  private def requireNames(
-      first: (Path, Seq[String]),
-      values: Values,
-      settings: CSVOptions
-  ): Unit = {
-    val ((file, fields), inference) = (first, new CSVInferSchema(settings))
-    val aboveTypes = values.sparkTypes.map(_.dataType).zip(fields).collect {
-      case (kind, field) if kind != StringType && !MissingValue.matches(field.trim) =>
-        field -> (inference.inferField(kind, field) == StringType)
-    }
-    val isHeader =
-      if (aboveTypes.nonEmpty)
-        aboveTypes.exists(_._2) &&
-        aboveTypes.forall { case (field, isText) => isText || Year.matches(field) }
-      else
-        ColumnNames.areCommon(fields) && !SparkFile.matches(file.getName) &&
-        !values.resemble(fields)
-    if (!isHeader) {
-      // A malformed row shows no types, and is the more useful thing to name.
-      values.requireWellFormed()
-      throw headerOrRow(first)
-    }
-  }
-
-  /** How programs write a number or a date that is missing, or that could not be computed. */
-  private val MissingValue =
-    """(?i)|[#<]?n/?a>?|na[nt]|null|nil|none|unknown|\\N|[-?.]+|[-+]?inf|#[\w/]+[!?]""".r
-
-  private val Year = """(19|20)\d\d""".r
-
   private val SeparatorLine = "(?i)sep=.".r
-
-  private val SparkFile = """part-\d{5,}-[-0-9a-f]{36}[-.]c\d{3,}\..*""".r
-
-  private def headerOrRow(first: (Path, Seq[String])) = new UserError(
-    s"${shown(first._1)} begins with '${listed(first._2)}', which may be a header or a row; give " +
-      "--option header=true or --option header=false"
-  )
 
   private def requireOneColumn(firsts: Seq[(Path, Seq[String])], wanted: Wanted): Unit =
     if (firsts.exists(_._2.size > 1) || wanted.columns.exists(_.size > 1))
@@ -218,12 +162,16 @@ private object CsvSource extends SourceFormat {
       })
   }
 
-  /** Passes over the fields of all the files, as text. */
+  /**
+   * Passes over the fields of all the files, as text.
+   *
+   * @param firstLine empty if it is known to be a row
+   */
   private final class Values(
       files: NewFiles,
       options: Map[String, String],
       columns: StructType,
-      header: Option[Seq[String]]
+      firstLine: Seq[String]
   ) {
     private val texts = Reading(options, StructType(columns.map(_.copy(dataType = StringType))))
     private val mode = if (SourceFormat.isStrict(options)) "DROPMALFORMED" else options("mode")
@@ -238,11 +186,6 @@ private object CsvSource extends SourceFormat {
         FolderValues.requireRepeated(files, texts, hasNulls = true, hasEmptyStrings = false)
       }
 
-    /** Whether a row repeats a field of the first line, or could pass for a header as well. */
-    def resemble(first: Seq[String]): Boolean = bySlice { (_, records) =>
-      records.exists(row => row.lazyZip(first).exists(_ == _) || ColumnNames.areCommon(row.toSeq))
-    }.contains(true)
-
     /** The types that Spark infers, except that a column whose values one would change is text. */
     def inferred: StructType = if (!settings.inferSchemaFlag) columns
     else {
@@ -250,12 +193,24 @@ private object CsvSource extends SourceFormat {
       StructType(columns.indices.map(i => if (changed(i)) columns(i) else sparkTypes(i)))
     }
 
-    lazy val sparkTypes: Seq[StructField] = {
-      val found = bySlice { (_, records) =>
-        // A header that comes again is not a value. The survey refuses it as malformed.
-        val rows = records.filterNot(fields => header.exists(_.sameElements(fields)))
-        rows.foldLeft(noTypes)(new CSVInferSchema(settings).inferRowType)
+    /** By slice, the types of the rows below the first line, and whether one repeats a field of it. */
+    private lazy val belowFirstLine: Seq[(Array[DataType], Boolean)] = bySlice { (_, records) =>
+      val (first, inference) = (firstLine.toArray, new CSVInferSchema(settings))
+      // A header that comes again is not a value. The survey refuses it as malformed.
+      records.filterNot(first.sameElements(_)).foldLeft((noTypes, false)) {
+        case ((types, repeats), row) =>
+          (inference.inferRowType(types, row), repeats || row.lazyZip(first).exists(_ == _))
       }
+    }
+
+    def likeness: CsvHeader.Likeness = new CsvHeader.Likeness(
+      belowFirstLine.exists(_._2),
+      bySlice((_, records) => records.exists(row => ColumnNames.areCommon(row.toSeq)))
+        .contains(true)
+    )
+
+    lazy val sparkTypes: Seq[StructField] = {
+      val found = belowFirstLine.map(_._1)
       val inference = new CSVInferSchema(settings)
       // Of two types that have nothing in common, Spark makes the type of no value at all.
       def merge(one: Array[DataType], other: Array[DataType]) =
@@ -304,9 +259,9 @@ private object CsvSource extends SourceFormat {
 
   private final case class Change(file: Path, column: Int, text: String)
 
-  private def plain(name: String) = lower(name.trim)
+  def plain(name: String) = lower(name.trim)
 
-  private def listed(fields: Seq[String]) = ReadErrors.brief(fields.mkString(", "))
+  def listed(fields: Seq[String]) = ReadErrors.brief(fields.mkString(", "))
 
   private def shown(file: Path) = ReadErrors.shown(file.toString)
 }

@@ -38,6 +38,9 @@ final class Cutter(source: Source, survey: Survey, fullChunkBytes: Int = Cutter.
 
   private val sliceStarts = survey.slices.map(_.firstRow)
 
+  /** Has its samples once all rows are cut. */
+  private[load] val sampler = new RowSampler(source, survey)
+
   /**
    * Passes each chunk to `store`, from several threads, and returns the results in table order.
    *
@@ -72,7 +75,12 @@ final class Cutter(source: Source, survey: Survey, fullChunkBytes: Int = Cutter.
       val stored = ArrayBuffer.empty[T]
       val pending = spans.iterator.buffered
       var endRow = spans.head.firstRow
+      var sampledRow = sampler.nextWanted(endRow)
       foreachRow(endRow, spans.last.endRow) { row =>
+        if (endRow == sampledRow) {
+          sampler.record(endRow, row)
+          sampledRow = sampler.nextWanted(endRow + 1)
+        }
         buffer.add(row)
         endRow += 1
         val span = pending.head

@@ -5,7 +5,7 @@ import java.nio.charset.StandardCharsets.UTF_8
 import scala.jdk.CollectionConverters._
 import scala.util.Try
 
-import org.apache.hadoop.fs.{LocalFileSystem, Path}
+import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.execution.datasources.PartitionedFile
 
 import carpool.link.Digest
@@ -26,7 +26,7 @@ private final class EarlierLoads(table: Option[Table], loaded: Set[Long]) {
   private val listed = for {
     segment <- table.toSeq.flatMap(_.segments.asScala)
     load <- Option(segment.load).filterNot(_.hasDigests).toSeq
-    entry <- Option(load.source).toSeq.flatMap(_.files.asScala)
+    entry <- Option(load.source).toSeq.flatMap(_.files.asScala) if entry.folder.nonEmpty
   } yield Listed(segment.id, entry)
 
   def sources: Seq[SourceFiles] = table.toSeq
@@ -36,7 +36,6 @@ private final class EarlierLoads(table: Option[Table], loaded: Set[Long]) {
 
   private val byPath = listed.groupBy(_.path)
   private val byLook = listed
-    .filter(_.entry.folder.nonEmpty)
     .groupBy(it => (it.entry.folder, it.path.getName, it.entry.bytes))
 
   /** The paths of their files that appends have seen, but that no segment lists any more. */
@@ -80,17 +79,17 @@ private final class EarlierLoads(table: Option[Table], loaded: Set[Long]) {
   }
 
   /** Refuses a file that seems new, unless all such files of its folder are there beside it. */
-  def requireNoneUnknown(source: Source, files: Seq[(PartitionedFile, FileIdentity)]): Unit = {
-    val found = files.map(_._2.seen.stamp).toSet
+  def requireNoneUnknown(files: Seq[FileIdentity]): Unit = {
+    val found = files.map(_.stamp).toSet
     for {
-      (file, identity) <- files if identity.isNew && !source.hasOption(EarlierLoads.AreNewKey)
-      folder = source.folderOf(file)
+      file <- files if file.isNew
+      folder = file.partition
       if unknown.get(folder).exists(!_.subsetOf(found))
     } throw new UserError(
       s"an earlier release loaded files of $folder into ${table.get.name}, and kept too little to " +
-        s"tell whether ${ReadErrors.shown(file.toPath.toString)} is one of them. Name only the " +
+        s"tell whether ${ReadErrors.shown(file.path.toString)} is one of them. Name only the " +
         "new folders, or append those files once with the times that they had. If you know " +
-        s"that its rows are new, give --option ${EarlierLoads.AreNewKey}=true"
+        "that its rows are new, give --confirm-new"
     )
   }
 
@@ -124,11 +123,7 @@ private final class EarlierLoads(table: Option[Table], loaded: Set[Long]) {
 
   /** The stamp and digest of a listed file, if it is still there as it was loaded. */
   private def original(source: Source, file: Listed): Option[(Long, Digest)] = Try {
-    val files = file.path.getFileSystem(source.conf) match {
-      // It is outside the source, but only its digest is taken.
-      case local: LocalFileSystem => local.getRawFileSystem
-      case other => other
-    }
+    val files = LoadedFiles.unconfined(file.path.getFileSystem(source.conf))
     val now = files.getFileStatus(file.path)
     val stamp = stampOf(file.entry.folder, file.path, now.getLen, now.getModificationTime)
     Option.when(loaded(stamp))(stamp -> LoadedFiles.read(files, file.path))
@@ -140,17 +135,6 @@ private final class EarlierLoads(table: Option[Table], loaded: Set[Long]) {
   private def doubtful(file: Path, suspect: Listed) = new UserError(
     s"an earlier release loaded ${ReadErrors.shown(suspect.entry.path)} into ${table.get.name}, " +
       s"and kept too little to tell whether ${ReadErrors.shown(file.toString)} now has the same " +
-      s"rows. Name only the new folders, or ${LoadedFiles.howToReload(table.get, suspect.segmentId)}"
+      "rows. Name only the new folders, or give --sync in place of --append to load that partition again"
   )
-}
-
-private object EarlierLoads {
-
-  /**
-   * The user's word that the files which seem new are not those of an earlier release. It lets a
-   * late file into a partition that such a release loaded. It is off because a touched or copied
-   * file would then be loaded twice. Turn it on for one append, if you know that its files are new.
-   * There is no gain to measure. See journal/bug-earlier-tables-know-little-of-their-files.md.
-   */
-  private val AreNewKey = "carpool.files.are-new"
 }

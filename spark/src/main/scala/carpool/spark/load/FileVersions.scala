@@ -17,8 +17,14 @@ import carpool.spark.hadoop.{FileSystems, FileVersion}
  * otherwise mix the rows of two versions if the file were replaced meanwhile. Thread-safe.
  *
  * @param hasListedTimes false if the files' times come from a log, and not from their file system
+ * @param listedEtags those of an object store's listing. They are compared in place of times, which
+ *   such a store may give more precisely in a listing than for one object.
  */
-private final class FileVersions(conf: Configuration, hasListedTimes: Boolean) {
+private final class FileVersions(
+    conf: Configuration,
+    hasListedTimes: Boolean,
+    listedEtags: Map[Path, String] = Map.empty
+) {
   private val first = new ConcurrentHashMap[Path, Long]
 
   /**
@@ -32,9 +38,8 @@ private final class FileVersions(conf: Configuration, hasListedTimes: Boolean) {
     try {
       val status = files.getFileStatus(path)
       val version = FileVersion.of(files, status).hash
-      val isAsListed = status.getLen == file.fileSize &&
-        (!hasListedTimes || status.getModificationTime == file.modificationTime)
-      if (!isAsListed || first.computeIfAbsent(path, _ => version) != version) throw changed(path)
+      if (!isAsListed(file, status) || first.computeIfAbsent(path, _ => version) != version)
+        throw changed(path)
       version
     } catch { case _: FileNotFoundException | _: NoSuchFileException => throw changed(path) }
   }
@@ -45,6 +50,18 @@ private final class FileVersions(conf: Configuration, hasListedTimes: Boolean) {
     // A change is also the better explanation of a failure to read.
     try read
     finally of(file)
+  }
+
+  private def isAsListed(file: PartitionedFile, now: FileStatus): Boolean = {
+    // Stores differ in whether they put an ETag in quotes.
+    def bare(etag: String) = etag.stripPrefix("\"").stripSuffix("\"")
+    val isSameVersion = (FileVersion.etagOf(now), listedEtags.get(file.toPath)) match {
+      case (Some(etag), Some(listed)) => bare(etag) == bare(listed)
+      case _ if !hasListedTimes => true
+      case (Some(_), None) => (now.getModificationTime - file.modificationTime).abs < 1000
+      case (None, _) => now.getModificationTime == file.modificationTime
+    }
+    isSameVersion && now.getLen == file.fileSize
   }
 
   private def changed(file: Path) =

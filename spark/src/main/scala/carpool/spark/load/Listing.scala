@@ -6,14 +6,15 @@ import java.util.Locale
 import scala.util.Using
 
 import org.apache.hadoop.conf.Configuration
-import org.apache.hadoop.fs.{FileStatus, GlobPattern, LocalFileSystem, Path}
+import org.apache.hadoop.fs.{FileStatus, GlobPattern, LeaseRecoverable, LocalFileSystem, Path}
+import org.apache.hadoop.fs.viewfs.ViewFileSystem
 import org.apache.spark.sql.catalyst.catalog.ExternalCatalogUtils.unescapePathName
 import org.apache.spark.sql.execution.datasources.{DataSource, PartitionDirectory}
 import org.apache.spark.sql.types.StructType
 
 import carpool.pool.UserError
-import carpool.spark.hadoop.FileSystems
-import carpool.spark.load.FilePlace.isKeyed
+import carpool.spark.hadoop.{FileSystems, FileVersion}
+import carpool.spark.load.FilePlace.{isKeyed, lineageOf}
 import carpool.spark.programs.UnfinishedSaves
 import carpool.spark.tables.TableFormats
 
@@ -52,6 +53,34 @@ private final class Listing(name: String, fileGlob: Option[String], conf: Config
 
   /** What Spark is to list. It must not expand the glob again, or it would find hidden folders. */
   def roots: Seq[String] = matches.map(_.getPath.toString)
+
+  def scope: SourceScope =
+    SourceScope(files.makeQualified(path), isGlob, !isGlob && matches.head.isFile)
+
+  def etags: Map[Path, String] =
+    named.flatMap(file => FileVersion.etagOf(file).map(file.getPath -> _)).toMap
+
+  /**
+   * HDFS lists a file that is open for writing with an old length, often 0, so a load would take
+   * only some of its rows. That lasts for up to an hour after its writer has died.
+   */
+  def requireClosedFiles(workers: Workers): Unit = workers.map(named.toIndexedSeq) { file =>
+    FileSystems.explaining("open", file.getPath.toString) {
+      val target = files match {
+        case mounts: ViewFileSystem => mounts.resolvePath(file.getPath)
+        case _ => file.getPath
+      }
+      target.getFileSystem(conf) match {
+        case leased: LeaseRecoverable if !leased.isFileClosed(target) =>
+          throw new UserError(
+            s"${ReadErrors.shown(file.getPath.toString)} is still open for writing, so its length " +
+              "is not known. Load it once its writer has closed it. If that writer has died, run " +
+              s"`hdfs debug recoverLease -path ${target.toUri.getPath}` first"
+          )
+        case _ =>
+      }
+    }
+  }
 
   private val firstFile = named.find(_.getLen > 0).map(_.getPath)
 
@@ -206,12 +235,8 @@ private object Listing {
   private val FormatsByEnding = Map("parquet" -> "parquet", "csv" -> "csv", "tsv" -> "csv") ++
     Seq("json", "jsonl", "ndjson").map(_ -> "json") ++ Seq("txt", "log").map(_ -> "text")
 
-  private def isHidden(name: String): Boolean =
+  def isHidden(name: String): Boolean =
     name.startsWith(".") || name.startsWith("_") && !name.contains("=")
-
-  /** The path itself, and then each folder above it. */
-  private def lineageOf(path: Path): Seq[Path] =
-    Iterator.iterate(path)(_.getParent).takeWhile(_ != null).toSeq
 
   private def keyOf(folder: Path): String = unescapePathName(folder.getName.takeWhile(_ != '='))
 }

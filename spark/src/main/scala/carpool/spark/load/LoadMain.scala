@@ -32,13 +32,17 @@ object LoadMain {
     "spark.sql.legacy.javaCharsets" -> "true"
   )
 
-  def main(args: Array[String]): Unit = {
+  private[load] def setUpLogging(): Unit = {
     System.setProperty("log4j2.configurationFile", "classpath:carpool/spark/load/log4j2.properties")
     // SLF4J complains on stderr if a second thread logs while the first still sets it up.
     LoggerFactory.getILoggerFactory
+  }
+
+  def main(args: Array[String]): Unit = {
+    setUpLogging()
     CommandMain.run {
       SandboxedFunctions.restrictProcess()
-      val request = LoadRequest.parse(args.toList).copy(recordsSource = true)
+      val request = LoadRequest.parse(args.toList)
       // A record that was read may still be too large to encode.
       try println(load(request))
       catch { case ReadErrors.OutOfMemory(e) => throw ReadErrors.unreadable(request.path, e) }
@@ -63,10 +67,7 @@ object LoadMain {
     val load = new TableLoad(request, pool, pool.catalog, workers, progress)
     if (!request.followLinks)
       SourceLinks.confineTo(request.path, spark.join().sparkContext.hadoopConfiguration)
-    val finder = new SourceFinder(spark.join(), request.origin)
-    request.shard.fold(load.runOn(finder)) { case (shard, id) =>
-      new ShardLoad(request, shard, id, pool, load).runOn(finder)
-    }
+    load.runOn(new SourceFinder(spark.join(), request.origin))
   }
 
   private[load] def localSpark(threads: Int): SparkSession = SparkSession

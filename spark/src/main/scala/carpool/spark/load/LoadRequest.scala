@@ -26,6 +26,10 @@ import org.apache.spark.sql.types.StructType
  * @param columns the table's, if the source has the same ones by position but under other names
  * @param inheritedFolders see [[carpool.pool.Segment]]
  * @param shard with the id of its load, if other processes load the other shards
+ * @param syncs whether it also replaces the partitions that differ. It implies `append`.
+ * @param deletes see [[SyncPlan]]
+ * @param confirmsNew see [[AppendRules]]
+ * @param addsAgain see [[AppendRules]]
  */
 final case class LoadRequest(
     poolDir: Path,
@@ -48,7 +52,11 @@ final case class LoadRequest(
     columns: Option[StructType] = None,
     inheritedFolders: Seq[PartitionFolder] = Nil,
     shard: Option[(Shard, String)] = None,
-    code: CodeRequest = CodeRequest()
+    code: CodeRequest = CodeRequest(),
+    syncs: Boolean = false,
+    deletes: Boolean = false,
+    confirmsNew: Boolean = false,
+    addsAgain: Boolean = false
 ) {
 
   /** Rows may be somewhat larger than they were estimated before their chunk is divided. */
@@ -60,12 +68,13 @@ final case class LoadRequest(
 object LoadRequest {
   private val Usage =
     "usage: POOLDIR TABLE PATH [--coding N] [--code FAMILY] [--planned] [--format F] [--option K=V]... " +
-      "[--schema DDL] [--append] [--follow-links] [--pods K,L] [--chunk-bytes N] [--shard I/N ID]"
+      "[--schema DDL] [--append [--confirm-new] [--again]] [--sync [--delete]] [--follow-links] " +
+      "[--pods K,L] [--chunk-bytes N] [--shard I/N ID]"
 
   /** `--coding 0` means auto. */
   def parse(args: List[String]): LoadRequest = args match {
     case poolDir :: table :: path :: options =>
-      withOptions(LoadRequest(Path.of(poolDir), table, path), options)
+      withOptions(LoadRequest(Path.of(poolDir), table, path, recordsSource = true), options)
     case _ => throw new UserError(Usage)
   }
 
@@ -92,6 +101,10 @@ object LoadRequest {
       case "--shard" :: shard :: id :: rest =>
         withOptions(request.copy(shard = Some(Shard.parse(shard) -> id)), rest)
       case "--append" :: rest => withOptions(request.copy(append = true), rest)
+      case "--confirm-new" :: rest => withOptions(request.copy(confirmsNew = true), rest)
+      case "--again" :: rest => withOptions(request.copy(addsAgain = true), rest)
+      case "--sync" :: rest => withOptions(request.copy(append = true, syncs = true), rest)
+      case "--delete" :: rest => withOptions(request.copy(deletes = true), rest)
       case "--follow-links" :: rest => withOptions(request.copy(followLinks = true), rest)
       case _ => throw new UserError(Usage)
     }

@@ -1,121 +1,202 @@
 package carpool.spark.load
 
-import java.net.InetAddress
-import java.nio.file.{Files, Path => LocalPath}
-
 import scala.collection.concurrent.TrieMap
+import scala.collection.mutable
 import scala.jdk.CollectionConverters._
-import scala.util.{Try, Using}
+import scala.util.Using
 
 import org.apache.hadoop.fs.{FileSystem, LocalFileSystem, Path}
 import org.apache.spark.sql.execution.datasources.PartitionedFile
 
 import carpool.link.Digest
-import carpool.pool.{Table, UserError}
+import carpool.pool.{PartitionFolder, Table}
 import carpool.pool.catalog.{FileConventions, LoadHistory, SourceFiles}
 import carpool.pool.catalog.LoadHistory.SeenFile
 import carpool.spark.hadoop.FileSystems
+import carpool.spark.plan.FolderPaths
 
 /**
- * What a load has found out about a file in a `key=value` folder.
+ * What a load has found out about a file.
  *
- * @param rootNames see [[LoadHistory.Root]]
+ * @param partition the path of its [[PartitionFolder]]
  * @param isNew whether its rows are to be stored
- * @param isRemembered whether the table knows this version of it in this root already
+ * @param isKnownHere whether the table has had this content at this path in this root
+ * @param isChanged whether the table has had only other content there
+ * @param isRemembered whether the table's history already has `seen`
  */
 private final case class FileIdentity(
+    file: PartitionedFile,
     place: FilePlace,
-    rootNames: Seq[Long],
+    partition: String,
+    root: SourceRoot,
     seen: SeenFile,
     isNew: Boolean,
-    isRemembered: Boolean = false
-)
+    isKnownHere: Boolean,
+    isChanged: Boolean,
+    isRemembered: Boolean
+) {
+  def path: Path = file.toPath
+
+  def stamp: Long = seen.stamp
+}
+
+/** Chooses the files that an append or a sync stores. */
+private trait FileSelection {
+  def loaded: LoadedFiles
+
+  /** The source without its other files. */
+  def newIn(source: Source): Source
+}
 
 /**
- * Decides which of a source's files a table has had. A file in a `key=value` folder is known by its
- * path from those folders down, and by a digest of its content:
- *
- *   - If the table has had both together, from any root, the file is passed over.
- *   - If the table has had other content at that path in the same root, the load is refused.
- *   - Otherwise the file is new.
- *
- * A file is not read while its [[FileVersions version]] is one that the table remembers.
+ * Recognises the files that a table has had. A file is known by its path below its root and by a
+ * digest of its content, in whichever root it is found. It is not read while its
+ * [[FileVersions version]] is one that the table remembers.
  *
  * @param table the one that the rows are to join, if any
  * @param shard the index of the shard that is being loaded, if any
  */
-final class LoadedFiles(table: Option[Table], shard: Option[Int], workers: Workers) {
+private final class LoadedFiles(
+    val table: Option[Table],
+    val shard: Option[Int],
+    val workers: Workers,
+    digests: TrieMap[(Path, Long), Digest] = TrieMap.empty
+) {
   import LoadedFiles._
 
-  private val history = table.fold(LoadHistory.EMPTY)(_.history)
-  private val loaded = table.toSeq.flatMap(_.loadedStamps.asScala).map(_.longValue).toSet
-  private val earlier = new EarlierLoads(table, loaded)
-  private val digests = TrieMap.empty[(Path, Long), Digest]
+  val history: LoadHistory = table.fold(LoadHistory.EMPTY)(_.history)
+
+  /** Of all the files that the table has had, including those whose rows were dropped. */
+  val stamps: Set[Long] = table.toSeq.flatMap(_.loadedStamps.asScala).map(_.longValue).toSet
+
+  /** The folders whose rows have not been dropped. */
+  val liveFolders: Seq[PartitionFolder] =
+    table.toSeq.flatMap(_.segments.asScala).flatMap(_.loadedFolders.asScala)
+
+  val earlier = new EarlierLoads(table, stamps)
+
+  /** By stamp, each place where the file has been seen: the index of a root, and its entry there. */
+  val sightings: Map[Long, Seq[(Int, SeenFile)]] = history.roots.asScala.toSeq.zipWithIndex
+    .flatMap { case (root, index) => root.files.asScala.map(index -> _) }
+    .groupBy(_._2.stamp)
+
+  private val rootsByName = history.roots.asScala.toSeq.zipWithIndex
+    .flatMap { case (root, index) => root.names.asScala.map(_.longValue -> index) }
+    .groupMap(_._1)(_._2)
+  private val livePartitions = liveFolders.map(_.path).toSet
+  private val dropped = history.droppedPartitions.asScala.toSet
 
   def conventions: FileConventions = history.conventions
 
   /** The loads by releases that noted no conventions, the latest first. */
   def earlierLoads: Seq[SourceFiles] = earlier.sources.reverse
 
-  /** The source's new files. It throws a `UserError` if a file has changed since it was loaded. */
-  def newIn(source: Source): Source = {
-    val placed = source.files.flatMap { file =>
-      FilePlace.of(file.toPath, source.folderColumns).map(file -> _)
-    }
-    val roots = placed.map(_._2.root).distinct.map(root => root -> rootAt(root, source)).toMap
-    val judged = workers.map(placed) { case (file, place) =>
-      identify(source, file, place, roots(place.root))
-    }
-    // Two files that are in one source are two, though they are alike, whenever each has arrived.
-    val present = judged.filter(file => roots(file.place.root).knows(file)).map(_.seen.stamp).toSet
-    val identities = judged.map { file =>
-      val root = roots(file.place.root)
-      if (file.isNew || root.knows(file) || !present(file.seen.stamp)) file
-      else {
-        val stamp = root.stampOfTwin(file.seen.stamp)
-        val seen = new SeenFile(file.seen.path, file.seen.version, stamp, file.seen.isEarlier)
-        file.copy(seen = seen, isNew = !loaded(stamp))
+  /** The same for a later version of the table. No file is read twice. */
+  def withTable(latest: Option[Table]) = new LoadedFiles(latest, shard, workers, digests)
+
+  /** The indexes of the history's roots that are this folder. */
+  def recordsOf(root: SourceRoot): Seq[Int] =
+    root.names.flatMap(rootsByName.getOrElse(_, Nil)).distinct
+
+  /** Whether the partition was dropped by its value, and has not been loaded again on purpose. */
+  def isDropped(partition: String): Boolean =
+    dropped.nonEmpty && !livePartitions(partition) && FolderPaths
+      .prefixes(partition)
+      .exists(dropped)
+
+  /**
+   * @param trustsTimes whether to recognise the files of a release that took no digests, by their
+   *   sizes and times. That throws a `UserError` for a file that may or may not be one of them.
+   */
+  def identify(
+      source: Source,
+      files: IndexedSeq[PartitionedFile],
+      trustsTimes: Boolean
+  ): IndexedSeq[FileIdentity] = {
+    val placed = files.map(file => file -> FilePlace.of(file.toPath, source.folderColumns))
+    val roots = workers
+      .map(placed.map(_._2.root).distinct) { path =>
+        val root = SourceRoot.at(path, path.getFileSystem(source.conf), shard)
+        val seen = recordsOf(root).flatMap(history.roots.get(_).files.asScala)
+        val trusted = seen.filter(it => stamps(it.stamp) && (trustsTimes || !it.isEarlier))
+        path -> (root, trusted.groupBy(_.path))
       }
+      .toMap
+    val identities = workers.map(placed) { case (file, place) =>
+      val (root, seen) = roots(place.root)
+      identify(source, file, place, root, seen.getOrElse(hash(place.below), Nil), trustsTimes)
     }
-    earlier.requireNoneUnknown(source, placed.map(_._1).zip(identities))
-    source.identified(placed.map(_._1.toPath).zip(identities).toMap)
+    withDistinctStamps(identities, addsCopies = !trustsTimes)
   }
 
   /** A hash of each file's name and content, for the files of `all` that `fresh` was taken from. */
   def stampsOf(all: Source, fresh: Source): Map[Path, Long] =
     workers
       .map(all.files) { file =>
-        val stamp = fresh.identities.get(file.toPath).map(_.seen.stamp)
-        file.toPath -> stamp.getOrElse(stampOf(file.toPath.getName, digestOf(fresh, file)))
+        def below = FilePlace.of(file.toPath, all.folderColumns).below
+        val stamp = fresh.identities.get(file.toPath).map(_.stamp)
+        file.toPath -> stamp.getOrElse(stampOf(below, digestOf(fresh, file)))
       }
       .toMap
 
-  private def identify(source: Source, file: PartitionedFile, place: FilePlace, root: Root) = {
+  /** @param before what the table has had at the file's path in its root */
+  private def identify(
+      source: Source,
+      file: PartitionedFile,
+      place: FilePlace,
+      root: SourceRoot,
+      before: Seq[SeenFile],
+      trustsTimes: Boolean
+  ): FileIdentity = {
     val (path, version) = (hash(place.below), source.versions.of(file))
-    def identity(stamp: Long, isEarlier: Boolean) = {
-      val seen = new SeenFile(path, version, stamp, isEarlier)
-      FileIdentity(place, root.names, seen, isNew = !loaded(stamp))
-    }
     lazy val digest = digestOf(source, file)
     lazy val stamp = stampOf(place.below, digest)
-    def earlierStamp = earlier.stampOf(source, file, digest)(loaded(stamp))
+    def earlierStamp =
+      if (trustsTimes) earlier.stampOf(source, file, digest)(stamps(stamp)) else None
 
-    val before = root.files.getOrElse(path, Nil)
-    val unchanged = before.find(_.version == version)
-    if (unchanged.nonEmpty)
-      identity(unchanged.get.stamp, unchanged.get.isEarlier).copy(isRemembered = true)
-    else if (before.isEmpty) earlierStamp.map(identity(_, isEarlier = true)).getOrElse {
-      if (!loaded(stamp)) earlier.requireNoCopy(file.toPath, path)
-      identity(stamp, isEarlier = false)
-    }
-    else {
+    val same = before.find(_.version == version).orElse {
       val candidates = Iterator(earlier.stampByTime(source, file)) ++
-        Iterator(stamp, root.stampOfTwin(stamp)) ++ earlierStamp
-      val same = candidates
-        .flatMap(candidate => before.find(_.stamp == candidate))
-        .nextOption()
-        .getOrElse(throw changed(file.toPath, before.head.stamp))
-      identity(same.stamp, same.isEarlier)
+        twinStamps(stamp).take(MaxTwinsTried) ++ Iterator(root.stampOfTwin(stamp)) ++ earlierStamp
+      if (before.isEmpty) None
+      else candidates.flatMap(candidate => before.find(_.stamp == candidate)).nextOption()
+    }
+    val (ownStamp, isEarlier) = same
+      .map(it => it.stamp -> it.isEarlier)
+      .orElse(if (before.isEmpty) earlierStamp.map(_ -> true) else None)
+      .getOrElse(stamp -> false)
+    if (trustsTimes && before.isEmpty && !stamps(ownStamp)) earlier.requireNoCopy(file.toPath, path)
+    val rowHashes = sightings.getOrElse(ownStamp, Nil).flatMap(_._2.rowHashes.asScala).distinct
+    FileIdentity(
+      file,
+      place,
+      if (source.folderColumns.isEmpty) place.folders else source.folderOf(file),
+      root,
+      new SeenFile(path, version, ownStamp, isEarlier).withRowHashes(rowHashes.asJava),
+      isNew = !stamps(ownStamp),
+      isKnownHere = same.nonEmpty,
+      isChanged = same.isEmpty && before.nonEmpty,
+      isRemembered = same.exists(it => it.version == version && !it.isRetired)
+    )
+  }
+
+  /**
+   * Two files that are in one source are two, though they are alike, whenever each has arrived.
+   *
+   * @param addsCopies false to pass over any number of copies of a file that the table has had from
+   *   somewhere else
+   */
+  private def withDistinctStamps(
+      files: IndexedSeq[FileIdentity],
+      addsCopies: Boolean
+  ): IndexedSeq[FileIdentity] = {
+    val known = files.filter(_.isKnownHere).map(_.stamp).toSet
+    val unused = mutable.Map.empty[Long, Iterator[Long]]
+    files.map { file =>
+      lazy val stamp =
+        unused.getOrElseUpdate(file.stamp, twinStamps(file.stamp).filterNot(known)).next()
+      def isCopy = !file.isNew && !known(file.stamp) && !stamps(stamp)
+      if (file.isKnownHere || isCopy && !addsCopies) file
+      else file.copy(seen = file.seen.withStamp(stamp), isNew = !stamps(stamp))
     }
   }
 
@@ -126,66 +207,29 @@ final class LoadedFiles(table: Option[Table], shard: Option[Int], workers: Worke
       source.versions.reading(file)(read(path.getFileSystem(source.conf), path))
     )
   }
-
-  /**
-   * A local folder is the same if its machine has the same name, or if it has the same inode, as a
-   * share does wherever it is mounted. A link to it is another name for it.
-   */
-  private def rootAt(root: Path, source: Source): Root =
-    FileSystems.explaining("open", root.toString) {
-      val files = root.getFileSystem(source.conf)
-      val (real, names) = files match {
-        case local: LocalFileSystem =>
-          val named = local.pathToFile(root).toPath
-          val (real, machine) = (named.toRealPath(), s"$hostName ${shard.mkString}")
-          val inode = Files.getAttribute(real, "unix:ino")
-          (real.toString, Seq(s"$machine $named", s"$machine $real", s"$inode $real"))
-        case _ =>
-          // One file system can have several URIs, so its root's own path is a name too.
-          val real = files.resolvePath(root)
-          val id = FileVersions.idOf(files.getFileStatus(root)).map(_ + " " + real.toUri.getPath)
-          (real.toString, Seq(root.toString, real.toString) ++ id)
-      }
-      val hashes = names.distinct.map(hash)
-      val seen = history.filesIn(hashes.map(Long.box).asJava).asScala.map { case (path, all) =>
-        path.longValue -> all.asScala.toSeq.filter(file => loaded(file.stamp))
-      }
-      Root(real, hashes, seen.toMap)
-    }
-
-  private def changed(file: Path, stamp: Long): UserError = {
-    val segment = table.get.segments.asScala.find { segment =>
-      segment.loadedFolders.asScala.exists(_.fileStamps.contains(stamp))
-    }
-    val reload = segment.fold("")(it => s", or ${howToReload(table.get, it.id)}")
-    new UserError(
-      s"${ReadErrors.shown(file.toString)} is not as it was when ${table.get.name} had it, so its " +
-        s"rows could be added twice. If they are all new, give the file a new name$reload"
-    )
-  }
 }
 
 private object LoadedFiles {
+  def hash(text: String): Long = Digest.hasher.putString(text).finish.low
 
-  /** @param files those that the table has had, by the hashes of their paths */
-  private final case class Root(real: String, names: Seq[Long], files: Map[Long, Seq[SeenFile]]) {
-    def knows(file: FileIdentity): Boolean = files.get(file.seen.path).exists(_.nonEmpty)
-
-    /** For a file whose own stamp is that of another file of the same source. */
-    def stampOfTwin(stamp: Long): Long = hash(s"$stamp $real")
-  }
-
-  private lazy val hostName = Try(Files.readString(LocalPath.of("/proc/sys/kernel/hostname")).trim)
-    .getOrElse(InetAddress.getLocalHost.getHostName)
-
-  private def hash(text: String): Long = Digest.hasher.putString(text).finish.low
-
-  private def stampOf(path: String, content: Digest): Long =
+  def stampOf(path: String, content: Digest): Long =
     Digest.hasher.putString(path).putDigest(content).finish.low
 
-  def howToReload(table: Table, segmentId: String): String =
-    s"else run `carpool drop ${table.name} --segment ${segmentId.takeRight(8)}` and append all " +
-      "the files of that segment again"
+  /** The stamps of the first, second and further files of a source that have one name and content. */
+  private def twinStamps(first: Long): Iterator[Long] =
+    Iterator.iterate(first)(it => hash(it.toString))
+
+  /** A later twin whose time has changed is taken for a changed file, and refused. */
+  private val MaxTwinsTried = 1000
+
+  def stampsIn(folders: Iterable[PartitionFolder]): Set[Long] =
+    folders.iterator.flatMap(_.fileStamps.asScala).map(_.longValue).toSet
+
+  /** For files that may be outside the source, of which no more than a digest is taken. */
+  def unconfined(files: FileSystem): FileSystem = files match {
+    case local: LocalFileSystem => local.getRawFileSystem
+    case other => other
+  }
 
   def read(files: FileSystem, file: Path): Digest = FileSystems.explaining("read", file.toString) {
     val (hasher, buffer) = (Digest.hasher, new Array[Byte](256 << 10))

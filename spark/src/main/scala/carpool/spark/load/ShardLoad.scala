@@ -24,7 +24,7 @@ final class ShardLoad(request: LoadRequest, shard: Shard, id: String, pool: Pool
 
   /** Returns what was done. */
   def runOn(finder: SourceFinder): String = {
-    val all = load.find(finder)
+    val all = load.find(finder, load.rules)
     val source = load.withoutLoaded(all)
     val contents = load.loaded.stampsOf(all, source).view.mapValues(Long.box).toMap
     val stamps = all.stamps.map(Long.box).asJava
@@ -33,6 +33,7 @@ final class ShardLoad(request: LoadRequest, shard: Shard, id: String, pool: Pool
     if (loads.completed(request.table, id).isPresent) alreadyComplete
     else
       withUploader { uploader =>
+        val retired = load.rules.requireOnlyNewRows(source)
         val survey = load.surveyOf(source)
         lazy val ownCutting = proposeCutting(survey, stamp, uploader)
         val isCut = loads.unfinished(request.table, id).toScala.exists(_.cutting != null)
@@ -50,8 +51,13 @@ final class ShardLoad(request: LoadRequest, shard: Shard, id: String, pool: Pool
           val record = new LoadRecord(draft.load.estimatedBytes, draft.load.source, files)
           val stored = uploader.commitWith { lease =>
             val segment = load.segmentOf(draft.copy(load = record), uploader, lease)
+            val latest = pool.catalog.table(request.table).toScala.filter(_ => request.append)
+            // A rival run of this shard may have completed the load, with these very files.
+            if (loads.completed(request.table, id).isEmpty)
+              load.rules.requireStillNew(all, source, latest)
+            val history = TableLoad.withRoots(draft.history, retired)
             ParentCommand.haltIfGone()
-            Option.when(loads.store(agreed, shard.index, segment, source.history, lease))(segment)
+            Option.when(loads.store(agreed, shard.index, segment, history, lease))(segment)
           }
           stored.fold(alreadyComplete) { segment =>
             val summary = load.summary(draft, segment, uploader.wireBytes)

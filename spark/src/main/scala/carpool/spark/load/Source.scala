@@ -29,8 +29,9 @@ import carpool.spark.plan.FolderPaths
  *
  * @param schema the relation's columns, those from `key=value` folders included, in any order
  * @param mode Spark's name for what becomes of a malformed record; by default it is refused
- * @param identities of the files in `key=value` folders, including those that were left out as known
+ * @param identities of its files, including those that were left out as known
  * @param hasLongRows whether it is known to have rows so long that a small heap holds only one reader's
+ * @param listing how `carpool load` found the files, or `None` if they are a program's
  */
 final class Source private[load] (
     relation: HadoopFsRelation,
@@ -40,7 +41,8 @@ final class Source private[load] (
     private[load] val identities: Map[Path, FileIdentity] = Map.empty,
     heldVersions: Option[FileVersions] = None,
     conventions: FileConventions = FileConventions.NONE,
-    val hasLongRows: Boolean = false
+    val hasLongRows: Boolean = false,
+    listing: Option[Listing] = None
 ) {
   val reader = new SliceReader(relation, schema, mode.getOrElse(SliceReader.Refuse))
 
@@ -70,14 +72,17 @@ final class Source private[load] (
     relation.sparkSession.sessionState.newHadoopConfWithOptions(relation.options)
 
   private[load] lazy val versions: FileVersions = heldVersions.getOrElse(
-    new FileVersions(conf, relation.location.isInstanceOf[InMemoryFileIndex])
+    new FileVersions(
+      conf,
+      relation.location.isInstanceOf[InMemoryFileIndex],
+      listing.fold(Map.empty[Path, String])(_.etags)
+    )
   )
+
+  private[load] lazy val scope: SourceScope = listing.get.scope
 
   /** Whether a column that a file lacks is read as nulls, and not refused. */
   private[load] def isJson: Boolean = relation.fileFormat.isInstanceOf[JsonFileFormat]
-
-  private[load] def hasOption(key: String): Boolean =
-    relation.options.get(key).exists(_.equalsIgnoreCase("true"))
 
   /** Refuses a file that changes. A recorded plan's source lists none, as its chunks have digests. */
   def whileUnchanged[T](file: PartitionedFile)(read: => T): T =
@@ -139,24 +144,64 @@ final class Source private[load] (
   }
 
   /** Leaves out the files that are not new. */
-  private[load] def identified(found: Map[Path, FileIdentity]): Source = {
+  private[load] def identified(all: Seq[FileIdentity]): Source = {
+    val found = all.map(it => it.path -> it).toMap
     val left = folders.map { folder =>
-      folder.copy(files = folder.files.filter(file => found.get(file.getPath).forall(_.isNew)))
+      folder.copy(files = folder.files.filter(file => found.get(file.getPath).exists(_.isNew)))
     }
-    new Source(relation, left, schema, mode, found, Some(versions), conventions, hasLongRows)
+    new Source(
+      relation,
+      left,
+      schema,
+      mode,
+      found,
+      Some(versions),
+      conventions,
+      hasLongRows,
+      listing
+    )
   }
 
+  /** The same versions of the same files, once it is known how to read them. */
+  private[load] def readAs(
+      reader: HadoopFsRelation,
+      columns: StructType,
+      mode: Option[String],
+      conventions: FileConventions
+  ): Source =
+    new Source(
+      reader,
+      folders,
+      columns,
+      mode,
+      identities,
+      Some(versions),
+      conventions,
+      hasLongRows,
+      listing
+    )
+
   /** What the table does not yet know about where its files are. */
-  def seenFiles: Seq[LoadHistory.Root] = identities.values.toSeq
-    .filterNot(_.isRemembered)
-    .groupMap(_.rootNames)(_.seen)
-    .map { case (names, seen) => new LoadHistory.Root(names.map(Long.box).asJava, seen.asJava) }
-    .toSeq
+  def seenFiles: Seq[LoadHistory.Root] = history().roots.asScala.toSeq
 
-  /** What the table is to remember of these files. */
-  def history: LoadHistory = LoadHistory.of(seenFiles.asJava, conventions)
+  /**
+   * What the table is to remember of these files.
+   *
+   * @param rowHashes see [[RowSampler]]
+   */
+  def history(rowHashes: Map[Path, Seq[Long]] = Map.empty): LoadHistory = {
+    val unknown = identities.values.toSeq.filterNot(_.isRemembered)
+    val roots = unknown.groupBy(_.root.path).values.map { inRoot =>
+      inRoot.head.root.record(inRoot.map { file =>
+        rowHashes
+          .get(file.path)
+          .fold(file.seen)(it => file.seen.withRowHashes(it.map(Long.box).asJava))
+      })
+    }
+    LoadHistory.of(roots.toSeq.asJava, conventions)
+  }
 
-  /** The `key=value` folders of these slices, if they give no columns. Their files load once too. */
+  /** The folders of these slices, if they give no columns. Their files load once too. */
   def foldersWithoutColumns(slices: Seq[CountedSlice]): Seq[PartitionFolder] =
     if (folderColumns.nonEmpty) Nil
     else

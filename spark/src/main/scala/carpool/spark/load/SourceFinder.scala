@@ -52,23 +52,28 @@ final class SourceFinder(spark: SparkSession, origin: Origin) {
 
   /**
    * @param table the columns of the table that the rows are to join, if there is one
-   * @param loaded that table's files, which are not looked into again
+   * @param selection chooses the files that this table is to get. No others are looked into.
    */
-  def find(table: Option[StructType], loaded: Option[LoadedFiles] = None): Source =
+  private[load] def find(
+      table: Option[StructType],
+      selection: Option[FileSelection] = None
+  ): Source =
     SQLConf.withExistingConf(spark.sessionState.conf) {
       val options = Defaults ++ format.defaults ++ listing.folderOptions(table) ++ chosen
+      val loaded = selection.map(_.loaded)
       val conventions = loaded.fold(FileConventions.NONE)(_.conventions)
       val wanted = Wanted(schema, table, conventions, loaded.toSeq.flatMap(_.earlierLoads))
       val (listed, found) = list(options, wanted)
       if (!Seq("recursivefilelookup", "basepath").exists(chosen.contains))
         listing.requireAllColumns(found, listed.partitionSchema, table)
-      val all = new Source(listed, found, listed.schema)
-      val fresh = loaded.fold(all)(_.newIn(all)).paths.toSet
+      Using.resource(newWorkers)(listing.requireClosedFiles)
+      val all = new Source(listed, found, listed.schema, listing = Some(listing))
+      val fresh = selection.fold(all)(_.newIn(all)).paths.toSet
       val unread =
         found.map(folder => folder.copy(files = folder.files.filter(f => fresh(f.getPath))))
       FolderValues.requireExact(listed.partitionSchema, unread, found, wanted)
 
-      val reading = Using.resource(new Workers(spark.sparkContext.defaultParallelism)) { workers =>
+      val reading = Using.resource(newWorkers) { workers =>
         val files = new NewFiles(listed.copy(fileFormat = format.reader)(spark), unread, workers)
         val inFiles = wanted.without(listed.partitionSchema)
         blamingTheSource {
@@ -86,8 +91,10 @@ final class SourceFinder(spark: SparkSession, origin: Origin) {
       blamingTheSource(DataSourceUtils.verifySchema(format.reader, reading.columns, true))
       val order = table.filter(sameNames(_, relation.schema)).orElse(schema)
       val columns = inOrder(relation.schema, order).toNullable
-      new Source(relation, found, columns, chosen.get("mode"), conventions = reading.conventions)
+      all.readAs(relation, columns, chosen.get("mode"), reading.conventions)
     }
+
+  private def newWorkers = new Workers(spark.sparkContext.defaultParallelism)
 
   /** A table may be replaced by files that are empty, but not because no file was found. */
   def requireSomeFile(source: Source): Unit =

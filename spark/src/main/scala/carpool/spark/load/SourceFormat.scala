@@ -56,6 +56,8 @@ private trait SourceFormat {
         )
       case OneColumnCsvFormat.Key if value.toBooleanOption.isEmpty =>
         throw new UserError(s"unknown --option $key=$value; use true or false")
+      case "carpool.files.are-new" =>
+        throw new UserError(s"--option $key is now called --confirm-new")
       case "locale" if !SourceFormat.isLocale(value) =>
         throw new UserError(s"unknown --option locale=$value; write it like de or de-CH")
       case _ =>

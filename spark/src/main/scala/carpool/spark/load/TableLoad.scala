@@ -17,7 +17,7 @@ import carpool.node.{ParentCommand, RetryWindow, StoreClient, Uploader}
 import carpool.node.Uploader.Upload
 import carpool.pool.{PartitionFolder, Catalog, Lease, Pool, Segment, StoredFile, Table}
 import carpool.pool.{UnavailableException, UserError}
-import carpool.pool.catalog.{LoadHistory, LoadRecord, SourceFiles, TableDefinition}
+import carpool.pool.catalog.{AppendCondition, LoadHistory, LoadRecord, SourceFiles, TableDefinition}
 import carpool.spark.plan.Snapshot
 
 /**
@@ -43,28 +43,76 @@ final class TableLoad(
 
   private[load] lazy val loaded = new LoadedFiles(extended, request.shard.map(_._1.index), workers)
 
+  private[load] lazy val rules = new AppendRules(loaded, request.confirmsNew, request.addsAgain)
+
+  /** Carries out a load, an append or a sync of the user's files, and returns what was done. */
+  def runOn(finder: SourceFinder): String = request.shard match {
+    case Some((shard, id)) => new ShardLoad(request, shard, id, pool, this).runOn(finder)
+    case _ if request.syncs && existing.nonEmpty => new TableSync(request, pool, this).runOn(finder)
+    case _ => addNewFiles(find(finder, rules))
+  }
+
   /** An append passes over the files that it has had before, so that it can safely be repeated. */
-  def runOn(finder: SourceFinder): String = {
-    val all = find(finder)
+  private def addNewFiles(all: Source): String = {
+    if (request.syncs && all.fileCount == 0) throw SyncPlan.emptySource(all, request.table)
     val fresh = withoutLoaded(all)
-    val known = Units.counted(all.fileCount - fresh.fileCount, "file")
-    if (fresh.fileCount == all.fileCount) run(fresh)
-    else if (fresh.fileCount > 0) s"${run(fresh)}; passed over $known that it has had already"
-    else {
+    val retired = rules.requireOnlyNewRows(fresh)
+    val (known, dropped) =
+      (fresh.identities.size - fresh.fileCount, all.fileCount - fresh.identities.size)
+    val inDropped =
+      Option.when(dropped > 0)(s"left out ${Units.counted(dropped, "file")} of dropped partitions")
+    val confirms = request.confirmsNew && !loaded.history.isComplete
+    val lines = if (fresh.fileCount == 0 && all.fileCount > 0 && !confirms) {
       if (fresh.seenFiles.nonEmpty) catalog.rememberFiles(request.table, fresh.seenFiles.asJava)
-      s"nothing to append: ${request.table} has had the $known already"
+      Seq(
+        s"nothing to append: ${request.table} has had the ${Units.counted(known, "file")} already"
+      )
+    } else {
+      val done = store(schemaOf(fresh), definitionOf(fresh), commitFiles(all, fresh, retired)) {
+        uploader => Seq(draft(fresh, surveyOf(fresh), uploader))
+      }
+      done +: Option
+        .when(known > 0)(s"passed over ${Units.counted(known, "file")} that it has had already")
+        .toSeq
+    }
+    (lines ++ inDropped).mkString("; ")
+  }
+
+  private def commitFiles(all: Source, fresh: Source, retired: Seq[LoadHistory.Root])(
+      rows: Table,
+      lease: Lease
+  ): Unit = {
+    val addition = rows.withHistory(TableLoad.withRoots(rows.history, retired))
+    def overruled(latest: Table) = {
+      rules.requireStillNew(all, fresh, Some(latest))
+      val next = latest.followedBy(addition)
+      if (request.confirmsNew) next.withHistory(next.history.withComplete(true)) else next
+    }
+    val isStillNew: AppendCondition = latest => rules.requireStillNew(all, fresh, latest.toScala)
+    extended match {
+      case _ if !request.append => commit(rows, lease)
+      case Some(seen) if request.addsAgain => appending(catalog.edit(seen, overruled(_), lease))
+      case Some(seen) if request.confirmsNew => catalog.edit(seen, overruled(_), lease)
+      case _ => catalog.append(addition, request.replaced, isStillNew, lease)
     }
   }
 
+  private def commit(table: Table, lease: Lease): Unit = request.overwrite match {
+    case _ if request.append =>
+      appending(catalog.append(table, request.replaced, request.condition, lease))
+    case Some(overwrite) => catalog.commit(table, overwrite, lease)
+    case None => catalog.commit(table, lease)
+  }
+
   private[load] def withoutLoaded(source: Source): Source = {
-    val fresh = loaded.newIn(source)
+    val fresh = rules.newIn(source)
     if (fresh.isJson || request.schema.nonEmpty)
       extended.foreach(TableLoad.requirePartitionColumns(_, fresh))
     fresh
   }
 
-  private[load] def find(finder: SourceFinder): Source = {
-    val all = finder.find(extended.map(TableLoad.columnsOf), extended.map(_ => loaded))
+  private[load] def find(finder: SourceFinder, selection: FileSelection): Source = {
+    val all = finder.find(extended.map(TableLoad.columnsOf), extended.map(_ => selection))
     if (existing.nonEmpty && !request.append && request.shard.isEmpty) finder.requireSomeFile(all)
     extended.foreach(TableLoad.requireSameLengthLimits(_, all.schema))
     all
@@ -90,28 +138,27 @@ final class TableLoad(
    * @param remainders further segments for the same commit
    */
   def run(source: Source, remainders: Seq[Remainder] = Nil): String =
-    store(schemaOf(source), definitionOf(source), source.history) { uploader =>
+    store(schemaOf(source), definitionOf(source), commit) { uploader =>
       val spared = remainders.map { case Remainder(rows, loadedAtMillis, folders) =>
-        draft(rows, uploader).copy(
+        draft(rows, surveyOf(rows), uploader).copy(
           inheritedFolders = folders,
           loadedAtMillis = Some(loadedAtMillis)
         )
       }
-      val added = draft(source, uploader)
+      val added = draft(source, surveyOf(source), uploader)
       spared :+ added.copy(inheritedFolders = added.inheritedFolders ++ request.inheritedFolders)
     }
 
   /** Makes a new table, in which [[Splits.of]] finds each split again. */
   def run(splits: Splits): String =
-    store(splits.schema.json, TableDefinition.PLAIN, LoadHistory.EMPTY) { uploader =>
+    store(splits.schema.json, TableDefinition.PLAIN, commit) { uploader =>
       val (layouts, later) = place(uploader.stores, splits.bytes.sum)
       val cuts = inAll(layouts, Chunking.place(layouts.head, splits.bytes.toArray, seed), seed)
       val uploaded = upload(uploader, layouts, _ => ())(splits.cut(cuts, workers))
       Seq(Draft(layouts, later, uploaded, Nil))
     }
 
-  private def draft(source: Source, uploader: Uploader): Draft = {
-    val survey = surveyOf(source)
+  private[load] def draft(source: Source, survey: Survey, uploader: Uploader): Draft = {
     val (layouts, later) = place(uploader.stores, survey.estimatedBytes)
     val folderRows = survey.folders.map(_.rows).toArray
     val cuts = cut(layouts.head, survey.rows, survey.estimatedBytes, folderRows, seed, request.path)
@@ -133,7 +180,8 @@ final class TableLoad(
   ): Draft = {
     val cutter =
       request.fullChunkBytes.fold(new Cutter(source, survey))(new Cutter(source, survey, _))
-    val uploaded = upload(uploader, layouts, showStored(survey))(cutter.cut(cuts, workers))
+    val aligned = if (request.recordsSource) PartitionCuts.align(cuts, survey.folders) else cuts
+    val uploaded = upload(uploader, layouts, showStored(survey))(cutter.cut(aligned, workers))
     val isListed = request.recordsSource && source.fileCount <= SourceFiles.MAX_FILES
     val files = if (isListed) source.record(survey.slices) else null
     Draft(
@@ -141,13 +189,25 @@ final class TableLoad(
       later,
       uploaded,
       survey.folders,
-      new LoadRecord(survey.estimatedBytes, files),
-      source.foldersWithoutColumns(survey.slices)
+      new LoadRecord(
+        survey.estimatedBytes,
+        files,
+        null,
+        true,
+        request.recordsSource && !isListed,
+        null
+      ),
+      source.foldersWithoutColumns(survey.slices),
+      history = source.history(cutter.sampler.hashesByFile)
     )
   }
 
   /** Commits all the drafts in one step, and sums up the last. */
-  private def store(schemaJson: String, definition: TableDefinition, seen: LoadHistory)(
+  private def store(
+      schemaJson: String,
+      definition: TableDefinition,
+      commit: (Table, Lease) => Unit
+  )(
       uploadWith: Uploader => Seq[Draft]
   ): String = Uploader.againIfCollected { () =>
     Committing { use =>
@@ -164,13 +224,7 @@ final class TableLoad(
           s"$done ${request.table}: ${summary(drafts.last, segments.last, uploader.wireBytes)}"
         ParentCommand.haltIfGone()
         val table = new Table(request.table, schemaJson, definition, segments.asJava)
-          .withHistory(seen)
-        request.overwrite match {
-          case _ if request.append =>
-            appending(catalog.append(table, request.replaced, request.condition, lease))
-          case Some(overwrite) => catalog.commit(table, overwrite, lease)
-          case None => catalog.commit(table, lease)
-        }
+        commit(table.withHistory(drafts.last.history), lease)
         line
       }
     }
@@ -181,7 +235,7 @@ final class TableLoad(
       request.segmentPrefix + UUID.randomUUID,
       (draft.layouts ++ draft.later).asJava,
       draft.uploaded.map(uploader.latest).asJava,
-      // `drop --before` goes by this time, so one clock that is behind must not make new rows old.
+      // `drop --loaded-before` goes by this time, so one clock that is behind must not make new rows old.
       draft.loadedAtMillis.getOrElse(math.max(System.currentTimeMillis(), lease.takenAtMillis)),
       draft.folders.asJava,
       pool.spec.nodes.asScala.groupMapReduce(_.pod)(_.cores)(_ + _).values.max,
@@ -363,12 +417,16 @@ object TableLoad {
       folders: Seq[PartitionFolder],
       load: LoadRecord = null,
       inheritedFolders: Seq[PartitionFolder] = Nil,
-      loadedAtMillis: Option[Long] = None
+      loadedAtMillis: Option[Long] = None,
+      history: LoadHistory = LoadHistory.EMPTY
   )
+
+  private[load] def withRoots(history: LoadHistory, more: Seq[LoadHistory.Root]): LoadHistory =
+    LoadHistory.of((history.roots.asScala ++ more).asJava, history.conventions)
 
   /**
    * The rows of a segment that an overwrite of some partitions leaves. They become a segment that is
-   * as old as that one, so that `carpool drop --before` still finds them.
+   * as old as that one, so that `carpool drop --loaded-before` still finds them.
    */
   final case class Remainder(rows: Source, loadedAtMillis: Long, folders: Seq[PartitionFolder])
 

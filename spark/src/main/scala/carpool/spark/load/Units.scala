@@ -2,6 +2,8 @@ package carpool.spark.load
 
 import java.util.Locale
 
+import org.apache.hadoop.fs.Path
+
 /** Quantities as people read them. */
 private[load] object Units {
   def bytes(count: Long): String =
@@ -13,4 +15,15 @@ private[load] object Units {
 
   def counted(count: Long, noun: String): String =
     "%,d %s%s".formatLocal(Locale.ROOT, count, noun, if (count == 1) "" else "s")
+
+  /** The first few, and how many more there are. */
+  def listed(items: Seq[String]): String = {
+    val (first, rest) = items.splitAt(MaxListed)
+    first.mkString(", ") + (if (rest.isEmpty) "" else s" and ${rest.size} more")
+  }
+
+  def listedPaths(paths: Seq[Path]): String =
+    listed(paths.map(path => ReadErrors.shown(path.toString)).distinct.sorted)
+
+  private val MaxListed = 3
 }

@@ -18,7 +18,14 @@ private[spark] object FolderPaths {
     }
     .mkString("/")
 
-  def columns(path: String): Seq[String] = parsePathFragmentAsSeq(path).map(_._1)
+  def columns(path: String): Seq[String] =
+    if (path.isEmpty) Nil else parsePathFragmentAsSeq(path).map(_._1)
+
+  /** The path of the folder that has this one, `levels` deep. */
+  def prefix(path: String, levels: Int): String = path.split('/').take(levels).mkString("/")
+
+  /** The paths of the folders above this one, and its own. */
+  def prefixes(path: String): Seq[String] = (1 to path.count(_ == '/') + 1).map(prefix(path, _))
 
   /** Those of some of its columns, in Spark's internal form. */
   def values(path: String, columns: Seq[Attribute]): Seq[Any] = {

@@ -3,6 +3,7 @@ package carpool.spark.plan
 import scala.collection.immutable.BitSet
 import scala.jdk.CollectionConverters._
 
+import carpool.link.Digest
 import carpool.pool.{StoredFile, Table}
 import carpool.spark.task.PartFormat
 import org.apache.spark.sql.catalyst.analysis.MultiInstanceRelation
@@ -69,14 +70,19 @@ final class Snapshot(
   /** All the table's, read or not. */
   val segmentIds: Seq[String] = table.segments.asScala.map(_.id).toSeq
 
-  /** Names these rows and no others. An append that adds none of them does not change it. */
-  val identity: String = {
-    val read =
-      segmentIds.lazyZip(firstPlaces).lazyZip(firstPlaces.tail).flatMap { (id, from, end) =>
-        val own = places.range(from, end).toSeq.map(_ - from)
-        if (own.size == end - from) Some(id)
-        else Option.when(own.nonEmpty)(own.mkString(s"$id[", ",", "]"))
+  /**
+   * Names these rows and no others. An append, a sync or a drop that leaves their chunks alone does
+   * not change it.
+   */
+  lazy val identity: String = {
+    val read = table.segments.asScala.lazyZip(firstPlaces).flatMap { (segment, first) =>
+      val own = places.range(first, first + segment.chunks.size)
+      val hasher = Digest.hasher
+      own.foreach(place => hasher.putDigest(segment.chunks.get(place - first).digest))
+      Option.when(own.nonEmpty || segment.chunks.isEmpty) {
+        s"${segment.originId}:${hasher.finish.hex}"
       }
+    }
     s"${table.name} ${read.mkString(" ")}"
   }
 

@@ -95,11 +95,15 @@ class CuttingTest {
   @Test def withASchemaTheFirstLineIsAHeaderOnlyIfItNamesTheColumns(@TempDir dir: Path): Unit = {
     val ddl = Some("city VARCHAR(9), land STRING")
     val row = Seq(Row("Oslo", "NO"))
-    assertEquals(row, load(write(dir, "a.csv", "Oslo,NO"), "csv", ddl).rows)
+    val rows = row :+ Row("Voss", "NO")
+    assertEquals(rows, load(write(dir, "a.csv", "Oslo,NO", "Voss,NO"), "csv", ddl).rows)
     assertEquals(row, load(write(dir, "b.csv", "City,land", "Oslo,NO"), "csv", ddl).rows)
     assertThat(refusal(write(dir, "c.csv", "land,city", "NO,Oslo"), "csv", ddl)).contains("c.csv")
     gzip(write(dir, "bare/a.csv.gz"), "")
-    assertEquals(row, load(write(dir, "bare/b.csv", "Oslo,NO").getParent, "csv", ddl).rows)
+    assertEquals(
+      rows,
+      load(write(dir, "bare/b.csv", "Oslo,NO", "Voss,NO").getParent, "csv", ddl).rows
+    )
     write(dir, "two/a.csv", "city,land", "Oslo,NO")
     write(dir, "two/b.csv", "land,city", "NO,Oslo")
     assertThat(refusal(dir.resolve("two"), "csv"))

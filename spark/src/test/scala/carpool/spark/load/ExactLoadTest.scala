@@ -582,6 +582,23 @@ class ExactLoadTest {
     folder("a.csv" -> "id,2025,2026\n1,5,6").gives("1|5|6")
   }
 
+  @Test def aHeaderIsTakenUnaskedOnlyOnStrongEvidence(): Unit = {
+    for (text <- Seq("A17,x\n18,y\n19,z", "1st,B2\n2,3", "pending,Oslo\n18,Rome\n19,Oslo"))
+      folder("a.csv" -> text).isRefused(text.takeWhile(_ != ','), "--option header=false")
+    for (header <- Seq("bay,who", "q1,name", "_c0,_c1", "Weight (kg),Who"))
+      folder("a.csv" -> s"$header\n18,y\n19,z").gives("18|y", "19|z")
+  }
+
+  @Test def aHeaderIsNotTakenForARowOfStrings(): Unit = {
+    def renamed(text: String) = folder("a.csv" -> text).schema("a STRING, b STRING")
+    for (text <- Seq("bay,who\n18,ann", "from,to\nann,bob", "from,to", "who,2026\nann,5"))
+      renamed(text).isRefused("--option header=true")
+    renamed("17,ann\n18,bob").gives("17|ann", "18|bob")
+    renamed("ann,Oslo\nbob,Oslo").gives("ann|Oslo", "bob|Oslo")
+    renamed("ann,ann@example.org").gives("ann|ann@example.org")
+    renamed("ann,bob").option("header=false").gives("ann|bob")
+  }
+
   @Test def aLineThatBeginsEveryFileIsNotTakenForARow(): Unit = {
     val mail = folder("a.csv" -> "from,to\nann,bob", "b.csv" -> "from,to\ncat,dan")
       .schema("sender STRING, receiver STRING")

@@ -8,6 +8,7 @@ import java.util.Base64
 import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 import scala.util.{Random, Try}
+import scala.util.chaining._
 
 import org.apache.arrow.vector.types.TimeUnit
 import org.apache.arrow.vector.types.pojo.{ArrowType, Field, FieldType, Schema}
@@ -55,7 +56,7 @@ class LoadedFilesTest {
   }
 
   @Test def anAppendLooksOnlyAtTheHeadersOfNewFiles(): Unit = {
-    write("t/day=1/a.csv", "Oslo,Rome")
+    write("t/day=1/a.csv", "Oslo,17")
     val origin = Origin(s"$dir/t", schema = Some("a STRING, b STRING"))
     store(fresh(origin))
     write("t/day=2/a.csv", "a,b\nBern,Graz")
@@ -84,7 +85,7 @@ class LoadedFilesTest {
     Files.createSymbolicLink(dir.resolve("link"), dir.resolve("copy"))
     write("copy/day=1/a.txt", "two")
     for (name <- Seq("copy", "link/day=1"))
-      assertThat(refusal(name)).contains("a.txt", s"--segment ${table.get.segments.get(0).id}")
+      assertThat(refusal(name)).contains("a.txt", "carpool load --sync t")
   }
 
   @Test def aLateFileThatIsLikeAnotherOfItsSourceIsNew(): Unit = {
@@ -188,9 +189,10 @@ class LoadedFilesTest {
       table = Some(old)
       Files.setLastModifiedTime(file, FileTime.fromMillis(5000))
       assertThat(refusal("t")).contains("an earlier release", "day=1/a.txt")
-      val vouched =
-        Origin(s"$dir/t/day=1/late.txt", options = Map("carpool.files.are-new" -> "true"))
-      assertEquals(Seq("late|1"), lines(fresh(vouched)))
+      assertEquals(
+        Seq("late|1"),
+        lines(fresh(Origin(s"$dir/t/day=1/late.txt"), isConfirmed = true))
+      )
       assertEquals(Seq("two|2"), append("t/day=2"))
       Files.setLastModifiedTime(file, noon)
       assertEquals(Seq("late|1"), append("t"))
@@ -227,7 +229,7 @@ class LoadedFilesTest {
       for (known <- Seq(table, table.map(asLoadedEarlier))) {
         table = known
         assertThat(refusal(files(1))).contains(files(1), "in us", "in s;")
-        assertEquals(1, append(files(0)).size)
+        assertEquals(1, append(copyOf(files(0))).size)
       }
     }
 
@@ -239,7 +241,7 @@ class LoadedFilesTest {
       append(first)
       table = table.map(asLoadedEarlier)
       assertThat(refusal(next)).contains("plain.parquet has plain numbers")
-      assertEquals(1, append(first).size)
+      assertEquals(1, append(copyOf(first)).size)
     }
   }
 
@@ -249,7 +251,7 @@ class LoadedFilesTest {
     def stamps(shard: Int, name: String) = {
       val loaded = new LoadedFiles(None, Some(shard), workers)
       val all = new SourceFinder(loads.spark, Origin(s"$dir/$name")).find(None)
-      loaded.stampsOf(all, loaded.newIn(all)).values.toSet
+      loaded.stampsOf(all, new AppendRules(loaded).newIn(all)).values.toSet
     }
     val first = Seq("t", "plain").map(stamps(0, _))
     files.foreach(Files.setLastModifiedTime(_, FileTime.fromMillis(5000)))
@@ -296,7 +298,14 @@ class LoadedFilesTest {
         for (name <- pick(onDisk.keys)) {
           val named = name.take(pick(Seq(2, "r0/day=0".length)).get)
           val expected = onDisk.filter(_._1.startsWith(named)).values.filterNot(had).toSeq
-          val added = Try(append(named + pick(Seq("", "/*")).get)).map(_.map(_.takeWhile(_ != '|')))
+          val origin = Origin(s"$dir/$named${pick(Seq("", "/*")).get}")
+          // A folder with copies of only some of another's files could be its compacted successor.
+          val hasCopies = onDisk.exists { case (file, row) =>
+            file.startsWith(named) && had(row) && onDisk.values.count(_ == row) > 1
+          }
+          val added = Try(fresh(origin))
+            .recover { case _: UserError if hasCopies => fresh(origin, isConfirmed = true) }
+            .map(store(_).map(_.takeWhile(_ != '|')))
           assertEquals(Try(expected.sorted), added.map(_.sorted), s"step $step")
           had ++= expected
           if (expected.nonEmpty) rowsOfSegment(segments.last.id) = expected.toSet
@@ -310,7 +319,9 @@ class LoadedFilesTest {
     val columns = DataType.fromJson(table.schemaJson).asInstanceOf[StructType]
     val plain = StructType(columns.map(column => StructField(column.name, column.dataType)))
     val segments =
-      table.segments.asScala.map(it => it.withLoad(new LoadRecord(1, it.load.source, null, false)))
+      table.segments.asScala.map(it =>
+        segmentOf(Nil, new LoadRecord(1, it.load.source, null, false), Nil)
+      )
     new Table("t", plain.json, table.definition, segments.asJava)
   }
 
@@ -347,14 +358,17 @@ class LoadedFilesTest {
 
   private def fresh(name: String): Source = fresh(Origin(s"$dir/$name"))
 
-  private def fresh(origin: Origin): Source = {
-    val loaded = new LoadedFiles(table, None, workers)
+  private def copyOf(name: String): String =
+    Files.copy(dir.resolve(name), dir.resolve(s"${ids.next()}.parquet")).getFileName.toString
+
+  private def fresh(origin: Origin, isConfirmed: Boolean = false): Source = {
+    val rules = new AppendRules(new LoadedFiles(table, None, workers), isConfirmed)
     val columns = table.map(it => DataType.fromJson(it.schemaJson).asInstanceOf[StructType])
     val finder = new SourceFinder(loads.spark, origin)
     // As in the command, nothing outside the source can be opened in the usual way.
     val conf = loads.spark.sessionState.newHadoopConf()
     SourceLinks.confineTo(origin.path, conf)
-    try loaded.newIn(finder.find(columns, Some(loaded)))
+    try rules.newIn(finder.find(columns, Some(rules))).tap(rules.requireOnlyNewRows)
     finally
       Some(FileSystem.getLocal(conf)).collect { case files: LocalFiles =>
         files.confineTo(dir.getRoot)
@@ -386,7 +400,7 @@ class LoadedFilesTest {
       after.withHistory(
         after.history
           .withSeen(source.seenFiles.asJava, after.loadedStamps)
-          .withConventionsOf(source.history)
+          .withConventionsOf(source.history())
       )
     )
     lines(source)

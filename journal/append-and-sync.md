@@ -1,0 +1,85 @@
+# A table knows its files: safe appends, syncs and drops
+
+**The rule.** A table knows every file that it has, and an append never leaves a source's rows in it twice. Where the loader cannot tell, it refuses.
+
+## The problem
+
+In 0.3.0 each of these ended with status 0:
+
+| What the user did | What happened | Cause |
+|---|---|---|
+| Appended after a day was overwritten upstream | The table had 10, 20, 21 and 30, and the source 10, 21 and 30 | The loader asked only whether each file was new |
+| Appended a plain folder that had gained a file | 5 rows for the folder's 3 | Only files in `key=value` folders were remembered |
+| `drop --before 2025-03-02` on `day=` folders | The wrong days went, or none | It went by the time of loading |
+| Appended to a table of 0.2.0 | A dropped day came back | That release forgot the files of dropped rows |
+| Loaded an HDFS file whose writer had died | 101 of 1,000 lines | The name node lists an open file with an old length |
+| Loaded `A17,x` above `18,y` | The first row became the header | Any text above numbers counted as a heading |
+
+## Appends
+
+`LoadedFiles` recognises files, `MissingFiles` finds out what became of those that a source lacks, and `AppendRules` decides.
+
+**A partition that has lost files and gained others is refused.** Comparing the table with the files that the user named is not enough: a late file that is named alone would look like
+a restatement. So the loader lists the partition's folder itself. It also looks into the other folders that the partition came from, if this machine can reach them, which catches a source that was moved and then restated.
+
+A second depot's folder looks exactly like a copy of the source in which a day was restated: it has the same partition with other files. We tell them apart by whether the folder has any file that the table
+has had from the other. The price is a refusal when a folder has copies of only some files. The random tests draw that case, and now confirm it with `--confirm-new`.
+
+**Plain files.** A fixed name such as `export.csv` must go on bringing new rows each night, but a log that has grown must not load twice.
+
+| Option | Why not |
+|---|---|
+| Refuse any changed file, as in partitions | It breaks the nightly export |
+| Compare the digest of the new file's first bytes | It finds only uncompressed text that has grown. It misses Parquet, a corrected row and a rolling window |
+| Fetch the old rows from the pool and compare them all | It is exact, but downloads every earlier version each night, and fails once a program has rewritten the table |
+| **Keep hashes of each file's first, middle and last row** | Chosen. The cutter passes those rows anyway, and the catalog gains three numbers a file |
+
+A file in which all three rows have changed cannot be told from a new delivery. For the same reason a plain folder that has lost files and gained others is refused even if no sampled row recurs.
+
+## Syncs
+
+A sync works on slices, the rows that one load added to one partition. A slice stays if the source still has all its files. So a late file costs only itself, and a restated day only that day.
+
+The hard part is a day that lies in one segment with 27 others.
+
+| Option | Cost of replacing one day of 28 |
+|---|---|
+| Write the segment's other rows again, as a program's overwrite does | The whole segment, and every job's reuse |
+| Mark rows as deleted, and filter them in every scan | Nothing now, but every reader must honour the marks, and the disks are never freed |
+| One segment for each folder | A layout for each folder in the catalog, and no help for existing tables |
+| **Take the day's chunks out of the segment** (`SegmentTrim`) | The day itself, and at most two chunks that straddle its ends |
+
+New loads also end a chunk wherever a partition ends (`PartitionCuts`), so there is usually no such chunk. That adds at most 64 chunks to a small load, and at most doubles those of a large one.
+
+A trimmed segment needs a new id, because overwrites and nights' snapshots tell by ids that rows have gone. But a scan's identity was the segment's id with its chunks' positions, and a trim changes both.
+It is now the segment's original id with its chunks' digests, so a job on untouched days keeps its output. The segment's list of files loses the same partitions, so recorded plans still work.
+
+`--delete` is limited to the path that was named, as in rsync. Otherwise `--sync --delete scans/day=X` would remove every other day. Rows that a program wrote cannot be loaded again, so they too go only with `--delete`.
+
+Two mistakes that the tests caught:
+
+- The stamp of a file's identical twin depended on its folder's path, so a moved source seemed to have lost one. Twins are now numbered.
+- A row of a decoded chunk gives a value even where it has a null. A drop by value therefore took a program's partition of nulls for an early day.
+
+## Drops
+
+The table remembers the paths of dropped partitions, and not the bound. With a remembered bound, `--before day=2999-01-01` would have made every later append skip its files. Remembering only the files would bring a day back once it was compacted.
+
+A bare `--before TIME` could have been made to mean the partition. But a script that relied on the time of loading would then have silently dropped other rows, so it is refused where both readings are possible.
+
+## Tables of earlier releases
+
+Releases before 0.3.0 kept one hash of each file's folder, name, size and time, and deleted even that with the rows. Nothing can recover a dropped day's files, or show that a file was rewritten with its size and time kept.
+The inode's change time was rejected as a sign, because `chmod` and a restore change it too. So the first append lists what it would add, and asks. A sync loads every such partition again. Headings and units are read from an old file while one is still there.
+
+0.3.0 listed the paths and sizes of plain files, for recorded plans. An append that names one of them, or their folder, is refused. A load of over 50,000 plain files listed nothing, and looks like a program's rows, so an append does not notice its files.
+
+## CSV headers
+
+Three earlier fixes each added a reason for doubt, and each left a case. `CsvHeader` reverses the burden: the first line needs evidence of being a header, or with a `--schema` of only strings, of being a row.
+Demanding the option for every file was rejected, because ordinary exports must load without one. A header such as `q1,q2`, and headerless text with no number and no repeated value, now need it.
+
+## What no loader can see
+
+A file in Hadoop's LZ4 or Snappy format is a series of blocks with no count, checksum or end mark. Cut between two blocks, it has exactly the bytes that Hadoop writes for the shorter text. A full last block proves nothing,
+nor does a missing line break. Spark has the same limit, and [the guide](../docs/tables.md#formats) states it.

@@ -1,0 +1,204 @@
+package carpool.spark.load
+
+import scala.jdk.CollectionConverters._
+
+import org.apache.hadoop.fs.Path
+
+import carpool.pool.{Table, UserError}
+import carpool.pool.catalog.{AppendCondition, LoadHistory}
+import carpool.spark.load.MissingFile.{Deleted, DeletedElsewhere, Rewritten}
+
+/**
+ * Decides which files `load --append` adds: those that the table has not had. It refuses the append
+ * if they may hold rows that the table has from other files. See journal/append-and-sync.md.
+ *
+ * @param isConfirmed whether the user has said that the files which seem new have only new rows
+ * @param addsAgain whether the user wants all the files added, even those that the table has had
+ */
+private final class AppendRules(
+    val loaded: LoadedFiles,
+    isConfirmed: Boolean = false,
+    addsAgain: Boolean = false
+) extends FileSelection {
+  private def name = loaded.table.get.name
+
+  def newIn(source: Source): Source =
+    if (addsAgain) {
+      val all = loaded.identify(source, source.files, trustsTimes = false)
+      source.identified(all.map(_.copy(isNew = true)))
+    } else {
+      val namesOneFolder = !source.scope.isGlob && source.paths.headOption.exists { file =>
+        source.scope.namesBelow(FilePlace.of(file, source.folderColumns).root).nonEmpty
+      }
+      // The files of dropped partitions are passed over unread, unless the user asks for just those.
+      val wanted =
+        source.files.filter(file => namesOneFolder || !loaded.isDropped(source.folderOf(file)))
+      val files = loaded.identify(source, wanted, trustsTimes = true)
+      refuseDropped(files.filter(it => it.isNew && loaded.isDropped(it.partition)))
+      refuseChanged(source, files.filter(it => it.isChanged && !it.place.isPlain))
+      source.identified(files)
+    }
+
+  /**
+   * Throws a `UserError` unless the files that [[newIn]] chose can be trusted to hold only new rows.
+   * Returns what the table is to remember if the user has overruled a doubt.
+   */
+  def requireOnlyNewRows(fresh: Source): Seq[LoadHistory.Root] =
+    if (loaded.table.isEmpty || addsAgain) Nil
+    else {
+      val added = fresh.paths.map(fresh.identities)
+      val partitions = added.map(it => AppendRules.keyOf(it.partition)).toSet
+      val missing = new MissingFiles(loaded, fresh)
+      val absent = loaded.table.get.loadedFolders.iterator.asScala
+        .filter(folder => partitions(AppendRules.keyOf(folder.path)))
+        .flatMap(missing.in)
+        .toSeq
+      val replaced =
+        absent.filter(file => !file.seen.isRetired && mayBeReplaced(file, missing, fresh))
+      if (!isConfirmed) {
+        requireCompleteHistory(fresh)
+        loaded.earlier.requireNoneUnknown(fresh.identities.values.toSeq)
+        requireNoneUnstamped(fresh, added.filter(_.place.isPlain))
+        if (replaced.nonEmpty) throw restated(fresh, added, replaced, missing)
+        requireNoSampledRow(
+          fresh,
+          absent.filter(it => it.state == Deleted || it.state == Rewritten),
+          missing
+        )
+      }
+      replaced.groupMap(_.rootIndex)(_.seen.retired).toSeq.map { case (index, files) =>
+        val root = loaded.history.roots.get(index)
+        new LoadHistory.Root(root.names, files.asJava, root.path)
+      }
+    }
+
+  /** Applies the rules again at the commit, if the table has gained files since it was read. */
+  def requireStillNew(all: Source, fresh: Source, latest: Option[Table]): Unit = {
+    val now = loaded.withTable(latest)
+    if (!addsAgain && !now.stamps.subsetOf(loaded.stamps)) {
+      val rules = new AppendRules(now, isConfirmed)
+      val stillNew = rules.newIn(all)
+      if (!fresh.paths.toSet.subsetOf(stillNew.paths.toSet))
+        throw AppendCondition.overtaken(latest.get.name)
+      rules.requireOnlyNewRows(stillNew)
+    }
+  }
+
+  /**
+   * In a partition, any new file may have replaced one that is gone. Outside partitions, a name may
+   * bring new rows each day, and only the folder or glob that the user named is one data set.
+   */
+  private def mayBeReplaced(file: MissingFile, missing: MissingFiles, source: Source): Boolean =
+    if (file.partition.nonEmpty) Seq(Deleted, Rewritten, DeletedElsewhere).contains(file.state)
+    else
+      file.state == Deleted && !source.scope.isFile &&
+      missing.pathOf(file).forall(source.scope.covers)
+
+  private def requireCompleteHistory(fresh: Source): Unit = if (!loaded.history.isComplete) {
+    val adds = if (fresh.fileCount == 0) "no file" else Units.listedPaths(fresh.paths)
+    throw new UserError(
+      s"an earlier release made $name, and did not record which files were dropped from it or what " +
+        s"its files held. This append would add $adds. If that is all that the table lacks, give " +
+        s"--confirm-new, once. Otherwise run ${syncCommand(fresh.scope.path)} to load all the files " +
+        "again, and then drop the partitions that you no longer want"
+    )
+  }
+
+  /** Releases up to 0.3.0 kept only the paths and sizes of files outside partition folders. */
+  private def requireNoneUnstamped(fresh: Source, added: Seq[FileIdentity]): Unit = {
+    val paths = added.map(_.path).toSet
+    val looks = added.map(it => (it.path.getName, it.file.fileSize)).toSet
+    val segments = loaded.table.get.segments.asScala.filter { it =>
+      it.loadedFolders.isEmpty && !it.chunks.isEmpty && !it.isWrittenByProgram
+    }
+    // A load in shards may not have listed its files. The user is asked about that only once.
+    val isFirstAppend = loaded.stamps.isEmpty
+    val mayOverlap = added.nonEmpty && segments.map(it => Option(it.load.source)).exists {
+      _.fold(isFirstAppend)(_.files.asScala.exists { entry =>
+        val path = new Path(entry.path)
+        paths(path) || fresh.scope.covers(path) || looks((path.getName, entry.bytes))
+      })
+    }
+    // A file that has changed since this release loaded it is not the one of that earlier load.
+    if (mayOverlap && !added.forall(_.isChanged))
+      throw new UserError(
+        s"an earlier release loaded files into $name, and kept too little to tell whether it has " +
+          s"the rows of ${Units.listedPaths(added.map(_.path))}. Name only the new files, or run " +
+          s"${syncCommand(fresh.scope.path)} to make the table hold exactly these files. If all " +
+          "those rows are new, give --confirm-new"
+      )
+  }
+
+  private def requireNoSampledRow(
+      fresh: Source,
+      gone: Seq[MissingFile],
+      missing: MissingFiles
+  ): Unit = {
+    val samples = gone.flatMap(file => file.seen.rowHashes.asScala.map(_.longValue -> file)).toMap
+    if (samples.nonEmpty) loaded.workers.map(fresh.slices) { slice =>
+      val hash = RowSampler.newHasher(fresh.schema)
+      // Counting names the line of a malformed record, and reading does not.
+      fresh.whileUnchanged(slice)(fresh.reader.count(slice))
+      for (old <- fresh.reader.read(slice)(_.flatMap(row => samples.get(hash(row))).nextOption()))
+        throw new UserError(
+          s"${ReadErrors.shown(slice.toPath.toString)} repeats rows that $name has had from " +
+            s"${if (old.state == Rewritten) "an earlier version of " else ""}" +
+            s"${missing.describe(Seq(old))}, so nothing was appended. Run " +
+            s"${syncCommand(fresh.scope.path)} to make the table hold only what is there now. If " +
+            "those rows are to count twice, give --confirm-new"
+        )
+    }
+  }
+
+  private def refuseDropped(files: Seq[FileIdentity]): Unit = if (files.nonEmpty)
+    throw new UserError(
+      s"${Units.listed(files.map(_.partition).distinct)} was dropped from $name, so " +
+        s"${Units.listedPaths(files.map(_.path))} was not appended. Give --again to bring that " +
+        "partition back"
+    )
+
+  private def refuseChanged(source: Source, files: Seq[FileIdentity]): Unit = if (files.nonEmpty)
+    throw new UserError(
+      s"$name has had other versions of ${Units.listedPaths(files.map(_.path))}, so an append could " +
+        s"add rows twice. Run ${syncCommand(folderToSync(source, files.head))} to replace the " +
+        "partitions that differ. If a file has only new rows, give it a new name"
+    )
+
+  private def restated(
+      fresh: Source,
+      added: Seq[FileIdentity],
+      replaced: Seq[MissingFile],
+      missing: MissingFiles
+  ): UserError = {
+    val partitions = replaced.map(_.partition).distinct.sorted
+    val keys = partitions.map(AppendRules.keyOf).toSet
+    val gained = added.filter(it => keys(AppendRules.keyOf(it.partition)))
+    val (where, effect) =
+      if (gained.head.place.isPlain) ("the source", "make the table hold only what is there now")
+      else (Units.listed(partitions), "replace the partitions that differ")
+    new UserError(
+      s"nothing was appended, because $name could get rows twice: $where has lost " +
+        s"${missing.describe(replaced)}, which the table has had, and gained " +
+        s"${Units.listedPaths(gained.map(_.path))}. If the files were rewritten, compacted or " +
+        s"renamed, run ${syncCommand(folderToSync(fresh, gained.head))} to $effect. If the new " +
+        "files hold only new rows, give --confirm-new"
+    )
+  }
+
+  /** A sync takes whole partitions. */
+  private def folderToSync(source: Source, file: FileIdentity): Path =
+    if (source.scope.isFile) new Path(s"${file.place.root}/${file.place.folders}")
+    else source.scope.path
+
+  private def syncCommand(path: Path) =
+    s"`carpool load --sync $name '${ReadErrors.shown(path.toString)}'`"
+}
+
+private object AppendRules {
+
+  /** `--schema` may spell a partition column in another case than the table does. */
+  private def keyOf(partition: String): Seq[(String, String)] =
+    partition.split('/').toSeq.map(_.span(_ != '=')).map { case (column, value) =>
+      Columns.lower(column) -> value
+    }
+}

@@ -1,0 +1,166 @@
+package carpool.spark.load
+
+import java.io.FileNotFoundException
+
+import scala.collection.mutable
+import scala.jdk.CollectionConverters._
+
+import org.apache.hadoop.fs.{FileStatus, Path}
+
+import carpool.pool.{PartitionFolder, Segment}
+import carpool.pool.catalog.LoadHistory.SeenFile
+import carpool.spark.hadoop.{FileSystems, FileVersion}
+
+/**
+ * A file that the table has had, and that is not among those of a source.
+ *
+ * @param root where it would be, unless that is on another machine or file system
+ */
+private final case class MissingFile(
+    state: MissingFile.State,
+    partition: String,
+    rootIndex: Int,
+    root: Option[Path],
+    seen: SeenFile
+)
+
+private object MissingFile {
+
+  /** @param rank for a file that was seen in several roots, the state with the lowest counts */
+  sealed abstract class State(val rank: Int)
+
+  /** It is still in the source's folders, but the user's path or glob does not name it. */
+  case object Unnamed extends State(0)
+
+  /** The source has other content under its name. */
+  case object Rewritten extends State(1)
+
+  /** The source no longer has it. */
+  case object Deleted extends State(2)
+
+  /** It came from another source, and may still be there. */
+  case object Elsewhere extends State(3)
+
+  /** It came from another source, which no longer has it. */
+  case object DeletedElsewhere extends State(4)
+}
+
+/**
+ * Finds out what has become of the files that a table has had and a source lacks.
+ *
+ * @param source with the identities of its files
+ */
+private final class MissingFiles(loaded: LoadedFiles, source: Source) {
+  import LoadedFiles.hash
+  import MissingFile._
+
+  private val named = source.identities.values.toSeq
+  private val namedStamps = named.map(_.stamp).toSet
+  private val spellings =
+    named.map(it => it.partition -> it.place.folders).distinct.groupMap(_._1)(_._2)
+  private val fileSystem = source.scope.path.getFileSystem(source.conf)
+  private val unconfined = LoadedFiles.unconfined(fileSystem)
+  private val listings = mutable.Map.empty[(Path, String), Map[Long, (String, FileStatus)]]
+
+  private val reachable: IndexedSeq[Option[Path]] =
+    loaded.history.roots.asScala.toIndexedSeq.map(SourceRoot.reachable(_, fileSystem, loaded.shard))
+
+  /**
+   * The recorded roots that belong to this source, each with the folder that now stands for it. A
+   * folder that has gained copies of another root's files is taken for a copy of that root.
+   */
+  private val ownRoots: Map[Int, Path] = {
+    val emptied = reachable.zipWithIndex.collect {
+      case (Some(path), index) if source.scope.covers(path) => index -> path
+    }
+    val copied = for {
+      file <- named if !file.isKnownHere
+      (index, _) <- loaded.sightings.getOrElse(file.stamp, Nil)
+    } yield index -> file.root.path
+    val same = named.map(_.root).distinct.flatMap(it => loaded.recordsOf(it).map(_ -> it.path))
+    (emptied ++ copied ++ same).toMap
+  }
+
+  /** The roots that have had some of the same files, as the place that a source was moved from has. */
+  private lazy val formerRoots: Set[Int] =
+    loaded.sightings.values.map(_.map(_._1)).filter(_.exists(ownRoots.contains)).flatten.toSet
+
+  /** Whether the table has had any file from this source. */
+  def isKnownSource: Boolean = ownRoots.nonEmpty
+
+  /** Those of a folder of the table. Files that no release has recorded a place for are left out. */
+  def in(folder: PartitionFolder): Seq[MissingFile] =
+    LoadedFiles.stampsIn(Seq(folder)).diff(namedStamps).toSeq.flatMap { stamp =>
+      val all = loaded.sightings.getOrElse(stamp, Nil).map { case (index, seen) =>
+        val root = ownRoots.get(index).orElse(reachable(index))
+        MissingFile(stateOf(folder.path, index, seen), folder.path, index, root, seen)
+      }
+      all.minByOption(it => (it.state.rank, !it.seen.isRetired))
+    }
+
+  /** The history has only hashes of paths, but most segments list their files for recorded plans. */
+  def pathOf(file: MissingFile): Option[Path] = for {
+    below <- listedNames.get(file.seen.path)
+    root <- file.root.map(_.toString).orElse(Option(loaded.history.roots.get(file.rootIndex).path))
+  } yield new Path(s"$root/$below")
+
+  def describe(files: Seq[MissingFile]): String = {
+    val paths = files.flatMap(pathOf)
+    if (paths.size < files.size) Units.counted(files.size, "file") else Units.listedPaths(paths)
+  }
+
+  private lazy val listedNames: Map[Long, String] = (for {
+    segment <- loaded.table.toSeq.flatMap(_.segments.asScala)
+    path <- MissingFiles.listedIn(segment)
+    below = FilePlace.of(path, source.folderColumns).below
+  } yield hash(below) -> below).toMap
+
+  private def stateOf(partition: String, rootIndex: Int, seen: SeenFile): State = {
+    // The folder `month=03` is the partition `month=3`.
+    def findIn(root: Path) = (spellings.getOrElse(partition, Nil) :+ partition).distinct
+      .flatMap(folders => listingOf(root, folders).get(seen.path))
+      .headOption
+    ownRoots.get(rootIndex).map(findIn) match {
+      case Some(Some((below, now))) => if (isUnchanged(seen, below, now)) Unnamed else Rewritten
+      case Some(None) => Deleted
+      case None if partition.nonEmpty && reachable(rootIndex).exists(findIn(_).isEmpty) =>
+        if (formerRoots(rootIndex)) Deleted else DeletedElsewhere
+      case None => Elsewhere
+    }
+  }
+
+  private def isUnchanged(seen: SeenFile, below: String, now: FileStatus): Boolean =
+    !source.identities
+      .contains(now.getPath) && FileSystems.explaining("open", now.getPath.toString) {
+      FileVersion.of(fileSystem, now).hash == seen.version ||
+      LoadedFiles.stampOf(below, LoadedFiles.read(unconfined, now.getPath)) == seen.stamp
+    }
+
+  /** The files of a partition, or those directly in the root, by the hashes of their paths. */
+  private def listingOf(root: Path, folders: String): Map[Long, (String, FileStatus)] = {
+    def filesIn(folder: Path, prefix: String): Seq[(String, FileStatus)] = {
+      val entries = FileSystems.explaining("open", folder.toString) {
+        try unconfined.listStatus(folder).toSeq
+        catch { case _: FileNotFoundException => Nil }
+      }
+      entries.filterNot(it => Listing.isHidden(it.getPath.getName)).flatMap { entry =>
+        val below = prefix + entry.getPath.getName
+        if (entry.isFile) Seq(below -> entry)
+        else if (folders.isEmpty) Nil
+        else filesIn(entry.getPath, s"$below/")
+      }
+    }
+    def all =
+      if (folders.isEmpty) filesIn(root, "") else filesIn(new Path(s"$root/$folders"), s"$folders/")
+    listings.getOrElseUpdate((root, folders), all.map(file => hash(file._1) -> file).toMap)
+  }
+}
+
+private object MissingFiles {
+
+  /** The files that a segment's rows were read from, if it lists them. */
+  def listedIn(segment: Segment): Seq[Path] = for {
+    source <- Option(segment.load).flatMap(load => Option(load.source)).toSeq
+    file <- source.files.asScala
+  } yield new Path(file.path)
+}

@@ -1,0 +1,87 @@
+package carpool.spark.load
+
+import org.apache.spark.sql.catalyst.catalog.ExternalCatalogUtils.{
+  DEFAULT_PARTITION_NAME,
+  unescapePathName
+}
+import org.apache.spark.sql.catalyst.expressions.{Cast, EvalMode, Literal}
+import org.apache.spark.sql.catalyst.types.DataTypeUtils
+import org.apache.spark.sql.catalyst.util.TypeUtils
+import org.apache.spark.sql.types.{DateType, StringType, StructField}
+
+import carpool.pool.{Table, UserError}
+import carpool.spark.plan.FolderPaths
+
+/**
+ * The partitions that `carpool drop` is given, written as their folders are: `day=2026-03-01`, or
+ * `year=2026/month=3`. Values are compared in their columns' types.
+ *
+ * @param isUpperBound whether it stands for the partitions before that one, and not for that one
+ */
+private final class PartitionFilter(table: Table, val text: String, val isUpperBound: Boolean) {
+  private val partitionColumns = PartitionRemover.columnsOf(table)
+
+  /** In the table's order. */
+  private val (columns, bounds) = text
+    .split("/")
+    .toSeq
+    .map(parse)
+    .sortBy { case (column, _) => partitionColumns.indexOf(column) }
+    .unzip
+
+  if (columns.isEmpty || columns.distinct.size < columns.size)
+    throw new UserError(s"'$text' must name each partition column at most once")
+
+  /** The folder at the depth of the filter's innermost column, such as a day with all its hours. */
+  def folderOf(partition: String): String =
+    FolderPaths.prefix(partition, partitionColumns.indexOf(columns.last) + 1)
+
+  def matches(partition: String): Boolean =
+    columns.map(_.name).forall(FolderPaths.columns(partition).contains) && {
+      val values = FolderPaths.values(partition, columns.map(DataTypeUtils.toAttribute))
+      val firstDifference =
+        columns.lazyZip(values).lazyZip(bounds).map(compare).find(!_.contains(0))
+      if (isUpperBound) firstDifference.flatten.exists(_ < 0) else firstDifference.isEmpty
+    }
+
+  /** A null equals a null, and is neither before nor after a value. */
+  private def compare(column: StructField, value: Any, bound: Any): Option[Int] =
+    if (value == null || bound == null) Option.when(value == bound)(0)
+    else {
+      def digitRuns(it: Any) = "[0-9]+".r.findAllIn(it.toString).map(_.length).toSeq
+      val runs = digitRuns(bound)
+      // As text, 9 comes after 10, and 01-03-2026 before 28-02-2026.
+      def isUnordered = digitRuns(value) != runs || runs.exists(_ > runs.head)
+      if (isUpperBound && column.dataType.isInstanceOf[StringType] && isUnordered)
+        throw new UserError(
+          s"${column.name} is a STRING, and the order of '$value' and '$bound' as text may not be " +
+            "the one that you mean. Name the partitions to drop with --partition"
+        )
+      Some(TypeUtils.getInterpretedOrdering(column.dataType).compare(value, bound))
+    }
+
+  private def parse(level: String): (StructField, Any) =
+    level.split("=", 2).map(unescapePathName) match {
+      case Array(name, value) =>
+        val column = Columns.named(partitionColumns, name).getOrElse {
+          val known =
+            if (partitionColumns.isEmpty) "It has none"
+            else s"It is partitioned by ${partitionColumns.names.mkString(", ")}"
+          throw new UserError(s"$name is not a partition column of ${table.name}. $known")
+        }
+        column -> (if (value == DEFAULT_PARTITION_NAME && !isUpperBound) null
+                   else valueOf(value, column))
+      case _ => throw new UserError(s"'$text' is not a partition. Write it like day=2026-03-01")
+    }
+
+  private def valueOf(value: String, column: StructField): Any = {
+    val parsed = Cast(Literal(value), column.dataType, Some("UTC"), EvalMode.TRY).eval()
+    // Spark reads 2026-03 as its first day, and cuts a time of day off.
+    val isWhole = column.dataType != DateType || value.matches("""\d{4}-\d\d?-\d\d?""")
+    if (parsed == null || !isWhole)
+      throw new UserError(
+        s"'$value' is not a value of ${column.name}, which is a ${column.dataType.sql}"
+      )
+    parsed
+  }
+}

@@ -1,0 +1,176 @@
+package carpool.spark.load
+
+import scala.collection.mutable
+import scala.jdk.CollectionConverters._
+
+import carpool.pool.{PartitionFolder, Segment, UserError}
+import carpool.spark.load.LoadedFiles.stampsIn
+import carpool.spark.load.MissingFile.{DeletedElsewhere, Elsewhere, Unnamed}
+import carpool.spark.plan.FolderPaths
+
+/**
+ * What `load --sync` must remove from a table and add to it, so that each partition of the source
+ * has the same files in both. A table without partition columns is one partition, whose path is empty.
+ *
+ * It works on slices: the rows that one load added to one partition. A slice stays if the source
+ * still has all its files, and the files that no such slice has are loaded.
+ *
+ * @param deletes whether the user lets it remove rows that did not come from the source's partitions
+ */
+private final class SyncPlan(loaded: LoadedFiles, source: Source, deletes: Boolean) {
+  import SyncPlan.Slice
+
+  private val table = loaded.table.get
+  private val columns = PartitionRemover.columnsOf(table).names.toSeq
+
+  val isPartitioned: Boolean = columns.nonEmpty
+
+  if (source.fileCount == 0) throw SyncPlan.emptySource(source, table.name)
+  if (source.folderColumns.names.toSeq != columns) {
+    def described(names: Seq[String]) = if (names.isEmpty) "nothing" else names.mkString(", ")
+    throw new UserError(
+      s"${table.name} is partitioned by ${described(columns)}, but the source's folders by " +
+        s"${described(source.folderColumns.names.toSeq)}, so their partitions cannot be compared. " +
+        "Check the path, or load without --sync to replace the table"
+    )
+  }
+
+  /** Dropped ones too. */
+  val sourcePartitions: Set[String] = source.files.map(source.folderOf).toSet
+
+  private val filesByPartition: Map[String, Seq[FileIdentity]] = {
+    val files = source.files.filterNot(file => loaded.isDropped(source.folderOf(file)))
+    loaded.identify(source, files, trustsTimes = false).groupBy(it => source.folderOf(it.file))
+  }
+
+  private val slices: Seq[Slice] = table.segments.asScala.toSeq.flatMap { segment =>
+    val folders = segment.loadedFolders.asScala.toSeq
+    if (isPartitioned) folders.groupBy(_.path).map { case (path, own) => Slice(segment, path, own) }
+    else Option.when(folders.nonEmpty || !segment.chunks.isEmpty)(Slice(segment, "", folders))
+  }
+  private val slicesByPartition = slices.groupBy(_.partition).withDefaultValue(Nil)
+  private val expiredFolders = loaded.history.expiredFolders.asScala.toSeq
+  private val expiredStamps = stampsIn(expiredFolders) -- stampsIn(loaded.liveFolders)
+
+  /**
+   * The source's partitions that stay dropped. One that was dropped by age is among them if its files
+   * have been rewritten since. Otherwise only its old files stay out.
+   */
+  val dropped: Set[String] = sourcePartitions -- filesByPartition.keys ++
+    expiredFolders.groupBy(_.path).collect {
+      case (path, folders)
+          if isPartitioned && slicesByPartition(path).isEmpty &&
+            filesByPartition
+              .get(path)
+              .exists(it => !stampsIn(folders).subsetOf(it.map(_.stamp).toSet)) =>
+        path
+    }
+
+  /** By partition that differs from the source's: the slices that stay. */
+  private val keptInChanged: Map[String, Seq[Slice]] =
+    (filesByPartition -- dropped).flatMap { case (partition, files) =>
+      val unclaimed = files.map(_.stamp).to(mutable.Set)
+      val intact = slicesByPartition(partition).filter { slice =>
+        val isIntact = slice.stamps.nonEmpty && slice.stamps.forall(unclaimed)
+        if (isIntact) unclaimed --= slice.stamps
+        isIntact
+      }
+      val differs =
+        intact.size < slicesByPartition(partition).size || !unclaimed.forall(expiredStamps)
+      // A program may have changed the rows of the files that its segment remembers.
+      Option.when(differs)(partition -> intact.filterNot(_.segment.isWrittenByProgram))
+    }
+
+  /** The files to store. */
+  val fresh: Source = source.identified((filesByPartition -- dropped).toSeq.flatMap {
+    case (partition, files) =>
+      val kept = keptInChanged.get(partition).map(_.flatMap(_.stamps).toSet)
+      files.map(it => it.copy(isNew = kept.exists(!_(it.stamp)) && !expiredStamps(it.stamp)))
+  })
+
+  private val namesBelowRoots = source.paths
+    .distinctBy(_.getParent)
+    .map(file => source.scope.namesBelow(FilePlace.of(file, source.folderColumns).root))
+    .distinct
+
+  /** Whether the path names all the partitions of its source, and not only some of them. */
+  val namesAllPartitions: Boolean =
+    !isPartitioned || namesBelowRoots.flatten.forall(SyncPlan.AnyValue.matches)
+
+  /** The partition folders that the path ends in. `--delete` removes nothing outside them. */
+  private val namedFolder: Option[String] = Option.unless(namesAllPartitions) {
+    FolderPaths.prefix(sourcePartitions.head, namesBelowRoots.head.size)
+  }
+
+  if (
+    deletes && !namesAllPartitions && (source.scope.isGlob || namesBelowRoots.head.size > columns.size)
+  )
+    throw new UserError(
+      "--delete would remove all that this path does not name. Name the folder that has the " +
+        "partition folders, or one partition's folder"
+    )
+
+  /** The source's partitions that are new, or that differ from the table's. */
+  def changed: Set[String] = keptInChanged.keySet
+
+  def isNewPartition(partition: String): Boolean = slicesByPartition(partition).isEmpty
+
+  /** The loaded partitions that the path would name, but that the source no longer has. */
+  def absent: Seq[String] = slices.map(_.partition).distinct.filter(isAbsent)
+
+  /** Whether the sync may add or remove rows of this partition. */
+  def changes(partition: String): Boolean = changed(partition) || deletes && isAbsent(partition)
+
+  /** Whether the segment loses its rows of this partition. */
+  def removes(segment: Segment, partition: String): Boolean = changes(partition) &&
+    !keptInChanged.get(partition).exists(_.exists(_.segment.id == segment.id))
+
+  /** Throws a `UserError` if rows would be removed that the source has not replaced. */
+  def requireOnlyOwnRows(): Unit = if (!deletes) {
+    val missing = new MissingFiles(loaded, fresh)
+    // A source that the table has never had brings the new version of its partitions.
+    val keepsOtherSources = missing.isKnownSource || !isPartitioned
+    for (slice <- slices if removes(slice.segment, slice.partition)) {
+      val foreign = slice.folders.flatMap(missing.in).filter { it =>
+        it.state == Unnamed || keepsOtherSources && Seq(Elsewhere, DeletedElsewhere)
+          .contains(it.state)
+      }
+      if (foreign.nonEmpty) throw wouldRemove(slice.partition, s"from ${missing.describe(foreign)}")
+      if (slice.stamps.isEmpty && !slice.segment.isWrittenByProgram) {
+        val listed = MissingFiles.listedIn(slice.segment)
+        val others = listed.filterNot(source.scope.covers)
+        if (listed.isEmpty) throw wouldRemove(slice.partition, "from files that it did not record")
+        if (others.nonEmpty)
+          throw wouldRemove(slice.partition, s"from ${Units.listedPaths(others)}")
+      }
+    }
+  }
+
+  /** @param origin completes "the table has rows ..." */
+  def wouldRemove(partition: String, origin: String): UserError = new UserError(
+    s"${if (isPartitioned) s"$partition of " else ""}${table.name} has rows $origin, and a sync " +
+      s"with ${ReadErrors.shown(source.scope.path.toString)} would remove them, so nothing was " +
+      "changed. Give --delete to remove them, or name all of the table's files, as in '{oslo,rome}'"
+  )
+
+  private def isAbsent(partition: String): Boolean = !sourcePartitions(partition) &&
+    namedFolder.forall(it => !source.scope.isGlob && FolderPaths.prefixes(partition).contains(it))
+}
+
+private object SyncPlan {
+  private val AnyValue = """([^=]*=)?\*""".r
+
+  private final case class Slice(
+      segment: Segment,
+      partition: String,
+      folders: Seq[PartitionFolder]
+  ) {
+    val stamps: Set[Long] = stampsIn(folders)
+  }
+
+  /** A folder that is not mounted, or whose writer has only begun, must not empty the table. */
+  def emptySource(source: Source, table: String): UserError = new UserError(
+    s"${ReadErrors.shown(source.scope.path.toString)} has no rows, so $table was left as it is. " +
+      "Check the path. To remove rows, use `carpool drop`"
+  )
+}

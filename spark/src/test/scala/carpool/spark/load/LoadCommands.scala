@@ -1,0 +1,56 @@
+package carpool.spark.load
+
+import java.nio.file.{Files, Path}
+
+import scala.jdk.CollectionConverters._
+import scala.util.Using
+
+import carpool.node.{StoreClient, TwoNodes}
+import carpool.pool.{Pool, Table}
+import carpool.spark.columnar.BlockDecoder
+import carpool.spark.plan.Snapshot
+
+/** Runs `carpool load` and `carpool drop` in this JVM, on a pool of two real nodes. */
+final class LoadCommands(dir: Path) extends AutoCloseable {
+  val loads = new Loads
+  val workers = new Workers(2)
+  private val nodes = new TwoNodes(dir.resolve("pool"))
+  private val calls = pool.newCalls(null)
+
+  def pool: Pool = nodes.pool
+
+  def table(name: String): Table = pool.catalog.table(name).get
+
+  def load(table: String, path: String, options: String*): String =
+    begin(table, path, options: _*)()
+
+  /** Reads the table now, and loads when the result is called, so that others can go in between. */
+  def begin(table: String, path: String, options: String*): () => String = {
+    val request = LoadRequest.parse(List(s"$dir/pool", table, path) ++ options)
+    val load = new TableLoad(request, pool, pool.catalog, workers, new Progress(None))
+    () => load.runOn(new SourceFinder(loads.spark, request.origin))
+  }
+
+  def drop(name: String, filter: String, isUpperBound: Boolean = false): String = {
+    val filters = Seq(new PartitionFilter(table(name), filter, isUpperBound))
+    new PartitionDrop(pool, table(name), filters, workers).run()
+  }
+
+  /** The first column of the rows that the nodes store, in the table's order. */
+  def firstColumn(name: String): Seq[Int] = {
+    val (stored, copy) = (new Snapshot(table(name)), dir.resolve("chunk"))
+    stored.chunks.flatMap { chunk =>
+      new StoreClient(calls).download(chunk, copy)
+      Using.resources(new BlockDecoder(stored.schema, Array(0)), Files.newInputStream(copy)) {
+        (decoder, in) => decoder.batches(in).flatMap(_.rowIterator.asScala.map(_.getInt(0))).toList
+      }
+    }
+  }
+
+  def close(): Unit = {
+    calls.close()
+    nodes.close()
+    workers.close()
+    loads.close()
+  }
+}

@@ -1,0 +1,65 @@
+package carpool.spark.load
+
+import org.assertj.core.api.Assertions.assertThat
+import org.junit.jupiter.api.Test
+
+class PartitionDropTest extends SourceChanges {
+  @Test def daysAreDroppedByTheirValuesWheneverTheyWereLoaded(): Unit = {
+    for (day <- Seq(3, 2)) write(s"logs/day=2025-03-0$day/a.csv", day)
+    write("logs/day=__HIVE_DEFAULT_PARTITION__/a.csv", 0)
+    append("logs")
+    write("logs/day=2025-03-01/a.csv", 1)
+    append("logs")
+    assertThat(dropBefore("day=2025-03-03")).contains("2 partitions", "day=2025-03-01", "2 rows")
+    assertIds(0, 3)
+    commands.drop("t", "DAY=__HIVE_DEFAULT_PARTITION__")
+    assertIds(3)
+  }
+
+  @Test def numbersAreComparedAsNumbersLevelByLevel(): Unit = {
+    for (year <- Seq(2025, 2026); month <- Seq(9, 10))
+      write(s"logs/y=$year/m=$month/a.csv", year * 100 + month)
+    append("logs")
+    dropBefore("y=2026/m=10")
+    assertIds(202610)
+  }
+
+  @Test def aDroppedDayComesBackOnlyWhenItIsAskedFor(): Unit = {
+    for (day <- 1 to 2) write(s"logs/day=$day/hub=1/a.csv", day)
+    append("logs")
+    commands.drop("t", "day=1")
+    assertThat(commands.drop("t", "day=1")).contains("0 partitions")
+    assertThat(append("logs/day=1")).contains("nothing to append")
+    move("logs/day=1/hub=1", "logs/day=1/hub=2")
+    write("logs/day=0/hub=1/a.csv", 0)
+    assertThat(append("logs")).contains("left out 1 file of dropped partitions")
+    assertRefused(append("logs/day=1"), "was dropped", "--again")
+    assertIds(0, 2)
+
+    append("logs/day=1", "--again")
+    write("logs/day=1/hub=2/a.csv", 10)
+    sync("logs")
+    assertIds(0, 2, 10)
+  }
+
+  @Test def theRowsThatAProgramWroteAreDroppedToo(): Unit = {
+    write("logs/day=1/a.csv", 10)
+    append("logs")
+    insert("SELECT * FROM (VALUES (11, 1), (20, 2), (12, 1), (0, NULL)) v(id, day)")
+    dropBefore("day=2")
+    assertIds(0, 20)
+  }
+
+  @Test def whatCannotBeUnderstoodOrFoundIsRefused(): Unit = {
+    write("logs/day=2025-03-01/bay=A9/a.csv", 1)
+    append("logs")
+    assertRefused(commands.drop("t", "day=2025-03-02"), "no partition day=2025-03-02")
+    assertRefused(commands.drop("t", "day=2025-03"), "not a value of day")
+    assertRefused(commands.drop("t", "2025-03-01"), "Write it like day=")
+    assertRefused(dropBefore("day="), "not a value of day")
+    assertRefused(dropBefore("id=5"), "partitioned by day, bay")
+    assertRefused(dropBefore("bay=A10"), "bay is a STRING")
+  }
+
+  private def dropBefore(filter: String) = commands.drop("t", filter, isUpperBound = true)
+}

@@ -1,0 +1,132 @@
+package carpool.spark.load
+
+import org.assertj.core.api.Assertions.assertThat
+import org.junit.jupiter.api.Test
+
+/** An append never leaves a source's rows in a table twice. */
+class SafeAppendTest extends SourceChanges {
+  @Test def aRestatedDayIsRefusedHoweverItIsNamed(): Unit = {
+    write("logs/day=1/a.csv", 10)
+    write("logs/day=2/a.csv", 20)
+    append("logs")
+    delete("logs/day=2/a.csv")
+    append("logs")
+    write("logs/day=2/b.csv", 21)
+    write("logs/day=3/c.csv", 30)
+    for (name <- Seq("logs", "logs/day=2", "logs/day=2/b.csv", "logs/*/b*"))
+      assertRefused(append(name), "day=2/a.csv", "day=2/b.csv", "carpool load --sync t")
+    append("logs/day=3")
+    assertIds(10, 20, 30)
+  }
+
+  @Test def aLateFileIsAddedUnlessItsNeighbourWasRewritten(): Unit = {
+    write("logs/day=1/a.csv", 1, 2)
+    append("logs")
+    write("logs/day=1/a.csv", 1, 2)
+    write("logs/day=1/late.csv", 3)
+    append("logs/day=1/late.csv")
+    write("logs/day=1/a.csv", 1)
+    write("logs/day=1/b.csv", 2)
+    assertRefused(append("logs/day=1/b.csv"), "a.csv", "--sync")
+    assertIds(1, 2, 3)
+  }
+
+  @Test def aRestatedDayIsRefusedInACopiedOrMovedSource(): Unit = {
+    write("logs/day=1/a.csv", 10)
+    write("logs/day=2/a.csv", 20)
+    append("logs")
+    copy("logs", "copy")
+    delete("copy/day=2")
+    write("copy/day=2/b.csv", 21)
+    assertRefused(append("copy"), "day=2", "--sync")
+    delete("logs")
+    assertRefused(append("copy/day=2"), "day=2", "--sync")
+  }
+
+  @Test def aConfirmedLossIsNotAskedAboutAgain(): Unit = {
+    write("logs/hub=north/1.csv", 1)
+    append("logs")
+    delete("logs/hub=north/1.csv")
+    write("logs/hub=north/2.csv", 2)
+    assertRefused(append("logs"), "--confirm-new")
+    append("logs", "--confirm-new")
+    write("logs/hub=north/3.csv", 3)
+    append("logs")
+    assertIds(1, 2, 3)
+  }
+
+  @Test def aPlainFolderAddsOnlyItsNewFilesUnlessAllAreAskedFor(): Unit = {
+    write("inbox/monday.csv", 1, 2)
+    append("inbox")
+    write("inbox/tuesday.csv", 3)
+    assertThat(append("inbox")).contains("passed over 1 file")
+    move("inbox", "moved")
+    assertThat(append("moved")).contains("nothing to append")
+    assertIds(1, 2, 3)
+    append("moved/tuesday.csv", "--again")
+    assertIds(1, 2, 3, 3)
+    sync("moved")
+    assertIds(1, 2, 3)
+  }
+
+  @Test def aFixedNameMayBringNewRowsButNotOldOnes(): Unit = {
+    write("today.csv", 1, 2, 3)
+    append("today.csv")
+    write("today.csv", 4, 5, 6)
+    append("today.csv")
+    append("today.csv")
+    val (grown, corrected, rolledOn) = (Seq(4, 5, 6, 7), Seq(40, 5, 60), Seq(6, 7, 8))
+    for (ids <- Seq(grown, corrected, rolledOn)) {
+      write("today.csv", ids: _*)
+      assertRefused(append("today.csv"), "repeats rows", "an earlier version of")
+    }
+    append("today.csv", "--confirm-new")
+    assertIds(1, 2, 3, 4, 5, 6, 6, 7, 8)
+  }
+
+  @Test def renamedAndCompactedPlainFilesAreRefused(): Unit = {
+    write("logs/01/a.csv", 1)
+    write("logs/02/a.csv", 2)
+    append("logs")
+    move("logs/01/a.csv", "logs/01/b.csv")
+    for (name <- Seq("logs", "logs/*/*.csv", "logs/01/b.csv"))
+      assertRefused(append(name), "01/a.csv", "--sync")
+    delete("logs/01")
+    delete("logs/02")
+    write("logs/all.csv", 1, 2)
+    assertRefused(append("logs"), "01/a.csv", "02/a.csv", "all.csv")
+  }
+
+  @Test def theNewFilesOfAnEmptiedInboxCanBeNamed(): Unit = {
+    for (day <- 1 to 3) {
+      write(s"inbox/day$day-a.csv", day)
+      append(if (day == 2) "inbox/day2-a.csv" else s"inbox/day$day-*")
+      delete(s"inbox/day$day-a.csv")
+    }
+    assertIds(1, 2, 3)
+  }
+
+  @Test def ofTwoAppendsAtOnceThatReadTwoVersionsOfADayOneIsRefused(): Unit = {
+    write("logs/day=1/a.csv", 10)
+    append("logs")
+    val slow = commands.begin("t", s"$dir/logs", "--append")
+    write("logs/day=2/a.csv", 20)
+    append("logs")
+    move("logs/day=2/a.csv", "logs/day=2/b.csv")
+    assertRefused(slow(), "day=2/a.csv")
+  }
+
+  @Test def aWaitingShardIsNotCommittedAfterItsDayWasRestatedAndSynced(): Unit = {
+    def shard(index: Int) = append(s"logs/day=$index", "--shard", s"$index/2", "night")
+    write("logs/day=9/a.csv", 90)
+    append("logs")
+    write("logs/day=0/a.csv", 1)
+    shard(0)
+    move("logs/day=0/a.csv", "logs/day=0/b.csv")
+    sync("logs")
+    write("logs/day=1/a.csv", 10)
+    assertRefused(shard(1), "Run these shards again: [0]")
+    assertThat(shard(0)).contains("is complete")
+    assertIds(1, 10, 90)
+  }
+}

@@ -1,0 +1,85 @@
+package carpool.spark.load
+
+import java.nio.file.{Files, Path}
+
+import scala.jdk.CollectionConverters._
+
+import org.apache.commons.io.FileUtils
+import org.apache.hadoop.fs.{Path => HadoopPath}
+import org.assertj.core.api.Assertions.assertThat
+import org.junit.jupiter.api.{AfterAll, BeforeAll, BeforeEach, TestInstance}
+import org.junit.jupiter.api.Assertions.{assertEquals, assertThrows}
+import org.junit.jupiter.api.io.TempDir
+
+import carpool.pool.{Segment, Table, UserError}
+import carpool.spark.plan.Snapshot
+
+/** For tests that change CSV files of ids in a folder, and load them into the table `t`. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+abstract class SourceChanges {
+  protected var commands: LoadCommands = _
+  protected var dir: Path = _
+
+  @BeforeAll def start(@TempDir poolDir: Path): Unit = commands = new LoadCommands(poolDir)
+
+  @BeforeEach def startAfresh(@TempDir folder: Path): Unit = {
+    dir = folder
+    commands.pool.catalog.drop("t")
+  }
+
+  @AfterAll def stop(): Unit = commands.close()
+
+  protected def table: Table = commands.table("t")
+
+  protected def segments: Seq[Segment] = table.segments.asScala.toSeq
+
+  protected def write(name: String, ids: Int*): Unit =
+    commands.loads.write(
+      dir.resolve(name),
+      ("id" +: ids.map(_.toString)).mkString("", "\n", "\n").getBytes
+    )
+
+  protected def delete(name: String): Unit = FileUtils.forceDelete(dir.resolve(name).toFile)
+
+  protected def move(from: String, to: String): Unit =
+    Files.move(dir.resolve(from), dir.resolve(to))
+
+  protected def copy(from: String, to: String): Unit =
+    FileUtils.copyDirectory(dir.resolve(from).toFile, dir.resolve(to).toFile)
+
+  protected def append(name: String, options: String*): String =
+    commands.load("t", s"$dir/$name", "--append" +: options: _*)
+
+  protected def sync(name: String, options: String*): String =
+    commands.load("t", s"$dir/$name", "--sync" +: options: _*)
+
+  /** Adds rows as a program's INSERT does, with no record of their partitions. */
+  protected def insert(query: String): Unit = {
+    val file =
+      commands.loads.exported(Files.createTempDirectory(dir, "saved").resolve("0.parquet"), query)
+    val request = LoadRequest(dir, "t", "", append = true)
+    val source = Source.ofParquet(
+      commands.loads.spark,
+      Seq(new HadoopPath(file.toUri)),
+      new Snapshot(table).schema
+    )
+    new TableLoad(
+      request,
+      commands.pool,
+      commands.pool.catalog,
+      commands.workers,
+      new Progress(None)
+    ).run(source)
+  }
+
+  protected def assertIds(ids: Int*): Unit =
+    assertEquals(ids.sorted, commands.firstColumn("t").sorted)
+
+  /** The command must also leave the table as it was. */
+  protected def assertRefused(command: => Any, words: String*): Unit = {
+    val before = table
+    val refusal = assertThrows(classOf[UserError], () => command)
+    assertThat(refusal.getMessage).contains(words: _*)
+    assertEquals(before, table)
+  }
+}
