@@ -34,3 +34,13 @@ before and after, and all were equal. That is a stricter check than the tests' o
 - The log gave the wrong length for an exclusion that followed ten good minutes.
 
 `Pod` still has about 500 lines. They are mostly one-line methods that pass a call on, and a dozen services that every stage reaches through it.
+
+## The list of bytecode patches
+
+Hosted programs patched bytecode in 27 places, each with its own search for the methods. Several would silently have patched nothing if Spark had renamed a method.
+`Interception` now takes only an entry of `BytecodePatch`, and throws if the entry finds no method.
+
+- A list beside the calls would have needed no edit to them, but could have gone stale.
+- A test that each method still exists would miss a method whose body has changed. So `patched-methods.txt` has a digest of each method's instructions, with those of its lambdas.
+  It does not cover the methods that they call. The JDK's one method is only looked up, and Delta Lake's is left to the system tests.
+- Choosing methods by name alone was a wrong guess. The generated file showed that this took in three other overloads of `DataFrameWriter`'s commands.

@@ -1,7 +1,7 @@
 package carpool.spark.app
 
 import carpool.spark.plan.{Identified, StoredTable}
-import carpool.spark.programs.Interception
+import carpool.spark.programs.{BytecodePatch, Interception}
 import carpool.spark.task.BlockScanExec
 import com.google.common.cache.CacheBuilder
 import org.apache.spark.rdd.RDD
@@ -80,19 +80,14 @@ private object CachedFrames extends SparkStrategy {
    * buffers are loaded. They never are here, so this tells it about the stages in their place.
    */
   def install(): Unit = {
-    val relation = classOf[InMemoryRelation]
-    val builder = relation.getMethod("cacheBuilder").getReturnType
-    Interception.around(builder, Seq(builder.getMethod("isCachedColumnBuffersLoaded"))) { call =>
+    Interception.around(BytecodePatch.CacheIsLoaded) { call =>
       Boolean.box(Option(frames.getIfPresent(call.receiver)).exists(_.isLoaded))
     }
     // Spark would take the size of a loaded frame from its buffers, and find it empty.
-    Interception.around(relation, Seq(relation.getMethod("computeStats"))) {
+    Interception.around(BytecodePatch.CacheStatistics) {
       _.receiver.asInstanceOf[InMemoryRelation].statsOfPlanToCache
     }
-    val factories = InMemoryRelation.getClass.getMethods.toSeq.filter { method =>
-      method.getName == "apply" && method.getParameterTypes.contains(classOf[QueryExecution])
-    }
-    Interception.around(InMemoryRelation.getClass, factories) { call =>
+    Interception.around(BytecodePatch.CachePlanning) { call =>
       val before = planning.get
       planning.set(true)
       try call.proceed()

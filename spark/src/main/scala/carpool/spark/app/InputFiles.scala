@@ -1,6 +1,6 @@
 package carpool.spark.app
 
-import carpool.spark.programs.Interception
+import carpool.spark.programs.{BytecodePatch, Interception}
 import org.apache.spark.sql.classic.Dataset
 import org.apache.spark.sql.execution.FileRelation
 import org.apache.spark.sql.execution.datasources.LogicalRelation
@@ -14,8 +14,7 @@ private object InputFiles {
 
   /** Python and Spark Connect call this method too. */
   def install(): Unit = {
-    val frame = classOf[Dataset[_]]
-    Interception.around(frame, Seq(frame.getMethod("inputFiles"))) { call =>
+    Interception.around(BytecodePatch.DatasetInputFiles) { call =>
       val query = call.receiver.asInstanceOf[Dataset[_]].queryExecution
       val (session, plan) = (query.sparkSession, query.withCachedData.clone())
       Locally(session.withActive(session.sessionState.optimizer.execute(plan)))

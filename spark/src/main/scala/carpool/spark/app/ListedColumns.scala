@@ -1,8 +1,7 @@
 package carpool.spark.app
 
-import carpool.spark.programs.Interception
+import carpool.spark.programs.{BytecodePatch, Interception}
 import org.apache.spark.sql.catalyst.util.CharVarcharUtils
-import org.apache.spark.sql.classic.Catalog
 import org.apache.spark.sql.types.StructType
 
 /**
@@ -11,9 +10,7 @@ import org.apache.spark.sql.types.StructType
  */
 private object ListedColumns {
   def install(): Unit = {
-    val catalog = classOf[Catalog]
-    val describing = catalog.getDeclaredMethods.toSeq.filter(_.getName == "schemaToColumns")
-    Interception.around(catalog, describing) { call =>
+    Interception.around(BytecodePatch.ListColumns) { call =>
       val declared = call.arguments.head.asInstanceOf[StructType]
       call.proceed(
         CharVarcharUtils.replaceCharVarcharWithStringInSchema(declared) +: call.arguments.tail

@@ -3,7 +3,7 @@ package carpool.spark.app
 import scala.collection.mutable
 import scala.reflect.ClassTag
 
-import carpool.spark.programs.Interception
+import carpool.spark.programs.{BytecodePatch, Interception}
 import org.apache.spark.{Partition, TaskContext}
 import org.apache.spark.carpool.Internals
 import org.apache.spark.rdd.RDD
@@ -38,16 +38,13 @@ private object PartialReads {
 
   /** Gives each iterator an RDD of its own, so that no other action can be taken for its next one. */
   def install(): Unit = {
-    val rdd = classOf[RDD[_]]
-    Interception.around(rdd, Seq(rdd.getMethod("toLocalIterator"))) { call =>
+    Interception.around(BytecodePatch.LocalIterator) { call =>
       call.receiver match {
         case _: IteratedRDD[_] => call.proceed()
         case shared => iterated(shared).toLocalIterator
       }
     }
-    val python = Class.forName("org.apache.spark.api.python.PythonRDD$")
-    val serving = python.getMethod("toLocalIteratorAndServe", rdd, classOf[Boolean])
-    Interception.around(python, Seq(serving)) { call =>
+    Interception.around(BytecodePatch.PythonLocalIterator) { call =>
       call.proceed(iterated(call.arguments.head) +: call.arguments.tail)
     }
   }

@@ -6,7 +6,7 @@ import scala.jdk.OptionConverters._
 import scala.util.Try
 
 import carpool.pool.{LegacyTables, Names, UserError}
-import carpool.spark.programs.Interception
+import carpool.spark.programs.{BytecodePatch, Interception}
 import carpool.spark.shipped.Request
 import carpool.spark.tables.{SessionCatalogNames, TableShape}
 import org.apache.spark.sql.SaveMode
@@ -159,9 +159,8 @@ private object PoolCatalog {
    * pool's tables. `USE`, `SET CATALOG` and `setCurrentCatalog` all end in this method.
    */
   def install(): Unit = {
-    val manager = Class.forName("org.apache.spark.sql.connector.catalog.CatalogManager")
-    Interception.around(manager, Seq(manager.getMethod("setCurrentCatalog", classOf[String]))) {
-      call => call.proceed(Seq(Aliases.ofCatalog(call.arguments.head.asInstanceOf[String])))
+    Interception.around(BytecodePatch.CurrentCatalog) { call =>
+      call.proceed(Seq(Aliases.ofCatalog(call.arguments.head.asInstanceOf[String])))
     }
   }
 

@@ -2,7 +2,7 @@ package carpool.spark.app
 
 import java.lang.invoke.MethodHandles
 
-import carpool.spark.programs.Interception
+import carpool.spark.programs.{BytecodePatch, Interception}
 import org.apache.commons.lang3.reflect.FieldUtils
 import org.apache.spark.sql.{AnalysisException, SaveMode}
 import org.apache.spark.sql.catalyst.TableIdentifier
@@ -32,12 +32,10 @@ private object SaveAsTable {
   /** Spark Connect calls these methods too. */
   def install(): Unit = {
     val writer = classOf[DataFrameWriter[_]]
-    val saving = writer.getMethod("saveAsTableCommand", classOf[String])
-    val inserting = writer.getMethod("insertIntoCommand", classOf[String])
     val savingInSpark = MethodHandles
       .privateLookupIn(writer, MethodHandles.lookup)
       .unreflect(writer.getDeclaredMethod("saveAsV1TableCommand", classOf[TableIdentifier]))
-    Interception.around(writer, Seq(saving, inserting)) { call =>
+    Interception.around(BytecodePatch.TableWriter) { call =>
       def field[T](name: String) = FieldUtils.readField(call.receiver, name, true).asInstanceOf[T]
       val session = field[Dataset[_]]("df").sparkSession
       // A writer chooses its catalog before any rule of ours sees the name.
@@ -46,7 +44,7 @@ private object SaveAsTable {
       }
       val written = session.sessionState.sqlParser
         .parseMultipartIdentifier(call.arguments.head.asInstanceOf[String])
-      if (call.method == inserting) {
+      if (call.method.getName == "insertIntoCommand") {
         val name = PoolCatalog.Aliases.ofExisting(written)
         try commandFor(name)
         catch {

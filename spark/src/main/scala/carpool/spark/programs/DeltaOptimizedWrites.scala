@@ -9,12 +9,12 @@ import org.apache.spark.sql.execution.SparkPlan
  * Spark's block managers, where the pool's shuffles are not. So the rows are written without it.
  */
 object DeltaOptimizedWrites {
-  private val Operator = "org.apache.spark.sql.delta.perf.DeltaOptimizedWriterExec"
+  private val Patch = BytecodePatch.DeltaOptimizedWrite
 
   /** Delta Lake adds the operator after planning, where no rule would see it. */
   def leaveOutShuffle(program: ClassLoader): Unit =
-    for (operator <- Try[Class[_]](Class.forName(Operator, false, program))) {
-      Interception.around(operator, Seq(operator.getDeclaredMethod("doExecute"))) {
+    for (operator <- Try[Class[_]](Class.forName(Patch.className, false, program))) {
+      Interception.around(Patch.on(operator)) {
         _.receiver.asInstanceOf[SparkPlan].children.head.execute()
       }
     }

@@ -49,20 +49,11 @@ object HadoopWrites {
 
   /** Call before any file system is made. The JVM must have the agent of [[Interception]]. */
   def install(): Unit = {
-    val base = classOf[FileSystem]
     val noteClass = s"$Self.intercept($$0.getClass());"
-    Interception.around(
-      base,
-      writers(base),
-      _.getDeclaredConstructors.foreach(_.insertAfter(noteClass))
-    )(handle)
-    Interception.around(classOf[FileContext], writers(classOf[FileContext]))(handle)
-    val stream = classOf[FSDataOutputStream]
-    Interception.around(stream, Seq(stream.getDeclaredMethod("close")))(close)
-    // Every byte of such a stream passes through this class.
-    Interception.change(Class.forName(s"${stream.getName}$$PositionCache")) {
-      _.getDeclaredMethods("write").foreach(_.insertBefore(s"$Self.beforeBytes();"))
-    }
+    Interception.around(BytecodePatch.FileSystemWrites, _.insertAfter(noteClass))(handle)
+    Interception.around(BytecodePatch.FileContextWrites)(handle)
+    Interception.around(BytecodePatch.StreamClose)(close)
+    Interception.change(BytecodePatch.StreamBytes)(_.insertBefore(s"$Self.beforeBytes();"))
     SyncOnClose.onHdfs
     RddSaves.install()
     UnfinishedSaves.install()
@@ -72,7 +63,8 @@ object HadoopWrites {
   def intercept(kind: Class[_]): Unit = synchronized {
     if (!intercepted(kind)) {
       intercept(kind.getSuperclass)
-      if (writers(kind).nonEmpty) Interception.around(kind, writers(kind))(handle)
+      val patch = BytecodePatch.FileSystemSubclassWrites.on(kind)
+      if (patch.members.nonEmpty) Interception.around(patch)(handle)
       intercepted += kind
     }
   }
@@ -88,12 +80,11 @@ object HadoopWrites {
     finally isObserved.set(before)
   }
 
-  private def writers(owner: Class[_]): Seq[Method] = owner.getDeclaredMethods.toSeq.filter {
-    method =>
-      val hasNoBody =
-        Modifier.isAbstract(method.getModifiers) || Modifier.isNative(method.getModifiers)
-      Operations.contains(method.getName) && method.getParameterTypes.contains(classOf[Path]) &&
-      !hasNoBody && !method.isBridge && !Modifier.isStatic(method.getModifiers)
+  private[programs] def isWriter(method: Method): Boolean = {
+    val hasNoBody =
+      Modifier.isAbstract(method.getModifiers) || Modifier.isNative(method.getModifiers)
+    Operations.contains(method.getName) && method.getParameterTypes.contains(classOf[Path]) &&
+    !hasNoBody && !method.isBridge
   }
 
   private def handle(call: Call): AnyRef =

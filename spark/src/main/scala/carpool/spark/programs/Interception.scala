@@ -3,19 +3,19 @@ package carpool.spark.programs
 import java.io.ByteArrayInputStream
 import java.lang.instrument.{ClassFileTransformer, Instrumentation}
 import java.lang.invoke.{MethodHandle, MethodHandles, MethodType}
-import java.lang.reflect.Method
+import java.lang.reflect.{Executable, Method}
 import java.security.ProtectionDomain
 import java.util.concurrent.CopyOnWriteArrayList
 
 import scala.util.{Failure, Try}
 
-import javassist.{ClassPool, CtClass, LoaderClassPath}
+import javassist.{ClassPool, CtBehavior, CtClass, LoaderClassPath}
 
 /**
  * A Java agent that lets us see calls for which Hadoop and Spark have no hook. It changes methods
  * in the memory of the processes that run a program's code: its own, executors and the reference.
  * It works on classes that are already loaded, since an agent that looked at each new class would
- * slow every program's start.
+ * slow every program's start. [[BytecodePatch]] lists all that it changes.
  */
 object Interception {
 
@@ -41,26 +41,45 @@ object Interception {
   def premain(options: String, jvm: Instrumentation): Unit = instrumentation = jvm
 
   /**
-   * From now on `handler` runs in place of each of these instance methods of `owner`. A class can
-   * be changed only once, so `more` may make other changes in the same step.
+   * From now on `handler` runs in place of each of the patch's methods. A class can be changed only
+   * once, so `editConstructor` changes the patch's constructors in the same step.
    */
-  def around(owner: Class[_], methods: Seq[Method], more: CtClass => Unit = _ => ())(
+  def around(patch: BytecodePatch, editConstructor: CtBehavior => Unit = _ => ())(
       handler: Call => AnyRef
-  ): Unit = change(owner) { code =>
-    val lookup = MethodHandles.privateLookupIn(owner, MethodHandles.lookup)
-    methods.foreach { method =>
-      lazy val original = lookup.unreflectSpecial(method, owner).asFixedArity
-      val id = register((self, all) => handler(new Call(method, self, all.toSeq)(original)))
-      val signature = MethodType.methodType(method.getReturnType, method.getParameterTypes)
-      code
-        .getMethod(method.getName, signature.toMethodDescriptorString)
-        .insertBefore(s"if ($Self.isNewCall()) return ($$r) $Self.handle($id, $$0, $$args);")
+  ): Unit = {
+    val lookup = MethodHandles.privateLookupIn(patch.owner, MethodHandles.lookup)
+    changeEach(patch) {
+      case (method: Method, code) =>
+        lazy val original = lookup.unreflectSpecial(method, patch.owner).asFixedArity
+        val id = register((self, all) => handler(new Call(method, self, all.toSeq)(original)))
+        code.insertBefore(s"if ($Self.isNewCall()) return ($$r) $Self.handle($id, $$0, $$args);")
+      case (_, constructor) => editConstructor(constructor)
     }
-    more(code)
   }
 
-  /** Edits the code of a class. */
-  def change(owner: Class[_])(edit: CtClass => Unit): Unit = synchronized {
+  /** Edits the code of each of the patch's methods and constructors. */
+  def change(patch: BytecodePatch)(edit: CtBehavior => Unit): Unit =
+    changeEach(patch)((_, code) => edit(code))
+
+  private def changeEach(patch: BytecodePatch)(edit: (Executable, CtBehavior) => Unit): Unit = {
+    val members = patch.members
+    require(
+      members.nonEmpty,
+      s"this version of ${patch.className} lacks a method that Carpool patches"
+    )
+    retransform(patch.owner)(code => members.foreach(member => edit(member, codeOf(member, code))))
+  }
+
+  private[programs] def codeOf(member: Executable, owner: CtClass): CtBehavior = {
+    def returning(result: Class[_]) =
+      MethodType.methodType(result, member.getParameterTypes).toMethodDescriptorString
+    member match {
+      case method: Method => owner.getMethod(method.getName, returning(method.getReturnType))
+      case _ => owner.getConstructor(returning(Void.TYPE))
+    }
+  }
+
+  private def retransform(owner: Class[_])(edit: CtClass => Unit): Unit = synchronized {
     // The JVM ignores what a transformer throws.
     var outcome: Try[Array[Byte]] = Failure(new IllegalStateException(s"$owner was not changed"))
     val transformer = new ClassFileTransformer {

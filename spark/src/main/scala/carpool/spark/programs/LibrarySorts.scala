@@ -11,8 +11,7 @@ object LibrarySorts {
 
   /** The writer adds its sort after planning, where no rule would see it. */
   def makeStable(): Unit = {
-    val operator = classOf[SortExec]
-    Interception.around(operator, Seq(operator.getDeclaredMethod("doExecute"))) { call =>
+    Interception.around(BytecodePatch.LibrarySort) { call =>
       val sort = call.receiver.asInstanceOf[SortExec]
       sort.session.withActive(StableSortExec(sort.sortOrder, sort.child).execute())
     }

@@ -25,9 +25,10 @@ object PortableEnums {
     starts.map(start => s"""kind.startsWith("$start")""").mkString(" || ")
 
   /** @param condition Java code, in which `kind` is the name of the enum */
-  private def hashByNameIf(condition: String): Unit = Interception.change(classOf[Enum[_]]) {
-    _.getDeclaredMethod("hashCode").insertBefore(
-      s"{ String kind = getDeclaringClass().getName(); if ($condition) return name().hashCode(); }"
-    )
-  }
+  private def hashByNameIf(condition: String): Unit =
+    Interception.change(BytecodePatch.EnumHashCode) {
+      _.insertBefore(
+        s"{ String kind = getDeclaringClass().getName(); if ($condition) return name().hashCode(); }"
+      )
+    }
 }

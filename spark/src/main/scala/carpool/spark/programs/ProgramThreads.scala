@@ -34,12 +34,11 @@ object ProgramThreads {
    * default catalog from blank settings. That thread's tables would then not be the pool's.
    */
   def setDefaultCatalog(name: String, plugin: Class[_]): Unit =
-    Interception.around(SQLConf.getClass, Seq(SQLConf.getClass.getMethod("getFallbackConf"))) {
-      call =>
-        val blank = call.proceed().asInstanceOf[SQLConf]
-        blank.setConf(SQLConf.DEFAULT_CATALOG, name)
-        blank.setConfString(s"spark.sql.catalog.$name", plugin.getName)
-        blank
+    Interception.around(BytecodePatch.DefaultCatalog) { call =>
+      val blank = call.proceed().asInstanceOf[SQLConf]
+      blank.setConf(SQLConf.DEFAULT_CATALOG, name)
+      blank.setConfString(s"spark.sql.catalog.$name", plugin.getName)
+      blank
     }
 
   /** Later JDKs deprecate this method, and JDK 17 lacks its replacement. */

@@ -2,8 +2,8 @@ package carpool.spark.programs
 
 import java.nio.file.{Path => LocalPath}
 
+import javassist.CtConstructor
 import org.apache.hadoop.fs.{Path, RawLocalFileSystem}
-import org.apache.hadoop.hdfs.DFSOutputStream
 
 /**
  * Makes the closing of a Hadoop file wait until it is on disk. Hadoop has no setting for that on
@@ -14,20 +14,19 @@ object SyncOnClose {
   private val Self = getClass.getName.stripSuffix("$")
 
   /** As if each file were made with `CreateFlag.SYNC_BLOCK`. An `hsync` covers only the last block. */
-  lazy val onHdfs: Unit = Interception.change(classOf[DFSOutputStream]) {
-    _.getDeclaredConstructors.foreach(_.insertAfter("shouldSyncBlock = true;"))
+  lazy val onHdfs: Unit = Interception.change(BytecodePatch.HdfsSync) {
+    _.insertAfter("shouldSyncBlock = true;")
   }
 
   /** For an executor. In a program's own process, [[HadoopWrites]] syncs the local files. */
   lazy val inTasks: Unit = {
     onHdfs
-    val local = classOf[RawLocalFileSystem]
-    Interception.change(Class.forName(s"${local.getName}$$LocalFSFileOutputStream")) { stream =>
-      stream.getDeclaredConstructors.foreach(_.insertAfter(s"$Self.opened($$0, $$1, $$2);"))
-      stream.getDeclaredMethod("close").insertAfter(s"$Self.closed($$0);")
+    Interception.change(BytecodePatch.LocalFileSync) {
+      case constructor: CtConstructor => constructor.insertAfter(s"$Self.opened($$0, $$1, $$2);")
+      case close => close.insertAfter(s"$Self.closed($$0);")
     }
-    Interception.change(local) {
-      _.getDeclaredMethod("rename").insertAfter(s"if ($$_) $Self.renamed($$0, $$2);")
+    Interception.change(BytecodePatch.LocalRenameSync) {
+      _.insertAfter(s"if ($$_) $Self.renamed($$0, $$2);")
     }
   }
 

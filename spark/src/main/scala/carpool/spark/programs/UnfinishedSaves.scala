@@ -12,7 +12,6 @@ import org.apache.hadoop.fs.{FileSystem, GlobPattern, Path}
 import org.apache.hadoop.mapred.{FileInputFormat => OldFileInputFormat, JobConf}
 import org.apache.hadoop.mapreduce.JobContext
 import org.apache.hadoop.mapreduce.lib.input.FileInputFormat
-import org.apache.spark.sql.execution.datasources.DataSource
 
 /**
  * Keeps readers from a folder in which a commit has made only some of its renames. A program that
@@ -24,18 +23,14 @@ object UnfinishedSaves {
 
   /** Makes a program's DataFrames and RDDs settle them, and note their paths, before they list files. */
   def install(): Unit = {
-    val sources = DataSource.getClass
-    val expand = sources.getDeclaredMethods.toSeq.filter(_.getName == "checkAndGlobPathIfNecessary")
-    before(sources, expand) { case Seq(names: Seq[_], conf: Configuration, _*) =>
+    before(BytecodePatch.DataSourcePaths) { case Seq(names: Seq[_], conf: Configuration, _*) =>
       names.map(name => new Path(s"$name")) -> conf
     }
-    val old = classOf[OldFileInputFormat[_, _]]
-    before(old, Seq(old.getDeclaredMethod("listStatus", classOf[JobConf]))) {
-      case Seq(job: JobConf) => OldFileInputFormat.getInputPaths(job).toSeq -> job
+    before(BytecodePatch.OldInputListing) { case Seq(job: JobConf) =>
+      OldFileInputFormat.getInputPaths(job).toSeq -> job
     }
-    val format = classOf[FileInputFormat[_, _]]
-    before(format, Seq(format.getDeclaredMethod("listStatus", classOf[JobContext]))) {
-      case Seq(job: JobContext) => FileInputFormat.getInputPaths(job).toSeq -> job.getConfiguration
+    before(BytecodePatch.NewInputListing) { case Seq(job: JobContext) =>
+      FileInputFormat.getInputPaths(job).toSeq -> job.getConfiguration
     }
   }
 
@@ -71,9 +66,9 @@ object UnfinishedSaves {
     }
   }
 
-  private def before(owner: Class[_], methods: Seq[java.lang.reflect.Method])(
+  private def before(patch: BytecodePatch)(
       inputs: PartialFunction[Seq[AnyRef], (Seq[Path], Configuration)]
-  ): Unit = Interception.around(owner, methods) { call =>
+  ): Unit = Interception.around(patch) { call =>
     for (recorder <- WriteRecorder.current) {
       val (paths, conf) = inputs(call.arguments)
       for (some <- paths.groupBy(path => (path.toUri.getScheme, path.toUri.getAuthority)).values) {

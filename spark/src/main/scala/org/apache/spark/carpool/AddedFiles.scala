@@ -12,9 +12,8 @@ import scala.util.Using
 import scala.util.chaining._
 
 import carpool.shuffle.worker.Folders
-import carpool.spark.programs.Interception
+import carpool.spark.programs.{BytecodePatch, Interception}
 import org.apache.commons.lang3.reflect.FieldUtils
-import org.apache.spark.executor.Executor
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.{JobArtifactSet, JobArtifactState, SparkContext, SparkFiles, TaskContext}
 import org.apache.spark.util.Utils
@@ -34,9 +33,7 @@ object AddedFiles {
 
   /** Watches how Spark copies and unpacks what is added. For the program's own process. */
   def install(): Unit = {
-    val methods = Utils.getClass.getDeclaredMethods.toSeq
-    val copiers = methods.filter(method => Set("fetchFile", "unpack")(method.getName))
-    Interception.around(Utils.getClass, copiers) { call =>
+    Interception.around(BytecodePatch.FetchAddedFile) { call =>
       val place = call.arguments(1).asInstanceOf[File].toPath.toAbsolutePath.normalize
       if (!place.startsWith(root)) call.proceed()
       else if (call.method.getName == "fetchFile") {
@@ -49,8 +46,7 @@ object AddedFiles {
       }
     }
     // The tasks that run in this process share the program's folder, and would fill it once more.
-    val updating = classOf[Executor].getMethods.toSeq.filter(_.getName == "updateDependencies")
-    Interception.around(classOf[Executor], updating) { call =>
+    Interception.around(BytecodePatch.LocalTaskFiles) { call =>
       val (files, archives) = (0, 2)
       call.proceed(call.arguments.updated(files, Map.empty).updated(archives, Map.empty))
     }

@@ -3,8 +3,7 @@ package org.apache.spark.carpool
 import scala.collection.concurrent.TrieMap
 import scala.jdk.OptionConverters._
 
-import carpool.spark.programs.{Interception, ProgramClassLoader}
-import org.apache.spark.broadcast.TorrentBroadcast
+import carpool.spark.programs.{BytecodePatch, Interception, ProgramClassLoader}
 import org.apache.spark.internal.config.SERIALIZER
 import org.apache.spark.serializer.Serializer
 import org.apache.spark.util.Utils
@@ -54,17 +53,12 @@ object ProgramEnvironment {
 
   /** For a process that runs tasks. */
   def install(): Unit = {
-    Interception.change(classOf[SparkEnv]) { code =>
-      for (name <- Seq("conf", "serializer")) {
-        val own = s"${classOf[ProgramEnvironment].getName}.${name}OrNull()"
-        code
-          .getDeclaredMethod(name)
-          .insertBefore(s"{ Object own = $own; if (own != null) return ($$r) own; }")
-      }
+    Interception.change(BytecodePatch.ProgramsSparkEnv) { method =>
+      val own = s"${classOf[ProgramEnvironment].getName}.${method.getName}OrNull()"
+      method.insertBefore(s"{ Object own = $own; if (own != null) return ($$r) own; }")
     }
     // Those of Spark's broadcasts that reach an executor were written by the pool's driver.
-    val broadcast = classOf[TorrentBroadcast[_]]
-    Interception.around(broadcast, Seq(broadcast.getDeclaredMethod("readBroadcastBlock"))) { call =>
+    Interception.around(BytecodePatch.PoolsBroadcasts) { call =>
       choosing(None)(call.proceed())
     }
   }

@@ -1,7 +1,13 @@
 package org.apache.spark.carpool
 
 import carpool.pool.jobs.WriteLog.Write
-import carpool.spark.programs.{Interception, LocalSaves, StagingFolder, WriteRecorder}
+import carpool.spark.programs.{
+  BytecodePatch,
+  Interception,
+  LocalSaves,
+  StagingFolder,
+  WriteRecorder
+}
 import carpool.spark.programs.StagingFolder.IfExists
 import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.Path
@@ -23,19 +29,17 @@ object RddSaves {
   private type Settings = HadoopWriteConfigUtil[Any, Any]
 
   def install(): Unit = {
-    val writer = SparkHadoopWriter.getClass
-    Interception.around(writer, writer.getDeclaredMethods.toSeq.filter(_.getName == "write")) {
-      call =>
-        val rdd = call.arguments(0).asInstanceOf[RDD[_]]
-        Internals.withSpareIds(rdd.context) {
-          // The reference computes the records all the same, since they may add to accumulators.
-          WriteRecorder.current.fold(rdd.foreach(_ => ())) {
-            save(_, rdd.conf, call.arguments(1).asInstanceOf[Settings]) { settings =>
-              call.proceed(call.arguments.updated(1, settings))
-            }
+    Interception.around(BytecodePatch.RddSave) { call =>
+      val rdd = call.arguments(0).asInstanceOf[RDD[_]]
+      Internals.withSpareIds(rdd.context) {
+        // The reference computes the records all the same, since they may add to accumulators.
+        WriteRecorder.current.fold(rdd.foreach(_ => ())) {
+          save(_, rdd.conf, call.arguments(1).asInstanceOf[Settings]) { settings =>
+            call.proceed(call.arguments.updated(1, settings))
           }
         }
-        null
+      }
+      null
     }
   }
 
