@@ -217,7 +217,8 @@ private final class Actions(application: Application) extends Internals.Elsewher
     val byNumber = pending.map(stage => stage.number -> stage.shown).toMap
     for (news <- done.news) {
       val isLast = news.number == last.number
-      if (!(isLast && isRehearsal)) news.updates.foreach(Internals.accumulate)
+      if (!(isLast && isRehearsal))
+        news.updates.foreach(added => Internals.accumulate(added.ids, added.values))
       byNumber.get(news.number).foreach(action.stageEnded(_, news.metrics, isLast && isOutput))
     }
     done.value

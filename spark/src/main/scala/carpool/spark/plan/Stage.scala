@@ -6,7 +6,6 @@ import carpool.link.Digest
 import carpool.pool.{StoredFile, UserError}
 import carpool.shuffle.tasks.Reruns
 import carpool.spark.Settings
-import carpool.spark.stream.PipeExec
 import carpool.spark.task._
 import carpool.spark.window.CompiledWindows
 import org.apache.spark.broadcast.Broadcast
@@ -87,7 +86,7 @@ class Stage(
     }
 
   /** Whether an input may be run once more and left unfinished, and would give the same rows. */
-  def mayBeSampled: Boolean = isDeterministic && !plan.exists(_.isInstanceOf[PipeExec])
+  def mayBeSampled: Boolean = isDeterministic && !plan.exists(_.isInstanceOf[RunsExternalCode])
 
   /** Whether a later try of its job may have a stage of the same name. */
   def isReusable: Boolean = true
@@ -165,8 +164,7 @@ class Stage(
         broadcasts += new BroadcastCost(Internals.sentBytes(blocks))
         tables += blocks
         RowsBroadcastExec(output, new RowsBroadcast(blocks, stage.schema, mode))
-      case pipe @ PipeExec(script, _, _) =>
-        pipe.copy(script = script.copy(files = script.files.from(binder.chunk)))
+      case operator: Bindable => operator.bind(binder.chunk)
     }
     // These change no row, which is why the id need not know of them.
     val faster = UtcArithmetic(GroupSizeLimits(CompiledWindows(RedundantSteps(bound))))

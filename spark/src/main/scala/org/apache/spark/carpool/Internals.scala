@@ -10,7 +10,6 @@ import scala.jdk.CollectionConverters._
 import scala.reflect.ClassTag
 
 import carpool.pool.UserError
-import carpool.spark.shipped.Update
 import org.apache.commons.lang3.reflect.FieldUtils
 import org.apache.spark.broadcast.Broadcast
 import org.apache.spark.internal.config.MAX_RESULT_SIZE
@@ -203,13 +202,13 @@ object Internals {
     () => context.isStopped || !blocks.master.contains(token)
   }
 
-  /** Adds an input's [[Unpacker.updates]] to the program's accumulators. */
-  def accumulate(added: Update): Unit = {
+  /** Adds an input's [[Unpacker.updates]] to the program's accumulators, which it names by their places in `ids`. */
+  def accumulate(ids: IndexedSeq[Long], values: Array[Byte]): Unit = {
     def change(place: Long)(add: AccumulatorV2[Any, Any] => Unit): Unit =
-      AccumulatorContext.get(added.ids(place.toInt)).foreach { total =>
+      AccumulatorContext.get(ids(place.toInt)).foreach { total =>
         total.synchronized(add(total.asInstanceOf[AccumulatorV2[Any, Any]]))
       }
-    deserialise[Array[AnyRef]](added.values).foreach {
+    deserialise[Array[AnyRef]](values).foreach {
       case metrics: Array[Long] =>
         metrics.grouped(2).foreach(pair => change(pair(0))(_.add(pair(1))))
       case other =>
