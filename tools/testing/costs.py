@@ -26,7 +26,7 @@ def estimate(test: TestClass) -> Cost:
         return Cost(10, 2, 1)
     source = test.source.read_text(encoding="utf-8")
     methods = len(TEST_ANNOTATION.findall(source))
-    pools = re.findall(r'"--nodes",[^;]*?"(\d+),(\d+),(\d+)"', source)
+    pools = re.findall(r'"--nodes",[^;)]*?"(\d+),(\d+),(\d+)"', source)
     nodes = max((sum(map(int, pool)) for pool in pools), default=DEFAULT_NODES)
     return Cost(100 + 20 * methods + 10 * nodes, 2 + nodes / 8, 2.5 + 1.1 * nodes)
 
