@@ -11,7 +11,7 @@ from . import costs, junit
 from .costs import Cost
 from .job import Job, Kind
 from .planted_bugs import BUGS, PlantedBug
-from .project import RESULTS, ROOT, Module, TestClass, modules, test_classes
+from .project import RESULTS, ROOT, Module, TestClass, modules, test_classes, version
 
 QUICK = ("lint", "SimulationTest", "LostNodeTest#everyOutputIsFetched*", "WrongBytesTest")
 QUICK_UNIT_SECONDS = 10
@@ -77,7 +77,7 @@ def class_check(test: TestClass, name: str, jvm_options: list[str]) -> Check:
     job = Job(name, Kind.SYSTEM if test.is_system_test else Kind.UNIT, command, costs.estimate(test), test.module.folder)
     job.is_junit = True
     job.injects_faults = test.is_system_test and bool(INJECTS_FAULTS.search(test.source.read_text(encoding="utf-8")))
-    return Check(job, (test.name, test.full_name, test.module.folder.name), test.module, methods)
+    return Check(job, (test.full_name, test.module.folder.name), test.module, methods)
 
 
 def select(checks: list[Check], patterns: list[str]) -> list[Check]:
@@ -114,7 +114,9 @@ def prepare_build(checks: list[Check]) -> list[Job]:
 
 def prepare_compiler(needed: list[Module], has_pools: bool) -> Job:
     for module in needed:
-        for stale in (module.class_path_file, *module.folder.glob("target/*.jar")):
+        # ./carpool would take the jars of other versions too. Deleting a current jar would recompile all that depends on it.
+        old_jars = [jar for jar in module.folder.glob("target/*.jar") if not jar.stem.endswith(f"-{version()}")]
+        for stale in (module.class_path_file, *old_jars):
             stale.unlink(missing_ok=True)
         shutil.rmtree(module.folder / "target/dependency", ignore_errors=True)
     return build_step("compile", Cost(90, 2, 3), [

@@ -52,6 +52,10 @@ class TestClass:
         return self.module.folder.name == "system-tests"
 
 
+def version() -> str:
+    return ElementTree.parse(ROOT / "pom.xml").findtext("{*}version", "")
+
+
 @cache
 def modules() -> list[Module]:
     names = ElementTree.parse(ROOT / "pom.xml").findall("{*}modules/{*}module")
