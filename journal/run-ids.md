@@ -35,6 +35,11 @@ was kept if everything that it was seen to read was unchanged. Each hole in that
   complete run intact (`KeptProgram`). A needed program that has written counts as changed whenever it runs again, since its output says nothing about its tables.
 - **A retry does not compare loaded tables or outside files for a program.** The id is the user's word that this is the same work. The working folder and the interpreter do not count either,
   since Airflow starts each try in a new folder.
+- **That opened a hole, which the first version missed.** `clean` reads a table and completes, the night fails, rows are appended, and the retry lets `store` overwrite the table from the kept output.
+  The first attempt's snapshot had been released, so nothing stopped it. Keeping the snapshots of failed nights would hold dropped data for ever, and refusing to keep `clean` would stop
+  many harmless retries. `KeptReadsGuard` fails only the write, going by the segments that the kept program read.
+- **A retry has its first attempt's clock and seeds.** Otherwise SQL with `now()` or `uuid()` would give other bytes in every retry, and the complete programs that need it would be refused.
+  The seed comes from the first night's random id, since two pools may be given the same run id.
 - **Earlier runs are in a document of their own.** The job's record is sent with every progress update, and held only 30. An hourly schedule needs more, so `/earlier-runs` keeps the last 1,000 that wrote.
 - **Streaming jobs and SQL that calls code get the salt that programs' functions had.** It is part of every stage's name in such a job, including stages without code. Salting only some stages
   would save a little in rare jobs. The setting that allows code does not decide it, because a night may give that to all its jobs: the analysed plan does.

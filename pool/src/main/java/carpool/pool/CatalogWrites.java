@@ -22,6 +22,12 @@ final class CatalogWrites {
     return targets(log, CREATE, APPEND, OVERWRITE).anyMatch(table::equalsIgnoreCase);
   }
 
+  /** Whether a program has overwritten, dropped or renamed that table. */
+  static boolean hasRemovedRowsOf(WriteLog log, String table) {
+    return targets(log, OVERWRITE, DROP).anyMatch(table::equals)
+        || targets(log, RENAME).anyMatch(names -> names.startsWith(rename(table, "").target()));
+  }
+
   static Write rename(String from, String to) {
     return new Write(RENAME, from + " to " + to);
   }

@@ -120,6 +120,9 @@ public final class TableSnapshots {
         transaction.put(current, next);
       }
     }
+    if (binding.size() > 1 && !isCache) {
+      KeptReadsGuard.check(jobs, writer.get(), name, before.value(), change.after());
+    }
   }
 
   /** For each night behind a program, whose writes the jobs that read its tables have seen. */

@@ -276,6 +276,44 @@ class TableSnapshotsTest extends OneKeeper {
   }
 
   @Test
+  void aRetryCannotRemoveRowsThatCameAfterItsKeptProgramReadTheTable() {
+    Catalog store = retryAfter(() -> catalog.append("t", SCHEMA, segment("c", 1)));
+
+    assertThatThrownBy(() -> store.commit(table("t", "w"))).hasMessageContaining("would lose them");
+    store.append("t", SCHEMA, segment("d", 1));
+  }
+
+  @Test
+  void aRetryCannotBringBackRowsThatWereDroppedAfterItsKeptProgramReadThem() {
+    Catalog store = retryAfter(() -> catalog.changeSegments("t", all -> all.subList(0, 1)));
+
+    assertThatThrownBy(() -> store.commit(table("t", "w"))).hasMessageContaining("bring them back");
+  }
+
+  @Test
+  void aRetryMayOverwriteATableThatIsAsItsKeptProgramReadIt() {
+    retryAfter(() -> {}).commit(table("t", "w"));
+
+    assertThat(seenBy("store")).isEqualTo("t=w");
+  }
+
+  /** `clean` reads `t` and completes, and `store` starts only in the retry. Gives its catalog. */
+  private Catalog retryAfter(Runnable change) {
+    Job clean = program("clean");
+    Job store = program("store").withNeeds(Map.of("c", "clean"));
+    var nights = new SimulatedNights(pool);
+    nights.run("monday").submit(clean, store);
+    var read = new Decisions(1, "", Map.of("t", List.of("a", "b")));
+    nights.update(clean, now -> now.withDecisions(read));
+    nights.complete(clean);
+    nights.fail(store);
+    change.run();
+    pool.snapshots().releaseUnused();
+    nights.run("monday").submit(clean, store);
+    return catalog.under(beginTry(takeAllJobs(), "store"));
+  }
+
+  @Test
   void aProgramCannotReplaceATableThatHasLostRowsWhichItsNightReads() {
     journal.submit(night("one", program("writer")));
     Catalog writer = catalog.under(beginTry(takeAllJobs(), "writer"));

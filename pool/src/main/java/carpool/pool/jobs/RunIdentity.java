@@ -48,6 +48,11 @@ public record RunIdentity(
     return new RunIdentity(ids, ids, "", null, Map.of());
   }
 
+  /** The id of the night that began the run, if this night is a retry of it, or else its own. */
+  public String firstAttemptOf(Night night) {
+    return runIds.get(0).equals(night.runId()) && !night.again() ? nights.get(0) : night.id();
+  }
+
   RunIdentity sharedWith(Night night) {
     return new RunIdentity(
         plus(runIds, night.effectiveRunId()),

@@ -32,7 +32,8 @@ private final class JobPlanner(cluster: NightContext) extends Logging {
         quarantine.each(Phase.PLANNING, records) { record =>
           val tables =
             journal.inputs.tablesOf(record.job, loaded(record.job.name).asJava).asScala.toSeq
-          val seed = Digest.of(s"${night.id} ${record.job.name}".getBytes(UTF_8)).low
+          val firstAttempt = record.identity.firstAttemptOf(night)
+          val seed = Digest.of(s"$firstAttempt ${record.job.name}".getBytes(UTF_8)).low
           val clock = clockOf(night, record)
           def decisions(read: Seq[Snapshot]) =
             decide(night, record, JobPlan.segmentsOf(read), read, clock)
@@ -85,14 +86,16 @@ private final class JobPlanner(cluster: NightContext) extends Logging {
     decide(night, record, java.util.Map.of(), all, clockOf(night, record))
   }
 
-  /** The time at which the job was first planned for this night. */
-  private def clockOf(night: Night, record: JobRecord): Decisions.Clock =
+  /** The time at which the job was first planned for this night, or for the one that it retries. */
+  private def clockOf(night: Night, record: JobRecord): Decisions.Clock = {
+    val firstAttempt = record.identity.firstAttemptOf(night)
     Option(record.decisions)
       .flatMap(decisions => Option(decisions.clock))
-      .filter(_.night == night.id)
+      .filter(_.night == firstAttempt)
       .getOrElse(
-        new Decisions.Clock(night.id, ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now))
+        new Decisions.Clock(firstAttempt, ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now))
       )
+  }
 
   /** Earlier decisions stand while the tables do, so that a second attempt has the same stages. */
   private def decide(

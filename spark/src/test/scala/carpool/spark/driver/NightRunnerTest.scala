@@ -9,7 +9,7 @@ import scala.jdk.CollectionConverters._
 import carpool.link.Digest
 import carpool.node.TwoNodes
 import carpool.planner.Prices
-import carpool.pool.{Decisions, Job}
+import carpool.pool.{Decisions, Job, Night}
 import carpool.pool.JobRecord.State
 import carpool.shuffle.health.StageFailure
 import carpool.spark.plan.JobPlan
@@ -56,6 +56,35 @@ class NightRunnerTest {
       assertEquals(firsts.stages.get(0).id, lasts.stages.get(0).id)
       assertEquals(chunks, firsts.figures.mapsRun + lasts.figures.mapsRun)
       assertThat(local.awaitEnd("typo").error).contains("idd")
+  }
+
+  @Test def aRetrySeesTheTimeAndTheRandomValuesOfItsFirstAttempt(): Unit = local.withDriver() {
+    driver =>
+      driver.serve()
+      val job = new Job("stamped", Job.SQL, "SELECT unix_micros(now()) AS at, uuid() AS id")
+      def valuesOf(id: String, runId: String) = {
+        local.pool.journal.submit(
+          new Night(
+            id,
+            Seq(job).asJava,
+            1,
+            true,
+            false,
+            System.currentTimeMillis,
+            "",
+            0,
+            null,
+            false,
+            runId,
+            null
+          )
+        )
+        local.rowsOf(local.awaitEnd("stamped").output).flatMap(_.split(","))
+      }
+      val first = valuesOf("first", "monday")
+
+      assertEquals(first, valuesOf("retry", "monday"))
+      assertEquals(Nil, first.intersect(valuesOf("next", "tuesday")))
   }
 
   @Test def aFailedJobKeepsItsShuffleForTheCorrectedOne(): Unit = local.withDriver() { driver =>
