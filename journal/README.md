@@ -4,6 +4,7 @@ One file for each design decision: the problem, the options with their numbers, 
 mostly taken once, on a busy machine; [BENCHMARKS.md](../BENCHMARKS.md) has the careful ones.
 
 - [Users' own Spark programs](applications.md)
+- [Working on a Hive metastore](metastore.md)
 - [Starting a program again after it has written](restarting-programs.md)
 - [A retry says that it is one](run-ids.md)
 - [A night does not succeed while one of its outputs is lost](lost-outputs.md)

@@ -16,6 +16,18 @@
       <version>${spark.version}</version>
     </dependency>
     <dependency>
+      <!-- Its bytecode equals that of 4.1.3. See journal/metastore.md before changing either version. -->
+      <groupId>org.apache.spark</groupId>
+      <artifactId>spark-hive_2.13</artifactId>
+      <version>4.1.1</version>
+      <exclusions>
+        <exclusion>
+          <groupId>org.apache.spark</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
       <!-- It has gRPC inside it. Machine learning and pipelines are left out. -->
       <groupId>org.apache.spark</groupId>
       <artifactId>spark-connect_2.13</artifactId>

@@ -109,6 +109,10 @@ final class ConnectCommand extends PoolCommand {
     }
     Job wanted = order.jobs().get(0).job();
     Job actual = running.job();
+    if (!Shipping.areAmong(options.programs(null, List.of()).hiveSettings(), actual.files())) {
+      throw new UserError(
+          "the pool's notebook server is running already, and was started without your Hive metastore's settings. End it for everyone with `carpool cancel connect`.");
+    }
     Night night = pool.journal().night(running.night()).orElseThrow();
     Map<String, Boolean> holds =
         Map.of(

@@ -3,12 +3,14 @@ package carpool.cli;
 import carpool.cli.job.JobFiles;
 import carpool.cli.job.Programs;
 import carpool.cli.night.JobOrder;
+import carpool.cli.night.MetastoreChoice;
 import carpool.cli.night.NightFile;
 import carpool.cli.night.NightOrder;
 import carpool.pool.UserError;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.ZonedDateTime;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Option;
@@ -21,12 +23,16 @@ final class NightChoice {
       description = "A value for one of the night file's parameters.")
   private Map<String, String> parameters = Map.of();
 
-  NightOrder read(List<Path> paths, Programs programs) throws IOException {
+  NightOrder read(List<Path> paths, Programs programs, MetastoreChoice metastore)
+      throws IOException {
     if (paths.stream().noneMatch(NightFile::isOne)) {
       if (!parameters.isEmpty()) {
         throw new UserError("--set is for a night file. See docs/nights.md.");
       }
-      List<JobOrder> jobs = JobFiles.read(paths, programs);
+      List<JobOrder> jobs = new ArrayList<>();
+      for (JobOrder job : JobFiles.read(paths, programs)) {
+        jobs.add(metastore.applyTo(job, programs, Map.of()));
+      }
       programs.requireUsedBy(jobs);
       return NightOrder.of(jobs);
     }
@@ -38,6 +44,6 @@ final class NightChoice {
     if (paths.size() > 1) {
       throw new UserError("a night file runs alone. Name the other jobs in it, under `include`.");
     }
-    return NightFile.read(paths.get(0), parameters, ZonedDateTime.now());
+    return NightFile.read(paths.get(0), parameters, ZonedDateTime.now(), metastore);
   }
 }

@@ -1,6 +1,7 @@
 package carpool.cli;
 
 import carpool.cli.night.JobOrder;
+import carpool.cli.night.MetastoreChoice;
 import carpool.cli.night.NightOrder;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,10 @@ final class SettingsOption {
           "A Spark setting, such as spark.sql.session.timeZone=Europe/Oslo or"
               + " spark.sql.shuffle.partitions=64. One that would have no effect is refused.")
   private Map<String, String> settings = new TreeMap<>();
+
+  MetastoreChoice metastore() {
+    return new MetastoreChoice(settings, Map.of());
+  }
 
   List<JobOrder> applyTo(List<JobOrder> jobs) {
     return JobOrder.withSettings(jobs, settings);

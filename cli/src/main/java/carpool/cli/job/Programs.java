@@ -1,5 +1,7 @@
 package carpool.cli.job;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import carpool.cli.night.JobOrder;
 import carpool.node.HadoopSettings;
 import carpool.pool.ApplicationSpec;
@@ -7,6 +9,7 @@ import carpool.pool.ApplicationSpec.Form;
 import carpool.pool.Job;
 import carpool.pool.UserError;
 import carpool.pool.Variable;
+import carpool.pool.jobs.MetastoreSettings;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -71,6 +74,24 @@ public record Programs(List<String> arguments, List<Path> files, String mainClas
     if (python != null && forms.isEmpty()) {
       throw new UserError("only a program takes a Python interpreter.");
     }
+  }
+
+  /** Those of the files that go with a program which name a Hive metastore. */
+  public List<Path> hiveSettings() throws IOException {
+    List<Path> found = new ArrayList<>();
+    for (Path file : companions()) {
+      if (file.endsWith(MetastoreSettings.FILE)
+          || file.toString().endsWith("-site.xml") && namesMetastore(file)) {
+        found.add(file);
+      }
+    }
+    return found;
+  }
+
+  private static boolean namesMetastore(Path xml) throws IOException {
+    String text = Files.isRegularFile(xml) ? Files.readString(xml, ISO_8859_1) : "";
+    return MetastoreSettings.KEYS.stream()
+        .anyMatch(text.replaceAll("(?s)<!--.*?-->", "")::contains);
   }
 
   /**

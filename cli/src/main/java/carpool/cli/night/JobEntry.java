@@ -69,7 +69,8 @@ record JobEntry(
   /**
    * @param included the job of this name that the night includes, or null
    */
-  JobOrder toOrder(String name, Path folder, JobOrder included, Parameters parameters)
+  JobOrder toOrder(
+      String name, Path folder, JobOrder included, Parameters parameters, MetastoreChoice metastore)
       throws IOException {
     List<Path> shipped = files.stream().map(folder::resolve).toList();
     var programs = new Programs(args, mapper == null ? shipped : List.of(), main, python);
@@ -89,6 +90,7 @@ record JobEntry(
     } else {
       throw new UserError("give it a file, sql or mapper, or include a file of its name.");
     }
+    order = metastore.applyTo(order, programs, conf);
     programs.requireUsedBy(List.of(order));
     order = JobOrder.withSettings(List.of(order), conf).get(0);
     return new JobOrder(order.job().withNeeds(neededTables()), order.files());

@@ -65,15 +65,21 @@ public final class NightFile {
   private final Path folder;
   private final Contents contents;
   private final Parameters parameters;
+  private final Map<String, String> common;
+  private final MetastoreChoice metastore;
   private final Map<String, JobOrder> jobs = new LinkedHashMap<>();
   private final Map<String, Integer> priorities = new HashMap<>();
   private final Set<String> restartable = new HashSet<>();
 
-  private NightFile(Path file, Contents contents, Parameters parameters) {
+  private NightFile(
+      Path file, Contents contents, Parameters parameters, MetastoreChoice metastore) {
     this.file = file;
     this.folder = file.toAbsolutePath().getParent();
     this.contents = contents;
     this.parameters = parameters;
+    common = new HashMap<>(contents.conf());
+    common.replaceAll((key, value) -> parameters.fill(value));
+    this.metastore = metastore.inNightWith(common);
   }
 
   public static boolean isOne(Path path) {
@@ -84,7 +90,8 @@ public final class NightFile {
    * @param given values for its parameters
    * @throws UserError that names the file, whatever is wrong with it
    */
-  public static NightOrder read(Path file, Map<String, String> given, ZonedDateTime now) {
+  public static NightOrder read(
+      Path file, Map<String, String> given, ZonedDateTime now, MetastoreChoice metastore) {
     return TomlFile.read(
         file,
         "a night file (see docs/nights.md)",
@@ -92,7 +99,7 @@ public final class NightFile {
         contents -> {
           var parameters =
               new Parameters(contents.parameters(), contents.verbatim(), given, now.toLocalDate());
-          return new NightFile(file, contents, parameters).toOrder(now);
+          return new NightFile(file, contents, parameters, metastore).toOrder(now);
         });
   }
 
@@ -102,7 +109,11 @@ public final class NightFile {
             contents.include().stream().map(parameters::fillPath).map(folder::resolve).toList(),
             Programs.PLAIN)) {
       String name = job.job().name();
-      if (jobs.put(name, JobEntry.filled(job, name, parameters)) != null) {
+      JobOrder order = JobEntry.filled(job, name, parameters);
+      if (!contents.jobs().containsKey(name)) {
+        order = metastore.applyTo(order, Programs.PLAIN, Map.of());
+      }
+      if (jobs.put(name, order) != null) {
         throw new UserError(
             "it includes two jobs named '" + name + "'. Rename one of their files.");
       }
@@ -131,8 +142,6 @@ public final class NightFile {
 
   /** A job's own settings prevail over the night's. */
   private List<JobOrder> withCommonSettings(List<JobOrder> orders) {
-    Map<String, String> common = new HashMap<>(contents.conf());
-    common.replaceAll((key, value) -> parameters.fill(value));
     return JobOrder.withSettings(orders, common).stream()
         .map(
             order -> {
@@ -146,7 +155,7 @@ public final class NightFile {
     try {
       settings.properties().forEach(s -> s.setValue(filled(s.getValue(), fillerOf(s.getKey()))));
       JobEntry entry = TomlFile.convert(settings, JobEntry.class);
-      jobs.put(name, entry.toOrder(name, folder, jobs.get(name), parameters));
+      jobs.put(name, entry.toOrder(name, folder, jobs.get(name), parameters, metastore));
       priorities.put(name, entry.priority());
       if (entry.restartable()) {
         restartable.add(name);

@@ -116,7 +116,12 @@ class GivenValuesTest {
         file,
         "parameters.n = 1\njobs.a = { input = 't', mapper = \"perl -ne 'print if $. > ${n}'\" }");
     assertThatThrownBy(
-            () -> NightFile.read(file, Map.of("n", "0 and exec q.id."), ZonedDateTime.now()))
+            () ->
+                NightFile.read(
+                    file,
+                    Map.of("n", "0 and exec q.id."),
+                    ZonedDateTime.now(),
+                    MetastoreChoice.NONE))
         .hasMessageContaining("as a number");
   }
 
@@ -143,7 +148,8 @@ class GivenValuesTest {
     Files.writeString(
         file, "parameters = { n = 1, d = '${today}' }\njobs.a.sql = 'id = ${n} ${d}'");
     for (var given : List.of(Map.of("n", "id"), Map.of("today", "1 OR true"))) {
-      assertThatThrownBy(() -> NightFile.read(file, given, ZonedDateTime.now()))
+      assertThatThrownBy(
+              () -> NightFile.read(file, given, ZonedDateTime.now(), MetastoreChoice.NONE))
           .hasMessageContaining("--set");
     }
   }
@@ -152,6 +158,9 @@ class GivenValuesTest {
     String input = setting.startsWith("mapper") ? "input = 't'\n" : "";
     String night = header + "\nparameters.v = 'own'\n[jobs.a]\n" + input + setting;
     Path file = Files.writeString(dir.resolve("night.toml"), night);
-    return NightFile.read(file, Map.of("v", value), ZonedDateTime.now()).jobs().get(0).job();
+    return NightFile.read(file, Map.of("v", value), ZonedDateTime.now(), MetastoreChoice.NONE)
+        .jobs()
+        .get(0)
+        .job();
   }
 }

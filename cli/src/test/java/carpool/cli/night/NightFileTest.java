@@ -160,6 +160,7 @@ class NightFileTest {
   }
 
   private NightOrder read(String text, Map<String, String> given) throws IOException {
-    return NightFile.read(Files.writeString(dir.resolve("night.toml"), text), given, NOW);
+    return NightFile.read(
+        Files.writeString(dir.resolve("night.toml"), text), given, NOW, MetastoreChoice.NONE);
   }
 }

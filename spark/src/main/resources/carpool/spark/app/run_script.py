@@ -137,7 +137,7 @@ def run(path):
         sys.exit(1)
 
 
-# Scripts ask for Hive to see the warehouse's tables. Here those are the pool's.
+# A job has Hive's catalog if it names a metastore, and otherwise the pool's: see CatalogChoice.
 SparkSession.Builder.enableHiveSupport = lambda builder: builder
 
 JavaPackage.__call__ = refuse_missing_class

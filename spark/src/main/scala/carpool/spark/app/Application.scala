@@ -9,6 +9,7 @@ import scala.util.Using
 import carpool.node.{SharedFolders, StoreClient}
 import carpool.pool.security.Redactor
 import carpool.pool.{ApplicationSpec, Job, Json, Pool, StoredFile}
+import carpool.spark.lake.CatalogChoice
 import carpool.spark.plan.TodaysDate
 import carpool.spark.programs.{LocalSaves, ProgramSettings}
 import carpool.spark.shipped.{Launch, Request, Workspace}
@@ -46,6 +47,7 @@ private final class Application {
   val actions = new Actions(this)
   val writes = new Writes(this)
   val settings = new ProgramSettings(Plugin.fixedFor(job), tell)
+  val catalogChoice = new CatalogChoice(launch.isReference)
 
   TodaysDate.setRun(launch.functionSalt, ApplicationSpec.isServer(job))
 

@@ -11,6 +11,7 @@ import carpool.node.ExitStatus
 import carpool.pool.ApplicationSpec.Form
 import carpool.pool.{UnavailableException, UserError}
 import carpool.pool.security.Redactor
+import carpool.spark.lake.{Metastore, MetastoreCalls}
 import carpool.spark.programs.{
   DeltaOptimizedWrites,
   HadoopWrites,
@@ -25,6 +26,7 @@ import carpool.spark.scratch.DamagedFileException
 import carpool.spark.security.ProgramSecurity
 import carpool.spark.shipped.NodeFault
 import carpool.spark.{Settings, ZstdLibrary}
+import org.apache.spark.SparkConf
 import org.apache.spark.carpool.{AddedFiles, TransportGuard}
 
 /** Runs one application, and exits with its status. Its host says which. */
@@ -56,6 +58,8 @@ object ApplicationMain {
     ProgramSecurity.refuseOverrides(application.job.settings.asScala.toMap)
     application.settings.checkSubmitted(application.job.settings.asScala.toMap)
     sys.props ++= application.initialSettings
+    application.catalogChoice.checkSubmitted(new SparkConf)
+    MetastoreCalls.install()
     MapReduceRefusal.install()
     DeltaOptimizedWrites.leaveOutShuffle(workspace.classLoader)
     LibrarySorts.makeStable()
@@ -68,7 +72,7 @@ object ApplicationMain {
     ProgramSecurity.enforce()
     val lease = watchWrites(application)
     CachedFrames.install()
-    ProgramThreads.setDefaultCatalog(sys.props("spark.sql.defaultCatalog"), classOf[PoolCatalog])
+    ProgramThreads.setDefaultCatalog("carpool", classOf[PoolCatalog], () => !Metastore.isInUse)
     val arguments = spec.arguments.asScala.toSeq
     val script = new PythonProgram(workspace)
     // A jar may end with System.exit.

@@ -1,6 +1,7 @@
 package carpool.spark.app
 
 import carpool.pool.UserError
+import carpool.spark.lake.Metastore
 import carpool.spark.plan.StoredTable
 import carpool.spark.tables.{NamedPartition, TableShape, WriteOptions}
 import org.apache.spark.sql.{classic, AnalysisException, Row, SaveMode, SparkSession}
@@ -137,12 +138,13 @@ private object Commands {
           "a query that gives no rows"
       )
 
-    case create: CreateDataSourceTableCommand if isNewAndManaged(create.table) =>
+    case create: CreateDataSourceTableCommand if wouldBeLost(create.table) =>
       refuseSessionCatalog()
-    case create: CreateDataSourceTableAsSelectCommand if isNewAndManaged(create.table) =>
+    case create: CreateDataSourceTableAsSelectCommand if wouldBeLost(create.table) =>
       refuseSessionCatalog()
-    case _: CreateTableLikeCommand => refuseSessionCatalog()
-    case view: CreateViewCommand if view.viewType == PersistedView => refuseSessionCatalog()
+    case _: CreateTableLikeCommand if !Metastore.isInUse => refuseSessionCatalog()
+    case view: CreateViewCommand if view.viewType == PersistedView && !Metastore.isInUse =>
+      refuseSessionCatalog()
 
     // The pool knows its tables' sizes, and their partitions.
     case upkeep @ (_: AnalyzeTable | _: AnalyzeColumn | _: RepairTable) if isOnOurs(upkeep) =>
@@ -209,8 +211,8 @@ private object Commands {
   }
 
   /** These commands never replace a table, so they make nothing if Spark has one of that name. */
-  private def isNewAndManaged(table: CatalogTable) =
-    table.tableType == CatalogTableType.MANAGED &&
+  private def wouldBeLost(table: CatalogTable) =
+    !Metastore.isInUse && table.tableType == CatalogTableType.MANAGED &&
       !table.identifier.database.exists(
         PoolCatalog.Aliases.isLeftToSpark(_, table.identifier.table)
       )

@@ -2,10 +2,12 @@ package carpool.spark.app
 
 import carpool.pool.{ApplicationSpec, UserError}
 import carpool.spark.Settings
+import carpool.spark.lake.{Metastore, TableWrites}
 import carpool.spark.plan.{DistinctsInQueryOrder, PruneFolders, StableSortExec, StoredTable}
 import carpool.spark.programs.{ProgramSettings, RecordedCommandExec}
 import carpool.spark.tables.ShowTablesAndViewsExec
 import org.apache.spark.carpool.AddedFiles
+import org.apache.spark.sql.carpool.StaticSettings
 import org.apache.spark.sql.{SparkSession, SparkSessionExtensions}
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.catalyst.rules.Rule
@@ -17,20 +19,24 @@ final class Extensions extends (SparkSessionExtensions => Unit) {
   import Extensions._
 
   override def apply(extensions: SparkSessionExtensions): Unit = {
-    extensions.injectHintResolutionRule { session =>
-      rule { plan =>
-        PoolCatalog.restoreAsDefault(session.sessionState.conf)
-        PoolCatalog.Aliases.redirected(plan)
-      }
+    if (!Metastore.isInUse) makePoolTheSessionCatalog(extensions)
+    // Spark asks for a session's parser first of all.
+    extensions.injectParser { (session, parser) =>
+      Application.current.catalogChoice
+        .checkSession(session, StaticSettings.of(session).get(_, null))
+      parser
     }
-    extensions.injectHintResolutionRule { session =>
+    extensions.injectResolutionRule { session =>
       // Python that runs as a query is analysed looks only among its own session's artifacts.
       if (ApplicationSpec.isServer(Application.current.job))
         Plugin.linkShippedFiles(AddedFiles.folderOf(session))
-      rule(_.resolveOperators(Commands.droppingViews(session)))
+      new Rule[LogicalPlan] {
+        override def apply(plan: LogicalPlan) = {
+          Application.current.catalogChoice.checkSession(session, session.conf.get(_, null))
+          plan
+        }
+      }
     }
-    // A name in IDENTIFIER(...) is known only now.
-    extensions.injectResolutionRule(_ => rule(PoolCatalog.Aliases.withTablesRedirected))
     extensions.injectResolutionRule(_ => rule(_.resolveOperators(Commands.NotingPartitions)))
     extensions.injectPostHocResolutionRule(_ => rule(bindTablesAndWrites))
     extensions.injectCheckRule(_ => refuseStreams)
@@ -60,6 +66,21 @@ private object Extensions {
     override def apply(plan: LogicalPlan) = if (Locally.isOn) plan else rewrite(plan)
   }
 
+  /** Without a metastore, names in `spark_catalog` mean the pool's tables. */
+  private def makePoolTheSessionCatalog(extensions: SparkSessionExtensions): Unit = {
+    extensions.injectHintResolutionRule { session =>
+      rule { plan =>
+        PoolCatalog.restoreAsDefault(session.sessionState.conf)
+        PoolCatalog.Aliases.redirected(plan)
+      }
+    }
+    extensions.injectHintResolutionRule { session =>
+      rule(_.resolveOperators(Commands.droppingViews(session)))
+    }
+    // A name in IDENTIFIER(...) is known only now.
+    extensions.injectResolutionRule(_ => rule(PoolCatalog.Aliases.withTablesRedirected))
+  }
+
   /** Once it has spilled, Spark's own sort mixes up the rows that have equal keys. */
   private def withStableSorts(plan: SparkPlan): SparkPlan = plan.transformUp {
     case sort: SortExec if !sort.global => StableSortExec(sort.sortOrder, sort.child)
@@ -85,11 +106,12 @@ private object Extensions {
   private def bindTablesAndWrites(plan: LogicalPlan): LogicalPlan =
     plan
       .resolveOperators(MultiInsert.Binding)
-      .resolveOperatorsUp(Commands.Replacement.orElse { case relation: DataSourceV2Relation =>
-        relation.table match {
-          case PoolTable.Stored(snapshot, _) => StoredTable(snapshot, relation.output)
-          case _ => relation
-        }
+      .resolveOperatorsUp(TableWrites.Binding.orElse(Commands.Replacement).orElse {
+        case relation: DataSourceV2Relation =>
+          relation.table match {
+            case PoolTable.Stored(snapshot, _) => StoredTable(snapshot, relation.output)
+            case _ => relation
+          }
       })
 
   private def prepareToPlan(session: SparkSession, plan: LogicalPlan): LogicalPlan = {

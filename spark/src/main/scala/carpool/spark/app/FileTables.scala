@@ -8,6 +8,7 @@ import carpool.link.Digest
 import carpool.pool.{ApplicationSpec, Names, UnavailableException, UserError}
 import carpool.spark.hadoop.FileContents
 import carpool.spark.hadoop.FileContents.Content
+import carpool.spark.lake.Metastore
 import carpool.spark.load.{Source, SourceSplits, TableLoad, Workers}
 import carpool.spark.plan.{Snapshot, StoredTable, TodaysDate}
 import carpool.spark.shipped.Request
@@ -15,6 +16,7 @@ import carpool.spark.task.{BlockPartition, BlockRDD}
 import com.google.common.cache.CacheBuilder
 import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.{FileStatus, Path}
+import org.apache.hadoop.hive.serde.serdeConstants
 import org.apache.spark.SparkContext
 import org.apache.spark.carpool.{EnterFile, Internals, TextSplits}
 import org.apache.spark.rdd.RDD
@@ -117,6 +119,8 @@ private final class FileTables(application: Application) extends PredicateHelper
   private def storedText(rdd: RDD[_]): Option[StoredText] = synchronized {
     for {
       splits <- TextSplits.of(rdd)
+      // Only the scan of a Hive table sets this, and such a table is read in place.
+      if splits.settings.get(serdeConstants.LIST_COLUMN_TYPES) == null
       files <- contentsOf(splits.files, splits.settings)
       name = nameOf(splits.reading ++ files.map(_.identity))
       table <- tableNamed(name, name, rdd.context)(_.run(splits.heldTo(files)))
@@ -148,6 +152,8 @@ private final class FileTables(application: Application) extends PredicateHelper
       showsPartitions: Boolean
   ): LogicalPlan =
     scan.relation match {
+      // A metastore's table may be far larger than the pool's disks, so it is read in place.
+      case _ if Metastore.isInUse && scan.catalogTable.nonEmpty => scan
       case files: HadoopFsRelation if isLoadable(files) && scan.output.size == files.schema.size =>
         val folderColumns = AttributeSet(
           scan.output.filter(c => files.partitionSchema.names.contains(c.name))

@@ -14,7 +14,8 @@ private final case class MultiInsertExec(children: Seq[SparkPlan]) extends Spark
     val writes = Application.current.writes
     writes.asOneStatement(session) {
       for (insert <- children) {
-        if (insert.isInstanceOf[RecordedCommandExec]) writes.commitEarlierInserts()
+        if (insert.isInstanceOf[RecordedCommandExec] || insert.isInstanceOf[DataWritingCommandExec])
+          writes.commitEarlierInserts()
         insert.executeCollect()
       }
     }

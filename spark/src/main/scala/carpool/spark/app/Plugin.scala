@@ -1,12 +1,12 @@
 package carpool.spark.app
 
 import java.net.URI
-import java.nio.file.{Files, Path}
+import java.nio.file.Path
 
 import scala.jdk.CollectionConverters._
 import scala.util.Try
 
-import carpool.pool.{ApplicationSpec, Job}
+import carpool.pool.{ApplicationSpec, Job, UserError}
 import carpool.pool.jobs.SparkSettings
 import carpool.shuffle.worker.Folders
 import carpool.spark.Settings
@@ -30,8 +30,12 @@ final class Plugin extends SparkPlugin {
     /** Before the context has a scheduler: a master that the program names is overruled. */
     override def init(sc: SparkContext, plugins: PluginContext): java.util.Map[String, String] = {
       context = sc
-      Plugin.check(Internals.settingsOf(sc).getAll.toMap, Application.current)
-      val settings = Internals.settingsOf(sc).setAll(Plugin.fixedFor(Application.current.job))
+      val settings = Internals.settingsOf(sc)
+      Plugin.withoutStackTrace {
+        Plugin.check(settings.getAll.toMap, Application.current)
+        Application.current.catalogChoice.applyTo(settings)
+      }
+      settings.setAll(Plugin.fixedFor(Application.current.job))
       val theirs = settings.getOption(Plugin.ExtensionsKey)
       settings.set(Plugin.ExtensionsKey, (theirs ++ Seq(classOf[Extensions].getName)).mkString(","))
       RecordLimit.install(sc.hadoopConfiguration)
@@ -60,9 +64,7 @@ private object Plugin {
     // For what runs in this process: see Locally.
     "spark.master" -> "local[4]",
     "spark.plugins" -> classOf[Plugin].getName,
-    "spark.sql.catalogImplementation" -> "in-memory",
     "spark.sql.catalog.carpool" -> classOf[PoolCatalog].getName,
-    "spark.sql.defaultCatalog" -> "carpool",
     StagedCommitProtocol.Key -> classOf[StagedCommitProtocol].getName
   )
 
@@ -73,6 +75,15 @@ private object Plugin {
   private def settleEarlierTries(recorder: WriteRecorder, hadoop: Configuration): Unit =
     for (uri <- Seq(URI.create("file:///"), FileSystem.getDefaultUri(hadoop)).distinct) {
       Try(recorder.revokeEarlierTries(FileSystem.get(uri, hadoop), new HadoopPath(uri)))
+    }
+
+  /** A refusal reaches the user through the program's traceback, where Spark's frames would bury it. */
+  private def withoutStackTrace(body: => Unit): Unit =
+    try body
+    catch {
+      case refusal: UserError =>
+        refusal.setStackTrace(Array.empty)
+        throw refusal
     }
 
   private def check(settings: Map[String, String], application: Application): Unit =
@@ -91,8 +102,7 @@ private object Plugin {
       "spark.app.name" -> application.job.name,
       "spark.default.parallelism" -> s"${application.launch.partitions}",
       "spark.sql.shuffle.partitions" -> s"${application.launch.partitions}",
-      "spark.sql.runSQLOnFiles" -> "true",
-      "spark.sql.warehouse.dir" -> Files.createTempDirectory("warehouse").toUri.toString
+      "spark.sql.runSQLOnFiles" -> "true"
     )
     Settings.Sql ++ defaults ++ application.job.settings.asScala ++ fixedFor(application.job)
   }

@@ -6,6 +6,7 @@ import scala.jdk.OptionConverters._
 import scala.util.Try
 
 import carpool.pool.{LegacyTables, Names, UserError}
+import carpool.spark.lake.Metastore
 import carpool.spark.programs.{BytecodePatch, Interception}
 import carpool.spark.shipped.Request
 import carpool.spark.tables.{SessionCatalogNames, TableShape}
@@ -19,7 +20,7 @@ import org.apache.spark.sql.connector.catalog._
 import org.apache.spark.sql.internal.SQLConf
 import org.apache.spark.sql.util.CaseInsensitiveStringMap
 
-/** The pool's databases and tables, as a session's default catalog. */
+/** The pool's databases and tables, which are a session's default catalog unless it has a metastore. */
 final class PoolCatalog extends StagingTableCatalog with SupportsNamespaces with FunctionCatalog {
   import PoolCatalog._
 
@@ -160,7 +161,8 @@ private object PoolCatalog {
    */
   def install(): Unit = {
     Interception.around(BytecodePatch.CurrentCatalog) { call =>
-      call.proceed(Seq(Aliases.ofCatalog(call.arguments.head.asInstanceOf[String])))
+      if (Metastore.isInUse) call.proceed()
+      else call.proceed(Seq(Aliases.ofCatalog(call.arguments.head.asInstanceOf[String])))
     }
   }
 

@@ -10,6 +10,7 @@ import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.catalyst.plans.physical.UnspecifiedDistribution
 import org.apache.spark.sql.execution._
 import org.apache.spark.sql.execution.command.{DataWritingCommandExec, ExecutedCommandExec}
+import org.apache.spark.sql.execution.datasources.WriteFilesExec
 import org.apache.spark.sql.execution.datasources.v2.V2CommandExec
 import org.apache.spark.sql.execution.exchange.{Exchange, ShuffleExchangeLike}
 import org.apache.spark.sql.execution.python.EvalPythonUDTFExec
@@ -92,7 +93,8 @@ private final case class PoolExec(@transient query: SparkPlan) extends SparkPlan
 private object PoolExec {
   def around(plan: SparkPlan): SparkPlan = plan match {
     case _: LocalTableScanExec | _: CommandResultExec | _: ExecutedCommandExec => plan
-    case _: V2CommandExec | _: DataWritingCommandExec => plan.mapChildren(around)
+    case _: V2CommandExec | _: DataWritingCommandExec | _: WriteFilesExec =>
+      plan.mapChildren(around)
     case _ =>
       // Its subqueries were prepared first, as queries of their own.
       PoolExec(adapted(plan).transformAllExpressions { case subquery: ExecSubqueryExpression =>

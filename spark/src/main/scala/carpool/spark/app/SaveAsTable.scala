@@ -2,6 +2,7 @@ package carpool.spark.app
 
 import java.lang.invoke.MethodHandles
 
+import carpool.spark.lake.Metastore
 import carpool.spark.programs.{BytecodePatch, Interception}
 import org.apache.commons.lang3.reflect.FieldUtils
 import org.apache.spark.sql.{AnalysisException, SaveMode}
@@ -44,7 +45,16 @@ private object SaveAsTable {
       }
       val written = session.sessionState.sqlParser
         .parseMultipartIdentifier(call.arguments.head.asInstanceOf[String])
-      if (call.method.getName == "insertIntoCommand") {
+      val isInsert = call.method.getName == "insertIntoCommand"
+      def withMode(command: LogicalPlan) = {
+        requireEveryColumn(command)
+        command.setTagValue(Mode, field[SaveMode]("curmode"))
+        command
+      }
+      if (Metastore.isInUse) {
+        if (isInsert) call.proceed()
+        else session.withActive(withMode(commandFor(written)))
+      } else if (isInsert) {
         val name = PoolCatalog.Aliases.ofExisting(written)
         try commandFor(name)
         catch {
@@ -72,9 +82,7 @@ private object SaveAsTable {
                 val id = TableIdentifier(name(2), Some(name(1)), Some(name.head))
                 savingInSpark.invokeWithArguments(call.receiver, id).asInstanceOf[LogicalPlan]
             }
-          requireEveryColumn(command)
-          command.setTagValue(Mode, mode)
-          command
+          withMode(command)
         }
       }
     }

@@ -2,6 +2,7 @@ package carpool.spark.plan
 
 import java.util.Locale
 
+import carpool.pool.jobs.MetastoreSettings
 import carpool.pool.jobs.SparkSettings
 import carpool.pool.jobs.SparkSettings.Scope
 import carpool.spark.Settings
@@ -52,6 +53,7 @@ private object JobSettings {
 
   /** Values that ask for what Carpool does anyway. */
   private val InForceAnyway = Set(
+    MetastoreSettings.CATALOG -> MetastoreSettings.NO_METASTORE,
     SQLConf.PARQUET_COMPRESSION.key -> "zstd",
     SQLConf.VARIABLE_SUBSTITUTE_ENABLED.key -> "true"
   )
@@ -62,6 +64,11 @@ private object JobSettings {
    */
   def set(session: SparkSession, key: String, value: String): Unit =
     if (ReducerKeys(key)) set(session, SparkSettings.PARTITIONS, value)
+    else if (MetastoreSettings.nameOne(name => Option.when(name == key)(value).orNull))
+      throw SparkSettings.refusal(
+        key,
+        "this job reads the pool's tables. See docs/lake.md for how to name a Hive metastore"
+      )
     else if (key.startsWith("spark.")) SparkSettings.ruleFor(key).scope match {
       case Scope.SQL => setSql(session, key, value)
       case Scope.USER_DEFINED =>

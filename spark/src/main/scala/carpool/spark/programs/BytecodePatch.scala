@@ -4,6 +4,8 @@ import java.lang.reflect.{Executable, Method, Modifier}
 
 import scala.collection.mutable
 
+import org.apache.spark.sql.catalyst.catalog.ExternalCatalog
+
 /**
  * Methods of one class that [[Interception]] changes. All patches are listed in the companion.
  *
@@ -60,6 +62,16 @@ object BytecodePatch {
     Set("saveAsTableCommand", "insertIntoCommand")(method.getName) &&
     method.getParameterTypes.toSeq == Seq(classOf[String])
   }("A writer chooses its catalog before any rule sees the name, and its plan loses the save mode.")
+
+  val MetastoreCatalog: BytecodePatch =
+    patchWhere(s"$Sql.catalyst.catalog.ExternalCatalogWithListener") { method =>
+      classOf[ExternalCatalog].getMethods.exists(_.getName == method.getName) &&
+      !method.getName.contains('$')
+    }("DDL on a Hive metastore would not count as a write, and a rerun would repeat it unasked.")
+
+  val MetastoreFirstCall: BytecodePatch = patch(s"$Sql.internal.SharedState", "externalCatalog")(
+    "If the metastore is down, the error would only say that Hive's client cannot be instantiated."
+  )
 
   val ListColumns: BytecodePatch = patch(s"$Sql.classic.Catalog", "schemaToColumns")(
     "listColumns would show CHAR and VARCHAR where it shows a string for Spark's own tables."

@@ -2,9 +2,8 @@ package carpool.spark.programs
 
 import scala.collection.mutable
 
-import carpool.pool.UserError
 import carpool.pool.jobs.SparkSettings
-import carpool.pool.jobs.SparkSettings.Scope
+import carpool.pool.jobs.SparkSettings.{refusal, Scope}
 import carpool.spark.Settings
 import org.apache.spark.launcher.JavaModuleOptions
 
@@ -26,7 +25,7 @@ final class ProgramSettings(fixed: Map[String, String], tell: String => Unit) {
   /** Checks those of `--conf` and the night file. The command line has checked their scopes. */
   def checkSubmitted(settings: Map[String, String]): Unit =
     for ((key, value) <- settings.toSeq.sorted; reason <- reasonIfFixed(key, value))
-      throw SparkSettings.refusal(key, reason)
+      throw refusal(key, reason)
 
   /**
    * Checks those that the program's code has given to a new Spark context.
@@ -54,7 +53,7 @@ final class ProgramSettings(fixed: Map[String, String], tell: String => Unit) {
         case Scope.CLUSTER => Some(key -> rule.reason)
         case Scope.UNSUPPORTED => throw refusal(key, rule.reason)
         case Scope.PYTHON_SCRIPTS if !isPython => throw refusal(key, rule.reason)
-        case _ if Indispensable(key) => throw refusal(key, NeededByCarpool)
+        case _ if key == PoolCatalogKey => throw refusal(key, NeededByCarpool)
         case _ => reasonIfFixed(key, value).map(key -> _)
       }
     })
@@ -68,7 +67,6 @@ final class ProgramSettings(fixed: Map[String, String], tell: String => Unit) {
   private def reasonIfFixed(key: String, value: String): Option[String] =
     if (SessionKeys.contains(key)) Settings.reasonIfFixed(key, value)
     else if (fixed.get(key).forall(_.equalsIgnoreCase(value))) None
-    else if (key == CatalogKey) Some("there is no Hive metastore, and the tables are the pool's")
     else Some(NeededByCarpool)
 
   private def overrule(reasons: Seq[(String, String)]): Unit = {
@@ -80,7 +78,6 @@ final class ProgramSettings(fixed: Map[String, String], tell: String => Unit) {
 
 object ProgramSettings {
   private val HeapKey = "spark.driver.memory"
-  private val CatalogKey = "spark.sql.catalogImplementation"
   private val NeededByCarpool = "Carpool needs its own value to run the program on the pool"
 
   /** The SQL settings that keep the pool's values in a program. It may query files by their paths. */
@@ -97,8 +94,8 @@ object ProgramSettings {
     case (key, _) => !Set(Scope.CLUSTER, Scope.UNSUPPORTED)(SparkSettings.ruleFor(key).scope)
   }
 
-  /** With another value of these, the program would mean other tables than the pool's. */
-  private val Indispensable = Set("spark.sql.defaultCatalog", "spark.sql.catalog.carpool")
+  /** With another value of this, the program would mean other tables than the pool's. */
+  private val PoolCatalogKey = "spark.sql.catalog.carpool"
 
   /** These take effect if the files that they name were shipped with the job. */
   private val ShippedByName = Set("spark.jars", "spark.submit.pyFiles")
@@ -125,12 +122,5 @@ object ProgramSettings {
     case _ if key.startsWith("spark.app.initial.") => true
     case _ if JavaOptionKeys(key) => ownFlags(value).isEmpty
     case _ => value.isEmpty
-  }
-
-  /** It reaches the user through the program's own traceback, where Spark's frames would bury it. */
-  private def refusal(key: String, reason: String): UserError = {
-    val error = SparkSettings.refusal(key, reason)
-    error.setStackTrace(Array.empty)
-    error
   }
 }

@@ -33,10 +33,10 @@ object ProgramThreads {
    * On a thread that has no active session, as is so for each new Python thread, Spark takes the
    * default catalog from blank settings. That thread's tables would then not be the pool's.
    */
-  def setDefaultCatalog(name: String, plugin: Class[_]): Unit =
+  def setDefaultCatalog(name: String, plugin: Class[_], isDefault: () => Boolean): Unit =
     Interception.around(BytecodePatch.DefaultCatalog) { call =>
       val blank = call.proceed().asInstanceOf[SQLConf]
-      blank.setConf(SQLConf.DEFAULT_CATALOG, name)
+      if (isDefault()) blank.setConf(SQLConf.DEFAULT_CATALOG, name)
       blank.setConfString(s"spark.sql.catalog.$name", plugin.getName)
       blank
     }

@@ -12,7 +12,12 @@ import org.apache.spark.sql.connector.catalog.CatalogPlugin
 import org.apache.spark.sql.execution.{SparkPlan, UnaryExecNode}
 import org.apache.spark.sql.execution.command._
 import org.apache.spark.sql.execution.datasources._
-import org.apache.spark.sql.execution.datasources.v2.{DataSourceV2Relation, V2CommandExec}
+import org.apache.spark.sql.execution.datasources.v2.{
+  DataSourceV2Relation,
+  FileDataSourceV2,
+  V2CommandExec
+}
+import org.apache.spark.sql.internal.{SQLConf, StaticSQLConf}
 import org.apache.spark.sql.sources.DataSourceRegister
 
 /**
@@ -72,18 +77,27 @@ object RecordedCommandExec {
     case insert: InsertIntoDataSourceCommand =>
       val table = insert.logicalRelation.catalogTable.map(_.qualifiedName)
       Some(new Write("write to", table.getOrElse(insert.logicalRelation.relation.getClass.getName)))
-    case create: CreateDataSourceTableAsSelectCommand =>
+    case create: CreateDataSourceTableAsSelectCommand if !isOfMetastoreFiles(create) =>
       Some(new Write("write to", create.table.qualifiedName))
     // Its files are recorded by StagedCommitProtocol.
     case _: InsertIntoHadoopFsRelationCommand => None
-    // These change the session and its catalog, which are in memory, or files through Hadoop.
+    // These change the session, files through Hadoop, or the metastore. HadoopWrites and
+    // MetastoreCalls record those changes one by one, so the tasks of their queries may be repeated.
     case _ if isSparksOwn(command) && !command.isInstanceOf[ExternalCommandExecutor] => None
     case _ if Harmless.matches(command.getClass.getSimpleName) => None
     case _ => Some(new Write("run the command", command.nodeName))
   }
 
-  private def isSparksOwn(command: LogicalPlan) =
-    command.getClass.getPackageName == classOf[SetCommand].getPackageName
+  private val SparksPackages =
+    Set(classOf[SetCommand].getPackageName, "org.apache.spark.sql.hive.execution")
+
+  private def isSparksOwn(command: LogicalPlan) = SparksPackages(command.getClass.getPackageName)
+
+  private def isOfMetastoreFiles(create: CreateDataSourceTableAsSelectCommand) =
+    SQLConf.get.getConf(StaticSQLConf.CATALOG_IMPLEMENTATION) == "hive" && {
+      val source = DataSource.lookupDataSource(create.table.provider.get, SQLConf.get)
+      Seq(classOf[FileFormat], classOf[FileDataSourceV2]).exists(_.isAssignableFrom(source))
+    }
 
   private final case class Target(catalog: Option[CatalogPlugin], name: String)
 

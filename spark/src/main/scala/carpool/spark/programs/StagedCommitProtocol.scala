@@ -62,7 +62,7 @@ final class StagedCommitProtocol(jobId: String, path: String, replacesPartitions
     if (replacesPartitions) {
       settings.setBoolean(FileOutputCommitter.SUCCESSFUL_JOB_OUTPUT_DIR_MARKER, false)
     }
-    stock = new SQLHadoopMapReduceCommitProtocol(jobId, staging.output.toString)
+    stock = new ReportedAttemptsProtocol(jobId, staging.output.toString)
     staging.orAbort(stock.setupJob(job)) // Spark does not call abortJob for this.
   }
 

@@ -5,6 +5,7 @@ import java.util.Locale
 import scala.util.chaining._
 
 import carpool.pool.UserError
+import carpool.pool.jobs.MetastoreSettings
 import org.apache.commons.lang3.reflect.FieldUtils
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.TableIdentifier
@@ -85,6 +86,7 @@ final class SessionCatalogNames(
     val id = identifier(database, table)
     SparkSession.getActiveSession
       .orElse(SparkSession.getDefaultSession)
+      .filter(_.conf.get(MetastoreSettings.CATALOG) == MetastoreSettings.NO_METASTORE)
       .filter(session => FieldUtils.readField(session.sharedState, "externalCatalog", true) != null)
       .map(_.sessionState.catalog)
       .filter(own => own.databaseExists(id.database.get) && own.tableExists(id))

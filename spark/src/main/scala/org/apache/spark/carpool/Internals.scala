@@ -11,6 +11,8 @@ import scala.reflect.ClassTag
 
 import carpool.pool.UserError
 import org.apache.commons.lang3.reflect.FieldUtils
+import org.apache.hadoop.conf.Configuration
+import org.apache.spark.deploy.SparkHadoopUtil
 import org.apache.spark.broadcast.Broadcast
 import org.apache.spark.internal.config.MAX_RESULT_SIZE
 import org.apache.spark.partial.{ApproximateEvaluator, PartialResult}
@@ -134,6 +136,9 @@ object Internals {
 
   /** The context's own settings, not a copy. */
   def settingsOf(sc: SparkContext): SparkConf = sc.conf
+
+  /** Those that a context would have, from `hive-site.xml` too. */
+  def hadoopSettingsOf(spark: SparkConf): Configuration = SparkHadoopUtil.newConfiguration(spark)
 
   /** `spark.driver.maxResultSize`, where 0 means any size. */
   def mostResultBytes(sc: SparkContext): Long =

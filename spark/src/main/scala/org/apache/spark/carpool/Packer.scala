@@ -19,6 +19,7 @@ import scala.util.matching.Regex
 import carpool.link.Digest
 import carpool.spark.scratch.DamagedFileException
 import org.apache.commons.lang3.reflect.FieldUtils
+import org.apache.hadoop.conf.Configuration
 import org.apache.spark.{QueryContext, SparkEnv}
 import org.apache.spark.api.python._
 import org.apache.spark.broadcast.TorrentBroadcast
@@ -134,7 +135,7 @@ final class Packer(standIn: RDD[_] => Option[RDD[_]] = _ => None, pythonZone: St
 
   private def keyOf(broadcast: TorrentBroadcast[_]): String = {
     if (!keys.contains(broadcast.id)) {
-      values(broadcast.id) = pack(broadcast.value)
+      values(broadcast.id) = pack(Packer.keptApart(broadcast))
       keys(broadcast.id) = AttachedBroadcast.keyOf(values(broadcast.id).map(Digest.of(_)))
       AttachedBroadcast.noteSent(broadcast, keys(broadcast.id))
     }
@@ -186,6 +187,19 @@ private object Packer {
     val trailer = ByteBuffer.allocate(TrailerBytes).putLong(length).putInt(checksum.getValue.toInt)
     if (!in.readAllBytes().sameElements(trailer.array))
       throw new DamagedFileException("the value of a broadcast has changed")
+  }
+
+  /**
+   * An executor holds one object for all broadcasts with the same bytes. But Spark's ORC reader writes
+   * its scan's filter and columns into the Hadoop settings that it was sent, so no two scans may
+   * share those.
+   */
+  private def keptApart(broadcast: TorrentBroadcast[_]): Any = broadcast.value match {
+    case settings: SerializableConfiguration =>
+      val own = new Configuration(settings.value)
+      own.set("carpool.broadcast", s"${SparkEnv.get.conf.getAppId} ${broadcast.id}")
+      new SerializableConfiguration(own)
+    case other => other
   }
 
   /** Spark copies its context's settings into Hadoop's, ports and start times among them. It adds the try's own warehouse folder. */

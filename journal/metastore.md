@@ -1,0 +1,39 @@
+# Working on a Hive metastore
+
+**The problem.** A team's tables are in a Hive metastore, and Carpool could not see one. A job that named one was given the pool's tables,
+exited with 0, and never wrote to the real table. The pool's own catalog also lacks views, partition commands and SerDes.
+
+**The choice.** Spark's own Hive catalog does the work, in the program's process. Teaching the pool's catalog more DDL would have rebuilt Spark and
+still left a second warehouse. Hive in the driver would have run users' SerDes and functions in a process that all jobs share.
+
+## The jars
+
+`spark-hive` 4.1.3 was not available from Maven when this was built. 4.1.1 has the same bytecode, so it is used, without its dependencies on the rest of Spark.
+4.1.4 calls a changed `FileFormatWriter.write`, and does not work with Spark 4.1.3. Use one version for both when Spark is next upgraded.
+
+## When the catalog is chosen
+
+Choosing when the process starts would miss `.config("hive.metastore.uris", ...)`, which is common. So `CatalogChoice` runs when the Spark context is created,
+and a metastore that is named later is refused. A submitted metastore is also probed before the program's first line, so one that is down changes nothing.
+
+Two traps came with the jars. A jar's `enableHiveSupport()` no longer fails for want of classes, and would create a Derby database in a node's working folder: it is
+refused. And a program's warehouse was a temporary folder, where `CREATE DATABASE` would have put lasting tables: with a metastore the default is now the metastore's own.
+
+## Recording DDL
+
+| Option | Result |
+|---|---|
+| Record each of Spark's commands as a write | Needs a list of the harmless ones. Tasks within a recorded write are never repeated, so one lost node would fail every `CREATE TABLE AS SELECT`. |
+| Record the calls that change the `ExternalCatalog` | **Chosen.** Commands and the catalog API all end there, tasks may be repeated, and a replaced try is stopped just before it changes the metastore. |
+
+## Writing tables
+
+A save to a path becomes part of the job's output, and the program's process then delivers it. For a table that would send all rows over the link twice more,
+and through one process. So Spark's writers run in the last stage's tasks. The pool has no commit coordinator and runs speculative copies, so two attempts could
+both commit. With `ReportedAttemptsProtocol` no task commits, and the job moves the files of the attempt whose result it received.
+
+## A wrong answer that the comparison found
+
+The first comparison with stock Spark differed in one statement: a table of three rows read as empty. The first guess was a lost multi-`INSERT`. In fact executors
+hold one object for all broadcasts with equal bytes, and Spark's ORC reader writes its filter into its broadcast Hadoop settings. So a scan without a filter used an
+earlier scan's. Each broadcast of Hadoop settings now has bytes of its own.

@@ -1,0 +1,84 @@
+package carpool.spark.lake
+
+import java.sql.Driver
+import java.util.Properties
+
+import scala.jdk.CollectionConverters._
+import scala.util.control.NonFatal
+
+import carpool.pool.UserError
+import carpool.pool.jobs.MetastoreSettings.{DATABASE_URL, THRIFT_URIS}
+import org.apache.commons.lang3.exception.ExceptionUtils
+import org.apache.hadoop.conf.Configuration
+import org.apache.hadoop.hive.conf.HiveConf
+import org.apache.hadoop.hive.conf.HiveConf.ConfVars
+import org.apache.hadoop.hive.metastore.HiveMetaStoreClient
+
+/** A Hive metastore that a program uses. Spark's own Hive catalog does all the work with it. */
+sealed trait Metastore {
+
+  /** For messages, so it has no password. */
+  def address: String
+
+  /**
+   * Connects once, and throws a [[UserError]] if that fails.
+   *
+   * @return the metastore's own warehouse folder, if it has one
+   */
+  final def probe(settings: Configuration): Option[String] = {
+    val hive = new HiveConf
+    settings.asScala.foreach(entry => hive.set(entry.getKey, entry.getValue))
+    try connect(hive)
+    catch { case NonFatal(failure) => throw unreachable(failure) }
+  }
+
+  final def unreachable(failure: Throwable): UserError = {
+    // Hive puts the whole stack trace of the cause into its message.
+    val reason = ExceptionUtils.getRootCauseMessage(failure).linesIterator.next()
+    new UserError(
+      s"cannot reach the Hive metastore at $address. Check that it is running, and that the " +
+        s"pool's nodes can connect to it ($reason)"
+    )
+  }
+
+  protected def connect(settings: HiveConf): Option[String]
+}
+
+object Metastore {
+
+  /** That of the program that this process runs. Without one, its tables are the pool's. */
+  @volatile var current: Option[Metastore] = None
+
+  def isInUse: Boolean = current.nonEmpty
+
+  def namedIn(settings: Configuration): Option[Metastore] = {
+    def valueOf(key: String) = Option(settings.getTrimmed(key)).filter(_.nonEmpty)
+    valueOf(THRIFT_URIS).map(Service).orElse(valueOf(DATABASE_URL).map(Database))
+  }
+
+  /** A metastore service, which is called through Thrift. */
+  final case class Service(address: String) extends Metastore {
+    override protected def connect(settings: HiveConf): Option[String] = {
+      val client = new HiveMetaStoreClient(settings)
+      try Some(client.getDatabase("default").getLocationUri)
+      finally client.close()
+    }
+  }
+
+  /** A metastore's database, which Hive's client reads and writes itself through JDBC. */
+  final case class Database(url: String) extends Metastore {
+    override def address: String = url.takeWhile(!";?".contains(_)).replaceFirst("[^/]*@", "")
+
+    override protected def connect(settings: HiveConf): Option[String] = {
+      val login = new Properties
+      login.put("user", settings.getVar(ConfVars.METASTORE_CONNECTION_USER_NAME))
+      login.put("password", new String(settings.getPassword(ConfVars.METASTOREPWD.varname)))
+      val driver = settings.getClassByName(settings.getVar(ConfVars.METASTORE_CONNECTION_DRIVER))
+      val connection =
+        driver.getConstructor().newInstance().asInstanceOf[Driver].connect(url, login)
+      require(connection != null, s"set ${ConfVars.METASTORE_CONNECTION_DRIVER} to its JDBC driver")
+      connection.close()
+      None
+    }
+  }
+}

@@ -1,0 +1,37 @@
+package carpool.spark.lake
+
+import carpool.spark.programs.StagedCommitProtocol
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
+import org.apache.spark.sql.execution.command.{
+  CreateDataSourceTableAsSelectCommand,
+  DataWritingCommand
+}
+import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationCommand
+import org.apache.spark.sql.internal.SQLConf
+
+/**
+ * Leaves a write to a metastore's table to Spark's own writers, which then run in the tasks of the
+ * query's last stage. The rows go straight to the lake, and are not kept in the job's output.
+ * [[StagedCommitProtocol]] commits the files.
+ */
+object TableWrites {
+  val Binding: PartialFunction[LogicalPlan, LogicalPlan] = {
+    case write: DataWritingCommand if Metastore.isInUse && !isSaveToPath(write) =>
+      StagedCommitProtocol.putInForce(SQLConf.get)
+      write match {
+        case files: InsertIntoHadoopFsRelationCommand =>
+          StagedCommitProtocol.withIntent(files, hasOutput = false)
+        case withHiveSerDe => withHiveSerDe
+      }
+  }
+
+  private def isSaveToPath(write: DataWritingCommand): Boolean = write match {
+    case files: InsertIntoHadoopFsRelationCommand => files.catalogTable.isEmpty && !isCreatingTable
+    case _ => false
+  }
+
+  /** `CREATE TABLE AS SELECT` writes its files before the table exists, and so names only a path. */
+  private def isCreatingTable: Boolean = StackWalker.getInstance.walk(
+    _.anyMatch(_.getClassName == classOf[CreateDataSourceTableAsSelectCommand].getName)
+  )
+}

@@ -1,0 +1,192 @@
+package carpool.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import carpool.system.harness.Hdfs;
+import carpool.system.harness.Host;
+import carpool.system.harness.Jars;
+import carpool.system.harness.Outcome;
+import carpool.system.harness.Python;
+import carpool.system.harness.TestPool;
+import carpool.system.lake.Iceberg;
+import carpool.system.lake.StockSpark;
+import carpool.system.lake.ThriftMetastore;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Programs on a lake: a real Hive metastore, with its tables on HDFS. */
+class MetastoreTest {
+  private static final Path PROGRAMS =
+      Host.ROOT.resolve("system-tests/src/test/resources/programs/lake");
+
+  private final TestPool pool = new TestPool("metastore");
+  private Hdfs hdfs;
+  private ThriftMetastore metastore;
+
+  @BeforeAll
+  void start() throws Exception {
+    hdfs = new Hdfs(pool.folder().resolve("hdfs"));
+    metastore = new ThriftMetastore(pool.folder().resolve("metastore"), onHdfs("warehouse"));
+    // Without a link of its own, from which it could not reach the lake.
+    pool.carpool("up", "--nodes", "0,3,0").succeeds();
+    pool.carpool("load", "rates", pool.folder().write("rates.csv", "rate\n7\n")).succeeds();
+  }
+
+  @AfterAll
+  void stop() {
+    metastore.close();
+    hdfs.close();
+    pool.close();
+  }
+
+  @Test
+  void everydayStatementsGiveStockSparksResults() throws Exception {
+    Path program = PROGRAMS.resolve("everyday.py");
+    Path script = PROGRAMS.resolve("everyday.sql");
+    Object[] iceberg = Iceberg.options("hive");
+    var ours =
+        CompletableFuture.supplyAsync(
+            () ->
+                pool.carpool(
+                    "run", metastore.options(), iceberg, program, "--", script, onHdfs("files")),
+            task -> new Thread(task).start());
+
+    try (var theirs = new ThriftMetastore(pool.folder().resolve("stock"), onHdfs("stock"))) {
+      Outcome stock =
+          StockSpark.submit(theirs.options(), iceberg, program, script, onHdfs("stock-files"))
+              .join();
+      Outcome run = ours.join();
+
+      assertThat(stock.status()).as(stock.out()).isZero();
+      assertThat(run.succeeds().out().lines())
+          .containsExactlyElementsOf(stock.out().lines().toList());
+      assertThat(run.out()).contains("[('d1', 4), ('d2', 101), ('d4', 100), ('d9', 1)]");
+    }
+    assertThat(hdfs.names("/warehouse/dw.db")).isEqualTo(hdfs.names("/stock/dw.db"));
+    assertThat(pool.tables()).containsExactly("rates");
+    pool.carpool("reference", "everyday", pool.folder().resolve("reference").root())
+        .failsSaying("has no reference");
+  }
+
+  @Test
+  void hiveSiteNamesTheMetastoreAndNeitherCatalogStandsInForTheOther() throws Exception {
+    Path site = pool.folder().write("site/hive-site.xml", metastore.hiveSite());
+    Path program =
+        program(
+            "both",
+            "",
+            """
+            assert not spark.catalog.tableExists("rates")
+            spark.sql("CREATE TABLE doubled USING parquet AS SELECT rate * 2 AS n FROM carpool.default.rates")
+            assert not spark.catalog.tableExists("carpool.default.doubled")
+            spark.table("doubled").write.saveAsTable("carpool.default.back")
+            thread = threading.Thread(target=lambda: print(spark.table("doubled").union(spark.table("carpool.default.back")).collect()))
+            thread.start()
+            thread.join()
+            spark.sql("DROP TABLE carpool.default.back")
+            """);
+
+    Outcome run = pool.carpool("run", "--files", site, program);
+
+    assertThat(run.succeeds().out()).isEqualTo("[Row(n=14), Row(n=14)]\n");
+    assertThat(hdfs.names("/warehouse")).contains("doubled");
+    pool.carpool("run", metastore.options(), program, pool.job("query", "FROM rates"))
+        .failsSaying("query names a Hive metastore");
+  }
+
+  @Test
+  void codeNamesTheMetastoreAndItsDdlCountsAsAWrite() {
+    Path program =
+        program(
+            "ddl",
+            ".config('hive.metastore.uris', '%s')".formatted(metastore.uri()),
+            "spark.sql('CREATE VIEW one AS SELECT 1 AS n')\nraise SystemExit(1)");
+
+    pool.carpool("run", program).failsSaying("confirmed: create table default.one");
+  }
+
+  @Test
+  void aMetastoreThatIsNamedTooLateIsRefused() {
+    Path program =
+        program(
+            "late",
+            "",
+            "spark.conf.set('hive.metastore.uris', '%s')\nprint(spark.table('rates').count())"
+                .formatted(metastore.uri()));
+
+    Outcome run = pool.carpool("run", program);
+
+    assertThat(run.status()).isEqualTo(1);
+    assertThat(run.out()).isEmpty();
+    assertThat(run.err()).contains("has chosen its catalog already");
+  }
+
+  @Test
+  void aJarThatAsksForHiveWithoutAMetastoreIsRefused() {
+    String source =
+        """
+        public class AsksForHive {
+          public static void main(String[] arguments) {
+            new org.apache.spark.SparkContext();
+            org.apache.spark.sql.SparkSession.builder().enableHiveSupport().getOrCreate().sql("SHOW TABLES");
+          }
+        }
+        """;
+    Path jar = Jars.build(pool.folder().write("AsksForHive.java", source), pool.folder());
+
+    Outcome run = pool.carpool("run", jar);
+
+    assertThat(run.status()).isEqualTo(1);
+    assertThat(run.err()).contains("names no Hive metastore");
+  }
+
+  @Test
+  void aNotebookUsesTheMetastore() {
+    Outcome notebook =
+        Python.run(
+            PROGRAMS.resolve("notebook.py"),
+            Host.ROOT.resolve("carpool"),
+            "connect",
+            "--dir=" + pool.folder().root().resolve("pool"),
+            "--conf=spark.hadoop.hive.metastore.uris=" + metastore.uri());
+
+    assertThat(notebook.succeeds().out()).isEqualTo("spark_catalog 45\n");
+  }
+
+  @Test
+  void aMetastoreThatIsDownIsAClearErrorAndChangesNothing() throws Exception {
+    try (var doomed = new ThriftMetastore(pool.folder().resolve("doomed"), onHdfs("doomed"))) {
+      String create = "spark.sql('CREATE TABLE IF NOT EXISTS ledger (n INT) STORED AS PARQUET')";
+      Path losing = program("losing", "", "os.kill(%d, 9)\n%s".formatted(doomed.pid(), create));
+      Path marker = pool.folder().root().resolve("started");
+      Path later = pool.folder().write("later.py", "open('%s', 'w')".formatted(marker));
+      String message = "cannot reach the Hive metastore at " + doomed.uri();
+      String noDelay = "--conf=spark.hadoop.hive.metastore.client.connect.retry.delay=0s";
+
+      Outcome lost = pool.carpool("run", doomed.options(), noDelay, losing);
+      pool.carpool("run", doomed.options(), later).failsSaying(message);
+
+      assertThat(lost.status()).isEqualTo(1);
+      assertThat(lost.err()).contains(message);
+      assertThat(marker).doesNotExist();
+      assertThat(pool.tables()).containsExactly("rates");
+    }
+  }
+
+  private Path program(String name, String builderCalls, String body) {
+    String start =
+        """
+        import os, threading
+        from pyspark.sql import SparkSession
+        spark = SparkSession.builder%s.enableHiveSupport().getOrCreate()
+        """;
+    return pool.folder().write(name + ".py", start.formatted(builderCalls) + body);
+  }
+
+  private String onHdfs(String folder) {
+    return "hdfs://" + hdfs.address() + "/" + folder;
+  }
+}

@@ -1,0 +1,20 @@
+"""COMMAND...: starts `carpool connect`, and saves and reads a table through it."""
+
+import socket
+import subprocess
+import sys
+
+from pyspark.sql import SparkSession
+
+with socket.socket() as free:
+    free.bind(("127.0.0.1", 0))
+    port = free.getsockname()[1]
+with subprocess.Popen([*sys.argv[1:], f"--port={port}"], stdout=subprocess.PIPE, text=True) as server:
+    try:
+        assert server.stdout
+        spark = SparkSession.builder.remote(server.stdout.readline().strip()).getOrCreate()
+        spark.range(10).write.saveAsTable("from_notebook")
+        print(spark.catalog.currentCatalog(), spark.sql("SELECT sum(id) FROM from_notebook").collect()[0][0])
+        spark.stop()
+    finally:
+        server.terminate()
