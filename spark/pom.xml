@@ -27,6 +27,17 @@
         </exclusion>
       </exclusions>
     </dependency>
+    <!-- For the local metastore, in the version of Derby that Spark brings. -->
+    <dependency>
+      <groupId>org.apache.derby</groupId>
+      <artifactId>derbynet</artifactId>
+      <version>10.16.1.1</version>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.derby</groupId>
+      <artifactId>derbyclient</artifactId>
+      <version>10.16.1.1</version>
+    </dependency>
     <dependency>
       <!-- It has gRPC inside it. Machine learning and pipelines are left out. -->
       <groupId>org.apache.spark</groupId>

@@ -36,6 +36,9 @@ final class InitCommand extends PoolCommand {
               + local.dir()
               + ". Name a new folder with --dir, or give its nodes racks with `carpool racks`.");
     }
+    if (PoolFile.asksForLocalMetastore(poolFile)) {
+      throw new UserError("a local metastore serves a pool on one host. Create that with `carpool up`.");
+    }
     PoolSpec spec = create(local, pods.applyTo(PoolFile.read(poolFile)));
     RackLoss.warning(spec).ifPresent(System.err::println);
     KeeperLoss.of(spec).map(KeeperLoss::toText).ifPresent(System.err::println);

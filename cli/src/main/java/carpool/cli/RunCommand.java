@@ -106,7 +106,7 @@ final class RunCommand extends PoolCommand {
       throw new UserError("name the job before --, and its arguments after.");
     }
     var programs = options.programs(mainClass, arguments);
-    var order = settings.applyTo(choice.read(paths, programs, settings.metastore()));
+    var order = settings.applyTo(choice.read(paths, programs, settings.metastore(local)));
     return submitting.run(local, order.withRestarts(restartable, forgetWrites, keep));
   }
 }

@@ -1,8 +1,9 @@
 package carpool.cli;
 
+import carpool.cli.host.LocalPool;
 import carpool.cli.night.JobOrder;
 import carpool.cli.night.MetastoreChoice;
-import carpool.cli.night.NightOrder;
+import carpool.pool.LocalMetastore;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -18,8 +19,8 @@ final class SettingsOption {
               + " spark.sql.shuffle.partitions=64. One that would have no effect is refused.")
   private Map<String, String> settings = new TreeMap<>();
 
-  MetastoreChoice metastore() {
-    return new MetastoreChoice(settings, Map.of());
+  MetastoreChoice metastore(LocalPool local) {
+    return new MetastoreChoice(new LocalMetastore(local.dir()).exists(), settings, Map.of());
   }
 
   List<JobOrder> applyTo(List<JobOrder> jobs) {

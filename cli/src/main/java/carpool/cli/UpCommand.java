@@ -3,6 +3,7 @@ package carpool.cli;
 import carpool.cli.change.RackChange;
 import carpool.cli.host.LinkRate;
 import carpool.cli.host.LocalPool;
+import carpool.cli.host.MetastoreProcess;
 import carpool.cli.host.ShapedLink;
 import carpool.cli.host.Startup;
 import carpool.cli.report.KeeperLoss;
@@ -14,6 +15,7 @@ import carpool.cli.setup.PoolRequest;
 import carpool.cli.setup.StandardNodes;
 import carpool.cli.text.Progress;
 import carpool.pool.Crew;
+import carpool.pool.LocalMetastore;
 import carpool.pool.Pool;
 import carpool.pool.PoolSpec;
 import carpool.pool.UserError;
@@ -64,6 +66,13 @@ final class UpCommand extends PoolCommand {
       paramLabel = "RATE",
       description = "Give the pool a shaped link of its own, such as 400mbit. 0 only counts bytes.")
   private LinkRate rate;
+
+  @Option(
+      names = "--metastore",
+      paramLabel = "local",
+      description =
+          "Give a new pool a Hive metastore of its own, for the jobs that name no other: see docs/lake.md.")
+  private String metastore;
 
   /**
    * Lets the remaining keepers elect a leader without one whose machine is gone. It is off because
@@ -134,6 +143,10 @@ final class UpCommand extends PoolCommand {
       shareExecutors(local, isNew, progress);
       try (var override = forceQuorum ? local.forceQuorum(progress::print) : null;
           var permission = acceptCatalog ? local.acceptCatalog(progress::print) : null) {
+        // Before the nodes, whose driver resumes unfinished jobs at once.
+        if (asksForMetastore() || new LocalMetastore(local.dir()).exists()) {
+          new MetastoreProcess(local.dir()).ensureRunning();
+        }
         Startup startup =
             isNew
                 ? Startup.ofNewNodes(local, spec.nodes(), progress)
@@ -154,6 +167,9 @@ final class UpCommand extends PoolCommand {
             .ifPresent(progress::print);
         return ExitCode.OK;
       } catch (UserError failure) {
+        if (!local.hasRunningNodes()) {
+          new MetastoreProcess(local.dir()).stop();
+        }
         if (isNew) {
           local.discard();
         }
@@ -196,8 +212,21 @@ final class UpCommand extends PoolCommand {
         .map(pods::applyTo);
   }
 
+  private boolean asksForMetastore() {
+    return PoolFile.isLocalMetastore(metastore)
+        || poolFile != null && PoolFile.asksForLocalMetastore(poolFile);
+  }
+
   private void checkRequest(LocalPool local) {
     Optional<PoolRequest> request = request();
+    if (asksForMetastore() && local.exists() && !new LocalMetastore(local.dir()).exists()) {
+      throw new UserError(
+          "the pool in %s has no metastore, and one would change what its jobs' table names mean. Name a new folder with --dir."
+              .formatted(local.dir()));
+    }
+    if (metastore != null && poolFile != null) {
+      throw new UserError("--metastore goes with --nodes. A pool file has its own key for that.");
+    }
     if (!local.exists() && request.isEmpty()) {
       throw new UserError(
           "there is no pool in "

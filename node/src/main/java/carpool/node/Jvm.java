@@ -184,6 +184,23 @@ public final class Jvm {
     return command(flags, Variable.CARPOOL_CLIENT_OPTS, "node", mainClass, arguments);
   }
 
+  /** The server of a pool's local metastore. */
+  public List<String> metastore(Path poolDir) {
+    List<String> flags = sparkFlags(256L << 20);
+    Collections.addAll(
+        flags,
+        "--add-opens=java.base/javax.net=ALL-UNNAMED",
+        "-XX:+ExitOnOutOfMemoryError",
+        "-XX:ParallelGCThreads=2",
+        "-XX:TieredStopAtLevel=1");
+    return command(
+        flags,
+        Variable.CARPOOL_CLIENT_OPTS,
+        "spark",
+        "carpool.spark.lake.MetastoreMain",
+        List.of(poolDir.toString()));
+  }
+
   /** A user's own Spark program, which a driver or the reference starts. */
   public List<String> application(long heapBytes, Path temp) {
     List<String> flags = sparkFlags(heapBytes);

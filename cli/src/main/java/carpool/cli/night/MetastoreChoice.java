@@ -13,14 +13,15 @@ import java.util.Map;
  * and it knows only the pool's tables, which must never stand in for the metastore's. A program
  * chooses its catalog itself.
  *
+ * @param poolHasOne whether the pool has a local metastore
  * @param commandLine the settings of {@code --conf}, which prevail over a job's own
  * @param night those of the night file, over which a job's own prevail
  */
-public record MetastoreChoice(Map<String, String> commandLine, Map<String, String> night) {
-  public static final MetastoreChoice NONE = new MetastoreChoice(Map.of(), Map.of());
+public record MetastoreChoice(boolean poolHasOne, Map<String, String> commandLine, Map<String, String> night) {
+  public static final MetastoreChoice NONE = new MetastoreChoice(false, Map.of(), Map.of());
 
   MetastoreChoice inNightWith(Map<String, String> settings) {
-    return new MetastoreChoice(commandLine, settings);
+    return new MetastoreChoice(poolHasOne, commandLine, settings);
   }
 
   /**
@@ -39,7 +40,7 @@ public record MetastoreChoice(Map<String, String> commandLine, Map<String, Strin
       return order;
     }
     if (MetastoreSettings.nameOne(settings::get)
-        || job.kind().equals(Job.SQL) && !programs.hiveSettings().isEmpty()) {
+        || job.kind().equals(Job.SQL) && (poolHasOne || !programs.hiveSettings().isEmpty())) {
       throw new UserError(
           "%s names a Hive metastore, but can read only the pool's tables. Use a program, or give the metastore only to the other jobs (see docs/lake.md)."
               .formatted(job.name()));

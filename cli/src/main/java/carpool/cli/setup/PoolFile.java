@@ -25,6 +25,21 @@ public final class PoolFile {
     return parse(file, Contents.class, contents -> contents.toRequest(file));
   }
 
+  public static boolean asksForLocalMetastore(Path file) {
+    return parse(file, Contents.class, contents -> isLocalMetastore(contents.metastore()));
+  }
+
+  /**
+   * @param metastore the value of the key, or of {@code up --metastore}, or null
+   */
+  public static boolean isLocalMetastore(String metastore) {
+    if (metastore != null && !metastore.equals("local")) {
+      throw new UserError(
+          "a pool's metastore can only be \"local\". A job names any other with --conf spark.hadoop.hive.metastore.uris.");
+    }
+    return metastore != null;
+  }
+
   static <T, R> R parse(Path file, Class<T> type, Function<T, R> check) {
     return TomlFile.read(file, "a pool file (see docs/pools.md)", type, check::apply);
   }
@@ -38,6 +53,8 @@ public final class PoolFile {
               "An external ZooKeeper, as \"zk1:2181,zk2:2181\". Default: three of the nodes run"
                   + " it, or five from 16 nodes on.")
           String zookeeper,
+      @JsonPropertyDescription("\"local\" gives a pool on one host a Hive metastore of its own. Default: none.")
+          String metastore,
       @JsonPropertyDescription("False sends every frame by unicast. Default: true.")
           Boolean multicast,
       @JsonPropertyDescription(
@@ -63,6 +80,10 @@ public final class PoolFile {
     }
 
     PoolRequest toRequest(Path file) {
+      if (isLocalMetastore(metastore) && nodes.stream().anyMatch(node -> node.address() != null)) {
+        throw new UserError(
+            "a local metastore serves a pool on one host, whose nodes have no addresses. On real machines, jobs name a metastore service: see docs/lake.md.");
+      }
       List<NodeRequest> requests = new ArrayList<>();
       classes.forEach(
           (name, nodeClass) -> {

@@ -8,7 +8,7 @@ import scala.util.Using
 
 import carpool.node.{SharedFolders, StoreClient}
 import carpool.pool.security.Redactor
-import carpool.pool.{ApplicationSpec, Job, Json, Pool, StoredFile}
+import carpool.pool.{ApplicationSpec, Job, Json, LocalMetastore, Pool, StoredFile}
 import carpool.spark.lake.CatalogChoice
 import carpool.spark.plan.TodaysDate
 import carpool.spark.programs.{LocalSaves, ProgramSettings}
@@ -47,7 +47,7 @@ private final class Application {
   val actions = new Actions(this)
   val writes = new Writes(this)
   val settings = new ProgramSettings(Plugin.fixedFor(job), tell)
-  val catalogChoice = new CatalogChoice(launch.isReference)
+  val catalogChoice = new CatalogChoice(new LocalMetastore(Path.of(launch.poolDir)), launch.isReference)
 
   TodaysDate.setRun(launch.functionSalt, ApplicationSpec.isServer(job))
 

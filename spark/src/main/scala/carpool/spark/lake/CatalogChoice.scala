@@ -4,7 +4,7 @@ import java.nio.file.Files
 
 import scala.jdk.CollectionConverters._
 
-import carpool.pool.UserError
+import carpool.pool.{LocalMetastore, UserError}
 import carpool.pool.jobs.MetastoreSettings._
 import carpool.pool.jobs.SparkSettings
 import org.apache.hadoop.conf.Configuration
@@ -17,7 +17,7 @@ import org.apache.spark.sql.SparkSession
  * name the metastore, so the choice is made when it creates its Spark context. One catalog never
  * stands in for another: a program that cannot have the metastore that it names is refused.
  */
-final class CatalogChoice(isReference: Boolean) {
+final class CatalogChoice(ofPool: LocalMetastore, isReference: Boolean) {
   import CatalogChoice._
 
   /** The settings that the choice was made from, unless the program has declined any metastore. */
@@ -25,7 +25,7 @@ final class CatalogChoice(isReference: Boolean) {
 
   /** Call it before the program starts, so that a metastore that is down leaves nothing half done. */
   def checkSubmitted(spark: SparkConf): Unit =
-    for (settings <- hiveSettingsOf(spark); metastore <- Metastore.namedIn(settings))
+    for (settings <- hiveSettingsOf(spark); metastore <- namedOrLocal(settings))
       open(metastore, settings)
 
   /** Makes the choice, and enters it in the settings of a new context. */
@@ -60,11 +60,14 @@ final class CatalogChoice(isReference: Boolean) {
     }
   }
 
-  private def metastoreOf(settings: Configuration): Option[Metastore] =
+  private def namedOrLocal(settings: Configuration): Option[Metastore] =
     Metastore.namedIn(settings).orElse {
-      val asksForOne = nameOne(settings.get(_)) || settings.getResource(FILE) != null ||
-        settings.get(SessionCatalogUri, "").startsWith("thrift:")
-      if (asksForOne) {
+      Option.when(ofPool.exists && !asksForAnother(settings))(Metastore.Local(ofPool))
+    }
+
+  private def metastoreOf(settings: Configuration): Option[Metastore] =
+    namedOrLocal(settings).orElse {
+      if (asksForAnother(settings) || settings.getResource(FILE) != null) {
         throw new UserError(
           s"the job's $FILE or settings ask for a Hive metastore, but do not give its address. " +
             s"Set spark.hadoop.$THRIFT_URIS, or $CATALOG=$NO_METASTORE to use the pool's tables"
@@ -83,7 +86,7 @@ final class CatalogChoice(isReference: Boolean) {
       throw SparkSettings.refusal(
         DATABASE_URL,
         "an embedded Derby metastore admits one process, and would stay on one node's disk. " +
-          s"Name a metastore service in $THRIFT_URIS"
+          s"Name a metastore service in $THRIFT_URIS, or create a pool with `up --metastore local`"
       )
     }
     metastore.probe(settings)
@@ -129,6 +132,10 @@ private object CatalogChoice {
       spark.getAll.foreach { case (key, value) => settings.set(key, value) }
       settings
     }
+
+  /** Whether they name a metastore outside the pool, even if only in a way that Spark ignores. */
+  private def asksForAnother(settings: Configuration): Boolean =
+    nameOne(settings.get(_)) || settings.get(SessionCatalogUri, "").startsWith("thrift:")
 
   private def noMetastore(key: String) = SparkSettings.refusal(
     key,

@@ -1,12 +1,13 @@
 package carpool.spark.lake
 
+import java.net.ConnectException
 import java.sql.Driver
 import java.util.Properties
 
 import scala.jdk.CollectionConverters._
 import scala.util.control.NonFatal
 
-import carpool.pool.UserError
+import carpool.pool.{LocalMetastore, UserError}
 import carpool.pool.jobs.MetastoreSettings.{DATABASE_URL, THRIFT_URIS}
 import org.apache.commons.lang3.exception.ExceptionUtils
 import org.apache.hadoop.conf.Configuration
@@ -36,10 +37,13 @@ sealed trait Metastore {
     // Hive puts the whole stack trace of the cause into its message.
     val reason = ExceptionUtils.getRootCauseMessage(failure).linesIterator.next()
     new UserError(
-      s"cannot reach the Hive metastore at $address. Check that it is running, and that the " +
-        s"pool's nodes can connect to it ($reason)"
-    )
+      s"cannot reach the Hive metastore at $address. $remedy ($reason)")
   }
+
+  /** System properties that Hive's client needs besides the job's own settings. */
+  def clientProperties: Map[String, String] = Map.empty
+
+  protected def remedy: String = "Check that it is running, and that the pool's nodes can connect to it"
 
   protected def connect(settings: HiveConf): Option[String]
 }
@@ -70,15 +74,46 @@ object Metastore {
     override def address: String = url.takeWhile(!";?".contains(_)).replaceFirst("[^/]*@", "")
 
     override protected def connect(settings: HiveConf): Option[String] = {
+      logIn(settings)
+      None
+    }
+  }
+
+  /** The pool's own. Its password stays out of the job's settings, which tasks and reports see. */
+  final case class Local(files: LocalMetastore) extends Metastore {
+    override def address: String = s"${files.folder}"
+
+    override def clientProperties: Map[String, String] = {
+      val server = files.endpoint.orElseThrow(() => new ConnectException("its server has stopped"))
+      derbySettings(server.url, "org.apache.derby.jdbc.ClientDriver", server.user, server.password)
+    }
+
+    override protected def remedy: String = "Start it again with `carpool up`"
+
+    override protected def connect(settings: HiveConf): Option[String] = {
+      clientProperties.foreach { case (key, value) => settings.set(key, value) }
+      logIn(settings)
+      Some(s"file:${files.warehouse}")
+    }
+  }
+
+  private[lake] def derbySettings(url: String, driver: String, user: String, password: String): Map[String, String] = Map(
+    DATABASE_URL -> url,
+    ConfVars.METASTORE_CONNECTION_DRIVER.varname -> driver,
+    ConfVars.METASTORE_CONNECTION_USER_NAME.varname -> user,
+    ConfVars.METASTOREPWD.varname -> password,
+    // Spark does not bring Hive's default, BoneCP.
+    ConfVars.METASTORE_CONNECTION_POOLING_TYPE.varname -> "HikariCP",
+    ConfVars.METASTORE_SCHEMA_VERIFICATION.varname -> "false"
+  )
+
+  private def logIn(settings: HiveConf): Unit = {
       val login = new Properties
       login.put("user", settings.getVar(ConfVars.METASTORE_CONNECTION_USER_NAME))
       login.put("password", new String(settings.getPassword(ConfVars.METASTOREPWD.varname)))
       val driver = settings.getClassByName(settings.getVar(ConfVars.METASTORE_CONNECTION_DRIVER))
-      val connection =
-        driver.getConstructor().newInstance().asInstanceOf[Driver].connect(url, login)
+      val connection = driver.getConstructor().newInstance().asInstanceOf[Driver].connect(settings.getTrimmed(DATABASE_URL), login)
       require(connection != null, s"set ${ConfVars.METASTORE_CONNECTION_DRIVER} to its JDBC driver")
       connection.close()
-      None
-    }
   }
 }

@@ -1,0 +1,86 @@
+package carpool.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import carpool.system.harness.TestPool;
+import carpool.system.lake.Iceberg;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+
+class LocalMetastoreTest {
+  private static final String NODES = "[classes.mid]\ncount = 3\ncores = 2\n";
+
+  @Test
+  void programsShareItAndItsTablesOutlastRestarts() throws IOException {
+    try (var pool = new TestPool("local-metastore")) {
+      pool.up("--pool", pool.folder().write("pool.toml", "metastore = 'local'\n" + NODES));
+      Path[] writers = {
+        program(
+            pool,
+            "hive",
+            "CREATE TABLE days (n INT) PARTITIONED BY (day STRING) STORED AS PARQUET",
+            "INSERT INTO days PARTITION (day = 'mon') VALUES (1)"),
+        program(pool, "view", "CREATE DATABASE dw", "CREATE VIEW dw.two AS SELECT 2 AS n"),
+        program(pool, "ice", "CREATE TABLE ice.default.three USING iceberg AS SELECT 3 AS n")
+      };
+      Path reader =
+          program(
+              pool,
+              "reader",
+              "SELECT n FROM days WHERE day = 'mon'",
+              "FROM dw.two",
+              "FROM ice.default.three");
+      pool.carpool("run", Iceberg.options("hive"), writers).succeeds();
+
+      Path dir = pool.folder().root().resolve("pool");
+      long pid = Long.parseLong(Files.readString(dir.resolve("run/metastore.pid")).split(" ")[0]);
+      ProcessHandle.of(pid).orElseThrow().destroyForcibly();
+      pool.carpool("run", Iceberg.options("hive"), reader)
+          .failsSaying("cannot reach the Hive metastore", "carpool up");
+
+      pool.carpool("down").succeeds();
+      pool.carpool("up").succeeds();
+      assertThat(pool.carpool("run", Iceberg.options("hive"), reader).succeeds().out())
+          .isEqualTo("1\n2\n3\n");
+
+      pool.carpool("down").succeeds();
+      assertThat(ProcessHandle.allProcesses().flatMap(it -> it.info().commandLine().stream()))
+          .noneMatch(command -> command.endsWith("MetastoreMain " + dir));
+      pool.folder().resolve("pool/metastore").delete();
+      pool.carpool("up").failsSaying("is missing. Restore it");
+    }
+  }
+
+  @Test
+  void itIsRefusedWhereItCouldNotServeThePool() {
+    try (var pool = new TestPool("no-local-metastore")) {
+      String machines =
+          """
+          metastore = "local"
+          classes.mid.cores = 2
+          nodes = [
+            { name = "a", class = "mid", address = "127.0.0.2" },
+            { name = "b", class = "mid", address = "127.0.0.3" },
+          ]
+          """;
+
+      pool.carpool("up", "--pool", pool.folder().write("pool.toml", machines))
+          .failsSaying("a pool on one host");
+      pool.carpool("up", "--nodes", "0,3,0", "--metastore", "thrift://hms:9083")
+          .failsSaying("only", "hive.metastore.uris");
+    }
+  }
+
+  private static Path program(TestPool pool, String name, String... statements) {
+    String script =
+        """
+        from pyspark.sql import SparkSession
+        for statement in "%s".split(";"):
+            for row in SparkSession.builder.getOrCreate().sql(statement).collect():
+                print(*row)
+        """;
+    return pool.folder().write(name + ".py", script.formatted(String.join(";", statements)));
+  }
+}
