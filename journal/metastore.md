@@ -37,3 +37,22 @@ both commit. With `ReportedAttemptsProtocol` no task commits, and the job moves 
 The first comparison with stock Spark differed in one statement: a table of three rows read as empty. The first guess was a lost multi-`INSERT`. In fact executors
 hold one object for all broadcasts with equal bytes, and Spark's ORC reader writes its filter into its broadcast Hadoop settings. So a scan without a filter used an
 earlier scan's. Each broadcast of Hadoop settings now has bytes of its own.
+
+## The local metastore
+
+| Option | Result |
+|---|---|
+| Derby embedded in each program | It admits one process at a time. |
+| Hive's Thrift service | Hive 2.3 listens on every address, and has no authentication short of Kerberos. |
+| Derby's network server on the loopback | **Chosen.** Each program's Hive client connects through JDBC. |
+
+A password alone is not enough, since Derby takes administrative commands without one. So the server admits only connections whose other end Linux lists under
+the pool's own user. The password is drawn at each start, which leaves `rotate-secret` nothing to do. It reaches Hive through system properties, because a job's
+settings go to its tasks and into its stages' ids. The whole schema is created before the first program connects, or programs that start together would each create Hive's tables.
+
+Only a new pool can have one. On an existing pool it would change what `orders` means to every job, also to those that are half done.
+
+## Scripts
+
+An SQL job that names a metastore becomes a program, since the driver has no Hive. The command line decides this, because a job's kind says which settings and files it may have.
+The script is first parsed whole in a scratch session: Spark replaces an unknown `${suffix}` with nothing, and `DROP TABLE orders${suffix}` would then drop `orders`.

@@ -108,7 +108,8 @@ final class ExplainCommand extends PoolCommand {
       submitted(pool, path)
           .ifPresentOrElse(job -> orders.add(new JobOrder(job, List.of())), () -> files.add(path));
     }
-    for (JobOrder order : choice.read(files, Programs.PLAIN, settings.metastore(main.pool())).jobs()) {
+    for (JobOrder order :
+        choice.read(files, Programs.PLAIN, settings.metastore(main.pool())).jobs()) {
       // A night file may name any file of its reviewer's, which must not reach the pool's nodes.
       List<StoredFile> stored =
           isRunHere(order.job()) ? shipping.ship(order.files()) : Shipping.describe(order.files());

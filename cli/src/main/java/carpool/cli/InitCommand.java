@@ -37,7 +37,8 @@ final class InitCommand extends PoolCommand {
               + ". Name a new folder with --dir, or give its nodes racks with `carpool racks`.");
     }
     if (PoolFile.asksForLocalMetastore(poolFile)) {
-      throw new UserError("a local metastore serves a pool on one host. Create that with `carpool up`.");
+      throw new UserError(
+          "a local metastore serves a pool on one host. Create that with `carpool up`.");
     }
     PoolSpec spec = create(local, pods.applyTo(PoolFile.read(poolFile)));
     RackLoss.warning(spec).ifPresent(System.err::println);

@@ -1,8 +1,7 @@
 package carpool.cli;
 
-import carpool.cli.job.JobFiles;
 import carpool.cli.job.Programs;
-import carpool.cli.night.JobOrder;
+import carpool.cli.night.ListedJobs;
 import carpool.cli.night.MetastoreChoice;
 import carpool.cli.night.NightFile;
 import carpool.cli.night.NightOrder;
@@ -10,7 +9,6 @@ import carpool.pool.UserError;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.ZonedDateTime;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Option;
@@ -20,21 +18,13 @@ final class NightChoice {
   @Option(
       names = "--set",
       paramLabel = "NAME=VALUE",
-      description = "A value for one of the night file's parameters.")
+      description = "A value for one of the night file's parameters, or for $${NAME} in SQL files.")
   private Map<String, String> parameters = Map.of();
 
   NightOrder read(List<Path> paths, Programs programs, MetastoreChoice metastore)
       throws IOException {
     if (paths.stream().noneMatch(NightFile::isOne)) {
-      if (!parameters.isEmpty()) {
-        throw new UserError("--set is for a night file. See docs/nights.md.");
-      }
-      List<JobOrder> jobs = new ArrayList<>();
-      for (JobOrder job : JobFiles.read(paths, programs)) {
-        jobs.add(metastore.applyTo(job, programs, Map.of()));
-      }
-      programs.requireUsedBy(jobs);
-      return NightOrder.of(jobs);
+      return NightOrder.of(ListedJobs.read(paths, programs, parameters, metastore));
     }
     if (!programs.equals(Programs.PLAIN)) {
       throw new UserError(

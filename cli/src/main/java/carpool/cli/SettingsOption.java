@@ -3,6 +3,7 @@ package carpool.cli;
 import carpool.cli.host.LocalPool;
 import carpool.cli.night.JobOrder;
 import carpool.cli.night.MetastoreChoice;
+import carpool.cli.night.NightOrder;
 import carpool.pool.LocalMetastore;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +21,7 @@ final class SettingsOption {
   private Map<String, String> settings = new TreeMap<>();
 
   MetastoreChoice metastore(LocalPool local) {
-    return new MetastoreChoice(new LocalMetastore(local.dir()).exists(), settings, Map.of());
+    return new MetastoreChoice(new LocalMetastore(local.dir()).exists(), settings);
   }
 
   List<JobOrder> applyTo(List<JobOrder> jobs) {

@@ -1,6 +1,7 @@
 package carpool.pool;
 
 import carpool.link.Digest;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
@@ -13,9 +14,15 @@ import java.util.Objects;
  * @param main the script's name, or the main class
  * @param python the interpreter's path, which must hold on every node
  * @param folder where it was submitted from. It runs there if its node has such a folder.
+ * @param sql the text of an SQL script, and otherwise null
  */
 public record ApplicationSpec(
-    Form form, String main, List<String> arguments, String python, String folder) {
+    Form form,
+    String main,
+    List<String> arguments,
+    String python,
+    String folder,
+    @JsonInclude(JsonInclude.Include.NON_NULL) String sql) {
 
   /** The file in its output that holds what it printed. Readers of Parquet skip such a name. */
   public static final String PRINTED = "_stdout";
@@ -23,6 +30,8 @@ public record ApplicationSpec(
   public enum Form {
     PYTHON,
     JAR,
+    /** An SQL script on a Hive metastore. Its arguments are the values of its parameters. */
+    SQL,
     /** A Spark Connect server, which runs until it is cancelled. */
     CONNECT
   }
@@ -30,6 +39,11 @@ public record ApplicationSpec(
   public ApplicationSpec {
     Objects.requireNonNull(form);
     arguments = List.copyOf(arguments);
+  }
+
+  public ApplicationSpec(
+      Form form, String main, List<String> arguments, String python, String folder) {
+    this(form, main, arguments, python, folder, null);
   }
 
   public static ApplicationSpec of(Job job) {
@@ -53,7 +67,7 @@ public record ApplicationSpec(
 
   private static Job withoutLocation(Job job) {
     ApplicationSpec spec = of(job);
-    return new ApplicationSpec(spec.form, spec.main, spec.arguments, "", "")
+    return new ApplicationSpec(spec.form, spec.main, spec.arguments, "", "", spec.sql)
         .toJob(job.name(), job.settings())
         .withFiles(job.files())
         .withNeeds(job.needs());

@@ -35,6 +35,7 @@ class LocalMetastoreTest {
       pool.carpool("run", Iceberg.options("hive"), writers).succeeds();
 
       Path dir = pool.folder().root().resolve("pool");
+      assertThat(dir.resolve("metastore/warehouse/days/day=mon")).isNotEmptyDirectory();
       long pid = Long.parseLong(Files.readString(dir.resolve("run/metastore.pid")).split(" ")[0]);
       ProcessHandle.of(pid).orElseThrow().destroyForcibly();
       pool.carpool("run", Iceberg.options("hive"), reader)

@@ -56,7 +56,13 @@ class MetastoreTest {
 
     try (var theirs = new ThriftMetastore(pool.folder().resolve("stock"), onHdfs("stock"))) {
       Outcome stock =
-          StockSpark.submit(theirs.options(), iceberg, program, script, onHdfs("stock-files"))
+          StockSpark.submit(
+                  theirs.options(),
+                  "--conf=spark.sql.warehouse.dir=" + onHdfs("stock"),
+                  iceberg,
+                  program,
+                  script,
+                  onHdfs("stock-files"))
               .join();
       Outcome run = ours.join();
 
@@ -93,8 +99,29 @@ class MetastoreTest {
 
     assertThat(run.succeeds().out()).isEqualTo("[Row(n=14), Row(n=14)]\n");
     assertThat(hdfs.names("/warehouse")).contains("doubled");
-    pool.carpool("run", metastore.options(), program, pool.job("query", "FROM rates"))
-        .failsSaying("query names a Hive metastore");
+  }
+
+  @Test
+  void aScriptRunsItsStatementsUpToTheOneThatFails() throws Exception {
+    Path script =
+        pool.job(
+            "daily",
+            """
+            CREATE TABLE daily (n INT) PARTITIONED BY (day STRING) STORED AS PARQUET;
+            INSERT OVERWRITE daily PARTITION (day = '${hivevar:day}') VALUES (1);
+            -- Only the pool has a table of this name.
+            INSERT INTO daily SELECT rate, 'tue' FROM rates;
+            DROP TABLE daily;
+            """);
+
+    pool.carpool("run", metastore.options(), "--set", "day=mon", script)
+        .failsSaying(
+            "error in daily.sql, line 4, statement 3 of 4: INSERT INTO daily",
+            "TABLE_OR_VIEW_NOT_FOUND",
+            "Statements 1 to 2 took effect");
+
+    Outcome query = pool.carpool("run", metastore.options(), pool.job("query", "FROM daily"));
+    assertThat(query.succeeds().out()).isEqualTo("1\tmon\n");
   }
 
   @Test

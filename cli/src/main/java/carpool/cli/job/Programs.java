@@ -46,6 +46,19 @@ public record Programs(List<String> arguments, List<Path> files, String mainClas
     return new JobOrder(spec.toJob(name, Map.of()), shipped);
   }
 
+  /**
+   * The program that runs an SQL job's text as a script.
+   *
+   * @param file how messages name it
+   * @param parameters those that were filled in. They tell one run from another, as arguments do.
+   */
+  public JobOrder sqlScript(Job job, String file, Map<String, String> parameters)
+      throws IOException {
+    List<String> values = parameters.entrySet().stream().map(Object::toString).sorted().toList();
+    var spec = new ApplicationSpec(Form.SQL, file, values, interpreter(), here(), job.text());
+    return new JobOrder(spec.toJob(job.name(), job.settings()), companions());
+  }
+
   public JobOrder connectServer(String name) throws IOException {
     return new JobOrder(spec(Form.CONNECT, "Spark Connect").toJob(name, Map.of()), companions());
   }
@@ -60,18 +73,20 @@ public record Programs(List<String> arguments, List<Path> files, String mainClas
             .filter(Job::isProgram)
             .map(job -> ApplicationSpec.of(job).form())
             .toList();
-    if (forms.isEmpty() && !arguments.isEmpty()) {
+    boolean isAllSql = forms.stream().allMatch(Form.SQL::equals);
+    if (isAllSql && !arguments.isEmpty()) {
       throw new UserError(
           "only a Python script or a jar takes arguments. For other jobs, use a night file's"
               + " parameters (see docs/nights.md).");
     }
     if (forms.isEmpty() && !files.isEmpty()) {
-      throw new UserError("an SQL job cannot use shipped files or jars. Use a program for that.");
+      throw new UserError(
+          "an SQL job cannot use shipped files or jars, unless it names a Hive metastore. Use a program for that.");
     }
     if (mainClass != null && !forms.contains(Form.JAR)) {
       throw new UserError("only a jar takes a main class.");
     }
-    if (python != null && forms.isEmpty()) {
+    if (python != null && isAllSql) {
       throw new UserError("only a program takes a Python interpreter.");
     }
   }
@@ -109,8 +124,11 @@ public record Programs(List<String> arguments, List<Path> files, String mainClas
   }
 
   private ApplicationSpec spec(Form form, String main) {
-    String here = Path.of("").toAbsolutePath().toString();
-    return new ApplicationSpec(form, main, arguments, interpreter(), here);
+    return new ApplicationSpec(form, main, arguments, interpreter(), here());
+  }
+
+  private static String here() {
+    return Path.of("").toAbsolutePath().toString();
   }
 
   /** A whole path where there is one, for the pool has neither this PATH nor this environment. */

@@ -90,7 +90,8 @@ record JobEntry(
     } else {
       throw new UserError("give it a file, sql or mapper, or include a file of its name.");
     }
-    order = metastore.applyTo(order, programs, conf);
+    String source = sql != null ? "the SQL of " + name : requireNonNullElse(file, name + ".sql");
+    order = metastore.applyTo(order, source, programs, conf);
     programs.requireUsedBy(List.of(order));
     order = JobOrder.withSettings(List.of(order), conf).get(0);
     return new JobOrder(order.job().withNeeds(neededTables()), order.files());

@@ -79,7 +79,7 @@ public final class NightFile {
     this.parameters = parameters;
     common = new HashMap<>(contents.conf());
     common.replaceAll((key, value) -> parameters.fill(value));
-    this.metastore = metastore.inNightWith(common);
+    this.metastore = metastore.inNightWith(common, parameters.chosen());
   }
 
   public static boolean isOne(Path path) {
@@ -111,7 +111,7 @@ public final class NightFile {
       String name = job.job().name();
       JobOrder order = JobEntry.filled(job, name, parameters);
       if (!contents.jobs().containsKey(name)) {
-        order = metastore.applyTo(order, Programs.PLAIN, Map.of());
+        order = metastore.applyTo(order, name + ".sql", Programs.PLAIN, Map.of());
       }
       if (jobs.put(name, order) != null) {
         throw new UserError(

@@ -1,5 +1,6 @@
 package carpool.cli.night;
 
+import carpool.pool.ApplicationSpec;
 import carpool.pool.Job;
 import carpool.pool.UserError;
 import java.time.LocalDate;
@@ -7,6 +8,7 @@ import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -49,6 +51,7 @@ final class Parameters {
   }
 
   private final Map<String, String> values = new TreeMap<>();
+  private boolean isOfNightFile = true;
   private final Map<String, Value> untrusted = new TreeMap<>();
   private final Map<String, String> chosen = new TreeMap<>();
 
@@ -88,6 +91,16 @@ final class Parameters {
         });
   }
 
+  /** For SQL files that run without a night file, which would declare the parameters. */
+  static Parameters ofCommandLine(Map<String, String> given) {
+    Map<String, String> declared = new TreeMap<>(given);
+    declared.replaceAll((name, value) -> "");
+    var parameters = new Parameters(declared, List.of(), given, LocalDate.now());
+    parameters.isOfNightFile = false;
+    parameters.values.keySet().retainAll(given.keySet());
+    return parameters;
+  }
+
   /** The values that the file or the command line sets, without the calendar's own. */
   Map<String, String> chosen() {
     return Map.copyOf(chosen);
@@ -99,7 +112,21 @@ final class Parameters {
   }
 
   String fillSql(String sql) {
-    return fill(sql, new SqlQuoting());
+    return fill(sql, new SqlQuoting(), this::parameterInSql);
+  }
+
+  /**
+   * The parameter that a reference in SQL names, or null if Spark fills it in: it is one of Spark's
+   * settings, or a variable that the script has SET by then.
+   */
+  private String parameterInSql(String reference, String before) {
+    String name = reference.replaceFirst("^(hivevar|hiveconf):", "");
+    if (values.containsKey(name)) {
+      boolean prevails = isOfNightFile && name.equals(reference);
+      return prevails || !SqlQuoting.hasSet(before, name) ? name : null;
+    }
+    boolean isSparks = name.matches("spark(\\.|:|conf:).*") || SqlQuoting.hasSet(before, name);
+    return isSparks || SqlQuoting.endsInComment(before) ? null : name;
   }
 
   String fillCommand(String command) {
@@ -128,10 +155,13 @@ final class Parameters {
    * one that the SQL names may carry only such a value as could stand anywhere in SQL.
    */
   void requireSafeAsVariables(Job job) {
+    boolean isSql =
+        job.kind().equals(Job.SQL)
+            || job.isProgram() && ApplicationSpec.of(job).form() == ApplicationSpec.Form.SQL;
     job.settings()
         .forEach(
             (key, setting) -> {
-              if (job.kind().equals(Job.SQL) && job.text().contains(key + "}")) {
+              if (isSql && job.text().contains(key + "}")) {
                 untrusted.values().stream()
                     .filter(value -> !value.text().isEmpty() && setting.contains(value.text()))
                     .forEach(value -> SqlQuoting.requireSafeAsVariable(value, key));
@@ -140,6 +170,13 @@ final class Parameters {
   }
 
   private String fill(String text, Quoting quoting) {
+    return fill(text, quoting, (reference, before) -> reference);
+  }
+
+  /**
+   * @param naming gives the parameter for a reference and the text before it, or null to leave it
+   */
+  private String fill(String text, Quoting quoting, BinaryOperator<String> naming) {
     if (text == null) {
       return null;
     }
@@ -149,9 +186,11 @@ final class Parameters {
     while (found.find()) {
       filled.append(text, at, found.start());
       at = found.end();
-      String name = found.group(2);
+      String name = naming.apply(found.group(2), filled.toString());
       if (!found.group(1).isEmpty()) {
         filled.append(found.group().substring(1));
+      } else if (name == null) {
+        filled.append(found.group());
       } else if (untrusted.containsKey(name)) {
         filled.append(quoting.quote(untrusted.get(name), filled.toString(), text.substring(at)));
       } else {
@@ -164,8 +203,8 @@ final class Parameters {
   private String valueOf(String name) {
     if (!values.containsKey(name)) {
       throw new UserError(
-          "there is no parameter '%s'. Add it under [parameters], or write $${%1$s} for that text."
-              .formatted(name));
+          "there is no parameter '%s'. %s, or write $${%1$s} for that text."
+              .formatted(name, isOfNightFile ? "Add it under [parameters]" : "Give it with --set"));
     }
     return values.get(name);
   }

@@ -56,6 +56,20 @@ final class SqlQuoting implements Parameters.Quoting {
     }
   }
 
+  /** Whether the SQL holds a whole {@code SET} statement for that variable. */
+  static boolean hasSet(String sql, String name) {
+    String start = "(?:^\\uFEFF?|;)(?:\\s|--[^\\n]*|/\\*.*?\\*/)*+";
+    return Pattern.compile(
+            "(?s)" + start + "(?i:SET)\\s+(?:hivevar:)?" + Pattern.quote(name) + "\\s*=(?=.*;)")
+        .matcher(sql)
+        .results()
+        .anyMatch(set -> placeAfter(sql.substring(0, set.end())) == Place.CODE);
+  }
+
+  static boolean endsInComment(String sql) {
+    return placeAfter(sql) == Place.COMMENT;
+  }
+
   private static String inCode(Value value, String before) {
     String text = value.text();
     if (NUMBERS.matcher(text).matches()) {

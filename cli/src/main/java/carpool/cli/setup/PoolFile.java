@@ -53,7 +53,8 @@ public final class PoolFile {
               "An external ZooKeeper, as \"zk1:2181,zk2:2181\". Default: three of the nodes run"
                   + " it, or five from 16 nodes on.")
           String zookeeper,
-      @JsonPropertyDescription("\"local\" gives a pool on one host a Hive metastore of its own. Default: none.")
+      @JsonPropertyDescription(
+              "\"local\" gives a pool on one host a Hive metastore of its own. Default: none.")
           String metastore,
       @JsonPropertyDescription("False sends every frame by unicast. Default: true.")
           Boolean multicast,

@@ -18,7 +18,8 @@ class SameUserTest {
         var client = new Socket(loopback, listener.getLocalPort());
         var accepted = listener.accept()) {
       assertThatNoException().isThrownBy(() -> owner.authenticate(accepted));
-      assertThatIOException().isThrownBy(() -> new SameUser(owner.uid() + 1).authenticate(accepted));
+      assertThatIOException()
+          .isThrownBy(() -> new SameUser(owner.uid() + 1).authenticate(accepted));
     }
   }
 }

@@ -47,7 +47,8 @@ private final class Application {
   val actions = new Actions(this)
   val writes = new Writes(this)
   val settings = new ProgramSettings(Plugin.fixedFor(job), tell)
-  val catalogChoice = new CatalogChoice(new LocalMetastore(Path.of(launch.poolDir)), launch.isReference)
+  val catalogChoice =
+    new CatalogChoice(new LocalMetastore(Path.of(launch.poolDir)), launch.isReference)
 
   TodaysDate.setRun(launch.functionSalt, ApplicationSpec.isServer(job))
 

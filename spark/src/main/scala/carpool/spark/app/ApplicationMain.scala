@@ -11,7 +11,7 @@ import carpool.node.ExitStatus
 import carpool.pool.ApplicationSpec.Form
 import carpool.pool.{UnavailableException, UserError}
 import carpool.pool.security.Redactor
-import carpool.spark.lake.{Metastore, MetastoreCalls}
+import carpool.spark.lake.{Metastore, MetastoreCalls, ScriptRunner}
 import carpool.spark.programs.{
   DeltaOptimizedWrites,
   HadoopWrites,
@@ -28,6 +28,7 @@ import carpool.spark.shipped.NodeFault
 import carpool.spark.{Settings, ZstdLibrary}
 import org.apache.spark.SparkConf
 import org.apache.spark.carpool.{AddedFiles, TransportGuard}
+import org.apache.spark.sql.classic.SparkSession
 
 /** Runs one application, and exits with its status. Its host says which. */
 object ApplicationMain {
@@ -80,6 +81,10 @@ object ApplicationMain {
     val status = spec.form match {
       case Form.PYTHON => script.run(spec.main, arguments, lease)
       case Form.JAR => runClass(workspace.classLoader, spec.main, arguments)
+      case Form.SQL =>
+        new ScriptRunner(SparkSession.builder().getOrCreate(), spec.main, spec.sql)
+          .run(System.out.println)
+        0
       case Form.CONNECT => ConnectServer.serve(application); 0
     }
     Try(atExit.remove()) // It throws if another of the program's threads is exiting already.

@@ -104,6 +104,7 @@ final class CatalogChoice(ofPool: LocalMetastore, isReference: Boolean) {
       .orElse(Option(settings.get("hive.metastore.warehouse.dir")))
       .orElse(ownWarehouse)
       .getOrElse(throw new UserError(s"set $WarehouseKey to the folder of the metastore's tables"))
+    sys.props ++= metastore.clientProperties
     spark.set(CATALOG, Hive).set(WarehouseKey, warehouse)
   }
 

@@ -36,14 +36,14 @@ sealed trait Metastore {
   final def unreachable(failure: Throwable): UserError = {
     // Hive puts the whole stack trace of the cause into its message.
     val reason = ExceptionUtils.getRootCauseMessage(failure).linesIterator.next()
-    new UserError(
-      s"cannot reach the Hive metastore at $address. $remedy ($reason)")
+    new UserError(s"cannot reach the Hive metastore at $address. $remedy ($reason)")
   }
 
   /** System properties that Hive's client needs besides the job's own settings. */
   def clientProperties: Map[String, String] = Map.empty
 
-  protected def remedy: String = "Check that it is running, and that the pool's nodes can connect to it"
+  protected def remedy: String =
+    "Check that it is running, and that the pool's nodes can connect to it"
 
   protected def connect(settings: HiveConf): Option[String]
 }
@@ -97,7 +97,12 @@ object Metastore {
     }
   }
 
-  private[lake] def derbySettings(url: String, driver: String, user: String, password: String): Map[String, String] = Map(
+  private[lake] def derbySettings(
+      url: String,
+      driver: String,
+      user: String,
+      password: String
+  ): Map[String, String] = Map(
     DATABASE_URL -> url,
     ConfVars.METASTORE_CONNECTION_DRIVER.varname -> driver,
     ConfVars.METASTORE_CONNECTION_USER_NAME.varname -> user,
@@ -108,12 +113,16 @@ object Metastore {
   )
 
   private def logIn(settings: HiveConf): Unit = {
-      val login = new Properties
-      login.put("user", settings.getVar(ConfVars.METASTORE_CONNECTION_USER_NAME))
-      login.put("password", new String(settings.getPassword(ConfVars.METASTOREPWD.varname)))
-      val driver = settings.getClassByName(settings.getVar(ConfVars.METASTORE_CONNECTION_DRIVER))
-      val connection = driver.getConstructor().newInstance().asInstanceOf[Driver].connect(settings.getTrimmed(DATABASE_URL), login)
-      require(connection != null, s"set ${ConfVars.METASTORE_CONNECTION_DRIVER} to its JDBC driver")
-      connection.close()
+    val login = new Properties
+    login.put("user", settings.getVar(ConfVars.METASTORE_CONNECTION_USER_NAME))
+    login.put("password", new String(settings.getPassword(ConfVars.METASTOREPWD.varname)))
+    val driver = settings.getClassByName(settings.getVar(ConfVars.METASTORE_CONNECTION_DRIVER))
+    val connection = driver
+      .getConstructor()
+      .newInstance()
+      .asInstanceOf[Driver]
+      .connect(settings.getTrimmed(DATABASE_URL), login)
+    require(connection != null, s"set ${ConfVars.METASTORE_CONNECTION_DRIVER} to its JDBC driver")
+    connection.close()
   }
 }

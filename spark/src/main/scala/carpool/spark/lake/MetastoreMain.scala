@@ -46,7 +46,8 @@ object MetastoreMain {
     val factory = new ServerSocketFactory {
       override def createServerSocket(port: Int): ServerSocket = gated
       override def createServerSocket(port: Int, backlog: Int): ServerSocket = gated
-      override def createServerSocket(port: Int, backlog: Int, at: InetAddress): ServerSocket = gated
+      override def createServerSocket(port: Int, backlog: Int, at: InetAddress): ServerSocket =
+        gated
     }
     // Derby takes its socket from the JDK's default factory, which has no setter.
     FieldUtils.writeStaticField(classOf[ServerSocketFactory], "theFactory", factory, true)

@@ -37,6 +37,7 @@ private object MetastoreSchema {
     settings.foreach { case (key, value) => hive.set(key, value) }
     hive.set(DATABASE_URL, url)
     hive.setVar(ConfVars.METASTOREWAREHOUSE, s"file:${metastore.warehouse}")
+    hive.setBoolVar(ConfVars.METASTORE_SCHEMA_VERIFICATION_RECORD_VERSION, true)
     TxnDbUtil.prepDb(hive) // The lock tables, which Iceberg's commits need.
     new HiveMetaStoreClient(hive).close() // It adds the default database and the schema's version.
 

@@ -51,7 +51,7 @@ private final class SeedsAndClock(session: SparkSession, seed: Long, now: Instan
    * read the clock for them, and again each time that a view or a function is used.
    */
   def inText(statement: String): String = {
-    val words = SqlScript.wordsOf(statement)
+    val words = SqlText.wordsOf(statement)
     val zone = DateTimeUtils.getZoneId(SQLConf.get.sessionLocalTimeZone)
     val times = for {
       (keyword, word) <- words.zip(words.drop(1))
@@ -151,7 +151,7 @@ private object SeedsAndClock {
     val origin = sample.origin
     val clause =
       for (text <- origin.sqlText; first <- origin.startIndex; last <- origin.stopIndex)
-        yield SqlScript.wordsOf(textOf(text, first, last)).map(_.getType)
+        yield SqlText.wordsOf(textOf(text, first, last)).map(_.getType)
     clause.exists { words =>
       words.contains(SqlBaseLexer.TABLESAMPLE) && !words.contains(SqlBaseLexer.REPEATABLE)
     }

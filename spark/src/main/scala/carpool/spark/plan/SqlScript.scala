@@ -1,12 +1,10 @@
 package carpool.spark.plan
 
 import scala.collection.mutable
-import scala.jdk.CollectionConverters._
 import scala.util.matching.Regex
 
 import carpool.pool.{Table, UserError}
-import org.antlr.v4.runtime.{CharStreams, Token}
-import org.antlr.v4.runtime.misc.Interval
+import carpool.spark.plan.SqlText.{statementsOf, wordTextsOf, Reference, Statement, Variable}
 import org.apache.spark.sql.catalyst.{InternalRow, TableIdentifier}
 import org.apache.spark.sql.catalyst.analysis.{
   LocalTempView,
@@ -15,7 +13,6 @@ import org.apache.spark.sql.catalyst.analysis.{
   UnresolvedRelation
 }
 import org.apache.spark.sql.catalyst.expressions.{Alias, VariableReference}
-import org.apache.spark.sql.catalyst.parser.SqlBaseLexer
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.util.ResolveDefaultColumns
 import org.apache.spark.sql.classic.SparkSession
@@ -62,7 +59,7 @@ private final class SqlScript(session: SparkSession, tables: Seq[Table], fixed: 
 
   /** Carries out all but the last statement, and returns that one, analysed. */
   def prepare(text: String): LogicalPlan = {
-    val all = statementsOf(text.stripPrefix(ByteOrderMark))
+    val all = statementsOf(text)
     if (all.isEmpty) throw new UserError("it has no query")
     all.init.foreach(statement => carryOut(parse(statement), statement.line))
     val query = parse(all.last)
@@ -191,9 +188,8 @@ private final class SqlScript(session: SparkSession, tables: Seq[Table], fixed: 
           "'$' || '{...}' for the text itself"
       )
     }
-    // The newlines make errors name the line of the file.
     def planOf(text: String) =
-      session.sessionState.sqlParser.parsePlan("\n" * (statement.line - 1) + text)
+      session.sessionState.sqlParser.parsePlan(statement.copy(text = text).atItsLine)
     val parsed = planOf(filled) match {
       case setting: SetCommand => setting
       case asWritten =>
@@ -206,14 +202,6 @@ private final class SqlScript(session: SparkSession, tables: Seq[Table], fixed: 
 }
 
 private object SqlScript {
-  private final case class Statement(text: String, line: Int)
-
-  private val Variable = """\$\{(?:(?:hivevar|hiveconf|spark|sparkconf):)?([^}]+)}""".r
-
-  /** What Spark's substitution would replace. It leaves a name with a prefix that it does not know. */
-  private val Unfilled =
-    """(?i)\$\{(?:(?:hivevar|hiveconf|spark|sparkconf|env|system):|(?!\w+:))\S+?}""".r
-  private val ByteOrderMark = 0xfeff.toChar.toString
 
   /** As Spark makes it for `CACHE TABLE name AS query`. */
   private def viewOf(cache: CacheTableAsSelect) = CreateViewCommand(
@@ -231,34 +219,6 @@ private object SqlScript {
     referredTempFunctions = cache.referredTempFunctions
   )
 
-  /** All but comments and spaces, by Spark's own lexer. Take their text from `text`, by their places. */
-  def wordsOf(text: String): List[Token] = {
-    // It knows the R of a raw string only in upper case.
-    val lexer = new SqlBaseLexer(CharStreams.fromString(text.replace('r', 'R')))
-    lexer.removeErrorListeners()
-    val tokens = lexer.getAllTokens.asScala.toList.filter(_.getChannel == Token.DEFAULT_CHANNEL)
-    if (lexer.has_unclosed_bracketed_comment) throw new UserError("a /* comment is never closed")
-    tokens
-  }
-
-  private def unfilledIn(text: String): Option[String] = {
-    val chars = CharStreams.fromString(text)
-    val words =
-      wordsOf(text).map(word => chars.getText(Interval.of(word.getStartIndex, word.getStopIndex)))
-    words.flatMap(Unfilled.findFirstIn).headOption
-  }
-
-  /** A semicolon in a string or a comment ends no statement. */
-  private def statementsOf(text: String): Seq[Statement] = {
-    val chars = CharStreams.fromString(text)
-    val tokens = wordsOf(text)
-    val statements = List.unfold(tokens) { left =>
-      val (statement, rest) = left.span(_.getType != SqlBaseLexer.SEMICOLON)
-      Option.when(left.nonEmpty)(statement -> rest.drop(1))
-    }
-    statements.filter(_.nonEmpty).map { words =>
-      val span = Interval.of(words.head.getStartIndex, words.last.getStopIndex)
-      Statement(chars.getText(span), words.head.getLine)
-    }
-  }
+  private def unfilledIn(text: String): Option[String] =
+    wordTextsOf(text).flatMap(Reference.findFirstIn).headOption
 }

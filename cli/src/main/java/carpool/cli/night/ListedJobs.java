@@ -1,0 +1,45 @@
+package carpool.cli.night;
+
+import carpool.cli.job.JobFiles;
+import carpool.cli.job.Programs;
+import carpool.pool.Job;
+import carpool.pool.UserError;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** The jobs of a night that has no night file, but was listed on the command line. */
+public final class ListedJobs {
+  private ListedJobs() {}
+
+  /**
+   * @param given the values of {@code --set}
+   */
+  public static List<JobOrder> read(
+      List<Path> paths, Programs programs, Map<String, String> given, MetastoreChoice metastore)
+      throws IOException {
+    List<JobOrder> found = JobFiles.read(paths, programs);
+    if (!given.isEmpty() && found.stream().noneMatch(it -> it.job().kind().equals(Job.SQL))) {
+      throw new UserError(
+          "--set is for SQL files and night files. A program takes arguments after --.");
+    }
+    List<JobOrder> jobs = new ArrayList<>();
+    for (JobOrder job : found) {
+      String name = job.job().name();
+      try {
+        JobOrder filled =
+            given.isEmpty() ? job : JobEntry.filled(job, name, Parameters.ofCommandLine(given));
+        jobs.add(
+            metastore
+                .inNightWith(Map.of(), given)
+                .applyTo(filled, name + ".sql", programs, Map.of()));
+      } catch (UserError e) {
+        throw new UserError("job " + name + ": " + e.getMessage());
+      }
+    }
+    programs.requireUsedBy(jobs);
+    return jobs;
+  }
+}

@@ -1,0 +1,59 @@
+package carpool.spark.lake
+
+import java.nio.file.Files
+
+import scala.collection.mutable
+
+import carpool.pool.UserError
+import carpool.spark.Settings
+import org.apache.spark.sql.classic.SparkSession
+import org.junit.jupiter.api.Assertions.{assertEquals, assertThrows, assertTrue}
+import org.junit.jupiter.api.Test
+
+class ScriptRunnerTest {
+  private val session = SparkSession
+    .builder()
+    .master("local[1]")
+    .config(Settings.Local)
+    .config("spark.sql.warehouse.dir", s"${Files.createTempDirectory("warehouse")}")
+    .getOrCreate()
+    .newSession()
+  private val printed = mutable.Buffer.empty[String]
+
+  private def run(text: String) = new ScriptRunner(session, "daily.sql", text).run(printed += _)
+
+  private def assertFails(text: String, words: String*): Unit = {
+    val message = assertThrows(classOf[UserError], () => run(text)).getMessage
+    words.foreach(expected => assertTrue(message.contains(expected), message))
+  }
+
+  @Test def statementsRunInOrderAsAWindowsEditorSavesThem(): Unit = {
+    val lines =
+      Seq("SET n=2; -- not ${this}; nor that", "SELECT ';', ${n};", "/* ; */ SELECT NULL;;")
+    run(lines.mkString(0xfeff.toChar.toString, "\r\n", "\r\n"))
+    assertEquals(Seq(";\t2", "NULL"), printed.toSeq)
+  }
+
+  @Test def aFailureNamesItsStatementAndWhatTookEffect(): Unit = {
+    assertFails(
+      "SELECT 1;\nSELECT 2;\n\nSELECT\n  nothing;\nSELECT 3",
+      "daily.sql, line 4, statement 3 of 4: SELECT nothing",
+      "line 5 pos 2",
+      "Statements 1 to 2 took effect."
+    )
+    assertEquals(Seq("1", "2"), printed.toSeq)
+  }
+
+  @Test def mistakesInTheTextAreFoundBeforeAnyStatementRuns(): Unit = {
+    for (
+      (mistake, reason) <- Seq(
+        "SELEC 2" -> "PARSE_SYNTAX_ERROR",
+        "DROP TABLE orders${suffix}" -> "${suffix} has no value",
+        "SELECT '${env:HOME}'" -> "${env:HOME} has no value",
+        "SET spark.sql.shuffle.partitions=many" -> "many",
+        "BEGIN SELECT 2; END" -> "does not run BEGIN"
+      )
+    ) assertFails("SELECT 1;\n" + mistake, "line 2", reason, "No earlier statement has run.")
+    assertEquals(Nil, printed.toList)
+  }
+}
